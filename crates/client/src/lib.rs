@@ -1,0 +1,1 @@
+//! What an app links to enroll and recover a backup key.

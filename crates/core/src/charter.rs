@@ -1,0 +1,88 @@
+//! The charter: who is in the fleet and who may give it orders. It is sealed in at founding and never
+//! read from a config file.
+
+use aws_lc_rs::signature::{ED25519, UnparsedPublicKey};
+use hushvault_protocol::fleet::Stretching;
+use hushvault_protocol::{GUESSES, public_bytes};
+use serde::{Deserialize, Serialize};
+
+use crate::Seat;
+
+public_bytes! {
+    /// An Ed25519 public key: a chip's, a custodian's or the fleet's root.
+    PublicKey, 32
+}
+
+public_bytes! {
+    /// An Ed25519 signature.
+    Signature, 64
+}
+
+impl PublicKey {
+    pub fn signed(&self, message: &[u8], signature: &Signature) -> bool {
+        UnparsedPublicKey::new(&ED25519, &self.0).verify(message, &signature.0).is_ok()
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Charter {
+    /// By seat, and sorted by site.
+    pub seats: Vec<SeatHolder>,
+    pub custodians: Vec<PublicKey>,
+    /// How many custodians must sign an order.
+    pub threshold: u8,
+    /// Wrong guesses for each account. A box founds no fleet with another limit than ten.
+    pub guesses: u8,
+    pub stretching: Stretching,
+    /// How many facts close a block of the ledger. Every box must cut its blocks alike.
+    pub block_facts: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SeatHolder {
+    pub site: u8,
+    pub chip: PublicKey,
+}
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the charter is not valid: {0}")]
+pub struct BadCharter(&'static str);
+
+impl Charter {
+    pub const BLOCK_FACTS: u32 = 2048;
+
+    pub fn validate(&self) -> Result<(), BadCharter> {
+        let rule = |holds, otherwise| if holds { Ok(()) } else { Err(BadCharter(otherwise)) };
+        let no_gaps = self.seats.windows(2).all(|pair| pair[1].site.wrapping_sub(pair[0].site) <= 1);
+        rule((1..=255).contains(&self.seats.len()), "it needs 1 to 255 seats")?;
+        rule(self.seats[0].site == 0 && no_gaps, "seats must be sorted by site, from site 0, with no gap")?;
+        rule(distinct(self.seats.iter().map(|seat| &seat.chip)), "a chip can hold only one seat")?;
+        rule(self.custodians.len() <= 32, "it can name at most 32 custodians")?;
+        rule(distinct(self.custodians.iter()), "a custodian is named twice")?;
+        let signers = 1..=self.custodians.len();
+        rule(signers.contains(&self.threshold.into()), "the threshold must be from 1 to all custodians")?;
+        rule(self.guesses == GUESSES, "the limit must be 10 guesses")?;
+        rule((1..=Self::BLOCK_FACTS).contains(&self.block_facts), "a block must have 1 to 2048 facts")
+    }
+
+    pub fn majority(&self) -> usize {
+        self.seats.len() / 2 + 1
+    }
+
+    pub fn seat_of(&self, chip: &PublicKey) -> Option<Seat> {
+        self.seats.iter().position(|seat| seat.chip == *chip).map(|seat| seat as Seat)
+    }
+
+    pub fn site_of(&self, seat: Seat) -> Option<u8> {
+        self.seats.get(usize::from(seat)).map(|holder| holder.site)
+    }
+
+    pub fn all_seats(&self) -> impl Iterator<Item = Seat> + use<> {
+        0..self.seats.len() as Seat
+    }
+}
+
+fn distinct<'a>(mut keys: impl Iterator<Item = &'a PublicKey>) -> bool {
+    let mut seen = std::collections::BTreeSet::new();
+    keys.all(|key| seen.insert(key))
+}

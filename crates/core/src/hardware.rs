@@ -1,0 +1,51 @@
+//! The two things that a box runs on: a chip that is believed and a disk that is not.
+
+use std::io;
+
+use hushvault_protocol::secret_bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::LOGS;
+use crate::charter::Signature;
+
+secret_bytes! {
+    /// Never leaves its chip's box.
+    SealingKey, 32
+}
+
+/// The last entry of a log. A term's upper half is its era, so positions compare across eras as well.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Position {
+    pub term: u64,
+    pub index: u64,
+}
+
+/// A chip's memory of what its box has promised. Nothing in it ever goes down.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Marks {
+    /// The box acknowledges nothing from an older era, and accepts no order for this one.
+    pub era: u32,
+    /// For each log, the highest position ever acknowledged.
+    pub logs: [Position; LOGS],
+}
+
+/// A box's tamper-resistant hardware.
+pub trait Chip {
+    fn sealing_key(&self) -> SealingKey;
+    fn sign(&self, message: &[u8]) -> Signature;
+    fn marks(&self) -> Marks;
+    /// Durable when it returns. A power cut during the call leaves the old marks or the new.
+    fn raise(&mut self, marks: Marks) -> io::Result<()>;
+}
+
+/// One flat folder. The operator may read, edit, copy and roll back anything in it.
+pub trait Disk {
+    fn list(&self) -> io::Result<Vec<String>>;
+    /// Returns fewer than `len` bytes only at the end of the file. A missing file is an empty one.
+    fn read(&self, file: &str, offset: u64, len: usize) -> io::Result<Vec<u8>>;
+    /// Creates the file if need be, and fills any gap with zeros.
+    fn write(&mut self, file: &str, offset: u64, bytes: &[u8]) -> io::Result<()>;
+    /// Makes the file's name and contents survive a power cut. A missing file needs nothing.
+    fn sync(&mut self, file: &str) -> io::Result<()>;
+    fn remove(&mut self, file: &str) -> io::Result<()>;
+}

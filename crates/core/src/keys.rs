@@ -1,0 +1,109 @@
+//! The fleet's secrets. All come from one seed, which is made inside a box at founding.
+
+use aws_lc_rs::aead::{AES_256_GCM_SIV, Aad, LessSafeKey, Nonce, UnboundKey};
+use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
+use hushvault_protocol::{AccountId, FleetId, public_bytes, secret_bytes};
+use serde::{Deserialize, Serialize};
+use zeroize::Zeroizing;
+
+use crate::LOGS;
+use crate::charter::{Charter, PublicKey};
+
+secret_bytes! {
+    /// The root of all the fleet's secrets.
+    Seed, 32
+}
+
+/// What a chip keeps once it belongs to a fleet. It passes only to a certified chip that holds a seat.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Membership {
+    pub seed: Seed,
+    pub charter: Charter,
+}
+
+public_bytes! {
+    /// A keyed hash of an account's name. Without the fleet's secrets nobody can aim for a collision.
+    AccountHash, 12
+}
+
+pub struct Keys {
+    seed: Seed,
+    fleet: FleetId,
+    accounts: Zeroizing<[u8; 32]>,
+    pub(crate) records: Sealer,
+    pub(crate) blocks: Sealer,
+}
+
+impl Keys {
+    pub fn new(membership: &Membership) -> Self {
+        let seed = membership.seed.clone();
+        let root =
+            Ed25519KeyPair::from_seed_unchecked(&*derive(ROOT, &seed)).expect("any 32 bytes are a key");
+        let root = PublicKey(root.public_key().as_ref().try_into().expect("an Ed25519 key has 32 bytes"));
+        Self {
+            fleet: fleet_id(&root, &membership.charter),
+            accounts: derive("hushvault 1 account hash", &seed),
+            records: Sealer::new(&derive("hushvault 1 records", &seed)),
+            blocks: Sealer::new(&derive("hushvault 1 ledger blocks", &seed)),
+            seed,
+        }
+    }
+
+    pub fn fleet(&self) -> FleetId {
+        self.fleet
+    }
+
+    /// The Ed25519 seed of the root that clients pin.
+    pub fn root_seed(&self) -> Zeroizing<[u8; 32]> {
+        derive(ROOT, &self.seed)
+    }
+
+    /// Shows a peer that `chip` holds this fleet's secrets. `channel` is exported from their TLS session,
+    /// so the proof is worthless on any other. The result compares in constant time.
+    pub fn link_proof(&self, channel: &[u8; 32], chip: &PublicKey) -> blake3::Hash {
+        let key = derive("hushvault 1 link proof", &self.seed);
+        blake3::Hasher::new_keyed(&key).update(channel).update(&chip.0).finalize()
+    }
+
+    /// An account's log, and its name in that log's ledger.
+    pub fn place(&self, account: &AccountId) -> (usize, AccountHash) {
+        let hash = *blake3::keyed_hash(&self.accounts, account.as_str().as_bytes()).as_bytes();
+        let log = usize::from(u16::from_le_bytes([hash[30], hash[31]])) % LOGS;
+        (log, AccountHash(std::array::from_fn(|at| hash[at])))
+    }
+}
+
+const ROOT: &str = "hushvault 1 root key";
+
+/// Whoever knows the root key and the founding charter can check that they are the fleet's.
+pub fn fleet_id(root: &PublicKey, charter: &Charter) -> FleetId {
+    FleetId(blake3::derive_key("hushvault 1 fleet id", &crate::encode(&(root, charter))))
+}
+
+fn derive(purpose: &str, seed: &Seed) -> Zeroizing<[u8; 32]> {
+    Zeroizing::new(blake3::derive_key(purpose, seed.expose()))
+}
+
+/// AES-256-GCM-SIV. No rollback can make it unsafe: a repeated nonce reveals only a repeated message.
+pub(crate) struct Sealer(LessSafeKey);
+
+pub(crate) const TAG: usize = 16;
+
+impl Sealer {
+    pub fn new(key: &[u8; 32]) -> Self {
+        Self(LessSafeKey::new(UnboundKey::new(&AES_256_GCM_SIV, key).expect("the key has 32 bytes")))
+    }
+
+    /// Encrypts all but the last `TAG` bytes in place, and puts the tag in those.
+    pub fn seal(&self, nonce: [u8; 12], context: &[u8], buffer: &mut [u8]) {
+        let (text, room) = buffer.split_at_mut(buffer.len() - TAG);
+        let tag =
+            self.0.seal_in_place_separate_tag(Nonce::assume_unique_for_key(nonce), Aad::from(context), text);
+        room.copy_from_slice(tag.expect("nothing sealed is near the cipher's size limit").as_ref());
+    }
+
+    pub fn open<'a>(&self, nonce: [u8; 12], context: &[u8], buffer: &'a mut [u8]) -> Option<&'a [u8]> {
+        let text = self.0.open_in_place(Nonce::assume_unique_for_key(nonce), Aad::from(context), buffer);
+        text.ok().map(|text| &*text)
+    }
+}

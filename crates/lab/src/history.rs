@@ -1,0 +1,62 @@
+//! A history: what clients sent and what they got, one JSON object a line, in any order.
+
+use serde::{Deserialize, Serialize};
+
+/// One line of `history.jsonl`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(tag = "op", rename_all = "snake_case")]
+pub enum Line {
+    /// Conditions of the recording. Of several such lines, the largest slack counts.
+    Clock {
+        /// How far the clocks of the recording machines may differ.
+        slack_us: u64,
+    },
+    Enroll(Call),
+    Recover(Call),
+    Status(Call),
+    /// A span in which no majority of the boxes could have answered: they were dead, paused or cut off.
+    NoMajority {
+        start_us: u64,
+        end_us: u64,
+    },
+}
+
+/// One try, enrollment or status request, with all its automatic retries.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Call {
+    pub account: String,
+    /// Microseconds since the Unix epoch, taken before the first byte was sent.
+    pub start_us: u64,
+    /// Taken after the result was known.
+    pub end_us: u64,
+    /// The password that was typed, or any label that is equal exactly when the passwords are.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub password: Option<String>,
+    /// In hex: the key that was enrolled, or the key that came back.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub key: Option<String>,
+    pub result: Got,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub guesses_left: Option<u8>,
+    /// The token was forged, expired or for another fleet, so nothing but `denied` or `refused` may come back.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub forged: bool,
+}
+
+/// The results of `docs/interface.md`. A client that vanished after sending its proof got `unknown`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Got {
+    Enrolled,
+    Exists,
+    Key,
+    Wrong,
+    Active,
+    Locked,
+    NoAccount,
+    Refused,
+    #[default]
+    Unknown,
+    Denied,
+    Invalid,
+}

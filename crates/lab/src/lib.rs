@@ -1,0 +1,3 @@
+//! Local fleets, workloads, faults, the history checker and the simulator. No box imports this crate.
+
+pub mod history;

@@ -1,0 +1,54 @@
+//! What phone and box share: messages, the exchange, key wrapping and tokens.
+
+extern crate self as hushvault_protocol;
+
+pub mod bytes;
+pub mod exchange;
+pub mod fleet;
+pub mod wire;
+
+use std::fmt;
+
+/// Wrong guesses that an account gets, across the fleet and forever.
+pub const GUESSES: u8 = 10;
+
+public_bytes! {
+    /// Names a fleet. It commits to the fleet's root key and to its founding charter.
+    FleetId, 32
+}
+
+public_bytes! {
+    /// Names one typed password. It is random, chosen by the client and kept across automatic retries.
+    TryId, 8
+}
+
+public_bytes! {
+    /// Names one enrollment, so that a retry is recognised without comparing verifiers.
+    EnrollmentId, 16
+}
+
+/// An account as the account service names it: 1 to 255 bytes of UTF-8.
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub struct AccountId(String);
+
+#[derive(Debug, thiserror::Error)]
+#[error("an account name must be 1 to 255 bytes long")]
+pub struct BadAccountId;
+
+impl AccountId {
+    pub fn new(name: impl Into<String>) -> Result<Self, BadAccountId> {
+        let name = name.into();
+        if (1..=255).contains(&name.len()) { Ok(Self(name)) } else { Err(BadAccountId) }
+    }
+
+    pub fn as_str(&self) -> &str {
+        &self.0
+    }
+}
+
+/// Logs must not name people.
+impl fmt::Debug for AccountId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("AccountId(..)")
+    }
+}
