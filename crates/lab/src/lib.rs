@@ -1,3 +1,4 @@
 //! Local fleets, workloads, faults, the history checker and the simulator. No box imports this crate.
 
+pub mod ceremony;
 pub mod history;

@@ -1,0 +1,32 @@
+//! A custodian's signing key.
+
+use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
+use hushvault_core::charter::{PublicKey, Signature};
+use hushvault_core::order::{Reopening, SignedOrder};
+use hushvault_protocol::secret_bytes;
+
+secret_bytes! {
+    /// One custodian's Ed25519 key, as its seed. It signs orders and decrypts nothing.
+    Custodian, 32
+}
+
+impl Custodian {
+    pub fn public_key(&self) -> PublicKey {
+        PublicKey(self.pair().public_key().as_ref().try_into().expect("an Ed25519 key has 32 bytes"))
+    }
+
+    pub fn sign(&self, order: &Reopening) -> Signature {
+        let signature = self.pair().sign(&order.digest());
+        Signature(signature.as_ref().try_into().expect("an Ed25519 signature has 64 bytes"))
+    }
+
+    fn pair(&self) -> Ed25519KeyPair {
+        Ed25519KeyPair::from_seed_unchecked(self.expose()).expect("any 32 bytes are a key")
+    }
+}
+
+/// Has each of `custodians` sign `order`.
+pub fn sign(order: Reopening, custodians: &[Custodian]) -> SignedOrder {
+    let signatures = custodians.iter().map(|one| (one.public_key(), one.sign(&order))).collect();
+    SignedOrder { order, signatures }
+}

@@ -1,0 +1,155 @@
+//! From what the boxes report to the order that the custodians are asked to sign.
+
+use std::collections::BTreeMap;
+
+use hushvault_core::charter::Charter;
+use hushvault_core::hardware::Position;
+use hushvault_core::order::Reopening;
+use hushvault_core::{LOGS, Seat, Status};
+use hushvault_protocol::FleetId;
+
+/// Why no order could open the vault now.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum StaysClosed {
+    #[error("only {up} boxes are up and sound, and it takes {needed}; start or mend the others")]
+    TooFewBoxes { up: usize, needed: usize },
+    #[error(
+        "the chips of boxes {ahead:?} have acknowledged more than any disk now holds, which leaves {able} \
+         boxes that can accept where it takes {needed}; bring back a box with the latest disk"
+    )]
+    LatestStateMissing { ahead: Vec<Seat>, able: usize, needed: usize },
+    #[error("a box reports the last possible era, so no order can name a higher one")]
+    ErasSpent,
+}
+
+/// Drafts the order for the boxes that answered. Of two incarnations of one seat it names the later given.
+pub fn draft(fleet: FleetId, charter: &Charter, statuses: &[Status]) -> Result<Reopening, StaysClosed> {
+    let named = sound_boxes(charter, statuses);
+    let needed = charter.majority();
+    if named.len() < needed {
+        return Err(StaysClosed::TooFewBoxes { up: named.len(), needed });
+    }
+    let copies: [Position; LOGS] = std::array::from_fn(|log| {
+        named.values().map(|status| status.logs[log].copy).max().unwrap_or_default()
+    });
+    let is_ahead = |status: &Status| status.marks.logs.iter().zip(&copies).any(|(mark, copy)| mark > copy);
+    let ahead: Vec<Seat> =
+        named.iter().filter(|(_, status)| is_ahead(status)).map(|(seat, _)| *seat).collect();
+    let able = named.len() - ahead.len();
+    if able < needed {
+        return Err(StaysClosed::LatestStateMissing { ahead, able, needed });
+    }
+    let highest = statuses.iter().map(|status| status.era.max(status.marks.era)).max().unwrap_or(0);
+    let era = highest.checked_add(1).ok_or(StaysClosed::ErasSpent)?;
+    let incarnations = named.values().map(|status| status.incarnation).collect();
+    Ok(Reopening { fleet, era, incarnations, copies })
+}
+
+/// Whether a live majority still votes in every log. Such a vault is at worst electing, and needs no order.
+pub fn has_seated_majority(charter: &Charter, statuses: &[Status]) -> bool {
+    let boxes = sound_boxes(charter, statuses);
+    // A chip that has accepted a later order acknowledges nothing more in its box's era.
+    let voters = || boxes.values().filter(|status| status.era >= status.marks.era);
+    let seated =
+        |era, log: usize| voters().filter(|status| status.era == era && status.logs[log].seated).count();
+    voters().any(|status| (0..LOGS).all(|log| seated(status.era, log) >= charter.majority()))
+}
+
+fn sound_boxes<'a>(charter: &Charter, statuses: &'a [Status]) -> BTreeMap<Seat, &'a Status> {
+    let sound = statuses.iter().filter(|status| status.halted.is_none());
+    let by_seat = sound.map(|status| (status.incarnation.seat(), status));
+    by_seat.filter(|(seat, _)| charter.site_of(*seat).is_some()).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use hushvault_core::LogStatus;
+    use hushvault_core::charter::{PublicKey, SeatHolder};
+    use hushvault_core::hardware::Marks;
+    use hushvault_core::order::Incarnation;
+    use hushvault_protocol::fleet::Stretching;
+
+    use super::*;
+
+    const FLEET: FleetId = FleetId([7; 32]);
+
+    fn five_seats() -> Charter {
+        Charter {
+            seats: (0..5).map(|site| SeatHolder { site, chip: PublicKey([site; 32]) }).collect(),
+            custodians: vec![PublicKey([9; 32])],
+            threshold: 1,
+            guesses: 10,
+            stretching: Stretching::CHEAP,
+            block_facts: 8,
+        }
+    }
+
+    /// A restarted box whose disk reaches index `copy`, and whose chip remembers index `mark`.
+    fn waiting(seat: Seat, copy: u64, mark: u64) -> Status {
+        let at = |index| Position { term: 1 << 32, index };
+        let log = |_| LogStatus {
+            seated: false,
+            leader: None,
+            term: 0,
+            committed: 0,
+            applied: 0,
+            copy: at(copy),
+            missing_records: 0,
+            enrollments: 0,
+            wrong_guesses: 0,
+            lockouts: 0,
+            ledger_digest: (0, 0),
+        };
+        Status {
+            incarnation: Incarnation([1, 1, 1, 1, 1, 1, 1, seat]),
+            ready: false,
+            halted: None,
+            era: 0,
+            marks: Marks { era: 1, logs: [at(mark); LOGS] },
+            refused_order: None,
+            logs: std::array::from_fn(log),
+        }
+    }
+
+    fn seated(seat: Seat) -> Status {
+        let mut status = Status { era: 1, ..waiting(seat, 9, 9) };
+        status.logs.iter_mut().for_each(|log| log.seated = true);
+        status
+    }
+
+    #[test]
+    fn an_order_names_the_freshest_copy_and_an_era_above_every_chips() {
+        let mut statuses = [waiting(0, 5, 5), waiting(1, 9, 9), waiting(2, 0, 9)];
+        statuses[2].marks.era = 4;
+        let order = draft(FLEET, &five_seats(), &statuses).unwrap();
+        assert_eq!((order.era, order.copies[0].index, order.incarnations.len()), (5, 9, 3));
+    }
+
+    #[test]
+    fn halted_boxes_and_second_copies_of_a_box_make_no_majority() {
+        let halted = Status { halted: Some("disk full".into()), ..waiting(2, 9, 9) };
+        let statuses = [waiting(0, 9, 9), waiting(1, 9, 9), waiting(1, 9, 9), halted];
+        assert_eq!(
+            draft(FLEET, &five_seats(), &statuses),
+            Err(StaysClosed::TooFewBoxes { up: 2, needed: 3 })
+        );
+    }
+
+    #[test]
+    fn rolled_back_disks_leave_the_vault_closed() {
+        let statuses = [waiting(0, 5, 9), waiting(1, 5, 9), waiting(2, 5, 9), waiting(3, 5, 5)];
+        let why = StaysClosed::LatestStateMissing { ahead: vec![0, 1, 2], able: 1, needed: 3 };
+        assert_eq!(draft(FLEET, &five_seats(), &statuses), Err(why));
+    }
+
+    #[test]
+    fn a_seated_majority_needs_every_log_and_chips_still_in_its_era() {
+        let mut statuses = [seated(0), seated(1), seated(2), waiting(3, 0, 0)];
+        assert!(has_seated_majority(&five_seats(), &statuses));
+        statuses[0].marks.era = 2;
+        assert!(!has_seated_majority(&five_seats(), &statuses));
+        statuses[0] = seated(0);
+        statuses[0].logs[4].seated = false;
+        assert!(!has_seated_majority(&five_seats(), &statuses));
+    }
+}
