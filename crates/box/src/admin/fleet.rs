@@ -1,0 +1,46 @@
+//! A box's signed word on which fleet it belongs to.
+
+use hushvault_core::charter::{Charter, PublicKey, Signature};
+use hushvault_core::keys::fleet_id;
+use hushvault_protocol::FleetId;
+use serde::{Deserialize, Serialize};
+
+/// All that is public about a fleet. Every box of the fleet reports the same.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fleet {
+    pub id: FleetId,
+    pub root_key: PublicKey,
+    /// The certificate that clients pin, in PEM.
+    pub root_certificate: String,
+    pub charter: Charter,
+}
+
+/// The admin port is plain HTTP. The chip's signature keeps whoever sits in between from passing off a
+/// root of their own.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SignedFleet {
+    pub fleet: Fleet,
+    pub chip: PublicKey,
+    pub signature: Signature,
+}
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the fleet's description did not come from the expected chip; do not pin its root")]
+pub struct ForgedFleet;
+
+impl Fleet {
+    fn digest(&self) -> [u8; 32] {
+        blake3::derive_key("hushvault 1 fleet description", &hushvault_core::encode(self))
+    }
+}
+
+impl SignedFleet {
+    /// `chip` must be known beforehand: read from the chip itself, or from the founder's own charter.
+    pub fn verify(self, chip: &PublicKey) -> Result<Fleet, ForgedFleet> {
+        let Self { fleet, signature, .. } = self;
+        let genuine = chip.signed(&fleet.digest(), &signature)
+            && fleet.charter.seat_of(chip).is_some()
+            && fleet.id == fleet_id(&fleet.root_key, &fleet.charter);
+        if genuine { Ok(fleet) } else { Err(ForgedFleet) }
+    }
+}

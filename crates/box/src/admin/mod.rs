@@ -1,0 +1,16 @@
+//! The admin API: plain HTTP, for the operator. No call reveals a secret.
+//!
+//! | call | body | answer |
+//! |---|---|---|
+//! | `GET /ready` | | 200 while the box is seated and in touch with a majority, else 503 |
+//! | `GET /metrics` | | Prometheus text |
+//! | `GET /status` | | the core's `Status`; 503 while the box is unfounded or loading |
+//! | `POST /found` | a `Charter` | 200 if the box now belongs to a fleet with that charter, else 400 or 409 |
+//! | `GET /fleet` | | a [`SignedFleet`]; 503 while the box is unfounded |
+//! | `POST /order` | a `SignedOrder` | 200 if the vault took it, 400 if not, 503 while unfounded or loading |
+//!
+//! Bodies are JSON. Every answer other than a 200 is one line of plain text that says why.
+
+mod fleet;
+
+pub use fleet::{Fleet, ForgedFleet, SignedFleet};

@@ -1,0 +1,210 @@
+//! The stand-in chip: a small file, which one process at a time can hold.
+//!
+//! | offset | holds |
+//! |---|---|
+//! | 0, 4096 | two slots for the marks, written in turn, so that a torn write spoils only the one being replaced |
+//! | 8192 | the device: its keys and certificates, written by the factory |
+//! | after it | the membership, written once |
+
+use std::fs::{File, OpenOptions, TryLockError};
+use std::io::{self, Read, Write};
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use aws_lc_rs::signature::Ed25519KeyPair;
+use hushvault_core::charter::{PublicKey, Signature};
+use hushvault_core::hardware::{Chip, Marks, SealingKey};
+use hushvault_core::keys::Membership;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use zeroize::Zeroizing;
+
+use crate::certificates::SigningKey;
+
+/// Each slot has a block to itself, since a power cut can spoil all of the block being written.
+const SLOT: usize = 4096;
+const MAX_FILE: usize = 64 << 10;
+
+#[derive(Debug, thiserror::Error)]
+pub enum ChipError {
+    #[error("cannot use {0}: {1}")]
+    Io(PathBuf, io::Error),
+    #[error("another process holds the chip {0}; stop that box first")]
+    Held(PathBuf),
+    #[error("{0} is damaged or is not a chip; this box cannot run until it has a sound one")]
+    Damaged(PathBuf),
+    #[error("{0} is damaged or is not a factory's key")]
+    NotAFactory(PathBuf),
+    #[error("the chip {0} already belongs to a fleet, and can never join another")]
+    AlreadyMember(PathBuf),
+}
+
+/// What the factory puts in a chip.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Device {
+    pub key: SigningKey,
+    pub certificate: Vec<u8>,
+    pub factory_root: Vec<u8>,
+    pub sealing_key: SealingKey,
+}
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+struct Slot {
+    /// The slot with more writes is the current one.
+    writes: u64,
+    /// Set after the membership is durable. It tells a damaged membership from an unfinished one.
+    member: bool,
+    marks: Marks,
+}
+
+pub struct FileChip {
+    path: PathBuf,
+    file: File,
+    device: Device,
+    slot: Slot,
+    membership: Option<Membership>,
+    membership_offset: u64,
+}
+
+impl FileChip {
+    pub(crate) fn create(path: &Path, device: &Device) -> Result<(), ChipError> {
+        let (slot, device) = (pack(&Slot::default()), pack(device));
+        let mut bytes = Zeroizing::new(vec![0; 2 * SLOT + device.len()]);
+        bytes[..slot.len()].copy_from_slice(&slot);
+        bytes[2 * SLOT..].copy_from_slice(&device);
+        create_private(path, &bytes)
+    }
+
+    /// A chip's public identity, as a charter names it. It can be read while a box holds the chip.
+    pub fn identity(path: &Path) -> Result<PublicKey, ChipError> {
+        let file = File::open(path).map_err(|error| ChipError::Io(path.into(), error))?;
+        Ok(Self::read(path, file)?.device.key.public())
+    }
+
+    /// Takes the chip, waiting up to `patience` for a dying predecessor to let go.
+    pub fn hold(path: &Path, patience: Duration) -> Result<Self, ChipError> {
+        let failed = |error| ChipError::Io(path.into(), error);
+        let file = OpenOptions::new().read(true).write(true).open(path).map_err(failed)?;
+        let deadline = Instant::now() + patience;
+        while let Err(error) = file.try_lock() {
+            match error {
+                TryLockError::Error(error) => return Err(failed(error)),
+                TryLockError::WouldBlock if Instant::now() >= deadline => {
+                    return Err(ChipError::Held(path.into()));
+                }
+                TryLockError::WouldBlock => std::thread::sleep(Duration::from_millis(20)),
+            }
+        }
+        // A predecessor may have died between writing a slot and syncing it. What we read must be durable.
+        file.sync_data().map_err(failed)?;
+        Self::read(path, file)
+    }
+
+    fn read(path: &Path, file: File) -> Result<Self, ChipError> {
+        let mut bytes = Zeroizing::new(Vec::with_capacity(MAX_FILE + 1));
+        let read = (&file).take(MAX_FILE as u64).read_to_end(&mut bytes);
+        read.map_err(|error| ChipError::Io(path.into(), error))?;
+        Self::parse(path, file, &bytes).ok_or_else(|| ChipError::Damaged(path.into()))
+    }
+
+    fn parse(path: &Path, file: File, bytes: &[u8]) -> Option<Self> {
+        let (slots, rest) = bytes.split_at_checked(2 * SLOT)?;
+        let (slot, _) = slots.chunks(SLOT).filter_map(unpack::<Slot>).max_by_key(|(slot, _)| slot.writes)?;
+        let (device, rest) = unpack(rest)?;
+        let membership = if slot.member { Some(unpack(rest)?.0) } else { None };
+        let membership_offset = (bytes.len() - rest.len()) as u64;
+        Some(Self { path: path.into(), file, device, slot, membership, membership_offset })
+    }
+
+    fn write_slot(&mut self, slot: Slot) -> io::Result<()> {
+        let slot = Slot { writes: self.slot.writes + 1, ..slot };
+        self.write(slot.writes % 2 * SLOT as u64, &slot)?;
+        self.slot = slot;
+        Ok(())
+    }
+
+    fn write(&self, offset: u64, value: &impl Serialize) -> io::Result<()> {
+        self.file.write_all_at(&pack(value), offset)?;
+        self.file.sync_data()
+    }
+
+    pub fn membership(&self) -> Option<&Membership> {
+        self.membership.as_ref()
+    }
+
+    pub fn join(&mut self, membership: Membership) -> Result<(), ChipError> {
+        if self.slot.member {
+            return Err(ChipError::AlreadyMember(self.path.clone()));
+        }
+        let joined = Slot { member: true, ..self.slot };
+        // Both slots get the flag, so that damage to one cannot free the chip to join again.
+        self.write(self.membership_offset, &membership)
+            .and_then(|()| self.write_slot(joined))
+            .and_then(|()| self.write_slot(joined))
+            .map_err(|error| ChipError::Io(self.path.clone(), error))?;
+        self.membership = Some(membership);
+        Ok(())
+    }
+}
+
+impl Chip for FileChip {
+    fn sealing_key(&self) -> SealingKey {
+        self.device.sealing_key.clone()
+    }
+
+    fn sign(&self, message: &[u8]) -> Signature {
+        let pair =
+            Ed25519KeyPair::from_seed_unchecked(self.device.key.expose()).expect("any 32 bytes are a key");
+        Signature(pair.sign(message).as_ref().try_into().expect("an Ed25519 signature has 64 bytes"))
+    }
+
+    fn marks(&self) -> Marks {
+        self.slot.marks
+    }
+
+    fn raise(&mut self, marks: Marks) -> io::Result<()> {
+        // Like a hardware counter, the chip itself sees to it that nothing goes down.
+        let old = self.slot.marks;
+        let logs = std::array::from_fn(|log| old.logs[log].max(marks.logs[log]));
+        self.write_slot(Slot { marks: Marks { era: old.era.max(marks.era), logs }, ..self.slot })
+    }
+}
+
+/// A length, a checksum, then the value.
+pub(crate) fn pack(value: &impl Serialize) -> Zeroizing<Vec<u8>> {
+    let body = encode_secret(value);
+    Zeroizing::new([&(body.len() as u32).to_le_bytes()[..], &checksum(&body), &body].concat())
+}
+
+pub(crate) fn unpack<T: DeserializeOwned>(bytes: &[u8]) -> Option<(T, &[u8])> {
+    let (length, rest) = bytes.split_first_chunk()?;
+    let (sum, rest) = rest.split_first_chunk::<32>()?;
+    let (body, rest) = rest.split_at_checked(u32::from_le_bytes(*length) as usize)?;
+    if *sum != checksum(body) {
+        return None;
+    }
+    Some((postcard::from_bytes(body).ok()?, rest))
+}
+
+/// Sizes the buffer first: one that grew would leave copies of the secret in freed memory.
+pub(crate) fn encode_secret(value: &impl Serialize) -> Zeroizing<Vec<u8>> {
+    let size = postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default());
+    let encoded = size.and_then(|size| postcard::to_extend(value, Vec::with_capacity(size)));
+    Zeroizing::new(encoded.expect("our own types always serialize"))
+}
+
+fn checksum(body: &[u8]) -> [u8; 32] {
+    blake3::derive_key("hushvault 1 chip file", body)
+}
+
+/// A new file that only its owner can read, and that survives a power cut.
+pub(crate) fn create_private(path: &Path, bytes: &[u8]) -> Result<(), ChipError> {
+    let create = || {
+        let mut file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(path)?;
+        file.write_all(bytes)?;
+        file.sync_all()?;
+        File::open(std::path::absolute(path)?.parent().unwrap_or(path))?.sync_all()
+    };
+    create().map_err(|error| ChipError::Io(path.into(), error))
+}

@@ -1,0 +1,78 @@
+//! The config file. The operator writes it, so nothing that matters for safety comes from here.
+
+use std::io;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+
+/// `docs/configuration.md` describes each field.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    pub chip: PathBuf,
+    /// The folder for everything else that the box writes.
+    pub disk: PathBuf,
+    /// The account service's keys, reloaded when the file changes.
+    pub token_keys: PathBuf,
+    /// Every box's peer address as `host:port`, by seat, this box's included.
+    pub peers: Vec<String>,
+    pub tick_ms: Option<u64>,
+    pub batch_ms: Option<u64>,
+    /// Threads for clients. The default is one for each core.
+    pub workers: Option<usize>,
+    /// A one-way delay on frames to other sites, for rehearsals on one machine.
+    #[serde(default)]
+    pub site_delay_ms: u64,
+    pub listen: Listen,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Listen {
+    pub clients: SocketAddr,
+    pub peers: SocketAddr,
+    pub admin: SocketAddr,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum ConfigError {
+    #[error("cannot read the config {0}: {1}")]
+    Unreadable(PathBuf, io::Error),
+    #[error("the config {0} is wrong (see docs/configuration.md): {1}")]
+    Wrong(PathBuf, String),
+}
+
+impl Config {
+    /// Relative paths in the file start from the file's own folder.
+    pub fn load(path: &Path) -> Result<Self, ConfigError> {
+        let text =
+            std::fs::read_to_string(path).map_err(|error| ConfigError::Unreadable(path.into(), error))?;
+        let wrong = |why| ConfigError::Wrong(path.into(), why);
+        let mut config: Self = toml::from_str(&text).map_err(|error| wrong(error.to_string()))?;
+        let folder = path.parent().unwrap_or(Path::new(""));
+        for path in [&mut config.chip, &mut config.disk, &mut config.token_keys] {
+            *path = folder.join(&path);
+        }
+        config.validate().map_err(wrong)?;
+        Ok(config)
+    }
+
+    pub fn to_toml(&self) -> Result<String, toml::ser::Error> {
+        toml::to_string(self)
+    }
+
+    fn validate(&self) -> Result<(), String> {
+        let rule = |holds, otherwise: &str| if holds { Ok(()) } else { Err(otherwise.to_owned()) };
+        rule((1..=255).contains(&self.peers.len()), "`peers` needs 1 to 255 addresses")?;
+        for peer in &self.peers {
+            let port = peer.rsplit_once(':').and_then(|(_, port)| port.parse::<u16>().ok());
+            rule(port.is_some(), &format!("the peer `{peer}` is not of the form host:port"))?;
+        }
+        rule(self.tick_ms.is_none_or(|ms| (1..=1000).contains(&ms)), "`tick_ms` must be from 1 to 1000")?;
+        rule(self.batch_ms.is_none_or(|ms| ms <= 1000), "`batch_ms` must be at most 1000")?;
+        rule(self.workers.is_none_or(|n| (1..=256).contains(&n)), "`workers` must be from 1 to 256")?;
+        rule(self.site_delay_ms <= 1000, "`site_delay_ms` must be at most 1000")?;
+        rule(!self.chip.starts_with(&self.disk), "`chip` must lie outside `disk`, which may be wiped")
+    }
+}
