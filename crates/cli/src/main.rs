@@ -1,5 +1,7 @@
 //! The `hushvault` command. Each group of subcommands lives in a module of its own.
 
+mod check;
+
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
@@ -13,10 +15,15 @@ struct Cli {
 }
 
 #[derive(Subcommand)]
-enum Command {}
+enum Command {
+    /// Check a recorded history against the promises.
+    Check(check::Args),
+}
 
 fn run(command: Command) -> anyhow::Result<ExitCode> {
-    match command {}
+    match command {
+        Command::Check(args) => check::run(&args),
+    }
 }
 
 fn main() -> ExitCode {
