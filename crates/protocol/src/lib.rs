@@ -5,6 +5,9 @@ extern crate self as hushvault_protocol;
 pub mod bytes;
 pub mod exchange;
 pub mod fleet;
+pub mod password;
+mod symmetric;
+pub mod token;
 pub mod wire;
 
 use std::fmt;
