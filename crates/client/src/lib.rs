@@ -1,1 +1,34 @@
 //! What an app links to enroll and recover a backup key.
+//!
+//! ```no_run
+//! use hushvault_client::{Client, FleetFile, Options, Outcome, Password};
+//!
+//! # async fn example(fleet: FleetFile, token: &str) -> Result<(), hushvault_client::BadFleet> {
+//! let client = Client::new(fleet)?;
+//! match client.recover(token, Password::new("plum-tree-41"), &Options::default()).await {
+//!     Outcome::Key { key, .. } => { /* decrypt the backup with key.expose() */ }
+//!     other => println!("{other}"),
+//! }
+//! # Ok(()) }
+//! ```
+//!
+//! One call is one try: it moves between boxes by itself, and costs at most one guess. Dropping its future
+//! closes its connections.
+
+mod attempt;
+mod client;
+mod common;
+mod connection;
+mod connector;
+mod failover;
+mod outcome;
+mod plan;
+
+pub use hushvault_protocol::fleet::FleetFile;
+pub use hushvault_protocol::password::{BackupKey, Password, Stretched};
+
+pub use client::{BadFleet, Client, Options, Secret, Watch};
+pub use common::is_common;
+pub use connection::{Connection, ConnectionError, Request};
+pub use connector::{Connecting, Connector, Route, Stream, Tcp};
+pub use outcome::{Obstacle, Outcome};

@@ -1,0 +1,140 @@
+//! One attempt: a call as one box hears it, one step at a time.
+
+use std::pin::Pin;
+use std::time::Duration;
+
+use hushvault_protocol::exchange::{Binding, ClientExchange, Share};
+use hushvault_protocol::wire::{Begin, Enroll, Finish, Refusal, Response};
+use zeroize::Zeroizing;
+
+use crate::{Client, Connection, ConnectionError, Outcome, Request, Stretched};
+
+/// What every attempt of a call repeats. The same id goes to every box, so the fleet counts it once.
+pub enum Call<'a> {
+    Enroll { token: &'a str, body: Enroll },
+    Recover { token: &'a str, binding: Binding, password: Stretched },
+    Status { token: &'a str },
+}
+
+/// What an attempt waits for, least advanced first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Stage {
+    Handshake,
+    Share,
+    Status,
+    /// A proof or an enrollment is on its way, so the fleet may commit it.
+    Commit,
+}
+
+pub struct Step<'a> {
+    pub stage: Stage,
+    pub work: Pin<Box<dyn Future<Output = Result<Progress, Failure>> + Send + 'a>>,
+}
+
+pub enum Progress {
+    Connected(Box<Connection>),
+    Begun(Box<Connection>, Share),
+    Answered(Outcome),
+}
+
+#[derive(Clone, Copy)]
+pub enum Failure {
+    /// No connection was made, which cost the box nothing.
+    Unreachable,
+    FalseFleet,
+    Refused {
+        reason: Refusal,
+        retry_after: Duration,
+    },
+    /// The connection broke, or the box answered `unknown` or nonsense.
+    Unanswered,
+}
+
+impl From<ConnectionError> for Failure {
+    fn from(error: ConnectionError) -> Self {
+        match error {
+            ConnectionError::Unreachable(_) => Self::Unreachable,
+            ConnectionError::FalseFleet => Self::FalseFleet,
+            ConnectionError::Broken(_) | ConnectionError::Garbled => Self::Unanswered,
+        }
+    }
+}
+
+impl<'a> Step<'a> {
+    fn new(stage: Stage, work: impl Future<Output = Result<Progress, Failure>> + Send + 'a) -> Self {
+        Self { stage, work: Box::pin(work) }
+    }
+
+    pub fn connect(client: &'a Client, from_site: usize, to_box: usize) -> Self {
+        Self::new(Stage::Handshake, async move {
+            Ok(Progress::Connected(Box::new(client.connect(from_site, to_box).await?)))
+        })
+    }
+
+    /// Sends the call's first request.
+    pub fn ask(call: &'a Call<'a>, mut connection: Box<Connection>) -> Self {
+        match call {
+            Call::Enroll { token, body } => Self::new(Stage::Commit, async move {
+                match connection.call(Request::Enroll { token, body }).await? {
+                    Response::Enrolled => Ok(Progress::Answered(Outcome::Enrolled)),
+                    Response::Exists => Ok(Progress::Answered(Outcome::Exists)),
+                    other => answer_to_any_request(other),
+                }
+            }),
+            Call::Recover { token, binding, .. } => Self::new(Stage::Share, async move {
+                let body = &Begin { try_id: binding.try_id };
+                match connection.call(Request::Begin { token, body }).await? {
+                    Response::Share { share } => Ok(Progress::Begun(connection, share)),
+                    Response::Wrong { guesses_left } => {
+                        Ok(Progress::Answered(Outcome::Wrong { guesses_left }))
+                    }
+                    other => answer_to_any_request(other),
+                }
+            }),
+            Call::Status { token } => Self::new(Stage::Status, async move {
+                match connection.call(Request::Status { token }).await? {
+                    Response::Active { guesses_left } => {
+                        Ok(Progress::Answered(Outcome::Active { guesses_left }))
+                    }
+                    other => answer_to_any_request(other),
+                }
+            }),
+        }
+    }
+
+    /// Answers the box's share with a proof.
+    pub fn finish(
+        call: &'a Call<'a>,
+        mut connection: Box<Connection>,
+        share: &Share,
+    ) -> Result<Self, Failure> {
+        let Call::Recover { binding, password, .. } = call else { return Err(Failure::Unanswered) };
+        let entropy = Zeroizing::new(rand::random());
+        let (exchange, share, proof) =
+            ClientExchange::prove(binding, password, share, &entropy).map_err(|_| Failure::Unanswered)?;
+        Ok(Self::new(Stage::Commit, async move {
+            match connection.call(Request::Finish { body: &Finish { share, proof } }).await? {
+                Response::Key { proof, parcel, guesses_left } => {
+                    let wrapped = exchange.open(&proof, &parcel).map_err(|_| Failure::Unanswered)?;
+                    let key = password.unwrap(&wrapped).map_err(|_| Failure::Unanswered)?;
+                    Ok(Progress::Answered(Outcome::Key { key, guesses_left }))
+                }
+                Response::Wrong { guesses_left } => Ok(Progress::Answered(Outcome::Wrong { guesses_left })),
+                other => answer_to_any_request(other),
+            }
+        }))
+    }
+}
+
+fn answer_to_any_request(response: Response) -> Result<Progress, Failure> {
+    match response {
+        Response::Locked => Ok(Progress::Answered(Outcome::Locked)),
+        Response::NoAccount => Ok(Progress::Answered(Outcome::NoAccount)),
+        Response::Denied { reason } => Ok(Progress::Answered(Outcome::Denied { reason })),
+        Response::Invalid { reason } => Ok(Progress::Answered(Outcome::Invalid { reason })),
+        Response::Refused { reason, retry_after_ms } => {
+            Err(Failure::Refused { reason, retry_after: Duration::from_millis(retry_after_ms.into()) })
+        }
+        _ => Err(Failure::Unanswered),
+    }
+}

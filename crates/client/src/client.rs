@@ -1,0 +1,217 @@
+//! The three calls: enroll, recover and status.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use hushvault_protocol::exchange::Binding;
+use hushvault_protocol::password::BadStretching;
+use hushvault_protocol::token::{Denial, claimed_account};
+use hushvault_protocol::wire::Enroll;
+use hushvault_protocol::{AccountId, EnrollmentId, TryId};
+use tokio::sync::Semaphore;
+use tokio_rustls::TlsConnector;
+
+use crate::attempt::Call;
+use crate::connection::{fits_a_header, pin_root};
+use crate::failover::Failover;
+use crate::plan::Plan;
+use crate::{
+    BackupKey, Connection, ConnectionError, Connector, FleetFile, Outcome, Password, Route, Stretched, Tcp,
+    is_common,
+};
+
+/// Stretching this many KiB, over all passes, takes less time than moving to another thread and back.
+const TRIVIAL_STRETCH_KIB: u64 = 64;
+
+/// Each stretch holds its memory, 64 MiB as standard, so a burst of calls must queue.
+const MAX_STRETCHES: usize = 16;
+
+/// A handle on one fleet. Clones are cheap, and calls learn nothing from each other.
+#[derive(Clone)]
+pub struct Client(Arc<Shared>);
+
+struct Shared {
+    fleet: FleetFile,
+    /// Each box's site and address, by number.
+    boxes: Vec<(usize, String)>,
+    tls: TlsConnector,
+    connector: Box<dyn Connector>,
+    stretches: Arc<Semaphore>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum BadFleet {
+    #[error("the fleet file's root is not a PEM certificate; get the file again")]
+    Root,
+    #[error("the fleet file lists no boxes; get the file again")]
+    NoBoxes,
+    #[error(transparent)]
+    Stretching(#[from] BadStretching),
+}
+
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// The site nearest to the client.
+    pub site: usize,
+    /// Talk to this box and no other.
+    pub only_box: Option<usize>,
+    /// How long to keep trying, counted from the end of stretching.
+    pub deadline: Duration,
+    pub watch: Option<Watch>,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self { site: 0, only_box: None, deadline: Duration::from_secs(10), watch: None }
+    }
+}
+
+/// Tells whoever drops a call midway whether it was `refused` or `unknown`. Use a new one for each call.
+#[derive(Clone, Debug, Default)]
+pub struct Watch(Arc<AtomicBool>);
+
+impl Watch {
+    /// Whether a proof or an enrollment has been sent and not turned down.
+    pub fn may_be_committed(&self) -> bool {
+        self.0.load(Ordering::Acquire)
+    }
+
+    pub(crate) fn set(&self, may_be_committed: bool) {
+        self.0.store(may_be_committed, Ordering::Release);
+    }
+}
+
+/// A password, before or after [`Client::stretch`].
+#[derive(Clone, Debug)]
+pub enum Secret {
+    Typed(Password),
+    /// Whoever enrolls with this must have asked [`is_common`] first.
+    Stretched(Stretched),
+}
+
+impl From<Password> for Secret {
+    fn from(password: Password) -> Self {
+        Self::Typed(password)
+    }
+}
+
+impl From<Stretched> for Secret {
+    fn from(password: Stretched) -> Self {
+        Self::Stretched(password)
+    }
+}
+
+impl Client {
+    pub fn new(fleet: FleetFile) -> Result<Self, BadFleet> {
+        Self::with_connector(fleet, Tcp)
+    }
+
+    pub fn with_connector(fleet: FleetFile, connector: impl Connector + 'static) -> Result<Self, BadFleet> {
+        fleet.stretching.validate()?;
+        let tls = pin_root(&fleet.root).ok_or(BadFleet::Root)?;
+        let boxes: Vec<_> = (fleet.sites.iter().enumerate())
+            .flat_map(|(site, addresses)| addresses.iter().map(move |address| (site, address.clone())))
+            .collect();
+        if boxes.is_empty() {
+            return Err(BadFleet::NoBoxes);
+        }
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let stretches = Arc::new(Semaphore::new(cores.min(MAX_STRETCHES)));
+        Ok(Self(Arc::new(Shared { fleet, boxes, tls, connector: Box::new(connector), stretches })))
+    }
+
+    pub fn fleet(&self) -> &FleetFile {
+        &self.0.fleet
+    }
+
+    /// Stores `key` under `password`, for the account that the token names.
+    pub async fn enroll(
+        &self,
+        token: &str,
+        password: impl Into<Secret>,
+        key: &BackupKey,
+        options: &Options,
+    ) -> Outcome {
+        let password = password.into();
+        if matches!(&password, Secret::Typed(typed) if is_common(typed)) {
+            return Outcome::Invalid { reason: "that password is too common; choose another".into() };
+        }
+        let Some(account) = account_of(token) else { return malformed_token() };
+        let password = self.stretched(&account, password).await;
+        let body = Enroll {
+            enrollment_id: EnrollmentId(rand::random()),
+            verifier: password.verifier(),
+            wrapped_key: password.wrap(key),
+        };
+        self.run(Call::Enroll { token, body }, options).await
+    }
+
+    /// Makes one try. A wrong password costs one guess, however many boxes hear it, and a right one none.
+    pub async fn recover(&self, token: &str, password: impl Into<Secret>, options: &Options) -> Outcome {
+        let Some(account) = account_of(token) else { return malformed_token() };
+        let password = self.stretched(&account, password.into()).await;
+        let binding = Binding { fleet: self.0.fleet.fleet, account, try_id: TryId(rand::random()) };
+        self.run(Call::Recover { token, binding, password }, options).await
+    }
+
+    pub async fn status(&self, token: &str, options: &Options) -> Outcome {
+        if account_of(token).is_none() {
+            return malformed_token();
+        }
+        self.run(Call::Status { token }, options).await
+    }
+
+    /// Runs Argon2id at the fleet's cost, without holding up the async threads.
+    pub async fn stretch(&self, account: &AccountId, password: Password) -> Stretched {
+        let (fleet, cost, account) = (self.0.fleet.fleet, self.0.fleet.stretching, account.clone());
+        let stretch = move || password.stretch(&fleet, &account, cost).expect("the cost was validated");
+        if u64::from(cost.memory_kib) * u64::from(cost.passes) <= TRIVIAL_STRETCH_KIB {
+            return stretch();
+        }
+        let turn = Arc::clone(&self.0.stretches).acquire_owned().await;
+        let stretching = tokio::task::spawn_blocking(move || {
+            let _turn = turn;
+            stretch()
+        });
+        stretching.await.expect("stretching runs to its end")
+    }
+
+    /// Opens one connection, for a caller that speaks the protocol itself.
+    pub async fn connect(&self, from_site: usize, to_box: usize) -> Result<Connection, ConnectionError> {
+        let no_such_box = || ConnectionError::Unreachable(std::io::Error::other("the fleet has no such box"));
+        let (to_site, address) = self.0.boxes.get(to_box).ok_or_else(no_such_box)?;
+        let route = Route { from_site, to_site: *to_site, to_box, address };
+        let stream = self.0.connector.connect(route).await.map_err(ConnectionError::Unreachable)?;
+        Connection::secure(&self.0.tls, stream).await
+    }
+
+    async fn stretched(&self, account: &AccountId, password: Secret) -> Stretched {
+        match password {
+            Secret::Typed(password) => self.stretch(account, password).await,
+            Secret::Stretched(password) => password,
+        }
+    }
+
+    async fn run(&self, call: Call<'_>, options: &Options) -> Outcome {
+        let (sites, boxes) = (self.0.fleet.sites.len(), self.0.boxes.len());
+        if options.site >= sites {
+            return Outcome::Invalid { reason: format!("the site must be from 0 to {}", sites - 1) };
+        }
+        if options.only_box.is_some_and(|number| number >= boxes) {
+            return Outcome::Invalid { reason: format!("the box must be from 0 to {}", boxes - 1) };
+        }
+        let allowed = (self.0.boxes.iter().enumerate())
+            .filter(|(number, _)| options.only_box.is_none_or(|only| only == *number))
+            .map(|(number, (site, _))| (number, *site));
+        Failover::new(self, &call, options, Plan::new(allowed, sites, options.site)).run().await
+    }
+}
+
+fn account_of(token: &str) -> Option<AccountId> {
+    claimed_account(token).ok().filter(|_| fits_a_header(token))
+}
+
+fn malformed_token() -> Outcome {
+    Outcome::Denied { reason: Denial::Malformed.to_string() }
+}

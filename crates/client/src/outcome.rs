@@ -1,0 +1,117 @@
+//! How a call ends.
+
+use std::fmt;
+
+use crate::BackupKey;
+
+/// The results of `docs/interface.md`. `Display` words them for a person, and never shows the key.
+#[derive(Clone, Debug)]
+#[must_use]
+pub enum Outcome {
+    /// This enrollment is committed.
+    Enrolled,
+    /// A different enrollment was there first.
+    Exists,
+    Key {
+        key: BackupKey,
+        guesses_left: u8,
+    },
+    Wrong {
+        guesses_left: u8,
+    },
+    Active {
+        guesses_left: u8,
+    },
+    Locked,
+    NoAccount,
+    /// Nothing was counted or stored, and nothing will be.
+    Refused {
+        reason: Obstacle,
+    },
+    /// A proof or an enrollment was sent and got no answer. It may have been committed.
+    Unknown,
+    Denied {
+        reason: String,
+    },
+    Invalid {
+        reason: String,
+    },
+}
+
+/// Why a call got no answer. Of several, the one listed last is reported, since it says the most.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, thiserror::Error)]
+pub enum Obstacle {
+    #[error("no box answered; check the network and try again")]
+    Unreachable,
+    #[error(
+        "the server's certificate is not from this fleet's root, so nothing was sent; check the fleet file"
+    )]
+    FalseFleet,
+    #[error("the vault has no live majority; try again later")]
+    NoMajority,
+    #[error("the vault is busy; try again later")]
+    Overload,
+}
+
+impl Outcome {
+    /// The result's name in `docs/interface.md`.
+    pub fn name(&self) -> &'static str {
+        match self {
+            Self::Enrolled => "enrolled",
+            Self::Exists => "exists",
+            Self::Key { .. } => "key",
+            Self::Wrong { .. } => "wrong",
+            Self::Active { .. } => "active",
+            Self::Locked => "locked",
+            Self::NoAccount => "no_account",
+            Self::Refused { .. } => "refused",
+            Self::Unknown => "unknown",
+            Self::Denied { .. } => "denied",
+            Self::Invalid { .. } => "invalid",
+        }
+    }
+
+    /// The result as `docs/interface.md` writes it, **key included**.
+    pub fn to_json(&self) -> serde_json::Value {
+        let mut json = serde_json::json!({ "result": self.name() });
+        match self {
+            Self::Key { key, guesses_left } => {
+                json["key"] = serde_json::json!(key);
+                json["guesses_left"] = (*guesses_left).into();
+            }
+            Self::Wrong { guesses_left } | Self::Active { guesses_left } => {
+                json["guesses_left"] = (*guesses_left).into();
+            }
+            Self::Refused { reason } => json["reason"] = reason.to_string().into(),
+            Self::Denied { reason } | Self::Invalid { reason } => json["reason"] = reason.as_str().into(),
+            Self::Enrolled | Self::Exists | Self::Locked | Self::NoAccount | Self::Unknown => {}
+        }
+        json
+    }
+}
+
+impl fmt::Display for Outcome {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Enrolled => write!(f, "Enrolled. This password now recovers the key."),
+            Self::Exists => write!(f, "This account is already enrolled. Nothing was changed."),
+            Self::Key { guesses_left, .. } => write!(f, "Right password. Guesses left: {guesses_left}."),
+            Self::Wrong { guesses_left: 0 } => {
+                write!(f, "Wrong password. That was the last guess: the key is erased for good.")
+            }
+            Self::Wrong { guesses_left } => write!(f, "Wrong password. Guesses left: {guesses_left}."),
+            Self::Active { guesses_left } => write!(f, "Enrolled. Guesses left: {guesses_left}."),
+            Self::Locked => write!(f, "This account has spent all its guesses. The key is erased for good."),
+            Self::NoAccount => write!(f, "This account is not enrolled."),
+            Self::Refused { reason } => write!(f, "Refused, at no cost: {reason}."),
+            Self::Unknown => {
+                write!(
+                    f,
+                    "Sent, but not answered in time. It may have taken effect: check the account's status."
+                )
+            }
+            Self::Denied { reason } => write!(f, "Denied: {reason}."),
+            Self::Invalid { reason } => write!(f, "Invalid: {reason}."),
+        }
+    }
+}
