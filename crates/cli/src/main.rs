@@ -1,6 +1,10 @@
 //! The `hushvault` command. Each group of subcommands lives in a module of its own.
 
+mod ceremony;
 mod check;
+mod make;
+mod many;
+mod up;
 
 use std::process::ExitCode;
 
@@ -16,12 +20,41 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Start a fleet on this machine and tell the story of one account.
+    Demo,
+    /// Run a fleet on this machine, one process for each box.
+    Up(up::Args),
+    /// Print a token, standing in for the account service.
+    Token(many::Token),
+    /// Run JSON requests from standard input, one a line, concurrently.
+    Batch(many::Args),
+    /// Make a chip, a key or a charter.
+    #[command(subcommand)]
+    Make(make::Thing),
+    /// Make a folder with all that a fleet on other machines needs.
+    LayOut(make::LayOut),
+    /// Have running boxes found a fleet, and write its fleet file.
+    Found(ceremony::Found),
+    /// Run the custodians' ceremony for a closed vault.
+    Reopen(ceremony::Reopen),
+    /// Run a command that dies with the given parent. `up` starts its boxes through this.
+    #[command(hide = true)]
+    Tethered(up::Tethered),
     /// Check a recorded history against the promises.
     Check(check::Args),
 }
 
 fn run(command: Command) -> anyhow::Result<ExitCode> {
     match command {
+        Command::Demo => up::demo(),
+        Command::Up(args) => up::run(&args),
+        Command::Token(args) => many::token(args),
+        Command::Batch(args) => many::batch(&args),
+        Command::Make(thing) => make::run(thing),
+        Command::LayOut(args) => make::lay_out(&args),
+        Command::Found(args) => ceremony::found(args),
+        Command::Reopen(args) => ceremony::reopen(args),
+        Command::Tethered(args) => up::tethered(&args),
         Command::Check(args) => check::run(&args),
     }
 }

@@ -1,9 +1,13 @@
-//! The custodians' ceremony, which opens a vault for the first time and after every closing.
+//! The ceremonies that found a fleet, and that open its vault for the first time and after every closing.
 //!
 //! Nothing here is trusted: boxes check an order against their own chips. A bad draft can only fail.
 
 mod custodian;
 mod draft;
+mod found;
+mod open;
 
 pub use custodian::{Custodian, sign};
 pub use draft::{StaysClosed, draft, has_seated_majority};
+pub use found::{charter, found};
+pub use open::{Ceremony, Opened};

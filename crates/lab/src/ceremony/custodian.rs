@@ -11,6 +11,10 @@ secret_bytes! {
 }
 
 impl Custodian {
+    pub fn generate() -> Self {
+        Self::new(rand::random())
+    }
+
     pub fn public_key(&self) -> PublicKey {
         PublicKey(self.pair().public_key().as_ref().try_into().expect("an Ed25519 key has 32 bytes"))
     }

@@ -1,0 +1,114 @@
+//! What a fleet is made from: `make` for one thing at a time, `lay-out` for all of it in one folder.
+
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+
+use anyhow::{Context, Result};
+use hushvault_box::Factory;
+use hushvault_core::charter::PublicKey;
+use hushvault_lab::ceremony::{self, Custodian};
+use hushvault_lab::files;
+use hushvault_lab::folder::{Folder, Layout};
+use hushvault_protocol::token::TokenKeys;
+
+use crate::up::Cost;
+
+#[derive(clap::Subcommand)]
+pub enum Thing {
+    /// A factory's key, which certifies chips.
+    Factory { file: PathBuf },
+    /// A stand-in chip for one box. Prints its identity, for the charter.
+    Chip {
+        /// The factory's key.
+        #[arg(long)]
+        factory: PathBuf,
+        file: PathBuf,
+    },
+    /// A custodian's key. Prints its public half, for the charter.
+    Custodian { file: PathBuf },
+    /// The keys that the account service shares with the boxes.
+    TokenKeys { file: PathBuf },
+    /// A charter: the seats and the custodians that founding seals in.
+    Charter(Charter),
+}
+
+#[derive(clap::Args)]
+pub struct Charter {
+    /// The identities of one site's chips, separated by commas. Give it once for each site.
+    #[arg(long = "site", value_name = "CHIPS", required = true)]
+    sites: Vec<String>,
+    /// The custodians' public keys, separated by commas.
+    #[arg(long, value_name = "KEYS", required = true, value_delimiter = ',', value_parser = public_key)]
+    custodians: Vec<PublicKey>,
+    /// How many of them must sign an order.
+    #[arg(long)]
+    threshold: u8,
+    #[command(flatten)]
+    cost: Cost,
+    file: PathBuf,
+}
+
+#[derive(clap::Args)]
+pub struct LayOut {
+    /// A new folder.
+    #[arg(long)]
+    dir: PathBuf,
+    /// The hosts of one site's boxes, separated by commas. Give it once for each site.
+    #[arg(long = "site", value_name = "HOSTS", required = true)]
+    sites: Vec<String>,
+    /// Clients use this port, boxes the next and the operator the third. A repeated host takes the next three.
+    #[arg(long, default_value_t = 7000)]
+    port: u16,
+    #[command(flatten)]
+    cost: Cost,
+}
+
+pub fn run(thing: Thing) -> Result<ExitCode> {
+    match thing {
+        Thing::Factory { file } => Factory::generate().save(&file)?,
+        Thing::Chip { factory, file } => println!("{}", Factory::load(&factory)?.make_chip(&file)?),
+        Thing::Custodian { file } => custodian(&file)?,
+        Thing::TokenKeys { file } => files::create_secret(&file, &TokenKeys::generate())?,
+        Thing::Charter(args) => charter(args)?,
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+fn custodian(file: &Path) -> Result<()> {
+    let custodian = Custodian::generate();
+    files::create_secret(file, &custodian)?;
+    println!("{}", custodian.public_key());
+    Ok(())
+}
+
+fn charter(args: Charter) -> Result<()> {
+    let chips = |site: &String| site.split(',').map(public_key).collect();
+    let sites: Vec<Vec<PublicKey>> = args.sites.iter().map(chips).collect::<Result<_>>()?;
+    files::publish(
+        &args.file,
+        &ceremony::charter(&sites, args.custodians, args.threshold, args.cost.stretching())?,
+    )
+}
+
+pub fn lay_out(args: &LayOut) -> Result<ExitCode> {
+    let layout = Layout::of_hosts(&split_sites(&args.sites), args.port)?;
+    let folder = Folder::at(&args.dir)?;
+    folder.lay_out(&layout, args.cost.stretching())?;
+    for (number, place) in layout.boxes.iter().enumerate() {
+        println!("copy {} to {}", folder.home(number).display(), place.host);
+    }
+    println!("run in each copy: hushvault box --config config.toml");
+    println!("then run here:    hushvault found --dir {}", args.dir.display());
+    Ok(ExitCode::SUCCESS)
+}
+
+pub fn split_sites(sites: &[String]) -> Vec<Vec<String>> {
+    sites
+        .iter()
+        .map(|site| site.split(',').filter(|name| !name.is_empty()).map(Into::into).collect())
+        .collect()
+}
+
+fn public_key(text: &str) -> Result<PublicKey> {
+    serde_json::from_value(text.into()).with_context(|| format!("`{text}` is not a public key"))
+}

@@ -1,0 +1,107 @@
+//! A fleet on this machine: `up` and `demo`.
+
+use std::ffi::OsString;
+use std::path::{Path, PathBuf};
+use std::process::{Command, ExitCode};
+
+use anyhow::{Context, Result, bail};
+use hushvault_lab::local::{self, LocalFleet};
+use hushvault_protocol::fleet::Stretching;
+use tokio::signal::unix::{SignalKind, signal};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The fleet's folder. If it already holds a fleet, that one is started again and reopened.
+    #[arg(long)]
+    dir: PathBuf,
+    #[command(flatten)]
+    shape: Shape,
+}
+
+/// What a new local fleet looks like.
+#[derive(clap::Args)]
+pub struct Shape {
+    /// How many sites a new fleet has.
+    #[arg(long, default_value_t = 5)]
+    sites: usize,
+    /// How many boxes each of them has.
+    #[arg(long, default_value_t = 9)]
+    boxes_per_site: usize,
+    /// The round trip to add between sites. A fleet that is started again keeps its own unless told.
+    #[arg(long)]
+    rtt_ms: Option<u64>,
+    #[command(flatten)]
+    cost: Cost,
+}
+
+impl Shape {
+    pub fn options(&self, dir: &Path) -> Result<local::Options> {
+        Ok(local::Options {
+            sites: self.sites,
+            boxes_per_site: self.boxes_per_site,
+            rtt_ms: self.rtt_ms,
+            stretching: self.cost.stretching(),
+            ..local::Options::new(this_program()?, dir)
+        })
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Cost {
+    /// Found the fleet with the least Argon2id cost, for load tests. The boxes' work is the same.
+    #[arg(long)]
+    cheap_stretching: bool,
+}
+
+impl Cost {
+    pub fn stretching(&self) -> Stretching {
+        if self.cheap_stretching { Stretching::CHEAP } else { Stretching::STANDARD }
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Tethered {
+    parent: u32,
+    #[arg(last = true, required = true)]
+    command: Vec<OsString>,
+}
+
+#[tokio::main(flavor = "current_thread")]
+pub async fn run(args: &Args) -> Result<ExitCode> {
+    let options = args.shape.options(&args.dir)?;
+    until_stopped(async {
+        let fleet = LocalFleet::start(&options).await?;
+        let (boxes, file) = (fleet.boxes().len(), fleet.folder().fleet_path());
+        println!("ready: {boxes} boxes are seated. Clients need {}. Ctrl-C stops the fleet.", file.display());
+        std::future::pending().await
+    })
+    .await
+}
+
+#[tokio::main]
+pub async fn demo() -> Result<ExitCode> {
+    until_stopped(hushvault_lab::demo::run(&this_program()?)).await
+}
+
+pub fn tethered(args: &Tethered) -> Result<ExitCode> {
+    let [program, arguments @ ..] = &args.command[..] else { bail!("name a command to run") };
+    let mut command = Command::new(program);
+    command.args(arguments);
+    match local::run_tethered(args.parent, command)? {}
+}
+
+/// SIGINT or SIGTERM drops `work`, and with it any fleet that it holds.
+async fn until_stopped(work: impl Future<Output = Result<()>>) -> Result<ExitCode> {
+    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    tokio::select! {
+        biased;
+        _ = interrupt.recv() => {}
+        _ = terminate.recv() => {}
+        done = work => done?,
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+fn this_program() -> Result<PathBuf> {
+    std::env::current_exe().context("cannot find this program's own file, which the boxes run")
+}

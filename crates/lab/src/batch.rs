@@ -1,0 +1,136 @@
+//! Many people at once: one JSON request a line in, one JSON answer a line out.
+
+use std::io::{self, BufRead, Read, Write};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use hushvault_client::{BackupKey, Client, Options, Outcome, Password};
+use hushvault_protocol::AccountId;
+use serde::Deserialize;
+use serde_json::Value;
+use tokio::runtime::Handle;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use zeroize::Zeroizing;
+
+use crate::folder::{AccountService, Folder};
+use crate::machine;
+
+/// A waiting call is small. The client library bounds how many of them hold Argon2id's memory.
+const MOST_CALLS: u64 = 4096;
+/// A call that fails over has this many connections open.
+const FILES_PER_CALL: u64 = 4;
+const LONGEST_LINE: u64 = 64 << 10;
+
+#[derive(Deserialize)]
+struct Request {
+    op: Op,
+    account: String,
+    password: Option<String>,
+    key: Option<BackupKey>,
+    site: Option<usize>,
+    #[serde(rename = "box")]
+    only_box: Option<usize>,
+    deadline_ms: Option<u64>,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum Op {
+    Enroll,
+    Recover,
+    Status,
+}
+
+/// An answer keeps its call's turn until it is printed, so a slow reader slows the intake.
+type Answer = (Value, OwnedSemaphorePermit);
+
+pub struct Batch {
+    client: Client,
+    accounts: AccountService,
+}
+
+impl Batch {
+    pub fn new(folder: &Folder) -> Result<Self> {
+        Ok(Self { client: folder.client()?, accounts: folder.account_service()? })
+    }
+
+    /// Blocks until the input has ended and every line has its answer. The calls run on `runtime`.
+    pub fn run(self, runtime: Handle, input: impl Read + Send + 'static, output: impl Write) -> Result<()> {
+        let (answer, answers) = mpsc::unbounded_channel();
+        let intake = std::thread::spawn(move || Arc::new(self).take_in(&runtime, input, &answer));
+        print(answers, output).context("cannot print the answers")?;
+        intake.join().expect("the intake does not panic").context("cannot read the requests")
+    }
+
+    fn take_in(
+        self: Arc<Self>,
+        runtime: &Handle,
+        input: impl Read,
+        answers: &mpsc::UnboundedSender<Answer>,
+    ) -> Result<()> {
+        let calls = (machine::most_open_files() / (FILES_PER_CALL + 1)).clamp(1, MOST_CALLS);
+        let turns = Arc::new(Semaphore::new(calls as usize));
+        let mut input = io::BufReader::new(input);
+        while let Some(line) = next_line(&mut input)? {
+            if line.trim_ascii().is_empty() {
+                continue;
+            }
+            let turn = runtime.block_on(turns.clone().acquire_owned())?;
+            let (batch, answers) = (self.clone(), answers.clone());
+            runtime.spawn(async move { answers.send((batch.answer(&line).await, turn)) });
+        }
+        Ok(())
+    }
+
+    /// The answer carries the line's `id`, or null if it has none that can be read.
+    pub async fn answer(&self, line: &[u8]) -> Value {
+        let json = serde_json::from_slice::<Value>(line);
+        let id = json.as_ref().map_or(Value::Null, |json| json["id"].clone());
+        let outcome = async { self.call(serde_json::from_value(json?)?).await }.await;
+        let mut answer =
+            outcome.unwrap_or_else(|error| Outcome::Invalid { reason: error.to_string() }).to_json();
+        answer["id"] = id;
+        answer
+    }
+
+    async fn call(&self, request: Request) -> Result<Outcome> {
+        let token = self.accounts.token(&AccountId::new(request.account)?);
+        let usual = Options::default();
+        let options = Options {
+            site: request.site.unwrap_or(usual.site),
+            only_box: request.only_box,
+            deadline: request.deadline_ms.map_or(usual.deadline, Duration::from_millis),
+            ..usual
+        };
+        let typed = request.password.map(Zeroizing::new);
+        let password =
+            || typed.as_ref().map(|typed| Password::new(typed)).context("this op needs a `password`");
+        Ok(match request.op {
+            Op::Enroll => {
+                let key = request.key.context("`enroll` needs a `key` of 64 hex digits")?;
+                self.client.enroll(&token, password()?, &key, &options).await
+            }
+            Op::Recover => self.client.recover(&token, password()?, &options).await,
+            Op::Status => self.client.status(&token, &options).await,
+        })
+    }
+}
+
+/// Of an overlong line only the start is kept, which is then no valid JSON.
+fn next_line(input: &mut impl BufRead) -> io::Result<Option<Zeroizing<Vec<u8>>>> {
+    let mut line = Zeroizing::new(Vec::with_capacity(256));
+    let length = input.take(LONGEST_LINE).read_until(b'\n', &mut line)?;
+    if length as u64 == LONGEST_LINE && !line.ends_with(b"\n") {
+        input.skip_until(b'\n')?;
+    }
+    Ok((length > 0).then_some(line))
+}
+
+fn print(mut answers: mpsc::UnboundedReceiver<Answer>, mut output: impl Write) -> io::Result<()> {
+    while let Some((answer, _turn)) = answers.blocking_recv() {
+        output.write_all(format!("{answer}\n").as_bytes())?;
+        output.flush()?;
+    }
+    Ok(())
+}

@@ -1,0 +1,72 @@
+//! Founding: the first box makes the fleet's secrets, and the founder learns which root to pin.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use futures_util::TryFutureExt;
+use hushvault_box::admin::SignedFleet;
+use hushvault_core::charter::{Charter, PublicKey, SeatHolder};
+use hushvault_protocol::GUESSES;
+use hushvault_protocol::fleet::{FleetFile, Stretching};
+
+use crate::admin::{Admin, AdminError};
+
+const PATIENCE: Duration = Duration::from_secs(60);
+
+/// A charter for the chips of each site.
+pub fn charter(
+    sites: &[Vec<PublicKey>],
+    custodians: Vec<PublicKey>,
+    threshold: u8,
+    stretching: Stretching,
+) -> Result<Charter> {
+    ensure!(sites.len() <= 255, "a fleet can have at most 255 sites");
+    let holders = sites
+        .iter()
+        .zip(0..)
+        .flat_map(|(chips, site)| chips.iter().map(move |&chip| SeatHolder { site, chip }));
+    let seats = holders.collect();
+    let charter = Charter {
+        seats,
+        custodians,
+        threshold,
+        guesses: GUESSES,
+        stretching,
+        block_facts: Charter::BLOCK_FACTS,
+    };
+    charter.validate()?;
+    Ok(charter)
+}
+
+/// Founds the fleet in the box of seat 0, from which the others fetch their membership. Repeating it is
+/// harmless. `sites` are the addresses that clients will use.
+pub async fn found(charter: &Charter, first: &Admin, sites: Vec<Vec<String>>) -> Result<FleetFile> {
+    charter.validate()?;
+    let listed = sites.iter().enumerate().flat_map(|(site, boxes)| boxes.iter().map(move |_| site));
+    let seated = charter.seats.iter().map(|seat| usize::from(seat.site));
+    ensure!(listed.eq(seated), "give one client address for each seat of the charter, site by site");
+
+    let signed =
+        ask(charter, first).await.with_context(|| format!("the box at {} founded no fleet", first.0))?;
+    let fleet = signed.verify(&charter.seats[0].chip)?;
+    ensure!(
+        fleet.charter == *charter,
+        "the box belongs to a fleet with another charter; do not pin its root"
+    );
+    Ok(FleetFile { fleet: fleet.id, root: fleet.root_certificate, stretching: charter.stretching, sites })
+}
+
+async fn ask(charter: &Charter, first: &Admin) -> Result<SignedFleet, AdminError> {
+    let deadline = Instant::now() + PATIENCE;
+    loop {
+        let answer = first.found(charter).and_then(|()| first.fleet()).await;
+        match answer {
+            Err(AdminError::Down(_) | AdminError::Silent | AdminError::Starting(_))
+                if Instant::now() < deadline =>
+            {
+                tokio::time::sleep(Duration::from_millis(50)).await;
+            }
+            answer => return answer,
+        }
+    }
+}

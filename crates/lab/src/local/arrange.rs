@@ -1,0 +1,97 @@
+//! Fits a folder's fleet to this machine: its ports, its cores and, if asked for, the relay.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Result, ensure};
+use hushvault_box::Config;
+use hushvault_protocol::fleet::Stretching;
+
+use super::ports::Lease;
+use super::relay::Relay;
+use crate::folder::{Folder, Layout, Place};
+use crate::machine;
+
+/// A folder that already holds a fleet keeps its boxes and its stretching, whatever these say.
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// The `hushvault` binary.
+    pub program: PathBuf,
+    pub dir: PathBuf,
+    pub sites: usize,
+    pub boxes_per_site: usize,
+    /// The round trip between sites. `None` keeps the folder's, which starts at 0.
+    pub rtt_ms: Option<u64>,
+    pub stretching: Stretching,
+    /// Sends the traffic between boxes through a relay, so that `cut` works. It costs CPU.
+    pub cuttable: bool,
+}
+
+impl Options {
+    /// Five sites of nine, as in earnest.
+    pub fn new(program: impl AsRef<Path>, dir: impl AsRef<Path>) -> Self {
+        Self {
+            program: program.as_ref().into(),
+            dir: dir.as_ref().into(),
+            sites: 5,
+            boxes_per_site: 9,
+            rtt_ms: None,
+            stretching: Stretching::STANDARD,
+            cuttable: false,
+        }
+    }
+
+    fn fresh_layout(&self) -> Result<Layout> {
+        let boxes = self.sites.saturating_mul(self.boxes_per_site);
+        ensure!((1..=255).contains(&boxes), "a fleet needs 1 to 255 boxes, not {boxes}");
+        let place = |number| Place { site: number / self.boxes_per_site, host: "127.0.0.1".into(), port: 0 };
+        Ok(Layout { rtt_ms: 0, boxes: (0..boxes).map(place).collect() })
+    }
+}
+
+pub struct Arrangement {
+    pub layout: Layout,
+    pub relay: Option<Relay>,
+    _leases: Vec<Lease>,
+}
+
+impl Arrangement {
+    pub fn make(folder: &Folder, options: &Options) -> Result<Self> {
+        let mut layout = if folder.is_laid_out() { folder.layout()? } else { options.fresh_layout()? };
+        ensure!(
+            layout.boxes.iter().all(Place::is_local),
+            "this folder's boxes belong on other machines; start them there"
+        );
+        layout.rtt_ms = options.rtt_ms.unwrap_or(layout.rtt_ms);
+        ensure!(layout.rtt_ms <= 2000, "the round trip can be at most 2000 ms");
+        let leases = layout.boxes.iter().map(|place| Lease::take(place.port)).collect::<Result<Vec<_>>>()?;
+        layout.boxes.iter_mut().zip(&leases).for_each(|(place, lease)| place.port = lease.port);
+        if !folder.is_laid_out() {
+            folder.lay_out(&layout, options.stretching)?;
+        }
+        folder.write_layout(&layout)?;
+
+        let boxes = layout.boxes.len();
+        let relay =
+            options.cuttable.then(|| Relay::start(boxes, machine::cores().div_ceil(8))).transpose()?;
+        for number in 0..boxes {
+            let mut config = share_cores(layout.config(number), boxes.div_ceil(machine::cores()));
+            if let Some(relay) = &relay {
+                // Of two boxes, the one in the lower seat dials.
+                for (peer, address) in config.peers.iter_mut().enumerate().skip(number + 1) {
+                    *address = relay.link([number, peer], address.clone())?.to_string();
+                }
+            }
+            folder.write_config(number, &config)?;
+        }
+        Ok(Self { layout, relay, _leases: leases })
+    }
+}
+
+/// CPU follows packets, so boxes that crowd a core send fewer and fuller ones.
+fn share_cores(config: Config, boxes_per_core: usize) -> Config {
+    match boxes_per_core {
+        0..=2 => config,
+        3..=8 => Config { workers: Some(1), batch_ms: Some(10), ..config },
+        _ => Config { workers: Some(1), batch_ms: Some(25), tick_ms: Some(40), ..config },
+    }
+}

@@ -1,0 +1,39 @@
+//! Copies of a box's disk, as an operator could make them.
+
+use std::path::Path;
+use std::{fs, io};
+
+use tempfile::TempDir;
+
+/// A disk as it once was. It is deleted when dropped.
+pub struct Image(TempDir);
+
+impl Image {
+    /// Of a running box it is no consistent moment, and need not be: no disk is believed.
+    pub(super) fn take(disk: &Path, kept_in: &Path) -> io::Result<Self> {
+        let copy = TempDir::with_prefix_in("image-", kept_in)?;
+        copy_files(disk, copy.path())?;
+        Ok(Self(copy))
+    }
+
+    pub(super) fn write_to(&self, disk: &Path) -> io::Result<()> {
+        empty(disk)?;
+        copy_files(self.0.path(), disk)
+    }
+}
+
+pub(super) fn empty(disk: &Path) -> io::Result<()> {
+    unless_gone(fs::remove_dir_all(disk))?;
+    fs::create_dir(disk)
+}
+
+fn copy_files(from: &Path, to: &Path) -> io::Result<()> {
+    fs::read_dir(from)?.try_for_each(|file| {
+        let name = file?.file_name();
+        unless_gone(fs::copy(from.join(&name), to.join(&name)).map(drop))
+    })
+}
+
+fn unless_gone(result: io::Result<()>) -> io::Result<()> {
+    result.or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
+}
