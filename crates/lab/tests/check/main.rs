@@ -1,0 +1,6 @@
+//! Shows that the history checker passes what it should, and that it can fail.
+
+mod by_hand;
+mod files;
+mod model;
+mod random;
