@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use hushvault_core::charter::PublicKey;
+use hushvault_core::keys::Keys;
 use hushvault_protocol::secret_bytes;
 use rcgen::{
     BasicConstraints, Certificate, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose,
@@ -19,6 +20,9 @@ secret_bytes! {
 
 /// What precedes the seed in an Ed25519 private key (RFC 8410, section 7).
 const PKCS8_PREFIX: [u8; 16] = [0x30, 0x2e, 2, 1, 0, 0x30, 5, 6, 3, 0x2b, 0x65, 0x70, 4, 0x22, 4, 0x20];
+
+/// What precedes the key in an Ed25519 `SubjectPublicKeyInfo` (RFC 8410, section 4).
+const SPKI_PREFIX: [u8; 12] = [0x30, 0x2a, 0x30, 5, 6, 3, 0x2b, 0x65, 0x70, 3, 0x21, 0];
 
 const SOUND: &str = "any 32 bytes are an Ed25519 key, and the names are our own constants";
 
@@ -54,6 +58,15 @@ impl Authority {
         Self { key, params }
     }
 
+    /// The root that clients pin.
+    pub fn of_fleet(keys: &Keys) -> Self {
+        Self::new(SigningKey::new(*keys.root_seed()), "Hushvault fleet root")
+    }
+
+    pub fn public(&self) -> PublicKey {
+        self.key.public()
+    }
+
     pub fn certificate(&self) -> Certificate {
         self.params.self_signed(&*self.key.pair()).expect(SOUND)
     }
@@ -73,6 +86,17 @@ impl Authority {
         let root = self.key.pair();
         params.signed_by(&*key.pair(), &Issuer::from_params(&self.params, &*root)).expect(SOUND).into()
     }
+}
+
+pub fn ed25519_key(spki: &[u8]) -> Option<PublicKey> {
+    spki.strip_prefix(&SPKI_PREFIX)?.try_into().ok().map(PublicKey)
+}
+
+/// Every connection shows a certificate and makes fresh keys. With no tickets there is no 0-RTT to replay.
+pub fn forbid_resumption(config: &mut rustls::ServerConfig) {
+    config.session_storage = std::sync::Arc::new(rustls::server::NoServerSessionStorage {});
+    config.send_tls13_tickets = 0;
+    config.max_early_data_size = 0;
 }
 
 /// For certificates that must not depend on a clock.

@@ -129,6 +129,10 @@ impl FileChip {
         self.file.sync_data()
     }
 
+    pub(crate) fn device(&self) -> &Device {
+        &self.device
+    }
+
     pub fn membership(&self) -> Option<&Membership> {
         self.membership.as_ref()
     }

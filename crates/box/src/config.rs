@@ -3,7 +3,9 @@
 use std::io;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
+use hushvault_core::Pace;
 use serde::{Deserialize, Serialize};
 
 /// `docs/configuration.md` describes each field.
@@ -60,6 +62,19 @@ impl Config {
 
     pub fn to_toml(&self) -> Result<String, toml::ser::Error> {
         toml::to_string(self)
+    }
+
+    pub(crate) fn pace(&self) -> Pace {
+        let usual = Pace::default();
+        Pace {
+            tick: self.tick_ms.map_or(usual.tick, Duration::from_millis),
+            batch: self.batch_ms.map_or(usual.batch, Duration::from_millis),
+            ..usual
+        }
+    }
+
+    pub(crate) fn workers(&self) -> usize {
+        self.workers.unwrap_or_else(|| std::thread::available_parallelism().map_or(1, usize::from))
     }
 
     fn validate(&self) -> Result<(), String> {

@@ -4,6 +4,7 @@ mod ceremony;
 mod check;
 mod make;
 mod many;
+mod run_box;
 mod up;
 
 use std::process::ExitCode;
@@ -20,6 +21,8 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Run one box in the foreground.
+    Box(run_box::Args),
     /// Start a fleet on this machine and tell the story of one account.
     Demo,
     /// Run a fleet on this machine, one process for each box.
@@ -46,6 +49,7 @@ enum Command {
 
 fn run(command: Command) -> anyhow::Result<ExitCode> {
     match command {
+        Command::Box(args) => run_box::run(&args),
         Command::Demo => up::demo(),
         Command::Up(args) => up::run(&args),
         Command::Token(args) => many::token(args),

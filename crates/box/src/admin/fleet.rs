@@ -1,9 +1,13 @@
 //! A box's signed word on which fleet it belongs to.
 
 use hushvault_core::charter::{Charter, PublicKey, Signature};
-use hushvault_core::keys::fleet_id;
+use hushvault_core::hardware::Chip;
+use hushvault_core::keys::{Keys, fleet_id};
 use hushvault_protocol::FleetId;
 use serde::{Deserialize, Serialize};
+
+use crate::FileChip;
+use crate::certificates::Authority;
 
 /// All that is public about a fleet. Every box of the fleet reports the same.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,6 +39,17 @@ impl Fleet {
 }
 
 impl SignedFleet {
+    pub(crate) fn new(keys: &Keys, charter: &Charter, chip: &FileChip) -> Self {
+        let root = Authority::of_fleet(keys);
+        let fleet = Fleet {
+            id: keys.fleet(),
+            root_key: root.public(),
+            root_certificate: root.certificate().pem(),
+            charter: charter.clone(),
+        };
+        Self { signature: chip.sign(&fleet.digest()), chip: chip.device().key.public(), fleet }
+    }
+
     /// `chip` must be known beforehand: read from the chip itself, or from the founder's own charter.
     pub fn verify(self, chip: &PublicKey) -> Result<Fleet, ForgedFleet> {
         let Self { fleet, signature, .. } = self;

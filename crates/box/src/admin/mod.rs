@@ -5,12 +5,13 @@
 //! | `GET /ready` | | 200 while the box is seated and in touch with a majority, else 503 |
 //! | `GET /metrics` | | Prometheus text |
 //! | `GET /status` | | the core's `Status`; 503 while the box is unfounded or loading |
-//! | `POST /found` | a `Charter` | 200 if the box now belongs to a fleet with that charter, else 400 or 409 |
+//! | `POST /found` | a `Charter` | a [`SignedFleet`] if the box now belongs to a fleet with that charter, else 400 or 409 |
 //! | `GET /fleet` | | a [`SignedFleet`]; 503 while the box is unfounded |
 //! | `POST /order` | a `SignedOrder` | 200 if the vault took it, 400 if not, 503 while unfounded or loading |
 //!
 //! Bodies are JSON. Every answer other than a 200 is one line of plain text that says why.
 
 mod fleet;
+pub(crate) mod server;
 
 pub use fleet::{Fleet, ForgedFleet, SignedFleet};

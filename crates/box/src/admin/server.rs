@@ -1,0 +1,169 @@
+//! Answers the admin API's calls.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use hushvault_core::Status;
+use hushvault_core::charter::{Charter, PublicKey};
+use hushvault_core::order::SignedOrder;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::SetOnce;
+
+use super::SignedFleet;
+use crate::driver::{Input, VaultHandle};
+use crate::http::{BadRequest, Connection, Request};
+use crate::lobby::{Guest, Lobby};
+use crate::metrics::Metrics;
+
+pub const CONNECTIONS: usize = 64;
+const PATIENCE: Duration = Duration::from_secs(10);
+/// Room for a charter of 255 seats.
+const MAX_REQUEST: usize = 64 << 10;
+
+const TEXT: &str = "text/plain; charset=utf-8";
+const BAD_REQUEST: &str = "400 Bad Request";
+const CONFLICT: &str = "409 Conflict";
+const UNAVAILABLE: &str = "503 Service Unavailable";
+
+/// What the admin API can see of a box. The three cells fill in order as the box comes up.
+pub struct Admin {
+    pub chip: PublicKey,
+    /// How many peers the config lists.
+    pub peers: usize,
+    pub metrics: Arc<Metrics>,
+    /// The charter that this box has been asked to found a fleet on.
+    pub founding: SetOnce<Charter>,
+    pub fleet: SetOnce<SignedFleet>,
+    pub vault: Arc<SetOnce<VaultHandle>>,
+}
+
+enum Call {
+    Ready,
+    Metrics,
+    Status,
+    Found(Charter),
+    Fleet,
+    Order(Box<SignedOrder>),
+}
+
+/// A content type and a body.
+type Page = (&'static str, String);
+
+/// An HTTP status and the reason for it.
+struct Problem(&'static str, String);
+
+impl Admin {
+    pub async fn run(self: Arc<Self>, listener: TcpListener) {
+        Lobby::run(listener, CONNECTIONS, PATIENCE, move |tcp, guest| self.clone().serve(tcp, guest)).await;
+    }
+
+    async fn serve(self: Arc<Self>, tcp: TcpStream, guest: Guest) {
+        let mut connection = Connection::new(tcp, MAX_REQUEST);
+        while let Some(Some(call)) = guest.wait(connection.next(decode)).await {
+            match async { self.answer(call?).await }.await {
+                Ok((content_type, body)) => connection.respond("200 OK", content_type, body.as_bytes()),
+                Err(Problem(status, why)) => connection.respond(status, TEXT, format!("{why}\n").as_bytes()),
+            }
+        }
+    }
+
+    async fn answer(&self, call: Call) -> Result<Page, Problem> {
+        match call {
+            Call::Ready => readiness(self.status().await?),
+            Call::Metrics => {
+                Ok(("text/plain; version=0.0.4", self.metrics.render(self.status().await.ok().as_ref())))
+            }
+            Call::Status => Ok(json(&self.status().await?)),
+            Call::Found(charter) => self.found(charter).await,
+            Call::Fleet => self.fleet.get().map(json).ok_or_else(|| self.not_running()),
+            Call::Order(order) => {
+                let taken = self.vault()?.call(|reply| Input::Order(order, reply)).await;
+                taken
+                    .ok_or_else(|| self.not_running())?
+                    .map_err(|error| Problem(BAD_REQUEST, error.to_string()))?;
+                Ok((TEXT, "taken; /status shows what comes of it\n".into()))
+            }
+        }
+    }
+
+    async fn found(&self, charter: Charter) -> Result<Page, Problem> {
+        charter.validate().map_err(|error| Problem(BAD_REQUEST, error.to_string()))?;
+        if !self.fleet.initialized() {
+            // One founder for each charter, or two calls would make two fleets that share their chips.
+            if charter.seat_of(&self.chip) != Some(0) {
+                return Err(Problem(
+                    BAD_REQUEST,
+                    "only the box in seat 0 of a charter founds its fleet".into(),
+                ));
+            }
+            if charter.seats.len() != self.peers {
+                let why = format!(
+                    "the charter has {} seats, but the config {} peers",
+                    charter.seats.len(),
+                    self.peers
+                );
+                return Err(Problem(BAD_REQUEST, why));
+            }
+            self.founding.set(charter.clone()).ok();
+        }
+        let signed = self.fleet.wait().await;
+        if signed.fleet.charter != charter {
+            return Err(Problem(
+                CONFLICT,
+                "this box belongs to a fleet with another charter, for good".into(),
+            ));
+        }
+        Ok(json(signed))
+    }
+
+    async fn status(&self) -> Result<Status, Problem> {
+        self.vault()?.call(Input::Status).await.ok_or_else(|| self.not_running())
+    }
+
+    fn vault(&self) -> Result<&VaultHandle, Problem> {
+        self.vault.get().ok_or_else(|| self.not_running())
+    }
+
+    fn not_running(&self) -> Problem {
+        let why = match self.fleet.get() {
+            Some(_) => "loading: this box is still reading its disk",
+            None => "unfounded: this box belongs to no fleet yet",
+        };
+        Problem(UNAVAILABLE, why.into())
+    }
+}
+
+fn decode(request: Result<Request, BadRequest>) -> Result<Call, Problem> {
+    let request = request.map_err(|bad| Problem(bad.status(), bad.to_string()))?;
+    match (request.method, request.path) {
+        ("GET", "/ready") => Ok(Call::Ready),
+        ("GET", "/metrics") => Ok(Call::Metrics),
+        ("GET", "/status") => Ok(Call::Status),
+        ("POST", "/found") => body(&request).map(Call::Found),
+        ("GET", "/fleet") => Ok(Call::Fleet),
+        ("POST", "/order") => body(&request).map(Call::Order),
+        _ => Err(Problem(
+            "404 Not Found",
+            "try GET /ready, /metrics, /status, /fleet or POST /found, /order".into(),
+        )),
+    }
+}
+
+fn body<T: DeserializeOwned>(request: &Request) -> Result<T, Problem> {
+    serde_json::from_slice(request.body)
+        .map_err(|error| Problem(BAD_REQUEST, format!("bad JSON body: {error}")))
+}
+
+fn readiness(status: Status) -> Result<Page, Problem> {
+    match status.halted {
+        Some(why) => Err(Problem(UNAVAILABLE, format!("halted: {why}"))),
+        None if status.ready => Ok((TEXT, "ready\n".into())),
+        None => Err(Problem(UNAVAILABLE, "not seated, or not in touch with a majority; see /status".into())),
+    }
+}
+
+fn json(value: &impl Serialize) -> Page {
+    ("application/json", serde_json::to_string(value).expect("our own types always serialize"))
+}

@@ -1,0 +1,211 @@
+//! A box's life: take the chip, belong to a fleet, read the disk, then serve until told to stop.
+
+use std::io;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::thread;
+use std::time::Duration;
+
+use hushvault_core::keys::{Keys, Membership, Seed};
+use hushvault_core::{Journal, LOGS, Ledger, Shelf, Start, Vault};
+use tokio::net::TcpListener;
+use tokio::runtime::{Builder, Runtime};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::{SetOnce, oneshot};
+
+use crate::admin::SignedFleet;
+use crate::admin::server::{self, Admin};
+use crate::clients::{Clients, TokenFile};
+use crate::driver::Driver;
+use crate::metrics::Metrics;
+use crate::peers::{self, ChipTls, Member, Peers};
+use crate::sockets::Port;
+use crate::{ChipError, Config, FileChip, FileDisk, process, random};
+
+const CHIP_PATIENCE: Duration = Duration::from_secs(5);
+/// Ports close a moment after the chip is free, when a predecessor is still dying.
+const PORT_PATIENCE: Duration = Duration::from_secs(2);
+/// File descriptors kept for the disk and the runtimes.
+const OWN_FILES: usize = 160;
+/// Bounds the memory of idle clients where the limit on open files does not.
+const MAX_CLIENTS: usize = 32_768;
+const MIN_CLIENTS: usize = 64;
+
+#[derive(Debug, thiserror::Error)]
+pub enum BoxError {
+    #[error(transparent)]
+    Chip(#[from] ChipError),
+    #[error("the chip's certificate is not usable: {0}")]
+    Certificate(#[from] rustls::Error),
+    #[error("the chip holds no seat in its own fleet's charter")]
+    NoSeat,
+    #[error(
+        "the config lists {peers} peers, but the fleet has {seats} seats; list one address for each seat"
+    )]
+    Peers { peers: usize, seats: usize },
+    #[error("cannot listen on {0}: {1}")]
+    Listen(SocketAddr, io::Error),
+    #[error("cannot use the disk {0}: {1}")]
+    Disk(PathBuf, io::Error),
+    #[error("cannot use the token keys {0}: {1}")]
+    TokenKeys(PathBuf, String),
+    #[error("the limit of {0} open files is too low; raise it with `ulimit -n`")]
+    FileLimit(usize),
+    #[error("the operating system refused something that a box needs")]
+    System(#[from] io::Error),
+}
+
+/// Runs a box until SIGTERM or SIGINT. It takes over the process, which must exit when this returns.
+///
+/// There is nothing to flush on the way out: whatever a box has acknowledged is already synced.
+pub fn run(config: Config) -> Result<(), BoxError> {
+    process::harden()?;
+    let (booting, admin_port) = Booting::new(config)?;
+    let admin = booting.admin.clone();
+    one_thread_runtime()?.block_on(async {
+        let (mut terminate, mut interrupt) =
+            (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+        let (fail, failure) = oneshot::channel();
+        thread::Builder::new().name("vault".into()).spawn(move || fail.send(booting.serve()))?;
+        tokio::spawn(admin.run(admin_port.listen()?));
+        tokio::select! {
+            Ok(Err(error)) = failure => return Err(error),
+            _ = terminate.recv() => tracing::info!("stopping on SIGTERM"),
+            _ = interrupt.recv() => tracing::info!("stopping on SIGINT"),
+        }
+        Ok(())
+    })
+}
+
+/// A box whose config has proved sound.
+struct Booting {
+    config: Config,
+    chip: FileChip,
+    disk: FileDisk,
+    tls: ChipTls,
+    tokens: TokenFile,
+    client_port: Port,
+    peer_port: Port,
+    max_clients: usize,
+    admin: Arc<Admin>,
+}
+
+impl Booting {
+    fn new(config: Config) -> Result<(Self, Port), BoxError> {
+        let chip = FileChip::hold(&config.chip, CHIP_PATIENCE)?;
+        let tls = ChipTls::new(chip.device())?;
+        let admin = Admin {
+            chip: tls.chip,
+            peers: config.peers.len(),
+            metrics: Arc::new(Metrics::new()),
+            founding: SetOnce::new(),
+            fleet: SetOnce::new(),
+            vault: Arc::default(),
+        };
+        let bind =
+            |address| Port::bind(address, PORT_PATIENCE).map_err(|error| BoxError::Listen(address, error));
+        let admin_port = bind(config.listen.admin)?;
+        let booting = Self {
+            disk: FileDisk::open(&config.disk).map_err(|error| BoxError::Disk(config.disk.clone(), error))?,
+            tokens: TokenFile::open(&config.token_keys)?,
+            client_port: bind(config.listen.clients)?,
+            peer_port: bind(config.listen.peers)?,
+            max_clients: max_clients(config.peers.len())?,
+            admin: Arc::new(admin),
+            config,
+            chip,
+            tls,
+        };
+        Ok((booting, admin_port))
+    }
+
+    /// The vault's thread.
+    fn serve(self) -> Result<(), BoxError> {
+        let Self { config, mut chip, disk, tls, tokens, client_port, peer_port, max_clients, admin } = self;
+        let runtime = one_thread_runtime()?;
+        let _inside = runtime.enter();
+        let listener = peer_port.listen()?;
+        let member = runtime.block_on(belong(&mut chip, tls, &listener, &config, &admin))?;
+        admin.fleet.set(SignedFleet::new(&member.keys, &member.membership.charter, &chip)).ok();
+
+        // Clients come first, so that they are refused promptly however long the disk takes to read.
+        let metrics = admin.metrics.clone();
+        let clients = Clients::new(
+            member.keys.clone(),
+            tokens,
+            config.disk.clone(),
+            admin.vault.clone(),
+            metrics.clone(),
+        );
+        let _clients = clients.start(client_port, config.workers(), max_clients)?;
+
+        let (driver, vault) = {
+            let Member { keys, membership, seat, .. } = &member;
+            let ledgers = load_ledgers(&disk, keys);
+            let (journal, found) = Journal::open(disk.view(), chip, keys, random());
+            let (charter, pace) = (membership.charter.clone(), config.pace());
+            let start =
+                Start { keys: keys.clone(), charter, seat: *seat, entropy: random(), pace, found, ledgers };
+            Driver::new(
+                Vault::new(start, Duration::ZERO),
+                journal,
+                Shelf::new(disk, keys.clone()),
+                metrics.clone(),
+            )?
+        };
+        tracing::info!(seat = member.seat, fleet = %member.keys.fleet(), "started");
+        admin.vault.set(vault.clone()).ok();
+        let site_delay = Duration::from_millis(config.site_delay_ms);
+        Peers { member, site_delay, vault, metrics }.start(listener, &config.peers);
+        runtime.block_on(driver.run());
+        Ok(())
+    }
+}
+
+/// Returns once the chip belongs to a fleet: it did already, or this box founds one, or a peer lets it in.
+async fn belong(
+    chip: &mut FileChip,
+    tls: ChipTls,
+    listener: &TcpListener,
+    config: &Config,
+    admin: &Admin,
+) -> Result<Member, BoxError> {
+    let membership = match chip.membership() {
+        Some(membership) => membership.clone(),
+        None => {
+            tracing::info!(chip = %tls.chip, "waiting to found a fleet, or to join one that seats this chip");
+            let membership = tokio::select! {
+                // A founder chooses the charter, but never the seed.
+                charter = admin.founding.wait() => Membership { seed: Seed::new(random()), charter: charter.clone() },
+                membership = peers::seek_fleet(&tls, listener, &config.peers) => membership,
+            };
+            chip.join(membership.clone())?;
+            membership
+        }
+    };
+    let (peers, seats) = (config.peers.len(), membership.charter.seats.len());
+    if peers != seats {
+        return Err(BoxError::Peers { peers, seats });
+    }
+    let seat = membership.charter.seat_of(&tls.chip).ok_or(BoxError::NoSeat)?;
+    Ok(Member { keys: Arc::new(Keys::new(&membership)), membership, seat, tls })
+}
+
+fn load_ledgers(disk: &FileDisk, keys: &Keys) -> [Ledger; LOGS] {
+    thread::scope(|scope| {
+        let loading = std::array::from_fn(|log| scope.spawn(move || Ledger::load(disk, keys, log)));
+        loading.map(|thread| thread.join().expect("a panic ends the process"))
+    })
+}
+
+/// Clients get the file descriptors that nothing else can need, so they cannot starve peers or the disk.
+fn max_clients(peers: usize) -> Result<usize, BoxError> {
+    let limit = process::raise_file_limit();
+    let spare = limit.saturating_sub(OWN_FILES + 2 * peers + peers::HANDSHAKES + server::CONNECTIONS);
+    if spare < MIN_CLIENTS { Err(BoxError::FileLimit(limit)) } else { Ok(spare.min(MAX_CLIENTS)) }
+}
+
+fn one_thread_runtime() -> io::Result<Runtime> {
+    Builder::new_current_thread().enable_all().build()
+}

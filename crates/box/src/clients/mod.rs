@@ -1,0 +1,167 @@
+//! Serves clients: TLS, then for each request a token check, admission and the core's `Conversation`.
+
+mod calls;
+mod records;
+pub mod tls;
+mod tokens;
+
+use std::io;
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, SystemTime};
+
+use hushvault_core::keys::Keys;
+use hushvault_core::{Conversation, Request, Step};
+use hushvault_protocol::wire::{MAX_REQUEST, Refusal, Response};
+use tokio::net::TcpStream;
+use tokio::runtime::{Builder, Runtime};
+use tokio::sync::SetOnce;
+use tokio_rustls::TlsAcceptor;
+use zeroize::Zeroizing;
+
+pub use self::tokens::TokenFile;
+
+use self::calls::Reply;
+use self::records::Records;
+use crate::driver::VaultHandle;
+use crate::http::{self, BadRequest, Connection};
+use crate::lobby::{Guest, Lobby};
+use crate::metrics::Metrics;
+use crate::sockets::Port;
+use crate::{lock, process};
+
+/// How long a client may take over its handshake, or from one response to the end of its next request.
+const PATIENCE: Duration = Duration::from_secs(10);
+const UPKEEP: Duration = Duration::from_secs(1);
+const LEAF_RENEWAL: Duration = Duration::from_secs(3600);
+/// Threads for reading records that are not in the page cache.
+const DISK_READERS: usize = 32;
+const JSON: &str = "application/json";
+
+pub struct Clients {
+    keys: Arc<Keys>,
+    /// With the time at which its leaf was made.
+    tls: Mutex<(TlsAcceptor, SystemTime)>,
+    tokens: TokenFile,
+    records: Records,
+    vault: Arc<SetOnce<VaultHandle>>,
+    metrics: Arc<Metrics>,
+}
+
+impl Clients {
+    pub fn new(
+        keys: Arc<Keys>,
+        tokens: TokenFile,
+        disk: PathBuf,
+        vault: Arc<SetOnce<VaultHandle>>,
+        metrics: Arc<Metrics>,
+    ) -> Self {
+        Self { tls: Mutex::new(fresh_tls(&keys)), keys, tokens, records: Records::new(disk), vault, metrics }
+    }
+
+    /// Serves for as long as the returned runtime is kept.
+    pub fn start(self, port: Port, workers: usize, connections: usize) -> io::Result<Runtime> {
+        let runtime = Builder::new_multi_thread()
+            .thread_name("clients")
+            .worker_threads(workers)
+            .max_blocking_threads(DISK_READERS)
+            .on_thread_start(process::lower_thread_priority)
+            .enable_all()
+            .build()?;
+        let listener = {
+            let _inside = runtime.enter();
+            port.listen()?
+        };
+        let clients = Arc::new(self);
+        runtime.spawn(clients.clone().keep_up());
+        runtime.spawn(Lobby::run(listener, connections, PATIENCE, move |tcp, guest| {
+            clients.clone().serve(tcp, guest)
+        }));
+        Ok(runtime)
+    }
+
+    async fn serve(self: Arc<Self>, tcp: TcpStream, guest: Guest) {
+        let handshake = lock(&self.tls).0.accept(tcp);
+        let Some(Ok(stream)) = guest.wait(handshake).await else {
+            self.metrics.handshakes.of("failed").inc();
+            return;
+        };
+        self.metrics.handshakes.of(tls::group(stream.get_ref().1)).inc();
+        let mut connection = Connection::new(stream, MAX_REQUEST);
+        let mut conversation = Conversation::new(self.keys.clone());
+        while let Some(call) = guest.wait(connection.next(|request| self.decode(request))).await {
+            let reply = match call {
+                Some(Ok(request)) => self.converse(&mut conversation, request).await.into(),
+                Some(Err(reply)) => reply,
+                None => return,
+            };
+            self.count(&reply.response);
+            connection.respond(reply.status, JSON, &json(&reply.response));
+        }
+        let too_slow = Response::Invalid { reason: "the request came too slowly; connect again".into() };
+        connection.give_up(JSON, &json(&too_slow)).await;
+    }
+
+    fn decode(&self, request: Result<http::Request, BadRequest>) -> Result<Request, Reply> {
+        let request = request.map_err(|bad| calls::invalid(bad.status(), bad))?;
+        calls::decode(&request, &self.tokens.keys(), &self.keys.fleet())
+    }
+
+    /// Every well-formed request passes here before it costs a curve operation or the vault's time.
+    /// This is the place to choose whom a busy box serves first.
+    fn admit(&self) -> Result<&VaultHandle, Response> {
+        self.vault.get().ok_or(Response::Refused { reason: Refusal::NoMajority, retry_after_ms: 1000 })
+    }
+
+    async fn converse(&self, conversation: &mut Conversation, request: Request) -> Response {
+        let vault = match self.admit() {
+            Ok(vault) => vault,
+            Err(refusal) => return refusal,
+        };
+        let mut step = conversation.request(request, crate::random());
+        loop {
+            step = match step {
+                Step::Reply(response) => return response,
+                Step::Ask(ask) => match vault.ask(ask).await {
+                    Some(answer) => conversation.answered(answer),
+                    None => return Response::Unknown,
+                },
+                Step::Read(locator) => {
+                    conversation.read(self.records.read(&locator).await.as_ref().map_or(&[], |bytes| bytes))
+                }
+            };
+        }
+    }
+
+    fn count(&self, response: &Response) {
+        self.metrics.responses.of(calls::describe(response).0).inc();
+        if let Response::Refused { reason, .. } = response {
+            self.metrics.refusals.of(calls::refusal_name(*reason)).inc();
+        }
+    }
+
+    async fn keep_up(self: Arc<Self>) {
+        loop {
+            tokio::time::sleep(UPKEEP).await;
+            self.tokens.reload();
+            self.records.close_files();
+            // An error means that the clock was set back, which also calls for a new leaf.
+            let age = lock(&self.tls).1.elapsed();
+            if age.map_or(true, |age| age >= LEAF_RENEWAL) {
+                *lock(&self.tls) = fresh_tls(&self.keys);
+            }
+        }
+    }
+}
+
+fn fresh_tls(keys: &Keys) -> (TlsAcceptor, SystemTime) {
+    let now = SystemTime::now();
+    (tls::client_facing_tls(keys, now).into(), now)
+}
+
+fn json(response: &Response) -> Zeroizing<Vec<u8>> {
+    // Room for the longest response that holds a secret, so that no copy is left behind by growing.
+    let mut body = Zeroizing::new(Vec::with_capacity(320));
+    serde_json::to_writer(&mut *body, response).expect("our own types always serialize");
+    body
+}

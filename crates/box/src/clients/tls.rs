@@ -1,0 +1,42 @@
+//! The TLS that clients see. It ends here, inside the box.
+
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use hushvault_core::keys::Keys;
+use hushvault_protocol::wire::SERVER_NAME;
+use rustls::crypto::{CryptoProvider, aws_lc_rs};
+use rustls::{NamedGroup, ServerConfig};
+
+use crate::certificates::{Authority, SigningKey, forbid_resumption};
+
+/// A leaf is valid for this long on either side of its making, since phones' clocks err both ways.
+const LEAF_REACH: Duration = Duration::from_secs(2 * 24 * 3600);
+
+/// TLS settings with a fresh leaf under the fleet's root.
+pub fn client_facing_tls(keys: &Keys, now: SystemTime) -> Arc<ServerConfig> {
+    let key = SigningKey::generate();
+    let leaf = Authority::of_fleet(keys).certify(
+        &key,
+        SERVER_NAME,
+        (now - LEAF_REACH).into()..(now + LEAF_REACH).into(),
+    );
+    let kx_groups = vec![aws_lc_rs::kx_group::X25519MLKEM768, aws_lc_rs::kx_group::X25519];
+    let provider = CryptoProvider { kx_groups, ..aws_lc_rs::default_provider() };
+    let mut config = ServerConfig::builder_with_provider(provider.into())
+        .with_protocol_versions(&[&rustls::version::TLS13])
+        .and_then(|config| {
+            config.with_no_client_auth().with_single_cert(vec![leaf], key.pkcs8().clone_key().into())
+        })
+        .expect("the provider has TLS 1.3, and the leaf was made for this key");
+    forbid_resumption(&mut config);
+    Arc::new(config)
+}
+
+/// A metric's label for a completed handshake.
+pub fn group(session: &rustls::CommonState) -> &'static str {
+    match session.negotiated_key_exchange_group().map(|group| group.name()) {
+        Some(NamedGroup::X25519MLKEM768) => "x25519mlkem768",
+        _ => "x25519",
+    }
+}

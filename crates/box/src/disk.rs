@@ -1,0 +1,132 @@
+//! The core's `Disk`, on a folder of real files.
+
+use std::collections::HashMap;
+use std::fs::{self, File, OpenOptions};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+
+use hushvault_core::hardware::Disk;
+
+/// Past this many open files, those with nothing to sync are closed.
+const MAX_OPEN: usize = 32;
+
+/// One thread's view of the folder.
+pub struct FileDisk {
+    folder: PathBuf,
+    open: HashMap<String, OpenFile>,
+}
+
+struct OpenFile {
+    file: File,
+    /// Where the furthest of our writes ended.
+    end: u64,
+    unsynced: bool,
+    name_is_durable: bool,
+}
+
+impl FileDisk {
+    /// Creates the folder if it is missing.
+    pub fn open(folder: &Path) -> io::Result<Self> {
+        fs::create_dir_all(folder)?;
+        sync_folder(&folder.join(".."))?;
+        Ok(Self { folder: folder.into(), open: HashMap::new() })
+    }
+
+    /// Another view of the same folder, for another thread.
+    pub fn view(&self) -> Self {
+        Self { folder: self.folder.clone(), open: HashMap::new() }
+    }
+
+    fn for_writing(&mut self, name: &str) -> io::Result<&mut OpenFile> {
+        if !self.open.contains_key(name) {
+            if self.open.len() >= MAX_OPEN {
+                self.open.retain(|_, open| open.unsynced);
+            }
+            let mut options = OpenOptions::new();
+            let file =
+                options.read(true).write(true).create(true).mode(0o600).open(self.folder.join(name))?;
+            self.open.insert(name.into(), OpenFile { file, end: 0, unsynced: false, name_is_durable: false });
+        }
+        self.open.get_mut(name).ok_or_else(|| ErrorKind::NotFound.into())
+    }
+}
+
+impl Disk for FileDisk {
+    fn list(&self) -> io::Result<Vec<String>> {
+        let entries = fs::read_dir(&self.folder)?.collect::<io::Result<Vec<_>>>()?;
+        let files = entries.into_iter().filter(|entry| entry.path().is_file());
+        let mut names: Vec<_> = files.filter_map(|entry| entry.file_name().into_string().ok()).collect();
+        names.sort();
+        Ok(names)
+    }
+
+    fn read(&self, name: &str, offset: u64, len: usize) -> io::Result<Vec<u8>> {
+        match self.open.get(name) {
+            Some(open) => read_up_to(&open.file, offset, len),
+            None => unless_missing(File::open(self.folder.join(name)))?
+                .map_or(Ok(Vec::new()), |file| read_up_to(&file, offset, len)),
+        }
+    }
+
+    fn write(&mut self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        let open = self.for_writing(name)?;
+        open.unsynced = true;
+        open.file.write_all_at(bytes, offset)?;
+        if !bytes.is_empty() {
+            open.end = open.end.max(offset + bytes.len() as u64);
+        }
+        Ok(())
+    }
+
+    fn sync(&mut self, name: &str) -> io::Result<()> {
+        let path = self.folder.join(name);
+        if !self.open.contains_key(name) && !path.try_exists()? {
+            return Ok(());
+        }
+        let open = self.for_writing(name)?;
+        open.file.sync_data()?;
+        open.check_still_at(&path)?;
+        if !open.name_is_durable {
+            sync_folder(path.parent().unwrap_or(&path))?;
+        }
+        (open.unsynced, open.name_is_durable) = (false, true);
+        Ok(())
+    }
+
+    fn remove(&mut self, name: &str) -> io::Result<()> {
+        self.open.remove(name);
+        unless_missing(fs::remove_file(self.folder.join(name))).map(drop)
+    }
+}
+
+impl OpenFile {
+    /// Syncing a file that has lost its name succeeds, yet keeps nothing. We must not acknowledge on that.
+    fn check_still_at(&self, path: &Path) -> io::Result<()> {
+        let ours = self.file.metadata()?;
+        let named = unless_missing(fs::metadata(path))?.map(|named| (named.dev(), named.ino()));
+        if named != Some((ours.dev(), ours.ino())) || ours.len() < self.end {
+            let path = path.display();
+            return Err(io::Error::other(format!("{path} was removed, replaced or cut short while in use")));
+        }
+        Ok(())
+    }
+}
+
+fn read_up_to(file: &File, offset: u64, len: usize) -> io::Result<Vec<u8>> {
+    let there = file.metadata()?.len().saturating_sub(offset);
+    let mut bytes = vec![0; there.min(len as u64) as usize];
+    file.read_exact_at(&mut bytes, offset)?;
+    Ok(bytes)
+}
+
+fn sync_folder(folder: &Path) -> io::Result<()> {
+    File::open(folder)?.sync_all()
+}
+
+fn unless_missing<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        other => other.map(Some),
+    }
+}

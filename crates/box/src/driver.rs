@@ -1,0 +1,192 @@
+//! Drives the core's `Vault`: gathers every event that is ready, polls once, and carries out the effects.
+
+use std::collections::HashMap;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use hushvault_core::order::{OrderError, SignedOrder};
+use hushvault_core::{
+    Answer, Ask, Effect, Event, Journal, JournalJob, Notice, Seat, Shelf, ShelfJob, Status, Ticket, Vault,
+};
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::{Instant, sleep_until};
+
+use crate::metrics::Metrics;
+use crate::peers::Outbox;
+use crate::{FileChip, FileDisk};
+
+/// How many inputs, and how many asks, may wait for the vault. Past that their senders wait.
+const QUEUE: usize = 1024;
+
+/// All that reaches the vault, asks aside.
+pub enum Input {
+    Event(Event),
+    LinkUp(Seat, Outbox),
+    LinkDown(Seat),
+    Status(oneshot::Sender<Status>),
+    Order(Box<SignedOrder>, oneshot::Sender<Result<(), OrderError>>),
+}
+
+type Asked = (Ask, oneshot::Sender<Answer>);
+
+/// How other tasks and threads reach the vault. `None` means that the box is stopping.
+#[derive(Clone)]
+pub struct VaultHandle {
+    inputs: mpsc::Sender<Input>,
+    /// A queue of its own, so that no number of clients can keep a peer's frame waiting.
+    asks: mpsc::Sender<Asked>,
+}
+
+impl VaultHandle {
+    pub async fn tell(&self, input: Input) -> Option<()> {
+        self.inputs.send(input).await.ok()
+    }
+
+    pub async fn ask(&self, ask: Ask) -> Option<Answer> {
+        let (reply, answer) = oneshot::channel();
+        self.asks.send((ask, reply)).await.ok()?;
+        answer.await.ok()
+    }
+
+    pub async fn call<T>(&self, input: impl FnOnce(oneshot::Sender<T>) -> Input) -> Option<T> {
+        let (reply, answer) = oneshot::channel();
+        self.tell(input(reply)).await?;
+        answer.await.ok()
+    }
+
+    /// Starts a thread that runs blocking jobs in order, and tells the vault of each.
+    fn worker<J: Send + 'static>(
+        &self,
+        name: &str,
+        mut run: impl FnMut(J) -> Event + Send + 'static,
+    ) -> io::Result<mpsc::UnboundedSender<J>> {
+        // The core bounds how many jobs it has under way.
+        let (sender, mut jobs) = mpsc::unbounded_channel();
+        let inputs = self.inputs.clone();
+        std::thread::Builder::new().name(name.into()).spawn(move || {
+            while let Some(job) = jobs.blocking_recv() {
+                inputs.blocking_send(Input::Event(run(job))).ok();
+            }
+        })?;
+        Ok(sender)
+    }
+}
+
+pub struct Driver {
+    vault: Vault,
+    /// When the vault's clock read zero.
+    epoch: Instant,
+    inputs: mpsc::Receiver<Input>,
+    asks: mpsc::Receiver<Asked>,
+    journal: mpsc::UnboundedSender<JournalJob>,
+    shelf: mpsc::UnboundedSender<ShelfJob>,
+    links: HashMap<Seat, Outbox>,
+    waiting: HashMap<Ticket, oneshot::Sender<Answer>>,
+    last_ticket: Ticket,
+    metrics: Arc<Metrics>,
+}
+
+impl Driver {
+    /// `vault` must have been made just now, at time zero.
+    pub fn new(
+        vault: Vault,
+        mut journal: Journal<FileDisk, FileChip>,
+        mut shelf: Shelf<FileDisk>,
+        metrics: Arc<Metrics>,
+    ) -> io::Result<(Self, VaultHandle)> {
+        let (input_sender, inputs) = mpsc::channel(QUEUE);
+        let (ask_sender, asks) = mpsc::channel(QUEUE);
+        let handle = VaultHandle { inputs: input_sender, asks: ask_sender };
+        let seconds = metrics.journal_seconds.clone();
+        let journal = handle.worker("journal", move |job| {
+            let started = Instant::now();
+            let done = journal.run(job);
+            seconds.observe(started.elapsed().as_secs_f64());
+            Event::Journal(done)
+        })?;
+        let shelf = handle.worker("shelf", move |job| Event::Shelf(shelf.run(job)))?;
+        let (epoch, links, waiting) = (Instant::now(), HashMap::new(), HashMap::new());
+        Ok((
+            Self { vault, epoch, inputs, asks, journal, shelf, links, waiting, last_ticket: 0, metrics },
+            handle,
+        ))
+    }
+
+    /// Runs for as long as the process does.
+    pub async fn run(mut self) {
+        let (mut inputs, mut asks) = (Vec::new(), Vec::new());
+        let mut alarm = std::pin::pin!(sleep_until(self.epoch));
+        loop {
+            tokio::select! {
+                biased;
+                1.. = self.inputs.recv_many(&mut inputs, QUEUE) => {}
+                1.. = self.asks.recv_many(&mut asks, QUEUE) => {}
+                () = &mut alarm => {}
+            }
+            inputs.extend(std::iter::from_fn(|| self.inputs.try_recv().ok()).take(QUEUE));
+            asks.extend(std::iter::from_fn(|| self.asks.try_recv().ok()).take(QUEUE));
+            let now = self.epoch.elapsed();
+            inputs.drain(..).for_each(|input| self.take(now, input));
+            asks.drain(..).for_each(|asked| self.take_ask(now, asked));
+            let effects = self.vault.poll(now);
+            let polled = Instant::now();
+            effects.into_iter().for_each(|effect| self.carry_out(polled, effect));
+            let wake_at = self.epoch + self.vault.wake_at();
+            if wake_at != alarm.deadline() {
+                alarm.as_mut().reset(wake_at);
+            }
+        }
+    }
+
+    fn take(&mut self, now: Duration, input: Input) {
+        match input {
+            Input::Event(event) => self.vault.handle(now, event),
+            Input::LinkUp(seat, outbox) => {
+                // Dropping an older link's outbox ends that link.
+                self.links.insert(seat, outbox);
+                self.metrics.links.set(self.links.len() as i64);
+                self.vault.handle(now, Event::Linked(seat));
+            }
+            Input::LinkDown(seat) if self.links.get(&seat).is_some_and(Outbox::is_closed) => {
+                self.links.remove(&seat);
+                self.metrics.links.set(self.links.len() as i64);
+                self.vault.handle(now, Event::Unlinked(seat));
+            }
+            // The end of a link that a newer one has replaced.
+            Input::LinkDown(_) => {}
+            Input::Status(reply) => drop(reply.send(self.vault.status(now))),
+            Input::Order(order, reply) => drop(reply.send(self.vault.submit(*order))),
+        }
+    }
+
+    fn take_ask(&mut self, now: Duration, (ask, reply): Asked) {
+        self.last_ticket += 1;
+        self.waiting.insert(self.last_ticket, reply);
+        self.vault.handle(now, Event::Ask { ticket: self.last_ticket, ask });
+    }
+
+    fn carry_out(&mut self, now: Instant, effect: Effect) {
+        match effect {
+            Effect::Send { to, frame } => {
+                if self.links.get(&to).is_some_and(|link| link.post(now, frame).is_err()) {
+                    self.metrics.dropped_frames.inc();
+                }
+            }
+            Effect::Answer { ticket, answer } => drop(self.waiting.remove(&ticket).map(|to| to.send(answer))),
+            Effect::Journal(job) => drop(self.journal.send(job)),
+            Effect::Shelf(job) => drop(self.shelf.send(job)),
+            Effect::Notice(notice) => self.report(&notice),
+        }
+    }
+
+    fn report(&self, notice: &Notice) {
+        let kind = notice.kind();
+        self.metrics.notices.of(kind).inc();
+        if notice.is_trouble() {
+            tracing::warn!(kind, "{notice}");
+        } else {
+            tracing::info!(kind, "{notice}");
+        }
+    }
+}

@@ -1,0 +1,141 @@
+//! A bound on the connections of one port, and on how long each may keep the box waiting.
+//!
+//! A full lobby turns out whoever has kept it waiting longest. Turning newcomers away instead would let
+//! a few thousand silent connections lock everyone else out.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::lock;
+
+/// How long to wait for a place or a file descriptor before looking again.
+const PAUSE: Duration = Duration::from_millis(10);
+
+pub struct Lobby {
+    places: Arc<Semaphore>,
+    patience: Duration,
+    waits: Mutex<Waits>,
+}
+
+#[derive(Default)]
+struct Waits {
+    started: u64,
+    /// Oldest first. Dropping a sender ends its wait.
+    by_age: BTreeMap<u64, (Instant, oneshot::Sender<()>)>,
+}
+
+/// One connection's place in the lobby.
+pub struct Guest {
+    lobby: Arc<Lobby>,
+    _place: OwnedSemaphorePermit,
+}
+
+impl Lobby {
+    /// Serves each connection in a task of its own, for ever.
+    pub async fn run<F>(
+        listener: TcpListener,
+        places: usize,
+        patience: Duration,
+        serve: impl Fn(TcpStream, Guest) -> F,
+    ) where
+        F: Future<Output: Send> + Send + 'static,
+    {
+        let lobby =
+            Arc::new(Self { places: Arc::new(Semaphore::new(places)), patience, waits: Mutex::default() });
+        tokio::spawn(lobby.clone().sweep());
+        loop {
+            match listener.accept().await {
+                Ok((stream, _)) => drop(tokio::spawn(serve(stream, lobby.admit().await))),
+                Err(_) => sleep(PAUSE).await,
+            }
+        }
+    }
+
+    async fn admit(self: &Arc<Self>) -> Guest {
+        let mut place = self.places.clone().try_acquire_owned().ok();
+        loop {
+            if let Some(place) = place {
+                return Guest { lobby: self.clone(), _place: place };
+            }
+            lock(&self.waits).by_age.pop_first();
+            place = timeout(PAUSE, self.places.clone().acquire_owned()).await.ok().and_then(Result::ok);
+        }
+    }
+
+    /// One timer for the whole port costs less than one for each read.
+    async fn sweep(self: Arc<Self>) {
+        loop {
+            sleep(self.patience / 4).await;
+            let by_age = &mut lock(&self.waits).by_age;
+            while by_age.first_key_value().is_some_and(|(_, (since, _))| since.elapsed() >= self.patience) {
+                by_age.pop_first();
+            }
+        }
+    }
+}
+
+impl Guest {
+    /// Waits for the other end to do its part. `None` means that it took too long and must now go.
+    pub async fn wait<T>(&self, their_part: impl Future<Output = T>) -> Option<T> {
+        let (sender, turned_out) = oneshot::channel();
+        let number = {
+            let mut waits = lock(&self.lobby.waits);
+            waits.started += 1;
+            let number = waits.started;
+            waits.by_age.insert(number, (Instant::now(), sender));
+            number
+        };
+        let outcome = tokio::select! {
+            biased;
+            done = their_part => Some(done),
+            _ = turned_out => None,
+        };
+        lock(&self.lobby.waits).by_age.remove(&number);
+        outcome
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+    use super::*;
+
+    async fn echo_server(places: usize, patience: Duration) -> std::net::SocketAddr {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap();
+        tokio::spawn(Lobby::run(listener, places, patience, |mut stream, guest| async move {
+            while let Some(Ok(byte)) = guest.wait(stream.read_u8()).await {
+                stream.write_u8(byte).await.unwrap();
+            }
+        }));
+        address
+    }
+
+    async fn is_served(stream: &mut TcpStream) -> bool {
+        stream.write_u8(7).await.is_ok() && stream.read_u8().await.is_ok()
+    }
+
+    #[tokio::test]
+    async fn a_full_lobby_turns_out_the_idlest_for_a_newcomer() {
+        let address = echo_server(2, Duration::from_secs(3600)).await;
+        let mut busy = TcpStream::connect(address).await.unwrap();
+        let mut idle = TcpStream::connect(address).await.unwrap();
+        assert!(is_served(&mut idle).await);
+        assert!(is_served(&mut busy).await);
+        assert!(is_served(&mut TcpStream::connect(address).await.unwrap()).await);
+        assert!(!is_served(&mut idle).await);
+        assert!(is_served(&mut busy).await);
+    }
+
+    #[tokio::test]
+    async fn a_silent_connection_is_closed() {
+        let mut silent = TcpStream::connect(echo_server(2, Duration::from_millis(40)).await).await.unwrap();
+        assert!(timeout(Duration::from_secs(30), silent.read_u8()).await.unwrap().is_err());
+    }
+}

@@ -1,0 +1,109 @@
+//! What a box counts. Every label comes from a short list of our own, never from a request.
+
+use hushvault_core::{LogStatus, Status};
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::registry::{Metric, Registry};
+
+/// Counters told apart by one label.
+pub struct Counters {
+    label: &'static str,
+    family: Family<[(&'static str, &'static str); 1], Counter>,
+}
+
+impl Counters {
+    pub fn of(&self, value: &'static str) -> Counter {
+        self.family.get_or_create(&[(self.label, value)]).clone()
+    }
+}
+
+pub struct Metrics {
+    registry: Registry,
+    pub responses: Counters,
+    pub refusals: Counters,
+    pub handshakes: Counters,
+    pub notices: Counters,
+    pub peer_bytes: Counters,
+    pub dropped_frames: Counter,
+    pub failed_links: Counter,
+    pub links: Gauge,
+    pub journal_seconds: Histogram,
+}
+
+impl Metrics {
+    pub fn new() -> Self {
+        let mut registry = Registry::with_prefix("hushvault");
+        let r = &mut registry;
+        let by = |r: &mut Registry, name, label, help| Counters { label, family: add(r, name, help) };
+        let journal_seconds = Histogram::new(exponential_buckets(0.000_25, 2.0, 14));
+        r.register(
+            "journal_sync_seconds",
+            "Time to sync a batch and raise the marks",
+            journal_seconds.clone(),
+        );
+        Self {
+            responses: by(r, "responses", "result", "Responses to clients"),
+            refusals: by(r, "refusals", "reason", "Requests that were refused"),
+            handshakes: by(r, "handshakes", "group", "TLS handshakes with clients, by key exchange"),
+            notices: by(r, "notices", "kind", "Events that the vault reported"),
+            peer_bytes: by(r, "peer_sent_bytes", "site", "Bytes sent to boxes in the same or another site"),
+            dropped_frames: add(r, "peer_dropped_frames", "Frames dropped because a link's queue was full"),
+            failed_links: add(
+                r,
+                "peer_failed_handshakes",
+                "Connections to the peer port that were turned down",
+            ),
+            links: add(r, "peer_links", "Authenticated links to other boxes"),
+            journal_seconds,
+            registry,
+        }
+    }
+
+    /// `status` is `None` until the vault runs.
+    pub fn render(&self, status: Option<&Status>) -> String {
+        use prometheus_client::encoding::text::{encode, encode_registry};
+        let mut text = String::new();
+        encode_registry(&mut text, &self.registry)
+            .and_then(|()| encode(&mut text, &gauges(status)))
+            .expect("writing to memory cannot fail");
+        text
+    }
+}
+
+type Reading = fn(&LogStatus) -> i64;
+
+const FOR_EACH_LOG: [(&str, &str, Reading); 9] = [
+    ("log_leader", "The leader's seat, or -1", |log| log.leader.map_or(-1, i64::from)),
+    ("log_seated", "Whether this box has a vote", |log| log.seated.into()),
+    ("log_term", "The Raft term, whose upper half is the era", |log| log.term as i64),
+    ("log_committed", "The last committed index", |log| log.committed as i64),
+    ("log_applied", "The last applied index", |log| log.applied as i64),
+    ("log_missing_records", "Records still to be fetched", |log| log.missing_records as i64),
+    ("log_enrollments", "Enrollments since founding", |log| log.enrollments as i64),
+    ("log_wrong_guesses", "Wrong guesses since founding", |log| log.wrong_guesses as i64),
+    ("log_lockouts", "Accounts locked since founding", |log| log.lockouts as i64),
+];
+
+fn gauges(status: Option<&Status>) -> Registry {
+    let mut registry = Registry::with_prefix("hushvault");
+    let mut gauge = |name, help, value: i64| add::<Gauge>(&mut registry, name, help).set(value);
+    gauge("ready", "Seated and in touch with a majority", status.is_some_and(|status| status.ready).into());
+    let Some(status) = status else { return registry };
+    gauge("halted", "The disk or chip has failed", status.halted.is_some().into());
+    gauge("era", "The era that this box is in", status.era.into());
+    for (name, help, read) in FOR_EACH_LOG {
+        let family: Family<[(&str, usize); 1], Gauge> = add(&mut registry, name, help);
+        for (number, log) in status.logs.iter().enumerate() {
+            family.get_or_create(&[("log", number)]).set(read(log));
+        }
+    }
+    registry
+}
+
+fn add<M: Metric + Clone + Default>(registry: &mut Registry, name: &str, help: &str) -> M {
+    let metric = M::default();
+    registry.register(name, help, metric.clone());
+    metric
+}

@@ -1,0 +1,178 @@
+//! One authenticated link. A frame is a 32-bit length and that many bytes; an empty one is a ping.
+
+use std::convert::Infallible;
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use hushvault_core::MAX_FRAME;
+use prometheus_client::metrics::counter::Counter;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::time::{Instant, sleep_until, timeout};
+
+const PING_AFTER: Duration = Duration::from_secs(1);
+
+/// TCP would retry a dead path for minutes, and ever more slowly.
+const SILENCE: Duration = Duration::from_secs(3);
+
+const QUEUE_BYTES: usize = 4 * MAX_FRAME;
+
+/// Frames are gathered into one write until it is this large.
+const WRITE_BYTES: usize = 64 << 10;
+
+/// The runtime's timers fire up to 2 ms late, and by this much on average.
+const TIMER_LATENESS: Duration = Duration::from_millis(1);
+
+/// The vault's end of a link's queue. Dropping it ends the link.
+pub struct Outbox {
+    queue: mpsc::UnboundedSender<Queued>,
+    room: Arc<Semaphore>,
+    delay: Duration,
+}
+
+pub struct Queue(mpsc::UnboundedReceiver<Queued>);
+
+struct Queued {
+    due: Instant,
+    frame: Bytes,
+    _room: OwnedSemaphorePermit,
+}
+
+#[derive(Debug)]
+pub struct NoRoom;
+
+impl Outbox {
+    pub fn new(delay: Duration) -> (Self, Queue) {
+        let (queue, receiver) = mpsc::unbounded_channel();
+        let delay = delay.saturating_sub(TIMER_LATENESS);
+        (Self { queue, room: Arc::new(Semaphore::new(QUEUE_BYTES)), delay }, Queue(receiver))
+    }
+
+    /// Never waits: a slow peer loses frames, and slows nobody else.
+    pub fn post(&self, now: Instant, frame: Bytes) -> Result<(), NoRoom> {
+        if frame.len() > MAX_FRAME {
+            return Err(NoRoom);
+        }
+        let size = frame.len() + size_of::<Queued>();
+        let room = self.room.clone().try_acquire_many_owned(size as u32).map_err(|_| NoRoom)?;
+        self.queue.send(Queued { due: now + self.delay, frame, _room: room }).ok();
+        Ok(())
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.queue.is_closed()
+    }
+}
+
+/// Writes what is posted until the link fails or is replaced.
+pub async fn send(
+    mut stream: impl AsyncWrite + Unpin,
+    queue: Queue,
+    sent: Counter,
+) -> io::Result<Infallible> {
+    let Queue(mut queue) = queue;
+    let (mut next, mut buffer) = (None, Vec::new());
+    loop {
+        if next.is_none() {
+            match timeout(PING_AFTER, queue.recv()).await {
+                Ok(None) => return Err(io::Error::other("a newer link replaced it")),
+                Ok(queued) => next = queued,
+                Err(_idle) => append(&mut buffer, &[]),
+            }
+        }
+        if let Some(first) = next.as_ref().filter(|first| first.due > Instant::now()) {
+            sleep_until(first.due).await;
+        }
+        let now = Instant::now();
+        while let Some(queued) = next.take_if(|queued| queued.due <= now && buffer.len() < WRITE_BYTES) {
+            append(&mut buffer, &queued.frame);
+            next = queue.try_recv().ok();
+        }
+        stream.write_all(&buffer).await?;
+        stream.flush().await?;
+        sent.inc_by(buffer.len() as u64);
+        buffer.clear();
+        buffer.shrink_to(2 * WRITE_BYTES);
+    }
+}
+
+fn append(buffer: &mut Vec<u8>, frame: &[u8]) {
+    buffer.extend_from_slice(&(frame.len() as u32).to_be_bytes());
+    buffer.extend_from_slice(frame);
+}
+
+/// Reads the next frame that is not a ping.
+pub async fn receive(stream: &mut (impl AsyncRead + Unpin)) -> io::Result<Bytes> {
+    let mut len = [0; 4];
+    while len == [0; 4] {
+        fill(stream, &mut len).await?;
+    }
+    let len = u32::from_be_bytes(len) as usize;
+    if len > MAX_FRAME {
+        return Err(io::Error::other("the peer sent too large a frame"));
+    }
+    // Each frame has memory of its own. A slice of a shared buffer, kept in a log, would pin all of it.
+    let mut frame = vec![0; len];
+    fill(stream, &mut frame).await?;
+    Ok(frame.into())
+}
+
+/// A large frame on a slow path may take any time, so long as bytes keep coming.
+async fn fill(stream: &mut (impl AsyncRead + Unpin), mut buffer: &mut [u8]) -> io::Result<()> {
+    while !buffer.is_empty() {
+        let read = timeout(SILENCE, stream.read_buf(&mut buffer)).await;
+        if read.map_err(|_| io::Error::other("the peer fell silent"))?? == 0 {
+            return Err(ErrorKind::UnexpectedEof.into());
+        }
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn link(delay: Duration) -> (Outbox, tokio::io::DuplexStream) {
+        let (near, far) = tokio::io::duplex(1000);
+        let (outbox, queue) = Outbox::new(delay);
+        tokio::spawn(send(near, queue, Counter::default()));
+        (outbox, far)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn frames_arrive_whole_in_order_and_after_the_delay() {
+        let (outbox, mut far) = link(Duration::from_millis(40));
+        let frames = [Bytes::from("a"), vec![7; MAX_FRAME].into(), "b".into()];
+        let posted = Instant::now();
+        frames.iter().for_each(|frame| outbox.post(posted, frame.clone()).unwrap());
+        for frame in frames {
+            assert!(receive(&mut far).await.unwrap() == frame);
+            assert!((39..=41).contains(&posted.elapsed().as_millis()));
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn pings_keep_an_idle_link_up_and_silence_ends_it() {
+        let (_outbox, mut far) = link(Duration::ZERO);
+        assert!(timeout(10 * SILENCE, receive(&mut far)).await.is_err());
+        let (_near, mut silent) = tokio::io::duplex(1);
+        assert!(timeout(2 * SILENCE, receive(&mut silent)).await.unwrap().is_err());
+    }
+
+    #[test]
+    fn a_peer_that_does_not_read_loses_frames_past_the_bound() {
+        let (outbox, _queue) = Outbox::new(Duration::ZERO);
+        let frame = Bytes::from(vec![0; 1 << 20]);
+        let taken = (0..100).filter(|_| outbox.post(Instant::now(), frame.clone()).is_ok()).count();
+        assert_eq!(taken, QUEUE_BYTES / frame.len() - 1);
+    }
+
+    #[tokio::test]
+    async fn too_large_a_frame_ends_the_link() {
+        let mut bytes = Vec::new();
+        append(&mut bytes, &vec![0; MAX_FRAME + 1]);
+        assert!(receive(&mut &bytes[..]).await.is_err());
+    }
+}

@@ -1,0 +1,144 @@
+//! Links between boxes: one connection for each pair, dialed by the lower seat.
+//!
+//! All of this runs on the vault's thread, so a Raft message crosses no thread.
+
+mod hello;
+mod link;
+mod tls;
+
+use std::convert::Infallible;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use hushvault_core::keys::Membership;
+use hushvault_core::{Event, Seat};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::time::{sleep, timeout};
+
+pub use hello::Member;
+pub use link::Outbox;
+pub use tls::ChipTls;
+
+use self::hello::LinkError;
+use crate::driver::{Input, VaultHandle};
+use crate::lobby::{Guest, Lobby};
+use crate::metrics::Metrics;
+
+/// How many callers may be in the middle of a handshake.
+pub const HANDSHAKES: usize = 128;
+const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(3);
+const FIRST_BACKOFF: Duration = Duration::from_millis(50);
+const LONGEST_BACKOFF: Duration = Duration::from_millis(400);
+
+pub struct Peers {
+    pub member: Member,
+    pub site_delay: Duration,
+    pub vault: VaultHandle,
+    pub metrics: Arc<Metrics>,
+}
+
+impl Peers {
+    /// `addresses` only says where to look. Who is there is settled by their chip.
+    pub fn start(self, listener: TcpListener, addresses: &[String]) {
+        let peers = Arc::new(self);
+        let seats = peers.member.membership.charter.all_seats().zip(addresses);
+        for (seat, address) in seats.filter(|(seat, _)| *seat > peers.member.seat) {
+            tokio::spawn(peers.clone().keep_dialing(seat, address.clone()));
+        }
+        let answer = move |tcp, guest| peers.clone().answer(tcp, guest);
+        tokio::spawn(Lobby::run(listener, HANDSHAKES, HANDSHAKE_PATIENCE, answer));
+    }
+
+    async fn keep_dialing(self: Arc<Self>, seat: Seat, address: String) {
+        let (mut backoff, mut last_complaint) = (FIRST_BACKOFF, String::new());
+        loop {
+            match promptly(self.member.dial(&address, seat)).await {
+                Ok(stream) => {
+                    self.carry(seat, stream).await;
+                    (backoff, last_complaint) = (FIRST_BACKOFF, String::new());
+                }
+                Err(error) if error.to_string() != last_complaint => {
+                    tracing::info!(seat, address, %error, "no link yet; still dialing");
+                    last_complaint = error.to_string();
+                }
+                Err(_) => {}
+            }
+            sleep(backoff).await;
+            backoff = LONGEST_BACKOFF.min(2 * backoff);
+        }
+    }
+
+    async fn answer(self: Arc<Self>, tcp: TcpStream, guest: Guest) {
+        let outcome = guest.wait(self.member.answer(tcp)).await;
+        drop(guest);
+        match outcome {
+            Some(Ok(Some((seat, stream)))) => self.carry(seat, stream).await,
+            Some(Ok(None)) => {}
+            // Anyone can cause these, so they are counted and not logged.
+            Some(Err(_)) | None => drop(self.metrics.failed_links.inc()),
+        }
+    }
+
+    /// Carries frames both ways until the link ends.
+    async fn carry(&self, seat: Seat, stream: tls::Stream) {
+        let charter = &self.member.membership.charter;
+        let same_site = charter.site_of(seat) == charter.site_of(self.member.seat);
+        let (delay, site) = if same_site { (Duration::ZERO, "same") } else { (self.site_delay, "other") };
+        let (outbox, queue) = Outbox::new(delay);
+        let (reader, writer) = tokio::io::split(stream);
+        tracing::info!(seat, "linked");
+        self.vault.tell(Input::LinkUp(seat, outbox)).await;
+        let Err(error) = tokio::select! {
+            ended = link::send(writer, queue, self.metrics.peer_bytes.of(site)) => ended,
+            ended = self.deliver(seat, reader) => ended,
+        };
+        tracing::info!(seat, %error, "link lost");
+        self.vault.tell(Input::LinkDown(seat)).await;
+    }
+
+    async fn deliver(
+        &self,
+        from: Seat,
+        mut reader: tokio::io::ReadHalf<tls::Stream>,
+    ) -> io::Result<Infallible> {
+        loop {
+            let frame = link::receive(&mut reader).await?;
+            self.vault.tell(Input::Event(Event::Frame { from, frame })).await;
+        }
+    }
+}
+
+/// Asks around until a member of a fleet that seats this chip hands over its secrets.
+pub async fn seek_fleet(tls: &ChipTls, listener: &TcpListener, addresses: &[String]) -> Membership {
+    let ask_around = async {
+        loop {
+            // Seat 0 founds the fleet, so it gets every other call. It may be gone, so the rest get a turn.
+            for address in addresses.iter().flat_map(|other| [&addresses[0], other]) {
+                match promptly(hello::ask_to_join(tls, address)).await {
+                    Ok(membership) => return membership,
+                    Err(LinkError::Io(_)) => {}
+                    Err(error) => tracing::warn!(address, %error, "cannot join this peer's fleet"),
+                }
+                sleep(FIRST_BACKOFF).await;
+            }
+        }
+    };
+    tokio::select! {
+        membership = ask_around => membership,
+        never = hang_up(listener) => match never {},
+    }
+}
+
+/// An unfounded box has nothing to offer, and should not keep callers waiting for it.
+async fn hang_up(listener: &TcpListener) -> Infallible {
+    loop {
+        if listener.accept().await.is_err() {
+            sleep(FIRST_BACKOFF).await;
+        }
+    }
+}
+
+async fn promptly<T>(handshake: impl Future<Output = Result<T, LinkError>>) -> Result<T, LinkError> {
+    timeout(HANDSHAKE_PATIENCE, handshake).await.map_err(io::Error::from)?
+}

@@ -1,0 +1,50 @@
+//! TCP sockets, tuned for short waits.
+
+use std::io;
+use std::net::SocketAddr;
+use std::time::{Duration, Instant};
+
+use socket2::{Domain, SockRef, Socket, Type};
+use tokio::net::{TcpListener, TcpStream};
+
+/// The kernel cuts this to `net.core.somaxconn`.
+const BACKLOG: i32 = 65_535;
+
+/// A bound port, which no runtime has taken yet.
+pub struct Port(std::net::TcpListener);
+
+impl Port {
+    pub fn bind(address: SocketAddr, patience: Duration) -> io::Result<Self> {
+        let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
+        socket.set_reuse_address(true)?;
+        socket.set_nonblocking(true)?;
+        // Accepted connections inherit this, which saves two system calls on each.
+        tune(&socket)?;
+        let deadline = Instant::now() + patience;
+        while let Err(error) = socket.bind(&address.into()) {
+            if error.kind() != io::ErrorKind::AddrInUse || Instant::now() >= deadline {
+                return Err(error);
+            }
+            std::thread::sleep(Duration::from_millis(20));
+        }
+        socket.listen(BACKLOG)?;
+        Ok(Self(socket.into()))
+    }
+
+    /// Hands the port to the runtime of the calling thread.
+    pub fn listen(self) -> io::Result<TcpListener> {
+        TcpListener::from_std(self.0)
+    }
+}
+
+pub async fn connect(address: &str) -> io::Result<TcpStream> {
+    let stream = TcpStream::connect(address).await?;
+    tune(&SockRef::from(&stream))?;
+    Ok(stream)
+}
+
+fn tune(socket: &Socket) -> io::Result<()> {
+    // BBR paces small bursts, which lengthens the slowest waits. Not every kernel lets us choose.
+    let _ = socket.set_tcp_congestion(b"cubic");
+    socket.set_tcp_nodelay(true)
+}

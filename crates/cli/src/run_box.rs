@@ -1,0 +1,25 @@
+//! `hushvault box`: runs one box in the foreground.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use hushvault_box::Config;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The box's TOML config; see docs/configuration.md.
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+}
+
+pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
+    let config = Config::load(&args.config)?;
+    // Complaining on stderr that stderr is full or closed would panic.
+    tracing_subscriber::fmt()
+        .with_writer(std::io::stderr)
+        .with_target(false)
+        .log_internal_errors(false)
+        .init();
+    hushvault_box::run(config)?;
+    Ok(ExitCode::SUCCESS)
+}
