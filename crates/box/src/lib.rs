@@ -16,6 +16,8 @@ mod config;
 mod disk;
 mod driver;
 mod factory;
+#[cfg(test)]
+mod fixtures;
 pub mod http;
 mod lobby;
 mod metrics;

@@ -4,6 +4,8 @@
 
 mod hello;
 mod link;
+#[cfg(test)]
+mod tests;
 mod tls;
 
 use std::convert::Infallible;

@@ -1,0 +1,43 @@
+//! Chips and charters for tests.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use hushvault_core::charter::{Charter, PublicKey, SeatHolder};
+use hushvault_core::keys::{Membership, Seed};
+use hushvault_protocol::GUESSES;
+use hushvault_protocol::fleet::Stretching;
+use tempfile::TempDir;
+
+use crate::{ChipError, Factory, FileChip};
+
+pub struct TestChip {
+    pub path: PathBuf,
+    pub identity: PublicKey,
+    _folder: TempDir,
+}
+
+impl TestChip {
+    pub fn new(factory: &Factory) -> Self {
+        let folder = TempDir::new().unwrap();
+        let path = folder.path().join("chip");
+        Self { identity: factory.make_chip(&path).unwrap(), path, _folder: folder }
+    }
+
+    pub fn hold(&self) -> Result<FileChip, ChipError> {
+        FileChip::hold(&self.path, Duration::ZERO)
+    }
+}
+
+/// A new fleet, in one site, that seats these chips.
+pub fn membership(chips: &[&TestChip]) -> Membership {
+    let charter = Charter {
+        seats: chips.iter().map(|chip| SeatHolder { site: 0, chip: chip.identity }).collect(),
+        custodians: vec![PublicKey([1; 32])],
+        threshold: 1,
+        guesses: GUESSES,
+        stretching: Stretching::CHEAP,
+        block_facts: Charter::BLOCK_FACTS,
+    };
+    Membership { seed: Seed::new(crate::random()), charter }
+}

@@ -1,0 +1,94 @@
+//! Who gets a link, and who gets the fleet's secrets, over real TLS.
+
+use hushvault_core::keys::Keys;
+
+use super::hello::ask_to_join;
+use super::*;
+use crate::Factory;
+use crate::fixtures::{TestChip, membership};
+
+fn chips<const N: usize>() -> [TestChip; N] {
+    let factory = Factory::generate();
+    std::array::from_fn(|_| TestChip::new(&factory))
+}
+
+fn tls(chip: &TestChip) -> ChipTls {
+    ChipTls::new(chip.hold().unwrap().device()).unwrap()
+}
+
+fn member(chip: &TestChip, membership: &Membership) -> Member {
+    let seat = membership.charter.seat_of(&chip.identity).unwrap_or_default();
+    Member { tls: tls(chip), keys: Arc::new(Keys::new(membership)), membership: membership.clone(), seat }
+}
+
+/// What the caller and the host each make of one call.
+async fn meet<T>(host: Member, call: impl AsyncFnOnce(&str) -> T) -> (T, Result<Option<Seat>, LinkError>) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    let answer =
+        async { host.answer(listener.accept().await?.0).await.map(|link| link.map(|(seat, _)| seat)) };
+    tokio::join!(call(&address), answer)
+}
+
+#[tokio::test]
+async fn two_members_link_and_the_seat_comes_from_the_chip() {
+    let [a, b, c] = chips();
+    let fleet = membership(&[&a, &b, &c]);
+    let met = meet(member(&c, &fleet), async |at| member(&b, &fleet).dial(at, 2).await).await;
+    assert!(matches!(met, (Ok(_), Ok(Some(1)))));
+    let misled = meet(member(&c, &fleet), async |at| member(&a, &fleet).dial(at, 1).await).await;
+    assert!(matches!(misled, (Err(LinkError::OtherSeat(2)), Err(_))));
+}
+
+#[tokio::test]
+async fn a_seated_chip_with_another_seed_gets_no_link() {
+    let [a, b] = chips();
+    let (ours, theirs) = (membership(&[&a, &b]), membership(&[&a, &b]));
+    let met = meet(member(&b, &ours), async |at| member(&a, &theirs).dial(at, 1).await).await;
+    assert!(matches!(met, (Err(_), Err(LinkError::OtherFleet))));
+}
+
+#[tokio::test]
+async fn a_seated_chip_is_given_the_secrets() {
+    let [a, b] = chips();
+    let fleet = membership(&[&a, &b]);
+    let (given, _) = meet(member(&a, &fleet), async |at| ask_to_join(&tls(&b), at).await).await;
+    assert_eq!(given.unwrap().seed.expose(), fleet.seed.expose());
+}
+
+#[tokio::test]
+async fn a_genuine_chip_without_a_seat_is_given_nothing() {
+    let [a, operators] = chips();
+    let met = meet(member(&a, &membership(&[&a])), async |at| ask_to_join(&tls(&operators), at).await).await;
+    assert!(matches!(met, (Err(LinkError::Io(_)), Err(LinkError::NoSeat(_)))));
+}
+
+#[tokio::test]
+async fn a_chip_from_another_factory_is_given_nothing_even_with_a_seat() {
+    let ([a], [forged]) = (chips(), chips());
+    // The forger trusts our factory, so only our own check can end the handshake.
+    let (genuine, own) = (a.hold().unwrap(), forged.hold().unwrap());
+    let device = crate::chip::Device {
+        key: own.device().key.clone(),
+        certificate: own.device().certificate.clone(),
+        factory_root: genuine.device().factory_root.clone(),
+        sealing_key: own.device().sealing_key.clone(),
+    };
+    drop(genuine);
+    let host = member(&a, &membership(&[&a, &forged]));
+    let (given, answered) =
+        meet(host, async |at| ask_to_join(&ChipTls::new(&device).unwrap(), at).await).await;
+    assert!(given.is_err());
+    assert!(answered.unwrap_err().to_string().contains("invalid peer certificate"));
+}
+
+#[tokio::test]
+async fn an_unfounded_box_takes_no_charter_that_is_invalid_or_leaves_out_the_sender() {
+    let [a, b] = chips();
+    let mut lenient = membership(&[&a, &b]);
+    lenient.charter.guesses = 11;
+    for offer in [lenient, membership(&[&b])] {
+        let (given, _) = meet(member(&a, &offer), async |at| ask_to_join(&tls(&b), at).await).await;
+        assert!(matches!(given, Err(LinkError::BadOffer)));
+    }
+}

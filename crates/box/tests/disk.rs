@@ -1,0 +1,48 @@
+//! The disk on real files, with an operator who meddles.
+
+use std::fs;
+
+use hushvault_box::FileDisk;
+use hushvault_core::hardware::Disk;
+use tempfile::TempDir;
+
+fn disk() -> (TempDir, FileDisk) {
+    let folder = TempDir::new().unwrap();
+    let disk = FileDisk::open(&folder.path().join("disk")).unwrap();
+    (folder, disk)
+}
+
+#[test]
+fn gaps_are_zeros_and_reads_stop_at_the_end() {
+    let (_folder, mut disk) = disk();
+    disk.write("file", 2, b"ab").unwrap();
+    disk.sync("file").unwrap();
+    assert_eq!(disk.view().read("file", 1, usize::MAX).unwrap(), b"\0ab");
+    assert_eq!(disk.read("file", 9, 1).unwrap(), b"");
+    assert_eq!(disk.list().unwrap(), ["file"]);
+}
+
+#[test]
+fn a_missing_file_is_empty_and_stays_missing() {
+    let (_folder, mut disk) = disk();
+    assert_eq!(disk.read("file", 0, 9).unwrap(), b"");
+    disk.sync("file").unwrap();
+    disk.remove("file").unwrap();
+    assert!(disk.list().unwrap().is_empty());
+}
+
+#[test]
+fn a_file_that_is_removed_replaced_or_cut_short_fails_to_sync() {
+    let meddlings: [fn(&std::path::Path) -> std::io::Result<()>; 4] = [
+        |file| fs::remove_file(file),
+        |file| fs::remove_dir_all(file.parent().unwrap()),
+        |file| fs::remove_file(file).and_then(|()| fs::write(file, b"ab")),
+        |file| fs::write(file, b"a"),
+    ];
+    for meddle in meddlings {
+        let (folder, mut disk) = disk();
+        disk.write("file", 0, b"ab").unwrap();
+        meddle(&folder.path().join("disk/file")).unwrap();
+        assert!(disk.sync("file").unwrap_err().to_string().contains("while in use"));
+    }
+}
