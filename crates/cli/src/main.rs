@@ -4,6 +4,7 @@ mod ceremony;
 mod check;
 mod make;
 mod many;
+mod person;
 mod run_box;
 mod up;
 
@@ -23,6 +24,12 @@ struct Cli {
 enum Command {
     /// Run one box in the foreground.
     Box(run_box::Args),
+    /// Store a backup key under a password.
+    Enroll(person::EnrollArgs),
+    /// Get a backup key back for its password. A wrong password costs one of ten guesses.
+    Recover(person::Args),
+    /// Show whether an account is enrolled, and how many guesses it has left.
+    Status(person::Args),
     /// Start a fleet on this machine and tell the story of one account.
     Demo,
     /// Run a fleet on this machine, one process for each box.
@@ -50,6 +57,9 @@ enum Command {
 fn run(command: Command) -> anyhow::Result<ExitCode> {
     match command {
         Command::Box(args) => run_box::run(&args),
+        Command::Enroll(args) => person::enroll(&args),
+        Command::Recover(args) => person::recover(&args),
+        Command::Status(args) => person::status(&args),
         Command::Demo => up::demo(),
         Command::Up(args) => up::run(&args),
         Command::Token(args) => many::token(args),

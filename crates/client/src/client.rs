@@ -149,8 +149,12 @@ impl Client {
 
     /// Makes one try. A wrong password costs one guess, however many boxes hear it, and a right one none.
     pub async fn recover(&self, token: &str, password: impl Into<Secret>, options: &Options) -> Outcome {
+        let password = password.into();
+        if matches!(&password, Secret::Typed(typed) if typed.expose().is_empty()) {
+            return Outcome::Invalid { reason: "the password is empty, so no guess was spent on it".into() };
+        }
         let Some(account) = account_of(token) else { return malformed_token() };
-        let password = self.stretched(&account, password.into()).await;
+        let password = self.stretched(&account, password).await;
         let binding = Binding { fleet: self.0.fleet.fleet, account, try_id: TryId(rand::random()) };
         self.run(Call::Recover { token, binding, password }, options).await
     }

@@ -40,7 +40,7 @@ secret_bytes! {
 }
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
-#[error("not a valid ristretto255 encoding")]
+#[error("not a valid ristretto255 encoding, or the identity")]
 pub struct BadPoint;
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -48,9 +48,9 @@ pub struct BadPoint;
 pub struct BadReply;
 
 impl Share {
-    /// Identity included: every encoding that decodes is a member of the prime-order group.
+    /// RFC 9383 refuses the identity as a share. The share is public, so that tells its sender nothing.
     fn point(&self) -> Result<RistrettoPoint, BadPoint> {
-        CompressedRistretto(self.0).decompress().ok_or(BadPoint)
+        CompressedRistretto(self.0).decompress().filter(|_| self.0 != [0; 32]).ok_or(BadPoint)
     }
 }
 

@@ -1,0 +1,183 @@
+//! `enroll`, `recover` and `status`: what one person's phone would do.
+
+use std::io::{BufRead, Write};
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use hushvault_client::{BackupKey, Client, Options, Outcome, Password};
+use zeroize::Zeroizing;
+
+const MAX_PASSWORD_BYTES: usize = 4096;
+
+const EXIT_CODES: &str = "Exit codes: 0 enrolled, key or active; 1 error; 2 usage; 10 exists; 11 wrong; \
+    12 locked; 13 no_account; 14 refused; 15 unknown; 16 denied; 17 invalid.";
+
+fn exit_code(outcome: &Outcome) -> u8 {
+    match outcome {
+        Outcome::Enrolled | Outcome::Key { .. } | Outcome::Active { .. } => 0,
+        Outcome::Exists => 10,
+        Outcome::Wrong { .. } => 11,
+        Outcome::Locked => 12,
+        Outcome::NoAccount => 13,
+        Outcome::Refused { .. } => 14,
+        Outcome::Unknown => 15,
+        Outcome::Denied { .. } => 16,
+        Outcome::Invalid { .. } => 17,
+    }
+}
+
+#[derive(clap::Args)]
+#[command(after_help = EXIT_CODES)]
+pub struct Args {
+    /// The fleet's fleet.json.
+    #[arg(long, value_name = "FILE")]
+    fleet: PathBuf,
+    /// A token from the account service, or from `hushvault token`.
+    #[arg(long)]
+    token: String,
+    /// Take the password from the first line of standard input, not from the terminal.
+    #[arg(long)]
+    password_stdin: bool,
+    /// Print the result as one line of JSON.
+    #[arg(long)]
+    json: bool,
+    /// The site nearest to you.
+    #[arg(long, default_value_t = 0)]
+    site: usize,
+    /// How long to keep trying.
+    #[arg(long, default_value_t = 10_000)]
+    deadline_ms: u64,
+}
+
+#[derive(clap::Args)]
+pub struct EnrollArgs {
+    #[command(flatten)]
+    person: Args,
+    /// The backup key, as 64 hex digits or 32 bytes. Without this, a new key is made and printed.
+    #[arg(long, value_name = "FILE")]
+    key_file: Option<PathBuf>,
+}
+
+pub fn enroll(EnrollArgs { person, key_file }: &EnrollArgs) -> Result<ExitCode> {
+    let client = person.client()?;
+    let key = match key_file {
+        Some(path) => read_key(path)?,
+        None => BackupKey::new(rand::random()),
+    };
+    let password = person.password()?;
+    if !person.password_stdin {
+        let again = prompt("Password again: ")?;
+        ensure!(again.expose() == password.expose(), "the two passwords differ, so nothing was enrolled");
+    }
+    let outcome = wait_for(client.enroll(&person.token, password, &key, &person.options()))?;
+    let may_be_stored = matches!(outcome, Outcome::Enrolled | Outcome::Unknown);
+    person.report(&outcome, (key_file.is_none() && may_be_stored).then_some(&key))
+}
+
+pub fn recover(person: &Args) -> Result<ExitCode> {
+    let outcome = wait_for(person.client()?.recover(&person.token, person.password()?, &person.options()))?;
+    person.report(&outcome, if let Outcome::Key { key, .. } = &outcome { Some(key) } else { None })
+}
+
+pub fn status(person: &Args) -> Result<ExitCode> {
+    person.report(&wait_for(person.client()?.status(&person.token, &person.options()))?, None)
+}
+
+impl Args {
+    fn client(&self) -> Result<Client> {
+        let path = self.fleet.display();
+        let json =
+            std::fs::read(&self.fleet).with_context(|| format!("cannot read the fleet file {path}"))?;
+        let fleet = serde_json::from_slice(&json).with_context(|| format!("{path} is not a fleet.json"))?;
+        Ok(Client::new(fleet)?)
+    }
+
+    fn options(&self) -> Options {
+        Options { site: self.site, deadline: Duration::from_millis(self.deadline_ms), ..Options::default() }
+    }
+
+    fn password(&self) -> Result<Password> {
+        if self.password_stdin { first_line(std::io::stdin().lock()) } else { prompt("Password: ") }
+    }
+
+    /// A key has standard output to itself, so that it can be piped to a file.
+    fn report(&self, outcome: &Outcome, key: Option<&BackupKey>) -> Result<ExitCode> {
+        let mut out = std::io::stdout();
+        let key = key.map(|key| Zeroizing::new(hex::encode(key.expose())));
+        if self.json {
+            let mut json = outcome.to_json();
+            if let Some(key) = &key {
+                json["key"] = key.as_str().into();
+            }
+            writeln!(out, "{json}")?;
+        } else if let Some(key) = &key {
+            eprintln!("{outcome}");
+            writeln!(out, "{}", key.as_str())?;
+        } else {
+            writeln!(out, "{outcome}")?;
+        }
+        Ok(exit_code(outcome).into())
+    }
+}
+
+fn prompt(question: &str) -> Result<Password> {
+    let typed = rpassword::prompt_password(question)
+        .context("cannot ask for the password on a terminal; pipe it in and add --password-stdin")?;
+    Ok(Password::new(&Zeroizing::new(typed)))
+}
+
+/// Only the line ending is dropped: spaces are part of a password.
+fn first_line(input: impl BufRead) -> Result<Password> {
+    let mut line = Zeroizing::new(String::with_capacity(MAX_PASSWORD_BYTES));
+    input
+        .take(MAX_PASSWORD_BYTES as u64)
+        .read_line(&mut line)
+        .context("cannot read the password as UTF-8")?;
+    ensure!(line.len() < MAX_PASSWORD_BYTES, "the password must be shorter than {MAX_PASSWORD_BYTES} bytes");
+    Ok(Password::new(line.trim_end_matches(['\r', '\n'])))
+}
+
+fn read_key(path: &Path) -> Result<BackupKey> {
+    let bytes =
+        std::fs::read(path).with_context(|| format!("cannot read the key file {}", path.display()))?;
+    parse_key(&Zeroizing::new(bytes))
+        .with_context(|| format!("{} must hold 64 hex digits or 32 bytes", path.display()))
+}
+
+fn parse_key(bytes: &[u8]) -> Option<BackupKey> {
+    let text = bytes.trim_ascii();
+    // Text that is all hex digits is never taken as raw bytes: 32 digits are half a key.
+    let is_hex = text.iter().all(u8::is_ascii_hexdigit);
+    if is_hex { hex::FromHex::from_hex(text).ok() } else { bytes.try_into().ok() }.map(BackupKey::new)
+}
+
+fn wait_for(call: impl Future<Output = Outcome>) -> Result<Outcome> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let outcome = runtime.block_on(call);
+    // A name lookup that hangs must not outlast the deadline.
+    runtime.shutdown_background();
+    Ok(outcome)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_piped_password_loses_its_line_ending_and_nothing_else() {
+        for input in [" plum tree ", " plum tree \n", " plum tree \r\nnext line"] {
+            assert_eq!(first_line(input.as_bytes()).unwrap().expose(), " plum tree ");
+        }
+        assert!(first_line("x".repeat(5000).as_bytes()).is_err());
+    }
+
+    #[test]
+    fn a_key_file_holds_a_whole_key_in_hex_or_raw() {
+        assert_eq!(parse_key(format!("{}\n", "f0".repeat(32)).as_bytes()).unwrap().expose(), &[0xf0; 32]);
+        assert_eq!(parse_key(&[0xf0; 32]).unwrap().expose(), &[0xf0; 32]);
+        assert!(parse_key("f0".repeat(16).as_bytes()).is_none());
+        assert!(parse_key(b"").is_none());
+    }
+}

@@ -1,0 +1,172 @@
+//! The exchange against another implementation, and against the attacks that it was written to stop.
+
+use curve25519_dalek::ristretto::CompressedRistretto;
+use curve25519_dalek::{RistrettoPoint, Scalar};
+use hushvault_protocol::exchange::*;
+use hushvault_protocol::fleet::Stretching;
+use hushvault_protocol::password::{BackupKey, BadStretching, Password, Stretched};
+use hushvault_protocol::{AccountId, FleetId, TryId};
+use pakery_spake2plus::{Spake2PlusCiphersuite, Spake2PlusError};
+
+struct Suite;
+
+impl Spake2PlusCiphersuite for Suite {
+    type Group = pakery_crypto::Ristretto255Group;
+    type Hash = pakery_crypto::Sha256Hash;
+    type Kdf = pakery_crypto::HkdfSha256;
+    type Mac = pakery_crypto::HmacSha256;
+
+    const NH: usize = 32;
+    const M_BYTES: &'static [u8] = &pakery_crypto::SPAKE2_M_COMPRESSED;
+    const N_BYTES: &'static [u8] = &pakery_crypto::SPAKE2_N_COMPRESSED;
+}
+
+fn binding() -> Binding {
+    Binding { fleet: FleetId([1; 32]), account: AccountId::new("ana").unwrap(), try_id: TryId([2; 8]) }
+}
+
+fn stretch(text: &str) -> Stretched {
+    Password::new(text).stretch(&binding().fleet, &binding().account, Stretching::CHEAP).unwrap()
+}
+
+fn w0(password: &Stretched) -> Scalar {
+    Scalar::from_bytes_mod_order(*password.verifier().expose().first_chunk().unwrap())
+}
+
+fn begin(password: &Stretched) -> (BoxExchange, Share) {
+    BoxExchange::begin(binding(), &password.verifier(), &rand::random())
+}
+
+/// Whether a client that believes `believed` and types `typed` makes the proof that the box expects.
+fn proofs_match(believed: &Binding, enrolled: &Stretched, typed: &Stretched) -> bool {
+    let (at_box, box_share) = begin(enrolled);
+    let (_, share, proof) = ClientExchange::prove(believed, typed, &box_share, &rand::random()).unwrap();
+    at_box.finish(&share).unwrap().0.expose() == proof.expose()
+}
+
+/// The other implementation's box: its share, its proof, and the state that checks the client's proof.
+fn their_box(
+    password: &Stretched,
+    client: &Share,
+    entropy: &[u8; 64],
+) -> Result<(Vec<u8>, Vec<u8>, pakery_spake2plus::VerifierState), Spake2PlusError> {
+    let Binding { fleet, account, try_id } = binding();
+    pakery_spake2plus::Verifier::<Suite>::start_with_scalar(
+        &client.0,
+        &w0(password),
+        &password.verifier().expose()[32..],
+        &Scalar::from_bytes_mod_order_wide(entropy),
+        &[b"hushvault v1 exchange".as_slice(), &try_id.0].concat(),
+        account.as_str().as_bytes(),
+        &fleet.0,
+    )
+}
+
+#[test]
+fn both_sides_agree_with_pakery_spake2plus() {
+    for round in 0..100 {
+        let (password, entropy) = (stretch(&format!("pw-{round}")), rand::random());
+        let (at_box, box_share) = BoxExchange::begin(binding(), &password.verifier(), &entropy);
+        let (_, share, proof) =
+            ClientExchange::prove(&binding(), &password, &box_share, &rand::random()).unwrap();
+        let (expected, reply) = at_box.finish(&share).unwrap();
+
+        let (their_share, their_proof, theirs) = their_box(&password, &share, &entropy).unwrap();
+        assert_eq!(their_share, box_share.0);
+        assert_eq!(their_proof, reply.release(&WrappedKey::new([0; 48])).0.expose());
+        assert_eq!(expected.expose(), proof.expose());
+        assert!(theirs.finish(proof.expose()).is_ok());
+    }
+}
+
+#[test]
+fn only_the_right_password_for_the_same_fleet_account_and_try_makes_the_expected_proof() {
+    let right = stretch("plum-tree-41");
+    assert!(proofs_match(&binding(), &right, &right));
+    assert!(!proofs_match(&binding(), &right, &stretch("plum-tree-14")));
+    assert!(!proofs_match(&Binding { fleet: FleetId([9; 32]), ..binding() }, &right, &right));
+    assert!(!proofs_match(&Binding { account: AccountId::new("bo").unwrap(), ..binding() }, &right, &right));
+    assert!(!proofs_match(&Binding { try_id: TryId([9; 8]), ..binding() }, &right, &right));
+}
+
+#[test]
+fn a_share_that_cancels_the_mask_gets_no_free_verdict() {
+    let enrolled = stretch("8351");
+    let m = CompressedRistretto(pakery_crypto::SPAKE2_M_COMPRESSED).decompress().unwrap();
+    for guess in ["8350", "8351", "8352"] {
+        let probe = Share((m * w0(&stretch(guess))).compress().0);
+        // The probe is real: a box that refuses the identity gives the password away.
+        assert_eq!(their_box(&enrolled, &probe, &rand::random()).is_err(), guess == "8351");
+        assert!(begin(&enrolled).0.finish(&probe).is_ok());
+    }
+}
+
+#[test]
+fn whether_a_share_is_refused_depends_on_the_share_alone() {
+    let passwords = [stretch("one"), stretch("another")];
+    let random = (0..200).map(|_| rand::random());
+    for share in [[0; 32], [0xff; 32]].into_iter().chain(random).map(Share) {
+        let is_sound = CompressedRistretto(share.0).decompress().is_some() && share.0 != [0; 32];
+        for password in &passwords {
+            assert_eq!(begin(password).0.finish(&share).is_ok(), is_sound);
+        }
+    }
+}
+
+#[test]
+fn m_and_n_come_from_hashing() {
+    for (label, point) in
+        [("M SPAKE2 ristretto255", Suite::M_BYTES), ("N SPAKE2 ristretto255", Suite::N_BYTES)]
+    {
+        let hash = aws_lc_rs::digest::digest(&aws_lc_rs::digest::SHA512, label.as_bytes());
+        let hashed = RistrettoPoint::from_uniform_bytes(hash.as_ref().try_into().unwrap());
+        assert_eq!(hashed.compress().0, point);
+    }
+}
+
+#[test]
+fn a_replayed_finish_does_not_match_another_share_of_the_box() {
+    let password = stretch("plum-tree-41");
+    let (_, share, proof) =
+        ClientExchange::prove(&binding(), &password, &begin(&password).1, &rand::random()).unwrap();
+    assert_ne!(begin(&password).0.finish(&share).unwrap().0.expose(), proof.expose());
+}
+
+#[test]
+fn the_client_takes_no_key_without_the_boxs_proof_and_an_intact_parcel() {
+    let password = stretch("plum-tree-41");
+    for (spoil_proof, spoil_parcel) in [(0, 0), (1, 0), (0, 1)] {
+        let (at_box, box_share) = begin(&password);
+        let (client, share, _) = ClientExchange::prove(&binding(), &password, &box_share, &[3; 64]).unwrap();
+        let (proof, parcel) = at_box.finish(&share).unwrap().1.release(&WrappedKey::new([4; 48]));
+        let proof = Proof::new(proof.expose().map(|byte| byte ^ spoil_proof));
+        let parcel = Parcel::new(parcel.expose().map(|byte| byte ^ spoil_parcel));
+        assert_eq!(client.open(&proof, &parcel).is_ok(), spoil_proof + spoil_parcel == 0);
+    }
+}
+
+#[test]
+fn a_verifier_with_a_bad_scalar_or_point_fails_validation() {
+    let good = stretch("plum-tree-41").verifier();
+    assert_eq!(good.validate(), Ok(()));
+    for half in [0..32, 32..64] {
+        let mut bytes = *good.expose();
+        bytes[half].fill(0xff);
+        assert_eq!(Verifier::new(bytes).validate(), Err(BadPoint));
+    }
+}
+
+#[test]
+fn two_keys_wrapped_under_one_password_share_no_keystream() {
+    let password = stretch("plum-tree-41");
+    let [zeros, ones] = [0, 1].map(|byte| password.wrap(&BackupKey::new([byte; 32])));
+    assert_ne!(zeros.expose().map(|byte| byte ^ 1)[..32], ones.expose()[..32]);
+    assert!(stretch("plum-tree-14").unwrap(&ones).is_err());
+}
+
+#[test]
+fn a_cost_that_argon2id_or_the_machine_cannot_bear_is_an_error() {
+    for (memory_kib, passes, lanes) in [(0, 1, 1), (8, 0, 1), (8, 1, 0), (u32::MAX, 1, 1), (8, 1, u32::MAX)] {
+        assert_eq!(Stretching { memory_kib, passes, lanes }.validate(), Err(BadStretching));
+    }
+}
