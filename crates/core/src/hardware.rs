@@ -20,6 +20,16 @@ pub struct Position {
     pub index: u64,
 }
 
+impl Position {
+    /// Where every log starts. Every box has this copy, whatever is on its disk.
+    pub const GENESIS: Self = Self { term: 1, index: 1 };
+}
+
+/// The term before an era's first election.
+pub(crate) fn first_term(era: u32) -> u64 {
+    u64::from(era) << 32
+}
+
 /// A chip's memory of what its box has promised. Nothing in it ever goes down.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Marks {

@@ -1,13 +1,41 @@
 //! The box's mind, with no sockets, files, clock or threads.
-#![allow(unused_variables, dead_code)]
+//!
+//! A try travels forward only: [`Conversation`] runs the exchange, the desk batches the attempt, the log
+//! commits it, and the ledger judges it. **The rule "count, then compare" is `Ledger::judge`, in
+//! `ledger/mod.rs`.** [`Vault`] ties these together: events go in and effects come out.
 
-mod api;
 pub mod charter;
 pub mod hardware;
 pub mod keys;
 pub mod order;
 
-pub use api::*;
+mod command;
+mod context;
+mod conversation;
+mod desk;
+mod frame;
+mod journal;
+mod ledger;
+mod log;
+mod notice;
+mod opening;
+mod record;
+mod shelf;
+mod status;
+mod stock;
+mod vault;
+
+pub use context::{Effect, Pace, Ticket};
+pub use conversation::{Conversation, Request, Step};
+pub use desk::{Answer, Ask};
+pub use frame::MAX_FRAME;
+pub use journal::{Found, Journal, JournalDone, JournalJob};
+pub use ledger::Ledger;
+pub use notice::Notice;
+pub use record::Locator;
+pub use shelf::{Shelf, ShelfDone, ShelfJob};
+pub use status::{LogStatus, Status};
+pub use vault::{Event, Start, Vault};
 
 /// How many logs a fleet has. Every log spans every box.
 pub const LOGS: usize = 5;

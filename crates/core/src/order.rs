@@ -16,6 +16,26 @@ impl Incarnation {
     pub fn seat(self) -> crate::Seat {
         self.0[7]
     }
+
+    /// The top bit keeps it apart from a vacancy.
+    pub(crate) fn new(seat: crate::Seat, entropy: &[u8; 32]) -> Self {
+        let mut id: [u8; 8] = std::array::from_fn(|at| entropy[at]);
+        (id[0], id[7]) = (id[0] | 0x80, seat);
+        Self(id)
+    }
+
+    /// Holds a seat that an order gave to nobody, so that the quorum does not shrink. It never speaks.
+    pub(crate) fn vacancy(seat: crate::Seat) -> Self {
+        Self([0, 0, 0, 0, 0, 0, 1, seat])
+    }
+
+    pub(crate) fn raft_id(self) -> u64 {
+        u64::from_be_bytes(self.0)
+    }
+
+    pub(crate) fn of_raft_id(id: u64) -> Self {
+        Self(id.to_be_bytes())
+    }
 }
 
 /// Opens a closed vault. A fleet's first opening is such an order too, for era 1.
@@ -56,6 +76,11 @@ impl Reopening {
     /// What a custodian signs.
     pub fn digest(&self) -> [u8; 32] {
         blake3::derive_key("hushvault 1 reopening order", &crate::encode(self))
+    }
+
+    /// What a chip signs when it accepts.
+    pub(crate) fn acceptance(&self) -> [u8; 32] {
+        blake3::derive_key("hushvault 1 acceptance", &self.digest())
     }
 }
 

@@ -1,0 +1,115 @@
+//! What every part of the vault can see, and where it leaves its effects.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use crate::charter::Charter;
+use crate::desk::{Answer, Outcome};
+use crate::frame::Frame;
+use crate::keys::Keys;
+use crate::order::Incarnation;
+use crate::shelf::Task;
+use crate::{JournalJob, Notice, Seat, ShelfJob};
+
+/// Timing and sizes. None of them matters for safety.
+#[derive(Clone, Copy, Debug)]
+pub struct Pace {
+    /// Every timeout is a number of ticks: heartbeats 5, elections from 20.
+    pub tick: Duration,
+    /// The least time between two entries of one log.
+    pub batch: Duration,
+    /// The journal starts a new segment after about this many bytes.
+    pub segment_bytes: usize,
+    /// How much of each log stays in memory for followers that lag.
+    pub window_bytes: usize,
+    /// How many records one request fetches or one step of the scrub checks.
+    pub chunk_records: usize,
+}
+
+impl Default for Pace {
+    fn default() -> Self {
+        Self {
+            tick: Duration::from_millis(20),
+            batch: Duration::from_millis(4),
+            segment_bytes: 32 << 20,
+            window_bytes: 16 << 20,
+            chunk_records: 4096,
+        }
+    }
+}
+
+/// Chosen by the caller, to match an answer with its ask. Each ask gets exactly one answer, within 150 ticks.
+pub type Ticket = u64;
+
+pub enum Effect {
+    /// Frames may be lost, repeated or reordered.
+    Send {
+        to: Seat,
+        frame: Bytes,
+    },
+    Answer {
+        ticket: Ticket,
+        answer: Answer,
+    },
+    /// Run it with `Journal::run`. Only one is under way at a time.
+    Journal(JournalJob),
+    /// Run these with `Shelf::run`, in order. The core bounds how many wait.
+    Shelf(ShelfJob),
+    /// For the operator's log. It names no account.
+    Notice(Notice),
+}
+
+pub(crate) struct Context {
+    pub now: Duration,
+    pub me: Incarnation,
+    pub pace: Pace,
+    pub keys: Arc<Keys>,
+    pub charter: Charter,
+    pub linked: BTreeSet<Seat>,
+    /// Shelf jobs that are not yet done.
+    pub shelf_backlog: usize,
+    pub effects: Vec<Effect>,
+}
+
+impl Context {
+    pub fn ticks(&self, count: u32) -> Duration {
+        self.pace.tick * count
+    }
+
+    /// Whether `then` was at most so many ticks ago.
+    pub fn within(&self, ticks: u32, then: Duration) -> bool {
+        self.now.saturating_sub(then) <= self.ticks(ticks)
+    }
+
+    pub fn send(&mut self, to: Seat, frame: &Frame) {
+        if self.linked.contains(&to) {
+            self.effects.push(Effect::Send { to, frame: frame.encode() });
+        }
+    }
+
+    pub fn broadcast(&mut self, frame: &Frame) {
+        let frame = frame.encode();
+        self.effects.extend(self.linked.iter().map(|&to| Effect::Send { to, frame: frame.clone() }));
+    }
+
+    pub fn answer(&mut self, ticket: Ticket, outcome: Outcome) {
+        self.effects.push(Effect::Answer { ticket, answer: Answer(outcome) });
+    }
+
+    pub fn shelve(&mut self, log: usize, task: Task) {
+        self.shelf_backlog += 1;
+        self.effects.push(Effect::Shelf(ShelfJob { log, task }));
+    }
+
+    /// Work that can wait does so while this is true.
+    pub fn shelf_is_busy(&self) -> bool {
+        self.shelf_backlog > 64
+    }
+
+    pub fn notice(&mut self, notice: Notice) {
+        self.effects.push(Effect::Notice(notice));
+    }
+}

@@ -1,0 +1,189 @@
+//! One client connection: the exchange, and what the client may be told.
+
+use std::sync::Arc;
+
+use hushvault_protocol::exchange::{Binding, BoxExchange, BoxReply, WrappedKey};
+use hushvault_protocol::wire::{Begin, Enroll, Finish, Refusal, Response};
+use hushvault_protocol::{AccountId, EnrollmentId, TryId};
+use zeroize::Zeroizing;
+
+use crate::command::{Attempt, Command, Enrollment, Matched};
+use crate::desk::{Answer, Ask, Outcome, Query, Want};
+use crate::keys::Keys;
+use crate::record::{Locator, NO_VERSION, Record, Sealed};
+
+/// A request whose token, if it needs one, has been checked.
+pub enum Request {
+    Enroll(AccountId, Enroll),
+    Begin(AccountId, Begin),
+    Finish(Finish),
+    Status(AccountId),
+}
+
+pub enum Step {
+    /// Send this to the client. The conversation is then ready for the next request.
+    Reply(Response),
+    /// Give this to the vault, and its answer to `Conversation::answered`.
+    Ask(Ask),
+    /// Read `Locator::LEN` bytes there, and give whatever comes, even nothing, to `Conversation::read`.
+    Read(Locator),
+}
+
+/// One client connection. It does the curve operations, so a box runs it away from the vault's thread.
+pub struct Conversation {
+    keys: Arc<Keys>,
+    state: State,
+    /// The record that is being read or fetched.
+    reading: Option<Locator>,
+}
+
+#[derive(Default)]
+enum State {
+    #[default]
+    Idle,
+    Enrolling(EnrollmentId),
+    Beginning {
+        binding: Binding,
+        entropy: Zeroizing<[u8; 64]>,
+    },
+    /// The box's share is out. Any next request ends this state, so one share gets at most one proof.
+    Begun {
+        exchange: Box<BoxExchange>,
+        locator: Locator,
+        try_id: TryId,
+        key: WrappedKey,
+    },
+    Finishing(Unjudged),
+}
+
+/// The reply to a right password, held while the attempt is in the log.
+struct Unjudged {
+    reply: BoxReply,
+    key: WrappedKey,
+}
+
+impl Unjudged {
+    fn release(self, _: Matched, guesses_left: u8) -> Response {
+        let (proof, parcel) = self.reply.release(&self.key);
+        Response::Key { proof, parcel, guesses_left }
+    }
+}
+
+impl Conversation {
+    pub fn new(keys: Arc<Keys>) -> Self {
+        Self { keys, state: State::Idle, reading: None }
+    }
+
+    pub fn request(&mut self, request: Request, entropy: [u8; 64]) -> Step {
+        match (request, std::mem::take(&mut self.state)) {
+            (Request::Enroll(account, enroll), _) => self.enroll(&account, enroll),
+            (Request::Status(account), _) => {
+                let (log, account) = self.keys.place(&account);
+                Step::Ask(Ask { log, want: Want::Query(Query::Status(account)) })
+            }
+            (Request::Begin(account, Begin { try_id }), _) => {
+                let (log, hash) = self.keys.place(&account);
+                let binding = Binding { fleet: self.keys.fleet(), account, try_id };
+                self.state = State::Beginning { binding, entropy: Zeroizing::new(entropy) };
+                Step::Ask(Ask { log, want: Want::Query(Query::Begin(hash, try_id)) })
+            }
+            (Request::Finish(finish), State::Begun { exchange, locator, try_id, key }) => {
+                // Only the public share is validated. From here to the commit nothing depends on the password.
+                let Ok((expected, reply)) = exchange.finish(&finish.share) else {
+                    return invalid("the share is not a valid ristretto255 point");
+                };
+                let attempt =
+                    Attempt::new(locator.account, locator.version, try_id, &expected, &finish.proof);
+                self.state = State::Finishing(Unjudged { reply, key });
+                Step::Ask(Ask { log: locator.log.into(), want: Want::Commit(Command::Attempt(attempt)) })
+            }
+            (Request::Finish(_), _) => invalid("finish must directly follow begin, on the same connection"),
+        }
+    }
+
+    fn enroll(
+        &mut self,
+        account: &AccountId,
+        Enroll { enrollment_id, verifier, wrapped_key }: Enroll,
+    ) -> Step {
+        if verifier.validate().is_err() {
+            return invalid("the verifier is not a canonical scalar and a valid ristretto255 point");
+        }
+        let (log, account) = self.keys.place(account);
+        let record = Record { enrollment_id, verifier, wrapped_key }.seal(&self.keys, account, NO_VERSION);
+        self.state = State::Enrolling(enrollment_id);
+        Step::Ask(Ask { log, want: Want::Commit(Command::Enroll(Box::new(Enrollment { account, record }))) })
+    }
+
+    pub fn answered(&mut self, Answer(outcome): Answer) -> Step {
+        let reading = self.reading.take();
+        let response = match outcome {
+            Outcome::Located(locator) | Outcome::Taken(locator) => {
+                self.reading = Some(locator);
+                return Step::Read(locator);
+            }
+            Outcome::Fetched(sealed) => {
+                match reading.zip(sealed).and_then(|(at, sealed)| Some((at, at.open(&self.keys, &sealed)?))) {
+                    Some((locator, record)) => return self.have_record(locator, record),
+                    None => refused(Refusal::Again),
+                }
+            }
+            Outcome::Right { matched, guesses_left } => match std::mem::take(&mut self.state) {
+                State::Finishing(unjudged) => unjudged.release(matched, guesses_left),
+                _ => Response::Unknown,
+            },
+            Outcome::Wrong { guesses_left } => Response::Wrong { guesses_left },
+            Outcome::Active { guesses_left } => Response::Active { guesses_left },
+            Outcome::Enrolled => Response::Enrolled,
+            Outcome::Locked => Response::Locked,
+            Outcome::NoAccount => Response::NoAccount,
+            Outcome::Refused(reason) => refused(reason),
+            Outcome::Unknown => Response::Unknown,
+        };
+        match std::mem::take(&mut self.state) {
+            // The record that could not be read may be this very enrollment, so `refused` could be a lie.
+            State::Enrolling(_) if reading.is_some() => Step::Reply(Response::Unknown),
+            _ => Step::Reply(response),
+        }
+    }
+
+    pub fn read(&mut self, bytes: &[u8]) -> Step {
+        let Some(locator) = self.reading.take() else { return Step::Reply(Response::Unknown) };
+        match locator.open(&self.keys, &Sealed::from_slice(bytes)) {
+            Some(record) => self.have_record(locator, record),
+            None => {
+                self.reading = Some(locator);
+                Step::Ask(Ask { log: locator.log.into(), want: Want::Record(locator) })
+            }
+        }
+    }
+
+    fn have_record(&mut self, locator: Locator, record: Record) -> Step {
+        Step::Reply(match std::mem::take(&mut self.state) {
+            State::Beginning { binding, entropy } => {
+                let try_id = binding.try_id;
+                let (exchange, share) = BoxExchange::begin(binding, &record.verifier, &entropy);
+                self.state =
+                    State::Begun { exchange: exchange.into(), locator, try_id, key: record.wrapped_key };
+                Response::Share { share }
+            }
+            // Comparing verifiers instead of ids would be a guess that nobody counts.
+            State::Enrolling(id) if id == record.enrollment_id => Response::Enrolled,
+            State::Enrolling(_) => Response::Exists,
+            _ => Response::Unknown,
+        })
+    }
+}
+
+fn refused(reason: Refusal) -> Response {
+    let retry_after_ms = match reason {
+        Refusal::Again => 0,
+        Refusal::NoMajority => 100,
+        Refusal::Overload => 250,
+    };
+    Response::Refused { reason, retry_after_ms }
+}
+
+fn invalid(reason: &str) -> Step {
+    Step::Reply(Response::Invalid { reason: reason.into() })
+}

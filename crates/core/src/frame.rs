@@ -1,0 +1,235 @@
+//! What boxes say to each other. Raft's messages travel in our own encoding, so that its protobuf
+//! parser never sees a byte from outside.
+
+use bytes::Bytes;
+use raft::eraftpb::{self, ConfState, EntryType, Message, MessageType};
+use serde::{Deserialize, Serialize};
+
+use crate::LOGS;
+use crate::charter::Signature;
+use crate::hardware::Position;
+use crate::ledger::Put;
+use crate::ledger::blocks::Tip;
+use crate::order::Incarnation;
+use crate::record::Locator;
+
+/// The most bytes in a frame between boxes.
+pub const MAX_FRAME: usize = 4 << 20;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Frame {
+    Log(u8, LogFrame),
+    Join(Join),
+    /// The sender's chip has accepted the order for this era.
+    Accepted {
+        era: u32,
+        signature: Signature,
+    },
+}
+
+/// An incarnation asks to become a learner, and then for its box's seat.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Join {
+    pub incarnation: Incarnation,
+    pub era: u32,
+    /// For each log, whether it has caught up, records included.
+    pub fit: [bool; LOGS],
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum LogFrame {
+    Raft(RaftFrame),
+    /// An encoded batch, for the leader.
+    Propose(Bytes),
+    WantBlocks {
+        offset: u64,
+    },
+    /// Straight from the sender's disk, so the receiver verifies them.
+    Blocks {
+        offset: u64,
+        bytes: Bytes,
+    },
+    WantRecords {
+        request: u64,
+        through: u64,
+        wanted: Vec<Locator>,
+    },
+    Records(Records),
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Records {
+    pub request: u64,
+    /// Straight from the sender's disk, so the receiver verifies them.
+    pub found: Vec<Put>,
+    /// Erased or replaced by a committed command that the receiver has not reached yet.
+    pub superseded: Vec<Locator>,
+}
+
+impl Frame {
+    pub fn encode(&self) -> Bytes {
+        crate::encode(self).into()
+    }
+
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        match postcard::from_bytes(bytes).ok()? {
+            Self::Log(log, _) if usize::from(log) >= LOGS => None,
+            frame => Some(frame),
+        }
+    }
+}
+
+/// A place in a log, and a ledger that is complete at least through it.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Checkpoint {
+    pub at: Position,
+    pub tip: Tip,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Entry {
+    pub at: Position,
+    pub payload: Payload,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) enum Payload {
+    Batches(Bytes),
+    /// An encoded `SeatChange`.
+    Seats(Bytes),
+}
+
+impl From<&eraftpb::Entry> for Entry {
+    fn from(entry: &eraftpb::Entry) -> Self {
+        let payload = match entry.entry_type {
+            EntryType::EntryNormal => Payload::Batches(entry.data.clone()),
+            _ => Payload::Seats(entry.context.clone()),
+        };
+        Self { at: Position { term: entry.term, index: entry.index }, payload }
+    }
+}
+
+impl From<Entry> for eraftpb::Entry {
+    fn from(entry: Entry) -> Self {
+        let blank = Self { term: entry.at.term, index: entry.at.index, ..Self::default() };
+        match entry.payload {
+            Payload::Batches(data) => Self { data, ..blank },
+            Payload::Seats(context) => Self { entry_type: EntryType::EntryConfChangeV2, context, ..blank },
+        }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct RaftFrame {
+    pub era: u32,
+    pub from: Incarnation,
+    pub to: Incarnation,
+    term: u64,
+    /// The last entry, the entry before the appended ones, or an acknowledged index, as Raft defines.
+    at: Position,
+    commit: Position,
+    pub kind: Kind,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Kind {
+    Append(Vec<Entry>),
+    Appended { reject: bool, hint: u64 },
+    Heartbeat,
+    Alive,
+    Snapshot(Box<Snapshot>),
+    AskVote { pre: bool, context: Bytes },
+    Vote { pre: bool, reject: bool },
+    TakeOver,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Snapshot {
+    pub checkpoint: Checkpoint,
+    voters: Vec<u64>,
+    outgoing: Vec<u64>,
+    learners: Vec<u64>,
+}
+
+impl RaftFrame {
+    /// `tip` completes a snapshot. A message that no box ever needs to send gives `None`.
+    pub fn new(era: u32, mut message: Message, tip: &Tip) -> Option<Self> {
+        let reject = message.reject;
+        let kind = match message.msg_type {
+            MessageType::MsgAppend => Kind::Append(message.entries.iter().map(Entry::from).collect()),
+            MessageType::MsgAppendResponse => Kind::Appended { reject, hint: message.reject_hint },
+            MessageType::MsgHeartbeat => Kind::Heartbeat,
+            MessageType::MsgHeartbeatResponse => Kind::Alive,
+            MessageType::MsgRequestPreVote => Kind::AskVote { pre: true, context: message.take_context() },
+            MessageType::MsgRequestVote => Kind::AskVote { pre: false, context: message.take_context() },
+            MessageType::MsgRequestPreVoteResponse => Kind::Vote { pre: true, reject },
+            MessageType::MsgRequestVoteResponse => Kind::Vote { pre: false, reject },
+            MessageType::MsgTimeoutNow => Kind::TakeOver,
+            MessageType::MsgSnapshot => {
+                let mut metadata = message.take_snapshot().take_metadata();
+                let at = Position { term: metadata.term, index: metadata.index };
+                let ConfState { voters, voters_outgoing: outgoing, learners, .. } =
+                    metadata.take_conf_state();
+                let checkpoint = Checkpoint { at, tip: tip.clone() };
+                Kind::Snapshot(Box::new(Snapshot { checkpoint, voters, outgoing, learners }))
+            }
+            _ => return None,
+        };
+        Some(Self {
+            era,
+            from: Incarnation::of_raft_id(message.from),
+            to: Incarnation::of_raft_id(message.to),
+            term: message.term,
+            at: Position { term: message.log_term, index: message.index },
+            commit: Position { term: message.commit_term, index: message.commit },
+            kind,
+        })
+    }
+
+    pub fn into_message(self) -> Message {
+        let mut message = Message {
+            from: self.from.raft_id(),
+            to: self.to.raft_id(),
+            term: self.term,
+            log_term: self.at.term,
+            index: self.at.index,
+            commit_term: self.commit.term,
+            commit: self.commit.index,
+            ..Message::default()
+        };
+        message.msg_type = match self.kind {
+            Kind::Append(entries) => {
+                message.entries = entries.into_iter().map(Into::into).collect();
+                MessageType::MsgAppend
+            }
+            Kind::Appended { reject, hint } => {
+                (message.reject, message.reject_hint) = (reject, hint);
+                MessageType::MsgAppendResponse
+            }
+            Kind::Heartbeat => MessageType::MsgHeartbeat,
+            Kind::Alive => MessageType::MsgHeartbeatResponse,
+            Kind::AskVote { pre, context } => {
+                message.context = context;
+                if pre { MessageType::MsgRequestPreVote } else { MessageType::MsgRequestVote }
+            }
+            Kind::Vote { pre, reject } => {
+                message.reject = reject;
+                if pre { MessageType::MsgRequestPreVoteResponse } else { MessageType::MsgRequestVoteResponse }
+            }
+            Kind::TakeOver => MessageType::MsgTimeoutNow,
+            Kind::Snapshot(snapshot) => {
+                let Snapshot { checkpoint, voters, outgoing: voters_outgoing, learners } = *snapshot;
+                let metadata = message.mut_snapshot().mut_metadata();
+                (metadata.term, metadata.index) = (checkpoint.at.term, checkpoint.at.index);
+                metadata.set_conf_state(ConfState {
+                    voters,
+                    voters_outgoing,
+                    learners,
+                    ..ConfState::default()
+                });
+                MessageType::MsgSnapshot
+            }
+        };
+        message
+    }
+}

@@ -1,0 +1,288 @@
+//! The journal: the five logs on the disk, and the marks in the chip.
+//!
+//! A box never trusts its journal with a vote. Only the custodians' reopening reads it back.
+//!
+//! It is a few *segments*. Each is written once, by one incarnation, under a key of its own, and its frames
+//! are numbered by their nonces. So frames cannot be spliced or reordered, and no rollback repeats a nonce.
+//! All that an operator can do to a segment is cut it short, which leaves an older copy.
+
+use std::io;
+
+use hushvault_protocol::FleetId;
+use serde::{Deserialize, Serialize};
+use zeroize::Zeroizing;
+
+use crate::charter::Signature;
+use crate::frame::{Checkpoint, Entry};
+use crate::hardware::{Chip, Disk, Marks, Position};
+use crate::keys::{Keys, Sealer, TAG};
+use crate::ledger::blocks::Tip;
+use crate::order::{OrderError, Reopening};
+use crate::{LOGS, encode};
+
+/// A segment's name is this and then its salt. The digit is the format's version.
+const PREFIX: &str = "journal-1-";
+
+/// More than a log can hold in memory, and so more than any frame.
+const MAX_FRAME: usize = 512 << 20;
+
+/// One frame. With a base it replaces the log's copy. Without, it continues or overwrites the copy's tail.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Change {
+    pub log: u8,
+    pub base: Option<Checkpoint>,
+    pub entries: Vec<Entry>,
+}
+
+impl Change {
+    fn position(&self) -> Position {
+        let last = self.entries.last().map(|entry| entry.at);
+        last.or(self.base.as_ref().map(|base| base.at)).unwrap_or_default()
+    }
+}
+
+/// A whole log, uncommitted tail included.
+pub(crate) struct LogCopy {
+    pub base: Checkpoint,
+    pub entries: Vec<Entry>,
+}
+
+pub struct JournalJob(pub(crate) Job);
+
+pub(crate) enum Job {
+    /// Writes the changes. If `next_segment` is not empty, a new segment then begins with those whole copies.
+    Write {
+        era: u32,
+        changes: Vec<Change>,
+        next_segment: Vec<Change>,
+    },
+    Accept(Box<Reopening>),
+    Read {
+        log: usize,
+        at: Position,
+    },
+}
+
+pub struct JournalDone {
+    pub(crate) result: io::Result<Done>,
+    pub(crate) found: Found,
+}
+
+pub(crate) enum Done {
+    Written { segment_bytes: u64 },
+    Accepted(Box<Reopening>, Signature),
+    Refused(OrderError),
+    Read { log: usize, copy: Option<LogCopy> },
+}
+
+/// What the chip and the disk hold.
+#[derive(Clone, Copy)]
+pub struct Found {
+    pub(crate) marks: Marks,
+    pub(crate) copies: [Position; LOGS],
+}
+
+struct Segment {
+    name: String,
+    sealer: Sealer,
+    frames: u64,
+    len: u64,
+    /// For each log, the freshest copy that the segment holds at any point.
+    copies: [Position; LOGS],
+}
+
+/// Writes the logs and raises the marks. It blocks, so a box gives it a thread.
+pub struct Journal<D, C> {
+    disk: D,
+    chip: C,
+    fleet: FleetId,
+    salt: blake3::Hash,
+    current: Option<Segment>,
+    older: Vec<Segment>,
+}
+
+impl<D: Disk, C: Chip> Journal<D, C> {
+    /// `entropy` must be fresh at each start.
+    pub fn open(disk: D, chip: C, keys: &Keys, entropy: [u8; 32]) -> (Self, Found) {
+        let salt = blake3::hash(&entropy);
+        let mut journal = Self { disk, chip, fleet: keys.fleet(), salt, current: None, older: Vec::new() };
+        let mut names = journal.disk.list().unwrap_or_default();
+        names.sort();
+        for name in names.into_iter().filter(|name| name.starts_with(PREFIX)) {
+            // The last incarnation may have died before its sync, and we are about to count on these bytes.
+            if journal.disk.sync(&name).is_ok() {
+                let mut segment = journal.segment(name);
+                segment.survey(&journal.disk);
+                journal.older.push(segment);
+            }
+        }
+        let found = journal.found();
+        (journal, found)
+    }
+
+    pub fn run(&mut self, job: JournalJob) -> JournalDone {
+        let result = match job.0 {
+            Job::Write { era, changes, next_segment } => self.write(era, &changes, &next_segment),
+            Job::Accept(order) => self.accept(order),
+            Job::Read { log, at } => Ok(Done::Read { log, copy: self.read(log, at) }),
+        };
+        JournalDone { result, found: self.found() }
+    }
+
+    /// The disk first and the mark second: a mark never names a copy that was not synced.
+    fn write(&mut self, era: u32, changes: &[Change], next_segment: &[Change]) -> io::Result<Done> {
+        let before = self.chip.marks();
+        if era < before.era {
+            return Err(io::Error::other("the chip has promised to acknowledge nothing from this era"));
+        }
+        self.append(changes)?;
+        if !next_segment.is_empty() {
+            self.older.extend(self.current.take());
+            self.append(next_segment)?;
+        }
+        let mut marks = Marks { era, ..before };
+        changes.iter().for_each(|change| raise(&mut marks.logs, change));
+        if marks != before {
+            self.chip.raise(marks)?;
+        }
+        self.prune()?;
+        Ok(Done::Written { segment_bytes: self.current.as_ref().map_or(0, |segment| segment.len) })
+    }
+
+    fn append(&mut self, changes: &[Change]) -> io::Result<()> {
+        if changes.is_empty() {
+            return Ok(());
+        }
+        let segment = self.current.take().unwrap_or_else(|| {
+            self.salt = blake3::hash(self.salt.as_bytes());
+            self.segment(format!("{PREFIX}{}", &self.salt.to_hex()[..32]))
+        });
+        self.current.insert(segment).append(&mut self.disk, changes)
+    }
+
+    /// Removes each segment whose every copy is matched by a synced one elsewhere. The copy that a mark
+    /// names therefore stays until there is one at least as fresh.
+    fn prune(&mut self) -> io::Result<()> {
+        for _ in 0..self.older.len() {
+            let segment = self.older.remove(0);
+            if segment.copies.iter().zip(self.found().copies).all(|(own, other)| *own <= other) {
+                self.disk.remove(&segment.name)?;
+            } else {
+                self.older.push(segment);
+            }
+        }
+        Ok(())
+    }
+
+    /// The chip's vote in a reopening. Any majority of chips includes one that acknowledged the last
+    /// commit, and that one refuses a copy without it.
+    fn accept(&mut self, order: Box<Reopening>) -> io::Result<Done> {
+        let marks = self.chip.marks();
+        if order.era <= marks.era {
+            return Ok(Done::Refused(OrderError::OldEra(marks.era)));
+        }
+        if let Some(log) = (0..LOGS).find(|&log| marks.logs[log] > order.copies[log]) {
+            return Ok(Done::Refused(OrderError::MarkAhead(log)));
+        }
+        self.chip.raise(Marks { era: order.era, ..marks })?;
+        let signature = self.chip.sign(&order.acceptance());
+        Ok(Done::Accepted(order, signature))
+    }
+
+    fn read(&mut self, log: usize, at: Position) -> Option<LogCopy> {
+        if at == Position::GENESIS {
+            return Some(LogCopy { base: Checkpoint { at, tip: Tip::genesis() }, entries: Vec::new() });
+        }
+        let mut holders = self.current.iter().chain(&self.older).filter(|segment| segment.copies[log] >= at);
+        let copy = holders.find_map(|segment| segment.copy(&self.disk, log, at));
+        if copy.is_none() {
+            // The disk changed under us, and the next order must be drafted from what it really holds.
+            self.current.iter_mut().chain(&mut self.older).for_each(|segment| segment.survey(&self.disk));
+        }
+        copy
+    }
+
+    fn segment(&self, name: String) -> Segment {
+        let mut hasher = blake3::Hasher::new_keyed(self.chip.sealing_key().expose());
+        let key = Zeroizing::new(*hasher.update(&self.fleet.0).update(name.as_bytes()).finalize().as_bytes());
+        Segment { name, sealer: Sealer::new(&key), frames: 0, len: 0, copies: Default::default() }
+    }
+
+    fn found(&self) -> Found {
+        let freshest = |log: usize| {
+            let copies = self.current.iter().chain(&self.older).map(|segment| segment.copies[log]);
+            copies.fold(Position::GENESIS, Position::max)
+        };
+        Found { marks: self.chip.marks(), copies: std::array::from_fn(freshest) }
+    }
+}
+
+impl Segment {
+    fn append(&mut self, disk: &mut impl Disk, changes: &[Change]) -> io::Result<()> {
+        let mut bytes = Vec::new();
+        for change in changes {
+            // Sealing overwrites the plain text in place.
+            let mut frame = encode(change);
+            frame.extend([0; TAG]);
+            self.sealer.seal(nonce(self.frames), &[], &mut frame);
+            self.frames += 1;
+            bytes.extend((frame.len() as u32).to_le_bytes());
+            bytes.extend(frame);
+        }
+        disk.write(&self.name, self.len, &bytes)?;
+        disk.sync(&self.name)?;
+        self.len += bytes.len() as u64;
+        changes.iter().for_each(|change| raise(&mut self.copies, change));
+        Ok(())
+    }
+
+    /// The frames before the first damaged one.
+    fn changes<'a>(&'a self, disk: &'a impl Disk) -> impl Iterator<Item = Change> + 'a {
+        let mut offset = 0;
+        (0..).map_while(move |number| {
+            let len = u32::from_le_bytes(disk.read(&self.name, offset, 4).ok()?.try_into().ok()?) as usize;
+            let mut frame = Zeroizing::new(disk.read(&self.name, offset + 4, len.min(MAX_FRAME)).ok()?);
+            offset += 4 + len as u64;
+            let change: Change =
+                postcard::from_bytes(self.sealer.open(nonce(number), &[], &mut frame)?).ok()?;
+            (usize::from(change.log) < LOGS).then_some(change)
+        })
+    }
+
+    fn survey(&mut self, disk: &impl Disk) {
+        let mut copies = Default::default();
+        self.changes(disk).for_each(|change| raise(&mut copies, &change));
+        self.copies = copies;
+    }
+
+    fn copy(&self, disk: &impl Disk, log: usize, at: Position) -> Option<LogCopy> {
+        let mut copy = None;
+        for change in self.changes(disk).filter(|change| usize::from(change.log) == log) {
+            let position = change.position();
+            if let Some(base) = change.base {
+                copy = Some(LogCopy { base, entries: Vec::new() });
+            }
+            let LogCopy { base, entries } = copy.as_mut()?;
+            if let Some(first) = change.entries.first() {
+                let kept = first.at.index.checked_sub(base.at.index + 1)? as usize;
+                entries.get(..kept)?;
+                entries.splice(kept.., change.entries);
+            }
+            if position == at {
+                return copy;
+            }
+        }
+        None
+    }
+}
+
+fn raise(positions: &mut [Position; LOGS], change: &Change) {
+    let position = &mut positions[usize::from(change.log)];
+    *position = change.position().max(*position);
+}
+
+fn nonce(frame: u64) -> [u8; 12] {
+    let mut nonce = [0; 12];
+    nonce[..8].copy_from_slice(&frame.to_le_bytes());
+    nonce
+}

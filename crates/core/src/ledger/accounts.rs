@@ -1,0 +1,113 @@
+//! The ledger's tables, laid out for 600 million accounts: a 14-byte row each, and an index of 4-byte slots.
+
+use hashbrown::HashTable;
+use hushvault_protocol::TryId;
+
+use crate::keys::AccountHash;
+use crate::record::{NO_VERSION, Slot, Version};
+
+#[derive(Clone, Copy)]
+pub(super) struct Row {
+    pub account: AccountHash,
+    pub version: Version,
+}
+
+struct WrongTries {
+    account: AccountHash,
+    ids: Box<[TryId]>,
+}
+
+#[derive(Default)]
+pub(super) struct Accounts {
+    /// By slot. Every box fills and frees slots in the same order, so their record files are alike.
+    rows: Vec<Row>,
+    free: Vec<Slot>,
+    index: Shards<Slot>,
+    /// Only accounts that have guessed wrong are here.
+    wrong: Shards<WrongTries>,
+}
+
+impl Accounts {
+    pub fn slots(&self) -> Slot {
+        self.rows.len() as Slot
+    }
+
+    pub fn row(&self, slot: Slot) -> Option<&Row> {
+        self.rows.get(slot as usize)
+    }
+
+    pub fn slot_of(&self, account: AccountHash) -> Option<Slot> {
+        let theirs = |slot: &Slot| self.rows[*slot as usize].account == account;
+        self.index.of(account).find(spread(account), theirs).copied()
+    }
+
+    pub fn insert(&mut self, account: AccountHash) -> Slot {
+        let row = Row { account, version: 1 };
+        let slot = self.free.pop().unwrap_or(self.slots());
+        match self.rows.get_mut(slot as usize) {
+            Some(freed) => *freed = row,
+            None => self.rows.push(row),
+        }
+        let rehash = |slot: &Slot| spread(self.rows[*slot as usize].account);
+        self.index.of_mut(account).insert_unique(spread(account), slot, rehash);
+        slot
+    }
+
+    pub fn remove(&mut self, account: AccountHash) -> Option<Slot> {
+        let theirs = |slot: &Slot| self.rows[*slot as usize].account == account;
+        let (slot, _) = self.index.of_mut(account).find_entry(spread(account), theirs).ok()?.remove();
+        self.rows[slot as usize].version = NO_VERSION;
+        self.free.push(slot);
+        Some(slot)
+    }
+
+    /// In the order in which they were counted.
+    pub fn wrong_tries(&self, account: AccountHash) -> &[TryId] {
+        let tries = self.wrong.of(account).find(spread(account), |tries| tries.account == account);
+        tries.map_or(&[], |tries| &tries.ids)
+    }
+
+    /// Returns the new count.
+    pub fn add_wrong_try(&mut self, account: AccountHash, try_id: TryId) -> usize {
+        let shard = self.wrong.of_mut(account);
+        let entry =
+            shard.entry(spread(account), |tries| tries.account == account, |tries| spread(tries.account));
+        let tries = entry.or_insert_with(|| WrongTries { account, ids: Box::default() }).into_mut();
+        tries.ids = [&tries.ids, &[try_id][..]].concat().into();
+        tries.ids.len()
+    }
+}
+
+/// An account's hash is keyed, so its bits serve as they are.
+fn spread(account: AccountHash) -> u64 {
+    u64::from_le_bytes(std::array::from_fn(|at| account.0[at]))
+}
+
+/// Many small tables, so that growing one stalls the log only briefly.
+struct Shards<T>(Vec<HashTable<T>>);
+
+const SHARDS: usize = 512;
+
+impl<T> Default for Shards<T> {
+    fn default() -> Self {
+        Self(std::iter::repeat_with(HashTable::new).take(SHARDS).collect())
+    }
+}
+
+impl<T> Shards<T> {
+    fn of(&self, account: AccountHash) -> &HashTable<T> {
+        &self.0[shard(account)]
+    }
+
+    fn of_mut(&mut self, account: AccountHash) -> &mut HashTable<T> {
+        &mut self.0[shard(account)]
+    }
+}
+
+/// Equal shards would all double at once. These differ in size by up to two, so at any number of accounts
+/// they are spread evenly between just grown and full, and memory rises in a straight line.
+fn shard(account: AccountHash) -> usize {
+    let even = u32::from_le_bytes(std::array::from_fn(|at| account.0[8 + at]));
+    let uneven = (1.0 + f64::from(even) / 2f64.powi(32)).log2();
+    ((uneven * SHARDS as f64) as usize).min(SHARDS - 1)
+}

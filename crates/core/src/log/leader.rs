@@ -1,0 +1,198 @@
+//! What only a leader does: cut entries, seat newcomers, and hand the log back to its home.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+use raft::{ProgressState, SnapshotStatus};
+
+use super::node::Node;
+use super::seats::{Joiners, SeatChange, holder, home};
+use crate::context::Context;
+use crate::order::Incarnation;
+use crate::{Notice, Seat, encode};
+
+const MAX_INBOX: usize = 8 << 20;
+const ENTRY_BYTES: usize = 256 << 10;
+/// An incarnation that has said nothing for this long may lose its place to a newer one.
+const SILENT_TICKS: u32 = 25;
+const SNAPSHOT_TICKS: u32 = 75;
+/// A box must have settled for this long before it is handed a log, and so must a leader before it hands one on.
+const SETTLE_TICKS: u32 = 100;
+const SLOW_DISK_TICKS: u32 = 50;
+
+/// It lasts for one term.
+pub(super) struct Leader {
+    log: usize,
+    pub term: u64,
+    elected: Duration,
+    last_handover: Duration,
+    inbox: VecDeque<Bytes>,
+    inbox_bytes: usize,
+    next_entry: Duration,
+    heard: BTreeMap<u64, Duration>,
+    snapshots_sent: BTreeMap<u64, Duration>,
+}
+
+impl Leader {
+    pub fn new(cx: &mut Context, log: usize, term: u64) -> Self {
+        cx.notice(Notice::Leading { log, term });
+        let (inbox, heard, snapshots_sent, now) = (VecDeque::new(), BTreeMap::new(), BTreeMap::new(), cx.now);
+        Self {
+            log,
+            term,
+            elected: now,
+            last_handover: now,
+            inbox,
+            inbox_bytes: 0,
+            next_entry: now,
+            heard,
+            snapshots_sent,
+        }
+    }
+
+    /// A batch that does not fit is dropped, and its box sends it again.
+    pub fn receive(&mut self, batch: Bytes) {
+        if self.inbox_bytes + batch.len() <= MAX_INBOX && batch.len() <= ENTRY_BYTES {
+            self.inbox_bytes += batch.len();
+            self.inbox.push_back(batch);
+        }
+    }
+
+    pub fn wake_at(&self) -> Option<Duration> {
+        (!self.inbox.is_empty()).then_some(self.next_entry)
+    }
+
+    pub fn cut_entries(&mut self, cx: &Context, node: &mut Node) {
+        if self.wake_at().is_none_or(|at| at > cx.now) {
+            return;
+        }
+        self.next_entry = cx.now + cx.pace.batch;
+        while !self.inbox.is_empty() && node.raw.raft.lead_transferee.is_none() && !node.is_choked() {
+            let mut entry = Vec::with_capacity(self.inbox_bytes.min(ENTRY_BYTES));
+            while let Some(batch) = self.inbox.pop_front_if(|batch| entry.len() + batch.len() <= ENTRY_BYTES)
+            {
+                entry.extend_from_slice(&batch);
+            }
+            self.inbox_bytes -= entry.len();
+            // Raft drops it when too much is uncommitted. The boxes then send their batches again.
+            let _ = node.raw.propose(Vec::new(), entry);
+        }
+    }
+
+    /// Tells a waiting box of the commit now, unless the next entry is about to.
+    pub fn announce_commit(&self, node: &mut Node, to: Incarnation) {
+        let (raft, to) = (&mut node.raw.raft, to.raft_id());
+        if self.inbox.is_empty() && to != raft.id && raft.prs().get(to).is_some() {
+            raft.send_append(to);
+        }
+    }
+
+    pub fn heard(&mut self, cx: &Context, from: Incarnation) {
+        self.heard.insert(from.raft_id(), cx.now);
+    }
+
+    fn last_heard(&self, id: u64) -> Duration {
+        self.heard.get(&id).copied().unwrap_or(self.elected)
+    }
+
+    /// When a majority was last known to follow.
+    pub fn contact(&self, cx: &Context, node: &Node) -> Duration {
+        let heard = |&id: &u64| if id == cx.me.raft_id() { cx.now } else { self.last_heard(id) };
+        let mut times: Vec<_> = node.window().seats.voters.iter().map(heard).collect();
+        times.sort_unstable();
+        times[(times.len() - 1) / 2]
+    }
+
+    pub fn tick(&mut self, cx: &mut Context, node: &mut Node, joiners: &Joiners, succession: &[Seat]) {
+        self.heard.retain(|id, _| node.raw.raft.prs().get(*id).is_some());
+        self.retry_snapshots(cx, node);
+        if node.raw.raft.lead_transferee.is_some() || self.hand_over(cx, node, joiners, succession) {
+            return;
+        }
+        if node.raw.raft.has_pending_conf() || !node.is_current() {
+            return;
+        }
+        let mut change = SeatChange::default();
+        if node.window().seats.voters_outgoing.is_empty() {
+            cx.charter.all_seats().for_each(|seat| self.plan(cx, node, joiners, seat, &mut change));
+            if change == SeatChange::default() {
+                return;
+            }
+            cx.notice(Notice::Seating {
+                log: self.log,
+                learners: change.learners.len(),
+                seats: change.seated.len(),
+            });
+        }
+        // If Raft drops it, the next tick plans afresh.
+        let _ = node.raw.propose_conf_change(encode(&change), change.to_raft());
+    }
+
+    fn plan(&self, cx: &Context, node: &Node, joiners: &Joiners, seat: Seat, change: &mut SeatChange) {
+        let Some(join) = joiners.recent(cx, seat, 50).filter(|join| join.era <= node.era) else { return };
+        let (newcomer, seats) = (join.incarnation, &node.window().seats);
+        let Some(voter) = holder(&seats.voters, seat).filter(|voter| *voter != newcomer) else { return };
+        let silent = |one: Incarnation| !cx.within(SILENT_TICKS, self.last_heard(one.raft_id()));
+        match holder(&seats.learners, seat) {
+            Some(learner) if learner == newcomer => {
+                if join.fit[self.log] && self.keeps_up(cx, node, newcomer) && silent(voter) {
+                    change.seated.push(newcomer);
+                    change.removed.push(voter);
+                }
+            }
+            Some(rival) if !silent(rival) => {}
+            rival => {
+                change.learners.push(newcomer);
+                change.removed.extend(rival);
+            }
+        }
+    }
+
+    fn keeps_up(&self, cx: &Context, node: &Node, one: Incarnation) -> bool {
+        let (raft, id) = (&node.raw.raft, one.raft_id());
+        let close = raft.prs().get(id).is_some_and(|progress| {
+            progress.state == ProgressState::Replicate && progress.matched + 64 >= raft.raft_log.committed
+        });
+        close && self.heard.get(&id).is_some_and(|at| cx.within(SILENT_TICKS / 2, *at))
+    }
+
+    /// Raft sends a follower nothing more until it hears what became of its snapshot.
+    fn retry_snapshots(&mut self, cx: &Context, node: &mut Node) {
+        let waiting =
+            node.raw.raft.prs().iter().filter(|(_, progress)| progress.state == ProgressState::Snapshot);
+        let sent = |id: &u64| self.snapshots_sent.get(id).copied().unwrap_or(cx.now);
+        self.snapshots_sent = waiting.map(|(id, _)| (*id, sent(id))).collect();
+        for (id, _) in self.snapshots_sent.extract_if(.., |_, sent| !cx.within(SNAPSHOT_TICKS, *sent)) {
+            node.raw.report_snapshot(id, SnapshotStatus::Failure);
+        }
+    }
+
+    /// Passes the log to its home site, or to anyone if this box's disk holds it up.
+    fn hand_over(
+        &mut self,
+        cx: &mut Context,
+        node: &mut Node,
+        joiners: &Joiners,
+        succession: &[Seat],
+    ) -> bool {
+        let at_home = |seat| cx.charter.site_of(seat) == Some(home(&cx.charter, self.log));
+        let stuck =
+            node.is_choked() || node.unsynced_since().is_some_and(|at| !cx.within(SLOW_DISK_TICKS, at));
+        if cx.within(SETTLE_TICKS, self.last_handover) || (at_home(cx.me.seat()) && !stuck) {
+            return false;
+        }
+        let settled =
+            |seat: &Seat| (stuck || at_home(*seat)) && joiners.recent(cx, *seat, SETTLE_TICKS).is_none();
+        let mut voters = succession
+            .iter()
+            .copied()
+            .filter(settled)
+            .filter_map(|seat| holder(&node.window().seats.voters, seat));
+        let Some(heir) = voters.find(|voter| self.keeps_up(cx, node, *voter)) else { return false };
+        self.last_handover = cx.now;
+        cx.notice(Notice::HandingOver { log: self.log, to: heir.seat() });
+        node.raw.transfer_leader(heir.raft_id());
+        true
+    }
+}

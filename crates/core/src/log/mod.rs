@@ -1,0 +1,296 @@
+//! One of the five logs, with the ledger that it feeds.
+
+mod leader;
+mod node;
+mod seats;
+mod window;
+
+use std::time::Duration;
+
+use self::leader::Leader;
+pub(crate) use self::node::ELECTION_TICKS;
+use self::node::Node;
+pub(crate) use self::seats::Joiners;
+use self::window::Window;
+use crate::command::{Batch, Command};
+use crate::context::Context;
+use crate::desk::{Desk, Want};
+use crate::frame::{Frame, Kind, LogFrame, RaftFrame};
+use crate::hardware::Position;
+use crate::journal::{Change, LogCopy};
+use crate::ledger::blocks::Tip;
+use crate::order::Incarnation;
+use crate::stock::Stock;
+use crate::{Ledger, LogStatus, Notice, Seat, Ticket, shelf};
+
+/// A command that a majority has synced. Only [`Log::apply`] makes one.
+pub(crate) struct Committed<T>(T);
+
+impl<T> std::ops::Deref for Committed<T> {
+    type Target = T;
+
+    fn deref(&self) -> &T {
+        &self.0
+    }
+}
+
+/// A new start for the node. It waits until the shelf durably holds the ledger and records that it
+/// stands on, or the node would acknowledge enrollments that it does not have.
+enum Footing {
+    Snapshot(RaftFrame, Tip),
+    Copy(LogCopy, Vec<Incarnation>),
+}
+
+impl Footing {
+    fn tip(&self) -> &Tip {
+        match self {
+            Self::Snapshot(_, tip) => tip,
+            Self::Copy(copy, _) => &copy.base.tip,
+        }
+    }
+}
+
+pub(crate) struct Log {
+    log: usize,
+    succession: Vec<Seat>,
+    node: Node,
+    leader: Option<Leader>,
+    footing: Option<Footing>,
+    /// The last leader that was known to have a majority, and when.
+    contact: Option<(Seat, Duration)>,
+    was_seated: bool,
+    desk: Desk,
+    /// The term whose leader the desk has been sending to.
+    desk_term: u64,
+    ledger: Ledger,
+    stock: Stock,
+}
+
+impl Log {
+    pub fn new(cx: &mut Context, log: usize, era: u32, ledger: Ledger) -> Self {
+        if ledger.found_damage {
+            cx.notice(Notice::DamagedLedger(log));
+        }
+        Self {
+            log,
+            succession: seats::succession(&cx.charter, log),
+            node: Node::new(cx, log, era, Window::default()),
+            leader: None,
+            footing: None,
+            contact: None,
+            was_seated: false,
+            desk: Desk::default(),
+            desk_term: 0,
+            stock: Stock::new(cx, log, &ledger),
+            ledger,
+        }
+    }
+
+    /// Leaves the old era's Raft state behind. The ledger stays: it holds only what was committed.
+    pub fn enter(&mut self, cx: &Context, era: u32) {
+        self.node = Node::new(cx, self.log, era, Window::default());
+        (self.leader, self.footing, self.contact) = (None, None, None);
+    }
+
+    pub fn open(&mut self, copy: LogCopy, voters: Vec<Incarnation>) {
+        self.footing.get_or_insert(Footing::Copy(copy, voters));
+    }
+
+    pub fn ask(&mut self, cx: &mut Context, ticket: Ticket, want: Want) {
+        match want {
+            Want::Commit(command) => self.desk.commit(cx, ticket, command),
+            Want::Query(query) => self.desk.query(cx, &self.ledger, ticket, query),
+            Want::Record(locator) => self.stock.fetch_for(cx, &self.ledger, ticket, locator),
+        }
+    }
+
+    pub fn receive(&mut self, cx: &mut Context, from: Seat, frame: LogFrame) {
+        match frame {
+            LogFrame::Raft(frame) => self.receive_raft(cx, frame),
+            LogFrame::Propose(batch) => {
+                self.leader.iter_mut().for_each(|leader| leader.receive(batch.clone()))
+            }
+            other => self.stock.receive(cx, &mut self.ledger, from, other),
+        }
+    }
+
+    fn receive_raft(&mut self, cx: &mut Context, frame: RaftFrame) {
+        if let Kind::Snapshot(snapshot) = &frame.kind {
+            let tip = snapshot.checkpoint.tip.clone();
+            // Keeping the first makes sure that fetching ends, however fast the ledger grows.
+            self.footing.get_or_insert(Footing::Snapshot(frame, tip));
+        } else if !self.node.is_choked() {
+            let from = frame.from;
+            self.node.step(frame);
+            if let Some(leader) = &mut self.leader {
+                leader.heard(cx, from);
+            }
+            if self.node.raw.raft.leader_id == from.raft_id() {
+                self.contact = Some((from.seat(), cx.now));
+            }
+        }
+    }
+
+    pub fn unlinked(&mut self, seat: Seat) {
+        if self.node.leader() == Some(seat) {
+            self.node.hurry();
+        }
+    }
+
+    pub fn shelf_done(&mut self, cx: &mut Context, done: shelf::Done) {
+        let Some(flushed) = self.stock.done(cx, &mut self.ledger, done) else { return };
+        let applied = self.node.window().applied.index;
+        if let Some(saved) = &mut self.node.saved
+            && (saved.at.index..=applied).contains(&flushed.at.index)
+        {
+            *saved = flushed;
+        }
+    }
+
+    pub fn tick(&mut self, cx: &mut Context, joiners: &Joiners) {
+        let lost = self.contact.map(|(leader, _)| leader);
+        let rank =
+            self.node.is_overdue().then(|| seats::rank(cx, &self.node, &self.succession, joiners, lost));
+        self.node.tick(rank);
+        self.advance(cx);
+        if let Some(leader) = &mut self.leader {
+            self.contact = Some((cx.me.seat(), leader.contact(cx, &self.node)));
+            leader.tick(cx, &mut self.node, joiners, &self.succession);
+        }
+        self.send_batches(cx);
+        self.stock.tick(cx, &self.ledger, self.node.is_current());
+        let saved = self.node.saved.as_ref().map_or(0, |saved| saved.at.index);
+        self.node.raw.mut_store().trim(saved, cx.pace.window_bytes);
+        if self.node.is_seated() && !self.was_seated {
+            cx.notice(Notice::Seated(self.log));
+        }
+        self.was_seated = self.node.is_seated();
+    }
+
+    pub fn poll(&mut self, cx: &mut Context) {
+        match self.footing.take_if(|footing| self.stock.holds(footing.tip())) {
+            Some(Footing::Snapshot(frame, _)) => self.node.step(frame),
+            Some(Footing::Copy(copy, voters)) => self.node.open(cx, copy, &voters),
+            None => {}
+        }
+        self.advance(cx);
+        let term = self.node.leader().map_or(0, |_| self.node.raw.raft.term);
+        if self.desk.close_if_due(cx) | (std::mem::replace(&mut self.desk_term, term) != term) {
+            self.send_batches(cx);
+        }
+        if let Some(leader) = &mut self.leader {
+            leader.cut_entries(cx, &mut self.node);
+        }
+        self.advance(cx);
+        let (goal, applied) = (self.footing.as_ref().map(Footing::tip), self.node.window().applied);
+        self.stock.poll(cx, &mut self.ledger, goal, applied);
+    }
+
+    fn send_batches(&mut self, cx: &mut Context) {
+        let Some(to) = self.node.leader() else { return };
+        for batch in self.desk.unsent(cx, self.node.raw.raft.term) {
+            match &mut self.leader {
+                Some(leader) => leader.receive(batch),
+                None => cx.send(to, &Frame::Log(self.log as u8, LogFrame::Propose(batch))),
+            }
+        }
+    }
+
+    fn advance(&mut self, cx: &mut Context) {
+        self.node.advance(cx, self.ledger.tip());
+        let term = self.node.leads().then_some(self.node.raw.raft.term);
+        if self.leader.as_ref().map(|leader| leader.term) != term {
+            self.leader = term.map(|term| Leader::new(cx, self.log, term));
+        }
+        let mut waiting = self.apply(cx);
+        if let Some(leader) = &self.leader {
+            waiting.sort_unstable();
+            waiting.dedup();
+            waiting.into_iter().for_each(|origin| leader.announce_commit(&mut self.node, origin));
+        }
+    }
+
+    /// Applies what is newly committed, and returns the boxes that it came from. This does not wait for
+    /// this box's own disk: a commit is a fact about a majority.
+    fn apply(&mut self, cx: &mut Context) -> Vec<Incarnation> {
+        let (committed, mut origins) = (self.node.raw.raft.raft_log.committed, Vec::new());
+        while let Some(entry) = self.node.window().get(self.ledger.through() + 1)
+            && entry.index <= committed
+        {
+            let Some(batches) = Batch::all_in(entry) else {
+                cx.notice(Notice::BadEntry(self.log));
+                break;
+            };
+            for Batch { origin, number, commands } in batches {
+                let (ledger, puts) = (&mut self.ledger, &mut self.stock.puts);
+                let outcomes = commands.into_iter().map(|command| match command {
+                    Command::Attempt(attempt) => ledger.judge(Committed(attempt), puts),
+                    Command::Enroll(enrollment) => ledger.enroll(Committed(*enrollment), &cx.keys, puts),
+                });
+                if origin == cx.me {
+                    let outcomes = outcomes.collect();
+                    self.desk.committed(cx, &self.ledger, number, outcomes);
+                } else {
+                    outcomes.for_each(drop);
+                }
+                origins.push(origin);
+            }
+            let block = self.ledger.end_entry(&cx.keys, entry.index, cx.charter.block_facts);
+            self.stock.applied(window::weight(entry), block);
+        }
+        origins
+    }
+
+    pub fn wake_at(&self) -> Option<Duration> {
+        self.desk.wake_at().into_iter().chain(self.leader.as_ref().and_then(Leader::wake_at)).min()
+    }
+
+    pub fn give_up(&mut self, cx: &mut Context, serving: bool) {
+        self.desk.give_up(cx, serving);
+        self.stock.give_up(cx, serving);
+    }
+
+    /// This log's changes for the journal, and the number to pass to `synced` afterwards.
+    pub fn take_changes(&mut self, changes: &mut Vec<Change>) -> u64 {
+        changes.append(&mut self.node.changes);
+        self.node.changes_made
+    }
+
+    pub fn synced(&mut self, cx: &mut Context, changes: u64) {
+        self.node.synced(cx, changes, self.ledger.tip());
+    }
+
+    pub fn whole_copy(&self) -> Option<Change> {
+        self.node.whole_copy()
+    }
+
+    pub fn is_seated(&self) -> bool {
+        self.node.is_seated() && self.node.has_this_era()
+    }
+
+    /// It has caught up, records included, and may be given its seat.
+    pub fn is_fit(&self) -> bool {
+        self.node.is_current() && self.stock.is_whole()
+    }
+
+    pub fn last_contact(&self) -> Option<Duration> {
+        self.contact.map(|(_, at)| at)
+    }
+
+    pub fn status(&self, in_touch: bool, copy: Position) -> LogStatus {
+        let (raft, totals) = (&self.node.raw.raft, self.ledger.totals);
+        LogStatus {
+            seated: self.is_seated(),
+            leader: self.node.leader().filter(|_| in_touch),
+            term: raft.term,
+            committed: raft.raft_log.committed,
+            applied: self.node.window().applied.index,
+            copy,
+            missing_records: self.stock.missing() as u64,
+            enrollments: totals.enrollments,
+            wrong_guesses: totals.wrong_guesses,
+            lockouts: totals.lockouts,
+            ledger_digest: (self.ledger.through(), self.ledger.digest()),
+        }
+    }
+}

@@ -1,0 +1,278 @@
+//! One incarnation's Raft node, for one log and one era. It starts empty, whatever is on the disk.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use raft::eraftpb::{self, ConfState, EntryType, HardState, Message};
+use raft::{RawNode, StateRole};
+
+use super::seats::SeatChange;
+use super::window::Window;
+use crate::context::Context;
+use crate::frame::{Checkpoint, Entry, Frame, Kind, LogFrame, Payload, RaftFrame};
+use crate::hardware::{Position, first_term};
+use crate::journal::{Change, LogCopy};
+use crate::ledger::blocks::Tip;
+use crate::order::Incarnation;
+use crate::{Notice, Seat};
+
+const HEARTBEAT_TICKS: usize = 5;
+/// A follower refuses other candidates for this long after it last heard its leader.
+pub(crate) const ELECTION_TICKS: usize = 20;
+/// Long enough for one candidate to ask twice across the wide area before the next begins.
+const RANK_TICKS: usize = 7;
+
+/// A node that holds more than this is not getting it onto its disk, and takes no more for now.
+const MAX_BYTES: usize = 256 << 20;
+const MAX_HELD: usize = 10_000;
+
+/// What Raft wants to say once the journal has caught up with it.
+struct Held {
+    changes: u64,
+    ready: u64,
+    messages: Vec<Message>,
+    since: Duration,
+}
+
+pub(super) struct Node {
+    log: usize,
+    pub era: u32,
+    pub raw: RawNode<Window>,
+    /// This node began with the copy that the custodians named.
+    opened: bool,
+    /// The newest checkpoint that the shelf has made durable. A segment starts from it.
+    pub saved: Option<Checkpoint>,
+    /// The snapshot that Raft is restoring.
+    restoring: Option<Checkpoint>,
+    /// For the journal, and how many there have been in all.
+    pub changes: Vec<Change>,
+    pub changes_made: u64,
+    changes_synced: u64,
+    held: VecDeque<Held>,
+}
+
+impl Node {
+    pub fn new(cx: &Context, log: usize, era: u32, window: Window) -> Self {
+        let config = raft::Config {
+            id: cx.me.raft_id(),
+            applied: window.applied.index,
+            heartbeat_tick: HEARTBEAT_TICKS,
+            election_tick: ELECTION_TICKS,
+            max_election_tick: ELECTION_TICKS + 256 * RANK_TICKS,
+            pre_vote: true,
+            check_quorum: true,
+            skip_bcast_commit: true,
+            max_size_per_msg: 1 << 20,
+            max_inflight_msgs: 512,
+            max_uncommitted_size: 32 << 20,
+            ..raft::Config::default()
+        };
+        let logger = slog::Logger::root(slog::Discard, slog::o!());
+        let raw = RawNode::new(&config, window, &logger).expect("the configuration is a constant");
+        let (changes, held) = Default::default();
+        Self {
+            log,
+            era,
+            raw,
+            opened: false,
+            saved: None,
+            restoring: None,
+            changes,
+            changes_made: 0,
+            changes_synced: 0,
+            held,
+        }
+    }
+
+    /// Takes the named copy as this node's log, unless a leader has already begun to fill it.
+    pub fn open(&mut self, cx: &mut Context, LogCopy { base, mut entries }: LogCopy, voters: &[Incarnation]) {
+        if self.raw.raft.raft_log.last_index() > 0 {
+            return;
+        }
+        let voters = voters.iter().map(|voter| voter.raft_id()).collect();
+        let mut window = Window::at(base.at, ConfState { voters, ..ConfState::default() });
+        // The tail stays uncommitted until this era commits it. Its seat changes name incarnations that are gone.
+        for entry in &mut entries {
+            if let Payload::Seats(_) = entry.payload {
+                entry.payload = Payload::Batches(Default::default());
+            }
+            window.push(entry.clone().into());
+        }
+        // A vote that was given while the log was empty still stands.
+        let (term, vote) = (self.raw.raft.term.max(first_term(self.era)), self.raw.raft.vote);
+        window.first_state = HardState { term, vote, commit: base.at.index, ..HardState::default() };
+        *self = Self { opened: true, saved: Some(base.clone()), ..Self::new(cx, self.log, self.era, window) };
+        self.change(Some(base), entries);
+        cx.notice(Notice::Opened(self.log));
+    }
+
+    pub fn window(&self) -> &Window {
+        self.raw.store()
+    }
+
+    pub fn leads(&self) -> bool {
+        self.raw.raft.state == StateRole::Leader
+    }
+
+    pub fn leader(&self) -> Option<Seat> {
+        let id = self.raw.raft.leader_id;
+        (id != raft::INVALID_ID).then(|| Incarnation::of_raft_id(id).seat())
+    }
+
+    /// A newcomer counts as seated only once it has applied the end of its swap: until then the old seats
+    /// still decide, and losing a box that looks spare could cost the majority.
+    pub fn is_seated(&self) -> bool {
+        let (me, seats) = (self.raw.raft.id, &self.window().seats);
+        seats.voters.contains(&me)
+            && (seats.voters_outgoing.is_empty() || seats.voters_outgoing.contains(&me))
+    }
+
+    /// It has applied something that the present leader committed.
+    pub fn is_current(&self) -> bool {
+        self.window().applied.term == self.raw.raft.term && self.has_this_era()
+    }
+
+    pub fn is_choked(&self) -> bool {
+        self.window().bytes > MAX_BYTES || self.held.len() > MAX_HELD
+    }
+
+    /// Since when the journal has kept this node waiting.
+    pub fn unsynced_since(&self) -> Option<Duration> {
+        self.held.front().map(|held| held.since)
+    }
+
+    /// It has applied something that this era committed.
+    pub fn has_this_era(&self) -> bool {
+        self.window().applied.term > first_term(self.era)
+    }
+
+    /// Whether the leader is silent and this node may stand. In a new era most voters are empty and vote
+    /// for anyone, so a node that may hold only a part of the named copy must not stand. An entry of this
+    /// era proves that it has all that came before.
+    pub fn is_overdue(&self) -> bool {
+        let has_copy = self.opened || self.window().last().term > first_term(self.era);
+        // Raft panics if it stands while a snapshot that it has restored is still on its way to the disk.
+        let restored = self.raw.raft.raft_log.applied == self.window().applied.index;
+        has_copy && restored && self.raw.raft.election_elapsed >= ELECTION_TICKS
+    }
+
+    /// Candidates stand one after another, by rank, so that 45 voters do not split their votes. A node
+    /// without a rank does not stand.
+    pub fn tick(&mut self, rank: Option<usize>) {
+        let raft = &mut self.raw.raft;
+        match rank {
+            Some(rank) => raft.set_randomized_election_timeout(ELECTION_TICKS + 2 + rank * RANK_TICKS),
+            None => {
+                raft.election_elapsed = raft.election_elapsed.min(ELECTION_TICKS);
+                raft.set_randomized_election_timeout(ELECTION_TICKS + 2);
+            }
+        }
+        self.raw.tick();
+    }
+
+    /// The leader's link has closed, so there is no need to wait for its silence.
+    pub fn hurry(&mut self) {
+        self.raw.raft.election_elapsed = self.raw.raft.election_elapsed.max(ELECTION_TICKS);
+    }
+
+    pub fn step(&mut self, frame: RaftFrame) {
+        let offered = match &frame.kind {
+            Kind::Snapshot(snapshot) => Some(snapshot.checkpoint.clone()),
+            _ => None,
+        };
+        // Raft reports messages from nodes that it no longer knows, which need nothing done.
+        let _ = self.raw.step(frame.into_message());
+        let taken = self.raw.snap().map(|snapshot| snapshot.get_metadata().index);
+        if let Some(checkpoint) = offered.filter(|checkpoint| Some(checkpoint.at.index) == taken) {
+            self.restoring = Some(checkpoint);
+        }
+    }
+
+    /// Carries out all that Raft has decided. A leader's messages leave at once. A follower's, and the
+    /// leader's count of its own append, wait until the journal has synced and the chip has its mark.
+    pub fn advance(&mut self, cx: &mut Context, tip: &Tip) {
+        while self.raw.has_ready() {
+            let mut ready = self.raw.ready();
+            self.send(cx, ready.take_messages(), tip);
+            let base = self.restoring.take();
+            if let Some(base) = &base {
+                *self.raw.mut_store() =
+                    Window::at(base.at, ready.snapshot().get_metadata().get_conf_state().clone());
+                self.saved = Some(base.clone());
+                cx.notice(Notice::Snapshot { log: self.log, index: base.at.index });
+            }
+            let entries = ready.take_entries();
+            if base.is_some() || !entries.is_empty() {
+                self.change(base, entries.iter().map(Entry::from).collect());
+            }
+            for entry in entries {
+                if self.raw.mut_store().push(entry) {
+                    cx.notice(Notice::Truncated(self.log));
+                }
+            }
+            let (committed, messages) = (ready.take_committed_entries(), ready.take_persisted_messages());
+            self.held.push_back(Held {
+                changes: self.changes_made,
+                ready: ready.number(),
+                messages,
+                since: cx.now,
+            });
+            self.raw.advance_append_async(ready);
+            committed.iter().for_each(|entry| self.apply(cx, entry));
+            self.synced(cx, self.changes_synced, tip);
+        }
+    }
+
+    fn change(&mut self, base: Option<Checkpoint>, entries: Vec<Entry>) {
+        self.changes.push(Change { log: self.log as u8, base, entries });
+        self.changes_made += 1;
+    }
+
+    /// The journal has synced this many of the node's changes.
+    pub fn synced(&mut self, cx: &mut Context, changes: u64, tip: &Tip) {
+        self.changes_synced = changes;
+        while let Some(held) = self.held.pop_front_if(|held| held.changes <= changes) {
+            self.raw.on_persist_ready(held.ready);
+            self.send(cx, held.messages, tip);
+        }
+        let applied = self.window().applied.index;
+        if applied > self.raw.raft.raft_log.applied && applied <= self.raw.raft.raft_log.persisted {
+            self.raw.advance_apply_to(applied);
+        }
+    }
+
+    fn send(&self, cx: &mut Context, messages: Vec<Message>, tip: &Tip) {
+        for frame in messages.into_iter().filter_map(|message| RaftFrame::new(self.era, message, tip)) {
+            cx.send(frame.to.seat(), &Frame::Log(self.log as u8, LogFrame::Raft(frame)));
+        }
+    }
+
+    /// Only seat changes are applied here. The ledger follows the commit index by itself.
+    fn apply(&mut self, cx: &mut Context, entry: &eraftpb::Entry) {
+        self.raw.mut_store().applied = Position { term: entry.term, index: entry.index };
+        if entry.entry_type == EntryType::EntryNormal {
+            return;
+        }
+        let change = postcard::from_bytes::<SeatChange>(&entry.context).ok();
+        let Some(seats) = change.and_then(|change| self.raw.apply_conf_change(&change.to_raft()).ok()) else {
+            return cx.notice(Notice::BadEntry(self.log));
+        };
+        let me = self.raw.raft.id;
+        if self.raw.raft.prs().get(me).is_none() {
+            cx.notice(Notice::Removed(self.log));
+            if self.leads() {
+                // Raft would go on leading, and panic when it next looks itself up.
+                let term = self.raw.raft.term;
+                self.raw.raft.become_follower(term, raft::INVALID_ID);
+            }
+        }
+        self.raw.mut_store().seats = seats;
+    }
+
+    /// The whole log, to begin a segment with.
+    pub fn whole_copy(&self) -> Option<Change> {
+        let base = self.saved.clone()?;
+        let entries = self.window().after(base.at.index).map(Entry::from).collect();
+        Some(Change { log: self.log as u8, base: Some(base), entries })
+    }
+}

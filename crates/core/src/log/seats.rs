@@ -1,0 +1,99 @@
+//! Seats. A new incarnation joins as a learner, and once it has caught up it is swapped for its box's old
+//! one by joint consensus. A seat is never empty, so the quorum never shrinks.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use raft::eraftpb::{ConfChangeSingle, ConfChangeTransition, ConfChangeType, ConfChangeV2};
+use serde::{Deserialize, Serialize};
+
+use super::node::Node;
+use crate::Seat;
+use crate::charter::Charter;
+use crate::context::Context;
+use crate::frame::Join;
+use crate::order::Incarnation;
+
+/// One step of joint consensus. One that changes nothing ends the joint state.
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct SeatChange {
+    pub learners: Vec<Incarnation>,
+    pub seated: Vec<Incarnation>,
+    pub removed: Vec<Incarnation>,
+}
+
+impl SeatChange {
+    pub fn to_raft(&self) -> ConfChangeV2 {
+        let lists = [
+            (ConfChangeType::AddLearnerNode, &self.learners),
+            (ConfChangeType::AddNode, &self.seated),
+            (ConfChangeType::RemoveNode, &self.removed),
+        ];
+        let mut change = ConfChangeV2::default();
+        for (change_type, incarnations) in lists {
+            for node_id in incarnations.iter().map(|incarnation| incarnation.raft_id()) {
+                change.changes.push(ConfChangeSingle { change_type, node_id, ..ConfChangeSingle::default() });
+                change.transition = ConfChangeTransition::Explicit;
+            }
+        }
+        change
+    }
+}
+
+/// The last request to join from each box.
+#[derive(Default)]
+pub(crate) struct Joiners(BTreeMap<Seat, (Join, Duration)>);
+
+impl Joiners {
+    pub fn heard(&mut self, cx: &Context, join: Join) {
+        self.0.insert(join.incarnation.seat(), (join, cx.now));
+    }
+
+    pub(super) fn recent(&self, cx: &Context, seat: Seat, ticks: u32) -> Option<&Join> {
+        self.0.get(&seat).filter(|(_, at)| cx.within(ticks, *at)).map(|(join, _)| join)
+    }
+}
+
+/// The one of these Raft ids that belongs to a seat.
+pub(super) fn holder(ids: &[u64], seat: Seat) -> Option<Incarnation> {
+    ids.iter().map(|id| Incarnation::of_raft_id(*id)).find(|one| one.seat() == seat)
+}
+
+/// Each log has a home site, so that no site leads them all.
+pub(super) fn home(charter: &Charter, log: usize) -> u8 {
+    (log % sites(charter)) as u8
+}
+
+fn sites(charter: &Charter) -> usize {
+    charter.seats.last().map_or(1, |seat| usize::from(seat.site) + 1)
+}
+
+/// The order in which boxes would rather lead a log. It starts at the log's home and takes the sites in
+/// turn, so that a dead site delays an election by one step at most. Within a site, each log starts elsewhere.
+pub(super) fn succession(charter: &Charter, log: usize) -> Vec<Seat> {
+    let mut seats: Vec<Seat> = charter.all_seats().collect();
+    seats.sort_by_cached_key(|&seat| {
+        let site = charter.seats[usize::from(seat)].site;
+        let first = charter.seats.partition_point(|other| other.site < site);
+        let size = charter.seats.partition_point(|other| other.site <= site) - first;
+        let turn = (usize::from(seat) - first + size - log % size) % size;
+        (turn, (usize::from(site) + sites(charter) - usize::from(home(charter, log))) % sites(charter))
+    });
+    seats
+}
+
+/// How many boxes should stand for election before this one.
+pub(super) fn rank(
+    cx: &Context,
+    node: &Node,
+    succession: &[Seat],
+    joiners: &Joiners,
+    lost: Option<Seat>,
+) -> usize {
+    let could_stand = |seat: Seat| {
+        let voter = holder(&node.window().seats.voters, seat);
+        let restarted = joiners.recent(cx, seat, 50).is_some_and(|join| Some(join.incarnation) != voter);
+        cx.linked.contains(&seat) && !restarted && Some(seat) != lost
+    };
+    succession.iter().take_while(|&&seat| seat != cx.me.seat()).filter(|&&seat| could_stand(seat)).count()
+}

@@ -1,0 +1,86 @@
+//! Records: what the vault keeps for one account, sealed into a slot of a flat file.
+
+use hushvault_protocol::exchange::{Verifier, WrappedKey};
+use hushvault_protocol::{EnrollmentId, public_bytes};
+use serde::{Deserialize, Serialize};
+use zeroize::Zeroizing;
+
+use crate::LOGS;
+use crate::keys::{AccountHash, Keys, TAG};
+
+pub(crate) type Slot = u32;
+
+/// Counts an account's records from 1, and is never reused.
+pub(crate) type Version = u16;
+
+/// The version of a record that is only proposed, and of a free slot. No slot opens under it, so an
+/// enrollment that lost its race can never pass for the one that won.
+pub(crate) const NO_VERSION: Version = 0;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Record {
+    pub enrollment_id: EnrollmentId,
+    pub verifier: Verifier,
+    pub wrapped_key: WrappedKey,
+}
+
+public_bytes! {
+    /// A record as it lies in its slot: the same bytes on every box.
+    Sealed, 144
+}
+
+impl Sealed {
+    pub const ERASED: Self = Self([0; Locator::LEN]);
+
+    /// Bytes of the wrong length become a record that does not open.
+    pub fn from_slice(bytes: &[u8]) -> Self {
+        bytes.try_into().map_or(Self::ERASED, Self)
+    }
+
+    pub(crate) fn open(&self, keys: &Keys, account: AccountHash, version: Version) -> Option<Record> {
+        let mut buffer = Zeroizing::new(self.0);
+        postcard::from_bytes(keys.records.open(account.0, &version.to_le_bytes(), &mut *buffer)?).ok()
+    }
+}
+
+impl Record {
+    /// Binding the account and the version means that a disk can withhold a record but never lie about it.
+    pub fn seal(&self, keys: &Keys, account: AccountHash, version: Version) -> Sealed {
+        let mut sealed = Sealed::ERASED;
+        postcard::to_slice(self, &mut sealed.0[..Locator::LEN - TAG]).expect("a record fills its slot");
+        keys.records.seal(account.0, &version.to_le_bytes(), &mut sealed.0);
+        sealed
+    }
+}
+
+/// Where a record lies on the disk, and what the ledger says must be there.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Locator {
+    pub(crate) log: u8,
+    pub(crate) slot: Slot,
+    pub(crate) account: AccountHash,
+    pub(crate) version: Version,
+}
+
+pub(crate) const RECORD_FILES: [&str; LOGS] =
+    ["records-0", "records-1", "records-2", "records-3", "records-4"];
+
+impl Locator {
+    pub const LEN: usize = 144;
+
+    pub fn file(&self) -> &'static str {
+        RECORD_FILES[usize::from(self.log)]
+    }
+
+    pub fn offset(&self) -> u64 {
+        slot_offset(self.slot)
+    }
+
+    pub(crate) fn open(&self, keys: &Keys, sealed: &Sealed) -> Option<Record> {
+        sealed.open(keys, self.account, self.version)
+    }
+}
+
+pub(crate) fn slot_offset(slot: Slot) -> u64 {
+    u64::from(slot) * Locator::LEN as u64
+}

@@ -1,0 +1,42 @@
+//! What a box says about itself, to operators and to the custodians' ceremony. It holds no secret.
+
+use serde::{Deserialize, Serialize};
+
+use crate::hardware::{Marks, Position};
+use crate::order::Incarnation;
+use crate::{LOGS, Seat};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Status {
+    pub incarnation: Incarnation,
+    /// Seated in every log and in touch with a majority.
+    pub ready: bool,
+    /// Why the box has stopped, if it has.
+    pub halted: Option<String>,
+    /// The era that this incarnation is in: 0 before the first opening.
+    pub era: u32,
+    pub marks: Marks,
+    /// Why the last well-signed order was not accepted.
+    pub refused_order: Option<String>,
+    pub logs: [LogStatus; LOGS],
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LogStatus {
+    /// This incarnation has a vote.
+    pub seated: bool,
+    /// The leader, if this box is in touch with one.
+    pub leader: Option<Seat>,
+    pub term: u64,
+    pub committed: u64,
+    pub applied: u64,
+    /// The freshest copy on this box's disk.
+    pub copy: Position,
+    /// Records that this box is still fetching.
+    pub missing_records: u64,
+    pub enrollments: u64,
+    pub wrong_guesses: u64,
+    pub lockouts: u64,
+    /// A digest of the whole ledger, with the index that it is complete through. Boxes must agree on it.
+    pub ledger_digest: (u64, u64),
+}

@@ -1,0 +1,223 @@
+//! Keeps one log's files on the shelf in step with its ledger: writes what the log applies, fetches what
+//! the box lacks, and lends to peers.
+
+mod scrub;
+mod wants;
+
+use std::time::Duration;
+
+use self::scrub::Scrub;
+use self::wants::Wants;
+use crate::context::Context;
+use crate::frame::{Checkpoint, Frame, LogFrame, Records};
+use crate::hardware::Position;
+use crate::ledger::Put;
+use crate::ledger::blocks::{Piece, Tip};
+use crate::record::Locator;
+use crate::shelf::{Done, Task};
+use crate::{Ledger, Notice, Seat, Ticket};
+
+const REPLY_TICKS: u32 = 40;
+const MAX_LENT_RECORDS: usize = 16_384;
+
+pub(crate) struct Stock {
+    log: usize,
+    /// Not yet handed to the shelf.
+    pub puts: Vec<Put>,
+    pieces: Vec<Piece>,
+    /// Bytes of log applied since the last flush.
+    unflushed: usize,
+    flushing: Option<Checkpoint>,
+    /// The ledger and its records are durable through this index, and its file up to this offset.
+    flushed_through: u64,
+    flushed_offset: u64,
+    source: Source,
+    /// No blocks are asked for before this.
+    next_block_request: Duration,
+    /// Where the ledger file must reach, while a snapshot waits for it.
+    goal_offset: u64,
+    wants: Wants,
+    scrub: Scrub,
+}
+
+/// The peer that this box fetches from. It starts with a neighbour, and moves on from one that cannot help.
+struct Source {
+    peers: Vec<Seat>,
+    turn: usize,
+}
+
+impl Source {
+    fn new(cx: &Context, log: usize) -> Self {
+        let (me, charter) = (cx.me.seat(), &cx.charter);
+        let mut peers: Vec<_> = charter.all_seats().filter(|seat| *seat != me).collect();
+        let shuffled = |seat: Seat| *blake3::hash(&[me, log as u8, seat]).as_bytes();
+        peers.sort_by_cached_key(|&seat| (charter.site_of(seat) != charter.site_of(me), shuffled(seat)));
+        Self { peers, turn: 0 }
+    }
+
+    fn current(&self, cx: &Context) -> Option<Seat> {
+        let (asked, rest) = self.peers.split_at(self.turn);
+        rest.iter().chain(asked).copied().find(|seat| cx.linked.contains(seat))
+    }
+
+    fn pass_over(&mut self, seat: Seat) {
+        self.turn = self.peers.iter().position(|peer| *peer == seat).map_or(0, |at| at + 1);
+    }
+
+    fn prefer(&mut self, seat: Seat) {
+        self.turn = self.peers.iter().position(|peer| *peer == seat).unwrap_or(self.turn);
+    }
+}
+
+impl Stock {
+    pub fn new(cx: &Context, log: usize, ledger: &Ledger) -> Self {
+        Self {
+            log,
+            puts: Vec::new(),
+            pieces: Vec::new(),
+            unflushed: 0,
+            flushing: None,
+            // What was loaded may never have been synced.
+            flushed_through: 0,
+            flushed_offset: ledger.head().offset,
+            source: Source::new(cx, log),
+            next_block_request: cx.now,
+            goal_offset: 0,
+            wants: Wants::new(log),
+            scrub: Scrub::new(log, ledger),
+        }
+    }
+
+    pub fn holds(&self, tip: &Tip) -> bool {
+        self.flushed_through >= tip.through
+    }
+
+    pub fn is_whole(&self) -> bool {
+        self.wants.len() == 0 && !self.scrub.is_urgent()
+    }
+
+    pub fn missing(&self) -> usize {
+        self.wants.len()
+    }
+
+    pub fn applied(&mut self, bytes: usize, block: Option<Piece>) {
+        self.unflushed += bytes;
+        self.pieces.extend(block);
+    }
+
+    pub fn fetch_for(&mut self, cx: &mut Context, ledger: &Ledger, ticket: Ticket, locator: Locator) {
+        self.wants.for_client(cx, ledger, ticket, locator);
+    }
+
+    pub fn give_up(&mut self, cx: &mut Context, serving: bool) {
+        self.wants.give_up(cx, serving);
+    }
+
+    /// Free slots are only certain, and so only scrubbed, on a box whose ledger is `current`.
+    pub fn tick(&mut self, cx: &mut Context, ledger: &Ledger, current: bool) {
+        self.write_puts(cx);
+        if current && self.wants.len() == 0 && !cx.shelf_is_busy() {
+            self.scrub.step(cx, ledger, self.flushed_offset);
+        }
+    }
+
+    /// Works toward the `goal`, if there is one. `applied` is where a checkpoint would stand.
+    pub fn poll(&mut self, cx: &mut Context, ledger: &mut Ledger, goal: Option<&Tip>, applied: Position) {
+        self.goal_offset = goal.map_or(0, |goal| goal.head.offset);
+        if let Some(goal) = goal {
+            ledger.absorb_tip(goal, |change| self.wants.absorbed(change));
+        }
+        if self.wants.is_due(cx) && !cx.shelf_is_busy() {
+            self.write_puts(cx);
+            self.wants.ask(cx, ledger, &mut self.source);
+        }
+        // A block vouches for its records, so none is written, and no more are fetched, while any is lacking.
+        if self.wants.holds_up_blocks() {
+            return;
+        }
+        let arrived = goal.is_some_and(|goal| ledger.through() >= goal.through && !self.holds(goal));
+        let due = arrived || !self.pieces.is_empty() || self.unflushed > cx.pace.segment_bytes / 16;
+        if due && self.flushing.is_none() {
+            self.write_puts(cx);
+            self.unflushed = 0;
+            self.flushing = Some(Checkpoint { at: applied, tip: ledger.tip().clone() });
+            cx.shelve(self.log, Task::Flush(std::mem::take(&mut self.pieces)));
+        }
+        let lacking = (ledger.head().offset < self.goal_offset).then(|| ledger.head());
+        if let Some(head) = lacking.or(self.scrub.broken_block())
+            && self.pieces.is_empty()
+            && cx.now >= self.next_block_request
+            && let Some(peer) = self.source.current(cx)
+        {
+            // A useful reply makes this peer the source again.
+            self.source.pass_over(peer);
+            self.next_block_request = cx.now + cx.ticks(REPLY_TICKS);
+            cx.send(peer, &Frame::Log(self.log as u8, LogFrame::WantBlocks { offset: head.offset }));
+        }
+    }
+
+    fn write_puts(&mut self, cx: &mut Context) {
+        if !self.puts.is_empty() {
+            cx.shelve(self.log, Task::Put(std::mem::take(&mut self.puts)));
+        }
+    }
+
+    pub fn receive(&mut self, cx: &mut Context, ledger: &mut Ledger, from: Seat, frame: LogFrame) {
+        match frame {
+            LogFrame::Blocks { offset, bytes } => self.take_blocks(cx, ledger, from, offset, &bytes),
+            LogFrame::Records(reply) => {
+                if self.wants.take(cx, ledger, reply, &mut self.puts) {
+                    self.source.prefer(from);
+                }
+            }
+            _ if cx.shelf_is_busy() => {}
+            LogFrame::WantBlocks { offset } => cx.shelve(self.log, Task::ReadBlocks { asker: from, offset }),
+            LogFrame::WantRecords { request, through, wanted } => {
+                let superseded = |locator: &Locator| ledger.through() >= through && !ledger.holds(locator);
+                let (superseded, wanted) = wanted.into_iter().take(MAX_LENT_RECORDS).partition(superseded);
+                let reply = Records { request, found: Vec::new(), superseded };
+                self.write_puts(cx);
+                cx.shelve(self.log, Task::ReadRecords { asker: from, wanted, reply });
+            }
+            LogFrame::Raft(_) | LogFrame::Propose(_) => {}
+        }
+    }
+
+    fn take_blocks(&mut self, cx: &mut Context, ledger: &mut Ledger, from: Seat, offset: u64, bytes: &[u8]) {
+        let valid = if offset == ledger.head().offset && offset < self.goal_offset {
+            ledger.absorb_blocks(&cx.keys, bytes, |change| self.wants.absorbed(change))
+        } else {
+            self.scrub.mend(cx, offset, bytes, self.flushed_offset)
+        };
+        if valid == 0 {
+            self.next_block_request = self.next_block_request.min(cx.now + cx.pace.tick / 4);
+            return;
+        }
+        self.pieces.push(Piece { offset, bytes: bytes[..valid].to_vec() });
+        self.source.prefer(from);
+        self.next_block_request = cx.now;
+        let (offset, goal) = (offset + valid as u64, self.goal_offset.max(ledger.head().offset));
+        cx.notice(Notice::FetchedBlocks { log: self.log, offset, goal });
+    }
+
+    /// Returns a checkpoint that has just become durable.
+    pub fn done(&mut self, cx: &mut Context, ledger: &mut Ledger, done: Done) -> Option<Checkpoint> {
+        match done {
+            Done::Put => {}
+            Done::Flushed => {
+                let flushed = self.flushing.take()?;
+                (self.flushed_through, self.flushed_offset) = (flushed.tip.through, flushed.tip.head.offset);
+                return Some(flushed);
+            }
+            Done::Read { asker, reply } if asker == cx.me.seat() => self.receive(cx, ledger, asker, reply),
+            Done::Read { asker, reply } => cx.send(asker, &Frame::Log(self.log as u8, reply)),
+            Done::DamagedRecords(mut damaged) => {
+                damaged.retain(|locator| ledger.holds(locator));
+                self.scrub.checked_records(cx, damaged.len());
+                damaged.into_iter().for_each(|locator| self.wants.damaged(locator));
+            }
+            Done::CheckedBlocks(head) => self.scrub.checked_blocks(cx, head),
+        }
+        None
+    }
+}

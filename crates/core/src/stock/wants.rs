@@ -1,0 +1,189 @@
+//! Records that the ledger names and this disk may lack. Each is sought on this disk, then at one peer
+//! after another, and at last at all of them.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::{REPLY_TICKS, Source};
+use crate::context::Context;
+use crate::desk::Outcome;
+use crate::frame::{Frame, LogFrame, Records};
+use crate::ledger::{Put, SlotChange};
+use crate::record::{Locator, Sealed, Slot};
+use crate::shelf::Task;
+use crate::{Ledger, Notice, Ticket};
+
+/// Round 0 asks this disk, the rounds before `ASK_ALL` one peer each, and the rest everyone.
+const ASK_ALL: u8 = 4;
+const ROUNDS: u8 = ASK_ALL + 3;
+const ASK_ALL_TICKS: u32 = 15;
+const MAX_CLIENTS: usize = 10_000;
+const CLIENT_TICKS: u32 = 70;
+
+struct Want {
+    locator: Locator,
+    round: u8,
+    /// Its fact came from a peer, so no block with that fact is on this disk yet.
+    new: bool,
+}
+
+struct Request {
+    round: u8,
+    wanted: Vec<Locator>,
+    replies: usize,
+    expected: usize,
+    deadline: Duration,
+}
+
+pub(super) struct Wants {
+    log: usize,
+    wants: BTreeMap<Slot, Want>,
+    new: usize,
+    clients: BTreeMap<(Slot, Ticket), Duration>,
+    requests: u64,
+    request: Option<Request>,
+}
+
+impl Wants {
+    pub fn new(log: usize) -> Self {
+        Self { log, wants: BTreeMap::new(), new: 0, clients: BTreeMap::new(), requests: 0, request: None }
+    }
+
+    pub fn len(&self) -> usize {
+        self.wants.len()
+    }
+
+    pub fn holds_up_blocks(&self) -> bool {
+        self.new > 0
+    }
+
+    /// A freed slot is left to the scrub. Erasing it now could destroy a later record that is already there.
+    pub fn absorbed(&mut self, change: SlotChange) {
+        match change {
+            SlotChange::Filled(locator) => {
+                self.remove(locator.slot);
+                self.wants.insert(locator.slot, Want { locator, round: 0, new: true });
+                self.new += 1;
+            }
+            SlotChange::Freed(slot) => self.remove(slot),
+        }
+    }
+
+    pub fn damaged(&mut self, locator: Locator) {
+        self.wants.entry(locator.slot).or_insert(Want { locator, round: 1, new: false });
+    }
+
+    /// The disk is asked first, since the record may have been on its way there.
+    pub fn for_client(&mut self, cx: &mut Context, ledger: &Ledger, ticket: Ticket, locator: Locator) {
+        if !ledger.holds(&locator) || self.clients.len() >= MAX_CLIENTS {
+            return cx.answer(ticket, Outcome::Fetched(None));
+        }
+        self.wants.entry(locator.slot).or_insert(Want { locator, round: 0, new: false });
+        self.clients.insert((locator.slot, ticket), cx.now);
+    }
+
+    fn remove(&mut self, slot: Slot) {
+        self.new -= usize::from(self.wants.remove(&slot).is_some_and(|want| want.new));
+    }
+
+    fn settle(&mut self, cx: &mut Context, slot: Slot, sealed: Option<Sealed>) {
+        self.remove(slot);
+        for ((_, ticket), _) in self.clients.extract_if((slot, 0)..=(slot, Ticket::MAX), |_, _| true) {
+            cx.answer(ticket, Outcome::Fetched(sealed.map(Box::new)));
+        }
+    }
+
+    fn is_wanted(&self, locator: &Locator) -> bool {
+        self.wants.get(&locator.slot).is_some_and(|want| want.locator == *locator)
+    }
+
+    pub fn give_up(&mut self, cx: &mut Context, serving: bool) {
+        let late = |_: &_, since: &mut Duration| !serving || !cx.within(CLIENT_TICKS, *since);
+        for ((_, ticket), _) in self.clients.extract_if(.., late).collect::<Vec<_>>() {
+            cx.answer(ticket, Outcome::Fetched(None));
+        }
+    }
+
+    pub fn is_due(&self, cx: &Context) -> bool {
+        !self.wants.is_empty() && self.request.as_ref().is_none_or(|request| cx.now >= request.deadline)
+    }
+
+    /// Ends the last request and makes the next, for the wants that have been sought least.
+    pub fn ask(&mut self, cx: &mut Context, ledger: &Ledger, source: &mut Source) {
+        if let Some(request) = self.request.take() {
+            self.end(cx, ledger, request);
+        }
+        let Some(round) = self.wants.values().map(|want| want.round).min() else { return };
+        let due = self.wants.values().filter(|want| want.round == round).map(|want| want.locator);
+        let wanted: Vec<_> = due.take(cx.pace.chunk_records).collect();
+        self.requests += 1;
+        let (request, through) = (self.requests, ledger.through());
+        let frame =
+            || Frame::Log(self.log as u8, LogFrame::WantRecords { request, through, wanted: wanted.clone() });
+        let (expected, ticks) = match source.current(cx) {
+            _ if round == 0 => {
+                let reply = Records { request, found: Vec::new(), superseded: Vec::new() };
+                cx.shelve(self.log, Task::ReadRecords { asker: cx.me.seat(), wanted: wanted.clone(), reply });
+                (1, REPLY_TICKS)
+            }
+            Some(peer) if round < ASK_ALL => {
+                source.pass_over(peer);
+                cx.send(peer, &frame());
+                (1, REPLY_TICKS)
+            }
+            _ => {
+                cx.broadcast(&frame());
+                (usize::MAX, ASK_ALL_TICKS << round.saturating_sub(ASK_ALL + 1))
+            }
+        };
+        self.request =
+            Some(Request { round, wanted, replies: 0, expected, deadline: cx.now + cx.ticks(ticks) });
+    }
+
+    fn end(&mut self, cx: &mut Context, ledger: &Ledger, request: Request) {
+        // Silence proves nothing: a box that is cut off keeps wanting.
+        let heard = request.round < ASK_ALL || request.replies + 1 >= cx.charter.majority();
+        let mut count = 0;
+        for locator in request.wanted {
+            let Some(want) = self.wants.get_mut(&locator.slot).filter(|want| want.locator == locator) else {
+                continue;
+            };
+            want.round += u8::from(heard);
+            // One record that is lost everywhere must not keep every box from its seat.
+            let lost = want.round >= ROUNDS;
+            if lost || !ledger.holds(&locator) {
+                count += usize::from(lost);
+                self.settle(cx, locator.slot, None);
+            }
+        }
+        if count > 0 {
+            cx.notice(Notice::RecordsUnavailable { log: self.log, count });
+        }
+    }
+
+    /// Takes what opens of a reply, however late it is, and says whether any of it was of use.
+    pub fn take(&mut self, cx: &mut Context, ledger: &Ledger, reply: Records, puts: &mut Vec<Put>) -> bool {
+        let before = self.len();
+        for (slot, sealed) in reply.found {
+            let locator = self.wants.get(&slot).map(|want| want.locator);
+            if locator.is_some_and(|at| ledger.holds(&at) && at.open(&cx.keys, &sealed).is_some()) {
+                puts.push((slot, sealed));
+                self.settle(cx, slot, Some(sealed));
+            }
+        }
+        let superseded: Vec<_> = reply.superseded.into_iter().filter(|at| self.is_wanted(at)).collect();
+        if !superseded.is_empty() {
+            cx.notice(Notice::RecordsSuperseded { log: self.log, count: superseded.len() });
+            superseded.iter().for_each(|locator| self.settle(cx, locator.slot, None));
+        }
+        if let Some(mut request) = self.request.take_if(|_| reply.request == self.requests) {
+            request.replies += 1;
+            if request.replies >= request.expected || !request.wanted.iter().any(|at| self.is_wanted(at)) {
+                self.end(cx, ledger, request);
+            } else {
+                self.request = Some(request);
+            }
+        }
+        self.len() < before
+    }
+}

@@ -1,0 +1,354 @@
+//! The vault: one box's five logs, its era and its journal. Events go in and effects come out.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use hushvault_protocol::wire::Refusal;
+
+use crate::charter::{Charter, Signature};
+use crate::context::Context;
+use crate::desk::Outcome;
+use crate::frame::{Frame, Join, LogFrame};
+use crate::journal::{Done, Job};
+use crate::keys::Keys;
+use crate::log::{ELECTION_TICKS, Joiners, Log};
+use crate::opening::Opening;
+use crate::order::{Incarnation, OrderError, Reopening, SignedOrder};
+use crate::{
+    Ask, Effect, Found, JournalDone, JournalJob, LOGS, Ledger, Notice, Pace, Seat, ShelfDone, Status, Ticket,
+};
+
+/// A box that has had no leader in some log for this long is not ready, and asks to join again.
+const TOUCH_TICKS: u32 = 50;
+/// When one log has had no leader for this long, all five stop, so that a reopening finds them still.
+const CLOSED_TICKS: u32 = 150;
+const ANNOUNCE_TICKS: u32 = 15;
+
+pub struct Start {
+    pub keys: Arc<Keys>,
+    pub charter: Charter,
+    pub seat: Seat,
+    /// Fresh randomness, for the incarnation.
+    pub entropy: [u8; 32],
+    pub pace: Pace,
+    /// From `Journal::open`.
+    pub found: Found,
+    /// From `Ledger::load`, one for each log. They may be loaded in parallel.
+    pub ledgers: [Ledger; LOGS],
+}
+
+pub enum Event {
+    /// There is now an authenticated link to the box in this seat. A newer link replaces an older one.
+    Linked(Seat),
+    Unlinked(Seat),
+    Frame {
+        from: Seat,
+        frame: Bytes,
+    },
+    Ask {
+        ticket: Ticket,
+        ask: Ask,
+    },
+    Journal(JournalDone),
+    Shelf(ShelfDone),
+}
+
+/// The journal job that is under way.
+struct Underway {
+    era: u32,
+    /// For each log, how many of its changes will be synced when the job is done.
+    changes: [u64; LOGS],
+}
+
+pub struct Vault {
+    cx: Context,
+    era: u32,
+    logs: [Log; LOGS],
+    joiners: Joiners,
+    /// What this box last asked of the leaders.
+    last_join: Option<Join>,
+    next_tick: Duration,
+    next_announcement: Duration,
+    halted: Option<String>,
+
+    found: Found,
+    underway: Option<Underway>,
+    /// The size at which the journal's segment ends. It is unknown until the segment has begun.
+    segment_end: Option<u64>,
+    segment_is_full: bool,
+
+    /// An order that waits for the chip.
+    submitted: Option<Reopening>,
+    refused_order: Option<OrderError>,
+    opening: Option<Opening>,
+    /// Logs whose named copy is on this disk, and waits to be read.
+    to_open: Vec<usize>,
+}
+
+impl Vault {
+    /// `now` is any monotonic clock, here and below.
+    pub fn new(Start { keys, charter, seat, entropy, pace, found, ledgers }: Start, now: Duration) -> Self {
+        let me = Incarnation::new(seat, &entropy);
+        let mut cx = Context {
+            now,
+            me,
+            pace,
+            keys,
+            charter,
+            linked: BTreeSet::new(),
+            shelf_backlog: 0,
+            effects: Vec::new(),
+        };
+        if (0..LOGS).any(|log| found.copies[log] < found.marks.logs[log]) {
+            cx.notice(Notice::StaleDisk);
+        }
+        let (era, mut numbers) = (found.marks.era, 0..);
+        Self {
+            logs: ledgers.map(|ledger| Log::new(&mut cx, numbers.next().unwrap_or_default(), era, ledger)),
+            cx,
+            era,
+            joiners: Joiners::default(),
+            last_join: None,
+            next_tick: now,
+            next_announcement: now,
+            halted: None,
+            found,
+            underway: None,
+            segment_end: None,
+            segment_is_full: false,
+            submitted: None,
+            refused_order: None,
+            opening: None,
+            to_open: Vec::new(),
+        }
+    }
+
+    pub fn handle(&mut self, now: Duration, event: Event) {
+        self.cx.now = now;
+        match event {
+            Event::Ask { ticket, ask } if self.serves() => {
+                self.logs[ask.log].ask(&mut self.cx, ticket, ask.want)
+            }
+            Event::Ask { ticket, .. } => self.cx.answer(ticket, Outcome::Refused(Refusal::NoMajority)),
+            _ if self.halted.is_some() => {}
+            Event::Linked(seat) => {
+                self.cx.linked.insert(seat);
+                if let Some(join) = self.last_join {
+                    self.cx.send(seat, &Frame::Join(join));
+                }
+            }
+            Event::Unlinked(seat) => {
+                self.cx.linked.remove(&seat);
+                self.logs.iter_mut().for_each(|log| log.unlinked(seat));
+            }
+            Event::Frame { from, frame } => match Frame::decode(&frame) {
+                Some(frame) => self.receive(from, frame),
+                None => self.cx.notice(Notice::BadFrame(from)),
+            },
+            Event::Journal(JournalDone { result, found }) => {
+                self.found = found;
+                match (result, self.underway.take()) {
+                    (Ok(done), Some(job)) => self.journal_done(done, &job),
+                    (Ok(_), None) => {}
+                    (Err(error), _) => self.halt(&error),
+                }
+            }
+            Event::Shelf(ShelfDone { log, result }) => {
+                self.cx.shelf_backlog -= 1;
+                match result {
+                    Ok(done) => self.logs[log].shelf_done(&mut self.cx, done),
+                    Err(error) => self.halt(&error),
+                }
+            }
+        }
+    }
+
+    /// Takes an order. `Ok` means that it is well signed; `status` then shows what came of it.
+    pub fn submit(&mut self, signed: SignedOrder) -> Result<(), OrderError> {
+        signed.verify(self.cx.keys.fleet(), &self.cx.charter)?;
+        // Incarnations are random, so no order that was signed before this start can name this one.
+        if !signed.order.incarnations.contains(&self.cx.me) {
+            return Err(OrderError::NotNamed);
+        }
+        if signed.order.era <= self.era {
+            return Err(OrderError::OldEra(self.era));
+        }
+        (self.submitted, self.refused_order) = (Some(signed.order), None);
+        Ok(())
+    }
+
+    /// Call after any number of events, and at `wake_at`.
+    pub fn poll(&mut self, now: Duration) -> Vec<Effect> {
+        self.cx.now = now;
+        // Missed ticks are not made up, so a box that wakes from a pause listens before it suspects anyone.
+        let tick = now >= self.next_tick;
+        if tick {
+            self.next_tick = (self.next_tick + self.cx.pace.tick).max(now + self.cx.pace.tick / 2);
+        }
+        if self.halted.is_none() {
+            if tick {
+                self.tick();
+            }
+            self.logs.iter_mut().for_each(|log| log.poll(&mut self.cx));
+            self.start_journal_job();
+        }
+        std::mem::take(&mut self.cx.effects)
+    }
+
+    pub fn wake_at(&self) -> Duration {
+        let logs = self.logs.iter().filter(|_| self.halted.is_none());
+        logs.filter_map(Log::wake_at).fold(self.next_tick, Duration::min)
+    }
+
+    pub fn status(&self, now: Duration) -> Status {
+        let in_touch =
+            |log: &Log| log.last_contact().is_some_and(|at| now <= at + self.cx.ticks(TOUCH_TICKS));
+        Status {
+            incarnation: self.cx.me,
+            ready: self.serves() && self.logs.iter().all(in_touch),
+            halted: self.halted.clone(),
+            era: self.era,
+            marks: self.found.marks,
+            refused_order: self.refused_order.map(|error| error.to_string()),
+            logs: std::array::from_fn(|at| {
+                self.logs[at].status(in_touch(&self.logs[at]), self.found.copies[at])
+            }),
+        }
+    }
+
+    /// An election in one log only makes its clients wait. Silence in nearly all means that this box is the
+    /// one cut off, and its clients should go elsewhere at once.
+    fn serves(&self) -> bool {
+        self.halted.is_none()
+            && self.logs_in_touch(CLOSED_TICKS) == LOGS
+            && self.logs_in_touch(ELECTION_TICKS as u32) > 1
+            && self.logs.iter().all(Log::is_seated)
+    }
+
+    fn logs_in_touch(&self, ticks: u32) -> usize {
+        self.logs.iter().filter_map(Log::last_contact).filter(|at| self.cx.within(ticks, *at)).count()
+    }
+
+    fn tick(&mut self) {
+        self.logs.iter_mut().for_each(|log| log.tick(&mut self.cx, &self.joiners));
+        let serving = self.serves();
+        self.logs.iter_mut().for_each(|log| log.give_up(&mut self.cx, serving));
+        if self.logs_in_touch(TOUCH_TICKS) == LOGS && self.logs.iter().all(Log::is_seated) {
+            (self.last_join, self.opening) = (None, None);
+            return;
+        }
+        let join =
+            Join { incarnation: self.cx.me, era: self.era, fit: self.logs.each_ref().map(Log::is_fit) };
+        if self.last_join.replace(join) != Some(join) || self.cx.now >= self.next_announcement {
+            self.next_announcement = self.cx.now + self.cx.ticks(ANNOUNCE_TICKS);
+            self.cx.broadcast(&Frame::Join(join));
+            self.opening.iter().for_each(|opening| opening.announce(&mut self.cx));
+        }
+    }
+
+    fn receive(&mut self, from: Seat, frame: Frame) {
+        match frame {
+            Frame::Log(log, frame) => {
+                if let LogFrame::Raft(raft) = &frame {
+                    // What was meant for an earlier incarnation of this box must never reach this one.
+                    if raft.to != self.cx.me || raft.from.seat() != from || raft.era < self.era {
+                        return;
+                    }
+                    // Raft speaks in an era only after a majority of chips has accepted it.
+                    self.enter(raft.era);
+                }
+                self.logs[usize::from(log)].receive(&mut self.cx, from, frame);
+            }
+            Frame::Join(join) if join.incarnation.seat() == from => self.joiners.heard(&self.cx, join),
+            Frame::Accepted { era, signature } if era == self.era => self.count_acceptance(from, &signature),
+            Frame::Join(_) | Frame::Accepted { .. } => {}
+        }
+    }
+
+    /// An incarnation enters an era at most once, so it never forgets a vote that it gave there.
+    fn enter(&mut self, era: u32) {
+        if era > self.era {
+            (self.era, self.opening) = (era, None);
+            self.to_open.clear();
+            self.logs.iter_mut().for_each(|log| log.enter(&self.cx, era));
+            self.cx.notice(Notice::Entered(era));
+        }
+    }
+
+    fn count_acceptance(&mut self, seat: Seat, signature: &Signature) {
+        if let Some(opening) = &mut self.opening
+            && opening.count(&self.cx, seat, signature)
+        {
+            self.to_open =
+                (0..LOGS).filter(|&log| self.found.copies[log] >= opening.order.copies[log]).collect();
+        }
+    }
+
+    /// Whatever gathers while one job runs goes into the next, so one sync serves many entries of all logs.
+    fn start_journal_job(&mut self) {
+        if self.underway.is_some() {
+            return;
+        }
+        let mut underway = Underway { era: self.era, changes: [0; LOGS] };
+        let job = if let Some(order) = self.submitted.take() {
+            Job::Accept(Box::new(order))
+        } else if let Some((log, opening)) = self.to_open.pop().zip(self.opening.as_ref()) {
+            Job::Read { log, at: opening.order.copies[log] }
+        } else {
+            let mut changes = Vec::new();
+            underway.changes = self.logs.each_mut().map(|log| log.take_changes(&mut changes));
+            if changes.is_empty() {
+                return;
+            }
+            let mut next_segment = Vec::new();
+            if self.segment_is_full {
+                next_segment.extend(self.logs.iter().filter_map(Log::whole_copy));
+                self.segment_end = None;
+                self.cx.notice(Notice::Rotated);
+            }
+            Job::Write { era: self.era, changes, next_segment }
+        };
+        self.underway = Some(underway);
+        self.cx.effects.push(Effect::Journal(JournalJob(job)));
+    }
+
+    fn journal_done(&mut self, done: Done, job: &Underway) {
+        match done {
+            Done::Written { segment_bytes } => {
+                // Boxes differ in how long their segments are, so that they do not all end one at once.
+                let room = self.cx.pace.segment_bytes as u64;
+                let room = room * 3 / 4 + room / 512 * u64::from(self.cx.me.0[1]);
+                self.segment_is_full = segment_bytes >= *self.segment_end.get_or_insert(segment_bytes + room);
+                for (log, changes) in self.logs.iter_mut().zip(job.changes).filter(|_| job.era == self.era) {
+                    log.synced(&mut self.cx, changes);
+                }
+            }
+            Done::Accepted(order, signature) if order.era >= self.era => {
+                self.cx.notice(Notice::Accepted(order.era));
+                self.enter(order.era);
+                self.opening.insert(Opening::new(*order, signature)).announce(&mut self.cx);
+                self.count_acceptance(self.cx.me.seat(), &signature);
+            }
+            Done::Accepted(..) => {}
+            Done::Refused(error) => {
+                self.refused_order = Some(error);
+                self.cx.notice(Notice::RefusedOrder(error));
+            }
+            Done::Read { log, copy: None } => self.cx.notice(Notice::CopyGone(log)),
+            Done::Read { log, copy: Some(copy) } => {
+                if let Some(opening) = self.opening.as_ref().filter(|_| job.era == self.era) {
+                    self.logs[log].open(copy, opening.voters(&self.cx));
+                }
+            }
+        }
+    }
+
+    /// After a failed sync nothing is known about the disk, so the box falls silent and its peers go on.
+    fn halt(&mut self, error: &std::io::Error) {
+        self.halted = Some(error.to_string());
+        self.cx.notice(Notice::Halted(error.to_string()));
+        self.logs.iter_mut().for_each(|log| log.give_up(&mut self.cx, false));
+    }
+}
