@@ -21,6 +21,7 @@ use serde::{Deserialize, Serialize};
 use self::arrange::Arrangement;
 pub use self::arrange::Options;
 pub use self::image::Image;
+pub use self::ports::Lease;
 use self::process::Process;
 pub use self::process::run_tethered;
 use crate::admin::{Admin, AdminError};

@@ -1,0 +1,144 @@
+//! No disk is believed: whatever is done to one, its box repairs it or stops.
+
+use std::fs::{self, File};
+use std::path::PathBuf;
+
+use hushvault_lab::local::{Image, LocalBox};
+use serde_json::json;
+
+use crate::rig::*;
+
+/// Enough to close a block of each log's ledger, so that there is a file of every kind to harm.
+const PEOPLE: usize = 11_000;
+/// Those whose keys are fetched afterwards, from each end of the files.
+const SAMPLE: usize = 150;
+
+pub fn files(one: &LocalBox) -> Vec<PathBuf> {
+    let mut files: Vec<_> = fs::read_dir(one.disk()).unwrap().map(|entry| entry.unwrap().path()).collect();
+    files.sort();
+    assert!(!files.is_empty());
+    files
+}
+
+fn flip_bits(one: &LocalBox) {
+    for file in files(one) {
+        let mut bytes = fs::read(&file).unwrap();
+        bytes.iter_mut().skip(50).step_by(4999).for_each(|byte| *byte ^= 1);
+        fs::write(file, bytes).unwrap();
+    }
+}
+
+fn truncate(one: &LocalBox) {
+    for file in files(one) {
+        let file = File::options().write(true).open(file).unwrap();
+        file.set_len(file.metadata().unwrap().len() / 2).unwrap();
+    }
+}
+
+fn swap(one: &LocalBox) {
+    let spare = one.disk().join("spare");
+    for pair in files(one).windows(2) {
+        for (from, to) in [(&pair[0], &spare), (&pair[1], &pair[0]), (&spare, &pair[1])] {
+            fs::rename(from, to).unwrap();
+        }
+    }
+}
+
+fn remove_every_other(one: &LocalBox) {
+    files(one).into_iter().step_by(2).for_each(|file| fs::remove_file(file).unwrap());
+}
+
+fn assert_knows_everything(people: &People, number: usize) {
+    people.recover(1..SAMPLE, 9, Some(number));
+    people.recover(PEOPLE - SAMPLE..PEOPLE, 10, Some(number));
+    assert_eq!(people.ask_one(with(recover(0), "box", number)), json!({"result": "locked"}));
+}
+
+#[tokio::test]
+async fn a_box_repairs_an_old_empty_damaged_truncated_swapped_or_foreign_disk() {
+    let rig = Rig::five().await;
+    let people = rig.people();
+    people.enroll(0..SAMPLE);
+    let old: Vec<Image> = rig.boxes().iter().map(|one| one.image().unwrap()).collect();
+    people.lock(0);
+    people.mistype(1..SAMPLE, 9);
+    people.enroll(SAMPLE..PEOPLE);
+
+    let harms: [&dyn Fn(&LocalBox); 7] = [
+        &|one| one.restore(&old[one.number]).unwrap(),
+        &|one| one.wipe().unwrap(),
+        &flip_bits,
+        &truncate,
+        &swap,
+        &remove_every_other,
+        &|one| one.restore(&rig.boxes()[(one.number + 1) % 5].image().unwrap()).unwrap(),
+    ];
+    // Going round the fleet leaves no original disk, so each later repair draws on the earlier ones.
+    for (harm, one) in harms.iter().zip(rig.boxes().iter().cycle()) {
+        one.kill();
+        harm(one);
+        one.restart().unwrap();
+        rig.all_seated().await;
+        assert_knows_everything(&people, one.number);
+    }
+}
+
+#[tokio::test]
+async fn records_damaged_under_a_running_box_are_fetched_again() {
+    let rig = Rig::five().await;
+    let people = rig.people();
+    people.enroll(0..100);
+    people.recover(0..100, 10, Some(3));
+    let victim = &rig.boxes()[3];
+    victim.pause();
+    for file in files(victim) {
+        fs::write(&file, vec![0x55; fs::metadata(&file).unwrap().len() as usize]).unwrap();
+    }
+    victim.resume();
+    people.recover(0..100, 10, Some(3));
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_full_disk_stops_its_box_and_no_other() {
+    let rig = Rig::five().await;
+    rig.people().enroll(0..50);
+    rig.people().recover(0..50, 10, Some(4));
+    let victim = &rig.boxes()[4];
+    victim.kill();
+    for file in files(victim) {
+        fs::remove_file(&file).and_then(|()| std::os::unix::fs::symlink("/dev/full", &file)).unwrap();
+    }
+    victim.restart().unwrap();
+    halts_until_mended(&rig, "No space left").await;
+}
+
+#[tokio::test]
+async fn a_disk_that_fails_under_a_running_box_stops_its_acknowledgements() {
+    let rig = Rig::five().await;
+    rig.people().enroll(0..50);
+    let disk = rig.boxes()[4].disk();
+    fs::rename(&disk, disk.with_extension("gone")).unwrap();
+    halts_until_mended(&rig, "the disk or chip failed").await;
+}
+
+/// Box 4 has a bad disk, and 50 people are enrolled.
+async fn halts_until_mended(rig: &Rig, complaint: &str) {
+    let (people, victim) = (rig.people(), &rig.boxes()[4]);
+    people.enroll(50..100);
+    eventually("the box halts", async || victim.status().await.is_ok_and(|status| status.halted.is_some())).await;
+    eventually("the box says why", async || victim.log().contains(complaint)).await;
+    assert!(!victim.admin.is_ready().await);
+
+    // Now nothing can be committed without its acknowledgement.
+    rig.boxes()[..2].iter().for_each(LocalBox::pause);
+    let requests = (100..110).map(|person| with(with(enroll(person), "box", 2 + person % 3), "deadline_ms", BRIEF_MS));
+    for answer in people.ask(requests) {
+        assert!(answer["result"] == "refused" || answer["result"] == "unknown", "{answer}");
+    }
+    rig.boxes()[..2].iter().for_each(LocalBox::resume);
+
+    victim.wipe().and_then(|()| victim.restart()).unwrap();
+    rig.all_seated().await;
+    people.recover(0..100, 10, Some(4));
+}

@@ -1,0 +1,9 @@
+//! Fleets of real processes, driven through the real binary. One test program, so that they can take turns.
+
+mod bad_input;
+mod commands;
+mod disks;
+mod forty_five;
+mod operator;
+mod rig;
+mod small;
