@@ -34,7 +34,10 @@ async fn connect(rig: &Rig) -> Connection {
 
 fn post(call: &str, token: &str, body: impl ToString) -> String {
     let body = body.to_string();
-    format!("POST /v1/{call} HTTP/1.1\r\nAuthorization: Bearer {token}\r\nContent-Length: {}\r\n\r\n{body}", body.len())
+    format!(
+        "POST /v1/{call} HTTP/1.1\r\nAuthorization: Bearer {token}\r\nContent-Length: {}\r\n\r\n{body}",
+        body.len()
+    )
 }
 
 async fn send(connection: &mut Connection, request: &str) -> Value {
@@ -85,7 +88,8 @@ async fn malformed_and_oversized_requests_are_invalid() {
 #[tokio::test]
 async fn a_bad_point_or_a_finish_without_a_begin_is_invalid() {
     let rig = rig_with_one_person().await;
-    let finish = |share: Value| post("finish", "", json!({"share": share, "proof": "11".repeat(PROOF_BYTES)}));
+    let finish =
+        |share: Value| post("finish", "", json!({"share": share, "proof": "11".repeat(PROOF_BYTES)}));
     for not_a_share in ["ff".repeat(32), "00".repeat(32)] {
         let answer = send(&mut begun(&rig).await.0, &finish(not_a_share.into())).await;
         assert_result(&answer, "invalid", "share");
@@ -111,7 +115,8 @@ async fn forged_expired_and_other_fleets_tokens_are_denied() {
     ];
     let mut connection = connect(&rig).await;
     for (token, reason) in tokens {
-        for request in [post("begin", &token, json!({"try_id": "00".repeat(8)})), post("status", &token, "")] {
+        for request in [post("begin", &token, json!({"try_id": "00".repeat(8)})), post("status", &token, "")]
+        {
             assert_result(&send(&mut connection, &request).await, "denied", reason);
         }
     }
@@ -190,7 +195,8 @@ async fn a_false_fleet_is_sent_nothing() {
     let mut file = rig.folder().fleet_file().unwrap();
     file.root = {
         let dir = tempfile::tempdir().unwrap();
-        let options = local::Options { sites: 1, boxes_per_site: 1, ..local::Options::new(PROGRAM, dir.path()) };
+        let options =
+            local::Options { sites: 1, boxes_per_site: 1, ..local::Options::new(PROGRAM, dir.path()) };
         LocalFleet::start(&options).await.unwrap().folder().fleet_file().unwrap().root
     };
     let client = Client::new(file).unwrap();

@@ -126,13 +126,15 @@ async fn a_disk_that_fails_under_a_running_box_stops_its_acknowledgements() {
 async fn halts_until_mended(rig: &Rig, complaint: &str) {
     let (people, victim) = (rig.people(), &rig.boxes()[4]);
     people.enroll(50..100);
-    eventually("the box halts", async || victim.status().await.is_ok_and(|status| status.halted.is_some())).await;
+    eventually("the box halts", async || victim.status().await.is_ok_and(|status| status.halted.is_some()))
+        .await;
     eventually("the box says why", async || victim.log().contains(complaint)).await;
     assert!(!victim.admin.is_ready().await);
 
     // Now nothing can be committed without its acknowledgement.
     rig.boxes()[..2].iter().for_each(LocalBox::pause);
-    let requests = (100..110).map(|person| with(with(enroll(person), "box", 2 + person % 3), "deadline_ms", BRIEF_MS));
+    let requests =
+        (100..110).map(|person| with(with(enroll(person), "box", 2 + person % 3), "deadline_ms", BRIEF_MS));
     for answer in people.ask(requests) {
         assert!(answer["result"] == "refused" || answer["result"] == "unknown", "{answer}");
     }

@@ -12,7 +12,8 @@ async fn sixty_racing_guesses_from_all_sites_get_exactly_ten_verdicts() {
     people.enroll(0..1);
 
     let racers = (0..60).map(|n| with(with(guess(0), "site", n % 5), "password", format!("guess-{n}")));
-    let (wrong, others): (Vec<_>, Vec<_>) = people.ask(racers).into_iter().partition(|answer| answer["result"] == "wrong");
+    let (wrong, others): (Vec<_>, Vec<_>) =
+        people.ask(racers).into_iter().partition(|answer| answer["result"] == "wrong");
     let mut left: Vec<u64> = wrong.iter().map(|answer| answer["guesses_left"].as_u64().unwrap()).collect();
     left.sort();
     assert_eq!(left, [0, 1, 2, 3, 4, 5, 6, 7, 8, 9]);
@@ -43,7 +44,8 @@ async fn any_twenty_three_boxes_serve_everyone_and_twenty_two_serve_nobody() {
     for one in &left[1..] {
         eventually("a minority knows that it is one", async || !one.admin.is_ready().await).await;
     }
-    let requests = (0..10).flat_map(|person| [recover(person), guess(person), status(person), enroll(300 + person)]);
+    let requests =
+        (0..10).flat_map(|person| [recover(person), guess(person), status(person), enroll(300 + person)]);
     for answer in people.ask(requests.map(|request| with(request, "deadline_ms", BRIEF_MS))) {
         assert_eq!(answer["result"], "refused", "{answer}");
     }

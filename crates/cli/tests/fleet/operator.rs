@@ -49,7 +49,8 @@ async fn up_leaves_dead_boxes_dead_and_starts_the_same_fleet_again() {
     boxes.iter().for_each(|listing| kill_process(pid(listing.pid), Signal::KILL).unwrap());
     eventually("all boxes are reaped", async || !boxes.iter().any(exists)).await;
     fs::remove_dir_all(&boxes[0].disk).unwrap();
-    let restarted: Vec<Started> = boxes.iter().map(|listing| Started::quietly(&mut by_hand(listing))).collect();
+    let restarted: Vec<Started> =
+        boxes.iter().map(|listing| Started::quietly(&mut by_hand(listing))).collect();
     succeed(hushvault(["reopen", "--dir"]).arg(dir.path()), "");
     people.mistype(0..20, 8);
     assert!(first.0.try_wait().unwrap().is_none());
@@ -73,7 +74,9 @@ async fn no_box_outlives_an_up_that_is_killed_outright() {
     kill_process(pid(boxes[0].pid), Signal::STOP).unwrap();
     drop(up);
     // A zombie that waits for init has no command line.
-    let runs = |listing: &Listing| fs::read(format!("/proc/{}/cmdline", listing.pid)).is_ok_and(|line| !line.is_empty());
+    let runs = |listing: &Listing| {
+        fs::read(format!("/proc/{}/cmdline", listing.pid)).is_ok_and(|line| !line.is_empty())
+    };
     eventually("every box is gone", async || !boxes.iter().any(runs)).await;
 }
 
@@ -139,11 +142,17 @@ async fn a_fleet_is_made_founded_and_opened_from_separate_files() {
             fs::create_dir(&home).unwrap();
             fs::write(home.join("config.toml"), layout.config(number).to_toml().unwrap()).unwrap();
             must(&format!("make token-keys {number}/token-keys.json"));
-            (must(&format!("make chip --factory factory.key {number}/chip")), start_box(&home.join("config.toml")))
+            (
+                must(&format!("make chip --factory factory.key {number}/chip")),
+                start_box(&home.join("config.toml")),
+            )
         })
         .unzip();
     let charter = |threshold, file| {
-        must(&format!("make charter --site {} --custodians {custodians} --threshold {threshold} {file}", chips.join(",")));
+        must(&format!(
+            "make charter --site {} --custodians {custodians} --threshold {threshold} {file}",
+            chips.join(",")
+        ));
         let (admin, clients) = (places[0].admin().0, places.each_ref().map(Place::clients).join(","));
         attempt(&format!("found --charter {file} --admin {admin} --site {clients} --out fleet.json"))
     };
@@ -154,7 +163,10 @@ async fn a_fleet_is_made_founded_and_opened_from_separate_files() {
     let reopen = |rest| attempt(&format!("reopen --fleet fleet.json --admins {admins} --charter {rest}"));
     assert_fails(&reopen("charter.json --custodians a.key,a.key"), "2 of the charter's custodians");
     stdout_of(reopen("charter.json --custodians a.key,c.key"));
-    eventually("all are ready", async || futures_util::future::join_all(layout.admins().iter().map(Admin::is_ready)).await == [true; 3]).await;
+    eventually("all are ready", async || {
+        futures_util::future::join_all(layout.admins().iter().map(Admin::is_ready)).await == [true; 3]
+    })
+    .await;
 }
 
 #[tokio::test]

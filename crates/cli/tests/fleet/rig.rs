@@ -22,7 +22,8 @@ pub const BRIEF_MS: u64 = 2000;
 
 /// Waits until the machine has room for so many boxes: five to a core, or a fleet that runs alone.
 pub async fn turn(boxes: usize) -> SemaphorePermit<'static> {
-    static CORES: std::sync::LazyLock<Semaphore> = std::sync::LazyLock::new(|| Semaphore::new(machine::cores()));
+    static CORES: std::sync::LazyLock<Semaphore> =
+        std::sync::LazyLock::new(|| Semaphore::new(machine::cores()));
     CORES.acquire_many(boxes.div_ceil(5).min(machine::cores()) as u32).await.unwrap()
 }
 
@@ -98,7 +99,8 @@ pub struct People<'a>(pub &'a Path);
 impl People<'_> {
     /// The answers, in the order of the requests and without their ids.
     pub fn ask(&self, requests: impl IntoIterator<Item = Value>) -> Vec<Value> {
-        let lines: Vec<String> = (0..).zip(requests).map(|(id, request)| with(request, "id", id).to_string()).collect();
+        let lines: Vec<String> =
+            (0..).zip(requests).map(|(id, request)| with(request, "id", id).to_string()).collect();
         let mut answers = self.batch(&lines.join("\n"));
         answers.sort_by_key(|answer| answer["id"].as_u64());
         let ids = answers.iter_mut().map(|answer| answer.as_object_mut().unwrap().remove("id").unwrap());
@@ -187,7 +189,8 @@ pub fn hushvault<'a>(arguments: impl IntoIterator<Item = &'a str>) -> Command {
 }
 
 pub fn run(command: &mut Command, input: &str) -> Output {
-    let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut child =
+        command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
     let mut stdin = child.stdin.take().unwrap();
     std::thread::scope(|scope| {
         scope.spawn(move || stdin.write_all(input.as_bytes()));

@@ -29,7 +29,8 @@ async fn a_fresh_enrollment_is_recoverable_at_once_at_every_site() {
     let at = |site| Options { site, only_box: Some(site), deadline: PATIENCE, ..Options::default() };
     for person in 0..20 {
         let (token, typed) = (rig.token(person), Password::new(&password(person)));
-        let enrolled = client.enroll(&token, typed.clone(), &BackupKey::new([person as u8; 32]), &at(person % 5)).await;
+        let enrolled =
+            client.enroll(&token, typed.clone(), &BackupKey::new([person as u8; 32]), &at(person % 5)).await;
         assert!(matches!(enrolled, Outcome::Enrolled), "{enrolled}");
         let recover = async |site| client.recover(&token, typed.clone(), &at(site)).await;
         for outcome in futures_util::future::join_all((0..5).map(recover)).await {
@@ -125,7 +126,9 @@ async fn no_disk_or_log_holds_a_name_a_password_or_a_key() {
         one.kill();
         let files = crate::disks::files(one).into_iter().map(|file| std::fs::read(file).unwrap());
         for bytes in files.chain([one.log().into_bytes()]) {
-            assert!(!secrets.iter().any(|secret| bytes.windows(secret.len()).any(|window| window == *secret)));
+            assert!(
+                !secrets.iter().any(|secret| bytes.windows(secret.len()).any(|window| window == *secret))
+            );
         }
     }
 }

@@ -1,0 +1,114 @@
+//! One person's commands: each result, with its exit code.
+
+use std::fs;
+use std::path::PathBuf;
+
+use hushvault_lab::files;
+use hushvault_lab::local::LocalBox;
+use serde_json::{Value, json};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+
+use crate::rig::*;
+
+struct Phone {
+    fleet: PathBuf,
+    token: String,
+    deadline_ms: u64,
+}
+
+impl Phone {
+    fn of(rig: &Rig, person: usize) -> Self {
+        let token =
+            succeed(hushvault(["token", account(person).as_str(), "--dir"]).arg(rig.folder().path()), "");
+        Self { fleet: rig.folder().fleet_path(), token, deadline_ms: PATIENCE.as_millis() as u64 }
+    }
+
+    /// Checks the result and the exit code, and returns the whole answer.
+    #[track_caller]
+    fn expect(&self, arguments: &[&str], password: &str, result: &str, code: i32) -> Value {
+        let mut command = hushvault(arguments.iter().copied());
+        command.args(["--json", "--password-stdin", "--token", &self.token, "--fleet"]).arg(&self.fleet);
+        let output = run(command.args(["--deadline-ms", &self.deadline_ms.to_string()]), password);
+        let answer: Value = serde_json::from_slice(&output.stdout).unwrap_or_default();
+        assert_eq!(
+            (answer["result"].as_str(), output.status.code()),
+            (Some(result), Some(code)),
+            "{output:?}"
+        );
+        answer
+    }
+}
+
+#[tokio::test]
+async fn every_result_has_its_exit_code() {
+    let rig = Rig::five().await;
+    let (phone, right) = (Phone::of(&rig, 0), password(0));
+    phone.expect(&["status"], "", "no_account", 13);
+    phone.expect(&["recover"], &right, "no_account", 13);
+    phone.expect(&["enroll"], "123456", "invalid", 17);
+    let made = phone.expect(&["enroll"], &right, "enrolled", 0)["key"].take();
+    phone.expect(&["enroll"], &right, "exists", 10);
+    assert_eq!(phone.expect(&["recover"], "plum-tree", "wrong", 11)["guesses_left"], 9);
+    assert_eq!(
+        phone.expect(&["recover"], &right, "key", 0),
+        json!({"result": "key", "key": made, "guesses_left": 9})
+    );
+    assert_eq!(phone.expect(&["status"], "", "active", 0)["guesses_left"], 9);
+    (0..9).rev().for_each(|left| rig.people().mistype(0..1, left));
+    phone.expect(&["recover"], &right, "locked", 12);
+    Phone { token: phone.token.clone() + "A", ..Phone::of(&rig, 0) }.expect(&["status"], "", "denied", 16);
+
+    rig.boxes().iter().for_each(LocalBox::kill);
+    Phone { deadline_ms: BRIEF_MS, ..phone }.expect(&["recover"], &right, "refused", 14);
+}
+
+#[tokio::test]
+async fn a_key_file_comes_back_alone_on_standard_output() {
+    let rig = Rig::five().await;
+    let (phone, file) = (Phone::of(&rig, 0), rig.folder().path().join("backup.key"));
+    fs::write(&file, key(0)).unwrap();
+    phone.expect(&["enroll", "--key-file", file.to_str().unwrap()], &password(0), "enrolled", 0);
+    let mut recover = hushvault(["recover", "--password-stdin", "--token", &phone.token, "--fleet"]);
+    assert_eq!(succeed(recover.arg(&phone.fleet), &password(0)), key(0));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn an_enrollment_whose_answer_is_lost_is_unknown_and_may_be_committed() {
+    let rig = Rig::five().await;
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let mut file = rig.folder().fleet_file().unwrap();
+    file.sites = vec![vec![listener.local_addr().unwrap().to_string()]];
+    let fleet = rig.folder().path().join("lossy.json");
+    files::publish(&fleet, &file).unwrap();
+    let target = rig.layout().boxes[0].clients();
+    tokio::spawn(async move {
+        while let Ok((phone, _)) = listener.accept().await {
+            tokio::spawn(pass_only_the_handshake_back(phone, target.clone()));
+        }
+    });
+
+    Phone { fleet, deadline_ms: 5000, ..Phone::of(&rig, 0) }.expect(&["enroll"], &password(0), "unknown", 15);
+    eventually("it is committed", async || rig.people().ask_one(recover(0))["result"] == "key").await;
+}
+
+/// The phone's hello is answered. Once it speaks again after that, it hears nothing more.
+async fn pass_only_the_handshake_back(mut phone: TcpStream, target: String) -> std::io::Result<()> {
+    let mut vault = TcpStream::connect(target).await?;
+    let (mut up, mut down, mut answered) = (Vec::new(), Vec::new(), false);
+    loop {
+        tokio::select! {
+            Ok(1..) = phone.read_buf(&mut up) => {
+                vault.write_all(&std::mem::take(&mut up)).await?;
+                if answered {
+                    return tokio::io::copy(&mut phone, &mut vault).await.map(drop);
+                }
+            }
+            Ok(1..) = vault.read_buf(&mut down) => {
+                phone.write_all(&std::mem::take(&mut down)).await?;
+                answered = true;
+            }
+            else => return Ok(()),
+        }
+    }
+}
