@@ -19,8 +19,6 @@ pub struct FileDisk {
 
 struct OpenFile {
     file: File,
-    /// Where the furthest of our writes ended.
-    end: u64,
     unsynced: bool,
     name_is_durable: bool,
 }
@@ -46,7 +44,7 @@ impl FileDisk {
             let mut options = OpenOptions::new();
             let file =
                 options.read(true).write(true).create(true).mode(0o600).open(self.folder.join(name))?;
-            self.open.insert(name.into(), OpenFile { file, end: 0, unsynced: false, name_is_durable: false });
+            self.open.insert(name.into(), OpenFile { file, unsynced: false, name_is_durable: false });
         }
         self.open.get_mut(name).ok_or_else(|| ErrorKind::NotFound.into())
     }
@@ -72,11 +70,7 @@ impl Disk for FileDisk {
     fn write(&mut self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
         let open = self.for_writing(name)?;
         open.unsynced = true;
-        open.file.write_all_at(bytes, offset)?;
-        if !bytes.is_empty() {
-            open.end = open.end.max(offset + bytes.len() as u64);
-        }
-        Ok(())
+        open.file.write_all_at(bytes, offset)
     }
 
     fn sync(&mut self, name: &str) -> io::Result<()> {
@@ -105,9 +99,9 @@ impl OpenFile {
     fn check_still_at(&self, path: &Path) -> io::Result<()> {
         let ours = self.file.metadata()?;
         let named = unless_missing(fs::metadata(path))?.map(|named| (named.dev(), named.ino()));
-        if named != Some((ours.dev(), ours.ino())) || ours.len() < self.end {
+        if named != Some((ours.dev(), ours.ino())) {
             let path = path.display();
-            return Err(io::Error::other(format!("{path} was removed, replaced or cut short while in use")));
+            return Err(io::Error::other(format!("{path} was removed or replaced while in use")));
         }
         Ok(())
     }

@@ -32,12 +32,11 @@ fn a_missing_file_is_empty_and_stays_missing() {
 }
 
 #[test]
-fn a_file_that_is_removed_replaced_or_cut_short_fails_to_sync() {
-    let meddlings: [fn(&std::path::Path) -> std::io::Result<()>; 4] = [
+fn a_file_that_is_removed_or_replaced_fails_to_sync() {
+    let meddlings: [fn(&std::path::Path) -> std::io::Result<()>; 3] = [
         |file| fs::remove_file(file),
         |file| fs::remove_dir_all(file.parent().unwrap()),
         |file| fs::remove_file(file).and_then(|()| fs::write(file, b"ab")),
-        |file| fs::write(file, b"a"),
     ];
     for meddle in meddlings {
         let (folder, mut disk) = disk();

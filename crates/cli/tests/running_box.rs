@@ -30,12 +30,20 @@ struct Scene {
 impl Scene {
     async fn new(boxes_per_site: usize) -> Self {
         let dir = TempDir::new().unwrap();
-        let options = Options { sites: 1, boxes_per_site, stretching: Stretching::CHEAP, ..Options::new(PROGRAM, &dir) };
+        let options = Options {
+            sites: 1,
+            boxes_per_site,
+            stretching: Stretching::CHEAP,
+            ..Options::new(PROGRAM, &dir)
+        };
         let fleet = LocalFleet::start(&options).await.unwrap();
         let client = fleet.folder().client().unwrap();
         let token = fleet.folder().account_service().unwrap().token(&account());
         let (password, key) = (Password::new("plum-tree-41"), BackupKey::new([7; 32]));
-        assert!(matches!(client.enroll(&token, password, &key, &Default::default()).await, Outcome::Enrolled));
+        assert!(matches!(
+            client.enroll(&token, password, &key, &Default::default()).await,
+            Outcome::Enrolled
+        ));
         Self { fleet, client, token, _dir: dir }
     }
 
@@ -60,7 +68,10 @@ fn account() -> AccountId {
 }
 
 fn post(call: &str, token: &str, body: &str) -> String {
-    format!("POST /v1/{call} HTTP/1.1\r\nAuthorization: Bearer {token}\r\nContent-Length: {}\r\n\r\n{body}", body.len())
+    format!(
+        "POST /v1/{call} HTTP/1.1\r\nAuthorization: Bearer {token}\r\nContent-Length: {}\r\n\r\n{body}",
+        body.len()
+    )
 }
 
 #[tokio::test]
@@ -106,7 +117,8 @@ async fn token_keys_rotate_without_a_restart() {
     let keys = TokenKeys::generate();
     let file = scene.fleet.folder().home(0).join("token-keys.json");
     std::fs::write(file, serde_json::to_vec(&keys).unwrap()).unwrap();
-    let status = post("status", &keys.mint(&scene.client.fleet().fleet, &account(), SystemTime::now(), PATIENCE), "");
+    let status =
+        post("status", &keys.mint(&scene.client.fleet().fleet, &account(), SystemTime::now(), PATIENCE), "");
     let accepted = async {
         while !matches!(scene.answer_to(&status).await, Response::Active { .. }) {
             sleep(Duration::from_millis(100)).await;
@@ -159,7 +171,8 @@ async fn metrics_count_what_happened_and_nothing_names_an_account() {
     let scene = Scene::new(1).await;
     let only = &scene.fleet.boxes()[0];
     let metrics = only.admin.metrics().await.unwrap();
-    for line in ["hushvault_ready 1", r#"responses_total{result="enrolled"}"#, r#"{group="x25519mlkem768"}"#] {
+    for line in ["hushvault_ready 1", r#"responses_total{result="enrolled"}"#, r#"{group="x25519mlkem768"}"#]
+    {
         assert!(metrics.contains(line), "{line} is not in {metrics}");
     }
     let said = metrics + &only.log();
@@ -187,7 +200,8 @@ async fn a_box_cannot_dump_core_and_stops_on_sigterm() {
 #[tokio::test]
 async fn a_second_box_on_the_same_chip_says_why_it_cannot_start() {
     let scene = Scene::new(1).await;
-    let second = Command::new(PROGRAM).args(["box", "--config"]).arg(scene.fleet.folder().config(0)).output().unwrap();
+    let second =
+        Command::new(PROGRAM).args(["box", "--config"]).arg(scene.fleet.folder().config(0)).output().unwrap();
     assert!(!second.status.success());
     assert!(String::from_utf8_lossy(&second.stderr).contains("another process holds the chip"));
 }
