@@ -44,7 +44,8 @@ pub enum Obstacle {
     #[error("no box answered; check the network and try again")]
     Unreachable,
     #[error(
-        "the server's certificate is not from this fleet's root, so nothing was sent; check the fleet file"
+        "the server's certificate is not from this fleet's root, so nothing was sent; \
+         check the fleet file and this device's clock"
     )]
     FalseFleet,
     #[error("the vault has no live majority; try again later")]
