@@ -66,6 +66,8 @@ pub fn run(config: Config) -> Result<(), BoxError> {
     one_thread_runtime()?.block_on(async {
         let (mut terminate, mut interrupt) =
             (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+        // Handled, a limit on file size fails the write like a full disk. Unhandled, it kills without a word.
+        let _too_large = signal(SignalKind::from_raw(rustix::process::Signal::XFSZ.as_raw()))?;
         let (fail, failure) = oneshot::channel();
         thread::Builder::new().name("vault".into()).spawn(move || fail.send(booting.serve()))?;
         tokio::spawn(admin.run(admin_port.listen()?));

@@ -6,4 +6,5 @@ mod disks;
 mod forty_five;
 mod operator;
 mod rig;
+mod running_box;
 mod small;
