@@ -18,8 +18,8 @@ so take them as rough.
 | memory of an idle, empty box | 12 MB |
 | CPU for one recovery, over a burst of 30,000 | clients 680 µs, vault 520 µs, journal 270 µs |
 
-Only the first share is the entry box's own work. The other two are all 45 boxes', and mostly follow time rather than
-tries. In a profile half of the idle cost was in the kernel, much of it in waking threads.
+Only the first share is the entry box's own work. The other two are summed over all 45 boxes.
+In a profile half of the idle cost was in the kernel, much of it in waking threads.
 
 **A wrong guess.** We expected 32 client threads in each of 45 boxes to waste much on waking each other. With 2 threads,
 clients cost 630 and 690 µs a recovery; with 32, 690 and 680. The default stays one for each core.

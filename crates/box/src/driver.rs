@@ -20,6 +20,10 @@ use crate::{FileChip, FileDisk};
 const QUEUE: usize = 1024;
 
 /// All that reaches the vault, asks aside.
+#[allow(
+    clippy::large_enum_variant,
+    reason = "nearly all are events, and boxing would cost each an allocation"
+)]
 pub enum Input {
     Event(Event),
     LinkUp(Seat, Outbox),
