@@ -6,6 +6,7 @@ mod make;
 mod many;
 mod person;
 mod run_box;
+mod simulate;
 mod up;
 
 use std::process::ExitCode;
@@ -52,6 +53,8 @@ enum Command {
     Tethered(up::Tethered),
     /// Check a recorded history against the promises.
     Check(check::Args),
+    /// Run the real core under faults in virtual time, replayable by seed.
+    Simulate(simulate::Args),
 }
 
 fn run(command: Command) -> anyhow::Result<ExitCode> {
@@ -70,6 +73,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Reopen(args) => ceremony::reopen(args),
         Command::Tethered(args) => up::tethered(&args),
         Command::Check(args) => check::run(&args),
+        Command::Simulate(args) => Ok(simulate::run(&args)),
     }
 }
 

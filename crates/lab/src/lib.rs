@@ -11,3 +11,4 @@ pub mod folder;
 pub mod history;
 pub mod local;
 pub mod machine;
+pub mod simulate;

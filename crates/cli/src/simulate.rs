@@ -1,0 +1,47 @@
+//! `hushvault simulate`: the deterministic simulator.
+
+use std::panic;
+use std::process::ExitCode;
+
+use hushvault_lab::simulate::{self, Options};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// How many seeds to run, on all cores
+    #[arg(long, default_value_t = 1000)]
+    seeds: u64,
+    /// The first seed
+    #[arg(long, default_value_t = 0)]
+    from: u64,
+    /// Run this seed alone
+    #[arg(long, conflicts_with_all = ["seeds", "from"])]
+    seed: Option<u64>,
+    /// Print every step of the seed
+    #[arg(long, requires = "seed")]
+    trace: bool,
+    /// How many boxes each fleet has
+    #[arg(long, default_value_t = 5, value_parser = clap::value_parser!(u8).range(3..=127))]
+    boxes: u8,
+}
+
+pub fn run(args: &Args) -> ExitCode {
+    name_the_seed_on_panic();
+    let options = Options { boxes: args.boxes.into(), trace: args.trace };
+    let totals = match args.seed {
+        Some(seed) => simulate::seed(seed, options),
+        None => simulate::seeds(args.from..args.from.saturating_add(args.seeds), options),
+    };
+    println!("{totals}");
+    let Some(failure) = totals.failures.first() else { return ExitCode::SUCCESS };
+    eprintln!("replay with: hushvault simulate --boxes {} --seed {} --trace", args.boxes, failure.seed);
+    ExitCode::FAILURE
+}
+
+/// A release build aborts on a panic, so this is the only chance to say which seed it was.
+fn name_the_seed_on_panic() {
+    let usual = panic::take_hook();
+    panic::set_hook(Box::new(move |info| match simulate::current_seed() {
+        Some(seed) => eprintln!("seed {seed} FAILED: {info}"),
+        None => usual(info),
+    }));
+}

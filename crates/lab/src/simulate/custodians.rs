@@ -1,0 +1,135 @@
+//! The custodians: an honest ceremony, and the orders that careless or corrupt ones would sign.
+
+use hushvault_core::charter::PublicKey;
+use hushvault_core::hardware::Position;
+use hushvault_core::order::{Reopening, SignedOrder};
+use hushvault_core::{LOGS, Status};
+
+use super::agenda::{millis, seconds};
+use super::dice::Dice;
+use super::machine::Address;
+use super::process::Input;
+use super::world::{Happening, World};
+use crate::ceremony::{self, Custodian};
+
+pub struct Custodians {
+    keys: [Custodian; 1],
+    signed: Vec<SignedOrder>,
+    /// Whether they keep an eye on the fleet and reopen it, faults or no faults.
+    pub on_call: bool,
+}
+
+impl Custodians {
+    pub fn new(dice: &mut Dice) -> Self {
+        Self { keys: [Custodian::new(dice.bytes())], signed: Vec::new(), on_call: false }
+    }
+
+    pub fn public_keys(&self) -> Vec<PublicKey> {
+        self.keys.iter().map(Custodian::public_key).collect()
+    }
+
+    pub fn highest_era(&self) -> u32 {
+        self.signed.iter().map(|signed| signed.order.era).max().unwrap_or(0)
+    }
+}
+
+impl World {
+    pub fn ceremony(&mut self) {
+        if !self.custodians.on_call {
+            return;
+        }
+        if self.seems_closed() {
+            self.reopen();
+        }
+        let pause = millis(300) + self.dice.up_to(seconds(3));
+        self.agenda.after(pause, Happening::Ceremony);
+    }
+
+    pub fn seems_closed(&self) -> bool {
+        !ceremony::has_seated_majority(&self.charter, &self.statuses())
+    }
+
+    /// An honest ceremony. Returns whether it could draft an order.
+    pub fn reopen(&mut self) -> bool {
+        match ceremony::draft(self.keys.fleet(), &self.charter, &self.statuses()) {
+            Ok(order) => {
+                self.sign_and_submit(order, self.running());
+                true
+            }
+            Err(why) => {
+                self.trace(format_args!("no order: {why}"));
+                false
+            }
+        }
+    }
+
+    /// Names copies that are stale, that nobody has, or that the freshest disk happens to hold.
+    pub fn sign_false_order(&mut self) {
+        let statuses = self.statuses();
+        let Some(mut order) = self.draft_blindly(&statuses) else { return };
+        let witness = &statuses[self.dice.below(statuses.len())];
+        let lies = self.dice.pick(&[0, 1, 1, LOGS]);
+        for log in self.dice.sample(0..LOGS, lies) {
+            let Position { term, index } = order.copies[log];
+            order.copies[log] = self.dice.pick(&[
+                witness.logs[log].copy,
+                witness.logs[log].copy,
+                witness.marks.logs[log],
+                Position::default(),
+                Position { term, index: index.saturating_sub(1) },
+                Position { term, index: index + 1 },
+                Position { term: term + 1, index: index / 2 },
+            ]);
+        }
+        let some = self.dice.within(1..=self.machines.len());
+        let some = if self.dice.chance(0.7) { usize::MAX } else { some };
+        let receivers = self.dice.sample(self.running(), some);
+        self.sign_and_submit(order, receivers);
+    }
+
+    /// Two orders for one era, each drafted from a bare majority, race to all boxes.
+    pub fn sign_rival_orders(&mut self) {
+        let Some(Reopening { era, .. }) = self.draft_blindly(&self.statuses()) else { return };
+        for _ in 0..2 {
+            let statuses = self.dice.sample(self.statuses(), self.plan.majority());
+            if let Some(order) = self.draft_blindly(&statuses) {
+                self.sign_and_submit(Reopening { era, ..order }, self.running());
+            }
+        }
+    }
+
+    pub fn replay_order(&mut self) {
+        if let Some(signed) = self.dice.sample(&self.custodians.signed, 1).pop().cloned() {
+            self.submit(&signed, self.running());
+        }
+    }
+
+    pub fn statuses(&self) -> Vec<Status> {
+        let answers =
+            |index: &usize| self.machines[*index].process.as_ref().is_some_and(|one| one.backlog.is_none());
+        (0..self.machines.len()).filter(answers).filter_map(|index| self.status(index)).collect()
+    }
+
+    /// Drafts as the ceremony does, but goes ahead where that would see that chips know better than disks.
+    fn draft_blindly(&self, statuses: &[Status]) -> Option<Reopening> {
+        let mut statuses = statuses.to_vec();
+        statuses.iter_mut().for_each(|status| status.marks.logs = Default::default());
+        ceremony::draft(self.keys.fleet(), &self.charter, &statuses).ok()
+    }
+
+    fn sign_and_submit(&mut self, order: Reopening, receivers: Vec<Address>) {
+        self.trace(format_args!("the custodians sign {order:x?}"));
+        self.end_outage();
+        let signed = ceremony::sign(order, &self.custodians.keys);
+        self.submit(&signed, receivers);
+        self.custodians.signed.push(signed);
+    }
+
+    fn submit(&mut self, signed: &SignedOrder, receivers: Vec<Address>) {
+        let longest = self.dice.any_scale_up_to(millis(400));
+        for receiver in receivers {
+            let delay = self.dice.up_to(longest);
+            self.agenda.after(delay, Happening::Input(receiver, Input::Order(Box::new(signed.clone()))));
+        }
+    }
+}

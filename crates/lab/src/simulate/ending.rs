@@ -1,0 +1,212 @@
+//! After the storm: service must return wherever it is owed, and everything acknowledged must still be there.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use hushvault_core::hardware::Chip;
+
+use super::agenda::{millis, seconds};
+use super::clients::{Guess, Manner, Op};
+use super::hardware::Image;
+use super::machine::Tampered;
+use super::plan::Plot;
+use super::world::{Checked, World};
+use crate::check;
+use crate::history::Got;
+
+/// How long a calm fleet gets for anything that is demanded of it.
+const PATIENCE: Duration = seconds(30);
+/// How long to wait for what may happen but is not owed.
+const HOPE: Duration = seconds(4);
+
+impl World {
+    pub fn end(&mut self) -> Checked {
+        self.calm_down()?;
+        let sound_disks = self.tampered_disks() <= self.plan.minority();
+        if self.bring_back_service(sound_disks)? {
+            if sound_disks {
+                self.final_blow()?;
+            }
+            self.audit(sound_disks)?;
+        } else {
+            self.note("the vault stayed closed for good");
+            self.schedule_calls(10, seconds(1));
+        }
+        self.run_until(PATIENCE, |world| world.clients.all_concluded())?;
+        self.end_outage();
+        match check::lines(std::mem::take(&mut self.clients.history)).violations.first() {
+            Some(violation) => Err(violation.to_string()),
+            None => Ok(()),
+        }
+    }
+
+    fn calm_down(&mut self) -> Checked {
+        self.operator.at_large = false;
+        self.custodians.on_call = false;
+        self.run_for(self.operator.quiet_at.saturating_sub(self.now()) + millis(500))?;
+        for clone in self.plan.boxes..self.machines.len() {
+            let loser = self.dice.pick(&[clone, self.machines[clone].seat.into()]);
+            self.machines[loser].retired = true;
+            self.kill(loser);
+        }
+        self.trace(format_args!("the storm is over\n{}", self.describe_fleet()));
+        Ok(())
+    }
+
+    /// Returns whether every box is ready again.
+    fn bring_back_service(&mut self, sound_disks: bool) -> Checked<bool> {
+        let majority_survived = self.surviving_seats() >= self.plan.majority();
+        if majority_survived && sound_disks {
+            self.demand("though a majority survived, not every box got its seat back", Self::all_ready)?;
+        }
+        if self.run_until(HOPE, Self::all_ready)? {
+            if self.watch.outage.is_some() {
+                return Err("a closed vault opened without an order".into());
+            }
+            self.note("service returned unaided");
+            return Ok(true);
+        }
+        if self.plan.plot == Plot::CopiedChips {
+            return Ok(false);
+        }
+        if !self.seems_closed() {
+            self.note("an order was needed though a majority was seated");
+        }
+        self.reopen_honestly(sound_disks)
+    }
+
+    /// Steady boxes in the latest era that any order has named. A chip that takes an order leaves its old era.
+    fn surviving_seats(&self) -> usize {
+        let era = self.custodians.highest_era();
+        self.machines
+            .iter()
+            .filter(|machine| machine.is_steady() && machine.hardware.marks().era == era)
+            .count()
+    }
+
+    /// An order is out of date if the old era moves on while it is drafted, so the custodians may try again.
+    fn reopen_honestly(&mut self, owed: bool) -> Checked<bool> {
+        for _ in 0..if owed { 3 } else { 1 } {
+            let patience = if self.reopen() && owed { PATIENCE } else { HOPE };
+            let era = self.custodians.highest_era();
+            let in_era = |world: &Self| world.statuses().iter().all(|status| status.era == era);
+            if self.run_until(patience, |world| world.all_ready() && in_era(world))? {
+                self.note("service returned after an honest reopening");
+                return Ok(true);
+            }
+            if owed {
+                self.note("an honest ceremony had to be repeated");
+            }
+        }
+        if owed {
+            return Err(format!("honest disks and custodians could not reopen\n{}", self.describe_fleet()));
+        }
+        Ok(false)
+    }
+
+    /// Tests what the fleet now claims: that it can lose any minority with their disks, or all its power.
+    fn final_blow(&mut self) -> Checked {
+        let minority = self.dice.sample(self.running().iter().map(|one| one.machine), self.plan.minority());
+        if let Some(span) = self.plan.exile {
+            return self.exile(&minority, span);
+        }
+        let lose_power = self.plan.plot != Plot::CopiedChips && self.dice.chance(0.3);
+        let lose_minority = self.tampered_disks() == 0 && self.dice.chance(0.4);
+        if lose_minority {
+            self.note("in the end, a minority lost their disks");
+            for &index in &minority {
+                self.kill(index);
+                let machine = &mut self.machines[index];
+                machine.hardware.restore(Image::new());
+                machine.tampered = Some(Tampered::SetBack);
+            }
+            self.demand_service_outside(&minority)?;
+        }
+        if lose_power {
+            self.note("in the end, the whole fleet lost power");
+            for index in 0..self.machines.len() {
+                self.kill(index);
+                self.machines[index].hardware.cut_power(&mut self.dice);
+            }
+        }
+        (0..self.machines.len()).try_for_each(|index| self.start(index))?;
+        if lose_power {
+            self.run_for(millis(200))?;
+            self.reopen_honestly(true)?;
+        }
+        self.demand("the boxes that lost their disks did not get their seats back", Self::all_ready)
+    }
+
+    fn exile(&mut self, minority: &[usize], span: Duration) -> Checked {
+        self.note(if span > seconds(3600) {
+            "a minority was cut off for hours"
+        } else {
+            "a minority was cut off"
+        });
+        let ways: Vec<_> =
+            self.ways_out_of(minority).into_iter().flat_map(|(a, b)| [(a, b), (b, a)]).collect();
+        self.network.cut(&ways);
+        self.demand_service_outside(minority)?;
+        self.schedule_calls(self.plan.calls, span);
+        self.run_for(span)?;
+        self.heal(&ways);
+        self.demand("the boxes that were cut off did not come back", Self::all_ready)
+    }
+
+    /// Any majority that stays up and connected serves everyone.
+    fn demand_service_outside(&mut self, lost: &[usize]) -> Checked {
+        let others = self.running().into_iter().map(|one| one.machine).filter(|one| !lost.contains(one));
+        let others: Vec<_> = others.collect();
+        let calls: Vec<_> = (0..10).map(|account| (account, Op::Status, self.dice.pick(&others))).collect();
+        self.call_each(calls, true)
+    }
+
+    /// Every box must hand out every key from its own records. The checker then judges keys and counts.
+    fn audit(&mut self, owed: bool) -> Checked {
+        self.run_until(PATIENCE, |world| world.clients.all_concluded())?;
+        let accounts: BTreeSet<_> = self.clients.calls.iter().map(|call| call.account).collect();
+        let boxes: Vec<_> = self.running().iter().map(|one| one.machine).collect();
+        let everywhere = |&account: &usize| boxes.iter().map(move |&at| (account, Op::Try(Guess::Right), at));
+        self.call_each(accounts.iter().flat_map(everywhere).collect(), owed)?;
+        if owed && self.dice.chance(0.25) {
+            self.note("the audit guessed until an account locked");
+            for op in [Op::Try(Guess::Wrong); 11].into_iter().chain([Op::Try(Guess::Right)]) {
+                let at = self.dice.pick(&boxes);
+                self.call_each(vec![(0, op, at)], true)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Makes calls at once, each on an account and at one box only, and waits for them.
+    fn call_each(&mut self, calls: Vec<(usize, Op, usize)>, owed: bool) -> Checked {
+        let patience = if owed { PATIENCE } else { HOPE };
+        let made: Vec<_> = calls
+            .iter()
+            .map(|&(account, op, at)| self.call(account, op, Manner::only_at(at), patience))
+            .collect();
+        let result = |world: &Self, call: usize| world.clients.calls[call].result;
+        self.run_until(2 * PATIENCE, |world| made.iter().all(|call| result(world, *call).is_some()))?;
+        let unserved =
+            |(call, _): &(&usize, _)| matches!(result(self, **call), Some(Got::Refused | Got::Unknown));
+        match made.iter().zip(&calls).find(unserved) {
+            Some((call, (_, op, at))) if owed => Err(format!(
+                "box {at} did not serve call {call}, {op:?}, in a calm fleet\n{}",
+                self.describe_fleet()
+            )),
+            _ => Ok(()),
+        }
+    }
+
+    fn all_ready(&self) -> bool {
+        self.statuses().iter().all(|status| status.ready && status.era == status.marks.era)
+    }
+
+    fn demand(&mut self, otherwise: &str, done: impl Fn(&Self) -> bool) -> Checked {
+        if self.run_until(PATIENCE, done)? {
+            Ok(())
+        } else {
+            Err(format!("{otherwise}\n{}", self.describe_fleet()))
+        }
+    }
+}

@@ -1,0 +1,379 @@
+//! Everything that goes wrong. Each fault schedules its own end.
+
+use std::fmt;
+use std::time::Duration;
+
+use hushvault_core::LOGS;
+
+use super::agenda::{millis, seconds};
+use super::hardware::{Hardware, Image};
+use super::machine::{Machine, Tampered};
+use super::network::Weather;
+use super::plan::Plot;
+use super::tamper;
+use super::world::{Checked, Happening, World};
+
+/// The longest that a fault lasts.
+const LONGEST: Duration = seconds(5);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Fault {
+    Crash,
+    PowerCut,
+    FleetPowerCut,
+    Pause,
+    ClockJump,
+    Partition,
+    OneWayPartition,
+    RandomCuts,
+    BadNetwork,
+    SlowDisk,
+    FailingDisk,
+    OldDisk,
+    EmptyDisk,
+    SplicedDisk,
+    DamagedDisk,
+    DiskEditedWhileRunning,
+    Clone,
+    OldMachine,
+    FalseOrder,
+    RivalOrders,
+    ReplayedOrder,
+}
+
+/// Points in a box's work at which a fault can lie in wait.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Moment {
+    Proposal,
+    JournalJob,
+    ShelfJob,
+    Answer,
+    /// Elections, seat swaps, snapshots and the steps of a reopening all give notice.
+    Notice,
+    Order,
+}
+
+pub enum FaultEvent {
+    Next,
+    Strike(Fault, Vec<usize>),
+    Restart(usize),
+    Resume(usize),
+    Heal(Vec<(usize, usize)>),
+    ClearWeather,
+    QuickenDisk(usize),
+    /// Restarts the machine if its disk is still failing.
+    Repair(usize),
+}
+
+#[derive(Default)]
+pub struct Operator {
+    pub at_large: bool,
+    /// When the last fault so far will have ended.
+    pub quiet_at: Duration,
+    traps: Vec<(Moment, Fault)>,
+    /// Copies of every founding machine, each set taken at one instant.
+    backups: Vec<Vec<Backup>>,
+}
+
+struct Backup {
+    hardware: Hardware,
+    tampered: Option<Tampered>,
+}
+
+impl Fault {
+    #[rustfmt::skip]
+    pub const ALL: [Self; 21] = [
+        Self::Crash, Self::PowerCut, Self::FleetPowerCut, Self::Pause, Self::ClockJump, Self::Partition,
+        Self::OneWayPartition, Self::RandomCuts, Self::BadNetwork, Self::SlowDisk, Self::FailingDisk,
+        Self::OldDisk, Self::EmptyDisk, Self::SplicedDisk, Self::DamagedDisk, Self::DiskEditedWhileRunning,
+        Self::Clone, Self::OldMachine, Self::FalseOrder, Self::RivalOrders, Self::ReplayedOrder,
+    ];
+
+    pub fn fits(self, plot: Plot) -> bool {
+        match self {
+            Self::Clone | Self::OldMachine => plot == Plot::CopiedChips,
+            Self::FalseOrder | Self::RivalOrders => plot == Plot::AnythingGoes,
+            Self::FleetPowerCut => plot != Plot::MajoritySurvives,
+            _ => true,
+        }
+    }
+
+    fn tampers(self) -> bool {
+        use Fault::*;
+        matches!(self, OldDisk | EmptyDisk | SplicedDisk | DamagedDisk | DiskEditedWhileRunning | OldMachine)
+    }
+
+    fn unseats(self) -> bool {
+        use Fault::*;
+        matches!(self, Crash | PowerCut | FailingDisk | Clone)
+            || self.tampers() && self != DiskEditedWhileRunning
+    }
+}
+
+impl fmt::Display for Fault {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Debug::fmt(self, f)
+    }
+}
+
+impl World {
+    pub fn unleash_faults(&mut self) {
+        self.operator.at_large = true;
+        self.custodians.on_call = self.plan.plot == Plot::AnythingGoes;
+        self.back_up();
+        self.agenda.after(millis(100), Happening::Ceremony);
+        self.within(self.plan.fault_gap, FaultEvent::Next);
+    }
+
+    pub fn fault_event(&mut self, event: FaultEvent) -> Checked {
+        match event {
+            FaultEvent::Next if self.operator.at_large => self.next_fault(),
+            FaultEvent::Strike(fault, victims) if self.operator.at_large => self.strike(fault, victims),
+            FaultEvent::Next | FaultEvent::Strike(..) => {}
+            FaultEvent::Restart(machine) => self.start(machine)?,
+            FaultEvent::Resume(machine) => self.resume(machine),
+            FaultEvent::Heal(ways) => self.heal(&ways),
+            FaultEvent::ClearWeather => self.network.weather = Weather::default(),
+            FaultEvent::QuickenDisk(machine) => self.machines[machine].slow_disk = false,
+            FaultEvent::Repair(machine) => {
+                if self.machines[machine].process.as_ref().is_some_and(|process| process.doomed) {
+                    self.kill(machine);
+                    self.start(machine)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Springs a trap that waits for this moment, mostly on the box that reached it.
+    pub fn reach(&mut self, moment: Moment, machine: usize) {
+        let Some(at) = self.operator.traps.iter().position(|(awaited, _)| *awaited == moment) else { return };
+        if self.dice.chance(0.3) {
+            let (_, fault) = self.operator.traps.swap_remove(at);
+            let victims = if self.dice.chance(0.6) { vec![machine] } else { self.choose_victims() };
+            let longest = self.dice.pick(&[Duration::ZERO, self.plan.disk_latency, 4 * self.plan.latency]);
+            let delay = self.dice.up_to(longest);
+            self.agenda.after(delay, Happening::Fault(FaultEvent::Strike(fault, victims)));
+        }
+    }
+
+    fn next_fault(&mut self) {
+        use Moment::*;
+        if self.dice.chance(0.2) {
+            self.back_up();
+        }
+        let fault = self.dice.pick(&self.plan.faults);
+        if self.dice.chance(0.5) {
+            let moment = self.dice.pick(&[Proposal, JournalJob, ShelfJob, Answer, Notice, Notice, Order]);
+            self.operator.traps.push((moment, fault));
+        } else {
+            let victims = self.choose_victims();
+            self.strike(fault, victims);
+        }
+        let gap = self.dice.up_to(2 * self.plan.fault_gap);
+        self.agenda.after(gap, Happening::Fault(FaultEvent::Next));
+    }
+
+    fn back_up(&mut self) {
+        let founding = &self.machines[..self.plan.boxes];
+        let copy =
+            |machine: &Machine| Backup { hardware: machine.hardware.duplicate(), tampered: machine.tampered };
+        self.operator.backups.push(founding.iter().map(copy).collect());
+    }
+
+    fn choose_victims(&mut self) -> Vec<usize> {
+        let (all, one) = (0..self.machines.len(), self.dice.below(self.machines.len()));
+        let site = |machine: usize| self.charter.site_of(self.machines[machine].seat);
+        let count = match self.dice.below(10) {
+            0..2 => 1,
+            2..5 => {
+                let log = self.dice.below(LOGS);
+                return vec![
+                    self.status(one).and_then(|status| status.logs[log].leader).map_or(one, usize::from),
+                ];
+            }
+            5 => return all.filter(|machine| site(*machine) == site(one)).collect(),
+            6 | 7 => self.plan.minority(),
+            8 => self.dice.within(1..=all.len()),
+            _ => self.dice.pick(&[self.plan.majority(), all.len()]),
+        };
+        self.dice.sample(all, count)
+    }
+
+    fn strike(&mut self, fault: Fault, mut victims: Vec<usize>) {
+        self.spare_as_planned(fault, &mut victims);
+        if victims.is_empty() {
+            return;
+        }
+        self.trace(format_args!("FAULT {fault} on {victims:?}"));
+        super::totals::count(&mut self.totals.faults, fault);
+        match fault {
+            Fault::FleetPowerCut => {
+                (0..self.machines.len()).for_each(|machine| self.strike_machine(Fault::PowerCut, machine, 0));
+            }
+            Fault::Partition | Fault::OneWayPartition | Fault::RandomCuts => self.partition(fault, &victims),
+            Fault::BadNetwork => {
+                let [loss, repeat, delay] = [(); 3].map(|()| self.dice.pick(&[0.0, 0.02, 0.1, 0.4]));
+                self.network.weather = Weather { loss, repeat, delay };
+                self.lasts(FaultEvent::ClearWeather);
+            }
+            Fault::FalseOrder => self.sign_false_order(),
+            Fault::RivalOrders => self.sign_rival_orders(),
+            Fault::ReplayedOrder => self.replay_order(),
+            _ => {
+                let backup = self.dice.below(self.operator.backups.len());
+                victims.into_iter().for_each(|machine| self.strike_machine(fault, machine, backup));
+            }
+        }
+    }
+
+    /// Keeps the fault within what the plan allows, so that the ending can demand service.
+    fn spare_as_planned(&self, fault: Fault, victims: &mut Vec<usize>) {
+        let mut keep_at_most = |mut spare: usize, costs: &dyn Fn(&Machine) -> bool| {
+            victims.retain(|victim| {
+                let cost = usize::from(costs(&self.machines[*victim]));
+                spare.checked_sub(cost).inspect(|left| spare = *left).is_some()
+            });
+        };
+        if fault.unseats() && self.plan.plot == Plot::MajoritySurvives {
+            keep_at_most(self.steady_seats().saturating_sub(self.plan.majority()), &Machine::is_steady);
+        }
+        if fault.tampers() && !self.plan.any_disks {
+            let spare = self.plan.minority().saturating_sub(self.tampered_disks());
+            keep_at_most(spare, &|machine| machine.tampered.is_none());
+        }
+    }
+
+    fn strike_machine(&mut self, fault: Fault, index: usize, backup: usize) {
+        let machine = &mut self.machines[index];
+        match (fault, &mut machine.process) {
+            (Fault::Pause, Some(process)) => {
+                process.backlog.get_or_insert_default();
+                self.lasts(FaultEvent::Resume(index));
+            }
+            (Fault::ClockJump, Some(process)) => {
+                let longest = self.dice.pick(&[seconds(2), seconds(100_000)]);
+                process.clock_offset += self.dice.up_to(longest);
+            }
+            (Fault::FailingDisk, Some(process)) => {
+                process.doomed = true;
+                machine.hardware.fail_after(self.dice.below(12));
+                self.lasts(FaultEvent::Repair(index));
+            }
+            (Fault::Pause | Fault::ClockJump | Fault::FailingDisk, None) => {}
+            (Fault::SlowDisk, _) => {
+                machine.slow_disk = true;
+                self.lasts(FaultEvent::QuickenDisk(index));
+            }
+            (Fault::DiskEditedWhileRunning, _) => {
+                let like = self.dice.pick(&[Fault::DamagedDisk, Fault::SplicedDisk, Fault::OldDisk]);
+                self.tamper(like, index, backup);
+            }
+            (Fault::Clone, _) => self.clone_machine(index, backup),
+            _ => {
+                self.kill(index);
+                if fault != Fault::Crash {
+                    self.machines[index].hardware.cut_power(&mut self.dice);
+                }
+                if fault.tampers() {
+                    self.tamper(fault, index, backup);
+                }
+                self.lasts(FaultEvent::Restart(index));
+            }
+        }
+    }
+
+    fn tamper(&mut self, fault: Fault, index: usize, backup: usize) {
+        let (machine, backups) = (&mut self.machines[index], &self.operator.backups[backup]);
+        let seat = usize::from(machine.seat);
+        let donor = &backups[if self.dice.chance(0.8) { seat } else { self.dice.below(backups.len()) }];
+        let mut image = machine.hardware.image();
+        match fault {
+            Fault::OldDisk => image = donor.hardware.image(),
+            Fault::SplicedDisk => tamper::splice(&mut image, &donor.hardware.image(), &mut self.dice),
+            Fault::DamagedDisk => tamper::damage(&mut image, &mut self.dice),
+            Fault::OldMachine => {
+                (machine.hardware, machine.copied) = (backups[seat].hardware.duplicate(), true);
+                image = machine.hardware.image();
+            }
+            _ => image = Image::new(),
+        }
+        machine.hardware.restore(image);
+        let whole = fault == Fault::EmptyDisk || fault == Fault::OldDisk && donor.tampered.is_none();
+        let unnoticed = machine.process.is_some();
+        machine.tampered = Some(if whole && !unnoticed { Tampered::SetBack } else { Tampered::Damaged });
+    }
+
+    fn clone_machine(&mut self, index: usize, backup: usize) {
+        let seat = self.machines[index].seat;
+        if self.machines.iter().filter(|machine| machine.seat == seat).count() > 1 {
+            return;
+        }
+        let original = &mut self.machines[index];
+        original.copied = true;
+        let old = &self.operator.backups[backup][usize::from(seat)].hardware;
+        let hardware = self.dice.pick(&[&original.hardware, old]).duplicate();
+        self.machines.push(Machine {
+            copied: true,
+            tampered: Some(Tampered::Damaged),
+            ..Machine::new(seat, hardware)
+        });
+        self.within(millis(100), FaultEvent::Restart(self.machines.len() - 1));
+    }
+
+    fn partition(&mut self, fault: Fault, side: &[usize]) {
+        let mut ways = self.ways_out_of(side);
+        let back: Vec<_> = ways.iter().map(|&(from, to)| (to, from)).collect();
+        match fault {
+            Fault::OneWayPartition if self.dice.chance(0.5) => ways = back,
+            Fault::OneWayPartition => {}
+            Fault::RandomCuts => {
+                ways = ways.into_iter().chain(back).filter(|_| self.dice.chance(0.5)).collect()
+            }
+            _ => ways.extend(back),
+        }
+        self.network.cut(&ways);
+        // Links either break or just fall silent.
+        if self.dice.chance(0.4) {
+            self.relink_within(seconds(1));
+        }
+        self.lasts(FaultEvent::Heal(ways));
+    }
+
+    pub fn ways_out_of(&self, side: &[usize]) -> Vec<(usize, usize)> {
+        let others = || (0..self.machines.len()).filter(|other| !side.contains(other));
+        side.iter().flat_map(|&from| others().map(move |to| (from, to))).collect()
+    }
+
+    pub fn heal(&mut self, ways: &[(usize, usize)]) {
+        self.trace(format_args!("a partition heals"));
+        self.network.heal(ways);
+        self.relink_within(millis(200));
+    }
+
+    fn resume(&mut self, machine: usize) {
+        let (now, Some(address)) = (self.now(), self.address(machine)) else { return };
+        let Some(process) = &mut self.machines[machine].process else { return };
+        let Some(backlog) = process.backlog.take() else { return };
+        process.resumed_at = now;
+        self.trace(format_args!("box {machine} resumes"));
+        for input in backlog {
+            self.agenda.after(Duration::ZERO, Happening::Input(address, input));
+        }
+    }
+
+    pub fn tampered_disks(&self) -> usize {
+        self.machines.iter().filter(|machine| machine.tampered.is_some()).count()
+    }
+
+    fn lasts(&mut self, end: FaultEvent) {
+        let halvings = self.dice.pick(&[0, 0, 1, 1, 2, 5]);
+        self.within(LONGEST / (1 << halvings), end);
+    }
+
+    fn within(&mut self, longest: Duration, event: FaultEvent) {
+        let delay = self.dice.up_to(longest);
+        self.operator.quiet_at = self.operator.quiet_at.max(self.now() + delay);
+        self.agenda.after(delay, Happening::Fault(event));
+    }
+}

@@ -1,0 +1,226 @@
+//! A disk and a chip in memory, with all that a power cut and an operator can do to them.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::io;
+use std::rc::Rc;
+
+use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
+use hushvault_core::charter::{PublicKey, Signature};
+use hushvault_core::hardware::{Chip, Disk, Marks, SealingKey};
+
+use super::dice::Dice;
+
+/// The contents of a disk, by file name.
+pub type Image = BTreeMap<String, Vec<u8>>;
+
+/// One machine's disk and chip. Clones are handles to the same hardware.
+#[derive(Clone)]
+pub struct Hardware(Rc<RefCell<State>>);
+
+struct State {
+    identity: Rc<Identity>,
+    marks: Marks,
+    files: Image,
+    unsynced: BTreeMap<String, Unsynced>,
+    /// Files whose removal a power cut may still undo.
+    removed: Image,
+    /// How many more operations succeed, if a failure is due.
+    fuse: Option<usize>,
+}
+
+struct Identity {
+    sealing_key: [u8; 32],
+    signing_key: Ed25519KeyPair,
+}
+
+struct Unsynced {
+    /// `None` if not even the file's name is durable.
+    durable: Option<Vec<u8>>,
+    writes: Vec<(usize, Vec<u8>)>,
+}
+
+impl Hardware {
+    pub fn new(dice: &mut Dice) -> Self {
+        let signing_key =
+            Ed25519KeyPair::from_seed_unchecked(&dice.bytes::<32>()).expect("any 32 bytes are a key");
+        Self::assemble(
+            Rc::new(Identity { sealing_key: dice.bytes(), signing_key }),
+            Marks::default(),
+            Image::new(),
+        )
+    }
+
+    /// A copy of the whole machine, which real chips would not allow.
+    pub fn duplicate(&self) -> Self {
+        let state = self.0.borrow();
+        Self::assemble(state.identity.clone(), state.marks, state.files.clone())
+    }
+
+    fn assemble(identity: Rc<Identity>, marks: Marks, files: Image) -> Self {
+        let state =
+            State { identity, marks, files, unsynced: BTreeMap::new(), removed: Image::new(), fuse: None };
+        Self(Rc::new(RefCell::new(state)))
+    }
+
+    pub fn public_key(&self) -> PublicKey {
+        let state = self.0.borrow();
+        let key = state.identity.signing_key.public_key().as_ref();
+        PublicKey(key.try_into().expect("an Ed25519 key has 32 bytes"))
+    }
+
+    pub fn image(&self) -> Image {
+        self.0.borrow().files.clone()
+    }
+
+    pub fn restore(&self, image: Image) {
+        let mut state = self.0.borrow_mut();
+        state.files = image;
+        state.unsynced.clear();
+        state.removed.clear();
+    }
+
+    /// After this many operations, every operation on the disk and the chip fails.
+    pub fn fail_after(&self, operations: usize) {
+        self.0.borrow_mut().fuse = Some(operations);
+    }
+
+    pub fn mend(&self) {
+        self.0.borrow_mut().fuse = None;
+    }
+
+    /// Each file loses its unsynced writes, keeps them, or keeps torn pieces of some.
+    pub fn cut_power(&self, dice: &mut Dice) {
+        let state = &mut *self.0.borrow_mut();
+        for (name, unsynced) in std::mem::take(&mut state.unsynced) {
+            let left = match dice.below(3) {
+                0 => continue,
+                1 => unsynced.durable,
+                _ => Some(unsynced.torn(dice)),
+            };
+            match left {
+                Some(bytes) => state.files.insert(name, bytes),
+                None => state.files.remove(&name),
+            };
+        }
+        for (name, bytes) in std::mem::take(&mut state.removed) {
+            if dice.chance(0.5) {
+                state.files.entry(name).or_insert(bytes);
+            }
+        }
+    }
+
+    fn operate<T>(&self, operation: impl FnOnce(&mut State) -> T) -> io::Result<T> {
+        let mut state = self.0.borrow_mut();
+        if let Some(left) = &mut state.fuse {
+            *left = left.checked_sub(1).ok_or_else(|| io::Error::other("simulated failure"))?;
+        }
+        Ok(operation(&mut state))
+    }
+}
+
+impl Unsynced {
+    fn torn(self, dice: &mut Dice) -> Vec<u8> {
+        let mut file = self.durable.unwrap_or_default();
+        for (offset, bytes) in self.writes {
+            let cut = dice.within(0..=bytes.len());
+            let (from, to) = dice.pick(&[(0, 0), (0, cut), (cut, bytes.len()), (0, bytes.len())]);
+            overwrite(&mut file, offset + from, &bytes[from..to]);
+        }
+        file
+    }
+}
+
+fn overwrite(file: &mut Vec<u8>, offset: usize, bytes: &[u8]) {
+    let end = offset + bytes.len();
+    file.resize(file.len().max(end), 0);
+    file[offset..end].copy_from_slice(bytes);
+}
+
+impl Disk for Hardware {
+    fn list(&self) -> io::Result<Vec<String>> {
+        self.operate(|state| state.files.keys().cloned().collect())
+    }
+
+    fn read(&self, file: &str, offset: u64, len: usize) -> io::Result<Vec<u8>> {
+        self.operate(|state| {
+            let rest =
+                state.files.get(file).and_then(|bytes| bytes.get(offset as usize..)).unwrap_or_default();
+            rest[..len.min(rest.len())].to_vec()
+        })
+    }
+
+    fn write(&mut self, file: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.operate(|state| {
+            let before = || Unsynced { durable: state.files.get(file).cloned(), writes: Vec::new() };
+            let unsynced = state.unsynced.entry(file.to_owned()).or_insert_with(before);
+            unsynced.writes.push((offset as usize, bytes.to_vec()));
+            overwrite(state.files.entry(file.to_owned()).or_default(), offset as usize, bytes);
+        })
+    }
+
+    fn sync(&mut self, file: &str) -> io::Result<()> {
+        self.operate(|state| {
+            // A new name is made durable by syncing the folder, which settles earlier removals too.
+            if state.unsynced.remove(file).is_some_and(|unsynced| unsynced.durable.is_none()) {
+                state.removed.clear();
+            }
+        })
+    }
+
+    fn remove(&mut self, file: &str) -> io::Result<()> {
+        self.operate(|state| {
+            let current = state.files.remove(file);
+            let durable = state.unsynced.remove(file).map_or(current, |unsynced| unsynced.durable);
+            state.removed.extend(durable.map(|bytes| (file.to_owned(), bytes)));
+        })
+    }
+}
+
+impl Chip for Hardware {
+    fn sealing_key(&self) -> SealingKey {
+        SealingKey::new(self.0.borrow().identity.sealing_key)
+    }
+
+    fn sign(&self, message: &[u8]) -> Signature {
+        let signature = self.0.borrow().identity.signing_key.sign(message);
+        Signature(signature.as_ref().try_into().expect("an Ed25519 signature has 64 bytes"))
+    }
+
+    fn marks(&self) -> Marks {
+        self.0.borrow().marks
+    }
+
+    fn raise(&mut self, marks: Marks) -> io::Result<()> {
+        self.operate(|state| {
+            let old = state.marks;
+            let lowered = marks.era < old.era || marks.logs.iter().zip(old.logs).any(|(new, old)| *new < old);
+            assert!(!lowered, "a mark went down, from {old:?} to {marks:?}");
+            state.marks = marks;
+        })?;
+        // The call may also fail after it has taken effect.
+        self.operate(|_| ())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_power_cut_keeps_what_was_synced_and_loses_keeps_or_tears_the_rest() {
+        let mut lengths = std::collections::BTreeSet::new();
+        for seed in 0..200 {
+            let mut dice = Dice::new(seed);
+            let mut disk = Hardware::new(&mut dice);
+            disk.write("file", 0, b"safe").unwrap();
+            disk.sync("file").unwrap();
+            disk.write("file", 4, b"no").unwrap();
+            disk.cut_power(&mut dice);
+            let left = disk.read("file", 0, 99).unwrap();
+            assert!(left.starts_with(b"safe"));
+            lengths.insert(left.len());
+        }
+        assert_eq!(Vec::from_iter(lengths), [4, 5, 6]);
+    }
+}

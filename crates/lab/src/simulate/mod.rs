@@ -1,0 +1,71 @@
+//! A deterministic simulator: the real core, with real cryptography, in virtual time.
+//!
+//! A seed decides everything: the fleet's sizes ([`plan`]), what clients do ([`clients`]) and what goes wrong
+//! ([`faults`]). Safety is watched throughout ([`watch`]). When the faults stop, service must return wherever
+//! it is owed, and an audit closes the run ([`ending`]).
+
+mod agenda;
+mod clients;
+mod custodians;
+mod dice;
+mod ending;
+mod faults;
+mod hardware;
+mod machine;
+mod network;
+mod plan;
+mod process;
+mod tamper;
+#[cfg(test)]
+mod tests;
+mod totals;
+mod watch;
+mod world;
+
+use std::cell::Cell;
+use std::ops::Range;
+use std::panic;
+
+use rayon::prelude::*;
+
+pub use self::totals::{Failure, Totals};
+use self::world::World;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Options {
+    /// From 3 to 127.
+    pub boxes: usize,
+    /// Print every step to standard output.
+    pub trace: bool,
+}
+
+thread_local! {
+    static SEED: Cell<Option<u64>> = const { Cell::new(None) };
+}
+
+/// The seed that this thread is running. A build that aborts on a panic can name it from a panic hook.
+pub fn current_seed() -> Option<u64> {
+    SEED.get()
+}
+
+/// Runs the seeds on all cores.
+pub fn seeds(seeds: Range<u64>, options: Options) -> Totals {
+    seeds.into_par_iter().map(|number| seed(number, options)).reduce(Totals::default, Totals::merge)
+}
+
+/// Runs one seed. The same seed, fleet size and code give the same run.
+pub fn seed(seed: u64, options: Options) -> Totals {
+    SEED.set(Some(seed));
+    let (mut totals, outcome) = panic::catch_unwind(|| run(seed, options))
+        .unwrap_or_else(|_| (Totals::default(), Err("it panicked".to_owned())));
+    SEED.set(None);
+    totals.seeds = 1;
+    totals.failures.extend(outcome.err().map(|what| Failure { seed, what }));
+    totals
+}
+
+fn run(seed: u64, options: Options) -> (Totals, world::Checked) {
+    let mut world = World::new(seed, options);
+    let outcome = world.run().and_then(|()| world.compare_with_twin(seed, options));
+    world.into_totals(outcome)
+}

@@ -1,0 +1,108 @@
+//! Links between boxes, and what becomes of the frames on them.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use hushvault_core::{Event, MAX_FRAME, Seat};
+
+use super::agenda::seconds;
+use super::machine::Address;
+use super::process::Input;
+use super::world::{Happening, World};
+
+const WITHIN_SITE: Duration = Duration::from_micros(200);
+
+pub struct Network {
+    /// For each sender and receiver, how many cuts stand between them. Every seat has room for a clone.
+    cuts: Vec<Vec<u16>>,
+    pub weather: Weather,
+}
+
+/// The chances that a frame is lost, repeated or held back.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Weather {
+    pub loss: f64,
+    pub repeat: f64,
+    pub delay: f64,
+}
+
+impl Network {
+    pub fn new(boxes: usize) -> Self {
+        Self { cuts: vec![vec![0; 2 * boxes]; 2 * boxes], weather: Weather::default() }
+    }
+
+    pub fn cut(&mut self, ways: &[(usize, usize)]) {
+        ways.iter().for_each(|&(from, to)| self.cuts[from][to] += 1);
+    }
+
+    pub fn heal(&mut self, ways: &[(usize, usize)]) {
+        ways.iter().for_each(|&(from, to)| self.cuts[from][to] -= 1);
+    }
+
+    fn is_open(&self, from: usize, to: usize) -> bool {
+        self.cuts[from][to] == 0
+    }
+}
+
+impl World {
+    pub fn send(&mut self, sender: usize, to: Seat, frame: Bytes) {
+        assert!(frame.len() <= MAX_FRAME, "box {sender} sent a frame of {} bytes", frame.len());
+        self.watch.probe.observe(self.agenda.now(), [sender, to.into(), frame.len()]);
+        let machine = &self.machines[sender];
+        let link = machine.process.as_ref().and_then(|process| process.links[usize::from(to)]);
+        let Some(receiver) = link.filter(|link| self.network.is_open(sender, link.machine)) else { return };
+        let (from, weather) = (machine.seat, self.network.weather);
+        let near = self.charter.site_of(from) == self.charter.site_of(to);
+        let latency = if near { WITHIN_SITE } else { self.plan.latency };
+        if self.dice.chance(weather.repeat) {
+            let late = latency + self.dice.any_scale_up_to(seconds(8));
+            self.deliver(late, receiver, Event::Frame { from, frame: frame.clone() });
+        }
+        if !self.dice.chance(weather.loss) {
+            let held = self.dice.chance(weather.delay).then(|| self.dice.any_scale_up_to(seconds(2)));
+            self.deliver(latency + held.unwrap_or_default(), receiver, Event::Frame { from, frame });
+        }
+    }
+
+    fn deliver(&mut self, delay: Duration, receiver: Address, event: Event) {
+        self.agenda.after(delay, Happening::Input(receiver, Input::Event(event)));
+    }
+
+    /// Boxes take a while to notice that a link has broken or can be made.
+    pub fn relink_within(&mut self, longest: Duration) {
+        let delay = self.dice.any_scale_up_to(longest);
+        self.agenda.after(delay, Happening::Relink);
+    }
+
+    /// Links each box to one box of each seat that it can reach. Between clones, it changes its mind at times.
+    pub fn relink(&mut self) {
+        let running = self.running();
+        for &own in &running {
+            let mut wanted = vec![None; self.plan.boxes];
+            for &peer in &running {
+                let seat = self.machines[peer.machine].seat;
+                let open = self.network.is_open(own.machine, peer.machine)
+                    && self.network.is_open(peer.machine, own.machine);
+                let link = &mut wanted[usize::from(seat)];
+                if open
+                    && seat != self.machines[own.machine].seat
+                    && (link.is_none() || self.dice.chance(0.5))
+                {
+                    *link = Some(peer);
+                }
+            }
+            self.set_links(own, wanted);
+        }
+    }
+
+    fn set_links(&mut self, own: Address, wanted: Vec<Option<Address>>) {
+        let Some(process) = &mut self.machines[own.machine].process else { return };
+        let before = std::mem::replace(&mut process.links, wanted.clone());
+        for (seat, (before, after)) in (0..).zip(before.into_iter().zip(wanted)) {
+            if before != after {
+                let event = if after.is_some() { Event::Linked(seat) } else { Event::Unlinked(seat) };
+                self.deliver(Duration::ZERO, own, event);
+            }
+        }
+    }
+}

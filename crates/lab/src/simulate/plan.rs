@@ -1,0 +1,92 @@
+//! What a seed decides before its run begins. Sizes are often tiny, so that rare paths are common.
+
+use std::time::Duration;
+
+use hushvault_core::Pace;
+
+use super::agenda::{millis, seconds};
+use super::dice::Dice;
+use super::faults::Fault;
+
+#[derive(Debug)]
+pub struct Plan {
+    pub boxes: usize,
+    pub plot: Plot,
+    /// Each seed leaves some kinds out: with all of them at once, the vault is mostly just closed.
+    pub faults: Vec<Fault>,
+    pub storm: Duration,
+    pub fault_gap: Duration,
+    pub faults_before_opening: bool,
+    /// Whether the operator may tamper with a majority of the disks.
+    pub any_disks: bool,
+    /// How long a minority is cut off after the storm, if at all.
+    pub exile: Option<Duration>,
+    /// The next proof after this time is the one that a twin run changes.
+    pub probe_at: Option<Duration>,
+    pub calls: usize,
+    pub accounts: usize,
+    pub pace: Pace,
+    pub block_facts: u32,
+    /// One way, between sites.
+    pub latency: Duration,
+    pub disk_latency: Duration,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Plot {
+    /// A majority of the seated incarnations always survives, so the vault must never need its custodians.
+    MajoritySurvives,
+    /// Any number of boxes die, and the custodians sign anything.
+    AnythingGoes,
+    /// Chips are cloned and rolled back. The custodians sign nothing after the first opening.
+    CopiedChips,
+}
+
+impl Plan {
+    pub fn draw(boxes: usize, dice: &mut Dice) -> Self {
+        use Plot::*;
+        let plot = dice.pick(&[MajoritySurvives, MajoritySurvives, AnythingGoes, AnythingGoes, CopiedChips]);
+        let fitting: Vec<_> = Fault::ALL.into_iter().filter(|fault| fault.fits(plot)).collect();
+        let kinds = dice.within(2..=fitting.len());
+        let storm = seconds(4) + dice.up_to(seconds(12));
+        Self {
+            boxes,
+            plot,
+            faults: dice.sample(fitting, kinds),
+            storm,
+            fault_gap: millis(dice.pick(&[300, 1000, 1000, 3000])),
+            faults_before_opening: plot == AnythingGoes && dice.chance(0.2),
+            any_disks: dice.chance(0.3),
+            exile: draw_exile(dice),
+            probe_at: dice.chance(0.15).then(|| dice.up_to(storm / 2)),
+            calls: dice.within(20..=70),
+            accounts: dice.within(2..=12),
+            pace: Pace {
+                segment_bytes: dice.pick(&[300, 2_000, 20_000, 1 << 20]),
+                window_bytes: dice.pick(&[100, 500, 3_000, 1 << 20]),
+                chunk_records: dice.pick(&[1, 2, 5, 256]),
+                ..Pace::default()
+            },
+            block_facts: dice.pick(&[1, 2, 3, 5, 16, 2048]),
+            latency: millis(dice.pick(&[1, 10, 40, 40])),
+            disk_latency: millis(dice.pick(&[1, 4, 30])),
+        }
+    }
+
+    pub fn majority(&self) -> usize {
+        self.boxes / 2 + 1
+    }
+
+    pub fn minority(&self) -> usize {
+        self.boxes - self.majority()
+    }
+}
+
+/// Hours take long even in virtual time, so few seeds have them.
+fn draw_exile(dice: &mut Dice) -> Option<Duration> {
+    match dice.below(1000) {
+        0 => Some(seconds(2 * 3600)),
+        1..50 => Some(seconds(5) + dice.up_to(seconds(40))),
+        _ => None,
+    }
+}

@@ -1,0 +1,271 @@
+//! The body of one incarnation: it carries events to the real core and effects away, as a box does.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use hushvault_core::hardware::Disk;
+use hushvault_core::order::SignedOrder;
+use hushvault_core::{
+    Answer, Conversation, Effect, Event, Journal, JournalJob, Locator, Request, Shelf, ShelfJob, Step,
+    Ticket, Vault,
+};
+
+use super::agenda::millis;
+use super::dice::Dice;
+use super::faults::Moment;
+use super::hardware::Hardware;
+use super::machine::Address;
+use super::totals::count;
+use super::world::{Checked, Happening, World};
+
+/// The core answers every ask within 150 ticks. The rest allows for rounding to a tick.
+const ANSWER_TICKS: u32 = 152;
+
+pub struct Process {
+    pub vault: Vault,
+    journal: Journal<Hardware, Hardware>,
+    shelf: Shelf<Hardware>,
+    journal_job: Option<JournalJob>,
+    shelf_jobs: VecDeque<ShelfJob>,
+    /// By connection.
+    conversations: BTreeMap<usize, Conversation>,
+    /// The connection of each open ask, and when it was asked.
+    asks: BTreeMap<Ticket, (usize, Duration)>,
+    last_ticket: Ticket,
+    wake_at: Option<Duration>,
+    /// While it is paused: all that waits for it.
+    pub backlog: Option<Vec<Input>>,
+    /// When it last resumed. Time before that is not held against it.
+    pub resumed_at: Duration,
+    pub clock_offset: Duration,
+    /// By seat.
+    pub links: Vec<Option<Address>>,
+    /// The era in which it was last seen ready.
+    pub ready_in: Option<u32>,
+    /// Its disk has begun to fail.
+    pub doomed: bool,
+}
+
+pub enum Input {
+    Wake,
+    Poll,
+    Event(Event),
+    RunJournalJob,
+    RunShelfJob,
+    Request(usize, Box<Request>),
+    Read(usize, Locator),
+    Order(Box<SignedOrder>),
+}
+
+impl Process {
+    pub fn new(
+        vault: Vault,
+        journal: Journal<Hardware, Hardware>,
+        shelf: Shelf<Hardware>,
+        clock_offset: Duration,
+        seats: usize,
+    ) -> Self {
+        Self {
+            vault,
+            journal,
+            shelf,
+            journal_job: None,
+            shelf_jobs: VecDeque::new(),
+            conversations: BTreeMap::new(),
+            asks: BTreeMap::new(),
+            last_ticket: 0,
+            wake_at: None,
+            backlog: None,
+            resumed_at: Duration::ZERO,
+            clock_offset,
+            links: vec![None; seats],
+            ready_in: None,
+            doomed: false,
+        }
+    }
+
+    /// Runs the first few disk and chip operations of the jobs under way. Returns whether there were any.
+    pub fn interrupt_jobs(&mut self, hardware: &Hardware, dice: &mut Dice) -> bool {
+        let (journal_job, shelf_job) = (self.journal_job.take(), self.shelf_jobs.pop_front());
+        let any = journal_job.is_some() || shelf_job.is_some();
+        if let Some(job) = journal_job {
+            hardware.fail_after(dice.below(8));
+            self.journal.run(job);
+        }
+        if let Some(job) = shelf_job {
+            hardware.fail_after(dice.below(8));
+            self.shelf.run(job);
+        }
+        any
+    }
+}
+
+impl World {
+    pub fn input(&mut self, address: Address, input: Input) -> Checked {
+        let (now, index) = (self.now(), address.machine);
+        if self.address(index) != Some(address) {
+            return Ok(());
+        }
+        let process = self.process(index);
+        if let Some(backlog) = &mut process.backlog {
+            backlog.push(input);
+            return Ok(());
+        }
+        match input {
+            Input::Wake if process.wake_at.is_none_or(|due| due > now) => return Ok(()),
+            Input::Wake => process.wake_at = None,
+            Input::Poll => {}
+            Input::Event(event) => self.hand(index, event),
+            Input::RunJournalJob => self.run_journal_job(index),
+            Input::RunShelfJob => self.run_shelf_job(address),
+            Input::Request(connection, request) => self.request(address, connection, *request)?,
+            Input::Read(connection, locator) => self.read(address, connection, &locator)?,
+            Input::Order(order) => {
+                let outcome = process.vault.submit(*order);
+                self.trace(format_args!("box {index} takes an order: {outcome:?}"));
+                self.reach(Moment::Order, index);
+            }
+        }
+        // A real box often handles several events before it polls.
+        if self.dice.chance(0.05) {
+            let delay = self.dice.up_to(millis(1));
+            self.agenda.after(delay, Happening::Input(address, Input::Poll));
+            return Ok(());
+        }
+        self.poll(address)
+    }
+
+    fn process(&mut self, index: usize) -> &mut Process {
+        self.machines[index].process.as_mut().expect("only a running box is given work")
+    }
+
+    fn hand(&mut self, index: usize, event: Event) {
+        let now = self.now();
+        let process = self.process(index);
+        process.vault.handle(now + process.clock_offset, event);
+    }
+
+    fn poll(&mut self, address: Address) -> Checked {
+        let (now, index, patience) = (self.now(), address.machine, self.plan.pace.tick * ANSWER_TICKS);
+        let process = self.process(index);
+        let effects = process.vault.poll(now + process.clock_offset);
+        effects.into_iter().try_for_each(|effect| self.carry_out(address, effect))?;
+        let process = self.process(index);
+        let oldest_ask = process.asks.first_key_value().map(|(_, (_, asked))| process.resumed_at.max(*asked));
+        if oldest_ask.is_some_and(|asked| now > asked + patience) {
+            return Err(format!("box {index} left an ask unanswered"));
+        }
+        let wanted = process.vault.wake_at().saturating_sub(now + process.clock_offset);
+        let delay = Duration::from_micros(wanted.as_micros() as u64 + 1);
+        if process.wake_at.is_none_or(|due| due > now + delay) {
+            process.wake_at = Some(now + delay);
+            self.agenda.after(delay, Happening::Input(address, Input::Wake));
+        }
+        Ok(())
+    }
+
+    fn carry_out(&mut self, address: Address, effect: Effect) -> Checked {
+        let index = address.machine;
+        match effect {
+            Effect::Send { to, frame } => self.send(index, to, frame),
+            Effect::Answer { ticket, answer } => return self.answer(address, ticket, answer),
+            Effect::Journal(job) => {
+                if self.process(index).journal_job.replace(job).is_some() {
+                    return Err(format!("box {index} has two journal jobs under way"));
+                }
+                self.after_disk(address, Input::RunJournalJob);
+                self.reach(Moment::JournalJob, index);
+            }
+            Effect::Shelf(job) => {
+                let jobs = &mut self.process(index).shelf_jobs;
+                jobs.push_back(job);
+                if jobs.len() == 1 {
+                    self.after_disk(address, Input::RunShelfJob);
+                }
+                self.reach(Moment::ShelfJob, index);
+            }
+            Effect::Notice(notice) => {
+                self.trace(format_args!("box {index}: {notice}"));
+                count(&mut self.totals.notices, notice.kind());
+                self.reach(Moment::Notice, index);
+            }
+        }
+        Ok(())
+    }
+
+    fn after_disk(&mut self, address: Address, input: Input) {
+        let slow = self.machines[address.machine].slow_disk;
+        let delay = self.dice.up_to(if slow { millis(1500) } else { self.plan.disk_latency });
+        self.agenda.after(delay, Happening::Input(address, input));
+    }
+
+    fn run_journal_job(&mut self, index: usize) {
+        let process = self.process(index);
+        let Some(job) = process.journal_job.take() else { return };
+        let done = process.journal.run(job);
+        self.record_marks(index);
+        self.hand(index, Event::Journal(done));
+    }
+
+    fn run_shelf_job(&mut self, address: Address) {
+        let process = self.process(address.machine);
+        let Some(job) = process.shelf_jobs.pop_front() else { return };
+        let done = process.shelf.run(job);
+        if !process.shelf_jobs.is_empty() {
+            self.after_disk(address, Input::RunShelfJob);
+        }
+        self.hand(address.machine, Event::Shelf(done));
+    }
+
+    fn request(&mut self, address: Address, connection: usize, request: Request) -> Checked {
+        let (keys, entropy) = (self.keys.clone(), self.dice.bytes());
+        self.watch_request(connection, &request);
+        if matches!(request, Request::Finish(_) | Request::Enroll(..)) {
+            self.reach(Moment::Proposal, address.machine);
+        }
+        let conversations = &mut self.process(address.machine).conversations;
+        let conversation = conversations.entry(connection).or_insert_with(|| Conversation::new(keys));
+        let step = conversation.request(request, entropy);
+        self.take_step(address, connection, step)
+    }
+
+    fn answer(&mut self, address: Address, ticket: Ticket, answer: Answer) -> Checked {
+        let index = address.machine;
+        let open = self.process(index).asks.remove(&ticket);
+        let (connection, _) = open.ok_or_else(|| format!("box {index} answered an ask twice"))?;
+        self.reach(Moment::Answer, index);
+        let step = self.conversation(index, connection).answered(answer);
+        self.take_step(address, connection, step)
+    }
+
+    fn read(&mut self, address: Address, connection: usize, locator: &Locator) -> Checked {
+        let disk = &self.machines[address.machine].hardware;
+        let bytes = disk.read(locator.file(), locator.offset(), Locator::LEN).unwrap_or_default();
+        let step = self.conversation(address.machine, connection).read(&bytes);
+        self.take_step(address, connection, step)
+    }
+
+    fn conversation(&mut self, index: usize, connection: usize) -> &mut Conversation {
+        self.process(index).conversations.get_mut(&connection).expect("its request began it")
+    }
+
+    fn take_step(&mut self, address: Address, connection: usize, step: Step) -> Checked {
+        let now = self.now();
+        match step {
+            Step::Reply(response) => {
+                self.watch_reply(address.machine, connection, &response)?;
+                self.reply(connection, response);
+            }
+            Step::Ask(ask) => {
+                let process = self.process(address.machine);
+                process.last_ticket += 1;
+                let ticket = process.last_ticket;
+                process.asks.insert(ticket, (connection, now));
+                self.hand(address.machine, Event::Ask { ticket, ask });
+                self.agenda.after(Duration::ZERO, Happening::Input(address, Input::Poll));
+            }
+            Step::Read(locator) => self.after_disk(address, Input::Read(connection, locator)),
+        }
+        Ok(())
+    }
+}

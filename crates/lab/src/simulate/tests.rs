@@ -1,0 +1,40 @@
+use super::*;
+
+const FIVE: Options = Options { boxes: 5, trace: false };
+const FORTY_FIVE: Options = Options { boxes: 45, trace: false };
+
+/// Every seed that ever failed, with its number of boxes.
+const ONCE_FAILED: &str = include_str!("once-failed.txt");
+
+fn assert_passes(totals: &Totals) {
+    assert!(totals.seeds > 0 && totals.failures.is_empty(), "{totals}");
+}
+
+#[test]
+fn five_boxes_keep_the_promises_under_every_fault() {
+    let totals = seeds(0..1000, FIVE);
+    assert_passes(&totals);
+    assert_eq!(totals.faults.len(), faults::Fault::ALL.len(), "{totals}");
+}
+
+#[test]
+fn forty_five_boxes_keep_the_promises() {
+    assert_passes(&seeds(0..10, FORTY_FIVE));
+}
+
+#[test]
+fn every_seed_that_once_failed_passes() {
+    let lines: Vec<_> = ONCE_FAILED.lines().filter(|line| !line.starts_with('#')).collect();
+    let runs = lines.into_par_iter().flat_map_iter(|line| {
+        let mut numbers = line.split_whitespace().map(|number| number.parse::<u64>().unwrap());
+        let options = Options { boxes: numbers.next().unwrap() as usize, trace: false };
+        numbers.map(move |number| seed(number, options))
+    });
+    assert_passes(&runs.reduce(Totals::default, Totals::merge));
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    assert_eq!(seeds(0..40, FIVE), seeds(0..40, FIVE));
+    assert_ne!(seed(0, FIVE).fingerprint, seed(1, FIVE).fingerprint);
+}

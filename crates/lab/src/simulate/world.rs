@@ -1,0 +1,182 @@
+//! Everything in one simulation, and the loop that moves it on.
+
+use std::fmt;
+use std::sync::Arc;
+use std::time::Duration;
+
+use hushvault_core::charter::{Charter, SeatHolder};
+use hushvault_core::keys::{Keys, Membership, Seed};
+use hushvault_protocol::GUESSES;
+use hushvault_protocol::fleet::Stretching;
+
+use super::Options;
+use super::agenda::{Agenda, millis, seconds};
+use super::clients::{ClientEvent, Clients};
+use super::custodians::Custodians;
+use super::dice::Dice;
+use super::faults::{FaultEvent, Operator};
+use super::hardware::Hardware;
+use super::machine::{Address, Machine};
+use super::network::Network;
+use super::plan::Plan;
+use super::process::Input;
+use super::totals::{Totals, count};
+use super::watch::Watch;
+
+/// A violation, in words.
+pub type Checked<T = ()> = Result<T, String>;
+
+pub struct World {
+    pub plan: Plan,
+    pub dice: Dice,
+    pub agenda: Agenda<Happening>,
+    pub keys: Arc<Keys>,
+    pub charter: Charter,
+    /// The first are the founding boxes, by seat. Clones follow.
+    pub machines: Vec<Machine>,
+    pub network: Network,
+    pub clients: Clients,
+    pub custodians: Custodians,
+    pub operator: Operator,
+    pub watch: Watch,
+    pub totals: Totals,
+    tracing: bool,
+}
+
+pub enum Happening {
+    Input(Address, Input),
+    Client(ClientEvent),
+    Fault(FaultEvent),
+    Relink,
+    Ceremony,
+    Inspection,
+}
+
+impl World {
+    pub fn new(seed: u64, options: Options) -> Self {
+        let mut dice = Dice::new(seed);
+        let plan = Plan::draw(options.boxes, &mut dice);
+        let machines: Vec<_> =
+            (0..plan.boxes).map(|seat| Machine::new(seat as u8, Hardware::new(&mut dice))).collect();
+        let custodians = Custodians::new(&mut dice);
+        let holder = |machine: &Machine| SeatHolder {
+            site: (usize::from(machine.seat) * plan.boxes.min(5) / plan.boxes) as u8,
+            chip: machine.hardware.public_key(),
+        };
+        let charter = Charter {
+            seats: machines.iter().map(holder).collect(),
+            custodians: custodians.public_keys(),
+            threshold: 1,
+            guesses: GUESSES,
+            stretching: Stretching::CHEAP,
+            block_facts: plan.block_facts,
+        };
+        let membership = Membership { seed: Seed::new(dice.bytes()), charter: charter.clone() };
+        Self {
+            agenda: Agenda::new(),
+            keys: Arc::new(Keys::new(&membership)),
+            network: Network::new(plan.boxes),
+            clients: Clients::new(),
+            operator: Operator::default(),
+            watch: Watch::new(&plan),
+            totals: Totals::default(),
+            tracing: options.trace,
+            plan,
+            dice,
+            charter,
+            machines,
+            custodians,
+        }
+    }
+
+    pub fn run(&mut self) -> Checked {
+        self.trace(format_args!("{:?}", self.plan));
+        self.begin_storm()?;
+        self.run_for(self.plan.storm)?;
+        self.end()
+    }
+
+    fn begin_storm(&mut self) -> Checked {
+        (0..self.plan.boxes).try_for_each(|machine| self.start(machine))?;
+        self.agenda.after(Duration::ZERO, Happening::Inspection);
+        if !self.plan.faults_before_opening {
+            self.run_for(millis(100))?;
+            self.reopen();
+            if !self.run_until(seconds(10), |world| world.steady_seats() == world.plan.boxes)? {
+                return Err(format!("the first opening failed\n{}", self.describe_fleet()));
+            }
+        }
+        self.schedule_calls(self.plan.calls, self.plan.storm);
+        self.unleash_faults();
+        Ok(())
+    }
+
+    /// Commit before compare: replays the seed with one proof made from the opposite password. Until that
+    /// attempt can have been committed, every frame and reply must have the same size at the same time.
+    pub fn compare_with_twin(&mut self, seed: u64, options: Options) -> Checked {
+        let Some((until, seen)) = self.watch.probe.observed() else { return Ok(()) };
+        let mut twin = Self::new(seed, Options { trace: false, ..options });
+        twin.watch.probe.flips = true;
+        twin.begin_storm()?;
+        let storm_end = twin.now() + twin.plan.storm;
+        twin.run_for(until.min(storm_end) - twin.now())?;
+        if until > storm_end {
+            return Ok(());
+        }
+        self.note("a twin run changed one password");
+        if twin.watch.probe.observed() != Some((until, seen)) {
+            return Err("before an attempt was committed, what boxes sent depended on its password".into());
+        }
+        Ok(())
+    }
+
+    pub fn into_totals(mut self, outcome: Checked) -> (Totals, Checked) {
+        self.totals.simulated = self.now();
+        self.totals.fingerprint = self.watch.probe.fingerprint;
+        let outcome = outcome.map_err(|what| format!("at {:.6} s, {what}", self.now().as_secs_f64()));
+        (self.totals, outcome)
+    }
+
+    pub fn now(&self) -> Duration {
+        self.agenda.now()
+    }
+
+    pub fn run_for(&mut self, span: Duration) -> Checked {
+        let limit = self.now() + span;
+        while let Some(happening) = self.agenda.next(limit) {
+            self.totals.events += 1;
+            match happening {
+                Happening::Input(address, input) => self.input(address, input)?,
+                Happening::Client(event) => self.client_event(event)?,
+                Happening::Fault(event) => self.fault_event(event)?,
+                Happening::Relink => self.relink(),
+                Happening::Ceremony => self.ceremony(),
+                Happening::Inspection => self.inspect()?,
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether `done` came to hold within `patience`.
+    pub fn run_until(&mut self, patience: Duration, done: impl Fn(&Self) -> bool) -> Checked<bool> {
+        let limit = self.now() + patience;
+        while !done(self) {
+            if self.now() >= limit {
+                return Ok(false);
+            }
+            self.run_for(millis(50))?;
+        }
+        Ok(true)
+    }
+
+    pub fn note(&mut self, situation: &'static str) {
+        self.trace(format_args!("{situation}"));
+        count(&mut self.totals.situations, situation);
+    }
+
+    pub fn trace(&self, what: fmt::Arguments<'_>) {
+        if self.tracing {
+            println!("{:>11.6} {what}", self.now().as_secs_f64());
+        }
+    }
+}
