@@ -152,7 +152,9 @@ impl Leader {
     fn keeps_up(&self, cx: &Context, node: &Node, one: Incarnation) -> bool {
         let (raft, id) = (&node.raw.raft, one.raft_id());
         let close = raft.prs().get(id).is_some_and(|progress| {
-            progress.state == ProgressState::Replicate && progress.matched + 64 >= raft.raft_log.committed
+            // After a snapshot Raft probes until the next entry, which in an idle log never comes.
+            let slack = if progress.state == ProgressState::Replicate { 64 } else { 0 };
+            progress.matched + slack >= raft.raft_log.committed
         });
         close && self.heard.get(&id).is_some_and(|at| cx.within(SILENT_TICKS / 2, *at))
     }

@@ -14,7 +14,7 @@ use crate::hardware::{Position, first_term};
 use crate::journal::{Change, LogCopy};
 use crate::ledger::blocks::Tip;
 use crate::order::Incarnation;
-use crate::{Notice, Seat};
+use crate::{Notice, Seat, encode};
 
 const HEARTBEAT_TICKS: usize = 5;
 /// A follower refuses other candidates for this long after it last heard its leader.
@@ -58,7 +58,7 @@ impl Node {
             applied: window.applied.index,
             heartbeat_tick: HEARTBEAT_TICKS,
             election_tick: ELECTION_TICKS,
-            max_election_tick: ELECTION_TICKS + 256 * RANK_TICKS,
+            max_election_tick: ELECTION_TICKS + 258 * RANK_TICKS,
             pre_vote: true,
             check_quorum: true,
             skip_bcast_commit: true,
@@ -159,15 +159,24 @@ impl Node {
     /// Candidates stand one after another, by rank, so that 45 voters do not split their votes. A node
     /// without a rank does not stand.
     pub fn tick(&mut self, rank: Option<usize>) {
-        let raft = &mut self.raw.raft;
+        let (jitter, raft) = (self.jitter(), &mut self.raw.raft);
         match rank {
-            Some(rank) => raft.set_randomized_election_timeout(ELECTION_TICKS + 2 + rank * RANK_TICKS),
+            Some(rank) => raft.set_randomized_election_timeout(ELECTION_TICKS + 2 + rank * RANK_TICKS + jitter),
             None => {
                 raft.election_elapsed = raft.election_elapsed.min(ELECTION_TICKS);
                 raft.set_randomized_election_timeout(ELECTION_TICKS + 2);
             }
         }
         self.raw.tick();
+    }
+
+    /// Boxes that see the fleet differently can take the same rank, and would split the vote in step forever.
+    fn jitter(&self) -> usize {
+        let raft = &self.raw.raft;
+        if raft.state != StateRole::Candidate {
+            return 0;
+        }
+        usize::from(blake3::hash(&encode(&(raft.id, raft.term))).as_bytes()[0]) % (2 * RANK_TICKS)
     }
 
     /// The leader's link has closed, so there is no need to wait for its silence.
