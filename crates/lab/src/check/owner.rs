@@ -16,7 +16,9 @@ pub fn candidates<'a>(account: &Account<'a>) -> Result<Vec<&'a Entry>, Violation
         return Err(account.violation(Rule::OneEnrollmentWins, what, owners));
     }
     if owners.is_empty() {
-        owners.extend(account.calls.iter().filter(|call| call.is_in_doubt(Op::Enroll)));
+        // An enrollment can be committed, lose its answer, and find on its retry that guesses have locked it.
+        let overtaken = |call: &Entry| call.op == Op::Enroll && call.result == Got::Locked && !call.forged;
+        owners.extend(account.calls.iter().filter(|call| call.is_in_doubt(Op::Enroll) || overtaken(call)));
     }
     fit_to_keys(account, &mut owners)?;
     fit_to_wrong_verdicts(account, &mut owners)?;

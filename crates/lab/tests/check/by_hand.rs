@@ -154,6 +154,18 @@ fn one_enrollment_wins() {
 }
 
 #[test]
+fn an_enrollment_whose_retry_finds_the_account_locked_may_have_made_it() {
+    let with_enrollment = |start, end_us| {
+        let mut lines = after_wrong(10, []);
+        lines[0] = with(enroll(start, RIGHT, Got::Locked), |call| call.end_us = end_us);
+        lines
+    };
+    passes(with_enrollment(0, 200));
+    breaks(Rule::OneEnrollmentWins, with_enrollment(150, 200));
+    breaks(Rule::NotLockedBeforeTen, with_enrollment(0, 50));
+}
+
+#[test]
 fn a_call_wholly_without_a_majority_gets_no_answer() {
     let span = |start_us, end_us| Line::NoMajority { start_us, end_us };
     let answer = || status(100, Got::Active, Some(10));
