@@ -71,7 +71,7 @@ pub struct JournalDone {
 pub(crate) enum Done {
     Written { segment_bytes: u64 },
     Accepted(Box<Reopening>, Signature),
-    Refused(OrderError),
+    Refused(Box<Reopening>, OrderError),
     Read { log: usize, copy: Option<LogCopy> },
 }
 
@@ -80,6 +80,13 @@ pub(crate) enum Done {
 pub struct Found {
     pub(crate) marks: Marks,
     pub(crate) copies: [Position; LOGS],
+}
+
+impl Found {
+    /// The disk holds less than the chip has acknowledged.
+    pub(crate) fn is_stale(&self) -> bool {
+        self.copies.iter().zip(self.marks.logs).any(|(copy, mark)| *copy < mark)
+    }
 }
 
 struct Segment {
@@ -163,6 +170,10 @@ impl<D: Disk, C: Chip> Journal<D, C> {
     /// Removes each segment whose every copy is matched by a synced one elsewhere. The copy that a mark
     /// names therefore stays until there is one at least as fresh.
     fn prune(&mut self) -> io::Result<()> {
+        // A segment that could not be read looks empty, and may yet hold the copy that seems to be missing.
+        if self.found().is_stale() {
+            return Ok(());
+        }
         for _ in 0..self.older.len() {
             let segment = self.older.remove(0);
             if segment.copies.iter().zip(self.found().copies).all(|(own, other)| *own <= other) {
@@ -179,10 +190,10 @@ impl<D: Disk, C: Chip> Journal<D, C> {
     fn accept(&mut self, order: Box<Reopening>) -> io::Result<Done> {
         let marks = self.chip.marks();
         if order.era <= marks.era {
-            return Ok(Done::Refused(OrderError::OldEra(marks.era)));
+            return Ok(Done::Refused(order, OrderError::OldEra(marks.era)));
         }
         if let Some(log) = (0..LOGS).find(|&log| marks.logs[log] > order.copies[log]) {
-            return Ok(Done::Refused(OrderError::MarkAhead(log)));
+            return Ok(Done::Refused(order, OrderError::MarkAhead(log)));
         }
         self.chip.raise(Marks { era: order.era, ..marks })?;
         let signature = self.chip.sign(&order.acceptance());

@@ -1,4 +1,4 @@
-//! An order that this box's chip has accepted, on its way to a majority.
+//! An order that names this incarnation, on its way to a majority.
 //!
 //! A reopening is a Raft election with the chip as the voter's memory. Nothing of the new era is written or
 //! said until some box holds a majority of chips' signed acceptances of one and the same order.
@@ -13,30 +13,38 @@ use crate::order::{Incarnation, Reopening};
 
 pub(crate) struct Opening {
     pub order: Reopening,
-    own: Signature,
+    /// A box whose chip has not accepted still follows the count, as it may be the only one with a named copy.
+    own: Option<Signature>,
     accepted: BTreeSet<Seat>,
+    /// Logs whose named copy is on this disk, and waits to be read.
+    pub to_open: Vec<usize>,
 }
 
 impl Opening {
-    pub fn new(order: Reopening, own: Signature) -> Self {
-        Self { order, own, accepted: BTreeSet::new() }
+    pub fn new(order: Reopening, own: Option<Signature>) -> Self {
+        Self { order, own, accepted: BTreeSet::new(), to_open: Vec::new() }
     }
 
     pub fn announce(&self, cx: &mut Context) {
-        cx.broadcast(&Frame::Accepted { era: self.order.era, signature: self.own });
+        if let Some(signature) = self.own {
+            cx.broadcast(&Frame::Accepted { era: self.order.era, signature });
+        }
+    }
+
+    pub fn has_majority(&self, cx: &Context) -> bool {
+        self.accepted.len() >= cx.charter.majority()
     }
 
     /// Returns true once: for the acceptance that completes the majority.
     pub fn count(&mut self, cx: &Context, seat: Seat, signature: &Signature) -> bool {
-        let majority = cx.charter.majority();
-        let counts = self.accepted.len() < majority
+        let counts = !self.has_majority(cx)
             && !self.accepted.contains(&seat)
             && cx
                 .charter
                 .seats
                 .get(usize::from(seat))
                 .is_some_and(|holder| holder.chip.signed(&self.order.acceptance(), signature));
-        counts && self.accepted.insert(seat) && self.accepted.len() == majority
+        counts && self.accepted.insert(seat) && self.has_majority(cx)
     }
 
     /// One for every seat, whether or not its box was there.

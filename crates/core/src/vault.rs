@@ -83,8 +83,6 @@ pub struct Vault {
     submitted: Option<Reopening>,
     refused_order: Option<OrderError>,
     opening: Option<Opening>,
-    /// Logs whose named copy is on this disk, and waits to be read.
-    to_open: Vec<usize>,
 }
 
 impl Vault {
@@ -101,7 +99,7 @@ impl Vault {
             shelf_backlog: 0,
             effects: Vec::new(),
         };
-        if (0..LOGS).any(|log| found.copies[log] < found.marks.logs[log]) {
+        if found.is_stale() {
             cx.notice(Notice::StaleDisk);
         }
         let (era, mut numbers) = (found.marks.era, 0..);
@@ -121,7 +119,6 @@ impl Vault {
             submitted: None,
             refused_order: None,
             opening: None,
-            to_open: Vec::new(),
         }
     }
 
@@ -173,6 +170,8 @@ impl Vault {
             return Err(OrderError::NotNamed);
         }
         if signed.order.era <= self.era {
+            // Another log's leader can bring this box into the era before the order reaches it.
+            self.follow(signed.order);
             return Err(OrderError::OldEra(self.era));
         }
         (self.submitted, self.refused_order) = (Some(signed.order), None);
@@ -262,27 +261,37 @@ impl Vault {
                 self.logs[usize::from(log)].receive(&mut self.cx, from, frame);
             }
             Frame::Join(join) if join.incarnation.seat() == from => self.joiners.heard(&self.cx, join),
-            Frame::Accepted { era, signature } if era == self.era => self.count_acceptance(from, &signature),
-            Frame::Join(_) | Frame::Accepted { .. } => {}
+            Frame::Accepted { era, signature } => self.count_acceptance(era, from, &signature),
+            Frame::Join(_) => {}
         }
     }
 
     /// An incarnation enters an era at most once, so it never forgets a vote that it gave there.
     fn enter(&mut self, era: u32) {
         if era > self.era {
-            (self.era, self.opening) = (era, None);
-            self.to_open.clear();
+            self.era = era;
+            self.opening.take_if(|opening| opening.order.era < era);
             self.logs.iter_mut().for_each(|log| log.enter(&self.cx, era));
             self.cx.notice(Notice::Entered(era));
         }
     }
 
-    fn count_acceptance(&mut self, seat: Seat, signature: &Signature) {
+    /// Counts others' acceptances of an order that this chip has not accepted.
+    fn follow(&mut self, order: Reopening) {
+        if order.era >= self.era && self.opening.as_ref().is_none_or(|opening| opening.order.era < order.era)
+        {
+            self.opening = Some(Opening::new(order, None));
+        }
+    }
+
+    fn count_acceptance(&mut self, era: u32, seat: Seat, signature: &Signature) {
         if let Some(opening) = &mut self.opening
+            && opening.order.era == era
             && opening.count(&self.cx, seat, signature)
         {
-            self.to_open =
+            opening.to_open =
                 (0..LOGS).filter(|&log| self.found.copies[log] >= opening.order.copies[log]).collect();
+            self.enter(era);
         }
     }
 
@@ -294,7 +303,9 @@ impl Vault {
         let mut underway = Underway { era: self.era, changes: [0; LOGS] };
         let job = if let Some(order) = self.submitted.take() {
             Job::Accept(Box::new(order))
-        } else if let Some((log, opening)) = self.to_open.pop().zip(self.opening.as_ref()) {
+        } else if let Some(opening) = &mut self.opening
+            && let Some(log) = opening.to_open.pop()
+        {
             Job::Read { log, at: opening.order.copies[log] }
         } else {
             let mut changes = Vec::new();
@@ -328,17 +339,19 @@ impl Vault {
             Done::Accepted(order, signature) if order.era >= self.era => {
                 self.cx.notice(Notice::Accepted(order.era));
                 self.enter(order.era);
-                self.opening.insert(Opening::new(*order, signature)).announce(&mut self.cx);
-                self.count_acceptance(self.cx.me.seat(), &signature);
+                self.opening.insert(Opening::new(*order, Some(signature))).announce(&mut self.cx);
+                self.count_acceptance(self.era, self.cx.me.seat(), &signature);
             }
             Done::Accepted(..) => {}
-            Done::Refused(error) => {
+            Done::Refused(order, error) => {
+                self.follow(*order);
                 self.refused_order = Some(error);
                 self.cx.notice(Notice::RefusedOrder(error));
             }
             Done::Read { log, copy: None } => self.cx.notice(Notice::CopyGone(log)),
             Done::Read { log, copy: Some(copy) } => {
-                if let Some(opening) = self.opening.as_ref().filter(|_| job.era == self.era) {
+                let carried = |opening: &&Opening| job.era == self.era && opening.has_majority(&self.cx);
+                if let Some(opening) = self.opening.as_ref().filter(carried) {
                     self.logs[log].open(copy, opening.voters(&self.cx));
                 }
             }

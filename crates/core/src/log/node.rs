@@ -161,7 +161,9 @@ impl Node {
     pub fn tick(&mut self, rank: Option<usize>) {
         let (jitter, raft) = (self.jitter(), &mut self.raw.raft);
         match rank {
-            Some(rank) => raft.set_randomized_election_timeout(ELECTION_TICKS + 2 + rank * RANK_TICKS + jitter),
+            Some(rank) => {
+                raft.set_randomized_election_timeout(ELECTION_TICKS + 2 + rank * RANK_TICKS + jitter)
+            }
             None => {
                 raft.election_elapsed = raft.election_elapsed.min(ELECTION_TICKS);
                 raft.set_randomized_election_timeout(ELECTION_TICKS + 2);

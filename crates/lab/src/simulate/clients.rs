@@ -273,6 +273,8 @@ impl World {
             Response::Enrolled => self.conclude(index, Got::Enrolled, None, None),
             Response::Exists => self.conclude(index, Got::Exists, None, None),
             Response::Locked => self.conclude(index, Got::Locked, None, None),
+            // A hedge has already sent a proof, so the account has appeared since, and this try may count.
+            Response::NoAccount if call.in_doubt > 0 => {}
             Response::NoAccount => self.conclude(index, Got::NoAccount, None, None),
         }
         Ok(())

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use hushvault_core::LOGS;
 use hushvault_core::hardware::Chip;
 
 use super::agenda::{millis, seconds};
@@ -106,6 +107,7 @@ impl World {
 
     /// Tests what the fleet now claims: that it can lose any minority with their disks, or all its power.
     fn final_blow(&mut self) -> Checked {
+        self.demand("the boxes did not catch up with each other", Self::all_caught_up)?;
         let minority = self.dice.sample(self.running().iter().map(|one| one.machine), self.plan.minority());
         if let Some(span) = self.plan.exile {
             return self.exile(&minority, span);
@@ -200,6 +202,16 @@ impl World {
 
     fn all_ready(&self) -> bool {
         self.statuses().iter().all(|status| status.ready && status.era == status.marks.era)
+    }
+
+    /// A box that lost its seat to a clone believes itself ready until it has applied that swap.
+    fn all_caught_up(&self) -> bool {
+        let statuses = self.statuses();
+        let level = |log: usize| {
+            let end = statuses.iter().map(|status| status.logs[log].copy).max().unwrap_or_default();
+            statuses.iter().all(|status| status.logs[log].applied == end.index)
+        };
+        self.all_ready() && (0..LOGS).all(level)
     }
 
     fn demand(&mut self, otherwise: &str, done: impl Fn(&Self) -> bool) -> Checked {
