@@ -27,10 +27,11 @@ mod sockets;
 
 pub use boot::{BoxError, run};
 pub use chip::{ChipError, FileChip};
-pub use clients::tls::client_facing_tls;
+pub use clients::tls::{client_facing_tls, fleet_root};
 pub use config::{Config, ConfigError, Listen};
 pub use disk::FileDisk;
 pub use factory::Factory;
+pub use process::Usage;
 
 fn random<const N: usize>() -> [u8; N] {
     let mut bytes = [0; N];

@@ -7,6 +7,8 @@ use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::{Metric, Registry};
 
+use crate::process::Usage;
+
 /// Counters told apart by one label.
 pub struct Counters {
     label: &'static str,
@@ -66,10 +68,22 @@ impl Metrics {
         use prometheus_client::encoding::text::{encode, encode_registry};
         let mut text = String::new();
         encode_registry(&mut text, &self.registry)
+            .and_then(|()| encode_registry(&mut text, &process()))
             .and_then(|()| encode(&mut text, &gauges(status)))
             .expect("writing to memory cannot fail");
         text
     }
+}
+
+/// Under the names that Prometheus gives them for every program.
+fn process() -> Registry {
+    let mut registry = Registry::with_prefix("process");
+    if let Some(Usage { cpu, resident_bytes }) = Usage::of(std::process::id()) {
+        add::<Counter<f64>>(&mut registry, "cpu_seconds", "User and system CPU time")
+            .inc_by(cpu.as_secs_f64());
+        add::<Gauge>(&mut registry, "resident_memory_bytes", "Resident memory").set(resident_bytes as i64);
+    }
+    registry
 }
 
 type Reading = fn(&LogStatus) -> i64;

@@ -1,6 +1,7 @@
 //! What a box asks of the operating system for its process.
 
 use std::io;
+use std::time::Duration;
 
 use rustix::process::{DumpableBehavior, Resource, Rlimit, getrlimit, set_dumpable_behavior, setrlimit};
 
@@ -31,5 +32,26 @@ pub fn lower_thread_priority() {
     // On Linux a priority belongs to one thread. This one is absolute, since threads inherit it.
     if let Err(error) = rustix::process::setpriority_process(Some(rustix::thread::gettid()), 5) {
         tracing::debug!(%error, "client work keeps the priority of replication");
+    }
+}
+
+/// What a process has used, by the operating system's count.
+pub struct Usage {
+    pub cpu: Duration,
+    pub resident_bytes: u64,
+}
+
+impl Usage {
+    /// `None` if the process is gone, or the system has no `/proc`.
+    pub fn of(pid: u32) -> Option<Self> {
+        let stat = std::fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
+        // proc_pid_stat(5) numbers the fields from 1, and the second is the name in brackets.
+        let fields: Vec<_> = stat.rsplit_once(')')?.1.split_whitespace().collect();
+        let field = |number: usize| fields.get(number - 3)?.parse::<u64>().ok();
+        let (ticks, pages) = (field(14)? + field(15)?, field(24)?);
+        Some(Self {
+            cpu: Duration::from_micros(ticks * 1_000_000 / rustix::param::clock_ticks_per_second()),
+            resident_bytes: pages * rustix::param::page_size() as u64,
+        })
     }
 }

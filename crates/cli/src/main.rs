@@ -1,5 +1,6 @@
 //! The `hushvault` command. Each group of subcommands lives in a module of its own.
 
+mod bench;
 mod ceremony;
 mod check;
 mod make;
@@ -51,6 +52,10 @@ enum Command {
     /// Run a command that dies with the given parent. `up` starts its boxes through this.
     #[command(hide = true)]
     Tethered(up::Tethered),
+    /// Run a workload with its attacks and faults, check every answer, and report the waits.
+    Bench(bench::Args),
+    /// Merge the records of several load machines, check them, and report.
+    Merge(bench::Merge),
     /// Check a recorded history against the promises.
     Check(check::Args),
     /// Run the real core under faults in virtual time, replayable by seed.
@@ -72,6 +77,8 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Found(args) => ceremony::found(args),
         Command::Reopen(args) => ceremony::reopen(args),
         Command::Tethered(args) => up::tethered(&args),
+        Command::Bench(args) => bench::run(&args),
+        Command::Merge(args) => bench::merge(&args),
         Command::Check(args) => check::run(&args),
         Command::Simulate(args) => Ok(simulate::run(&args)),
     }

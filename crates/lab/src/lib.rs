@@ -2,6 +2,7 @@
 
 pub mod admin;
 pub mod batch;
+pub mod bench;
 pub mod ceremony;
 pub mod check;
 pub mod demo;

@@ -99,13 +99,24 @@ impl TokenKeys {
 
     /// Does the account service's job. No two tokens are equal.
     pub fn mint(&self, fleet: &FleetId, account: &AccountId, now: SystemTime, lifetime: Duration) -> String {
+        self.mint_with_id(fleet, account, since_epoch(now).saturating_add(lifetime), rand::random())
+    }
+
+    /// The same arguments give the same token. `expiry` counts from the Unix epoch.
+    pub fn mint_with_id(
+        &self,
+        fleet: &FleetId,
+        account: &AccountId,
+        expiry: Duration,
+        id: [u8; 12],
+    ) -> String {
         let (key, mac) = &self.0[0];
         let header = json!({"alg": "HS256", "typ": "JWT", "kid": key.kid});
         let claims = json!({
             "sub": account.as_str(),
             "aud": hex::encode(fleet.0),
-            "exp": since_epoch(now).saturating_add(lifetime).as_secs(),
-            "jti": BASE64.encode(rand::random::<[u8; 12]>()),
+            "exp": expiry.as_secs(),
+            "jti": BASE64.encode(id),
         });
         let signed = format!("{}.{}", BASE64.encode(header.to_string()), BASE64.encode(claims.to_string()));
         format!("{signed}.{}", BASE64.encode(hmac::sign(mac, signed.as_bytes())))

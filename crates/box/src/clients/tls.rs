@@ -13,6 +13,11 @@ use crate::certificates::{Authority, SigningKey, forbid_resumption};
 /// A leaf is valid for this long on either side of its making, since phones' clocks err both ways.
 const LEAF_REACH: Duration = Duration::from_secs(2 * 24 * 3600);
 
+/// The certificate that clients pin, in PEM.
+pub fn fleet_root(keys: &Keys) -> String {
+    Authority::of_fleet(keys).certificate().pem()
+}
+
 /// TLS settings with a fresh leaf under the fleet's root.
 pub fn client_facing_tls(keys: &Keys, now: SystemTime) -> Arc<ServerConfig> {
     let key = SigningKey::generate();

@@ -1,6 +1,7 @@
 //! Fleets of real processes, driven through the real binary. One test program, so that they can take turns.
 
 mod bad_input;
+mod bench;
 mod commands;
 mod disks;
 mod forty_five;

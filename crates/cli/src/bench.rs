@@ -1,0 +1,113 @@
+//! Load and faults: `bench` and `merge`.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::{Context, Result};
+use hushvault_lab::bench::{self, Bench, Histories, Part, Remote, Report, Step, Workload};
+use hushvault_lab::folder::Folder;
+
+use crate::up::Shape;
+
+const USUAL_RTT_MS: u64 = 80;
+
+#[derive(clap::Args)]
+#[command(mut_arg("rtt_ms", |arg| arg.help("The round trip to add between sites [default: 80]")))]
+pub struct Args {
+    /// What to run, in the format of docs/interface.md.
+    workload: PathBuf,
+    /// The folder for history.jsonl, report.json and report.html.
+    #[arg(long)]
+    out: PathBuf,
+    /// Multiplies every rate.
+    #[arg(long, default_value_t = 1.0)]
+    rate_scale: f64,
+    /// Multiplies every number of accounts.
+    #[arg(long, default_value_t = 1.0)]
+    account_scale: f64,
+    /// Number the accounts from here, to get fresh ones on a fleet that has had a run.
+    #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u64).range(..1 << 62))]
+    first_account: u64,
+    /// Keep the fleet in this folder. Otherwise it is deleted after the run.
+    #[arg(long)]
+    dir: Option<PathBuf>,
+    #[command(flatten)]
+    shape: Shape,
+    #[command(flatten)]
+    elsewhere: Elsewhere,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "A fleet that runs elsewhere")]
+struct Elsewhere {
+    /// Drive the running fleet of this folder. Its faults are yours to apply.
+    #[arg(long, value_name = "DIR", conflicts_with_all = ["dir", "sites", "boxes_per_site", "rtt_ms"])]
+    remote: Option<PathBuf>,
+    /// The site that this machine is in. Without it, it plays the clients of every site.
+    #[arg(long, requires = "remote")]
+    site: Option<usize>,
+    /// This is machine I, from 0, of the N in its site.
+    #[arg(long, value_name = "I/N", default_value = "0/1", requires = "remote")]
+    part: String,
+    /// Which of enroll, load and audit to run.
+    #[arg(long, value_delimiter = ',', default_value = "enroll,load,audit", requires = "remote")]
+    steps: Vec<Step>,
+    /// When the first phase starts, in Unix seconds. All machines of a run need the same.
+    #[arg(long, value_name = "TIME", requires = "remote")]
+    start_at: Option<u32>,
+}
+
+#[derive(clap::Args)]
+pub struct Merge {
+    /// The --out folders of the run's machines.
+    #[arg(required = true)]
+    parts: Vec<PathBuf>,
+    /// The folder for history.jsonl, report.json and report.html.
+    #[arg(long)]
+    out: PathBuf,
+    /// How far the machines' clocks may differ.
+    #[arg(long, default_value_t = 0)]
+    clock_slack_ms: u32,
+    /// Merge the figures and check nothing, where the histories are too large to move.
+    #[arg(long, conflicts_with = "clock_slack_ms")]
+    timing_only: bool,
+}
+
+pub fn run(args: &Args) -> Result<ExitCode> {
+    let workload = Workload::read(&args.workload)?.scaled(args.rate_scale, args.account_scale)?;
+    let bench = Bench { workload, out: args.out.clone(), first_account: args.first_account };
+    std::fs::create_dir_all(&args.out).with_context(|| format!("cannot create {}", args.out.display()))?;
+    let Elsewhere { remote, site, part, steps, start_at } = &args.elsewhere;
+    let report = match remote {
+        None => Some(run_local(&bench, args)?),
+        Some(dir) => bench.run_remote(&Remote {
+            folder: Folder::at(dir)?,
+            part: Part::parse(part, *site)?,
+            steps: steps.clone(),
+            start_unix_ms: start_at.map(|seconds| u64::from(seconds) * 1000),
+        })?,
+    };
+    let Some(report) = report else {
+        println!("This machine's record is in {}. `hushvault merge` checks and reports.", args.out.display());
+        return Ok(ExitCode::SUCCESS);
+    };
+    Ok(show(&report))
+}
+
+fn run_local(bench: &Bench, args: &Args) -> Result<Report> {
+    let scratch = tempfile::TempDir::with_prefix_in("fleet-", &args.out)?;
+    let mut options = args.shape.options(args.dir.as_deref().unwrap_or(scratch.path()))?;
+    options.rtt_ms.get_or_insert(USUAL_RTT_MS);
+    bench.run_local(options)
+}
+
+pub fn merge(args: &Merge) -> Result<ExitCode> {
+    let slack_us = u64::from(args.clock_slack_ms) * 1000;
+    let histories = if args.timing_only { Histories::Skip } else { Histories::Check { slack_us } };
+    Ok(show(&bench::merge(&args.parts, &args.out, histories)?))
+}
+
+fn show(report: &Report) -> ExitCode {
+    println!("{report}");
+    if report.found_violations() { ExitCode::FAILURE } else { ExitCode::SUCCESS }
+}

@@ -1,0 +1,127 @@
+//! `bench` and `merge`. They must exercise what they claim to, and be able to fail.
+
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use serde_json::{Value, json};
+use tempfile::TempDir;
+
+use crate::rig::{Rig, assert_fails, hushvault, run, succeed, turn};
+
+const TRAFFIC: &str = r#"
+seed = 1
+accounts = 300
+
+[[phase]]
+name = "traffic"
+seconds = 3
+recoveries = 40
+enrollments = 10
+typo = 0.2
+vanish = 0.2
+fresh = 0.2
+zipf = 0.5
+attack = [
+    { kind = "guess", rate = 30, accounts = 5, zipf = 0.8 },
+    { kind = "own", rate = 10, accounts = 10 },
+    { kind = "abandon", rate = 10, accounts = 10 },
+    { kind = "forged", rate = 10, accounts = 10 },
+    { kind = "garbage", rate = 10 },
+]
+"#;
+
+const FAULTS: &str = r#"
+[[phase]]
+name = "faults"
+seconds = 14
+recoveries = 20
+enrollments = 10
+typo = 0.2
+attack = [{ kind = "guess", rate = 5, accounts = 10 }]
+fault = [
+    { at = 0, kind = "pause", target = "leaders:1", seconds = 2 },
+    { at = 1, kind = "cut", target = "site:1", seconds = 2 },
+    { at = 4, kind = "restore", target = "box:2", seconds = 1 },
+    { at = 6, kind = "wipe", target = "box:3", seconds = 1 },
+    { at = 11, kind = "kill", target = "random:5", seconds = 1 },
+]
+"#;
+
+fn bench(dir: &Path, out: &str) -> Command {
+    let mut command = hushvault(["bench", "workload.toml", "--out", out]);
+    command.current_dir(dir);
+    command
+}
+
+fn folder_with(workload: &str) -> TempDir {
+    let dir = TempDir::new().unwrap();
+    fs::write(dir.path().join("workload.toml"), workload).unwrap();
+    dir
+}
+
+fn report(out: &Path) -> Value {
+    serde_json::from_slice(&fs::read(out.join("report.json")).unwrap()).unwrap()
+}
+
+#[track_caller]
+fn assert_counted(report: &Value, pointers: &[&str]) {
+    for pointer in pointers {
+        let count = report.pointer(pointer).and_then(Value::as_f64);
+        assert!(count.is_some_and(|count| count > 0.0), "{pointer} is {count:?} in {}", report["phases"]);
+    }
+}
+
+#[tokio::test]
+async fn five_boxes_keep_the_promises_under_every_attack_and_every_fault() {
+    let _turn = turn(10).await;
+    let dir = folder_with(&format!("{TRAFFIC}{FAULTS}"));
+    succeed(bench(dir.path(), "out").args(["--boxes-per-site", "1", "--rtt-ms", "20"]), "");
+
+    let (out, report) = (dir.path().join("out"), report(&dir.path().join("out")));
+    assert_eq!(report["violations"], json!([]));
+    assert_eq!(report["faults"].as_array().unwrap().len(), 5);
+    assert_eq!(report["reopenings"].as_array().unwrap().last().unwrap()["granted"], true);
+    assert_counted(&report, &["/crypto_floor_us", "/checked/locked_accounts", "/audit/enrolled_during_run"]);
+    let traffic = &report["phases"][0];
+    assert_counted(traffic, &["/box_cpu_us_per_try", "/results/key", "/results/wrong", "/results/vanished"]);
+    let attacks = ["/guess/wrong", "/own/key", "/abandon/abandoned", "/forged/denied", "/garbage/invalid"];
+    assert_counted(&traffic["hostile"]["results"], &attacks);
+    assert!(fs::read_to_string(out.join("history.jsonl")).unwrap().contains("no_majority"));
+    assert!(fs::read_to_string(out.join("report.html")).unwrap().contains("restore box:2"));
+}
+
+#[tokio::test]
+async fn two_machines_drive_one_fleet_and_their_merged_record_is_checked() {
+    let (rig, dir) = (Rig::five().await, folder_with(TRAFFIC));
+    let both = |arguments: &[&str]| {
+        std::thread::scope(|scope| {
+            for (out, part) in [("a", "0/2"), ("b", "1/2")] {
+                let mut command = bench(dir.path(), out);
+                command.args(["--part", part, "--remote"]).arg(rig.folder().path()).args(arguments);
+                scope.spawn(move || succeed(&mut command, ""));
+            }
+        });
+    };
+    both(&["--steps", "enroll"]);
+    let start = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs() + 7;
+    both(&["--steps", "load", "--start-at", &start.to_string()]);
+    both(&["--steps", "audit"]);
+
+    let merge = |parts: &[&str]| run(hushvault(["merge", "--out", "all"]).args(parts).current_dir(&dir), "");
+    let merged = || report(&dir.path().join("all"));
+    assert!(merge(&["a", "b", "--clock-slack-ms", "1"]).status.success());
+    assert_eq!((&merged()["violations"], &merged()["audit"]["sampled"]), (&json!([]), &json!(300)));
+    assert_counted(&merged(), &["/phases/0/box_cpu_us_per_try", "/phases/0/peak_box_memory_bytes"]);
+    assert!(merge(&["a", "b", "--timing-only"]).status.success());
+    assert_eq!(merged()["violations"], Value::Null);
+    assert_fails(&merge(&["a"]), "part 1/2 is missing");
+
+    // As if the vault had turned right passwords down.
+    let history = dir.path().join("a/history.jsonl");
+    let spoiled = fs::read_to_string(&history).unwrap().replace(r#""result":"key""#, r#""result":"wrong""#);
+    fs::write(history, spoiled).unwrap();
+    assert!(!merge(&["a", "b"]).status.success());
+    assert_ne!(merged()["violations"], json!([]));
+}

@@ -1,0 +1,235 @@
+//! Attackers. They reuse tokens and connections, never retry, and do as little arithmetic as they can.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
+
+use hushvault_client::{Connection, ConnectionError, Request};
+use hushvault_protocol::exchange::{Binding, Proof, Share};
+use hushvault_protocol::token::TokenKeys;
+use hushvault_protocol::wire::{Finish, Response, SERVER_NAME};
+use rand::RngExt;
+use rand::distr::weighted::WeightedIndex;
+use tokio::runtime::Handle;
+use tokio::sync::Semaphore;
+use tokio::time::timeout;
+
+use super::by_hand;
+use super::driver::{DEADLINE, Driver};
+use super::people::{Person, Typed, rank, stream};
+use super::recorder::{Answer, now_us};
+use super::schedule::{Clock, arrivals};
+use super::timing::DROPPED;
+use super::workload::{AttackKind, Phase};
+use crate::history::{Call, Got, Line};
+
+/// The chance that a request is the last on its connection.
+const HANG_UP: f64 = 0.1;
+/// The most connections that wait for their next request, in each site.
+pub const IDLE: usize = 200;
+
+pub struct Hostile {
+    driver: Arc<Driver>,
+    clock: Arc<Clock>,
+    /// Bounds the requests that are under way at once.
+    room: Arc<Semaphore>,
+    idle: Vec<Mutex<VecDeque<Connection>>>,
+    stolen_keys: TokenKeys,
+    forgers_keys: TokenKeys,
+    start_unix_ms: u64,
+}
+
+#[derive(Clone, Copy)]
+struct Strike {
+    kind: AttackKind,
+    account: u64,
+    site: usize,
+    due: f64,
+    hang_up: bool,
+}
+
+/// How far a request came.
+enum Reach {
+    Nowhere,
+    Sent,
+    /// The box gave its share, and the attacker left it at that.
+    Abandoned,
+    /// `unknown` from the moment that a proof is sent until the box answers.
+    Answered(Answer),
+}
+
+impl Hostile {
+    pub fn new(
+        driver: Arc<Driver>,
+        clock: Arc<Clock>,
+        room: Arc<Semaphore>,
+        keys: TokenKeys,
+        start_unix_ms: u64,
+    ) -> Arc<Self> {
+        let idle = (0..driver.sites()).map(|_| Mutex::default()).collect();
+        Arc::new(Self {
+            driver,
+            clock,
+            room,
+            idle,
+            stolen_keys: keys,
+            forgers_keys: TokenKeys::generate(),
+            start_unix_ms,
+        })
+    }
+
+    pub fn play(self: &Arc<Self>, runtime: &Handle) {
+        self.driver.workload.timeline().for_each(|(span, phase)| self.play_phase(&span, phase, runtime));
+    }
+
+    fn play_phase(self: &Arc<Self>, span: &Range<usize>, phase: &Phase, runtime: &Handle) {
+        let Driver { workload, part, people, .. } = &*self.driver;
+        let shares = part.shares(&phase.shares(self.driver.sites()));
+        let rates = phase.attacks.iter().map(|attack| attack.rate);
+        let (Ok(sites), Ok(attacks)) = (WeightedIndex::new(&shares), WeightedIndex::new(rates)) else {
+            return;
+        };
+        let stream = |name| stream(workload.seed, &format!("hostile {name} {part} {}", span.start));
+        let mut random = stream("choices");
+        for due in arrivals(stream("times"), span, attacks.total_weight() * sites.total_weight()) {
+            let attack = phase.attacks[random.sample(&attacks)];
+            let (kind, rank) =
+                (attack.kind, rank(&mut random, attack.accounts(workload.accounts), attack.zipf));
+            let account = if kind == AttackKind::Own { people.attackers_own(rank) } else { rank };
+            let strike = Strike {
+                kind,
+                account,
+                site: random.sample(&sites),
+                due,
+                hang_up: random.random_bool(HANG_UP),
+            };
+            self.clock.sleep_until(due);
+            match (self.room.clone().try_acquire_owned(), self.clone()) {
+                (Ok(place), this) => drop(runtime.spawn(async move { (this.strike(strike).await, place) })),
+                (Err(_), _) => self.count(strike, DROPPED),
+            }
+        }
+    }
+
+    async fn strike(&self, strike: Strike) {
+        let (person, start_us) = (self.driver.people.enrolled(strike.account), now_us());
+        let mut reach = Reach::Nowhere;
+        let finished = timeout(DEADLINE, self.send(strike, &person, &mut reach)).await.is_ok();
+        let ending = match &reach {
+            Reach::Nowhere => return self.count(strike, "unreachable"),
+            Reach::Sent if finished => "closed",
+            Reach::Sent => "ignored",
+            Reach::Abandoned => "abandoned",
+            Reach::Answered(answer) => answer.got.into(),
+        };
+        self.count(strike, ending);
+        self.clock.note(self.clock.now(), |second| second.hostile_achieved += 1);
+        // What was turned away is left out. The checker then holds the vault to its having had no effect.
+        if let Reach::Answered(answer) = reach
+            && (answer.is_answered() || answer.got == Got::Unknown)
+        {
+            let typed = if strike.kind == AttackKind::Own { Typed::Right } else { Typed::wrong() };
+            let forged = matches!(strike.kind, AttackKind::Forged | AttackKind::Garbage);
+            self.driver
+                .history
+                .write(Line::Recover(Call { forged, ..answer.call(&person, typed, start_us) }));
+        }
+    }
+
+    async fn send(&self, strike: Strike, person: &Person, reach: &mut Reach) {
+        let mut idle = self.idle(strike.site).pop_front();
+        loop {
+            let reused = idle.is_some();
+            let mut connection = match idle.take() {
+                Some(connection) => connection,
+                None => {
+                    let to_box = rand::random_range(self.driver.boxes_in(strike.site..strike.site + 1));
+                    self.clock.note(strike.due, |second| second.hostile_connections += 1);
+                    // Boxed, or every request would carry the memory of a handshake.
+                    let Ok(connection) = Box::pin(self.driver.connect(to_box)).await else { return };
+                    connection
+                }
+            };
+            *reach = Reach::Sent;
+            match self.converse(&mut connection, strike, person, reach).await {
+                Ok(()) if !strike.hang_up => return self.keep(strike.site, connection),
+                // The box may have closed it after an earlier request, and then never saw this one.
+                Err(_) if reused && matches!(reach, Reach::Sent) => *reach = Reach::Nowhere,
+                _ => return,
+            }
+        }
+    }
+
+    async fn converse(
+        &self,
+        connection: &mut Connection,
+        strike: Strike,
+        person: &Person,
+        reach: &mut Reach,
+    ) -> Result<(), ConnectionError> {
+        let binding = self.driver.binding(person);
+        let response = if strike.kind == AttackKind::Garbage {
+            connection.send_bytes(&garbage(strike.hang_up)).await?;
+            connection.receive().await?
+        } else {
+            by_hand::begin(connection, &self.token(strike.kind, &binding), &binding).await?
+        };
+        *reach = match response {
+            Response::Share { .. } if strike.kind == AttackKind::Abandon => Reach::Abandoned,
+            Response::Share { share } => {
+                *reach = Reach::Answered(Got::Unknown.into());
+                Reach::Answered(match strike.kind {
+                    AttackKind::Own => {
+                        by_hand::finish(connection, &binding, &person.password(Typed::Right), &share).await?
+                    }
+                    _ => guess(connection, share).await?,
+                })
+            }
+            // No proof was sent, so nothing can have been counted.
+            Response::Unknown => Reach::Answered(Got::Refused.into()),
+            other => Reach::Answered(other.into()),
+        };
+        Ok(())
+    }
+
+    /// The same token for an account all through the run, on every load machine.
+    fn token(&self, kind: AttackKind, Binding { fleet, account, .. }: &Binding) -> String {
+        let keys = if kind == AttackKind::Forged { &self.forgers_keys } else { &self.stolen_keys };
+        let lifetime = Duration::from_secs(self.driver.workload.seconds() as u64 + 600);
+        keys.mint_with_id(fleet, account, Duration::from_millis(self.start_unix_ms) + lifetime, [0; 12])
+    }
+
+    fn idle(&self, site: usize) -> MutexGuard<'_, VecDeque<Connection>> {
+        self.idle[site].lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn keep(&self, site: usize, connection: Connection) {
+        let mut idle = self.idle(site);
+        if idle.len() < IDLE {
+            idle.push_back(connection);
+        }
+    }
+
+    fn count(&self, strike: Strike, ending: &'static str) {
+        self.clock.note(strike.due, |second| second.hostile.entry(strike.kind).or_default().add(ending));
+    }
+}
+
+/// Any valid point with a random proof is a wrong password to the box, and its own share is such a point.
+async fn guess(connection: &mut Connection, share: Share) -> Result<Answer, ConnectionError> {
+    let body = &Finish { share, proof: Proof::new(rand::random()) };
+    Ok(connection.call(Request::Finish { body }).await?.into())
+}
+
+/// Bare random bytes end a connection, so before its last request they go as the body of a request.
+fn garbage(last: bool) -> Vec<u8> {
+    let mut noise = vec![0; rand::random_range(1..=512)];
+    rand::fill(&mut noise[..]);
+    if last {
+        return [&noise, &b"\r\n\r\n"[..]].concat();
+    }
+    let head =
+        format!("POST /v1/finish HTTP/1.1\r\nHost: {SERVER_NAME}\r\nContent-Length: {}\r\n\r\n", noise.len());
+    [head.as_bytes(), &noise].concat()
+}

@@ -1,0 +1,146 @@
+//! The timed part of a run: honest people, attackers, faults and meters, each on threads of their own.
+
+use std::sync::Arc;
+
+use anyhow::{Result, ensure};
+use tokio::runtime::Handle;
+use tokio::sync::Semaphore;
+
+use super::driver::{Driver, progress_bar, runtime};
+use super::faults::{Aftermath, Conductor, Script};
+use super::floor;
+use super::honest::Honest;
+use super::hostile::{self, Hostile};
+use super::recorder::now_us;
+use super::schedule::{Clock, WARM_UP_S};
+use super::timing::{Conditions, FaultMark, Timing};
+use super::usage::Meter;
+use super::workload::Fault;
+use crate::folder::Folder;
+use crate::local::LocalFleet;
+use crate::machine;
+
+/// Attackers yield the CPU to honest people and to local boxes, so a short generator shows as a weaker attack.
+const HOSTILE_NICENESS: i32 = 10;
+
+pub struct Load<'a> {
+    pub driver: &'a Arc<Driver>,
+    /// `None` if the fleet runs elsewhere.
+    pub fleet: Option<&'a LocalFleet>,
+    pub folder: &'a Folder,
+    pub runtime: &'a Handle,
+    pub first_account: u64,
+    /// `None` is as soon as possible.
+    pub start_unix_ms: Option<u64>,
+}
+
+impl Load<'_> {
+    pub fn run(&self) -> Result<Timing> {
+        let (driver, workload) = (self.driver, &self.driver.workload);
+        let crypto_floor_us = floor::measure(self.folder.charter()?)?;
+        let script = self.fleet.map(|fleet| Script::prepare(workload, fleet)).transpose()?;
+        let conditions = self.conditions()?;
+        let clock = Arc::new(Clock::new(conditions.start_unix_ms, workload.seconds()));
+        let meter = Meter::new(&clock);
+        let [honest_room, hostile_room] = self.rooms();
+        let rooms = [honest_room, hostile_room].map(|places| Arc::new(Semaphore::new(places as usize)));
+        let honest =
+            Honest::new(driver.clone(), clock.clone(), conditions.name(driver.part), rooms[0].clone());
+        let keys = self.folder.token_keys()?;
+        let hostile =
+            Hostile::new(driver.clone(), clock.clone(), rooms[1].clone(), keys, conditions.start_unix_ms);
+        let hostile_runtime = runtime(
+            "hostile",
+            machine::cores().div_ceil(if self.fleet.is_some() { 4 } else { 1 }),
+            HOSTILE_NICENESS,
+        )?;
+
+        let (newcomers, aftermath) = std::thread::scope(|scope| {
+            let newcomers = scope.spawn(|| honest.play(self.runtime));
+            scope.spawn(|| hostile.play(hostile_runtime.handle()));
+            scope.spawn(|| self.watch(&clock, &meter));
+            let aftermath = match self.fleet.zip(script.as_ref()) {
+                Some((fleet, script)) => {
+                    Conductor::new(script, fleet, driver, &clock, &meter, self.runtime).play()
+                }
+                None => Ok(Aftermath {
+                    faults: workload.faults().map(left_to_operator).collect(),
+                    ..Aftermath::default()
+                }),
+            };
+            (newcomers.join().expect("the schedule does not panic"), aftermath)
+        });
+        // Every place is free again once the last call has ended.
+        for (room, places) in rooms.iter().zip([honest_room, hostile_room]) {
+            drop(self.runtime.block_on(room.acquire_many(places))?);
+        }
+        let Aftermath { faults, reopenings, crashes } = aftermath?;
+        let (workload, part, seconds) = (workload.clone(), driver.part, clock.figures());
+        Ok(Timing {
+            workload,
+            conditions,
+            part,
+            crypto_floor_us,
+            newcomers,
+            seconds,
+            faults,
+            reopenings,
+            crashes,
+        })
+    }
+
+    fn conditions(&self) -> Result<Conditions> {
+        let earliest = now_us() / 1000 + (WARM_UP_S * 1000.0) as u64 + 100;
+        let start_unix_ms = self.start_unix_ms.unwrap_or(earliest);
+        ensure!(
+            start_unix_ms >= earliest,
+            "the start time leaves no {WARM_UP_S} s to warm up; give a later --start-at"
+        );
+        Ok(Conditions {
+            start_unix_ms,
+            first_account: self.first_account,
+            sites: self.driver.sites(),
+            boxes: self.driver.layout.boxes.len(),
+            rtt_ms: self.fleet.map(|fleet| fleet.layout().rtt_ms),
+        })
+    }
+
+    /// How many honest and how many hostile calls may be under way. An honest one may hold two sockets.
+    fn rooms(&self) -> [u32; 2] {
+        let Driver { workload, part, sockets, .. } = &**self.driver;
+        let sites = self.driver.sites();
+        let rates = workload.phases.iter().map(|phase| {
+            phase.attacks.iter().map(|attack| attack.rate).sum::<f64>()
+                * part.shares(&phase.shares(sites)).iter().sum::<f64>()
+        });
+        let free = sockets.saturating_sub(hostile::IDLE * part.sites(sites).len()).max(64);
+        let hostile = ((rates.fold(0.0, f64::max) * 2.0) as usize + 16).min(free / 2);
+        [(free - hostile) / 2, hostile].map(|places| places as u32)
+    }
+
+    /// Reads the meters at the end of each second, and moves the progress bar.
+    fn watch(&self, clock: &Clock, meter: &Meter) {
+        let Driver { workload, part, layout, .. } = &**self.driver;
+        let mine = part.slice(layout.boxes.len() as u64, self.driver.sites());
+        let admins = &layout.admins()[mine.start as usize..mine.end as usize];
+        let bar = progress_bar("seconds", workload.seconds() as u64);
+        std::thread::scope(|scope| {
+            for end in 0..=workload.seconds() {
+                clock.sleep_until(end as f64);
+                let time = end as f64 - 0.5;
+                meter.read_generator(time);
+                match self.fleet {
+                    Some(fleet) => fleet.boxes().iter().for_each(|one| meter.read_process(one.pid(), time)),
+                    // A silent box must not hold up the next reading of the others.
+                    None => drop(scope.spawn(move || self.runtime.block_on(meter.read_remote(admins, time)))),
+                }
+                bar.set_position(end as u64);
+                clock.note(time, |second| bar.set_message(format!("{} served a second", second.served)));
+            }
+        });
+    }
+}
+
+fn left_to_operator(Fault { at, kind, target, seconds }: Fault) -> FaultMark {
+    FaultMark { kind, target, boxes: None, start_s: at, end_s: at + seconds }
+}

@@ -1,0 +1,197 @@
+//! Runs a workload against a fleet, records every answer, checks the record and reports the waits.
+//!
+//! A run has three steps: [`enroll`], [`load`] and [`audit`]. `docs/benchmarking.md` is the manual.
+
+mod audit;
+mod by_hand;
+mod chart;
+mod driver;
+mod enroll;
+mod faults;
+mod floor;
+mod honest;
+mod hostile;
+mod load;
+mod merge;
+mod page;
+mod part;
+mod people;
+mod recorder;
+mod report;
+mod schedule;
+mod timing;
+mod usage;
+mod waits;
+mod workload;
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use hushvault_client::Client;
+use tokio::runtime::Runtime;
+
+use self::audit::Audit;
+use self::driver::{Driver, Resetting, runtime};
+use self::load::Load;
+pub use self::merge::{Histories, merge};
+pub use self::part::Part;
+use self::people::People;
+use self::recorder::Recorder;
+pub use self::report::Report;
+use self::timing::Timing;
+use self::workload::FaultKind;
+pub use self::workload::Workload;
+use crate::distance::Distance;
+use crate::folder::Folder;
+use crate::local::{self, LocalFleet};
+use crate::{files, machine};
+
+const HISTORY: &str = "history.jsonl";
+const TIMING: &str = "timing.json";
+const AUDIT: &str = "audit.json";
+
+/// Beyond this, the calls that hold the sockets would take too much memory.
+const MOST_SOCKETS: u64 = 100_000;
+
+/// That of a box's own work for clients. With half the cores at most, the generator cannot starve the boxes.
+const LOCAL_NICENESS: i32 = 5;
+
+pub struct Bench {
+    pub workload: Workload,
+    /// A folder that exists.
+    pub out: PathBuf,
+    /// Added to every account's number, so that a later run on the same fleet gets fresh accounts.
+    pub first_account: u64,
+}
+
+/// One load machine's task, against a fleet that is already running.
+pub struct Remote {
+    pub folder: Folder,
+    pub part: Part,
+    pub steps: Vec<Step>,
+    pub start_unix_ms: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::EnumString)]
+#[strum(serialize_all = "snake_case")]
+pub enum Step {
+    Enroll,
+    Load,
+    Audit,
+}
+
+impl Bench {
+    /// Starts a fleet on this machine, runs the whole workload with its faults, and stops the fleet.
+    pub fn run_local(&self, options: local::Options) -> Result<Report> {
+        if !Folder::at(&options.dir)?.is_laid_out() {
+            self.workload.fits(options.sites, options.sites.saturating_mul(options.boxes_per_site))?;
+        }
+        let cuttable = self.workload.faults().any(|fault| fault.kind == FaultKind::Cut);
+        let runtime = runtime("honest", machine::cores().div_ceil(2), LOCAL_NICENESS)?;
+        let fleet = runtime.block_on(LocalFleet::start(&local::Options { cuttable, ..options }))?;
+        fs::create_dir_all(self.out.join("logs"))
+            .with_context(|| format!("cannot create {}", self.out.display()))?;
+        fs::write(self.out.join(HISTORY), "")?;
+
+        // The relay that cuts links has three sockets for each pair of boxes.
+        let relayed = if cuttable { fleet.boxes().len().pow(2) * 3 / 2 } else { 0 };
+        let driver = self.driver(fleet.folder(), Part::WHOLE, relayed)?;
+        let ran = self.local_steps(&driver, &fleet, &runtime);
+        driver.history.finish()?;
+        for one in fleet.boxes() {
+            fs::write(self.out.join(format!("logs/{}.log", one.number)), one.log())?;
+        }
+        drop(fleet);
+        let (timing, audit) = ran?;
+        merge::conclude(&self.out, timing, audit, true)
+    }
+
+    fn local_steps(
+        &self,
+        driver: &Arc<Driver>,
+        fleet: &LocalFleet,
+        runtime: &Runtime,
+    ) -> Result<(Timing, Option<Audit>)> {
+        runtime.block_on(enroll::run(driver))?;
+        let timing = self.load(driver, fleet.folder(), Some(fleet), None, runtime)?;
+        let closed = timing.reopenings.last().is_some_and(|reopening| !reopening.granted);
+        let audit = (!closed).then(|| runtime.block_on(audit::run(driver, &timing))).transpose()?;
+        Ok((timing, audit))
+    }
+
+    /// Adds to the history in `out`. Only a part that is the whole run, with all steps, can give a report.
+    pub fn run_remote(&self, remote: &Remote) -> Result<Option<Report>> {
+        let alone = remote.part == Part::WHOLE;
+        let timed = alone || remote.start_unix_ms.is_some() || !remote.steps.contains(&Step::Load);
+        ensure!(timed, "the machines of one run need a common --start-at for the load step");
+        let driver = self.driver(&remote.folder, remote.part, 0)?;
+        let ran = self.remote_steps(&driver, remote);
+        driver.history.finish()?;
+        ran?;
+        let whole = [Step::Enroll, Step::Load, Step::Audit].iter().all(|step| remote.steps.contains(step));
+        if !(whole && alone) {
+            return Ok(None);
+        }
+        let (timing, audit) = (files::read(&self.out.join(TIMING))?, files::read(&self.out.join(AUDIT))?);
+        merge::conclude(&self.out, timing, Some(audit), true).map(Some)
+    }
+
+    fn remote_steps(&self, driver: &Arc<Driver>, remote: &Remote) -> Result<()> {
+        let runtime = runtime("honest", machine::cores(), 0)?;
+        if remote.steps.contains(&Step::Enroll) {
+            runtime.block_on(enroll::run(driver))?;
+        }
+        if remote.steps.contains(&Step::Load) {
+            remove_stale(&self.out.join(AUDIT))?;
+            let timing = self.load(driver, &remote.folder, None, remote.start_unix_ms, &runtime)?;
+            fs::write(self.out.join(TIMING), serde_json::to_vec(&timing)?)?;
+        }
+        if remote.steps.contains(&Step::Audit) {
+            let timing: Timing =
+                files::read(&self.out.join(TIMING)).context("the audit needs the load step's --out")?;
+            let same = (&timing.workload, timing.part, timing.conditions.first_account)
+                == (&self.workload, remote.part, self.first_account);
+            ensure!(same, "the audit needs the same workload, scales, part and accounts as the load step");
+            files::publish(&self.out.join(AUDIT), &runtime.block_on(audit::run(driver, &timing))?)?;
+        }
+        Ok(())
+    }
+
+    fn load(
+        &self,
+        driver: &Arc<Driver>,
+        folder: &Folder,
+        fleet: Option<&LocalFleet>,
+        start_unix_ms: Option<u64>,
+        runtime: &Runtime,
+    ) -> Result<Timing> {
+        let first_account = self.first_account;
+        Load { driver, fleet, runtime: runtime.handle(), folder, first_account, start_unix_ms }.run()
+    }
+
+    fn driver(&self, folder: &Folder, part: Part, other_files: usize) -> Result<Arc<Driver>> {
+        let layout = folder.layout()?;
+        let client =
+            Client::with_connector(folder.fleet_file()?, Distance { rtt: layout.rtt(), inner: Resetting })?;
+        let sites = client.fleet().sites.len();
+        self.workload.fits(sites, layout.boxes.len())?;
+        ensure!(part.sites(sites).end <= sites, "--site must be from 0 to {}", sites - 1);
+        let files = machine::most_open_files().min(MOST_SOCKETS) as usize;
+        Ok(Arc::new(Driver {
+            workload: self.workload.clone(),
+            part,
+            people: People::new(&self.workload, self.first_account),
+            sockets: files.saturating_sub(other_files + 100 + 4 * layout.boxes.len()),
+            layout,
+            client,
+            tokens: folder.account_service()?,
+            history: Recorder::append_to(&self.out.join(HISTORY))?,
+        }))
+    }
+}
+
+fn remove_stale(path: &Path) -> Result<()> {
+    if path.exists() { Ok(fs::remove_file(path)?) } else { Ok(()) }
+}

@@ -1,0 +1,139 @@
+//! The accounts of a run. All about them derives from the seed and a number, so nothing is stored.
+
+use hushvault_client::{BackupKey, Stretched};
+use hushvault_protocol::AccountId;
+use rand::rngs::StdRng;
+use rand::{Rng, RngExt, SeedableRng};
+use rand_distr::Zipf;
+
+use super::workload::{AttackKind, Workload};
+
+/// The lowest numbers are attacked and the highest belong to the attackers. Which accounts those are
+/// depends on the seed, through their names, and so does their popularity with honest people.
+pub struct People {
+    seed: u64,
+    first: u64,
+    enrolled: u64,
+    honest: u64,
+    /// Rank r is account `r * step + shift`, wrapped around.
+    step: u64,
+    shift: u64,
+}
+
+pub struct Person {
+    pub account: AccountId,
+}
+
+/// What someone types. The history shows this label in place of a password.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Typed {
+    Right,
+    Wrong(u64),
+}
+
+/// The random numbers of one named stream of a run.
+pub fn stream(seed: u64, name: &str) -> StdRng {
+    StdRng::from_seed(blake3::derive_key("hushvault bench stream", format!("{seed} {name}").as_bytes()))
+}
+
+/// A rank below `count`, 0 being the most popular.
+pub fn rank(random: &mut impl Rng, count: u64, skew: f64) -> u64 {
+    let zipf = Zipf::new(count as f64, skew).expect("the workload was validated");
+    (random.sample(zipf) as u64).clamp(1, count) - 1
+}
+
+impl People {
+    pub fn new(workload: &Workload, first: u64) -> Self {
+        let Workload { seed, accounts: enrolled, .. } = *workload;
+        let honest = enrolled - workload.aimed_at(&[AttackKind::Own]);
+        // The golden ratio spreads the popular evenly, and a step with no common factor reaches everyone.
+        let step = ((honest as f64 * 0.618_034) as u64..).find(|step| gcd(*step, honest) == 1).unwrap_or(1);
+        Self {
+            seed,
+            first,
+            enrolled,
+            honest,
+            step,
+            shift: stream(seed, "popularity").random_range(0..honest),
+        }
+    }
+
+    /// One of those enrolled before the clock starts.
+    pub fn enrolled(&self, number: u64) -> Person {
+        Person::named(format!("{}-{}", self.seed, self.first + number))
+    }
+
+    /// One of those whom a part enrolls during a run.
+    pub fn newcomer(run: &str, number: u64) -> Person {
+        Person::named(format!("{run}-{number}"))
+    }
+
+    pub fn pick_honest(&self, random: &mut impl Rng, skew: f64) -> u64 {
+        let rank = u128::from(rank(random, self.honest, skew));
+        ((rank * u128::from(self.step) + u128::from(self.shift)) % u128::from(self.honest)) as u64
+    }
+
+    pub fn attackers_own(&self, rank: u64) -> u64 {
+        self.enrolled - 1 - rank
+    }
+}
+
+fn gcd(a: u64, b: u64) -> u64 {
+    if b == 0 { a } else { gcd(b, a % b) }
+}
+
+impl Person {
+    fn named(name: String) -> Self {
+        Self { account: AccountId::new(name).expect("a few numbers make a short name") }
+    }
+
+    pub fn key(&self) -> BackupKey {
+        BackupKey::new(blake3::derive_key("hushvault bench key", self.account.as_str().as_bytes()))
+    }
+
+    /// A hash stands in for Argon2id, which the wait excludes. No box can tell.
+    pub fn password(&self, typed: Typed) -> Stretched {
+        let text = format!("{} {}", self.account.as_str(), typed.label());
+        Stretched::from_output(&blake3::derive_key("hushvault bench password", text.as_bytes()))
+    }
+}
+
+impl Typed {
+    /// Not from the seed: a second run on the same accounts must not repeat a wrong password.
+    pub fn wrong() -> Self {
+        Self::Wrong(rand::random::<u64>() >> 16)
+    }
+
+    pub fn label(self) -> String {
+        match self {
+            Self::Right => "right".into(),
+            Self::Wrong(number) => format!("{number:x}"),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    #[test]
+    fn honest_people_use_every_account_but_the_attackers_own() {
+        let phase = "{ name = 'a', seconds = 1, attack = [{ kind = 'own', rate = 1, accounts = 20 }] }";
+        let people =
+            People::new(&Workload::parse(&format!("seed = 1\naccounts = 80\nphase = [{phase}]")).unwrap(), 0);
+        let mut random = stream(1, "test");
+        let used: BTreeSet<_> = (0..5000).map(|_| people.pick_honest(&mut random, 0.0)).collect();
+        assert_eq!(used, BTreeSet::from_iter(0..60));
+        assert_eq!(people.attackers_own(19), 60);
+    }
+
+    #[test]
+    fn skew_follows_zipfs_law() {
+        let mut random = stream(1, "test");
+        let mut counts = [0.0; 4];
+        (0..100_000).for_each(|_| counts[rank(&mut random, 4, 0.5) as usize] += 1.0);
+        assert!((1.9..2.1).contains(&(counts[0] / counts[3])), "{counts:?}");
+    }
+}

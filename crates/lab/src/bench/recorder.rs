@@ -1,0 +1,151 @@
+//! Writes `history.jsonl` as calls end.
+
+use std::fs::File;
+use std::io::{self, BufWriter, Write};
+use std::path::Path;
+use std::sync::mpsc::{SyncSender, sync_channel};
+use std::sync::{Mutex, OnceLock, PoisonError};
+use std::thread::JoinHandle;
+use std::time::{Instant, SystemTime, UNIX_EPOCH};
+
+use anyhow::{Context, Result};
+use hushvault_client::{BackupKey, Outcome};
+use hushvault_protocol::wire::Response;
+
+use super::people::{Person, Typed};
+use crate::history::{Call, Got, Line};
+
+/// A disk that falls further behind than this holds up the generator, which shows as lag. No line is lost.
+const BACKLOG: usize = 1 << 17;
+
+/// Microseconds since the Unix epoch, by a clock that cannot be set back.
+pub fn now_us() -> u64 {
+    static ORIGIN: OnceLock<(Instant, SystemTime)> = OnceLock::new();
+    let (instant, wall) = ORIGIN.get_or_init(|| (Instant::now(), SystemTime::now()));
+    (*wall + instant.elapsed()).duration_since(UNIX_EPOCH).unwrap_or_default().as_micros() as u64
+}
+
+/// What came back, from the client library or straight from a box.
+#[derive(Clone)]
+pub struct Answer {
+    pub got: Got,
+    pub key: Option<BackupKey>,
+    pub guesses_left: Option<u8>,
+}
+
+pub struct Recorder {
+    lines: SyncSender<Option<Line>>,
+    writer: Mutex<Option<JoinHandle<io::Result<()>>>>,
+}
+
+impl Recorder {
+    pub fn append_to(path: &Path) -> Result<Self> {
+        let file = File::options().create(true).append(true).open(path);
+        let mut file = BufWriter::with_capacity(
+            1 << 20,
+            file.with_context(|| format!("cannot write {}", path.display()))?,
+        );
+        let (lines, queue) = sync_channel(BACKLOG);
+        let writer = std::thread::spawn(move || {
+            queue.iter().map_while(|line| line).try_for_each(|line| write_line(&mut file, &line))?;
+            file.flush()
+        });
+        Ok(Self { lines, writer: Mutex::new(Some(writer)) })
+    }
+
+    pub fn write(&self, line: Line) {
+        // This fails only after the writer has, and `finish` reports that.
+        let _ = self.lines.send(Some(line));
+    }
+
+    /// Records a try that began at `start_us` and has just ended.
+    pub fn recover(&self, person: &Person, typed: Typed, start_us: u64, answer: &Answer) {
+        self.write(Line::Recover(answer.call(person, typed, start_us)));
+    }
+
+    pub fn enroll(&self, person: &Person, start_us: u64, got: Got) {
+        let answer = Answer { key: Some(person.key()), ..got.into() };
+        self.write(Line::Enroll(answer.call(person, Typed::Right, start_us)));
+    }
+
+    pub fn finish(&self) -> Result<()> {
+        let _ = self.lines.send(None);
+        let writer = self.writer.lock().unwrap_or_else(PoisonError::into_inner).take();
+        let written = writer.map_or(Ok(()), |writer| writer.join().expect("the writer does not panic"));
+        written.context("the history is incomplete, so the run cannot be checked")
+    }
+}
+
+pub fn write_line(to: &mut impl Write, line: &Line) -> io::Result<()> {
+    serde_json::to_writer(&mut *to, line)?;
+    to.write_all(b"\n")
+}
+
+impl Answer {
+    pub fn call(&self, person: &Person, typed: Typed, start_us: u64) -> Call {
+        Call {
+            account: person.account.as_str().into(),
+            start_us,
+            end_us: now_us(),
+            password: Some(typed.label()),
+            key: self.key.as_ref().map(|key| hex::encode(key.expose())),
+            result: self.got,
+            guesses_left: self.guesses_left,
+            forged: false,
+        }
+    }
+
+    /// Whether the vault said something about the account.
+    pub fn is_answered(&self) -> bool {
+        !matches!(self.got, Got::Refused | Got::Unknown | Got::Denied | Got::Invalid)
+    }
+
+    fn counted(got: Got, guesses_left: u8) -> Self {
+        Self { guesses_left: Some(guesses_left), ..got.into() }
+    }
+}
+
+impl From<Got> for Answer {
+    fn from(got: Got) -> Self {
+        Self { got, key: None, guesses_left: None }
+    }
+}
+
+impl From<Outcome> for Answer {
+    fn from(outcome: Outcome) -> Self {
+        match outcome {
+            Outcome::Key { key, guesses_left } => {
+                Self { key: Some(key), ..Self::counted(Got::Key, guesses_left) }
+            }
+            Outcome::Wrong { guesses_left } => Self::counted(Got::Wrong, guesses_left),
+            Outcome::Active { guesses_left } => Self::counted(Got::Active, guesses_left),
+            Outcome::Enrolled => Got::Enrolled.into(),
+            Outcome::Exists => Got::Exists.into(),
+            Outcome::Locked => Got::Locked.into(),
+            Outcome::NoAccount => Got::NoAccount.into(),
+            Outcome::Refused { .. } => Got::Refused.into(),
+            Outcome::Unknown => Got::Unknown.into(),
+            Outcome::Denied { .. } => Got::Denied.into(),
+            Outcome::Invalid { .. } => Got::Invalid.into(),
+        }
+    }
+}
+
+/// A key is left sealed here, and a `key` answer that holds none fails the check.
+impl From<Response> for Answer {
+    fn from(response: Response) -> Self {
+        match response {
+            Response::Key { guesses_left, .. } => Self::counted(Got::Key, guesses_left),
+            Response::Wrong { guesses_left } => Self::counted(Got::Wrong, guesses_left),
+            Response::Active { guesses_left } => Self::counted(Got::Active, guesses_left),
+            Response::Enrolled => Got::Enrolled.into(),
+            Response::Exists => Got::Exists.into(),
+            Response::Locked => Got::Locked.into(),
+            Response::NoAccount => Got::NoAccount.into(),
+            Response::Refused { .. } => Got::Refused.into(),
+            Response::Unknown | Response::Share { .. } => Got::Unknown.into(),
+            Response::Denied { .. } => Got::Denied.into(),
+            Response::Invalid { .. } => Got::Invalid.into(),
+        }
+    }
+}

@@ -1,0 +1,309 @@
+//! `report.json`: the figures of a run, from its merged timing. `docs/benchmarking.md` explains each.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use serde::Serialize;
+
+use super::audit::Audit;
+use super::timing::{Conditions, Counts, DROPPED, FaultMark, Reopening, Second, Timing};
+use super::waits::{Waits, worst_window_p99_ms};
+use super::workload::{AttackKind, Phase, Workload};
+use crate::check::Findings;
+
+#[derive(Debug, Serialize)]
+pub struct Report {
+    /// `None` if only the timing was merged: nothing was checked, which is not the same as nothing found.
+    pub violations: Option<Vec<String>>,
+    pub checked: Option<Checked>,
+    pub crypto_floor_us: f64,
+    pub phases: Vec<PhaseReport>,
+    pub faults: Vec<FaultMark>,
+    pub reopenings: Vec<Reopening>,
+    pub audit: Option<Audit>,
+    pub conditions: Conditions,
+    pub workload: Workload,
+    pub series: Vec<Point>,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Checked {
+    pub calls: u64,
+    pub accounts: u64,
+    pub locked_accounts: u64,
+}
+
+#[derive(Debug, Serialize)]
+pub struct PhaseReport {
+    pub name: String,
+    pub start_s: usize,
+    pub seconds: usize,
+    pub offered_per_s: f64,
+    pub served_per_s: f64,
+    #[serde(flatten)]
+    pub recoveries: Figures,
+    pub enroll_p99_ms: Option<f64>,
+    pub box_cpu_us_per_try: Option<f64>,
+    pub box_cores: f64,
+    pub peak_box_memory_bytes: u64,
+    pub spent: u64,
+    pub results: Counts,
+    pub enrollments: Figures,
+    pub sites: Vec<Figures>,
+    pub attacked_owners: Figures,
+    pub hostile: Hostile,
+    pub generator: Generator,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Figures {
+    pub count: u64,
+    pub failed: u64,
+    pub failed_share: f64,
+    pub p50_ms: Option<f64>,
+    pub p99_ms: Option<f64>,
+    pub p999_ms: Option<f64>,
+    pub worst_window_p99_ms: Option<f64>,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Hostile {
+    pub offered_per_s: f64,
+    pub achieved_per_s: f64,
+    pub connections_per_s: f64,
+    pub results: BTreeMap<AttackKind, Counts>,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Generator {
+    pub lag_p99_ms: Option<f64>,
+    pub lag_max_ms: Option<f64>,
+    pub dropped_honest: u64,
+    pub dropped_hostile: u64,
+    pub cores: f64,
+}
+
+/// One second of the run.
+#[derive(Debug, Serialize)]
+pub struct Point {
+    pub second: usize,
+    pub offered: u64,
+    pub served: u64,
+    pub recoveries: u64,
+    pub failed: u64,
+    pub p50_ms: Option<f64>,
+    pub p99_ms: Option<f64>,
+    pub site_p99_ms: Vec<Option<f64>>,
+    pub enroll_p99_ms: Option<f64>,
+    pub hostile_offered: u64,
+    pub hostile_achieved: u64,
+    pub box_cores: f64,
+    pub lag_p99_ms: Option<f64>,
+}
+
+impl Report {
+    pub fn new(timing: Timing, audit: Option<Audit>, findings: Option<Findings>) -> Self {
+        let Timing { workload, conditions, crypto_floor_us, seconds, faults, reopenings, crashes, .. } =
+            timing;
+        let unanswered = audit.iter().filter(|audit| audit.unanswered > 0);
+        let unanswered =
+            unanswered.map(|audit| format!("the audit got no answer on {} accounts", audit.unanswered));
+        let checked = findings.as_ref().map(|findings| Checked {
+            calls: findings.calls,
+            accounts: findings.accounts,
+            locked_accounts: findings.locked_accounts,
+        });
+        let in_history = findings.iter().flat_map(|findings| &findings.violations).map(ToString::to_string);
+        let violations: Vec<_> = in_history.chain(crashes).chain(unanswered).collect();
+        let violations = (checked.is_some() || !violations.is_empty()).then_some(violations);
+        let sites = conditions.sites;
+        let phases = workload
+            .timeline()
+            .map(|(span, phase)| PhaseReport::new(phase, span.start, &seconds[span], sites));
+        let phases = phases.collect();
+        let series = seconds.iter().enumerate().map(|(at, second)| Point::new(at, second, sites)).collect();
+        Self {
+            violations,
+            checked,
+            crypto_floor_us,
+            phases,
+            faults,
+            reopenings,
+            audit,
+            conditions,
+            workload,
+            series,
+        }
+    }
+
+    pub fn found_violations(&self) -> bool {
+        self.violations.as_ref().is_some_and(|found| !found.is_empty())
+    }
+
+    pub fn verdict(&self) -> String {
+        match &self.checked {
+            _ if self.found_violations() => "Violations were found. The figures do not count.".into(),
+            None => "The answers were not checked: only the timing was merged.".into(),
+            Some(Checked { calls, accounts, locked_accounts }) => {
+                format!(
+                    "No violation in {calls} calls on {accounts} accounts, of which {locked_accounts} locked."
+                )
+            }
+        }
+    }
+}
+
+impl PhaseReport {
+    fn new(phase: &Phase, start_s: usize, seconds: &[Second], sites: usize) -> Self {
+        let all: Second = seconds.iter().sum();
+        let rate = |count: u64| count as f64 / seconds.len() as f64;
+        let figures =
+            |waits: &dyn Fn(&Second) -> Waits| Figures::new(&Vec::from_iter(seconds.iter().map(waits)));
+        let enrollments = figures(&|second| second.enrollments.clone());
+        Self {
+            name: phase.name.clone(),
+            start_s,
+            seconds: phase.seconds,
+            offered_per_s: rate(all.honest.total()),
+            served_per_s: rate(all.served),
+            recoveries: figures(&Second::all_recoveries),
+            enroll_p99_ms: enrollments.p99_ms,
+            box_cpu_us_per_try: (all.served > 0 && all.box_cpu_us > 0)
+                .then(|| (all.box_cpu_us as f64 / all.served as f64).round()),
+            box_cores: rate(all.box_cpu_us) / 1e6,
+            peak_box_memory_bytes: all.box_memory,
+            spent: all.spent,
+            enrollments,
+            sites: (0..sites).map(|site| figures(&|second| second.recoveries_from(site))).collect(),
+            attacked_owners: figures(&|second| second.attacked.clone()),
+            generator: Generator {
+                lag_p99_ms: all.lag.percentile_ms(990),
+                lag_max_ms: all.lag.percentile_ms(1000),
+                dropped_honest: all.honest.get(DROPPED),
+                dropped_hostile: all.hostile.values().map(|counts| counts.get(DROPPED)).sum(),
+                cores: rate(all.generator_cpu_us) / 1e6,
+            },
+            hostile: Hostile {
+                offered_per_s: rate(all.hostile.values().map(Counts::total).sum()),
+                achieved_per_s: rate(all.hostile_achieved),
+                connections_per_s: rate(all.hostile_connections),
+                results: all.hostile,
+            },
+            results: all.honest,
+        }
+    }
+}
+
+impl Figures {
+    fn new(seconds: &[Waits]) -> Self {
+        let all: Waits = seconds.iter().sum();
+        Self {
+            count: all.count(),
+            failed: all.failed,
+            failed_share: all.failed as f64 / all.count().max(1) as f64,
+            p50_ms: all.percentile_ms(500),
+            p99_ms: all.percentile_ms(990),
+            p999_ms: all.percentile_ms(999),
+            worst_window_p99_ms: worst_window_p99_ms(seconds),
+        }
+    }
+
+    /// p50, p99, p99.9 and the worst window's p99, for people to read.
+    pub fn waits(&self) -> [String; 4] {
+        let missing = if self.count == 0 { "-" } else { "failure" };
+        [self.p50_ms, self.p99_ms, self.p999_ms, self.worst_window_p99_ms]
+            .map(|ms| ms.map_or(missing.into(), |ms| format!("{ms} ms")))
+    }
+}
+
+impl Point {
+    fn new(at: usize, second: &Second, sites: usize) -> Self {
+        let recoveries = second.all_recoveries();
+        Self {
+            second: at,
+            offered: second.honest.total(),
+            served: second.served,
+            recoveries: recoveries.count(),
+            failed: recoveries.failed,
+            p50_ms: recoveries.percentile_ms(500),
+            p99_ms: recoveries.percentile_ms(990),
+            site_p99_ms: (0..sites).map(|site| second.recoveries_from(site).percentile_ms(990)).collect(),
+            enroll_p99_ms: second.enrollments.percentile_ms(990),
+            hostile_offered: second.hostile.values().map(Counts::total).sum(),
+            hostile_achieved: second.hostile_achieved,
+            box_cores: second.box_cpu_us as f64 / 1e6,
+            lag_p99_ms: second.lag.percentile_ms(990),
+        }
+    }
+}
+
+impl PhaseReport {
+    /// What is not a wait, as labelled lines for the terminal and the page.
+    pub fn remarks(&self) -> Vec<(String, String)> {
+        let Self { offered_per_s, served_per_s, spent, results, box_cores, hostile, generator, .. } = self;
+        let cpu = self.box_cpu_us_per_try.map_or("unknown".into(), |us| format!("{us} µs"));
+        let memory = self.peak_box_memory_bytes >> 20;
+        let Generator { dropped_honest, dropped_hostile, cores, .. } = generator;
+        let [lag, most] = [generator.lag_p99_ms, generator.lag_max_ms].map(|ms| ms.unwrap_or(0.0));
+        let mut remarks = vec![
+            ("honest".into(), format!("{offered_per_s:.0}/s offered, {served_per_s:.0}/s served: {results}")),
+            ("left out".into(), format!("{spent} recoveries on spent accounts")),
+            (
+                "boxes".into(),
+                format!("{cpu} of CPU a try, {box_cores:.1} cores, {memory} MiB in the largest"),
+            ),
+            (
+                "generator".into(),
+                format!(
+                    "{cores:.1} cores, lag p99 {lag} ms and at most {most} ms, \
+                     dropped {dropped_honest} honest and {dropped_hostile} hostile"
+                ),
+            ),
+        ];
+        if !hostile.results.is_empty() {
+            let Hostile { offered_per_s, achieved_per_s, .. } = hostile;
+            remarks.push((
+                "hostile".into(),
+                format!("{offered_per_s:.0}/s offered, {achieved_per_s:.0}/s achieved"),
+            ));
+            remarks
+                .extend(hostile.results.iter().map(|(kind, counts)| (kind.to_string(), counts.to_string())));
+        }
+        remarks
+    }
+}
+
+impl fmt::Display for Counts {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&Vec::from_iter(self.0.iter().map(|(name, count)| format!("{count} {name}"))).join(", "))
+    }
+}
+
+impl fmt::Display for Reopening {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Reopening asked at {:.1} s, ", self.asked_s)?;
+        match &self.reason {
+            None => write!(f, "granted at {:.1} s.", self.answered_s),
+            Some(reason) => write!(f, "refused: {reason}"),
+        }
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        for phase in &self.phases {
+            writeln!(f, "{}, {} s", phase.name, phase.seconds)?;
+            for (label, figures) in [("recoveries", &phase.recoveries), ("enrollments", &phase.enrollments)] {
+                let ([p50, p99, p999, worst], Figures { count, failed, .. }) = (figures.waits(), figures);
+                let waits = format!("p50 {p50}, p99 {p99}, p99.9 {p999}, worst window p99 {worst}");
+                writeln!(f, "  {label:12}{waits}; {failed} of {count} failed")?;
+            }
+            phase.remarks().iter().try_for_each(|(label, remark)| writeln!(f, "  {label:12}{remark}"))?;
+        }
+        writeln!(f, "Cryptography alone: {} µs a try.", self.crypto_floor_us)?;
+        self.reopenings.iter().try_for_each(|reopening| writeln!(f, "{reopening}"))?;
+        self.audit.iter().try_for_each(|audit| writeln!(f, "{audit}"))?;
+        self.violations.iter().flatten().take(10).try_for_each(|violation| writeln!(f, "  {violation}"))?;
+        f.write_str(&self.verdict())
+    }
+}

@@ -1,0 +1,152 @@
+//! `timing.json`: what one load machine measured, second by second. Its size does not grow with the load.
+
+use std::borrow::Cow;
+use std::collections::BTreeMap;
+use std::iter::Sum;
+use std::ops::AddAssign;
+
+use serde::{Deserialize, Serialize};
+
+use super::part::Part;
+use super::waits::Waits;
+use super::workload::{AttackKind, FaultKind, Target, Workload};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Timing {
+    /// After scaling.
+    pub workload: Workload,
+    pub conditions: Conditions,
+    pub part: Part,
+    pub crypto_floor_us: f64,
+    /// Enrollments that this part began, warm-up included. They are numbered, so the audit can name them.
+    pub newcomers: u64,
+    pub seconds: Vec<Second>,
+    pub faults: Vec<FaultMark>,
+    pub reopenings: Vec<Reopening>,
+    pub crashes: Vec<String>,
+}
+
+/// What all parts of one run share.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Conditions {
+    pub start_unix_ms: u64,
+    pub first_account: u64,
+    pub sites: usize,
+    pub boxes: usize,
+    /// The delay that the lab added. A fleet elsewhere has its own.
+    pub rtt_ms: Option<u64>,
+}
+
+impl Conditions {
+    /// What the accounts that a part enrolls during this run have in their names.
+    pub fn name(&self, part: Part) -> String {
+        blake3::hash(format!("{} {part}", self.start_unix_ms).as_bytes()).to_hex()[..10].into()
+    }
+}
+
+/// Everything counts in the second for which it was scheduled, except where it says otherwise.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Second {
+    /// Honest recoveries, by the client's site.
+    pub recoveries: BTreeMap<usize, Waits>,
+    /// Those of them whose account was under attack.
+    pub attacked: Waits,
+    pub enrollments: Waits,
+    /// How late the generator began each honest call. The waits include this.
+    pub lag: Waits,
+    /// How each honest try and enrollment ended.
+    pub honest: Counts,
+    /// Recoveries left out because wrong tries had spent the account.
+    pub spent: u64,
+    pub hostile: BTreeMap<AttackKind, Counts>,
+    pub hostile_connections: u64,
+    /// Honest tries and enrollments answered in this second.
+    pub served: u64,
+    /// Hostile requests that reached a box and ended in this second.
+    pub hostile_achieved: u64,
+    pub box_cpu_us: u64,
+    /// The resident memory of the largest box.
+    pub box_memory: u64,
+    pub generator_cpu_us: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FaultMark {
+    pub kind: FaultKind,
+    pub target: Target,
+    /// `None` if the fault was to be applied from outside; its times are then the workload's.
+    pub boxes: Option<Vec<usize>>,
+    pub start_s: f64,
+    pub end_s: f64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Reopening {
+    pub asked_s: f64,
+    pub answered_s: f64,
+    pub granted: bool,
+    pub reason: Option<String>,
+}
+
+/// How often each named thing happened.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Counts(pub BTreeMap<Cow<'static, str>, u64>);
+
+/// The generator was at its bound on sockets and did not send a request that was due.
+pub const DROPPED: &str = "dropped";
+
+impl Counts {
+    pub fn add(&mut self, name: &'static str) {
+        *self.0.entry(Cow::Borrowed(name)).or_default() += 1;
+    }
+
+    pub fn get(&self, name: &str) -> u64 {
+        self.0.get(name).copied().unwrap_or(0)
+    }
+
+    pub fn total(&self) -> u64 {
+        self.0.values().sum()
+    }
+}
+
+impl AddAssign<&Counts> for Counts {
+    fn add_assign(&mut self, other: &Counts) {
+        other.0.iter().for_each(|(name, count)| *self.0.entry(name.clone()).or_default() += count);
+    }
+}
+
+impl Second {
+    pub fn all_recoveries(&self) -> Waits {
+        self.recoveries.values().sum()
+    }
+
+    pub fn recoveries_from(&self, site: usize) -> Waits {
+        self.recoveries.get(&site).cloned().unwrap_or_default()
+    }
+}
+
+impl AddAssign<&Second> for Second {
+    fn add_assign(&mut self, other: &Second) {
+        other.recoveries.iter().for_each(|(site, waits)| *self.recoveries.entry(*site).or_default() += waits);
+        other.hostile.iter().for_each(|(kind, counts)| *self.hostile.entry(*kind).or_default() += counts);
+        self.attacked += &other.attacked;
+        self.enrollments += &other.enrollments;
+        self.lag += &other.lag;
+        self.honest += &other.honest;
+        self.spent += other.spent;
+        self.hostile_connections += other.hostile_connections;
+        self.served += other.served;
+        self.hostile_achieved += other.hostile_achieved;
+        self.box_cpu_us += other.box_cpu_us;
+        self.box_memory = self.box_memory.max(other.box_memory);
+        self.generator_cpu_us += other.generator_cpu_us;
+    }
+}
+
+impl<'a> Sum<&'a Second> for Second {
+    fn sum<I: Iterator<Item = &'a Second>>(seconds: I) -> Self {
+        let mut all = Self::default();
+        seconds.for_each(|second| all += second);
+        all
+    }
+}

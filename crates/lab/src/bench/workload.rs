@@ -1,0 +1,339 @@
+//! A workload file, as `docs/interface.md` describes it.
+
+use std::fmt;
+use std::ops::Range;
+use std::path::Path;
+
+use anyhow::{Context, Result, bail, ensure};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Workload {
+    pub seed: u64,
+    /// Enrolled before the clock starts.
+    pub accounts: u64,
+    #[serde(rename = "phase")]
+    pub phases: Vec<Phase>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Phase {
+    pub name: String,
+    pub seconds: usize,
+    /// The share of clients in each site. Even if empty.
+    #[serde(default)]
+    pub sites: Vec<f64>,
+    #[serde(default)]
+    pub recoveries: f64,
+    #[serde(default)]
+    pub enrollments: f64,
+    #[serde(default)]
+    pub typo: f64,
+    #[serde(default)]
+    pub vanish: f64,
+    #[serde(default)]
+    pub fresh: f64,
+    #[serde(default)]
+    pub zipf: f64,
+    #[serde(default, rename = "attack")]
+    pub attacks: Vec<Attack>,
+    #[serde(default, rename = "fault")]
+    pub faults: Vec<Fault>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Attack {
+    pub kind: AttackKind,
+    pub rate: f64,
+    accounts: Option<u64>,
+    #[serde(default)]
+    pub zipf: f64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, strum::Display)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
+pub enum AttackKind {
+    Guess,
+    Own,
+    Abandon,
+    Forged,
+    Garbage,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Fault {
+    #[serde(default)]
+    pub at: f64,
+    pub kind: FaultKind,
+    pub target: Target,
+    pub seconds: f64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, strum::Display)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
+pub enum FaultKind {
+    Kill,
+    Pause,
+    Cut,
+    Restore,
+    Wipe,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub enum Target {
+    Site(usize),
+    Box(usize),
+    Random(usize),
+    Leaders(usize),
+}
+
+impl Workload {
+    pub fn read(path: &Path) -> Result<Self> {
+        let text =
+            std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+        Self::parse(&text).with_context(|| format!("{} is not a valid workload", path.display()))
+    }
+
+    pub fn parse(text: &str) -> Result<Self> {
+        let workload: Self = toml::from_str(text)?;
+        workload.validate()?;
+        Ok(workload)
+    }
+
+    /// Multiplies every rate, and every number of accounts.
+    pub fn scaled(mut self, rates: f64, accounts: f64) -> Result<Self> {
+        ensure!([rates, accounts].iter().all(|by| by.is_finite() && *by > 0.0), "a scale must be above 0");
+        let scale = |count: u64| ((count as f64 * accounts).round() as u64).max(1);
+        for phase in &mut self.phases {
+            phase.recoveries *= rates;
+            phase.enrollments *= rates;
+            for attack in &mut phase.attacks {
+                attack.rate *= rates;
+                attack.accounts = attack.accounts.map(scale);
+            }
+        }
+        self.accounts = scale(self.accounts);
+        self.validate().context("after scaling")?;
+        Ok(self)
+    }
+
+    /// Checks that every fault has its boxes in a fleet of this size.
+    pub fn fits(&self, sites: usize, boxes: usize) -> Result<()> {
+        for Fault { target, .. } in self.faults() {
+            let fits = match target {
+                Target::Site(site) => site < sites,
+                Target::Box(number) => number < boxes,
+                Target::Random(count) | Target::Leaders(count) => count <= boxes,
+            };
+            ensure!(
+                fits,
+                "a fault aims at {target}, but the fleet has {boxes} boxes in {sites} sites, numbered from 0"
+            );
+        }
+        Ok(())
+    }
+
+    pub fn seconds(&self) -> usize {
+        self.phases.iter().map(|phase| phase.seconds).sum()
+    }
+
+    /// Each phase with its seconds on the run's clock.
+    pub fn timeline(&self) -> impl Iterator<Item = (Range<usize>, &Phase)> {
+        self.phases.iter().scan(0, |start, phase| {
+            *start += phase.seconds;
+            Some((*start - phase.seconds..*start, phase))
+        })
+    }
+
+    /// Every fault, timed on the run's clock and ending with the run at the latest.
+    pub fn faults(&self) -> impl Iterator<Item = Fault> {
+        self.timeline().flat_map(move |(span, phase)| {
+            phase.faults.iter().map(move |fault| {
+                let at = span.start as f64 + fault.at;
+                Fault { at, seconds: fault.seconds.min(self.seconds() as f64 - at), ..*fault }
+            })
+        })
+    }
+
+    /// The most accounts that any attack of these kinds aims at, in any phase.
+    pub fn aimed_at(&self, kinds: &[AttackKind]) -> u64 {
+        self.phases.iter().map(|phase| phase.aimed_at(kinds, self.accounts)).max().unwrap_or(0)
+    }
+
+    fn validate(&self) -> Result<()> {
+        ensure!(self.accounts > 0, "`accounts` must be at least 1");
+        ensure!(!self.phases.is_empty(), "a workload needs at least one [[phase]]");
+        for phase in &self.phases {
+            phase.validate(self.accounts).with_context(|| format!("in phase \"{}\"", phase.name))?;
+        }
+        ensure!(
+            self.aimed_at(&[AttackKind::Own]) < self.accounts,
+            "an `own` attack takes every account and leaves none for honest people; give it fewer"
+        );
+        Ok(())
+    }
+}
+
+impl Phase {
+    /// The share of clients in each site of the fleet. Shares for sites that it lacks wrap around.
+    pub fn shares(&self, sites: usize) -> Vec<f64> {
+        if self.sites.is_empty() {
+            return vec![1.0 / sites as f64; sites];
+        }
+        let total: f64 = self.sites.iter().sum();
+        (0..sites).map(|site| self.sites.iter().skip(site).step_by(sites).sum::<f64>() / total).collect()
+    }
+
+    pub fn aimed_at(&self, kinds: &[AttackKind], enrolled: u64) -> u64 {
+        let chosen = self.attacks.iter().filter(|attack| kinds.contains(&attack.kind));
+        chosen.map(|attack| attack.accounts(enrolled)).max().unwrap_or(0)
+    }
+
+    fn validate(&self, enrolled: u64) -> Result<()> {
+        ensure!((1..=86_400).contains(&self.seconds), "`seconds` must be from 1 to 86400");
+        not_negative("recoveries", self.recoveries)?;
+        not_negative("enrollments", self.enrollments)?;
+        not_negative("zipf", self.zipf)?;
+        for (name, chance) in [("typo", self.typo), ("vanish", self.vanish), ("fresh", self.fresh)] {
+            ensure!((0.0..=1.0).contains(&chance), "`{name}` is {chance}; it must be from 0 to 1");
+        }
+        self.sites.iter().try_for_each(|share| not_negative("sites", *share))?;
+        ensure!(self.sites.is_empty() || self.sites.iter().any(|share| *share > 0.0), "`sites` are all 0");
+        for attack in &self.attacks {
+            not_negative("rate", attack.rate)?;
+            not_negative("zipf", attack.zipf)?;
+            let (kind, accounts) = (attack.kind, attack.accounts(enrolled));
+            ensure!(
+                (1..=enrolled).contains(&accounts),
+                "the `{kind}` attack aims at {accounts} accounts; it must be from 1 to the {enrolled} enrolled"
+            );
+        }
+        for fault in &self.faults {
+            not_negative("seconds", fault.seconds)?;
+            let (at, seconds) = (fault.at, self.seconds);
+            ensure!(
+                (0.0..seconds as f64).contains(&at),
+                "a fault is at {at} s, outside the phase's {seconds} s"
+            );
+        }
+        Ok(())
+    }
+}
+
+fn not_negative(name: &str, value: f64) -> Result<()> {
+    ensure!(value.is_finite() && value >= 0.0, "`{name}` is {value}; it must be 0 or more");
+    Ok(())
+}
+
+impl AttackKind {
+    /// The attacks that aim at other people's accounts.
+    pub const ON_OTHERS: [Self; 3] = [Self::Guess, Self::Abandon, Self::Forged];
+}
+
+impl Attack {
+    /// How many accounts it aims at. Unless the file says: all of them, or a tenth for `own`.
+    pub fn accounts(&self, enrolled: u64) -> u64 {
+        self.accounts.unwrap_or(if self.kind == AttackKind::Own { enrolled.div_ceil(10) } else { enrolled })
+    }
+}
+
+impl TryFrom<String> for Target {
+    type Error = anyhow::Error;
+
+    fn try_from(text: String) -> Result<Self> {
+        Ok(match text.split_once(':').map(|(kind, number)| (kind, number.parse())) {
+            Some(("site", Ok(site))) => Self::Site(site),
+            Some(("box", Ok(number))) => Self::Box(number),
+            Some(("random", Ok(count @ 1..))) => Self::Random(count),
+            Some(("leaders", Ok(count @ 1..))) => Self::Leaders(count),
+            _ => bail!("\"{text}\" is no target; write site:N, box:N, random:COUNT or leaders:COUNT"),
+        })
+    }
+}
+
+impl From<Target> for String {
+    fn from(target: Target) -> Self {
+        target.to_string()
+    }
+}
+
+impl fmt::Display for Target {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Site(site) => write!(f, "site:{site}"),
+            Self::Box(number) => write!(f, "box:{number}"),
+            Self::Random(count) => write!(f, "random:{count}"),
+            Self::Leaders(count) => write!(f, "leaders:{count}"),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const LEAST: &str = "seed = 1\naccounts = 100\n[[phase]]\nname = 'calm'\nseconds = 10\n";
+
+    fn with(more: &str) -> Result<Workload> {
+        Workload::parse(&format!("{LEAST}{more}"))
+    }
+
+    #[test]
+    fn every_shipped_workload_parses_and_fits_45_boxes() {
+        for entry in std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads")).unwrap() {
+            Workload::read(&entry.unwrap().path()).unwrap().fits(5, 45).unwrap();
+        }
+    }
+
+    #[test]
+    fn a_mistake_is_named() {
+        for (mistake, named) in [
+            ("recoverys = 5", "unknown field `recoverys`"),
+            ("typo = 1.5", "in phase \"calm\": `typo` is 1.5"),
+            ("enrollments = -1", "`enrollments` is -1"),
+            ("recoveries = inf", "`recoveries` is inf"),
+            ("sites = [0, 0]", "`sites` are all 0"),
+            ("attack = [{ kind = 'shout', rate = 1 }]", "expected one of `guess`"),
+            ("attack = [{ kind = 'guess', rate = 1, accounts = 101 }]", "aims at 101 accounts"),
+            ("attack = [{ kind = 'own', rate = 1, accounts = 100 }]", "none for honest people"),
+            ("fault = [{ kind = 'cut', target = 'rack:1', seconds = 1 }]", "write site:N"),
+            ("fault = [{ at = 10, kind = 'cut', target = 'box:1', seconds = 1 }]", "outside the phase"),
+        ] {
+            let error = format!("{:#}", with(mistake).unwrap_err());
+            assert!(error.contains(named), "{error}");
+        }
+    }
+
+    #[test]
+    fn scaling_reaches_the_attacks_and_leaves_them_an_account() {
+        let workload =
+            with("recoveries = 50\nattack = [{ kind = 'guess', rate = 8, accounts = 2 }]").unwrap();
+        let scaled = workload.scaled(0.5, 0.1).unwrap();
+        assert_eq!((scaled.accounts, scaled.aimed_at(&[AttackKind::Guess])), (10, 1));
+        assert_eq!((scaled.phases[0].recoveries, scaled.phases[0].attacks[0].rate), (25.0, 4.0));
+    }
+
+    #[test]
+    fn a_fault_is_timed_from_its_phase_and_ends_with_the_run() {
+        let late = "[[phase]]\nname = 'late'\nseconds = 5\n";
+        let fault = "fault = [{ at = 2, kind = 'kill', target = 'site:4', seconds = 99 }]";
+        let workload = with(&format!("{late}{fault}")).unwrap();
+        let faults: Vec<_> = workload.faults().map(|fault| (fault.at, fault.seconds)).collect();
+        assert_eq!(faults, [(12.0, 3.0)]);
+        assert!(workload.fits(4, 45).is_err());
+    }
+
+    #[test]
+    fn shares_are_normalised_and_wrap_around_a_smaller_fleet() {
+        let workload = with("sites = [2, 1, 1]").unwrap();
+        assert_eq!(workload.phases[0].shares(2), [0.75, 0.25]);
+        assert_eq!(workload.phases[0].shares(4), [0.5, 0.25, 0.25, 0.0]);
+    }
+}
