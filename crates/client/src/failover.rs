@@ -154,10 +154,20 @@ impl<'a> Failover<'a> {
             Err(failure) => Err(failure),
         };
         match next {
+            Ok(step) if step.stage == Stage::Commit && self.is_too_late(attempt.target) => {
+                return Some(self.give_up());
+            }
             Ok(step) => self.wait_for(attempt.target, step),
             Err(failure) => self.note_failure(&attempt, failure),
         }
         None
+    }
+
+    /// Boxes have been refusing, and not even another refusal could be back in time. One more command would
+    /// only turn a clear `refused` into `unknown`.
+    fn is_too_late(&self, target: Target) -> bool {
+        let answer_due = Instant::now() + self.plan.patience(target, Stage::Share);
+        self.obstacle >= Obstacle::NoMajority && !self.may_be_committed() && answer_due > self.deadline
     }
 
     fn accept(&mut self, target: Target, outcome: Outcome) -> Option<Outcome> {

@@ -201,3 +201,14 @@ async fn bad_input_is_turned_down_before_any_connection() {
     assert_eq!(recover_with(&fleet, &Options { only_box: Some(45), ..options }).await.name(), "invalid");
     assert!(fleet.seen().connections.is_empty());
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_enrollment_that_every_box_refuses_is_refused_wherever_the_deadline_falls() {
+    let fleet = Fleet::in_turn([Act::Say(refusal(Refusal::NoMajority, 100))]);
+    for deadline in (100..2000).step_by(20).map(ms) {
+        let options = Options { deadline, ..Options::default() };
+        let outcome =
+            fleet.client().enroll(&token(), Password::new(PASSWORD), &BackupKey::new(KEY), &options).await;
+        assert_eq!(outcome.name(), "refused", "at {deadline:?}");
+    }
+}
