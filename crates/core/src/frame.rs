@@ -128,6 +128,8 @@ pub(crate) struct RaftFrame {
     /// The last entry, the entry before the appended ones, or an acknowledged index, as Raft defines.
     at: Position,
     commit: Position,
+    /// The sender leads, and has lately heard from a majority.
+    pub backed: bool,
     pub kind: Kind,
 }
 
@@ -153,7 +155,7 @@ pub(crate) struct Snapshot {
 
 impl RaftFrame {
     /// `tip` completes a snapshot. A message that no box ever needs to send gives `None`.
-    pub fn new(era: u32, mut message: Message, tip: &Tip) -> Option<Self> {
+    pub fn new(era: u32, backed: bool, mut message: Message, tip: &Tip) -> Option<Self> {
         let reject = message.reject;
         let kind = match message.msg_type {
             MessageType::MsgAppend => Kind::Append(message.entries.iter().map(Entry::from).collect()),
@@ -182,6 +184,7 @@ impl RaftFrame {
             term: message.term,
             at: Position { term: message.log_term, index: message.index },
             commit: Position { term: message.commit_term, index: message.commit },
+            backed,
             kind,
         })
     }

@@ -23,6 +23,10 @@ use crate::order::Incarnation;
 use crate::stock::Stock;
 use crate::{Ledger, LogStatus, Notice, Seat, Ticket, shelf};
 
+/// Followers count only a leader that has heard a majority within this time. Raft lets one that has not go on
+/// for two election timeouts, and they would take commands all that while which they ought to refuse.
+const BACKED_TICKS: u32 = 10;
+
 /// A command that a majority has synced. Only [`Log::apply`] makes one.
 pub(crate) struct Committed<T>(T);
 
@@ -120,12 +124,12 @@ impl Log {
             // Keeping the first makes sure that fetching ends, however fast the ledger grows.
             self.footing.get_or_insert(Footing::Snapshot(frame, tip));
         } else if !self.node.is_choked() {
-            let from = frame.from;
+            let (from, backed) = (frame.from, frame.backed);
             self.node.step(frame);
             if let Some(leader) = &mut self.leader {
                 leader.heard(cx, from);
             }
-            if self.node.raw.raft.leader_id == from.raft_id() {
+            if self.node.raw.raft.leader_id == from.raft_id() && backed {
                 self.contact = Some((from.seat(), cx.now));
             }
         }
@@ -154,7 +158,9 @@ impl Log {
         self.node.tick(rank);
         self.advance(cx);
         if let Some(leader) = &mut self.leader {
-            self.contact = Some((cx.me.seat(), leader.contact(cx, &self.node)));
+            let contact = leader.contact(cx, &self.node);
+            self.contact = Some((cx.me.seat(), contact));
+            self.node.backed = cx.within(BACKED_TICKS, contact);
             leader.tick(cx, &mut self.node, joiners, &self.succession);
         }
         self.send_batches(cx);

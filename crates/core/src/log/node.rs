@@ -40,6 +40,8 @@ pub(super) struct Node {
     pub raw: RawNode<Window>,
     /// This node began with the copy that the custodians named.
     opened: bool,
+    /// At its last tick as leader, it had lately heard from a majority.
+    pub backed: bool,
     /// The newest checkpoint that the shelf has made durable. A segment starts from it.
     pub saved: Option<Checkpoint>,
     /// The snapshot that Raft is restoring.
@@ -75,6 +77,7 @@ impl Node {
             era,
             raw,
             opened: false,
+            backed: false,
             saved: None,
             restoring: None,
             changes,
@@ -253,7 +256,9 @@ impl Node {
     }
 
     fn send(&self, cx: &mut Context, messages: Vec<Message>, tip: &Tip) {
-        for frame in messages.into_iter().filter_map(|message| RaftFrame::new(self.era, message, tip)) {
+        let backed = self.backed && self.leads();
+        for frame in messages.into_iter().filter_map(|message| RaftFrame::new(self.era, backed, message, tip))
+        {
             cx.send(frame.to.seat(), &Frame::Log(self.log as u8, LogFrame::Raft(frame)));
         }
     }
