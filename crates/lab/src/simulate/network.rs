@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use hushvault_core::{Event, MAX_FRAME, Seat};
+use hushvault_core::{MAX_FRAME, Seat};
 
 use super::agenda::seconds;
 use super::machine::Address;
@@ -56,16 +56,16 @@ impl World {
         let latency = if near { WITHIN_SITE } else { self.plan.latency };
         if self.dice.chance(weather.repeat) {
             let late = latency + self.dice.any_scale_up_to(seconds(8));
-            self.deliver(late, receiver, Event::Frame { from, frame: frame.clone() });
+            self.deliver(late, receiver, Input::Frame(from, frame.clone()));
         }
         if !self.dice.chance(weather.loss) {
             let held = self.dice.chance(weather.delay).then(|| self.dice.any_scale_up_to(seconds(2)));
-            self.deliver(latency + held.unwrap_or_default(), receiver, Event::Frame { from, frame });
+            self.deliver(latency + held.unwrap_or_default(), receiver, Input::Frame(from, frame));
         }
     }
 
-    fn deliver(&mut self, delay: Duration, receiver: Address, event: Event) {
-        self.agenda.after(delay, Happening::Input(receiver, Input::Event(event)));
+    fn deliver(&mut self, delay: Duration, receiver: Address, input: Input) {
+        self.agenda.after(delay, Happening::Input(receiver, input));
     }
 
     /// Boxes take a while to notice that a link has broken or can be made.
@@ -100,8 +100,8 @@ impl World {
         let before = std::mem::replace(&mut process.links, wanted.clone());
         for (seat, (before, after)) in (0..).zip(before.into_iter().zip(wanted)) {
             if before != after {
-                let event = if after.is_some() { Event::Linked(seat) } else { Event::Unlinked(seat) };
-                self.deliver(Duration::ZERO, own, event);
+                let input = if after.is_some() { Input::Linked(seat) } else { Input::Unlinked(seat) };
+                self.deliver(Duration::ZERO, own, input);
             }
         }
     }

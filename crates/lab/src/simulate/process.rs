@@ -3,10 +3,11 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use bytes::Bytes;
 use hushvault_core::hardware::Disk;
 use hushvault_core::order::SignedOrder;
 use hushvault_core::{
-    Answer, Conversation, Effect, Event, Journal, JournalJob, Locator, Request, Shelf, ShelfJob, Step,
+    Answer, Conversation, Effect, Event, Journal, JournalJob, Locator, Request, Seat, Shelf, ShelfJob, Step,
     Ticket, Vault,
 };
 
@@ -49,7 +50,9 @@ pub struct Process {
 pub enum Input {
     Wake,
     Poll,
-    Event(Event),
+    Linked(Seat),
+    Unlinked(Seat),
+    Frame(Seat, Bytes),
     RunJournalJob,
     RunShelfJob,
     Request(usize, Box<Request>),
@@ -115,7 +118,9 @@ impl World {
             Input::Wake if process.wake_at.is_none_or(|due| due > now) => return Ok(()),
             Input::Wake => process.wake_at = None,
             Input::Poll => {}
-            Input::Event(event) => self.hand(index, event),
+            Input::Linked(seat) => self.hand(index, Event::Linked(seat)),
+            Input::Unlinked(seat) => self.hand(index, Event::Unlinked(seat)),
+            Input::Frame(from, frame) => self.hand(index, Event::Frame { from, frame }),
             Input::RunJournalJob => self.run_journal_job(index),
             Input::RunShelfJob => self.run_shelf_job(address),
             Input::Request(connection, request) => self.request(address, connection, *request)?,
