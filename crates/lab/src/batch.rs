@@ -18,6 +18,8 @@ use crate::machine;
 
 /// A waiting call is small. The client library bounds how many of them hold Argon2id's memory.
 const MOST_CALLS: u64 = 4096;
+/// More than the boxes beside it can serve in good time would only spend their deadlines in queues.
+const CALLS_PER_CORE: u64 = 256;
 /// A call that fails over has this many connections open.
 const FILES_PER_CALL: u64 = 4;
 const LONGEST_LINE: u64 = 64 << 10;
@@ -69,8 +71,7 @@ impl Batch {
         input: impl Read,
         answers: &mpsc::UnboundedSender<Answer>,
     ) -> Result<()> {
-        let calls = (machine::most_open_files() / (FILES_PER_CALL + 1)).clamp(1, MOST_CALLS);
-        let turns = Arc::new(Semaphore::new(calls as usize));
+        let turns = Arc::new(Semaphore::new(calls_at_once()));
         let mut input = io::BufReader::new(input);
         while let Some(line) = next_line(&mut input)? {
             if line.trim_ascii().is_empty() {
@@ -115,6 +116,11 @@ impl Batch {
             Op::Status => self.client.status(&token, &options).await,
         })
     }
+}
+
+fn calls_at_once() -> usize {
+    let by_files = machine::most_open_files() / (FILES_PER_CALL + 1);
+    by_files.min(CALLS_PER_CORE * machine::cores() as u64).clamp(1, MOST_CALLS) as usize
 }
 
 /// Of an overlong line only the start is kept, which is then no valid JSON.

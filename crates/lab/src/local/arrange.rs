@@ -1,15 +1,19 @@
 //! Fits a folder's fleet to this machine: its ports, its cores and, if asked for, the relay.
 
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use hushvault_box::Config;
+use hushvault_box::{Config, FileChip};
 use hushvault_protocol::fleet::Stretching;
 
 use super::ports::Lease;
 use super::relay::Relay;
 use crate::folder::{Folder, Layout, Place};
 use crate::machine;
+
+/// How long the boxes of an earlier run may take to die.
+const DYING: Duration = Duration::from_secs(5);
 
 /// A folder that already holds a fleet keeps its boxes and its stretching, whatever these say.
 #[derive(Clone, Debug)]
@@ -63,6 +67,11 @@ impl Arrangement {
         );
         layout.rtt_ms = options.rtt_ms.unwrap_or(layout.rtt_ms);
         ensure!(layout.rtt_ms <= 2000, "the round trip can be at most 2000 ms");
+        if folder.is_laid_out() {
+            // A box that was started by hand may still run, and must not have its ports moved under it.
+            let is_free = |number| FileChip::hold(&folder.chip(number), DYING).map(drop);
+            (0..layout.boxes.len()).try_for_each(is_free)?;
+        }
         let leases = layout.boxes.iter().map(|place| Lease::take(place.port)).collect::<Result<Vec<_>>>()?;
         layout.boxes.iter_mut().zip(&leases).for_each(|(place, lease)| place.port = lease.port);
         if !folder.is_laid_out() {
