@@ -28,7 +28,7 @@ impl World {
             if sound_disks {
                 self.final_blow()?;
             }
-            self.audit(sound_disks)?;
+            self.audit(sound_disks && !self.operator.may_have_lost_records)?;
         } else {
             self.note("the vault stayed closed for good");
             self.schedule_calls(10, seconds(1));
@@ -71,7 +71,7 @@ impl World {
             return Ok(false);
         }
         if !self.seems_closed() {
-            self.note("an order was needed though a majority was seated");
+            self.note("a majority was seated, yet some box needed an order");
         }
         self.reopen_honestly(sound_disks)
     }

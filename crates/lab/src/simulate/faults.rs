@@ -70,6 +70,8 @@ pub struct Operator {
     pub at_large: bool,
     /// When the last fault so far will have ended.
     pub quiet_at: Duration,
+    /// A majority of the disks was unsound at one time, so every copy of some record may be gone.
+    pub may_have_lost_records: bool,
     traps: Vec<(Moment, Fault)>,
     /// Copies of every founding machine, each set taken at one instant.
     backups: Vec<Vec<Backup>>,
@@ -302,6 +304,7 @@ impl World {
         let whole = fault == Fault::EmptyDisk || fault == Fault::OldDisk && donor.tampered.is_none();
         let unnoticed = machine.process.is_some();
         machine.tampered = Some(if whole && !unnoticed { Tampered::SetBack } else { Tampered::Damaged });
+        self.operator.may_have_lost_records |= self.tampered_disks() > self.plan.minority();
     }
 
     fn clone_machine(&mut self, index: usize, backup: usize) {
