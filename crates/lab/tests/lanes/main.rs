@@ -1,0 +1,146 @@
+//! A model of recovery in one round trip: lanes, tallies, pardons and horizons, checked exhaustively.
+//!
+//! Each log is an atomic committed sequence, which is what `tests/model` checks. What else is left out is in
+//! `journal/model-of-lanes.md`. Run it with `--nocapture` for state counts and counterexamples, and with
+//! `--ignored` for the larger scopes.
+
+mod properties;
+mod rules;
+mod scope;
+mod steps;
+mod world;
+
+use rand::prelude::*;
+use stateright::{Checker, Expectation, HasDiscoveries, Model};
+
+use crate::properties::*;
+use crate::scope::{Flaw, Scope};
+use crate::world::World;
+
+const TWO_LANES: Scope = Scope::new(2, 3, 1);
+
+fn assert_sound(scope: Scope) {
+    let checker = scope.checker().threads(2).spawn_dfs().join();
+    println!("{} states in {scope:?}", checker.unique_state_count());
+    checker.assert_properties();
+}
+
+/// Finds a history in which `flaw` breaks `property`.
+fn assert_broken(flaw: Flaw, property: &'static str) {
+    let checker = TWO_LANES.with(flaw).checker().finish_when(HasDiscoveries::AnyOf([property].into()));
+    let steps = checker.spawn_bfs().join().assert_any_discovery(property).into_actions();
+    println!("{flaw:?} breaks \"{property}\" in {} steps: {steps:?}", steps.len());
+}
+
+#[test]
+fn two_lanes_count_and_answer_exactly() {
+    assert_sound(TWO_LANES);
+}
+
+#[test]
+fn two_readers_at_once_are_answered_exactly() {
+    assert_sound(Scope { readers: 2, ..TWO_LANES });
+}
+
+#[test]
+fn three_lanes_answer_exactly() {
+    assert_sound(Scope::new(3, 3, 1));
+}
+
+#[test]
+fn three_lanes_count_exactly_with_early_pardons() {
+    assert_sound(Scope::new(3, 4, 0));
+    assert_sound(Scope::new(3, 5, 0));
+}
+
+#[test]
+fn several_early_pardons_keep_count_and_answers_exact() {
+    assert_sound(Scope::new(2, 4, 1));
+}
+
+#[test]
+fn four_lanes_count_exactly() {
+    assert_sound(Scope::new(4, 4, 0));
+}
+
+/// The real size is too large to exhaust, so it is sampled. `stateright` 0.31 can walk at random too, but
+/// panics when asked what it found.
+#[test]
+fn random_histories_of_five_lanes_and_ten_guesses_break_nothing() {
+    let scope = Scope::new(5, 10, 1);
+    let mut invariants = scope.properties();
+    invariants.retain(|property| property.expectation == Expectation::Always);
+    for seed in 0..500 {
+        let mut random = StdRng::seed_from_u64(seed);
+        let mut world = World::new(&scope);
+        while world.highest_answered < scope.limit {
+            world = *scope.next_states(&world).choose(&mut random).expect("a reader can always move");
+            for invariant in &invariants {
+                assert!((invariant.condition)(&scope, &world), "seed {seed} breaks: {}", invariant.name);
+            }
+        }
+    }
+}
+
+#[test]
+fn an_id_that_can_carry_two_passwords_buys_another_guess() {
+    assert_broken(Flaw::IdsNotBoundToPasswords, WITHIN_THE_LIMIT);
+}
+
+#[test]
+fn pardoning_one_tally_too_many_buys_another_guess() {
+    assert_broken(Flaw::OnePardonTooMany, WITHIN_THE_LIMIT);
+}
+
+#[test]
+fn without_the_pardon_for_duplicates_a_hedged_try_strands_a_guess() {
+    assert_broken(Flaw::NoPardonForDuplicates, NO_DEAD_END);
+}
+
+#[test]
+fn without_the_after_check_a_stale_box_buys_another_guess() {
+    assert_broken(Flaw::NoAfterCheck, WITHIN_THE_LIMIT);
+}
+
+#[test]
+fn tallying_a_retry_costs_a_guess_and_locks_the_account_early() {
+    assert_broken(Flaw::RetryTallied, ONLY_WRONG_TRIES_COST);
+    assert_broken(Flaw::RetryTallied, NEVER_LOCKED_EARLY);
+}
+
+#[test]
+fn erasing_the_ids_with_the_record_tells_a_counted_try_that_it_came_too_late() {
+    assert_broken(Flaw::IdsErasedWithTheRecord, LINEARIZABLE);
+}
+
+#[test]
+fn reading_before_the_horizon_gives_back_a_spent_guess() {
+    assert_broken(Flaw::NoWaitBeforeReading, LINEARIZABLE);
+}
+
+#[test]
+fn answering_before_the_horizons_gives_back_a_spent_guess() {
+    assert_broken(Flaw::NoWaitBeforeAnswering, LINEARIZABLE);
+}
+
+mod larger {
+    use super::*;
+
+    #[test]
+    #[ignore = "millions of states"]
+    fn three_lanes_answer_exactly_with_an_early_pardon() {
+        assert_sound(Scope::new(3, 4, 1));
+    }
+
+    #[test]
+    #[ignore = "millions of states"]
+    fn four_lanes_count_exactly_with_an_early_pardon() {
+        assert_sound(Scope::new(4, 5, 0));
+    }
+
+    #[test]
+    #[ignore = "millions of states"]
+    fn five_lanes_count_exactly() {
+        assert_sound(Scope::new(5, 5, 0));
+    }
+}
