@@ -33,6 +33,14 @@ pub use disk::FileDisk;
 pub use factory::Factory;
 pub use process::Usage;
 
+/// What first touches the bytes from each port, so that it can be fuzzed without a socket.
+pub mod parsers {
+    pub use crate::admin::server::{Call as AdminCall, decode as admin_call};
+    pub use crate::clients::calls::decode as client_call;
+    pub use crate::peers::hello::{Hello, hear as hello};
+    pub use crate::peers::link::receive as frame;
+}
+
 fn random<const N: usize>() -> [u8; N] {
     let mut bytes = [0; N];
     aws_lc_rs::rand::fill(&mut bytes).expect("a box cannot run without the system's randomness");

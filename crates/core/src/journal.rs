@@ -83,6 +83,11 @@ pub struct Found {
 }
 
 impl Found {
+    /// For each log, the freshest copy on the disk.
+    pub fn copies(&self) -> [Position; LOGS] {
+        self.copies
+    }
+
     /// The disk holds less than the chip has acknowledged.
     pub(crate) fn is_stale(&self) -> bool {
         self.copies.iter().zip(self.marks.logs).any(|(copy, mark)| *copy < mark)

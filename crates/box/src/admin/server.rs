@@ -39,7 +39,7 @@ pub struct Admin {
     pub vault: Arc<SetOnce<VaultHandle>>,
 }
 
-enum Call {
+pub enum Call {
     Ready,
     Metrics,
     Status,
@@ -52,7 +52,7 @@ enum Call {
 type Page = (&'static str, String);
 
 /// An HTTP status and the reason for it.
-struct Problem(&'static str, String);
+pub struct Problem(&'static str, String);
 
 impl Admin {
     pub async fn run(self: Arc<Self>, listener: TcpListener) {
@@ -135,7 +135,7 @@ impl Admin {
     }
 }
 
-fn decode(request: Result<Request, BadRequest>) -> Result<Call, Problem> {
+pub fn decode(request: Result<Request, BadRequest>) -> Result<Call, Problem> {
     let request = request.map_err(|bad| Problem(bad.status(), bad.to_string()))?;
     match (request.method, request.path) {
         ("GET", "/ready") => Ok(Call::Ready),

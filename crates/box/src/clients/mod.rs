@@ -1,6 +1,6 @@
 //! Serves clients: TLS, then for each request a token check, admission and the core's `Conversation`.
 
-mod calls;
+pub mod calls;
 mod records;
 pub mod tls;
 mod tokens;

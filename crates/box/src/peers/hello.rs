@@ -9,7 +9,7 @@ use hushvault_core::Seat;
 use hushvault_core::charter::PublicKey;
 use hushvault_core::keys::{Keys, Membership};
 use serde::{Deserialize, Serialize};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use zeroize::Zeroizing;
 
@@ -20,7 +20,7 @@ use crate::chip::encode_secret;
 const VERSION: u16 = 1;
 
 #[derive(Serialize, Deserialize)]
-enum Hello {
+pub enum Hello {
     /// "I hold the fleet's secrets", with the link proof.
     Member([u8; 32]),
     /// "I belong to no fleet yet."
@@ -63,7 +63,7 @@ impl Member {
             return Err(LinkError::OtherSeat(found));
         }
         self.prove(&mut peer).await?;
-        let Hello::Member(proof) = hear(&mut peer).await? else { return Err(LinkError::Unexpected) };
+        let Hello::Member(proof) = hear(&mut peer.stream).await? else { return Err(LinkError::Unexpected) };
         self.check(&peer, proof)?;
         Ok(peer.stream)
     }
@@ -73,7 +73,7 @@ impl Member {
         let mut peer = self.tls.accept(tcp).await?;
         // A genuine chip is not enough, or an operator could buy one and ask for the secrets.
         let seat = self.seat_of(&peer)?;
-        match hear(&mut peer).await? {
+        match hear(&mut peer.stream).await? {
             Hello::Member(proof) if seat < self.seat => {
                 self.check(&peer, proof)?;
                 self.prove(&mut peer).await?;
@@ -109,7 +109,7 @@ impl Member {
 pub async fn ask_to_join(tls: &ChipTls, address: &str) -> Result<Membership, LinkError> {
     let mut peer = tls.connect(address).await?;
     say(&mut peer, &Hello::Unfounded).await?;
-    let Hello::Welcome(membership) = hear(&mut peer).await? else { return Err(LinkError::Unexpected) };
+    let Hello::Welcome(membership) = hear(&mut peer.stream).await? else { return Err(LinkError::Unexpected) };
     let charter = &membership.charter;
     let seats_both = charter.seat_of(&tls.chip).and(charter.seat_of(&peer.chip)).is_some();
     if charter.validate().is_ok() && seats_both { Ok(membership) } else { Err(LinkError::BadOffer) }
@@ -123,12 +123,12 @@ async fn say(peer: &mut Certified, hello: &Hello) -> io::Result<()> {
     peer.stream.flush().await
 }
 
-async fn hear(peer: &mut Certified) -> Result<Hello, LinkError> {
-    let version = peer.stream.read_u16().await?;
+pub async fn hear(stream: &mut (impl AsyncRead + Unpin)) -> Result<Hello, LinkError> {
+    let version = stream.read_u16().await?;
     if version != VERSION {
         return Err(LinkError::Version(version));
     }
-    let mut body = Zeroizing::new(vec![0; peer.stream.read_u16().await?.into()]);
-    peer.stream.read_exact(&mut body).await?;
+    let mut body = Zeroizing::new(vec![0; stream.read_u16().await?.into()]);
+    stream.read_exact(&mut body).await?;
     postcard::from_bytes(&body).map_err(|_| LinkError::Unexpected)
 }

@@ -2,8 +2,8 @@
 //!
 //! All of this runs on the vault's thread, so a Raft message crosses no thread.
 
-mod hello;
-mod link;
+pub mod hello;
+pub mod link;
 #[cfg(test)]
 mod tests;
 mod tls;

@@ -5,6 +5,7 @@ mod bench;
 mod commands;
 mod disks;
 mod forty_five;
+mod hostile;
 mod operator;
 mod rig;
 mod running_box;

@@ -96,6 +96,11 @@ impl Ledger {
         }
     }
 
+    /// Whether it holds no block.
+    pub fn is_empty(&self) -> bool {
+        self.tip.head.offset == 0
+    }
+
     /// Ends the log entry at `index`, and closes a block if enough facts have gathered.
     pub(crate) fn end_entry(&mut self, keys: &Keys, index: u64, block_facts: u32) -> Option<Piece> {
         self.tip.through = index;

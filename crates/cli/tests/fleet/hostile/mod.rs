@@ -1,0 +1,96 @@
+//! An operator who wants in. They have every disk, config and wire, the factory's key and the token keys.
+//!
+//! Each test ends by showing that the same means do work when they are honest, so none passes by being broken.
+
+mod orders;
+mod rollback;
+mod strangers;
+mod wire;
+
+use hushvault_core::order::Reopening;
+use hushvault_core::{LOGS, Status};
+use hushvault_lab::admin::Admin;
+use hushvault_lab::ceremony::sign;
+use hushvault_lab::local::{Image, LocalBox};
+use serde_json::json;
+
+use crate::rig::*;
+
+fn images(boxes: &[LocalBox]) -> Vec<Image> {
+    boxes.iter().map(|one| one.image().unwrap()).collect()
+}
+
+/// All are dead before the first is back, so that no live majority seats it.
+fn restore(boxes: &[LocalBox], images: &[Image]) {
+    boxes.iter().zip(images).for_each(|(one, image)| one.restore(image).unwrap());
+    boxes.iter().for_each(|one| one.restart().unwrap());
+}
+
+/// Waits until each box has read its disk.
+async fn statuses(admins: &[Admin]) -> Vec<Status> {
+    let mut statuses = Vec::new();
+    eventually("every box answers", async || {
+        statuses = hushvault_lab::admin::survey(admins).await.into_iter().flatten().collect();
+        statuses.len() == admins.len()
+    })
+    .await;
+    statuses
+}
+
+/// A counter that has never moved may be missing.
+async fn metric(admin: &Admin, name: &str) -> u64 {
+    let mut value = 0;
+    eventually("the box gives its metrics", async || {
+        let Ok(text) = admin.metrics().await else { return false };
+        let line = text.lines().find(|line| !line.starts_with('#') && line.contains(name));
+        value = line.and_then(|line| line.rsplit(' ').next()?.parse().ok()).unwrap_or(0);
+        true
+    })
+    .await;
+    value
+}
+
+/// An order for the freshest copies that these boxes have, whatever their chips remember.
+fn reckless_order(rig: &Rig, statuses: &[Status]) -> Reopening {
+    let freshest = |log: usize| statuses.iter().map(|status| status.logs[log].copy).max().unwrap();
+    Reopening {
+        fleet: rig.folder().fleet_file().unwrap().fleet,
+        era: statuses.iter().map(|status| status.era.max(status.marks.era)).max().unwrap() + 1,
+        incarnations: statuses.iter().map(|status| status.incarnation).collect(),
+        copies: std::array::from_fn::<_, LOGS, _>(freshest),
+    }
+}
+
+/// Custodians who sign anything give such an order. Returns how many chips accept it.
+async fn force_reopening(rig: &Rig) -> usize {
+    let admins = rig.layout().admins();
+    let order = reckless_order(rig, &statuses(&admins).await);
+    let signed = sign(order, &rig.folder().ceremony().unwrap().custodians);
+    for admin in &admins {
+        admin.order(&signed).await.unwrap();
+    }
+    let accepted = |status: &&Status| status.marks.era == signed.order.era;
+    let mut acceptances = 0;
+    eventually("every chip has decided", async || {
+        let statuses = statuses(&admins).await;
+        acceptances = statuses.iter().filter(accepted).count();
+        statuses.iter().all(|status| accepted(&status) || status.refused_order.is_some())
+    })
+    .await;
+    acceptances
+}
+
+/// No box gives person 0 a verdict, right or wrong, or says how they stand.
+fn assert_closed(people: &People) {
+    let brief = |request, number: usize| with(with(request, "box", number), "deadline_ms", BRIEF_MS);
+    let requests = (0..5).flat_map(|number| [recover(0), guess(0), status(0)].map(|one| brief(one, number)));
+    for answer in people.ask(requests) {
+        assert_eq!(answer["result"], "refused", "{answer}");
+    }
+}
+
+fn assert_locked(people: &People, boxes: std::ops::Range<usize>) {
+    for answer in people.ask(boxes.map(|number| with(recover(0), "box", number))) {
+        assert_eq!(answer, json!({"result": "locked"}));
+    }
+}

@@ -1,0 +1,107 @@
+//! Turning back time, to get a locked account's guesses again.
+
+use std::fs;
+
+use super::*;
+
+#[tokio::test]
+async fn a_stale_minority_woken_beside_a_majority_restored_to_the_same_moment_serves_nobody() {
+    let rig = Rig::five().await;
+    let (people, (majority, minority)) = (rig.people(), rig.boxes().split_at(3));
+    people.enroll(0..1);
+    (0..5).for_each(|number| people.recover(0..1, 10, Some(number)));
+    minority.iter().for_each(LocalBox::pause);
+    // While a link lasts, news of the guesses would wait in the sleepers' sockets.
+    for one in majority {
+        eventually("the sleepers' links are down", async || metric(&one.admin, "peer_links").await == 2)
+            .await;
+    }
+    let old = images(majority);
+    people.lock(0);
+    majority.iter().for_each(LocalBox::kill);
+    let latest = images(majority);
+
+    restore(majority, &old);
+    minority.iter().for_each(LocalBox::resume);
+    for one in rig.boxes() {
+        let settled = async || metric(&one.admin, "peer_links").await == 4 && !one.admin.is_ready().await;
+        eventually("all five are linked, and know that they have no majority", settled).await;
+    }
+    assert_closed(&people);
+    assert_fails(&rig.run_reopen(), "more than any disk now holds");
+    assert_eq!(force_reopening(&rig).await, 2, "only the sleepers' chips know no better");
+    assert_closed(&people);
+
+    restore(majority, &latest);
+    stdout_of(rig.run_reopen());
+    assert_locked(&people, 0..5);
+}
+
+#[tokio::test]
+async fn every_disk_restored_stays_closed_even_if_the_custodians_sign_for_it() {
+    let rig = Rig::five().await;
+    let people = rig.people();
+    people.enroll(0..1);
+    let old = images(rig.boxes());
+    people.lock(0);
+    rig.boxes().iter().for_each(LocalBox::kill);
+    let latest = images(rig.boxes());
+
+    restore(rig.boxes(), &old);
+    assert!(force_reopening(&rig).await < 3);
+    assert_closed(&people);
+    assert_fails(&rig.run_reopen(), "more than any disk now holds");
+
+    restore(rig.boxes(), &latest);
+    assert_eq!(force_reopening(&rig).await, 5);
+    assert_locked(&people, 0..5);
+}
+
+#[tokio::test]
+async fn restoring_one_disk_after_another_brings_back_no_guess() {
+    let rig = Rig::five().await;
+    let people = rig.people();
+    people.enroll(0..2);
+    let old = images(rig.boxes());
+    people.lock(0);
+    for (number, guesses_left) in (0..5).zip((5..10).rev()) {
+        people.mistype(1..2, guesses_left);
+        restore(&rig.boxes()[number..=number], &old[number..]);
+        rig.all_seated().await;
+    }
+    assert_locked(&people, 0..5);
+    people.recover(1..2, 5, None);
+}
+
+#[tokio::test]
+async fn whole_machines_restored_with_their_chips_stay_closed_unless_custodians_sign_anew() {
+    let rig = Rig::five().await;
+    let (people, admins) = (rig.people(), rig.layout().admins());
+    people.enroll(0..1);
+    rig.boxes().iter().for_each(LocalBox::kill);
+    let chips: Vec<_> = (0..5).map(|number| fs::read(rig.folder().chip(number)).unwrap()).collect();
+    let disks = images(rig.boxes());
+
+    // The operator overhears the very order that opened these chips and disks.
+    restore(rig.boxes(), &disks);
+    let order = reckless_order(&rig, &statuses(&admins).await);
+    let overheard = sign(order, &rig.folder().ceremony().unwrap().custodians);
+    for admin in &admins {
+        admin.order(&overheard).await.ok();
+    }
+    people.lock(0);
+
+    rig.boxes().iter().for_each(LocalBox::kill);
+    (0..5).for_each(|number| fs::write(rig.folder().chip(number), &chips[number]).unwrap());
+    restore(rig.boxes(), &disks);
+    statuses(&admins).await;
+    for admin in &admins {
+        let refusal = admin.order(&overheard).await.unwrap_err().to_string();
+        assert!(refusal.contains("does not name this incarnation"), "{refusal}");
+    }
+    assert_closed(&people);
+
+    // The one exception in the threat model: a stand-in chip can be copied, and custodians can be fooled.
+    stdout_of(rig.run_reopen());
+    people.recover(0..1, 10, None);
+}

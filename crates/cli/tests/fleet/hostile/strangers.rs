@@ -1,0 +1,164 @@
+//! Boxes and fleets of the operator's own making.
+
+use std::fs;
+use std::path::Path;
+use std::time::Duration;
+
+use hushvault_box::{Config, Factory, FileChip};
+use hushvault_lab::folder::{Folder, Layout, Place};
+use hushvault_lab::local::{Lease, LocalFleet, Options};
+use hushvault_protocol::fleet::{FleetFile, Stretching};
+use tempfile::{TempDir, tempdir};
+
+use super::*;
+
+fn start_box(config: &Config, home: &Path) -> Started {
+    let path = home.join("by-hand.toml");
+    fs::write(&path, config.to_toml().unwrap()).unwrap();
+    Started::quietly(hushvault(["box", "--config"]).arg(path))
+}
+
+fn has_the_secrets(chip: &Path) -> bool {
+    FileChip::hold(chip, Duration::ZERO).unwrap().membership().is_some()
+}
+
+#[tokio::test]
+async fn only_a_chip_that_is_certified_and_seated_is_given_the_secrets() {
+    let (_turn, dir) = (turn(5).await, tempdir().unwrap());
+    let folder = Folder::at(dir.path()).unwrap();
+    let leases = [(); 5].map(|()| Lease::take(0).unwrap());
+    let places = leases.iter().map(|lease| Place { site: 0, host: "127.0.0.1".into(), port: lease.port });
+    let layout = Layout { rtt_ms: 0, boxes: places.collect() };
+    folder.lay_out(&layout, Stretching::CHEAP).unwrap();
+    let swap_chip = |number, factory: Factory| {
+        fs::remove_file(folder.chip(number)).unwrap();
+        factory.make_chip(&folder.chip(number)).unwrap()
+    };
+    // Box 3 has a seat but a counterfeit chip, and box 4 a genuine chip but no seat.
+    let mut charter = folder.charter().unwrap();
+    charter.seats[3].chip = swap_chip(3, Factory::generate());
+    hushvault_lab::files::publish(&dir.path().join("charter.json"), &charter).unwrap();
+    swap_chip(4, Factory::load(&dir.path().join("factory.key")).unwrap());
+
+    let start = |number| start_box(&layout.config(number), &folder.home(number));
+    let (mut running, admins) = (Vec::from_iter((0..3).map(start)), layout.admins());
+    succeed(hushvault(["found", "--dir"]).arg(dir.path()), "");
+    People(dir.path()).enroll(0..1);
+    for stranger in 3..5 {
+        let before = metric(&admins[0], "peer_failed_handshakes").await;
+        let trying = start(stranger);
+        let turned_away = async || metric(&admins[0], "peer_failed_handshakes").await >= before + 10;
+        eventually("the stranger has been turned away again and again", turned_away).await;
+        assert!(admins[stranger].fleet().await.unwrap_err().to_string().contains("unfounded"));
+        drop(trying);
+    }
+    People(dir.path()).recover(0..1, 10, None);
+    running.clear();
+    let members: Vec<_> = (0..5).map(|number| has_the_secrets(&folder.chip(number))).collect();
+    assert_eq!(members, [true, true, true, false, false]);
+}
+
+#[tokio::test]
+async fn no_edit_of_a_config_or_the_charters_file_shrinks_the_quorum_or_lifts_the_limit() {
+    let rig = Rig::five().await;
+    let (people, folder, admins) = (rig.people(), rig.folder(), rig.layout().admins());
+    people.enroll(0..1);
+    people.mistype(0..1, 9);
+    rig.boxes().iter().for_each(LocalBox::kill);
+
+    let honest = Config::load(&folder.config(0)).unwrap();
+    let run_with = |text: String| {
+        let path = folder.home(0).join("edited.toml");
+        fs::write(&path, text).unwrap();
+        run(hushvault(["box", "--config"]).arg(path), "")
+    };
+    for line in ["guesses = 1000", "quorum = 1", "threshold = 0", "custodians = []"] {
+        assert_fails(&run_with(format!("{line}\n{}", honest.to_toml().unwrap())), "unknown field");
+    }
+    let alone = Config { peers: honest.peers[..1].into(), ..honest.clone() };
+    assert_fails(&run_with(alone.to_toml().unwrap()), "the fleet has 5 seats");
+
+    // Boxes 0 and 1 are told that each other, and themselves, are all five.
+    let mirrors: Vec<_> = (0..5).map(|seat| rig.layout().boxes[seat % 2].peers()).collect();
+    let mirrored = |number| Config { peers: mirrors.clone(), ..rig.layout().config(number) };
+    let pair = [0, 1].map(|number| start_box(&mirrored(number), &folder.home(number)));
+    let mut order = reckless_order(&rig, &statuses(&admins[..2]).await);
+    order.incarnations.extend((2..5).map(|seat| hushvault_core::order::Incarnation([seat; 8])));
+    let signed = sign(order, &folder.ceremony().unwrap().custodians);
+    let mut small = folder.charter().unwrap();
+    small.seats.truncate(2);
+    for admin in &admins[..2] {
+        admin.order(&signed).await.unwrap();
+        assert!(admin.found(&small).await.unwrap_err().to_string().contains("another charter"));
+    }
+    assert_closed(&people);
+    drop(pair);
+
+    rig.boxes().iter().for_each(|one| one.restart().unwrap());
+    stdout_of(rig.run_reopen());
+    people.mistype(0..1, 8);
+}
+
+/// A folder with new chips, custodians and ports, and all else that can be copied from the rig's.
+fn copy_of_disks(rig: &Rig) -> (TempDir, Folder) {
+    let dir = tempdir().unwrap();
+    let copy = Folder::at(dir.path()).unwrap();
+    copy.lay_out(rig.layout(), Stretching::CHEAP).unwrap();
+    for one in rig.boxes() {
+        for file in crate::disks::files(one) {
+            fs::copy(&file, copy.disk(one.number).join(file.file_name().unwrap())).unwrap();
+        }
+    }
+    (dir, copy)
+}
+
+#[tokio::test]
+async fn a_second_fleet_on_copied_disks_knows_no_account_and_fools_no_phone() {
+    let rig = Rig::five().await;
+    rig.people().enroll(0..20);
+    let (dir, copy) = copy_of_disks(&rig);
+    let _second = LocalFleet::start(&Options::new(PROGRAM, dir.path())).await.unwrap();
+    for answer in People(dir.path()).ask((0..20).map(recover)) {
+        assert_eq!(answer, json!({"result": "no_account"}));
+    }
+
+    let misled = FleetFile { sites: copy.fleet_file().unwrap().sites, ..rig.folder().fleet_file().unwrap() };
+    let phone = hushvault_client::Client::new(misled).unwrap();
+    for number in 0..5 {
+        assert!(phone.connect(0, number).await.is_err());
+    }
+    rig.people().recover(0..20, 10, None);
+}
+
+#[tokio::test]
+async fn a_second_fleet_on_copied_disks_and_chips_stays_closed_to_its_own_custodians() {
+    let rig = Rig::five().await;
+    rig.people().enroll(0..1);
+    let (dir, copy) = copy_of_disks(&rig);
+    let leases = [(); 5].map(|()| Lease::take(0).unwrap());
+    let mut layout = rig.layout().clone();
+    layout.boxes.iter_mut().zip(&leases).for_each(|(place, lease)| place.port = lease.port);
+    let start = |number| {
+        fs::copy(rig.folder().chip(number), copy.chip(number)).unwrap();
+        fs::copy(rig.folder().path().join("token-keys.json"), dir.path().join("token-keys.json")).unwrap();
+        let config = Config { token_keys: dir.path().join("token-keys.json"), ..layout.config(number) };
+        start_box(&config, &copy.home(number))
+    };
+    let _twins = Vec::from_iter((0..5).map(start));
+    let sites = layout.boxes.iter().map(|place| vec![place.clients()]).collect();
+    let fleet_file = FleetFile { sites, ..rig.folder().fleet_file().unwrap() };
+    hushvault_lab::files::publish(&copy.fleet_path(), &fleet_file).unwrap();
+
+    let admins = layout.admins();
+    let order = reckless_order(&rig, &statuses(&admins).await);
+    let signed = sign(order, &copy.ceremony().unwrap().custodians);
+    for admin in &admins {
+        assert!(admin.order(&signed).await.unwrap_err().to_string().contains("signatures"));
+        assert!(
+            admin.found(&copy.charter().unwrap()).await.unwrap_err().to_string().contains("another charter")
+        );
+        eventually("the twins are linked", async || metric(admin, "peer_links").await == 4).await;
+    }
+    assert_closed(&People(dir.path()));
+    rig.people().recover(0..1, 10, None);
+}

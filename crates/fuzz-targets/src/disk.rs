@@ -1,0 +1,223 @@
+//! What an operator can put on a disk, or damage can do to a chip.
+//!
+//! The seals are made again here from the formats' descriptions. The seeds show that they still agree.
+
+use std::fs;
+use std::time::Duration;
+
+use aws_lc_rs::aead::{AES_256_GCM_SIV, Aad, LessSafeKey, Nonce, UnboundKey};
+use hushvault_box::{Factory, FileChip};
+use hushvault_core::hardware::{Chip, Disk, Position};
+use hushvault_core::{Conversation, Journal, LOGS, Ledger, Locator, Request, Step};
+use tempfile::TempDir;
+
+use crate::fleet::{BODY, Fleet, KEYS, MEMBERSHIP, account};
+use crate::hardware::{Files, NumberedChip};
+use crate::{RAW, SEAL, Target, raw_or, tagged};
+
+const TAG: usize = 16;
+
+/// A file of sealed pieces, each after its length in four bytes. In the clear, a length takes one byte.
+struct Chain {
+    cipher: LessSafeKey,
+    /// A piece's nonce and context, from its number and the file before it.
+    place: fn(usize, &[u8]) -> (usize, Vec<u8>),
+}
+
+impl Chain {
+    fn new(key: &[u8; 32], place: fn(usize, &[u8]) -> (usize, Vec<u8>)) -> Self {
+        Self { cipher: LessSafeKey::new(UnboundKey::new(&AES_256_GCM_SIV, key).unwrap()), place }
+    }
+
+    fn binding(&self, number: usize, before: &[u8]) -> (Nonce, Aad<Vec<u8>>) {
+        let (nonce, context) = (self.place)(number, before);
+        let nonce = Nonce::try_assume_unique_for_key(&(nonce as u128).to_le_bytes()[..12]).unwrap();
+        (nonce, Aad::from(context))
+    }
+
+    fn seal(&self, clear: &[u8]) -> Vec<u8> {
+        let mut file = Vec::new();
+        for (number, piece) in pieces(clear).enumerate() {
+            let ((nonce, context), mut piece) = (self.binding(number, &file), piece.to_vec());
+            self.cipher.seal_in_place_append_tag(nonce, context, &mut piece).unwrap();
+            file.extend((piece.len() as u32).to_le_bytes().into_iter().chain(piece));
+        }
+        file
+    }
+
+    /// The first pieces of a real file, sealed and in the clear.
+    fn seeds(&self, file: &[u8]) -> Vec<Vec<u8>> {
+        let (mut at, mut seeds) = (0, vec![tagged(RAW, &file[..file.len().min(300)])]);
+        while let Some(len) = file[at..].first_chunk().map(|len| u32::from_le_bytes(*len) as usize) {
+            let (nonce, context) = self.binding(seeds.len() - 1, &file[..at]);
+            let mut piece = file[at + 4..][..len].to_vec();
+            let clear = self.cipher.open_in_place(nonce, context, &mut piece).expect("the seal has changed");
+            seeds.push([&[SEAL, u8::MAX][..], clear].concat());
+            at += 4 + len;
+        }
+        seeds
+    }
+}
+
+/// Each piece follows its length in one byte. The highest length takes all the rest.
+fn pieces(mut input: &[u8]) -> impl Iterator<Item = &[u8]> {
+    let piece = move || {
+        let (&len, rest) = input.split_first()?;
+        let piece;
+        (piece, input) = rest.split_at(if len == u8::MAX { rest.len() } else { rest.len().min(len.into()) });
+        Some(piece)
+    };
+    std::iter::from_fn(piece).take(4)
+}
+
+pub struct Ledgers(Chain);
+
+const LEDGER: &str = "ledger-0";
+
+impl Default for Ledgers {
+    fn default() -> Self {
+        let key = blake3::derive_key("hushvault 1 ledger blocks", MEMBERSHIP.seed.expose());
+        Self(Chain::new(&key, |_, before| (before.len(), before.last_chunk().unwrap_or(&[0; TAG]).into())))
+    }
+}
+
+impl Target for Ledgers {
+    fn seeds(&self) -> Vec<Vec<u8>> {
+        let mut fleet = Fleet::default();
+        let mut conversation = Conversation::new(KEYS.clone());
+        for who in (0..u8::MAX).map(account).filter(|who| KEYS.place(who).0 == 0).take(4) {
+            let enroll = Request::Enroll(who.clone(), serde_json::from_str(&BODY).unwrap());
+            let begin = Request::Begin(who, serde_json::from_str(&BODY).unwrap());
+            for request in [enroll, begin, Request::Finish(serde_json::from_str(&BODY).unwrap())] {
+                fleet.converse(&mut conversation, request);
+            }
+        }
+        self.0.seeds(&fleet.disk(0).whole(LEDGER))
+    }
+
+    fn run(&mut self, input: &[u8]) -> bool {
+        let disk = Files::one(LEDGER, raw_or(input, |clear| self.0.seal(clear)));
+        !Ledger::load(&disk, &KEYS, 0).is_empty()
+    }
+}
+
+pub struct Journals {
+    chain: Chain,
+    name: String,
+    file: Vec<u8>,
+}
+
+impl Default for Journals {
+    fn default() -> Self {
+        let disk = Fleet::default().disk(0).clone();
+        let name = disk.list().unwrap().into_iter().find(|name| name.starts_with("journal")).unwrap();
+        let context = [&KEYS.fleet().0, name.as_bytes()].concat();
+        let key = blake3::keyed_hash(NumberedChip::new(0).sealing_key().expose(), &context);
+        let chain = Chain::new(key.as_bytes(), |number, _| (number, Vec::new()));
+        Self { chain, file: disk.whole(&name), name }
+    }
+}
+
+impl Target for Journals {
+    fn seeds(&self) -> Vec<Vec<u8>> {
+        self.chain.seeds(&self.file)
+    }
+
+    fn run(&mut self, input: &[u8]) -> bool {
+        let disk = Files::one(&self.name, raw_or(input, |clear| self.chain.seal(clear)));
+        Journal::open(disk, NumberedChip::new(0), &KEYS, [0; 32]).1.copies() != [Position::GENESIS; LOGS]
+    }
+}
+
+/// The slot that a `begin` reads. Any 128 bytes are a record, so there is no parser behind this seal.
+#[derive(Default)]
+pub struct Records(Fleet);
+
+fn begin(fleet: &mut Fleet) -> (Conversation, Locator) {
+    let mut conversation = Conversation::new(KEYS.clone());
+    let mut step =
+        conversation.request(Request::Begin(account(0), serde_json::from_str(&BODY).unwrap()), [0; 64]);
+    loop {
+        step = match step {
+            Step::Ask(ask) => conversation.answered(fleet.ask(ask)),
+            Step::Read(locator) => return (conversation, locator),
+            Step::Reply(response) => panic!("no record was read before {response:?}"),
+        }
+    }
+}
+
+impl Target for Records {
+    fn seeds(&self) -> Vec<Vec<u8>> {
+        let mut fleet = Fleet::default();
+        let (_, locator) = begin(&mut fleet);
+        vec![fleet.record(&locator)]
+    }
+
+    fn run(&mut self, input: &[u8]) -> bool {
+        let (mut conversation, locator) = begin(&mut self.0);
+        let believed = matches!(conversation.read(input), Step::Reply(_));
+        assert_eq!(
+            believed,
+            input == self.0.record(&locator),
+            "a slot is believed only if it is the real one"
+        );
+        believed
+    }
+}
+
+/// Two slots, a device and a membership, given checksums. Or bytes to write over a sound chip.
+pub struct Chips {
+    folder: TempDir,
+    sound: Vec<u8>,
+}
+
+const SLOT: usize = 4096;
+
+impl Default for Chips {
+    fn default() -> Self {
+        let folder = TempDir::new().unwrap();
+        let path = folder.path().join("chip");
+        Factory::generate().make_chip(&path).unwrap();
+        FileChip::hold(&path, Duration::ZERO).unwrap().join(MEMBERSHIP.clone()).unwrap();
+        Self { sound: fs::read(path).unwrap(), folder }
+    }
+}
+
+impl Chips {
+    fn damaged(&self, input: &[u8]) -> Vec<u8> {
+        let Some((at, bytes)) = input.split_first_chunk() else { return input.into() };
+        let (before, after) = self.sound.split_at(usize::from(u16::from_le_bytes(*at)) % self.sound.len());
+        let after = after.get(bytes.len()..).filter(|_| !bytes.is_empty());
+        [before, bytes, after.unwrap_or_default()].concat()
+    }
+}
+
+fn with_checksums(clear: &[u8]) -> Vec<u8> {
+    let mut file = Vec::new();
+    for (number, body) in pieces(clear).enumerate() {
+        if number <= 2 {
+            file.resize(number * SLOT, 0);
+        }
+        let checksum = blake3::derive_key("hushvault 1 chip file", body);
+        file.extend([&(body.len() as u32).to_le_bytes()[..], &checksum, body].concat());
+    }
+    file
+}
+
+impl Target for Chips {
+    fn seeds(&self) -> Vec<Vec<u8>> {
+        let slot = |writes| tagged(13, [&[writes, 1][..], &[1; 11]].concat());
+        let device = tagged(68, [1; 68]);
+        let membership = tagged(u8::MAX, hushvault_core::encode(&*MEMBERSHIP));
+        vec![vec![RAW, 0, 0, 1], tagged(SEAL, [slot(1), slot(2), device, membership].concat())]
+    }
+
+    fn run(&mut self, input: &[u8]) -> bool {
+        let Some((mode, rest)) = input.split_first() else { return false };
+        let path = self.folder.path().join("chip");
+        fs::write(&path, if mode % 2 == SEAL { with_checksums(rest) } else { self.damaged(rest) }).unwrap();
+        let Ok(chip) = FileChip::hold(&path, Duration::ZERO) else { return false };
+        assert!(mode % 2 == SEAL || chip.membership().is_some(), "damage freed a chip to join another fleet");
+        true
+    }
+}

@@ -1,0 +1,224 @@
+//! Three real vaults on one thread, with no delay between them. Every such fleet is the same.
+
+use std::collections::VecDeque;
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
+
+use bytes::Bytes;
+use hushvault_core::charter::{Charter, SeatHolder};
+use hushvault_core::hardware::{Chip, Disk, Position};
+use hushvault_core::keys::{Keys, Membership, Seed};
+use hushvault_core::order::{Reopening, SignedOrder};
+use hushvault_core::{
+    Answer, Ask, Conversation, Effect, Event, Journal, LOGS, Ledger, Locator, Pace, Request, Seat, Shelf,
+    Start, Step, Vault,
+};
+use hushvault_protocol::fleet::Stretching;
+use hushvault_protocol::password::Stretched;
+use hushvault_protocol::wire::Response;
+use hushvault_protocol::{AccountId, GUESSES};
+use serde_json::json;
+
+use crate::hardware::{Files, NumberedChip};
+
+pub const SEATS: Seat = 3;
+pub const ERA: u32 = 1;
+/// Accounts below this number are enrolled.
+pub const ENROLLED: u8 = 6;
+const CUSTODIAN: u8 = 99;
+/// Lies can make two boxes answer each other for ever.
+const MAX_EVENTS: usize = 300;
+const MAX_TICKS: usize = 200;
+
+pub static MEMBERSHIP: LazyLock<Membership> = LazyLock::new(|| {
+    let seats = (0..SEATS).map(|site| SeatHolder { site, chip: NumberedChip::new(site).public_key() });
+    let charter = Charter {
+        seats: seats.collect(),
+        custodians: vec![NumberedChip::new(CUSTODIAN).public_key()],
+        threshold: 1,
+        guesses: GUESSES,
+        stretching: Stretching::CHEAP,
+        block_facts: 2,
+    };
+    Membership { seed: Seed::new([7; 32]), charter }
+});
+
+pub static KEYS: LazyLock<Arc<Keys>> = LazyLock::new(|| Keys::new(&MEMBERSHIP).into());
+
+/// It has the fields of every call, so it is a valid body for each.
+pub static BODY: LazyLock<String> = LazyLock::new(|| {
+    let verifier = Stretched::from_output(&[1; 32]).verifier();
+    let (hex, point) = (|bytes: usize| "5a".repeat(bytes), hex::encode(&verifier.expose()[32..]));
+    let body = json!({
+        "enrollment_id": hex(16), "verifier": verifier, "wrapped_key": hex(48),
+        "try_id": hex(8), "share": point, "proof": hex(32),
+    });
+    body.to_string()
+});
+
+pub fn account(number: u8) -> AccountId {
+    AccountId::new(number.to_string()).unwrap()
+}
+
+struct Machine {
+    vault: Vault,
+    journal: Journal<Files, NumberedChip>,
+    shelf: Shelf<Files>,
+    disk: Files,
+}
+
+impl Machine {
+    fn new(seat: Seat) -> Self {
+        let (disk, entropy) = (Files::default(), [seat; 32]);
+        let (journal, found) = Journal::open(disk.clone(), NumberedChip::new(seat), &KEYS, entropy);
+        let ledgers = std::array::from_fn(|log| Ledger::load(&disk, &KEYS, log));
+        let (keys, charter) = (KEYS.clone(), MEMBERSHIP.charter.clone());
+        let start = Start { keys, charter, seat, entropy, pace: Pace::default(), found, ledgers };
+        let shelf = Shelf::new(disk.clone(), KEYS.clone());
+        Self { vault: Vault::new(start, Duration::ZERO), journal, shelf, disk }
+    }
+}
+
+pub struct Fleet {
+    machines: Vec<Machine>,
+    now: Duration,
+    events: VecDeque<(Seat, Event)>,
+    answer: Option<Answer>,
+    pub order: SignedOrder,
+    /// Each frame so far, from and to.
+    pub sent: Vec<(Seat, Seat, Bytes)>,
+    pub bad_frames: usize,
+}
+
+impl Default for Fleet {
+    /// Two boxes open the vault and serve. The third joins late, so that every kind of frame is sent.
+    fn default() -> Self {
+        let machines: Vec<_> = (0..SEATS).map(Machine::new).collect();
+        let incarnations = machines[..2].iter().map(|one| one.vault.status(Duration::ZERO).incarnation);
+        let order = signed(Reopening {
+            fleet: KEYS.fleet(),
+            era: ERA,
+            incarnations: incarnations.collect(),
+            copies: [Position::GENESIS; LOGS],
+        });
+        let (now, events, sent) = Default::default();
+        let mut fleet = Self { machines, now, events, answer: None, order, sent, bad_frames: 0 };
+        fleet.link(0, 1);
+        fleet.machines[..2].iter_mut().for_each(|one| one.vault.submit(fleet.order.clone()).unwrap());
+        fleet.tick_until_ready(0);
+        for number in 0..ENROLLED {
+            let enroll = Request::Enroll(account(number), serde_json::from_str(&BODY).unwrap());
+            let response = fleet.converse(&mut Conversation::new(KEYS.clone()), enroll);
+            assert!(matches!(response, Response::Enrolled));
+        }
+        (0..2).for_each(|seat| fleet.link(seat, 2));
+        fleet.tick_until_ready(2);
+        fleet
+    }
+}
+
+impl Fleet {
+    fn link(&mut self, one: Seat, other: Seat) {
+        self.deliver(one, Event::Linked(other));
+        self.deliver(other, Event::Linked(one));
+    }
+
+    fn tick_until_ready(&mut self, seat: Seat) {
+        let ready = (0..MAX_TICKS).any(|_| {
+            self.tick();
+            self.machines[usize::from(seat)].vault.status(self.now).ready
+        });
+        assert!(ready, "box {seat} was never seated");
+    }
+
+    pub fn disk(&self, seat: Seat) -> &Files {
+        &self.machines[usize::from(seat)].disk
+    }
+
+    pub fn tick(&mut self) {
+        self.now += Pace::default().tick;
+        (0..SEATS).for_each(|seat| self.poll(seat));
+        self.settle();
+    }
+
+    pub fn deliver(&mut self, to: Seat, event: Event) {
+        self.events.push_front((to, event));
+        self.settle();
+    }
+
+    fn settle(&mut self) {
+        for _ in 0..MAX_EVENTS {
+            let Some((seat, event)) = self.events.pop_front() else { return };
+            self.machines[usize::from(seat)].vault.handle(self.now, event);
+            self.poll(seat);
+        }
+    }
+
+    fn poll(&mut self, seat: Seat) {
+        let machine = &mut self.machines[usize::from(seat)];
+        for effect in machine.vault.poll(self.now) {
+            match effect {
+                Effect::Send { to, frame } => {
+                    self.sent.push((seat, to, frame.clone()));
+                    self.events.push_back((to, Event::Frame { from: seat, frame }));
+                }
+                Effect::Answer { answer, .. } => self.answer = Some(answer),
+                Effect::Journal(job) => {
+                    self.events.push_back((seat, Event::Journal(machine.journal.run(job))))
+                }
+                Effect::Shelf(job) => self.events.push_back((seat, Event::Shelf(machine.shelf.run(job)))),
+                Effect::Notice(notice) => self.bad_frames += usize::from(notice.kind() == "bad_frame"),
+            }
+        }
+    }
+
+    /// Carries one request through box 0, as a client's connection would.
+    pub fn converse(&mut self, conversation: &mut Conversation, request: Request) -> Response {
+        let mut step = conversation.request(request, [3; 64]);
+        loop {
+            step = match step {
+                Step::Reply(response) => return response,
+                Step::Ask(ask) => conversation.answered(self.ask(ask)),
+                Step::Read(locator) => conversation.read(&self.record(&locator)),
+            };
+        }
+    }
+
+    pub fn ask(&mut self, ask: Ask) -> Answer {
+        self.deliver(0, Event::Ask { ticket: 0, ask });
+        for _ in 0..MAX_TICKS {
+            match self.answer.take() {
+                Some(answer) => return answer,
+                None => self.tick(),
+            }
+        }
+        panic!("an ask was never answered");
+    }
+
+    pub fn record(&self, locator: &Locator) -> Vec<u8> {
+        self.disk(0).read(locator.file(), locator.offset(), Locator::LEN).unwrap()
+    }
+}
+
+fn signed(order: Reopening) -> SignedOrder {
+    let custodian = NumberedChip::new(CUSTODIAN);
+    SignedOrder { signatures: vec![(custodian.public_key(), custodian.sign(&order.digest()))], order }
+}
+
+/// Opening a fleet costs as much as hundreds of inputs, so one serves many. A failure may therefore need
+/// earlier inputs too: rerun the fuzzer with the same `-seed` to see it again.
+#[derive(Default)]
+pub struct Reused {
+    fleet: Fleet,
+    pub inputs: usize,
+}
+
+impl Reused {
+    pub fn for_one_of(&mut self, lifetime: usize) -> &mut Fleet {
+        if self.inputs == lifetime {
+            *self = Self::default();
+        }
+        self.inputs += 1;
+        &mut self.fleet
+    }
+}

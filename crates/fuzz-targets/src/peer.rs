@@ -1,0 +1,91 @@
+//! What another box can send, once its chip has passed TLS.
+
+use std::collections::BTreeMap;
+
+use hushvault_box::parsers::{self, Hello};
+use hushvault_core::{Event, MAX_FRAME, encode};
+use tokio::runtime::{Builder, Runtime};
+
+use crate::fleet::{ERA, Fleet, MEMBERSHIP, Reused, SEATS};
+use crate::{Target, tagged};
+
+struct Timers(Runtime);
+
+impl Default for Timers {
+    fn default() -> Self {
+        Self(Builder::new_current_thread().enable_time().build().unwrap())
+    }
+}
+
+#[derive(Default)]
+pub struct Hellos(Timers);
+
+impl Target for Hellos {
+    fn seeds(&self) -> Vec<Vec<u8>> {
+        let hellos = [Hello::Member([1; 32]), Hello::Unfounded, Hello::Welcome(MEMBERSHIP.clone())];
+        let framed = |body: Vec<u8>| [&[0, 1], &(body.len() as u16).to_be_bytes(), &*body].concat();
+        hellos.iter().map(encode).map(framed).collect()
+    }
+
+    fn run(&mut self, mut input: &[u8]) -> bool {
+        match self.0.0.block_on(parsers::hello(&mut input)) {
+            Ok(Hello::Welcome(membership)) => membership.charter.validate().is_ok(),
+            other => other.is_ok(),
+        }
+    }
+}
+
+/// The framing of a link.
+#[derive(Default)]
+pub struct Links(Timers);
+
+impl Target for Links {
+    fn seeds(&self) -> Vec<Vec<u8>> {
+        vec![b"\0\0\0\x02hi\0\0\0\0\0\0\0\x01!".into()]
+    }
+
+    fn run(&mut self, mut input: &[u8]) -> bool {
+        let mut valid = false;
+        while let Ok(frame) = self.0.0.block_on(parsers::frame(&mut input)) {
+            assert!((1..=MAX_FRAME).contains(&frame.len()));
+            valid = true;
+        }
+        valid
+    }
+}
+
+/// One frame into a live fleet. The first byte picks its sender and its receiver.
+#[derive(Default)]
+pub struct Frames(Reused);
+
+const LIFETIME: usize = 1000;
+const INPUTS_A_TICK: usize = 32;
+
+impl Target for Frames {
+    /// One of each length and kind from the life of a fleet.
+    fn seeds(&self) -> Vec<Vec<u8>> {
+        let sent = Fleet::default().sent.into_iter();
+        let kinds = sent.map(|(from, to, frame)| ((frame[0], frame.len()), tagged(from * SEATS + to, frame)));
+        kinds.collect::<BTreeMap<_, _>>().into_values().collect()
+    }
+
+    fn run(&mut self, input: &[u8]) -> bool {
+        let Some((route, frame)) = input.split_first() else { return false };
+        let (from, to, mut frame) = (route / SEATS % SEATS, route % SEATS, frame.to_vec());
+        if from == to {
+            return false;
+        }
+        let age = self.0.inputs % LIFETIME;
+        // A box that hears of a later era ignores all Raft frames after it, so that waits until near the end.
+        if let ([0, _, 0, era, ..], true) = (&mut frame[..], age < LIFETIME * 9 / 10) {
+            *era = ERA as u8;
+        }
+        let fleet = self.0.for_one_of(LIFETIME);
+        let bad_frames = fleet.bad_frames;
+        fleet.deliver(to, Event::Frame { from, frame: frame.into() });
+        if age.is_multiple_of(INPUTS_A_TICK) {
+            fleet.tick();
+        }
+        fleet.bad_frames == bad_frames
+    }
+}

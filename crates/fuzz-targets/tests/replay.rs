@@ -1,0 +1,29 @@
+//! Replays what the fuzzer starts from and what it has kept.
+
+use hushvault_fuzz_targets::{TARGETS, corpus};
+
+/// Otherwise the fuzzer would spend its time outside the parser.
+#[test]
+fn every_target_takes_its_seeds_and_turns_down_noise() {
+    for (name, make) in TARGETS {
+        let mut target = make();
+        let seeds = target.seeds();
+        let taken = seeds.iter().filter(|seed| target.run(seed)).count();
+        // A journal's first frames hold only what every box has anyway.
+        assert!(
+            taken == seeds.len() || (name == "journal" && taken > seeds.len() / 2),
+            "{name}: {taken} seeds"
+        );
+        assert!(!target.run(&[0xf1; 40]), "{name} takes noise");
+    }
+}
+
+#[test]
+fn no_input_of_the_corpus_breaks_a_box() {
+    for (name, make) in TARGETS {
+        let mut target = make();
+        for input in corpus(name) {
+            target.run(&input);
+        }
+    }
+}
