@@ -114,7 +114,8 @@ impl Load<'_> {
                 * part.shares(&phase.shares(sites)).iter().sum::<f64>()
         });
         let free = sockets.saturating_sub(hostile::IDLE * part.sites(sites).len()).max(64);
-        let hostile = ((rates.fold(0.0, f64::max) * 2.0) as usize + 16).min(free / 2);
+        // Two seconds' worth, and a reserve for requests that hang on a frozen box.
+        let hostile = ((rates.fold(0.0, f64::max) * 2.0) as usize + 1000).min(free / 2);
         [(free - hostile) / 2, hostile].map(|places| places as u32)
     }
 

@@ -55,9 +55,6 @@ const AUDIT: &str = "audit.json";
 /// Beyond this, the calls that hold the sockets would take too much memory.
 const MOST_SOCKETS: u64 = 100_000;
 
-/// That of a box's own work for clients. With half the cores at most, the generator cannot starve the boxes.
-const LOCAL_NICENESS: i32 = 5;
-
 pub struct Bench {
     pub workload: Workload,
     /// A folder that exists.
@@ -89,7 +86,8 @@ impl Bench {
             self.workload.fits(options.sites, options.sites.saturating_mul(options.boxes_per_site))?;
         }
         let cuttable = self.workload.faults().any(|fault| fault.kind == FaultKind::Cut);
-        let runtime = runtime("honest", machine::cores().div_ceil(2), LOCAL_NICENESS)?;
+        // Half the cores at most, so that the generator cannot starve the boxes.
+        let runtime = runtime("honest", machine::cores().div_ceil(2), 0)?;
         let fleet = runtime.block_on(LocalFleet::start(&local::Options { cuttable, ..options }))?;
         fs::create_dir_all(self.out.join("logs"))
             .with_context(|| format!("cannot create {}", self.out.display()))?;
