@@ -241,17 +241,14 @@ impl PhaseReport {
     /// What is not a wait, as labelled lines for the terminal and the page.
     pub fn remarks(&self) -> Vec<(String, String)> {
         let Self { offered_per_s, served_per_s, spent, results, box_cores, hostile, generator, .. } = self;
-        let cpu = self.box_cpu_us_per_try.map_or("unknown".into(), |us| format!("{us} µs"));
+        let cpu = self.box_cpu_us_per_try.map_or(String::new(), |us| format!("{us} µs of CPU a try, "));
         let memory = self.peak_box_memory_bytes >> 20;
         let Generator { dropped_honest, dropped_hostile, cores, .. } = generator;
         let [lag, most] = [generator.lag_p99_ms, generator.lag_max_ms].map(|ms| ms.unwrap_or(0.0));
         let mut remarks = vec![
             ("honest".into(), format!("{offered_per_s:.0}/s offered, {served_per_s:.0}/s served: {results}")),
             ("left out".into(), format!("{spent} recoveries on spent accounts")),
-            (
-                "boxes".into(),
-                format!("{cpu} of CPU a try, {box_cores:.1} cores, {memory} MiB in the largest"),
-            ),
+            ("boxes".into(), format!("{cpu}{box_cores:.1} cores, {memory} MiB in the largest")),
             (
                 "generator".into(),
                 format!(
