@@ -3,16 +3,15 @@
 use std::pin::Pin;
 use std::time::Duration;
 
-use hushvault_protocol::exchange::{Binding, ClientExchange, Share};
+use hushvault_protocol::exchange::{Binding, Share, Try};
 use hushvault_protocol::wire::{Begin, Enroll, Finish, Refusal, Response};
-use zeroize::Zeroizing;
 
-use crate::{Client, Connection, ConnectionError, Outcome, Request, Stretched};
+use crate::{Client, Connection, ConnectionError, Outcome, Request};
 
-/// What every attempt of a call repeats. The same id goes to every box, so the fleet counts it once.
+/// What every attempt of a call repeats. The same id or share goes to every box, so the fleet counts it once.
 pub enum Call<'a> {
     Enroll { token: &'a str, body: Enroll },
-    Recover { token: &'a str, binding: Binding, password: Stretched },
+    Recover { token: &'a str, binding: Binding, typed: Try },
     Status { token: &'a str },
 }
 
@@ -81,8 +80,8 @@ impl<'a> Step<'a> {
                     other => answer_to_any_request(other),
                 }
             }),
-            Call::Recover { token, binding, .. } => Self::new(Stage::Share, async move {
-                let body = &Begin { try_id: binding.try_id };
+            Call::Recover { token, typed, .. } => Self::new(Stage::Share, async move {
+                let body = &Begin { share: typed.share() };
                 match connection.call(Request::Begin { token, body }).await? {
                     Response::Share { share } => Ok(Progress::Begun(connection, share)),
                     Response::Wrong { guesses_left } => {
@@ -108,15 +107,13 @@ impl<'a> Step<'a> {
         mut connection: Box<Connection>,
         share: &Share,
     ) -> Result<Self, Failure> {
-        let Call::Recover { binding, password, .. } = call else { return Err(Failure::Unanswered) };
-        let entropy = Zeroizing::new(rand::random());
-        let (exchange, share, proof) =
-            ClientExchange::prove(binding, password, share, &entropy).map_err(|_| Failure::Unanswered)?;
+        let Call::Recover { binding, typed, .. } = call else { return Err(Failure::Unanswered) };
+        let (exchange, proof) = typed.prove(binding, share).map_err(|_| Failure::Unanswered)?;
         Ok(Self::new(Stage::Commit, async move {
-            match connection.call(Request::Finish { body: &Finish { share, proof } }).await? {
+            match connection.call(Request::Finish { body: &Finish { proof } }).await? {
                 Response::Key { proof, parcel, guesses_left } => {
                     let wrapped = exchange.open(&proof, &parcel).map_err(|_| Failure::Unanswered)?;
-                    let key = password.unwrap(&wrapped).map_err(|_| Failure::Unanswered)?;
+                    let key = typed.password().unwrap(&wrapped).map_err(|_| Failure::Unanswered)?;
                     Ok(Progress::Answered(Outcome::Key { key, guesses_left }))
                 }
                 Response::Wrong { guesses_left } => Ok(Progress::Answered(Outcome::Wrong { guesses_left })),

@@ -4,11 +4,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use hushvault_protocol::exchange::Binding;
+use hushvault_protocol::exchange::{Binding, Try};
 use hushvault_protocol::password::BadStretching;
 use hushvault_protocol::token::{Denial, claimed_account};
 use hushvault_protocol::wire::Enroll;
-use hushvault_protocol::{AccountId, EnrollmentId, TryId};
+use hushvault_protocol::{AccountId, EnrollmentId};
 use tokio::sync::Semaphore;
 use tokio_rustls::TlsConnector;
 
@@ -155,8 +155,9 @@ impl Client {
         }
         let Some(account) = account_of(token) else { return malformed_token() };
         let password = self.stretched(&account, password).await;
-        let binding = Binding { fleet: self.0.fleet.fleet, account, try_id: TryId(rand::random()) };
-        self.run(Call::Recover { token, binding, password }, options).await
+        let binding = Binding { fleet: self.0.fleet.fleet, account };
+        let typed = Try::new(password, &zeroize::Zeroizing::new(rand::random()));
+        self.run(Call::Recover { token, binding, typed }, options).await
     }
 
     pub async fn status(&self, token: &str, options: &Options) -> Outcome {

@@ -1,15 +1,17 @@
 //! What goes into the logs. Nothing here is compressed: equal proofs would compress smaller.
 
 use hushvault_protocol::exchange::Proof;
-use hushvault_protocol::{TryId, secret_bytes};
+use hushvault_protocol::secret_bytes;
 use raft::eraftpb::{Entry, EntryType};
 use serde::{Deserialize, Serialize};
 use subtle::ConstantTimeEq;
 
-use crate::keys::AccountHash;
+use crate::LOGS;
+use crate::keys::{AccountHash, TryId};
+use crate::ledger::rule::WrongTry;
 use crate::log::Committed;
 use crate::order::Incarnation;
-use crate::record::{Sealed, Version};
+use crate::record::Sealed;
 
 /// One box's commands, in the order of their arrival. A log entry is any number of batches, end to end.
 ///
@@ -19,6 +21,8 @@ pub(crate) struct Batch {
     /// With `number`, this finds the waiting exchanges. Both are the box's own choice, never a client's.
     pub origin: Incarnation,
     pub number: u64,
+    /// How far the box had applied each log.
+    pub seen: [u64; LOGS],
     pub commands: Vec<Command>,
 }
 
@@ -37,15 +41,24 @@ impl Batch {
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Command {
+    /// To any log, as a lane. The others go to the account's home.
     Attempt(Attempt),
-    Enroll(Box<Enrollment>),
+    Tally(Tally),
+    Enroll(Enrollment),
+}
+
+/// Reports a try that a lane holds.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Tally {
+    pub account: AccountHash,
+    pub wrong: WrongTry,
 }
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Enrollment {
     pub account: AccountHash,
     /// Sealed under no version.
-    pub record: Sealed,
+    pub record: Box<Sealed>,
 }
 
 secret_bytes! {
@@ -54,25 +67,20 @@ secret_bytes! {
 }
 
 /// One comparison, not yet made. The proofs are private, and only a committed attempt can compare them.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Attempt {
     pub account: AccountHash,
-    pub version: Version,
     pub try_id: TryId,
+    /// The try that the lane held when the proposer looked, which the proposer has seen pardoned.
+    pub pardoned: Option<TryId>,
     expected: ShortProof,
     presented: ShortProof,
 }
 
 impl Attempt {
-    pub fn new(
-        account: AccountHash,
-        version: Version,
-        try_id: TryId,
-        expected: &Proof,
-        presented: &Proof,
-    ) -> Self {
+    pub fn new(account: AccountHash, try_id: TryId, expected: &Proof, presented: &Proof) -> Self {
         let shorten = |proof: &Proof| ShortProof::new(std::array::from_fn(|at| proof.expose()[at]));
-        Self { account, version, try_id, expected: shorten(expected), presented: shorten(presented) }
+        Self { account, try_id, pardoned: None, expected: shorten(expected), presented: shorten(presented) }
     }
 }
 

@@ -7,12 +7,12 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use crate::charter::Charter;
-use crate::desk::{Answer, Outcome};
+use crate::errands::{Answer, Outcome};
 use crate::frame::Frame;
 use crate::keys::Keys;
 use crate::order::Incarnation;
 use crate::shelf::Task;
-use crate::{JournalJob, Notice, Seat, ShelfJob};
+use crate::{JournalJob, LOGS, Notice, Seat, ShelfJob};
 
 /// Timing and sizes. None of them matters for safety.
 #[derive(Clone, Copy, Debug)]
@@ -41,7 +41,7 @@ impl Default for Pace {
     }
 }
 
-/// Chosen by the caller, to match an answer with its ask. Each ask gets exactly one answer, within 150 ticks.
+/// Chosen by the caller and never reused, to match an answer with its ask. Each ask gets exactly one answer, within 150 ticks.
 pub type Ticket = u64;
 
 pub enum Effect {
@@ -69,6 +69,8 @@ pub(crate) struct Context {
     pub keys: Arc<Keys>,
     pub charter: Charter,
     pub linked: BTreeSet<Seat>,
+    /// How far this box has applied each log.
+    pub seen: [u64; LOGS],
     /// Shelf jobs that are not yet done.
     pub shelf_backlog: usize,
     pub effects: Vec<Effect>,

@@ -2,14 +2,14 @@
 
 use std::sync::Arc;
 
-use hushvault_protocol::exchange::{Binding, BoxExchange, BoxReply, WrappedKey};
+use hushvault_protocol::exchange::{Binding, BoxExchange, BoxReply, Share, WrappedKey};
 use hushvault_protocol::wire::{Begin, Enroll, Finish, Refusal, Response};
-use hushvault_protocol::{AccountId, EnrollmentId, TryId};
+use hushvault_protocol::{AccountId, EnrollmentId};
 use zeroize::Zeroizing;
 
-use crate::command::{Attempt, Command, Enrollment, Matched};
-use crate::desk::{Answer, Ask, Outcome, Query, Want};
-use crate::keys::Keys;
+use crate::command::{Attempt, Matched};
+use crate::errands::{Answer, Ask, Outcome, Want};
+use crate::keys::{Keys, TryId};
 use crate::record::{Locator, NO_VERSION, Record, Sealed};
 
 /// A request whose token, if it needs one, has been checked.
@@ -44,6 +44,8 @@ enum State {
     Enrolling(EnrollmentId),
     Beginning {
         binding: Binding,
+        share: Share,
+        try_id: TryId,
         entropy: Zeroizing<[u8; 64]>,
     },
     /// The box's share is out. Any next request ends this state, so one share gets at most one proof.
@@ -78,24 +80,20 @@ impl Conversation {
         match (request, std::mem::take(&mut self.state)) {
             (Request::Enroll(account, enroll), _) => self.enroll(&account, enroll),
             (Request::Status(account), _) => {
-                let (log, account) = self.keys.place(&account);
-                Step::Ask(Ask { log, want: Want::Query(Query::Status(account)) })
+                Step::Ask(Ask { account: self.keys.hash(&account), want: Want::Status })
             }
-            (Request::Begin(account, Begin { try_id }), _) => {
-                let (log, hash) = self.keys.place(&account);
-                let binding = Binding { fleet: self.keys.fleet(), account, try_id };
-                self.state = State::Beginning { binding, entropy: Zeroizing::new(entropy) };
-                Step::Ask(Ask { log, want: Want::Query(Query::Begin(hash, try_id)) })
+            (Request::Begin(account, Begin { share }), _) => {
+                let hash = self.keys.hash(&account);
+                let (binding, try_id) =
+                    (Binding { fleet: self.keys.fleet(), account }, self.keys.try_id(hash, &share));
+                self.state = State::Beginning { binding, share, try_id, entropy: Zeroizing::new(entropy) };
+                Step::Ask(Ask { account: hash, want: Want::Begin(try_id) })
             }
-            (Request::Finish(finish), State::Begun { exchange, locator, try_id, key }) => {
-                // Only the public share is validated. From here to the commit nothing depends on the password.
-                let Ok((expected, reply)) = exchange.finish(&finish.share) else {
-                    return invalid("the share is not a valid ristretto255 point");
-                };
-                let attempt =
-                    Attempt::new(locator.account, locator.version, try_id, &expected, &finish.proof);
+            (Request::Finish(Finish { proof }), State::Begun { exchange, locator, try_id, key }) => {
+                // From here to the commit nothing depends on the password.
+                let (expected, reply) = exchange.finish();
                 self.state = State::Finishing(Unjudged { reply, key });
-                Step::Ask(Ask { log: locator.log.into(), want: Want::Commit(Command::Attempt(attempt)) })
+                ask_about(locator, Want::Judge(Attempt::new(locator.account, try_id, &expected, &proof)))
             }
             (Request::Finish(_), _) => invalid("finish must directly follow begin, on the same connection"),
         }
@@ -109,10 +107,10 @@ impl Conversation {
         if verifier.validate().is_err() {
             return invalid("the verifier is not a canonical scalar and a valid ristretto255 point");
         }
-        let (log, account) = self.keys.place(account);
+        let account = self.keys.hash(account);
         let record = Record { enrollment_id, verifier, wrapped_key }.seal(&self.keys, account, NO_VERSION);
         self.state = State::Enrolling(enrollment_id);
-        Step::Ask(Ask { log, want: Want::Commit(Command::Enroll(Box::new(Enrollment { account, record }))) })
+        Step::Ask(Ask { account, want: Want::Enroll(Box::new(record)) })
     }
 
     pub fn answered(&mut self, Answer(outcome): Answer) -> Step {
@@ -153,16 +151,18 @@ impl Conversation {
             Some(record) => self.have_record(locator, record),
             None => {
                 self.reading = Some(locator);
-                Step::Ask(Ask { log: locator.log.into(), want: Want::Record(locator) })
+                ask_about(locator, Want::Record(locator))
             }
         }
     }
 
     fn have_record(&mut self, locator: Locator, record: Record) -> Step {
         Step::Reply(match std::mem::take(&mut self.state) {
-            State::Beginning { binding, entropy } => {
-                let try_id = binding.try_id;
-                let (exchange, share) = BoxExchange::begin(binding, &record.verifier, &entropy);
+            State::Beginning { binding, share, try_id, entropy } => {
+                let Ok((exchange, share)) = BoxExchange::begin(binding, &record.verifier, share, &entropy)
+                else {
+                    return invalid("the share is not a valid ristretto255 point");
+                };
                 self.state =
                     State::Begun { exchange: exchange.into(), locator, try_id, key: record.wrapped_key };
                 Response::Share { share }
@@ -173,6 +173,10 @@ impl Conversation {
             _ => Response::Unknown,
         })
     }
+}
+
+fn ask_about(locator: Locator, want: Want) -> Step {
+    Step::Ask(Ask { account: locator.account, want })
 }
 
 fn refused(reason: Refusal) -> Response {

@@ -2,6 +2,7 @@
 
 use aws_lc_rs::aead::{AES_256_GCM_SIV, Aad, LessSafeKey, Nonce, UnboundKey};
 use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
+use hushvault_protocol::exchange::Share;
 use hushvault_protocol::{AccountId, FleetId, public_bytes, secret_bytes};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
@@ -26,10 +27,18 @@ public_bytes! {
     AccountHash, 12
 }
 
+public_bytes! {
+    /// Names one typed password, through all its retries: a keyed hash of the client's share.
+    ///
+    /// A share commits its sender to one password, so however often an id is compared, it is one guess.
+    TryId, 8
+}
+
 pub struct Keys {
     seed: Seed,
     fleet: FleetId,
     accounts: Zeroizing<[u8; 32]>,
+    tries: Zeroizing<[u8; 32]>,
     pub(crate) records: Sealer,
     pub(crate) blocks: Sealer,
 }
@@ -43,6 +52,7 @@ impl Keys {
         Self {
             fleet: fleet_id(&root, &membership.charter),
             accounts: derive("hushvault 1 account hash", &seed),
+            tries: derive("hushvault 1 try id", &seed),
             records: Sealer::new(&derive("hushvault 1 records", &seed)),
             blocks: Sealer::new(&derive("hushvault 1 ledger blocks", &seed)),
             seed,
@@ -65,11 +75,23 @@ impl Keys {
         blake3::Hasher::new_keyed(&key).update(channel).update(&chip.0).finalize()
     }
 
-    /// An account's log, and its name in that log's ledger.
-    pub fn place(&self, account: &AccountId) -> (usize, AccountHash) {
-        let hash = *blake3::keyed_hash(&self.accounts, account.as_str().as_bytes()).as_bytes();
-        let log = usize::from(u16::from_le_bytes([hash[30], hash[31]])) % LOGS;
-        (log, AccountHash(std::array::from_fn(|at| hash[at])))
+    /// The key matters: whoever could search offline for two shares with one id would have a free guess.
+    pub fn try_id(&self, account: AccountHash, share: &Share) -> TryId {
+        let hash = blake3::Hasher::new_keyed(&self.tries).update(&account.0).update(&share.0).finalize();
+        TryId(std::array::from_fn(|at| hash.as_bytes()[at]))
+    }
+
+    /// An account's name in the ledgers.
+    pub fn hash(&self, account: &AccountId) -> AccountHash {
+        let hash = blake3::keyed_hash(&self.accounts, account.as_str().as_bytes());
+        AccountHash(std::array::from_fn(|at| hash.as_bytes()[at]))
+    }
+}
+
+impl AccountHash {
+    /// The log that keeps the account's record and its count.
+    pub fn home(self) -> usize {
+        usize::from(u16::from_le_bytes([self.0[8], self.0[9]])) % LOGS
     }
 }
 

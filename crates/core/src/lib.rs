@@ -1,8 +1,8 @@
 //! The box's mind, with no sockets, files, clock or threads.
 //!
-//! A try travels forward only: [`Conversation`] runs the exchange, the desk batches the attempt, the log
-//! commits it, and the ledger judges it. **The rule "count, then compare" is `Ledger::judge`, in
-//! `ledger/mod.rs`.** [`Vault`] ties these together: events go in and effects come out.
+//! A try travels forward only: [`Conversation`] runs the exchange, an errand picks its log, the desk batches
+//! it, the log commits it, and the ledger judges it. **The rule "count, then compare" is `ledger/rule.rs`.**
+//! [`Vault`] ties these together: events go in and effects come out.
 
 pub mod charter;
 pub mod hardware;
@@ -13,8 +13,10 @@ mod command;
 mod context;
 mod conversation;
 mod desk;
+mod errands;
 mod frame;
 mod journal;
+mod lanes;
 mod ledger;
 mod log;
 mod notice;
@@ -27,7 +29,7 @@ mod vault;
 
 pub use context::{Effect, Pace, Ticket};
 pub use conversation::{Conversation, Request, Step};
-pub use desk::{Answer, Ask};
+pub use errands::{Answer, Ask};
 pub use frame::MAX_FRAME;
 pub use journal::{Found, Journal, JournalDone, JournalJob};
 pub use ledger::Ledger;

@@ -9,10 +9,11 @@ use hushvault_protocol::wire::Refusal;
 
 use crate::charter::{Charter, Signature};
 use crate::context::Context;
-use crate::desk::Outcome;
+use crate::errands::{Errands, Outcome};
 use crate::frame::{Frame, Join, LogFrame};
 use crate::journal::{Done, Job};
 use crate::keys::Keys;
+use crate::lanes::Orphans;
 use crate::log::{ELECTION_TICKS, Joiners, Log};
 use crate::opening::Opening;
 use crate::order::{Incarnation, OrderError, Reopening, SignedOrder};
@@ -66,6 +67,8 @@ pub struct Vault {
     cx: Context,
     era: u32,
     logs: [Log; LOGS],
+    errands: Errands,
+    orphans: Orphans,
     joiners: Joiners,
     /// What this box last asked of the leaders.
     last_join: Option<Join>,
@@ -96,6 +99,7 @@ impl Vault {
             keys,
             charter,
             linked: BTreeSet::new(),
+            seen: [0; LOGS],
             shelf_backlog: 0,
             effects: Vec::new(),
         };
@@ -107,6 +111,8 @@ impl Vault {
             logs: ledgers.map(|ledger| Log::new(&mut cx, numbers.next().unwrap_or_default(), era, ledger)),
             cx,
             era,
+            errands: Errands::default(),
+            orphans: Orphans::default(),
             joiners: Joiners::default(),
             last_join: None,
             next_tick: now,
@@ -126,7 +132,7 @@ impl Vault {
         self.cx.now = now;
         match event {
             Event::Ask { ticket, ask } if self.serves() => {
-                self.logs[ask.log].ask(&mut self.cx, ticket, ask.want)
+                self.errands.ask(&mut self.cx, &mut self.logs, ticket, ask)
             }
             Event::Ask { ticket, .. } => self.cx.answer(ticket, Outcome::Refused(Refusal::NoMajority)),
             _ if self.halted.is_some() => {}
@@ -191,6 +197,7 @@ impl Vault {
                 self.tick();
             }
             self.logs.iter_mut().for_each(|log| log.poll(&mut self.cx));
+            self.errands.poll(&mut self.cx, &mut self.logs);
             self.start_journal_job();
         }
         std::mem::take(&mut self.cx.effects)
@@ -232,8 +239,7 @@ impl Vault {
 
     fn tick(&mut self) {
         self.logs.iter_mut().for_each(|log| log.tick(&mut self.cx, &self.joiners));
-        let serving = self.serves();
-        self.logs.iter_mut().for_each(|log| log.give_up(&mut self.cx, serving));
+        self.attend_clients();
         if self.logs_in_touch(TOUCH_TICKS) == LOGS && self.logs.iter().all(Log::is_seated) {
             (self.last_join, self.opening) = (None, None);
             return;
@@ -244,6 +250,17 @@ impl Vault {
             self.next_announcement = self.cx.now + self.cx.ticks(ANNOUNCE_TICKS);
             self.cx.broadcast(&Frame::Join(join));
             self.opening.iter().for_each(|opening| opening.announce(&mut self.cx));
+        }
+    }
+
+    fn attend_clients(&mut self) {
+        let serving = self.serves();
+        self.logs.iter_mut().for_each(|log| log.give_up(&mut self.cx, serving));
+        if serving {
+            self.orphans.tick(&self.cx, &mut self.logs);
+            self.errands.tick(&mut self.cx, &mut self.logs);
+        } else {
+            self.errands.dismiss(&mut self.cx);
         }
     }
 
@@ -362,6 +379,6 @@ impl Vault {
     fn halt(&mut self, error: &std::io::Error) {
         self.halted = Some(error.to_string());
         self.cx.notice(Notice::Halted(error.to_string()));
-        self.logs.iter_mut().for_each(|log| log.give_up(&mut self.cx, false));
+        self.attend_clients();
     }
 }

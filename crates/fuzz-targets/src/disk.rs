@@ -85,7 +85,7 @@ impl Target for Ledgers {
     fn seeds(&self) -> Vec<Vec<u8>> {
         let mut fleet = Fleet::default();
         let mut conversation = Conversation::new(KEYS.clone());
-        for who in (0..u8::MAX).map(account).filter(|who| KEYS.place(who).0 == 0).take(4) {
+        for who in (0..u8::MAX).map(account).filter(|who| KEYS.hash(who).home() == 0).take(4) {
             let enroll = Request::Enroll(who.clone(), serde_json::from_str(&BODY).unwrap());
             let begin = Request::Begin(who, serde_json::from_str(&BODY).unwrap());
             for request in [enroll, begin, Request::Finish(serde_json::from_str(&BODY).unwrap())] {

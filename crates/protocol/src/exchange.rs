@@ -12,7 +12,7 @@ use zeroize::Zeroizing;
 
 use crate::password::Stretched;
 use crate::symmetric::{Key, Root};
-use crate::{AccountId, FleetId, TryId, public_bytes, secret_bytes};
+use crate::{AccountId, FleetId, public_bytes, secret_bytes};
 
 public_bytes! {
     /// One side's public share: an encoded ristretto255 point.
@@ -86,7 +86,6 @@ impl Verifier {
 pub struct Binding {
     pub fleet: FleetId,
     pub account: AccountId,
-    pub try_id: TryId,
 }
 
 /// The box's side, after it has sent its share.
@@ -94,37 +93,45 @@ pub struct BoxExchange {
     binding: Binding,
     verifier: Verifier,
     y: Zeroizing<Scalar>,
+    client: (Share, RistrettoPoint),
     share: Share,
 }
 
 impl BoxExchange {
-    /// The share is uniformly random whatever the password, so sending it costs no guess.
-    pub fn begin(binding: Binding, verifier: &Verifier, entropy: &[u8; 64]) -> (Self, Share) {
+    /// The box's share is uniformly random whatever the password, so sending it costs no guess. Only the
+    /// client's share, which is public, can make this fail.
+    pub fn begin(
+        binding: Binding,
+        verifier: &Verifier,
+        client: Share,
+        entropy: &[u8; 64],
+    ) -> Result<(Self, Share), BadPoint> {
+        let client = (client, client.point()?);
         let y = Zeroizing::new(Scalar::from_bytes_mod_order_wide(entropy));
         let share = N.share(&y, &verifier.w0());
-        (Self { binding, verifier: verifier.clone(), y, share }, share)
+        Ok((Self { binding, verifier: verifier.clone(), y, client, share }, share))
     }
 
-    /// Gives the proof that the right password would make. Only the public share can make this fail.
+    /// Gives the proof that the right password would make. It cannot fail.
     ///
     /// It consumes the exchange, so one share of the box's meets one proof.
-    pub fn finish(self, client: &Share) -> Result<(Proof, BoxReply), BadPoint> {
+    pub fn finish(self) -> (Proof, BoxReply) {
         let w0 = self.verifier.w0();
         // A client that sends w0′·M makes this the identity exactly when its guess is right. Refusing the
         // identity, as other implementations do, would be a verdict that nobody counted.
-        let unmasked = Zeroizing::new(client.point()? - &M.table * &*w0);
+        let unmasked = Zeroizing::new(self.client.1 - &M.table * &*w0);
         // Enrollment validated L. Should it fail to decode all the same, nobody knows the logarithm of N.
         let l = Zeroizing::new(self.verifier.l().unwrap_or_else(|| N.table.basepoint()));
         let transcript = Transcript {
             binding: &self.binding,
-            client_share: client,
+            client_share: &self.client.0,
             box_share: &self.share,
             z: Zeroizing::new(*unmasked * *self.y),
             v: Zeroizing::new(*l * *self.y),
             w0: &w0,
         };
         let (expected, agreed) = transcript.conclude();
-        Ok((expected, BoxReply(agreed)))
+        (expected, BoxReply(agreed))
     }
 }
 
@@ -137,34 +144,50 @@ impl BoxReply {
     }
 }
 
+/// One typed password. Every retry sends its one share, and that is how the fleet knows them for one guess:
+/// nobody can finish an exchange from the same share with two passwords.
+pub struct Try {
+    password: Stretched,
+    x: Zeroizing<Scalar>,
+    share: Share,
+}
+
+impl Try {
+    pub fn new(password: Stretched, entropy: &[u8; 64]) -> Self {
+        let x = Zeroizing::new(Scalar::from_bytes_mod_order_wide(entropy));
+        Self { share: M.share(&x, &password.w0), password, x }
+    }
+
+    pub fn share(&self) -> Share {
+        self.share
+    }
+
+    pub fn password(&self) -> &Stretched {
+        &self.password
+    }
+
+    /// Answers a box's share with the client's proof.
+    ///
+    /// Whoever chose `box_share` can test passwords against the proof, so send it only to a box of the fleet.
+    pub fn prove(&self, binding: &Binding, box_share: &Share) -> Result<(ClientExchange, Proof), BadPoint> {
+        let unmasked = Zeroizing::new(box_share.point()? - &N.table * &self.password.w0);
+        let transcript = Transcript {
+            binding,
+            client_share: &self.share,
+            box_share,
+            z: Zeroizing::new(*unmasked * *self.x),
+            v: Zeroizing::new(*unmasked * self.password.w1),
+            w0: &self.password.w0,
+        };
+        let (proof, agreed) = transcript.conclude();
+        Ok((ClientExchange(agreed), proof))
+    }
+}
+
 /// The client's side, after it has made its proof.
 pub struct ClientExchange(Agreed);
 
 impl ClientExchange {
-    /// Answers the box's share with the client's share and proof.
-    ///
-    /// Whoever chose `box_share` can test passwords against the proof, so send it only to a box of the fleet.
-    pub fn prove(
-        binding: &Binding,
-        password: &Stretched,
-        box_share: &Share,
-        entropy: &[u8; 64],
-    ) -> Result<(Self, Share, Proof), BadPoint> {
-        let x = Zeroizing::new(Scalar::from_bytes_mod_order_wide(entropy));
-        let unmasked = Zeroizing::new(box_share.point()? - &N.table * &password.w0);
-        let share = M.share(&x, &password.w0);
-        let transcript = Transcript {
-            binding,
-            client_share: &share,
-            box_share,
-            z: Zeroizing::new(*unmasked * *x),
-            v: Zeroizing::new(*unmasked * password.w1),
-            w0: &password.w0,
-        };
-        let (proof, agreed) = transcript.conclude();
-        Ok((Self(agreed), share, proof))
-    }
-
     /// Checks the box's proof, then opens its parcel.
     pub fn open(self, box_proof: &Proof, parcel: &Parcel) -> Result<WrappedKey, BadReply> {
         if !bool::from(self.0.box_proof.0.ct_eq(&box_proof.0)) {
@@ -222,10 +245,9 @@ impl Transcript<'_> {
     }
 
     fn hash(&self) -> digest::Digest {
-        let context = [b"hushvault v1 exchange".as_slice(), &self.binding.try_id.0].concat();
         let (z, v) = (Zeroizing::new(self.z.compress()), Zeroizing::new(self.v.compress()));
         let fields: [&[u8]; 10] = [
-            &context,
+            b"hushvault v1 exchange",
             self.binding.account.as_str().as_bytes(),
             &self.binding.fleet.0,
             &M.encoding,

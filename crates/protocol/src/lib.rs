@@ -21,11 +21,6 @@ public_bytes! {
 }
 
 public_bytes! {
-    /// Names one typed password. It is random, chosen by the client and kept across automatic retries.
-    TryId, 8
-}
-
-public_bytes! {
     /// Names one enrollment, so that a retry is recognised without comparing verifiers.
     EnrollmentId, 16
 }

@@ -2,8 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::EnrollmentId;
 use crate::exchange::{Parcel, Proof, Share, Verifier, WrappedKey};
-use crate::{EnrollmentId, TryId};
 
 /// The name in every box's certificate. The pinned root, not the name, identifies the fleet.
 pub const SERVER_NAME: &str = "box.hushvault.internal";
@@ -22,13 +22,13 @@ pub struct Enroll {
 /// `POST /v1/begin`, with a token. (`POST /v1/status` has a token and no body.)
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Begin {
-    pub try_id: TryId,
+    /// The same in every automatic retry of one typed password, so that the fleet counts them as one.
+    pub share: Share,
 }
 
 /// `POST /v1/finish`, the next request on the connection that began. It needs no token.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Finish {
-    pub share: Share,
     pub proof: Proof,
 }
 

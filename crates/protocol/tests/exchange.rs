@@ -5,7 +5,7 @@ use curve25519_dalek::{RistrettoPoint, Scalar};
 use hushvault_protocol::exchange::*;
 use hushvault_protocol::fleet::Stretching;
 use hushvault_protocol::password::{BackupKey, BadStretching, Password, Stretched};
-use hushvault_protocol::{AccountId, FleetId, TryId};
+use hushvault_protocol::{AccountId, FleetId};
 use pakery_spake2plus::{Spake2PlusCiphersuite, Spake2PlusError};
 
 struct Suite;
@@ -22,7 +22,7 @@ impl Spake2PlusCiphersuite for Suite {
 }
 
 fn binding() -> Binding {
-    Binding { fleet: FleetId([1; 32]), account: AccountId::new("ana").unwrap(), try_id: TryId([2; 8]) }
+    Binding { fleet: FleetId([1; 32]), account: AccountId::new("ana").unwrap() }
 }
 
 fn stretch(text: &str) -> Stretched {
@@ -33,15 +33,18 @@ fn w0(password: &Stretched) -> Scalar {
     Scalar::from_bytes_mod_order(*password.verifier().expose().first_chunk().unwrap())
 }
 
-fn begin(password: &Stretched) -> (BoxExchange, Share) {
-    BoxExchange::begin(binding(), &password.verifier(), &rand::random())
+fn typed(password: &Stretched) -> Try {
+    Try::new(password.clone(), &rand::random())
 }
 
-/// Whether a client that believes `believed` and types `typed` makes the proof that the box expects.
-fn proofs_match(believed: &Binding, enrolled: &Stretched, typed: &Stretched) -> bool {
-    let (at_box, box_share) = begin(enrolled);
-    let (_, share, proof) = ClientExchange::prove(believed, typed, &box_share, &rand::random()).unwrap();
-    at_box.finish(&share).unwrap().0.expose() == proof.expose()
+fn begin(password: &Stretched, client: Share) -> Result<(BoxExchange, Share), BadPoint> {
+    BoxExchange::begin(binding(), &password.verifier(), client, &rand::random())
+}
+
+/// Whether a client that believes `believed`, sends `share` and proves as `typed` makes the expected proof.
+fn proofs_match(believed: &Binding, enrolled: &Stretched, share: Share, typed: &Try) -> bool {
+    let (at_box, box_share) = begin(enrolled, share).unwrap();
+    at_box.finish().0.expose() == typed.prove(believed, &box_share).unwrap().1.expose()
 }
 
 /// The other implementation's box: its share, its proof, and the state that checks the client's proof.
@@ -50,13 +53,13 @@ fn their_box(
     client: &Share,
     entropy: &[u8; 64],
 ) -> Result<(Vec<u8>, Vec<u8>, pakery_spake2plus::VerifierState), Spake2PlusError> {
-    let Binding { fleet, account, try_id } = binding();
+    let Binding { fleet, account } = binding();
     pakery_spake2plus::Verifier::<Suite>::start_with_scalar(
         &client.0,
         &w0(password),
         &password.verifier().expose()[32..],
         &Scalar::from_bytes_mod_order_wide(entropy),
-        &[b"hushvault v1 exchange".as_slice(), &try_id.0].concat(),
+        b"hushvault v1 exchange",
         account.as_str().as_bytes(),
         &fleet.0,
     )
@@ -66,10 +69,12 @@ fn their_box(
 fn both_sides_agree_with_pakery_spake2plus() {
     for round in 0..100 {
         let (password, entropy) = (stretch(&format!("pw-{round}")), rand::random());
-        let (at_box, box_share) = BoxExchange::begin(binding(), &password.verifier(), &entropy);
-        let (_, share, proof) =
-            ClientExchange::prove(&binding(), &password, &box_share, &rand::random()).unwrap();
-        let (expected, reply) = at_box.finish(&share).unwrap();
+        let typed = typed(&password);
+        let share = typed.share();
+        let (at_box, box_share) =
+            BoxExchange::begin(binding(), &password.verifier(), share, &entropy).unwrap();
+        let (_, proof) = typed.prove(&binding(), &box_share).unwrap();
+        let (expected, reply) = at_box.finish();
 
         let (their_share, their_proof, theirs) = their_box(&password, &share, &entropy).unwrap();
         assert_eq!(their_share, box_share.0);
@@ -80,13 +85,22 @@ fn both_sides_agree_with_pakery_spake2plus() {
 }
 
 #[test]
-fn only_the_right_password_for_the_same_fleet_account_and_try_makes_the_expected_proof() {
-    let right = stretch("plum-tree-41");
-    assert!(proofs_match(&binding(), &right, &right));
-    assert!(!proofs_match(&binding(), &right, &stretch("plum-tree-14")));
-    assert!(!proofs_match(&Binding { fleet: FleetId([9; 32]), ..binding() }, &right, &right));
-    assert!(!proofs_match(&Binding { account: AccountId::new("bo").unwrap(), ..binding() }, &right, &right));
-    assert!(!proofs_match(&Binding { try_id: TryId([9; 8]), ..binding() }, &right, &right));
+fn only_the_right_password_for_the_same_fleet_and_account_makes_the_expected_proof() {
+    let enrolled = stretch("plum-tree-41");
+    let (right, wrong) = (typed(&enrolled), typed(&stretch("plum-tree-14")));
+    let matches = |believed, typed: &Try| proofs_match(&believed, &enrolled, typed.share(), typed);
+    assert!(matches(binding(), &right));
+    assert!(!matches(binding(), &wrong));
+    assert!(!matches(Binding { fleet: FleetId([9; 32]), ..binding() }, &right));
+    assert!(!matches(Binding { account: AccountId::new("bo").unwrap(), ..binding() }, &right));
+}
+
+#[test]
+fn a_share_serves_any_number_of_retries_but_only_its_own_password() {
+    let (enrolled, entropy) = (stretch("plum-tree-41"), rand::random());
+    let (right, wrong) = (Try::new(enrolled.clone(), &entropy), Try::new(stretch("plum-tree-14"), &entropy));
+    assert!((0..3).all(|_| proofs_match(&binding(), &enrolled, right.share(), &right)));
+    assert!(!proofs_match(&binding(), &enrolled, wrong.share(), &right));
 }
 
 #[test]
@@ -97,7 +111,7 @@ fn a_share_that_cancels_the_mask_gets_no_free_verdict() {
         let probe = Share((m * w0(&stretch(guess))).compress().0);
         // The probe is real: a box that refuses the identity gives the password away.
         assert_eq!(their_box(&enrolled, &probe, &rand::random()).is_err(), guess == "8351");
-        assert!(begin(&enrolled).0.finish(&probe).is_ok());
+        begin(&enrolled, probe).unwrap().0.finish();
     }
 }
 
@@ -108,7 +122,7 @@ fn whether_a_share_is_refused_depends_on_the_share_alone() {
     for share in [[0; 32], [0xff; 32]].into_iter().chain(random).map(Share) {
         let is_sound = CompressedRistretto(share.0).decompress().is_some() && share.0 != [0; 32];
         for password in &passwords {
-            assert_eq!(begin(password).0.finish(&share).is_ok(), is_sound);
+            assert_eq!(begin(password, share).is_ok(), is_sound);
         }
     }
 }
@@ -127,18 +141,19 @@ fn m_and_n_come_from_hashing() {
 #[test]
 fn a_replayed_finish_does_not_match_another_share_of_the_box() {
     let password = stretch("plum-tree-41");
-    let (_, share, proof) =
-        ClientExchange::prove(&binding(), &password, &begin(&password).1, &rand::random()).unwrap();
-    assert_ne!(begin(&password).0.finish(&share).unwrap().0.expose(), proof.expose());
+    let typed = typed(&password);
+    let (_, proof) = typed.prove(&binding(), &begin(&password, typed.share()).unwrap().1).unwrap();
+    assert_ne!(begin(&password, typed.share()).unwrap().0.finish().0.expose(), proof.expose());
 }
 
 #[test]
 fn the_client_takes_no_key_without_the_boxs_proof_and_an_intact_parcel() {
     let password = stretch("plum-tree-41");
     for (spoil_proof, spoil_parcel) in [(0, 0), (1, 0), (0, 1)] {
-        let (at_box, box_share) = begin(&password);
-        let (client, share, _) = ClientExchange::prove(&binding(), &password, &box_share, &[3; 64]).unwrap();
-        let (proof, parcel) = at_box.finish(&share).unwrap().1.release(&WrappedKey::new([4; 48]));
+        let typed = typed(&password);
+        let (at_box, box_share) = begin(&password, typed.share()).unwrap();
+        let (client, _) = typed.prove(&binding(), &box_share).unwrap();
+        let (proof, parcel) = at_box.finish().1.release(&WrappedKey::new([4; 48]));
         let proof = Proof::new(proof.expose().map(|byte| byte ^ spoil_proof));
         let parcel = Parcel::new(parcel.expose().map(|byte| byte ^ spoil_parcel));
         assert_eq!(client.open(&proof, &parcel).is_ok(), spoil_proof + spoil_parcel == 0);

@@ -4,7 +4,7 @@
 use std::time::{Duration, UNIX_EPOCH};
 
 use hushvault_protocol::AccountId;
-use hushvault_protocol::exchange::{Binding, BoxExchange, ClientExchange};
+use hushvault_protocol::exchange::{Binding, BoxExchange, Try};
 use hushvault_protocol::fleet::Stretching;
 use hushvault_protocol::password::Password;
 use hushvault_protocol::token::TokenKeys;
@@ -27,17 +27,17 @@ fn entropy(vector: &Value, name: &str) -> [u8; 64] {
 fn every_step_from_password_to_key_matches_the_published_vectors() {
     for vector in &field::<Vec<Value>>(&vectors(), "exchanges") {
         let account = AccountId::new(field::<String>(vector, "account")).unwrap();
-        let binding = Binding { fleet: field(vector, "fleet"), account, try_id: field(vector, "try_id") };
+        let binding = Binding { fleet: field(vector, "fleet"), account };
         let typed = Password::new(&field::<String>(vector, "password"));
         let password = typed.stretch(&binding.fleet, &binding.account, field(vector, "stretching")).unwrap();
         let (verifier, wrapped) = (password.verifier(), password.wrap(&field(vector, "backup_key")));
 
+        let attempt = Try::new(password.clone(), &entropy(vector, "client_entropy"));
+        let share = attempt.share();
         let (at_box, box_share) =
-            BoxExchange::begin(binding.clone(), &verifier, &entropy(vector, "box_entropy"));
-        let (at_client, share, proof) =
-            ClientExchange::prove(&binding, &password, &box_share, &entropy(vector, "client_entropy"))
-                .unwrap();
-        let (expected, reply) = at_box.finish(&share).unwrap();
+            BoxExchange::begin(binding.clone(), &verifier, share, &entropy(vector, "box_entropy")).unwrap();
+        let (at_client, proof) = attempt.prove(&binding, &box_share).unwrap();
+        let (expected, reply) = at_box.finish();
         let (box_proof, parcel) = reply.release(&wrapped);
         let key = password.unwrap(&at_client.open(&box_proof, &parcel).unwrap()).unwrap();
 

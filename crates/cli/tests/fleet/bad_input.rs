@@ -15,6 +15,8 @@ use tokio::time::timeout;
 use crate::rig::*;
 
 const PROOF_BYTES: usize = size_of::<hushvault_protocol::exchange::Proof>();
+/// The base point of ristretto255.
+const POINT: &str = "e2f2ae0a6abc4e71a884a961c500515f58e30b6aa582dd8db6a65945e08d2d76";
 const HOUR: Duration = Duration::from_secs(3600);
 
 async fn rig_with_one_person() -> Rig {
@@ -51,18 +53,15 @@ fn assert_result(answer: &Value, result: &str, reason: &str) {
     assert!(answer["reason"].as_str().unwrap().contains(reason), "{answer}");
 }
 
-/// A connection that has begun a try, and the box's share, which is a valid point.
-async fn begun(rig: &Rig) -> (Connection, Value) {
-    let mut connection = connect(rig).await;
-    let begin = post("begin", &rig.token(0), json!({"try_id": "00".repeat(8)}));
-    let mut answer = Value::Null;
-    eventually("the box gives a share", async || {
+async fn begin(rig: &Rig, share: &str) -> (Connection, Value) {
+    let (mut connection, mut answer) = (connect(rig).await, Value::Null);
+    let begin = post("begin", &rig.token(0), json!({"share": share}));
+    eventually("the box takes the share up", async || {
         answer = send(&mut connection, &begin).await;
         answer["result"] != "refused"
     })
     .await;
-    assert_eq!(answer["result"], "share");
-    (connection, answer["share"].take())
+    (connection, answer)
 }
 
 #[tokio::test]
@@ -73,7 +72,7 @@ async fn malformed_and_oversized_requests_are_invalid() {
         ("\0\x01 nonsense\r\n\r\n".into(), "not an HTTP"),
         (post("export", &token, ""), "the calls are"),
         (post("begin", &token, "{"), "JSON"),
-        (post("begin", &token, json!({"try_id": "too short"})), "hex digits"),
+        (post("begin", &token, json!({"share": "too short"})), "hex digits"),
         (post("begin", &token, "[".repeat(3000)), "JSON"),
         (post("enroll", &token, " ".repeat(100_000)), "larger than"),
         (post("status", &"a".repeat(10_000), ""), "larger than"),
@@ -88,14 +87,12 @@ async fn malformed_and_oversized_requests_are_invalid() {
 #[tokio::test]
 async fn a_bad_point_or_a_finish_without_a_begin_is_invalid() {
     let rig = rig_with_one_person().await;
-    let finish =
-        |share: Value| post("finish", "", json!({"share": share, "proof": "11".repeat(PROOF_BYTES)}));
     for not_a_share in ["ff".repeat(32), "00".repeat(32)] {
-        let answer = send(&mut begun(&rig).await.0, &finish(not_a_share.into())).await;
-        assert_result(&answer, "invalid", "share");
+        assert_result(&begin(&rig, &not_a_share).await.1, "invalid", "share");
     }
-    let (_, point) = begun(&rig).await;
-    assert_result(&send(&mut connect(&rig).await, &finish(point)).await, "invalid", "begin");
+    assert_eq!(begin(&rig, POINT).await.1["result"], "share");
+    let finish = post("finish", "", json!({"proof": "11".repeat(PROOF_BYTES)}));
+    assert_result(&send(&mut connect(&rig).await, &finish).await, "invalid", "begin");
     assert_unharmed(&rig);
 }
 
@@ -115,8 +112,7 @@ async fn forged_expired_and_other_fleets_tokens_are_denied() {
     ];
     let mut connection = connect(&rig).await;
     for (token, reason) in tokens {
-        for request in [post("begin", &token, json!({"try_id": "00".repeat(8)})), post("status", &token, "")]
-        {
+        for request in [post("begin", &token, json!({"share": POINT})), post("status", &token, "")] {
             assert_result(&send(&mut connection, &request).await, "denied", reason);
         }
     }
@@ -142,7 +138,8 @@ async fn slow_and_silent_connections_are_closed_and_hold_nobody_up() {
     }
     let mut slow = connect(&rig).await;
     slow.send_bytes(b"POST /v1/begin HTTP/1.1\r\n").await.unwrap();
-    let (mut abandoned, _) = begun(&rig).await;
+    let (mut abandoned, answer) = begin(&rig, POINT).await;
+    assert_eq!(answer["result"], "share");
     assert_unharmed(&rig);
 
     assert_result(&send(&mut slow, "").await, "invalid", "too slowly");

@@ -158,9 +158,10 @@ async fn respond(act: &Act, path: &str, body: &str, exchange: &mut Option<BoxExc
     match (act, path) {
         (Act::Say(response), _) => return Some(response.clone()),
         (_, "/v1/begin") => {
-            let Begin { try_id } = serde_json::from_str(body).unwrap();
-            let binding = Binding { fleet: FLEET, account: account(), try_id };
-            let (begun, share) = BoxExchange::begin(binding, &password.verifier(), &rand::random());
+            let Begin { share } = serde_json::from_str(body).unwrap();
+            let binding = Binding { fleet: FLEET, account: account() };
+            let (begun, share) =
+                BoxExchange::begin(binding, &password.verifier(), share, &rand::random()).unwrap();
             *exchange = Some(begun);
             return Some(Response::Share { share });
         }
@@ -180,7 +181,7 @@ async fn respond(act: &Act, path: &str, body: &str, exchange: &mut Option<BoxExc
 }
 
 fn judge(act: &Act, exchange: BoxExchange, finish: &Finish, password: &Stretched) -> Response {
-    let (expected, reply) = exchange.finish(&finish.share).unwrap();
+    let (expected, reply) = exchange.finish();
     if expected.expose() != finish.proof.expose() {
         return Response::Wrong { guesses_left: 9 };
     }

@@ -1,9 +1,9 @@
 //! The ledger's tables, laid out for 600 million accounts: a 14-byte row each, and an index of 4-byte slots.
 
 use hashbrown::HashTable;
-use hushvault_protocol::TryId;
 
-use crate::keys::AccountHash;
+use super::rule::WrongTry;
+use crate::keys::{AccountHash, TryId};
 use crate::record::{NO_VERSION, Slot, Version};
 
 #[derive(Clone, Copy)]
@@ -14,7 +14,8 @@ pub(super) struct Row {
 
 struct WrongTries {
     account: AccountHash,
-    ids: Box<[TryId]>,
+    tries: Box<[WrongTry]>,
+    last_tally: u64,
 }
 
 #[derive(Default)]
@@ -25,6 +26,8 @@ pub(super) struct Accounts {
     index: Shards<Slot>,
     /// Only accounts that have guessed wrong are here.
     wrong: Shards<WrongTries>,
+    /// Accounts of any log for which this one, as a lane, has found a try wrong.
+    held: Shards<(AccountHash, TryId)>,
 }
 
 impl Accounts {
@@ -61,20 +64,37 @@ impl Accounts {
         Some(slot)
     }
 
-    /// In the order in which they were counted.
-    pub fn wrong_tries(&self, account: AccountHash) -> &[TryId] {
-        let tries = self.wrong.of(account).find(spread(account), |tries| tries.account == account);
-        tries.map_or(&[], |tries| &tries.ids)
+    fn wrong(&self, account: AccountHash) -> Option<&WrongTries> {
+        self.wrong.of(account).find(spread(account), |wrong| wrong.account == account)
+    }
+
+    /// In the order in which they were tallied.
+    pub fn wrong_tries(&self, account: AccountHash) -> &[WrongTry] {
+        self.wrong(account).map_or(&[], |wrong| &wrong.tries)
+    }
+
+    pub fn last_tally(&self, account: AccountHash) -> u64 {
+        self.wrong(account).map_or(0, |wrong| wrong.last_tally)
     }
 
     /// Returns the new count.
-    pub fn add_wrong_try(&mut self, account: AccountHash, try_id: TryId) -> usize {
+    pub fn add_wrong_try(&mut self, account: AccountHash, new: WrongTry, index: u64) -> usize {
+        let tries: Box<[_]> = [self.wrong_tries(account), &[new]].concat().into();
         let shard = self.wrong.of_mut(account);
         let entry =
-            shard.entry(spread(account), |tries| tries.account == account, |tries| spread(tries.account));
-        let tries = entry.or_insert_with(|| WrongTries { account, ids: Box::default() }).into_mut();
-        tries.ids = [&tries.ids, &[try_id][..]].concat().into();
-        tries.ids.len()
+            shard.entry(spread(account), |wrong| wrong.account == account, |wrong| spread(wrong.account));
+        entry.insert(WrongTries { account, tries, last_tally: index }).get().tries.len()
+    }
+
+    pub fn held(&self, account: AccountHash) -> Option<TryId> {
+        self.held.of(account).find(spread(account), |held| held.0 == account).map(|held| held.1)
+    }
+
+    pub fn hold(&mut self, account: AccountHash, try_id: TryId) {
+        let shard = self.held.of_mut(account);
+        shard
+            .entry(spread(account), |held| held.0 == account, |held| spread(held.0))
+            .insert((account, try_id));
     }
 }
 

@@ -31,11 +31,12 @@ pub(crate) struct Tip {
     pub head: Head,
     pub(super) tail: Vec<Fact>,
     pub through: u64,
+    pub(super) horizon: [u64; LOGS],
 }
 
 impl Tip {
     pub fn genesis() -> Self {
-        Self { head: Head::default(), tail: Vec::new(), through: Position::GENESIS.index }
+        Self { head: Head::default(), tail: Vec::new(), through: Position::GENESIS.index, horizon: [0; LOGS] }
     }
 }
 
@@ -49,6 +50,7 @@ pub(crate) struct Piece {
 #[derive(Serialize, Deserialize)]
 struct Block {
     through: u64,
+    horizon: [u64; LOGS],
     facts: Vec<Fact>,
 }
 
@@ -86,7 +88,14 @@ impl Ledger {
     /// Reads what is valid of a log's ledger file. Damage is no error: the rest comes from peers.
     pub fn load(disk: &impl Disk, keys: &Keys, log: usize) -> Self {
         let (accounts, totals) = (Accounts::default(), Totals::default());
-        let mut ledger = Self { log: log as u8, accounts, tip: Tip::genesis(), totals, found_damage: false };
+        let mut ledger = Self {
+            log: log as u8,
+            accounts,
+            tip: Tip::genesis(),
+            totals,
+            newly_held: Default::default(),
+            found_damage: false,
+        };
         loop {
             let chunk = disk.read(LEDGER_FILES[log], ledger.tip.head.offset, CHUNK);
             if ledger.absorb_blocks(keys, chunk.as_deref().unwrap_or_default(), |_| ()) == 0 {
@@ -101,14 +110,17 @@ impl Ledger {
         self.tip.head.offset == 0
     }
 
-    /// Ends the log entry at `index`, and closes a block if enough facts have gathered.
-    pub(crate) fn end_entry(&mut self, keys: &Keys, index: u64, block_facts: u32) -> Option<Piece> {
+    pub(crate) fn begin_entry(&mut self, index: u64) {
         self.tip.through = index;
+    }
+
+    /// Closes a block if enough facts have gathered.
+    pub(crate) fn end_entry(&mut self, keys: &Keys, block_facts: u32) -> Option<Piece> {
         if self.tip.tail.len() < block_facts as usize {
             return None;
         }
-        let head = &mut self.tip.head;
-        let mut sealed = encode(&Block { through: index, facts: std::mem::take(&mut self.tip.tail) });
+        let Tip { head, tail, through, horizon } = &mut self.tip;
+        let mut sealed = encode(&Block { through: *through, horizon: *horizon, facts: std::mem::take(tail) });
         sealed.extend([0; TAG]);
         keys.blocks.seal(head.nonce(self.log), &head.tag, &mut sealed);
         let piece =
@@ -126,7 +138,8 @@ impl Ledger {
     ) -> usize {
         let mut rest = bytes;
         while let Some(block) = self.tip.head.next(keys, self.log, &mut rest) {
-            self.absorb(&block.facts, block.through, &mut changed);
+            (self.tip.through, self.tip.horizon) = (block.through, block.horizon);
+            self.absorb(&block.facts, &mut changed);
             self.tip.tail.clear();
         }
         bytes.len() - rest.len()
@@ -135,15 +148,15 @@ impl Ledger {
     /// Learns the last facts of a snapshot, once this ledger has exactly its blocks.
     pub(crate) fn absorb_tip(&mut self, tip: &Tip, changed: impl FnMut(SlotChange)) {
         if tip.head == self.tip.head && tip.through > self.tip.through {
-            self.absorb(&tip.tail, tip.through, changed);
+            (self.tip.through, self.tip.horizon) = (tip.through, tip.horizon);
+            self.absorb(&tip.tail, changed);
         }
     }
 
     /// `facts` start at the last block's end, so this ledger's own tail is a prefix of them.
-    fn absorb(&mut self, facts: &[Fact], through: u64, changed: impl FnMut(SlotChange)) {
+    fn absorb(&mut self, facts: &[Fact], changed: impl FnMut(SlotChange)) {
         let known = self.tip.tail.len();
         facts.iter().skip(known).filter_map(|fact| self.learn(*fact)).for_each(changed);
-        self.tip.through = through;
     }
 
     pub(crate) fn digest(&self) -> u64 {

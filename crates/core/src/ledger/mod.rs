@@ -1,26 +1,31 @@
 //! The ledger: who exists, who has guessed wrong and who is locked. It alone decides.
 //!
-//! Only two things ever change it, an enrollment and a wrong try. Each is a [`Fact`], and the ledger is
-//! nothing but its facts in order. So its snapshot is the list of them, which only grows: see [`blocks`].
+//! [`rule`] is how commands change it. Each change is a [`Fact`], and the ledger is nothing but its facts
+//! in order. So its snapshot is the list of them, which only grows: see [`blocks`].
 
 mod accounts;
 pub(crate) mod blocks;
+pub(crate) mod rule;
 
-use hushvault_protocol::{GUESSES, TryId};
+use std::collections::VecDeque;
+
+use hushvault_protocol::GUESSES;
 use serde::{Deserialize, Serialize};
 
 use self::accounts::Accounts;
 use self::blocks::{Head, Tip};
-use crate::command::{Attempt, Enrollment};
-use crate::desk::Outcome;
-use crate::keys::{AccountHash, Keys};
-use crate::log::Committed;
-use crate::record::{Locator, NO_VERSION, Sealed, Slot};
+use self::rule::WrongTry;
+use crate::LOGS;
+use crate::keys::{AccountHash, TryId};
+use crate::record::{Locator, Sealed, Slot};
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) enum Fact {
     Enrolled(AccountHash),
-    Wrong(AccountHash, TryId),
+    /// In any log, as a lane.
+    Held(AccountHash, TryId),
+    /// In the account's home log.
+    Wrong(AccountHash, WrongTry),
 }
 
 /// What a fact means for the record file.
@@ -32,12 +37,16 @@ pub(crate) enum SlotChange {
 /// Bytes for the record file.
 pub(crate) type Put = (Slot, Sealed);
 
+const MAX_NEWLY_HELD: usize = 1 << 15;
+
 /// One log's accounts.
 pub struct Ledger {
     log: u8,
     accounts: Accounts,
     tip: Tip,
     pub(crate) totals: Totals,
+    /// The latest tries that this lane has held, until someone takes them.
+    pub(crate) newly_held: VecDeque<(AccountHash, TryId)>,
     /// Loading stopped before the end of the file.
     pub(crate) found_damage: bool,
 }
@@ -50,68 +59,6 @@ pub(crate) struct Totals {
 }
 
 impl Ledger {
-    /// Count, then compare. Only the log can make a `Committed`, so a comparison before the commit does
-    /// not compile. The committed attempt is the count: every box that applies it reaches the same verdict
-    /// from this ledger alone, and no crash can come between the two.
-    pub(crate) fn judge(&mut self, attempt: Committed<Attempt>, puts: &mut Vec<Put>) -> Outcome {
-        let locator = match self.admit(attempt.account, attempt.try_id) {
-            Ok(locator) => locator,
-            Err(settled) => return settled,
-        };
-        if locator.version != attempt.version {
-            return Outcome::AGAIN;
-        }
-        let guesses_left = self.guesses_left(attempt.account);
-        if let Some(matched) = attempt.compare() {
-            return Outcome::Right { matched, guesses_left };
-        }
-        if let Some(SlotChange::Freed(slot)) = self.learn(Fact::Wrong(attempt.account, attempt.try_id)) {
-            puts.push((slot, Sealed::ERASED));
-        }
-        Outcome::Wrong { guesses_left: guesses_left - 1 }
-    }
-
-    /// The record that a try may be compared with, or the answer that it gets with no comparison.
-    pub(crate) fn admit(&self, account: AccountHash, try_id: TryId) -> Result<Locator, Outcome> {
-        // A counted try gets its first answer again. Comparing anew would give its id a second guess.
-        match self.accounts.wrong_tries(account).iter().position(|wrong| *wrong == try_id) {
-            Some(earlier) => Err(Outcome::Wrong { guesses_left: GUESSES - earlier as u8 - 1 }),
-            None => self.locate(account),
-        }
-    }
-
-    pub(crate) fn enroll(&mut self, new: Committed<Enrollment>, keys: &Keys, puts: &mut Vec<Put>) -> Outcome {
-        match self.locate(new.account) {
-            Ok(first) => return Outcome::Taken(first),
-            Err(Outcome::NoAccount) => {}
-            Err(locked) => return locked,
-        }
-        let Some(record) = new.record.open(keys, new.account, NO_VERSION) else { return Outcome::Unknown };
-        if let Some(SlotChange::Filled(at)) = self.learn(Fact::Enrolled(new.account)) {
-            puts.push((at.slot, record.seal(keys, at.account, at.version)));
-        }
-        Outcome::Enrolled
-    }
-
-    pub(crate) fn standing(&self, account: AccountHash) -> Outcome {
-        match self.locate(account) {
-            Ok(_) => Outcome::Active { guesses_left: self.guesses_left(account) },
-            Err(absent) => absent,
-        }
-    }
-
-    fn locate(&self, account: AccountHash) -> Result<Locator, Outcome> {
-        match self.accounts.slot_of(account).and_then(|slot| self.locator(slot)) {
-            Some(locator) => Ok(locator),
-            None if self.guesses_left(account) == 0 => Err(Outcome::Locked),
-            None => Err(Outcome::NoAccount),
-        }
-    }
-
-    fn guesses_left(&self, account: AccountHash) -> u8 {
-        GUESSES.saturating_sub(self.accounts.wrong_tries(account).len() as u8)
-    }
-
     fn learn(&mut self, fact: Fact) -> Option<SlotChange> {
         self.tip.tail.push(fact);
         match fact {
@@ -120,10 +67,18 @@ impl Ledger {
                 let slot = self.accounts.insert(account);
                 self.locator(slot).map(SlotChange::Filled)
             }
-            Fact::Wrong(account, try_id) => {
+            Fact::Held(account, try_id) => {
+                self.accounts.hold(account, try_id);
+                if self.newly_held.len() == MAX_NEWLY_HELD {
+                    self.newly_held.pop_front();
+                }
+                self.newly_held.push_back((account, try_id));
+                None
+            }
+            Fact::Wrong(account, wrong) => {
                 self.totals.wrong_guesses += 1;
                 // The ten try ids outlive the record, as its tombstone.
-                let locked = self.accounts.add_wrong_try(account, try_id) >= GUESSES.into();
+                let locked = self.accounts.add_wrong_try(account, wrong, self.tip.through) >= GUESSES.into();
                 self.totals.lockouts += u64::from(locked);
                 locked.then(|| self.accounts.remove(account).map(SlotChange::Freed))?
             }
@@ -148,6 +103,20 @@ impl Ledger {
     /// The log index up to which every command is reflected here.
     pub(crate) fn through(&self) -> u64 {
         self.tip.through
+    }
+
+    /// An index at or after the account's last tally.
+    pub(crate) fn last_tally(&self, account: AccountHash) -> u64 {
+        self.accounts.last_tally(account)
+    }
+
+    /// For each log, the furthest that the sender of any batch in this log had applied it.
+    pub(crate) fn horizon(&self) -> &[u64; LOGS] {
+        &self.tip.horizon
+    }
+
+    pub(crate) fn widen_horizon(&mut self, seen: [u64; LOGS]) {
+        self.tip.horizon = std::array::from_fn(|log| self.tip.horizon[log].max(seen[log]));
     }
 
     pub(crate) fn head(&self) -> Head {

@@ -14,18 +14,22 @@ pub(crate) use self::seats::Joiners;
 use self::window::Window;
 use crate::command::{Batch, Command};
 use crate::context::Context;
-use crate::desk::{Desk, Want};
+use crate::desk::Desk;
 use crate::frame::{Frame, Kind, LogFrame, RaftFrame};
 use crate::hardware::Position;
 use crate::journal::{Change, LogCopy};
 use crate::ledger::blocks::Tip;
 use crate::order::Incarnation;
+use crate::record::Locator;
 use crate::stock::Stock;
 use crate::{Ledger, LogStatus, Notice, Seat, Ticket, shelf};
 
 /// Followers count only a leader that has heard a majority within this time. Raft lets one that has not go on
 /// for two election timeouts, and they would take commands all that while which they ought to refuse.
 const BACKED_TICKS: u32 = 10;
+
+/// A leader that has missed a heartbeat by this much is not waited for.
+const LOST_TICKS: u32 = 8;
 
 /// A command that a majority has synced. Only [`Log::apply`] makes one.
 pub(crate) struct Committed<T>(T);
@@ -54,6 +58,14 @@ impl Footing {
     }
 }
 
+/// How soon a log could commit something for this box, soonest first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Reach {
+    LedInThisSite,
+    LedElsewhere,
+    Lost,
+}
+
 pub(crate) struct Log {
     log: usize,
     succession: Vec<Seat>,
@@ -63,10 +75,10 @@ pub(crate) struct Log {
     /// The last leader that was known to have a majority, and when.
     contact: Option<(Seat, Duration)>,
     was_seated: bool,
-    desk: Desk,
+    pub desk: Desk,
     /// The term whose leader the desk has been sending to.
     desk_term: u64,
-    ledger: Ledger,
+    pub ledger: Ledger,
     stock: Stock,
 }
 
@@ -100,11 +112,17 @@ impl Log {
         self.footing.get_or_insert(Footing::Copy(copy, voters));
     }
 
-    pub fn ask(&mut self, cx: &mut Context, ticket: Ticket, want: Want) {
-        match want {
-            Want::Commit(command) => self.desk.commit(cx, ticket, command),
-            Want::Query(query) => self.desk.query(cx, &self.ledger, ticket, query),
-            Want::Record(locator) => self.stock.fetch_for(cx, &self.ledger, ticket, locator),
+    pub fn fetch_record(&mut self, cx: &mut Context, ticket: Ticket, locator: Locator) {
+        self.stock.fetch_for(cx, &self.ledger, ticket, locator);
+    }
+
+    pub fn reach(&self, cx: &Context) -> Reach {
+        let linked = |leader: &Seat| *leader == cx.me.seat() || cx.linked.contains(leader);
+        let heard = self.last_contact().is_some_and(|at| cx.within(LOST_TICKS, at));
+        match self.node.leader().filter(linked).filter(|_| heard).map(|leader| cx.charter.site_of(leader)) {
+            Some(site) if site == cx.charter.site_of(cx.me.seat()) => Reach::LedInThisSite,
+            Some(_) => Reach::LedElsewhere,
+            None => Reach::Lost,
         }
     }
 
@@ -227,23 +245,26 @@ impl Log {
                 cx.notice(Notice::BadEntry(self.log));
                 break;
             };
-            for Batch { origin, number, commands } in batches {
+            self.ledger.begin_entry(entry.index);
+            for Batch { origin, number, seen, commands } in batches {
                 let (ledger, puts) = (&mut self.ledger, &mut self.stock.puts);
-                let outcomes = commands.into_iter().map(|command| match command {
-                    Command::Attempt(attempt) => ledger.judge(Committed(attempt), puts),
-                    Command::Enroll(enrollment) => ledger.enroll(Committed(*enrollment), &cx.keys, puts),
+                ledger.widen_horizon(seen);
+                let rulings = commands.into_iter().map(|command| match command {
+                    Command::Attempt(attempt) => ledger.judge(Committed(attempt)),
+                    Command::Tally(tally) => ledger.tally(Committed(tally), puts),
+                    Command::Enroll(enrollment) => ledger.enroll(Committed(enrollment), &cx.keys, puts),
                 });
                 if origin == cx.me {
-                    let outcomes = outcomes.collect();
-                    self.desk.committed(cx, &self.ledger, number, outcomes);
+                    self.desk.committed(number, rulings.collect());
                 } else {
-                    outcomes.for_each(drop);
+                    rulings.for_each(drop);
                 }
                 origins.push(origin);
             }
-            let block = self.ledger.end_entry(&cx.keys, entry.index, cx.charter.block_facts);
+            let block = self.ledger.end_entry(&cx.keys, cx.charter.block_facts);
             self.stock.applied(window::weight(entry), block);
         }
+        cx.seen[self.log] = self.ledger.through();
         origins
     }
 
@@ -268,6 +289,10 @@ impl Log {
 
     pub fn whole_copy(&self) -> Option<Change> {
         self.node.whole_copy()
+    }
+
+    pub fn leads(&self) -> bool {
+        self.leader.is_some()
     }
 
     pub fn is_seated(&self) -> bool {

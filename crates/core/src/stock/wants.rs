@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use super::{REPLY_TICKS, Source};
 use crate::context::Context;
-use crate::desk::Outcome;
+use crate::errands::Outcome;
 use crate::frame::{Frame, LogFrame, Records};
 use crate::ledger::{Put, SlotChange};
 use crate::record::{Locator, Sealed, Slot};

@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use anyhow::Result;
 use hushvault_client::{Client, Connecting, Connection, ConnectionError, Connector, Options, Route, Stream};
-use hushvault_protocol::TryId;
 use hushvault_protocol::exchange::Binding;
 use indicatif::{ProgressBar, ProgressStyle};
 use tokio::net::TcpStream;
@@ -52,11 +51,7 @@ impl Driver {
     }
 
     pub fn binding(&self, person: &Person) -> Binding {
-        Binding {
-            fleet: self.client.fleet().fleet,
-            account: person.account.clone(),
-            try_id: TryId(rand::random()),
-        }
+        Binding { fleet: self.client.fleet().fleet, account: person.account.clone() }
     }
 
     /// One try as a phone makes it: a fresh token, a new connection, and the client library's retries.

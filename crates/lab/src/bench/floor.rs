@@ -6,8 +6,7 @@ use std::time::{Duration, Instant, SystemTime};
 use anyhow::{Result, ensure};
 use hushvault_core::charter::Charter;
 use hushvault_core::keys::{Keys, Membership, Seed};
-use hushvault_protocol::TryId;
-use hushvault_protocol::exchange::{Binding, BoxExchange, ClientExchange};
+use hushvault_protocol::exchange::{Binding, BoxExchange, Try};
 use hushvault_protocol::wire::SERVER_NAME;
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
@@ -78,10 +77,12 @@ fn exchange(keys: &Keys) -> Result<Duration> {
     let (mut time, person) = (Duration::ZERO, People::newcomer("floor", 0));
     let password = person.password(Typed::Right);
     let (verifier, wrapped) = (password.verifier(), password.wrap(&person.key()));
-    let binding = Binding { fleet: keys.fleet(), account: person.account, try_id: TryId(rand::random()) };
-    let (in_box, box_share) =
-        timed(&mut time, || BoxExchange::begin(binding.clone(), &verifier, &rand::random()));
-    let (_, share, _) = ClientExchange::prove(&binding, &password, &box_share, &rand::random())?;
-    timed(&mut time, || in_box.finish(&share).map(|(expected, reply)| (expected, reply.release(&wrapped))))?;
+    let binding = Binding { fleet: keys.fleet(), account: person.account };
+    let share = Try::new(password, &rand::random()).share();
+    let (in_box, _) = timed(&mut time, || BoxExchange::begin(binding, &verifier, share, &rand::random()))?;
+    timed(&mut time, || {
+        let (expected, reply) = in_box.finish();
+        (expected, reply.release(&wrapped))
+    });
     Ok(time)
 }

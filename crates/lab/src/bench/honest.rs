@@ -6,6 +6,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use hushvault_protocol::GUESSES;
+use hushvault_protocol::exchange::Try;
 use hushvault_protocol::wire::Response;
 use rand::distr::weighted::WeightedIndex;
 use rand::rngs::SmallRng;
@@ -174,12 +175,13 @@ impl Honest {
         let mut connection = timeout(patience, connecting).await.ok()?.ok().filter(|_| steps >= 2)?;
 
         let (token, binding) = (driver.tokens.token(&person.account), driver.binding(person));
-        let begun = timeout(DEADLINE, by_hand::begin(&mut connection, &token, &binding)).await;
+        let attempt = Try::new(person.password(typed), &rand::random());
+        let begun = timeout(DEADLINE, by_hand::begin(&mut connection, &token, attempt.share())).await;
         let answer = match begun.ok()?.ok()? {
             Response::Share { .. } if steps == 2 => return None,
             Response::Share { share } => {
-                let (password, stay) = (person.password(typed), random.random_range(0.0..VANISH_WITHIN_S));
-                let finishing = by_hand::finish(&mut connection, &binding, &password, &share);
+                let stay = random.random_range(0.0..VANISH_WITHIN_S);
+                let finishing = by_hand::finish(&mut connection, &binding, &attempt, &share);
                 let heard = timeout(Duration::from_secs_f64(stay), finishing).await;
                 heard.ok().and_then(Result::ok).unwrap_or(Got::Unknown.into())
             }

@@ -1,12 +1,15 @@
 //! Attackers. They reuse tokens and connections, never retry, and do as little arithmetic as they can.
 
+use std::cell::Cell;
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
+use curve25519_dalek::RistrettoPoint;
+use curve25519_dalek::constants::RISTRETTO_BASEPOINT_POINT;
 use hushvault_client::{Connection, ConnectionError, Request};
-use hushvault_protocol::exchange::{Binding, Proof, Share};
+use hushvault_protocol::exchange::{Binding, Proof, Share, Try};
 use hushvault_protocol::token::TokenKeys;
 use hushvault_protocol::wire::{Finish, Response, SERVER_NAME};
 use rand::RngExt;
@@ -169,21 +172,22 @@ impl Hostile {
         reach: &mut Reach,
     ) -> Result<(), ConnectionError> {
         let binding = self.driver.binding(person);
+        let own = (strike.kind == AttackKind::Own)
+            .then(|| Try::new(person.password(Typed::Right), &rand::random()));
         let response = if strike.kind == AttackKind::Garbage {
             connection.send_bytes(&garbage(strike.hang_up)).await?;
             connection.receive().await?
         } else {
-            by_hand::begin(connection, &self.token(strike.kind, &binding), &binding).await?
+            let share = own.as_ref().map_or_else(new_point, Try::share);
+            by_hand::begin(connection, &self.token(strike.kind, &binding), share).await?
         };
         *reach = match response {
             Response::Share { .. } if strike.kind == AttackKind::Abandon => Reach::Abandoned,
             Response::Share { share } => {
                 *reach = Reach::Answered(Got::Unknown.into());
-                Reach::Answered(match strike.kind {
-                    AttackKind::Own => {
-                        by_hand::finish(connection, &binding, &person.password(Typed::Right), &share).await?
-                    }
-                    _ => guess(connection, share).await?,
+                Reach::Answered(match &own {
+                    Some(typed) => by_hand::finish(connection, &binding, typed, &share).await?,
+                    None => guess(connection).await?,
                 })
             }
             // No proof was sent, so nothing can have been counted.
@@ -216,9 +220,16 @@ impl Hostile {
     }
 }
 
-/// Any valid point with a random proof is a wrong password to the box, and its own share is such a point.
-async fn guess(connection: &mut Connection, share: Share) -> Result<Answer, ConnectionError> {
-    let body = &Finish { share, proof: Proof::new(rand::random()) };
+/// A share that no try has had, for the price of one addition.
+fn new_point() -> Share {
+    thread_local!(static LAST: Cell<RistrettoPoint> = RistrettoPoint::from_uniform_bytes(&rand::random()).into());
+    LAST.set(LAST.get() + RISTRETTO_BASEPOINT_POINT);
+    Share(LAST.get().compress().0)
+}
+
+/// Any new share with a random proof is a wrong password to the box.
+async fn guess(connection: &mut Connection) -> Result<Answer, ConnectionError> {
+    let body = &Finish { proof: Proof::new(rand::random()) };
     Ok(connection.call(Request::Finish { body }).await?.into())
 }
 

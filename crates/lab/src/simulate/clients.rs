@@ -1,14 +1,14 @@
-//! Owners and attackers. Both retry under the same id, hedge at several boxes and vanish.
+//! Owners and attackers. Both retry with the same id or share, hedge at several boxes and vanish.
 
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
 use hushvault_core::Request;
-use hushvault_protocol::exchange::{Binding, ClientExchange, Share};
+use hushvault_protocol::exchange::{Binding, ClientExchange, Share, Try};
 use hushvault_protocol::password::{BackupKey, Stretched};
 use hushvault_protocol::wire::{Begin, Enroll, Finish, Response};
-use hushvault_protocol::{AccountId, EnrollmentId, TryId};
+use hushvault_protocol::{AccountId, EnrollmentId};
 
 use super::agenda::{millis, seconds};
 use super::machine::Address;
@@ -41,9 +41,9 @@ pub enum Op {
 pub enum Guess {
     Right,
     Wrong,
-    /// Another wrong password on each connection, all under one try id.
+    /// A proof from another wrong password on each connection, all under one share.
     Several,
-    /// The right password, under the id of a try that was answered `wrong`. No history can express this.
+    /// The right password, under the share of a try that was answered `wrong`. No history can express this.
     RightUnderSpentId,
 }
 
@@ -62,7 +62,9 @@ pub struct Manner {
 pub struct Call {
     pub account: usize,
     pub op: Op,
-    pub try_id: TryId,
+    pub share: Share,
+    password: u32,
+    entropy: [u8; 64],
     pub result: Option<Got>,
     manner: Manner,
     enrollment_id: EnrollmentId,
@@ -105,6 +107,10 @@ impl Clients {
 
     pub fn all_concluded(&self) -> bool {
         self.expected == 0 && self.calls.iter().all(|call| call.result.is_some())
+    }
+
+    fn typed(&mut self, password: u32, entropy: &[u8; 64]) -> Try {
+        Try::new((*self.stretched(password)).clone(), entropy)
     }
 
     /// Only the phone stretches, so a simulation skips that.
@@ -184,10 +190,21 @@ impl World {
 
     pub fn call(&mut self, account: usize, op: Op, manner: Manner, patience: Duration) -> usize {
         let call = self.clients.calls.len();
+        let probed = matches!(op, Op::Try(Guess::Right | Guess::Wrong))
+            && self.watch.probe.chooses(call, self.agenda.now());
+        let wrong =
+            matches!(op, Op::Try(Guess::Wrong | Guess::Several)) != (probed && self.watch.probe.flips);
+        let password = if wrong { 1 + call as u32 } else { RIGHT };
+        // A zero scalar leaves just the mask as the share.
+        let entropy = if manner.identity_share { [0; 64] } else { self.dice.bytes() };
+        let share =
+            if let Op::Try(_) = op { self.clients.typed(password, &entropy).share() } else { Share([0; 32]) };
         self.clients.calls.push(Call {
             account,
             op,
-            try_id: TryId(self.dice.bytes()),
+            share,
+            password,
+            entropy,
             result: None,
             manner,
             enrollment_id: EnrollmentId(self.dice.bytes()),
@@ -220,7 +237,7 @@ impl World {
         let account = account_id(call.account);
         let request = match call.op {
             Op::Status => Request::Status(account),
-            Op::Try(_) => Request::Begin(account, Begin { try_id: call.try_id }),
+            Op::Try(_) => Request::Begin(account, Begin { share: call.share }),
             Op::Enroll => {
                 call.in_doubt += 1;
                 let (verifier, wrapped_key) = (right.verifier(), right.wrap(&BackupKey::new(call.key)));
@@ -228,9 +245,8 @@ impl World {
             }
         };
         let password = match call.op {
-            Op::Try(Guess::Wrong) => 1 + index as u32,
             Op::Try(Guess::Several) => u32::MAX - connection as u32,
-            _ => RIGHT,
+            _ => call.password,
         };
         self.clients.connections.push(Connection { call: index, password, to, exchange: None });
         self.send_request(connection, request);
@@ -281,25 +297,18 @@ impl World {
     }
 
     fn prove(&mut self, connection: usize, box_share: &Share) -> Checked {
-        let Connection { call, ref mut password, .. } = self.clients.connections[connection];
+        let Connection { call, password, .. } = self.clients.connections[connection];
         let call = &mut self.clients.calls[call];
         if call.result.is_some() || call.manner.abandons {
             return Ok(());
         }
-        if self.watch.probe.chooses(connection, self.agenda.now()) && self.watch.probe.flips {
-            *password = if *password == RIGHT { u32::MAX } else { RIGHT };
-        }
         call.in_doubt += 1;
-        let binding =
-            Binding { fleet: self.keys.fleet(), account: account_id(call.account), try_id: call.try_id };
-        // A zero scalar leaves just the mask as the share.
-        let entropy = if call.manner.identity_share { [0; 64] } else { self.dice.bytes() };
-        let password = *password;
-        let (exchange, share, proof) =
-            ClientExchange::prove(&binding, &self.clients.stretched(password), box_share, &entropy)
-                .map_err(|_| "a box sent a share that is no point")?;
+        let (binding, entropy) =
+            (Binding { fleet: self.keys.fleet(), account: account_id(call.account) }, call.entropy);
+        let proved = self.clients.typed(password, &entropy).prove(&binding, box_share);
+        let (exchange, proof) = proved.map_err(|_| "a box sent a share that is no point")?;
         self.clients.connections[connection].exchange = Some(exchange);
-        self.send_request(connection, Request::Finish(Finish { share, proof }));
+        self.send_request(connection, Request::Finish(Finish { proof }));
         Ok(())
     }
 
@@ -311,7 +320,7 @@ impl World {
             return;
         }
         call.result = Some(result);
-        let (account, op, try_id) = (call.account, call.op, call.try_id);
+        let (account, op, share) = (call.account, call.op, call.share);
         let record = |password: Option<usize>, key: Option<[u8; 32]>| history::Call {
             account: account_id(account).as_str().to_owned(),
             start_us: call.start.as_micros() as u64,
@@ -332,7 +341,7 @@ impl World {
         self.trace(format_args!("call {index} ends: {result:?} {guesses_left:?}"));
         if op == Op::Try(Guess::Several) && result == Got::Wrong {
             let again = self.call(account, Op::Try(Guess::RightUnderSpentId), Manner::default(), seconds(2));
-            self.clients.calls[again].try_id = try_id;
+            self.clients.calls[again].share = share;
         }
     }
 }

@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use hushvault_core::hardware::{Chip, Position};
 use hushvault_core::{LOGS, Request, Seat, Status};
+use hushvault_protocol::GUESSES;
+use hushvault_protocol::exchange::Share;
 use hushvault_protocol::wire::{Refusal, Response};
-use hushvault_protocol::{GUESSES, TryId};
 
 use super::agenda::millis;
 use super::clients::{Guess, Op, RIGHT, account_id};
@@ -22,7 +23,7 @@ pub struct Watch {
     /// For each log and seat, the highest mark that any copy of its chip has had.
     marks: [Vec<Position>; LOGS],
     /// For each account, the tries that some box has called wrong.
-    wrong: BTreeMap<usize, BTreeSet<TryId>>,
+    wrong: BTreeMap<usize, BTreeSet<Share>>,
     /// By connection.
     requests: BTreeMap<usize, Arrival>,
     digests: BTreeMap<(usize, u64), u64>,
@@ -34,9 +35,10 @@ pub struct Watch {
 /// How things stood when a request reached its box.
 #[derive(Clone, Copy)]
 struct Arrival {
-    log: usize,
-    /// No chip had acknowledged anything beyond this.
-    frontier: Position,
+    /// The log that must commit first, unless any may: the box chooses the lane that judges a try.
+    log: Option<usize>,
+    /// For each log, no chip had acknowledged anything beyond this.
+    frontier: [Position; LOGS],
     wrong_tries: usize,
     id_spent: bool,
 }
@@ -47,7 +49,7 @@ pub struct Probe {
     pub flips: bool,
     pub fingerprint: u64,
     after: Option<Duration>,
-    connection: Option<usize>,
+    call: Option<usize>,
     arrival: Option<Arrival>,
     observed: Option<(Duration, u64)>,
 }
@@ -60,10 +62,10 @@ impl Probe {
         }
     }
 
-    /// Whether the proof that this connection is about to send is the chosen one.
-    pub fn chooses(&mut self, connection: usize, now: Duration) -> bool {
+    /// Whether this new try is the chosen one.
+    pub fn chooses(&mut self, call: usize, now: Duration) -> bool {
         let chosen = self.after.take_if(|after| now >= *after).is_some();
-        self.connection = chosen.then_some(connection).or(self.connection);
+        self.call = chosen.then_some(call).or(self.call);
         chosen
     }
 
@@ -88,8 +90,10 @@ impl Watch {
 
     /// A command that a request caused lies beyond its frontier, so until this holds it is not committed.
     fn majority_is_beyond(&self, arrival: Arrival) -> bool {
-        let marks = &self.marks[arrival.log];
-        marks.iter().filter(|mark| **mark > arrival.frontier).count() > marks.len() / 2
+        (0..LOGS).filter(|log| arrival.log.is_none_or(|home| home == *log)).any(|log| {
+            let marks = &self.marks[log];
+            marks.iter().filter(|mark| **mark > arrival.frontier[log]).count() > marks.len() / 2
+        })
     }
 }
 
@@ -119,17 +123,18 @@ impl World {
     }
 
     pub fn watch_request(&mut self, connection: usize, request: &Request) {
-        let (watch, call) = (&mut self.watch, &self.clients.calls[self.clients.connections[connection].call]);
-        let (log, _) = self.keys.place(&account_id(call.account));
+        let index = self.clients.connections[connection].call;
+        let (watch, call) = (&mut self.watch, &self.clients.calls[index]);
+        let finishes = matches!(request, Request::Finish(_));
         let wrong = watch.wrong.entry(call.account).or_default();
         let arrival = Arrival {
-            log,
-            frontier: watch.marks[log].iter().copied().max().unwrap_or_default(),
+            log: (!finishes).then(|| self.keys.hash(&account_id(call.account)).home()),
+            frontier: watch.marks.each_ref().map(|marks| marks.iter().copied().max().unwrap_or_default()),
             wrong_tries: wrong.len(),
-            id_spent: wrong.contains(&call.try_id),
+            id_spent: wrong.contains(&call.share),
         };
-        if matches!(request, Request::Finish(_)) && watch.probe.connection == Some(connection) {
-            watch.probe.arrival = Some(arrival);
+        if finishes && watch.probe.call == Some(index) {
+            watch.probe.arrival.get_or_insert(arrival);
         }
         watch.requests.insert(connection, arrival);
     }
@@ -172,7 +177,7 @@ impl World {
         match *response {
             Response::Wrong { .. } => {
                 let wrong = self.watch.wrong.entry(call.account).or_default();
-                wrong.insert(call.try_id);
+                wrong.insert(call.share);
                 rule(call.op != Op::Try(Guess::Right) || self.watch.probe.flips, "to the right password")?;
                 rule(wrong.len() <= GUESSES.into(), "as an eleventh verdict")
             }

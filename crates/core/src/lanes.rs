@@ -1,0 +1,85 @@
+//! Which lane judges a try, and how a held try reaches its tally. Nothing here matters for the limit, which
+//! `ledger/rule.rs` keeps whatever is proposed. It matters for the wait.
+
+use std::collections::VecDeque;
+
+use crate::command::{Attempt, Command, Tally};
+use crate::context::Context;
+use crate::keys::{AccountHash, TryId};
+use crate::ledger::rule::{Hold, WrongTry};
+use crate::log::{Log, Reach};
+use crate::{LOGS, Ticket};
+
+/// A held try that is not tallied by now has probably lost its box.
+const ORPHAN_TICKS: usize = 75;
+
+/// Sends an attempt to the nearest lane that may compare it, and returns the log to wait for.
+///
+/// Tries that block nearer lanes are tallied on the way. If no lane is free, or the try is already known to be
+/// wrong, the wait is for a barrier behind those tallies, and then the errand looks again.
+pub(crate) fn place(cx: &Context, logs: &mut [Log; LOGS], ticket: Ticket, attempt: &Attempt) -> usize {
+    let (account, home) = (attempt.account, attempt.account.home());
+    let judged = is_judged(logs, attempt);
+    let mut lanes: [usize; LOGS] = std::array::from_fn(|at| (home + at) % LOGS);
+    lanes.sort_by_key(|&lane| logs[lane].reach(cx));
+    for lane in lanes {
+        let held = logs[lane].ledger.held(account);
+        if !judged && is_free(logs, lane, account) {
+            let mut attempt = attempt.clone();
+            attempt.pardoned = held;
+            logs[lane].desk.commit(cx, Some(ticket), Command::Attempt(attempt));
+            return lane;
+        }
+        if let Some(id) = held.filter(|id| !judged || *id == attempt.try_id) {
+            tally(cx, logs, lane, account, id);
+        }
+    }
+    logs[home].desk.barrier(Some(ticket));
+    home
+}
+
+/// Whether `place` would find the attempt a lane that has a leader.
+pub(crate) fn can_move(cx: &Context, logs: &[Log; LOGS], attempt: &Attempt) -> bool {
+    let open = |lane: usize| logs[lane].reach(cx) != Reach::Lost && is_free(logs, lane, attempt.account);
+    !is_judged(logs, attempt) && (0..LOGS).any(open)
+}
+
+fn is_judged(logs: &[Log; LOGS], &Attempt { account, try_id, .. }: &Attempt) -> bool {
+    logs[account.home()].ledger.admit(account, try_id).is_err()
+        || logs.iter().any(|lane| lane.ledger.held(account) == Some(try_id))
+}
+
+fn is_free(logs: &[Log; LOGS], lane: usize, account: AccountHash) -> bool {
+    let held = logs[lane].ledger.held(account);
+    held.is_none_or(|held| logs[account.home()].ledger.hold(account, lane, held) == Hold::Pardoned)
+}
+
+fn tally(cx: &Context, logs: &mut [Log; LOGS], lane: usize, account: AccountHash, id: TryId) {
+    let home = &mut logs[account.home()];
+    if home.ledger.hold(account, lane, id) == Hold::Untallied {
+        home.desk.commit(
+            cx,
+            None,
+            Command::Tally(Tally { account, wrong: WrongTry { id, lane: lane as u8 } }),
+        );
+    }
+}
+
+/// A box may die between a lane's ruling and the tally. The guess is spent either way, but until it is tallied
+/// the count does not show it, and if it was the tenth the record is not erased. So each lane's leader looks
+/// back at the tries that its lane has held. Every box keeps the list, since any may be leader by then.
+#[derive(Default)]
+pub(crate) struct Orphans([VecDeque<VecDeque<(AccountHash, TryId)>>; LOGS]);
+
+impl Orphans {
+    pub fn tick(&mut self, cx: &Context, logs: &mut [Log; LOGS]) {
+        for (lane, by_tick) in self.0.iter_mut().enumerate() {
+            by_tick.push_back(std::mem::take(&mut logs[lane].ledger.newly_held));
+            if by_tick.len() > ORPHAN_TICKS
+                && let Some(old) = by_tick.pop_front().filter(|_| logs[lane].leads())
+            {
+                old.into_iter().for_each(|(account, id)| tally(cx, logs, lane, account, id));
+            }
+        }
+    }
+}

@@ -1,0 +1,135 @@
+//! The rule: count, then compare.
+//!
+//! An account's *home* log keeps its record and tallies its wrong tries. But any of the five logs may judge
+//! a try, so that a box can use the one that is led in its own site. In that role a log is a *lane*.
+//!
+//! A lane that finds a try wrong *holds* it, and compares nothing more for that account until the try is
+//! *pardoned*. The home log pardons only the first five wrong tries. Every other one blocks a lane for good.
+//! Five pardons and five lanes make ten guesses: never more, and never fewer.
+
+use hushvault_protocol::GUESSES;
+use serde::{Deserialize, Serialize};
+
+use super::{Fact, Ledger, Put, SlotChange};
+use crate::LOGS;
+use crate::command::{Attempt, Enrollment, Matched, Tally};
+use crate::errands::Outcome;
+use crate::keys::{AccountHash, Keys, TryId};
+use crate::log::Committed;
+use crate::record::{Locator, NO_VERSION, Sealed};
+
+const PARDONS: usize = GUESSES as usize - LOGS;
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct WrongTry {
+    pub id: TryId,
+    /// The lane that it was first reported from.
+    pub lane: u8,
+}
+
+/// What became of a committed command.
+pub(crate) enum Ruling {
+    Right(Matched),
+    /// The try is wrong, and its lane holds it.
+    Held,
+    /// Nothing was compared: the lane holds a try that the proposer had not seen.
+    Declined,
+    Enrollment(Outcome),
+    /// A tally, or a barrier.
+    Passed,
+}
+
+/// What the home log says about a try that a lane holds.
+#[derive(PartialEq)]
+pub(crate) enum Hold {
+    Untallied,
+    Pardoned,
+    Final,
+}
+
+impl Ledger {
+    /// Count, then compare. Only the log can make a `Committed`, so a comparison before the commit does
+    /// not compile. The committed attempt is the count: every box that applies it reaches the same ruling
+    /// from this ledger alone, and no crash can come between the two.
+    pub(crate) fn judge(&mut self, attempt: Committed<Attempt>) -> Ruling {
+        let held = self.held(attempt.account);
+        if held == Some(attempt.try_id) {
+            return Ruling::Held;
+        }
+        if held != attempt.pardoned {
+            return Ruling::Declined;
+        }
+        if let Some(matched) = attempt.compare() {
+            return Ruling::Right(matched);
+        }
+        self.learn(Fact::Held(attempt.account, attempt.try_id));
+        Ruling::Held
+    }
+
+    /// The last try that this lane found wrong.
+    pub(crate) fn held(&self, account: AccountHash) -> Option<TryId> {
+        self.accounts.held(account)
+    }
+
+    /// Once this is `Pardoned` or `Final` it never changes, so a box may go by a stale home ledger.
+    pub(crate) fn hold(&self, account: AccountHash, lane: usize, held: TryId) -> Hold {
+        let tallied =
+            self.accounts.wrong_tries(account).iter().enumerate().find(|(_, wrong)| wrong.id == held);
+        match tallied {
+            None => Hold::Untallied,
+            // A retry may have reached several lanes. It is one guess, so it blocks only one of them.
+            Some((earlier, wrong)) if earlier < PARDONS || usize::from(wrong.lane) != lane => Hold::Pardoned,
+            Some(_) => Hold::Final,
+        }
+    }
+
+    /// Puts a held try on the count, once. The tenth erases the record.
+    pub(crate) fn tally(&mut self, tally: Committed<Tally>, puts: &mut Vec<Put>) -> Ruling {
+        if self.admit(tally.account, tally.wrong.id).is_ok()
+            && let Some(SlotChange::Freed(slot)) = self.learn(Fact::Wrong(tally.account, tally.wrong))
+        {
+            puts.push((slot, Sealed::ERASED));
+        }
+        Ruling::Passed
+    }
+
+    /// The record that a try may be compared with, or the answer that it gets with no comparison.
+    pub(crate) fn admit(&self, account: AccountHash, try_id: TryId) -> Result<Locator, Outcome> {
+        match self.accounts.wrong_tries(account).iter().position(|wrong| wrong.id == try_id) {
+            Some(earlier) => Err(Outcome::Wrong { guesses_left: GUESSES - earlier as u8 - 1 }),
+            None => self.locate(account),
+        }
+    }
+
+    pub(crate) fn enroll(&mut self, new: Committed<Enrollment>, keys: &Keys, puts: &mut Vec<Put>) -> Ruling {
+        let outcome = match (self.locate(new.account), new.record.open(keys, new.account, NO_VERSION)) {
+            (Ok(first), _) => Outcome::Taken(first),
+            (Err(Outcome::NoAccount), Some(record)) => {
+                if let Some(SlotChange::Filled(at)) = self.learn(Fact::Enrolled(new.account)) {
+                    puts.push((at.slot, record.seal(keys, at.account, at.version)));
+                }
+                Outcome::Enrolled
+            }
+            (Err(Outcome::NoAccount), None) => Outcome::Unknown,
+            (Err(locked), _) => locked,
+        };
+        Ruling::Enrollment(outcome)
+    }
+
+    /// How many guesses an account has left, or why it has none.
+    pub(crate) fn standing(&self, account: AccountHash) -> Result<u8, Outcome> {
+        self.locate(account).map(|_| self.guesses_left(account))
+    }
+
+    fn locate(&self, account: AccountHash) -> Result<Locator, Outcome> {
+        match self.accounts.slot_of(account).and_then(|slot| self.locator(slot)) {
+            Some(locator) => Ok(locator),
+            None if self.guesses_left(account) == 0 => Err(Outcome::Locked),
+            None => Err(Outcome::NoAccount),
+        }
+    }
+
+    fn guesses_left(&self, account: AccountHash) -> u8 {
+        GUESSES.saturating_sub(self.accounts.wrong_tries(account).len() as u8)
+    }
+}
