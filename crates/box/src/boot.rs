@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use hushvault_core::keys::{Keys, Membership, Seed};
 use hushvault_core::{Journal, LOGS, Ledger, Shelf, Start, Vault};
@@ -152,7 +152,7 @@ impl Booting {
             Driver::new(
                 Vault::new(start, Duration::ZERO),
                 journal,
-                Shelf::new(disk, keys.clone()),
+                std::array::from_fn(|_| Shelf::new(disk.view(), keys.clone())),
                 metrics.clone(),
             )?
         };
@@ -195,10 +195,13 @@ async fn belong(
 }
 
 fn load_ledgers(disk: &FileDisk, keys: &Keys) -> [Ledger; LOGS] {
-    thread::scope(|scope| {
+    let started = Instant::now();
+    let ledgers = thread::scope(|scope| {
         let loading = std::array::from_fn(|log| scope.spawn(move || Ledger::load(disk, keys, log)));
         loading.map(|thread| thread.join().expect("a panic ends the process"))
-    })
+    });
+    tracing::info!(seconds = started.elapsed().as_secs_f32(), "loaded the ledger");
+    ledgers
 }
 
 /// Clients get the file descriptors that nothing else can need, so they cannot starve peers or the disk.

@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use hushvault_core::order::{OrderError, SignedOrder};
 use hushvault_core::{
-    Answer, Ask, Effect, Event, Journal, JournalJob, Notice, Seat, Shelf, ShelfJob, Status, Ticket, Vault,
+    Answer, Ask, Effect, Event, Journal, JournalJob, LOGS, Notice, Seat, Shelf, ShelfJob, Status, Ticket,
+    Vault,
 };
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep_until};
@@ -84,7 +85,8 @@ pub struct Driver {
     inputs: mpsc::Receiver<Input>,
     asks: mpsc::Receiver<Asked>,
     journal: mpsc::UnboundedSender<JournalJob>,
-    shelf: mpsc::UnboundedSender<ShelfJob>,
+    /// By log, so that a rebuild opens records on five cores, and one log's sync holds up no other.
+    shelves: Vec<mpsc::UnboundedSender<ShelfJob>>,
     links: HashMap<Seat, Outbox>,
     waiting: HashMap<Ticket, oneshot::Sender<Answer>>,
     last_ticket: Ticket,
@@ -96,7 +98,7 @@ impl Driver {
     pub fn new(
         vault: Vault,
         mut journal: Journal<FileDisk, FileChip>,
-        mut shelf: Shelf<FileDisk>,
+        shelves: [Shelf<FileDisk>; LOGS],
         metrics: Arc<Metrics>,
     ) -> io::Result<(Self, VaultHandle)> {
         let (input_sender, inputs) = mpsc::channel(QUEUE);
@@ -109,10 +111,11 @@ impl Driver {
             seconds.observe(started.elapsed().as_secs_f64());
             Event::Journal(done)
         })?;
-        let shelf = handle.worker("shelf", move |job| Event::Shelf(shelf.run(job)))?;
+        let start = |mut shelf: Shelf<_>| handle.worker("shelf", move |job| Event::Shelf(shelf.run(job)));
+        let shelves = shelves.into_iter().map(start).collect::<io::Result<_>>()?;
         let (epoch, links, waiting) = (Instant::now(), HashMap::new(), HashMap::new());
         Ok((
-            Self { vault, epoch, inputs, asks, journal, shelf, links, waiting, last_ticket: 0, metrics },
+            Self { vault, epoch, inputs, asks, journal, shelves, links, waiting, last_ticket: 0, metrics },
             handle,
         ))
     }
@@ -179,7 +182,7 @@ impl Driver {
             }
             Effect::Answer { ticket, answer } => drop(self.waiting.remove(&ticket).map(|to| to.send(answer))),
             Effect::Journal(job) => drop(self.journal.send(job)),
-            Effect::Shelf(job) => drop(self.shelf.send(job)),
+            Effect::Shelf(job) => drop(self.shelves[job.log()].send(job)),
             Effect::Notice(notice) => self.report(&notice),
         }
     }

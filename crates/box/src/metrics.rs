@@ -88,13 +88,14 @@ fn process() -> Registry {
 
 type Reading = fn(&LogStatus) -> i64;
 
-const FOR_EACH_LOG: [(&str, &str, Reading); 9] = [
+const FOR_EACH_LOG: [(&str, &str, Reading); 10] = [
     ("log_leader", "The leader's seat, or -1", |log| log.leader.map_or(-1, i64::from)),
     ("log_seated", "Whether this box has a vote", |log| log.seated.into()),
     ("log_term", "The Raft term, whose upper half is the era", |log| log.term as i64),
     ("log_committed", "The last committed index", |log| log.committed as i64),
     ("log_applied", "The last applied index", |log| log.applied as i64),
     ("log_missing_records", "Records still to be fetched", |log| log.missing_records as i64),
+    ("log_missing_ledger_bytes", "Ledger still to be fetched", |log| log.missing_ledger_bytes as i64),
     ("log_enrollments", "Enrollments since founding", |log| log.enrollments as i64),
     ("log_wrong_guesses", "Wrong guesses since founding", |log| log.wrong_guesses as i64),
     ("log_lockouts", "Accounts locked since founding", |log| log.lockouts as i64),

@@ -1,10 +1,10 @@
-//! Load and faults: `bench` and `merge`.
+//! Load and faults: `bench`, `merge` and `fill`.
 
 use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Context, Result};
-use hushvault_lab::bench::{self, Bench, Histories, Part, Remote, Report, Step, Workload};
+use hushvault_lab::bench::{self, Bench, Filling, Histories, Part, Remote, Report, Step, Workload};
 use hushvault_lab::folder::Folder;
 
 use crate::up::Shape;
@@ -73,6 +73,30 @@ pub struct Merge {
     timing_only: bool,
 }
 
+#[derive(clap::Args)]
+pub struct Fill {
+    /// The workload whose accounts are to lie evenly spread among the fillers.
+    workload: PathBuf,
+    /// A folder from `lay-out`, whose fleet has never been opened.
+    #[arg(long)]
+    dir: PathBuf,
+    /// How many accounts in all.
+    #[arg(long)]
+    accounts: u64,
+    /// Multiplies the workload's number of accounts.
+    #[arg(long, default_value_t = 1.0)]
+    account_scale: f64,
+    /// To save disk, give fillers a record only among this many of the newest accounts.
+    #[arg(long)]
+    records: Option<u64>,
+    /// Give each filler one wrong try.
+    #[arg(long)]
+    mistyped: bool,
+    /// Fill only these boxes' disks. With no number, only found the fleet, so that copies of the folder agree.
+    #[arg(long, value_delimiter = ',', num_args = 0..=1)]
+    boxes: Option<Vec<usize>>,
+}
+
 pub fn run(args: &Args) -> Result<ExitCode> {
     let workload = Workload::read(&args.workload)?.scaled(args.rate_scale, args.account_scale)?;
     let bench = Bench { workload, out: args.out.clone(), first_account: args.first_account };
@@ -105,6 +129,18 @@ pub fn merge(args: &Merge) -> Result<ExitCode> {
     let slack_us = u64::from(args.clock_slack_ms) * 1000;
     let histories = if args.timing_only { Histories::Skip } else { Histories::Check { slack_us } };
     Ok(show(&bench::merge(&args.parts, &args.out, histories)?))
+}
+
+pub fn fill(args: Fill) -> Result<ExitCode> {
+    let folder = Folder::at(&args.dir)?;
+    let filling = Filling {
+        workload: Workload::read(&args.workload)?.scaled(1.0, args.account_scale)?,
+        accounts: args.accounts,
+        records: args.records.unwrap_or(args.accounts),
+        mistyped: args.mistyped,
+        boxes: args.boxes.unwrap_or((0..folder.layout()?.boxes.len()).collect()),
+    };
+    filling.run(&folder).map(|()| ExitCode::SUCCESS)
 }
 
 fn show(report: &Report) -> ExitCode {

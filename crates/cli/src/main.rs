@@ -56,6 +56,8 @@ enum Command {
     Bench(bench::Args),
     /// Merge the records of several load machines, check them, and report.
     Merge(bench::Merge),
+    /// Write many accounts straight onto the disks of a new test fleet.
+    Fill(bench::Fill),
     /// Check a recorded history against the promises.
     Check(check::Args),
     /// Run the real core under faults in virtual time, replayable by seed.
@@ -79,6 +81,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Tethered(args) => up::tethered(&args),
         Command::Bench(args) => bench::run(&args),
         Command::Merge(args) => bench::merge(&args),
+        Command::Fill(args) => bench::fill(args),
         Command::Check(args) => check::run(&args),
         Command::Simulate(args) => Ok(simulate::run(&args)),
     }

@@ -11,7 +11,7 @@ use crate::hardware::Position;
 use crate::ledger::Put;
 use crate::ledger::blocks::Tip;
 use crate::order::Incarnation;
-use crate::record::Locator;
+use crate::record::{Locator, Slot};
 
 /// The most bytes in a frame between boxes.
 pub const MAX_FRAME: usize = 4 << 20;
@@ -55,6 +55,15 @@ pub(crate) enum LogFrame {
         wanted: Vec<Locator>,
     },
     Records(Records),
+    WantStretch {
+        first: Slot,
+        slots: u32,
+    },
+    /// Consecutive slots, straight from the sender's disk, so the receiver verifies them.
+    Stretch {
+        first: Slot,
+        bytes: Bytes,
+    },
 }
 
 #[derive(Serialize, Deserialize)]

@@ -33,6 +33,8 @@ pub use errands::{Answer, Ask};
 pub use frame::MAX_FRAME;
 pub use journal::{Found, Journal, JournalDone, JournalJob};
 pub use ledger::Ledger;
+#[cfg(feature = "fill")]
+pub use ledger::fill;
 pub use notice::Notice;
 pub use record::Locator;
 pub use shelf::{Shelf, ShelfDone, ShelfJob};

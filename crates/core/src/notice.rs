@@ -20,6 +20,10 @@ pub enum Notice {
     RecordsSuperseded { log: usize, count: usize },
     #[error("log {log} fetched its ledger up to byte {offset} of {goal}")]
     FetchedBlocks { log: usize, offset: u64, goal: u64 },
+    #[error("log {log} is fetching {count} records from box {from}")]
+    FetchingRecords { log: usize, count: usize, from: Seat },
+    #[error("box {seat} has stopped sending records of log {log}; asking others")]
+    SilentSource { log: usize, seat: Seat },
     #[error("box {0} sent a frame that this version cannot read; check that both run compatible versions")]
     BadFrame(Seat),
     #[error("log {0} has an entry that this version cannot read; upgrade this box")]

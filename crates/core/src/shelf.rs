@@ -3,17 +3,26 @@
 use std::io;
 use std::sync::Arc;
 
+use bytes::Bytes;
+
 use crate::Seat;
 use crate::frame::{LogFrame, Records};
 use crate::hardware::Disk;
 use crate::keys::Keys;
 use crate::ledger::Put;
 use crate::ledger::blocks::{CHUNK, Head, LEDGER_FILES, Piece};
-use crate::record::{Locator, NO_VERSION, RECORD_FILES, Sealed, slot_offset};
+use crate::record::{Locator, NO_VERSION, RECORD_FILES, Sealed, Slot, slot_offset};
 
 pub struct ShelfJob {
     pub(crate) log: usize,
     pub(crate) task: Task,
+}
+
+impl ShelfJob {
+    /// Only the jobs of one log need to run in order, so each log may have a shelf of its own.
+    pub fn log(&self) -> usize {
+        self.log
+    }
 }
 
 pub(crate) enum Task {
@@ -29,6 +38,19 @@ pub(crate) enum Task {
     ReadBlocks {
         asker: Seat,
         offset: u64,
+    },
+    ReadStretch {
+        asker: Seat,
+        first: Slot,
+        slots: usize,
+    },
+    /// Finds out which of these records this disk lacks.
+    Seek(Vec<Locator>),
+    /// Writes those of the wanted records that open. `bytes` are a peer's slots, from `first` on.
+    Stow {
+        wanted: Vec<Locator>,
+        first: Slot,
+        bytes: Bytes,
     },
     CheckRecords(Vec<Locator>),
     CheckBlocks(Head),
@@ -46,6 +68,9 @@ pub(crate) enum Done {
         asker: Seat,
         reply: LogFrame,
     },
+    /// Both with the records that are still lacking.
+    Sought(Vec<Locator>),
+    Stowed(Vec<Locator>),
     DamagedRecords(Vec<Locator>),
     /// How far the chain holds, within one chunk.
     CheckedBlocks(Head),
@@ -78,6 +103,13 @@ impl<D: Disk> Shelf<D> {
                 let bytes = self.read_blocks(log, offset).into();
                 Ok(Done::Read { asker, reply: LogFrame::Blocks { offset, bytes } })
             }
+            Task::ReadStretch { asker, first, slots } => {
+                let bytes = self.disk.read(RECORD_FILES[log], slot_offset(first), slots * Locator::LEN);
+                let reply = LogFrame::Stretch { first, bytes: bytes.unwrap_or_default().into() };
+                Ok(Done::Read { asker, reply })
+            }
+            Task::Seek(wanted) => Ok(Done::Sought(self.seek(log, &wanted))),
+            Task::Stow { wanted, first, bytes } => self.stow(log, wanted, first, &bytes).map(Done::Stowed),
             Task::CheckRecords(locators) => self.check_records(log, &locators).map(Done::DamagedRecords),
             Task::CheckBlocks(from) => {
                 Ok(Done::CheckedBlocks(from.verify(&self.keys, log, &self.read_blocks(log, from.offset))))
@@ -113,6 +145,30 @@ impl<D: Disk> Shelf<D> {
 
     fn read_blocks(&self, log: usize, offset: u64) -> Vec<u8> {
         self.disk.read(LEDGER_FILES[log], offset, CHUNK).unwrap_or_default()
+    }
+
+    fn seek(&self, log: usize, wanted: &[Locator]) -> Vec<Locator> {
+        let found = wanted.iter().zip(self.read_records(log, wanted));
+        let lacking =
+            found.filter(|(at, sealed)| *sealed == Sealed::ERASED || at.open(&self.keys, sealed).is_none());
+        lacking.map(|(at, _)| *at).collect()
+    }
+
+    fn stow(
+        &mut self,
+        log: usize,
+        mut wanted: Vec<Locator>,
+        first: Slot,
+        bytes: &[u8],
+    ) -> io::Result<Vec<Locator>> {
+        let mut puts = Vec::with_capacity(wanted.len());
+        wanted.retain(|at| {
+            let sealed = bytes.chunks(Locator::LEN).nth((at.slot - first) as usize).map(Sealed::from_slice);
+            let sound = sealed.filter(|sealed| at.open(&self.keys, sealed).is_some());
+            puts.extend(sound.map(|sealed| (at.slot, sealed)));
+            sound.is_none()
+        });
+        self.put(log, &puts).map(|()| wanted)
     }
 
     /// Also erases again whatever an old disk has brought back into a free slot.

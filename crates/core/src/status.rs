@@ -34,6 +34,8 @@ pub struct LogStatus {
     pub copy: Position,
     /// Records that this box is still fetching.
     pub missing_records: u64,
+    /// Bytes of the ledger file that this box has yet to fetch. Their records come with them.
+    pub missing_ledger_bytes: u64,
     pub enrollments: u64,
     pub wrong_guesses: u64,
     pub lockouts: u64,

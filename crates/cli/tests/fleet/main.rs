@@ -4,6 +4,7 @@ mod bad_input;
 mod bench;
 mod commands;
 mod disks;
+mod filled;
 mod forty_five;
 mod hostile;
 mod operator;

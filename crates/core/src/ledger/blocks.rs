@@ -41,6 +41,7 @@ impl Tip {
 }
 
 /// Whole blocks, and where in the file they belong.
+#[derive(Clone)]
 pub(crate) struct Piece {
     pub offset: u64,
     pub bytes: Vec<u8>,

@@ -5,6 +5,8 @@
 
 mod accounts;
 pub(crate) mod blocks;
+#[cfg(feature = "fill")]
+pub mod fill;
 pub(crate) mod rule;
 
 use std::collections::VecDeque;

@@ -318,6 +318,7 @@ impl Log {
             applied: self.node.window().applied.index,
             copy,
             missing_records: self.stock.missing() as u64,
+            missing_ledger_bytes: self.stock.missing_bytes(&self.ledger),
             enrollments: totals.enrollments,
             wrong_guesses: totals.wrong_guesses,
             lockouts: totals.lockouts,

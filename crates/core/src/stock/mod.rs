@@ -1,18 +1,20 @@
 //! Keeps one log's files on the shelf in step with its ledger: writes what the log applies, fetches what
 //! the box lacks, and lends to peers.
 
+mod haul;
 mod scrub;
 mod wants;
 
 use std::time::Duration;
 
+use self::haul::Haul;
 use self::scrub::Scrub;
 use self::wants::Wants;
 use crate::context::Context;
 use crate::frame::{Checkpoint, Frame, LogFrame, Records};
 use crate::hardware::Position;
-use crate::ledger::Put;
 use crate::ledger::blocks::{Piece, Tip};
+use crate::ledger::{Put, SlotChange};
 use crate::record::Locator;
 use crate::shelf::{Done, Task};
 use crate::{Ledger, Notice, Seat, Ticket};
@@ -36,6 +38,7 @@ pub(crate) struct Stock {
     next_block_request: Duration,
     /// Where the ledger file must reach, while a snapshot waits for it.
     goal_offset: u64,
+    haul: Haul,
     wants: Wants,
     scrub: Scrub,
 }
@@ -83,6 +86,7 @@ impl Stock {
             source: Source::new(cx, log),
             next_block_request: cx.now,
             goal_offset: 0,
+            haul: Haul::new(log),
             wants: Wants::new(log),
             scrub: Scrub::new(log, ledger),
         }
@@ -93,7 +97,16 @@ impl Stock {
     }
 
     pub fn is_whole(&self) -> bool {
-        self.wants.len() == 0 && !self.scrub.is_urgent()
+        self.lacks_no_record() && !self.scrub.is_urgent()
+    }
+
+    fn lacks_no_record(&self) -> bool {
+        self.haul.is_idle() && self.wants.len() == 0
+    }
+
+    /// How much of the ledger file is still to be fetched.
+    pub fn missing_bytes(&self, ledger: &Ledger) -> u64 {
+        self.goal_offset.saturating_sub(ledger.head().offset)
     }
 
     pub fn missing(&self) -> usize {
@@ -116,7 +129,7 @@ impl Stock {
     /// Free slots are only certain, and so only scrubbed, on a box whose ledger is `current`.
     pub fn tick(&mut self, cx: &mut Context, ledger: &Ledger, current: bool) {
         self.write_puts(cx);
-        if current && self.wants.len() == 0 && !cx.shelf_is_busy() {
+        if current && self.lacks_no_record() && !cx.shelf_is_busy() {
             self.scrub.step(cx, ledger, self.flushed_offset);
         }
     }
@@ -127,12 +140,14 @@ impl Stock {
         if let Some(goal) = goal {
             ledger.absorb_tip(goal, |change| self.wants.absorbed(change));
         }
+        let left_over = self.haul.poll(cx);
+        self.want(ledger, left_over);
         if self.wants.is_due(cx) && !cx.shelf_is_busy() {
             self.write_puts(cx);
             self.wants.ask(cx, ledger, &mut self.source);
         }
         // A block vouches for its records, so none is written, and no more are fetched, while any is lacking.
-        if self.wants.holds_up_blocks() {
+        if self.wants.holds_up_blocks() || !self.haul.is_idle() {
             return;
         }
         let arrived = goal.is_some_and(|goal| ledger.through() >= goal.through && !self.holds(goal));
@@ -156,6 +171,12 @@ impl Stock {
         }
     }
 
+    fn want(&mut self, ledger: &Ledger, left_over: Vec<Locator>) {
+        for locator in left_over.into_iter().filter(|locator| ledger.holds(locator)) {
+            self.wants.absorbed(SlotChange::Filled(locator));
+        }
+    }
+
     fn write_puts(&mut self, cx: &mut Context) {
         if !self.puts.is_empty() {
             cx.shelve(self.log, Task::Put(std::mem::take(&mut self.puts)));
@@ -170,7 +191,13 @@ impl Stock {
                     self.source.prefer(from);
                 }
             }
+            LogFrame::Stretch { first, bytes } => self.haul.take(cx, ledger, first, bytes),
             _ if cx.shelf_is_busy() => {}
+            LogFrame::WantStretch { first, slots } => {
+                let slots = MAX_LENT_RECORDS.min(slots as usize);
+                self.write_puts(cx);
+                cx.shelve(self.log, Task::ReadStretch { asker: from, first, slots });
+            }
             LogFrame::WantBlocks { offset } => cx.shelve(self.log, Task::ReadBlocks { asker: from, offset }),
             LogFrame::WantRecords { request, through, wanted } => {
                 let superseded = |locator: &Locator| ledger.through() >= through && !ledger.holds(locator);
@@ -185,7 +212,7 @@ impl Stock {
 
     fn take_blocks(&mut self, cx: &mut Context, ledger: &mut Ledger, from: Seat, offset: u64, bytes: &[u8]) {
         let valid = if offset == ledger.head().offset && offset < self.goal_offset {
-            ledger.absorb_blocks(&cx.keys, bytes, |change| self.wants.absorbed(change))
+            self.absorb_blocks(cx, ledger, from, bytes)
         } else {
             self.scrub.mend(cx, offset, bytes, self.flushed_offset)
         };
@@ -200,6 +227,19 @@ impl Stock {
         cx.notice(Notice::FetchedBlocks { log: self.log, offset, goal });
     }
 
+    /// Slots at the end of the file are for the haul. Older ones that were filled anew lie scattered.
+    fn absorb_blocks(&mut self, cx: &mut Context, ledger: &mut Ledger, from: Seat, bytes: &[u8]) -> usize {
+        let end = ledger.slots();
+        let valid = ledger.absorb_blocks(&cx.keys, bytes, |change| match change {
+            SlotChange::Filled(locator) if locator.slot >= end => {}
+            change => self.wants.absorbed(change),
+        });
+        if ledger.slots() > end {
+            self.haul.begin(cx, ledger, from, end..ledger.slots());
+        }
+        valid
+    }
+
     /// Returns a checkpoint that has just become durable.
     pub fn done(&mut self, cx: &mut Context, ledger: &mut Ledger, done: Done) -> Option<Checkpoint> {
         match done {
@@ -211,6 +251,11 @@ impl Stock {
             }
             Done::Read { asker, reply } if asker == cx.me.seat() => self.receive(cx, ledger, asker, reply),
             Done::Read { asker, reply } => cx.send(asker, &Frame::Log(self.log as u8, reply)),
+            Done::Sought(lacking) => self.haul.sought(cx, &lacking),
+            Done::Stowed(lacking) => {
+                self.haul.stowed();
+                self.want(ledger, lacking);
+            }
             Done::DamagedRecords(mut damaged) => {
                 damaged.retain(|locator| ledger.holds(locator));
                 self.scrub.checked_records(cx, damaged.len());

@@ -26,6 +26,8 @@ pub struct Driver {
     pub workload: Workload,
     pub part: Part,
     pub people: People,
+    /// The workload's accounts were on the disks before the fleet first opened.
+    pub filled: bool,
     pub layout: Layout,
     pub client: Client,
     pub tokens: AccountService,

@@ -22,6 +22,13 @@ const PATIENCE: Duration = Duration::from_secs(120);
 
 pub async fn run(driver: &Arc<Driver>) -> Result<()> {
     let accounts = driver.part.slice(driver.workload.accounts, driver.sites());
+    if driver.filled {
+        // The checker holds the fleet to these enrollments as it would to any other.
+        accounts.for_each(|number| {
+            driver.history.enroll(&driver.people.enrolled(number), now_us(), Got::Enrolled)
+        });
+        return Ok(());
+    }
     let boxes = driver.boxes_in(driver.part.sites(driver.sites()));
     let worthwhile = (accounts.end - accounts.start).div_ceil(ACCOUNTS_PER_CONNECTION) as usize;
     let workers = (boxes.len() * CONNECTIONS_PER_BOX).min(worthwhile).min(driver.sockets);

@@ -8,6 +8,7 @@ mod chart;
 mod driver;
 mod enroll;
 mod faults;
+mod fill;
 mod floor;
 mod honest;
 mod hostile;
@@ -34,6 +35,8 @@ use tokio::runtime::Runtime;
 
 use self::audit::Audit;
 use self::driver::{Driver, Resetting, runtime};
+use self::fill::Filled;
+pub use self::fill::Filling;
 use self::load::Load;
 pub use self::merge::{Histories, merge};
 pub use self::part::Part;
@@ -182,6 +185,7 @@ impl Bench {
             part,
             people: People::new(&self.workload, self.first_account),
             sockets: files.saturating_sub(other_files + 100 + 4 * layout.boxes.len()),
+            filled: Filled::covers(folder, &self.workload, self.first_account),
             layout,
             client,
             tokens: folder.account_service()?,

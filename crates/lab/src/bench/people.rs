@@ -68,6 +68,11 @@ impl People {
         Person::named(format!("{run}-{number}"))
     }
 
+    /// One of those who only take up space in a filled fleet.
+    pub fn filler(number: u64) -> Person {
+        Person::named(format!("filler-{number}"))
+    }
+
     pub fn pick_honest(&self, random: &mut impl Rng, skew: f64) -> u64 {
         let rank = u128::from(rank(random, self.honest, skew));
         ((rank * u128::from(self.step) + u128::from(self.shift)) % u128::from(self.honest)) as u64

@@ -95,6 +95,7 @@ mod tests {
             applied: 0,
             copy: at(copy),
             missing_records: 0,
+            missing_ledger_bytes: 0,
             enrollments: 0,
             wrong_guesses: 0,
             lockouts: 0,

@@ -1,0 +1,155 @@
+//! Fills the disks of a new test fleet with more accounts than could be enrolled in a day.
+//!
+//! It needs the stand-in chips that `lay-out` made, and refuses a fleet that has ever been opened.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use hushvault_box::{FileChip, FileDisk};
+use hushvault_core::fill::{Account, Fill};
+use hushvault_core::hardware::{Chip, Disk};
+use hushvault_core::keys::{AccountHash, Keys, Membership, Seed};
+use hushvault_core::{Journal, LOGS};
+use hushvault_protocol::EnrollmentId;
+use hushvault_protocol::wire::Enroll;
+use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
+
+use super::Workload;
+use super::driver::progress_bar;
+use super::people::{People, Person, Typed};
+use crate::files;
+use crate::folder::Folder;
+
+const FILLED: &str = "filled.json";
+const BATCH: u64 = 1 << 20;
+
+/// The workload's accounts lie evenly spread among *fillers*, which all share one password and key.
+pub struct Filling {
+    pub workload: Workload,
+    /// With the fillers.
+    pub accounts: u64,
+    /// Fillers have a record only among this many of the newest accounts.
+    pub records: u64,
+    /// Each filler has made one wrong try.
+    pub mistyped: bool,
+    /// Whose disks to fill. The same filling gives the same files on any machine.
+    pub boxes: Vec<usize>,
+}
+
+/// Tells `bench` which accounts it need not enroll.
+#[derive(PartialEq, Serialize, Deserialize)]
+pub(super) struct Filled {
+    seed: u64,
+    accounts: u64,
+}
+
+impl Filled {
+    pub fn covers(folder: &Folder, workload: &Workload, first_account: u64) -> bool {
+        files::read::<Self>(&folder.path().join(FILLED)).is_ok_and(|filled| {
+            filled.seed == workload.seed && first_account + workload.accounts <= filled.accounts
+        })
+    }
+}
+
+/// An account's log and hash, and its enrollment unless it is a filler.
+struct Placed {
+    position: u64,
+    log: usize,
+    hash: AccountHash,
+    own: Option<Box<Enroll>>,
+}
+
+impl Filling {
+    pub fn run(&self, folder: &Folder) -> Result<()> {
+        let Workload { seed, accounts, .. } = self.workload;
+        ensure!(
+            self.accounts >= accounts,
+            "the workload alone has {accounts} accounts; ask for at least that"
+        );
+        let (membership, chips) = found(folder)?;
+        files::publish(&folder.path().join(FILLED), &Filled { seed, accounts })?;
+        let chosen = chips.into_iter().enumerate().filter(|(number, _)| self.boxes.contains(number));
+        let boxes: Vec<_> =
+            chosen.map(|(number, chip)| Ok((empty_disk(folder, number)?, chip))).collect::<Result<_>>()?;
+        if boxes.is_empty() {
+            return Ok(());
+        }
+
+        let keys = Arc::new(Keys::new(&membership));
+        let views = || boxes.iter().map(|(disk, _)| disk.view()).collect();
+        let block_facts = membership.charter.block_facts;
+        let mut logs: Vec<_> =
+            (0..LOGS).map(|log| Fill::new(keys.clone(), block_facts, log, views())).collect();
+        self.write(&keys, &mut logs).context("cannot write the accounts")?;
+        for (disk, chip) in boxes {
+            let (mut journal, _) = Journal::open(disk, chip, &keys, rand::random());
+            logs.iter().try_for_each(|log| log.finish(&mut journal)).context("cannot write the journal")?;
+        }
+        Ok(())
+    }
+
+    fn write(&self, keys: &Keys, logs: &mut [Fill<FileDisk>]) -> std::io::Result<()> {
+        let (people, shared) = (People::new(&self.workload, 0), enrollment(&People::filler(0)));
+        let bar = progress_bar("filling", self.accounts);
+        for start in (0..self.accounts).step_by(BATCH as usize) {
+            let positions = start..self.accounts.min(start + BATCH);
+            let batch: Vec<_> = positions.into_par_iter().map(|at| self.place(keys, &people, at)).collect();
+            logs.par_iter_mut().enumerate().try_for_each(|(log, fill)| {
+                fill.add(batch.iter().filter(|one| one.log == log).map(|one| self.account(one, &shared)))
+            })?;
+            bar.inc(batch.len() as u64);
+        }
+        Ok(())
+    }
+
+    fn place(&self, keys: &Keys, people: &People, position: u64) -> Placed {
+        let stride = self.accounts / self.workload.accounts;
+        let own = position.is_multiple_of(stride) && position / stride < self.workload.accounts;
+        let person = if own { people.enrolled(position / stride) } else { People::filler(position) };
+        let hash = keys.hash(&person.account);
+        Placed { position, log: hash.home(), hash, own: own.then(|| Box::new(enrollment(&person))) }
+    }
+
+    fn account<'a>(&self, placed: &'a Placed, shared: &'a Enroll) -> Account<'a> {
+        let (record, mistyped) = match &placed.own {
+            Some(own) => (Some(&**own), false),
+            None => ((self.accounts - placed.position <= self.records).then_some(shared), self.mistyped),
+        };
+        Account { hash: placed.hash, record, mistyped }
+    }
+}
+
+fn enrollment(person: &Person) -> Enroll {
+    let password = person.password(Typed::Right);
+    Enroll {
+        enrollment_id: EnrollmentId([0; _]),
+        verifier: password.verifier(),
+        wrapped_key: password.wrap(&person.key()),
+    }
+}
+
+/// Makes the fleet's secrets here and puts them in every chip, unless an earlier filling has.
+fn found(folder: &Folder) -> Result<(Membership, Vec<FileChip>)> {
+    let hold = |number| FileChip::hold(&folder.chip(number), Duration::ZERO);
+    let mut chips = (0..folder.layout()?.boxes.len()).map(hold).collect::<Result<Vec<_>, _>>()?;
+    ensure!(
+        chips.iter().all(|chip| chip.marks().era == 0),
+        "this fleet has been opened, and only a new one can be filled; lay out another"
+    );
+    let membership = match chips.first().and_then(FileChip::membership) {
+        Some(earlier) => earlier.clone(),
+        None => Membership { seed: Seed::new(rand::random()), charter: folder.charter()? },
+    };
+    for chip in chips.iter_mut().filter(|chip| chip.membership().is_none()) {
+        chip.join(membership.clone())?;
+    }
+    Ok((membership, chips))
+}
+
+fn empty_disk(folder: &Folder, number: usize) -> Result<FileDisk> {
+    let disk = FileDisk::open(&folder.disk(number))?;
+    ensure!(disk.list()?.is_empty(), "the disk of box {number} is not empty; lay out a new fleet");
+    Ok(disk)
+}
