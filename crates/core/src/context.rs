@@ -19,7 +19,7 @@ use crate::{JournalJob, LOGS, Notice, Seat, ShelfJob};
 pub struct Pace {
     /// Every timeout is a number of ticks: heartbeats 5, elections from 20.
     pub tick: Duration,
-    /// The least time between two entries of one log.
+    /// The least time between two entries of one log, and between two syncs of the journal.
     pub batch: Duration,
     /// The journal starts a new segment after about this many bytes.
     pub segment_bytes: usize,
@@ -33,7 +33,7 @@ impl Default for Pace {
     fn default() -> Self {
         Self {
             tick: Duration::from_millis(20),
-            batch: Duration::from_millis(4),
+            batch: Duration::from_millis(8),
             segment_bytes: 32 << 20,
             window_bytes: 16 << 20,
             chunk_records: 4096,

@@ -68,7 +68,7 @@ impl Desk {
         let batch = encode(&Batch { origin: cx.me, number: self.number, seen: cx.seen, commands }).into();
         let waiters = std::mem::take(&mut self.waiters);
         self.pending.insert(self.number, Pending { waiters, batch, closed: cx.now, sent: None });
-        self.closes = cx.now + cx.pace.batch / 2;
+        self.closes = cx.now + cx.pace.batch / 4;
     }
 
     pub fn wake_at(&self) -> Option<Duration> {

@@ -39,6 +39,8 @@ pub(crate) struct Join {
 #[derive(Serialize, Deserialize)]
 pub(crate) enum LogFrame {
     Raft(RaftFrame),
+    /// The leader tells a box that waits for this entry, sooner than the next entry would. It needs no reply.
+    Committed(Position),
     /// An encoded batch, for the leader.
     Propose(Bytes),
     WantBlocks {

@@ -78,6 +78,7 @@ pub struct Vault {
 
     found: Found,
     underway: Option<Underway>,
+    next_sync: Duration,
     /// The size at which the journal's segment ends. It is unknown until the segment has begun.
     segment_end: Option<u64>,
     segment_is_full: bool,
@@ -120,6 +121,7 @@ impl Vault {
             halted: None,
             found,
             underway: None,
+            next_sync: now,
             segment_end: None,
             segment_is_full: false,
             submitted: None,
@@ -205,7 +207,7 @@ impl Vault {
 
     pub fn wake_at(&self) -> Duration {
         let logs = self.logs.iter().filter(|_| self.halted.is_none());
-        logs.filter_map(Log::wake_at).fold(self.next_tick, Duration::min)
+        logs.filter_map(Log::wake_at).chain(self.sync_at()).fold(self.next_tick, Duration::min)
     }
 
     pub fn status(&self, now: Duration) -> Status {
@@ -312,7 +314,13 @@ impl Vault {
         }
     }
 
-    /// Whatever gathers while one job runs goes into the next, so one sync serves many entries of all logs.
+    /// Syncs are spaced, so that one serves many entries of all logs. That delays a commit by far less than
+    /// the spacing: a leader needs only the quickest of its distant followers, whose turns come at all times.
+    fn sync_at(&self) -> Option<Duration> {
+        let free = self.halted.is_none() && self.underway.is_none();
+        (free && self.logs.iter().any(Log::has_changes)).then_some(self.next_sync)
+    }
+
     fn start_journal_job(&mut self) {
         if self.underway.is_some() {
             return;
@@ -324,12 +332,12 @@ impl Vault {
             && let Some(log) = opening.to_open.pop()
         {
             Job::Read { log, at: opening.order.copies[log] }
+        } else if self.sync_at().is_none_or(|at| at > self.cx.now) {
+            return;
         } else {
+            self.next_sync = self.cx.now + self.cx.pace.batch;
             let mut changes = Vec::new();
             underway.changes = self.logs.each_mut().map(|log| log.take_changes(&mut changes));
-            if changes.is_empty() {
-                return;
-            }
             let mut next_segment = Vec::new();
             if self.segment_is_full {
                 next_segment.extend(self.logs.iter().filter_map(Log::whole_copy));

@@ -80,14 +80,6 @@ impl Leader {
         }
     }
 
-    /// Tells a waiting box of the commit now, unless the next entry is about to.
-    pub fn announce_commit(&self, node: &mut Node, to: Incarnation) {
-        let (raft, to) = (&mut node.raw.raft, to.raft_id());
-        if self.inbox.is_empty() && to != raft.id && raft.prs().get(to).is_some() {
-            raft.send_append(to);
-        }
-    }
-
     pub fn heard(&mut self, cx: &Context, from: Incarnation) {
         self.heard.insert(from.raft_id(), cx.now);
     }

@@ -132,6 +132,7 @@ impl Log {
             LogFrame::Propose(batch) => {
                 self.leader.iter_mut().for_each(|leader| leader.receive(batch.clone()))
             }
+            LogFrame::Committed(at) => self.node.learn_commit(at),
             other => self.stock.receive(cx, &mut self.ledger, from, other),
         }
     }
@@ -227,16 +228,18 @@ impl Log {
             self.leader = term.map(|term| Leader::new(cx, self.log, term));
         }
         let mut waiting = self.apply(cx);
-        if let Some(leader) = &self.leader {
+        if self.leads() && !waiting.is_empty() {
             waiting.sort_unstable();
             waiting.dedup();
-            waiting.into_iter().for_each(|origin| leader.announce_commit(&mut self.node, origin));
+            let (index, term) = self.node.raw.raft.raft_log.commit_info();
+            let frame = Frame::Log(self.log as u8, LogFrame::Committed(Position { term, index }));
+            waiting.into_iter().for_each(|seat| cx.send(seat, &frame));
         }
     }
 
     /// Applies what is newly committed, and returns the boxes that it came from. This does not wait for
     /// this box's own disk: a commit is a fact about a majority.
-    fn apply(&mut self, cx: &mut Context) -> Vec<Incarnation> {
+    fn apply(&mut self, cx: &mut Context) -> Vec<Seat> {
         let (committed, mut origins) = (self.node.raw.raft.raft_log.committed, Vec::new());
         while let Some(entry) = self.node.window().get(self.ledger.through() + 1)
             && entry.index <= committed
@@ -259,7 +262,7 @@ impl Log {
                 } else {
                     rulings.for_each(drop);
                 }
-                origins.push(origin);
+                origins.push(origin.seat());
             }
             let block = self.ledger.end_entry(&cx.keys, cx.charter.block_facts);
             self.stock.applied(window::weight(entry), block);
@@ -275,6 +278,10 @@ impl Log {
     pub fn give_up(&mut self, cx: &mut Context, serving: bool) {
         self.desk.give_up(cx, serving);
         self.stock.give_up(cx, serving);
+    }
+
+    pub fn has_changes(&self) -> bool {
+        !self.node.changes.is_empty()
     }
 
     /// This log's changes for the journal, and the number to pass to `synced` afterwards.

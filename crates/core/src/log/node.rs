@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use raft::eraftpb::{self, ConfState, EntryType, HardState, Message};
+use raft::eraftpb::{self, ConfState, EntryType, HardState, Message, MessageType};
 use raft::{RawNode, StateRole};
 
 use super::seats::SeatChange;
@@ -189,6 +189,13 @@ impl Node {
         self.raw.raft.election_elapsed = self.raw.raft.election_elapsed.max(ELECTION_TICKS);
     }
 
+    /// Raft takes this only if its own entry at that index has that term, and so is the same entry.
+    pub fn learn_commit(&mut self, at: Position) {
+        if self.raw.raft.state == StateRole::Follower && at.index <= self.raw.raft.raft_log.last_index() {
+            self.raw.raft.raft_log.maybe_commit(at.index, at.term);
+        }
+    }
+
     pub fn step(&mut self, frame: RaftFrame) {
         let offered = match &frame.kind {
             Kind::Snapshot(snapshot) => Some(snapshot.checkpoint.clone()),
@@ -245,10 +252,20 @@ impl Node {
     /// The journal has synced this many of the node's changes.
     pub fn synced(&mut self, cx: &mut Context, changes: u64, tip: &Tip) {
         self.changes_synced = changes;
+        let mut messages = Vec::new();
         while let Some(held) = self.held.pop_front_if(|held| held.changes <= changes) {
             self.raw.on_persist_ready(held.ready);
-            self.send(cx, held.messages, tip);
+            messages.extend(held.messages);
         }
+        messages.dedup_by(|later, earlier| {
+            let repeats =
+                is_ack(earlier) && is_ack(later) && (earlier.to, earlier.term) == (later.to, later.term);
+            if repeats && later.index > earlier.index {
+                std::mem::swap(earlier, later);
+            }
+            repeats
+        });
+        self.send(cx, messages, tip);
         let applied = self.window().applied.index;
         if applied > self.raw.raft.raft_log.applied && applied <= self.raw.raft.raft_log.persisted {
             self.raw.advance_apply_to(applied);
@@ -291,4 +308,9 @@ impl Node {
         let entries = self.window().after(base.at.index).map(Entry::from).collect();
         Some(Change { log: self.log as u8, base: Some(base), entries })
     }
+}
+
+/// Of several of these in a row, only the highest need be sent.
+fn is_ack(message: &Message) -> bool {
+    message.msg_type == MessageType::MsgAppendResponse && !message.reject
 }

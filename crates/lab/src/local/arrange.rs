@@ -100,7 +100,7 @@ impl Arrangement {
 fn share_cores(config: Config, boxes_per_core: usize) -> Config {
     match boxes_per_core {
         0..=2 => config,
-        3..=8 => Config { workers: Some(1), batch_ms: Some(10), ..config },
+        3..=8 => Config { workers: Some(1), batch_ms: Some(12), ..config },
         _ => Config { workers: Some(1), batch_ms: Some(25), tick_ms: Some(40), ..config },
     }
 }
