@@ -11,6 +11,7 @@ use super::clients::{Guess, Manner, Op};
 use super::hardware::Image;
 use super::machine::Tampered;
 use super::plan::Plot;
+use super::tamper;
 use super::world::{Checked, World};
 use crate::check;
 use crate::history::Got;
@@ -125,11 +126,7 @@ impl World {
             self.demand_service_outside(&minority)?;
         }
         if lose_power {
-            self.note("in the end, the whole fleet lost power");
-            for index in 0..self.machines.len() {
-                self.kill(index);
-                self.machines[index].hardware.cut_power(&mut self.dice);
-            }
+            self.cut_power_under_load(&minority)?;
         }
         (0..self.machines.len()).try_for_each(|index| self.start(index))?;
         if lose_power {
@@ -137,6 +134,27 @@ impl World {
             self.reopen_honestly(true)?;
         }
         self.demand("the boxes that lost their disks did not get their seats back", Self::all_ready)
+    }
+
+    /// The moment is one at which boxes differ most in what they have synced. It may ruin a `minority` of disks.
+    fn cut_power_under_load(&mut self, minority: &[usize]) -> Checked {
+        self.note("in the end, the whole fleet lost power");
+        self.plan.accounts += 5;
+        self.schedule_calls(12, millis(300));
+        self.run_for(millis(300))?;
+        let ruins = self.tampered_disks() == 0;
+        for index in 0..self.machines.len() {
+            self.kill(index);
+            let machine = &mut self.machines[index];
+            machine.hardware.cut_power(&mut self.dice);
+            if ruins && minority.contains(&index) {
+                let mut image = machine.hardware.image();
+                tamper::damage(&mut image, &mut self.dice);
+                machine.hardware.restore(image);
+                machine.tampered = Some(Tampered::Damaged);
+            }
+        }
+        Ok(())
     }
 
     fn exile(&mut self, minority: &[usize], span: Duration) -> Checked {
