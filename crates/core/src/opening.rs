@@ -16,7 +16,7 @@ pub(crate) struct Opening {
     /// A box whose chip has not accepted still follows the count, as it may be the only one with a named copy.
     own: Option<Signature>,
     accepted: BTreeSet<Seat>,
-    /// Logs whose named copy is on this disk, and waits to be read.
+    /// Logs whose copy waits to be read from this disk.
     pub to_open: Vec<usize>,
 }
 

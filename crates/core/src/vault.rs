@@ -14,7 +14,7 @@ use crate::frame::{Frame, Join, LogFrame};
 use crate::journal::{Done, Job};
 use crate::keys::Keys;
 use crate::lanes::Orphans;
-use crate::log::{ELECTION_TICKS, Joiners, Log};
+use crate::log::{ELECTION_TICKS, Joiners, Log, Reopened};
 use crate::opening::Opening;
 use crate::order::{Incarnation, OrderError, Reopening, SignedOrder};
 use crate::{
@@ -308,8 +308,7 @@ impl Vault {
             && opening.order.era == era
             && opening.count(&self.cx, seat, signature)
         {
-            opening.to_open =
-                (0..LOGS).filter(|&log| self.found.copies[log] >= opening.order.copies[log]).collect();
+            opening.to_open = (0..LOGS).collect();
             self.enter(era);
         }
     }
@@ -331,7 +330,8 @@ impl Vault {
         } else if let Some(opening) = &mut self.opening
             && let Some(log) = opening.to_open.pop()
         {
-            Job::Read { log, at: opening.order.copies[log] }
+            // An older copy matters too: it may hold enrollments that only a damaged shelf has taken in.
+            Job::Read { log, at: opening.order.copies[log].min(self.found.copies[log]) }
         } else if self.sync_at().is_none_or(|at| at > self.cx.now) {
             return;
         } else {
@@ -373,11 +373,16 @@ impl Vault {
                 self.refused_order = Some(error);
                 self.cx.notice(Notice::RefusedOrder(error));
             }
-            Done::Read { log, copy: None } => self.cx.notice(Notice::CopyGone(log)),
-            Done::Read { log, copy: Some(copy) } => {
+            Done::Read { log, at, copy } => {
                 let carried = |opening: &&Opening| job.era == self.era && opening.has_majority(&self.cx);
-                if let Some(opening) = self.opening.as_ref().filter(carried) {
-                    self.logs[log].open(copy, opening.voters(&self.cx));
+                let Some(opening) = self.opening.as_ref().filter(carried) else { return };
+                let named = at == opening.order.copies[log];
+                match copy {
+                    Some(copy) => {
+                        self.logs[log].open(Reopened { copy, voters: opening.voters(&self.cx), named })
+                    }
+                    None if named => self.cx.notice(Notice::CopyGone(log)),
+                    None => {}
                 }
             }
         }

@@ -46,14 +46,22 @@ impl<T> std::ops::Deref for Committed<T> {
 /// stands on, or the node would acknowledge enrollments that it does not have.
 enum Footing {
     Snapshot(RaftFrame, Tip),
-    Copy(LogCopy, Vec<Incarnation>),
+    Copy(Reopened),
+}
+
+/// What a node starts a new era with.
+pub(crate) struct Reopened {
+    pub copy: LogCopy,
+    pub voters: Vec<Incarnation>,
+    /// Whether it is the copy that the custodians named, rather than an older one.
+    pub named: bool,
 }
 
 impl Footing {
     fn tip(&self) -> &Tip {
         match self {
             Self::Snapshot(_, tip) => tip,
-            Self::Copy(copy, _) => &copy.base.tip,
+            Self::Copy(reopened) => &reopened.copy.base.tip,
         }
     }
 }
@@ -108,8 +116,8 @@ impl Log {
         (self.leader, self.footing, self.contact) = (None, None, None);
     }
 
-    pub fn open(&mut self, copy: LogCopy, voters: Vec<Incarnation>) {
-        self.footing.get_or_insert(Footing::Copy(copy, voters));
+    pub fn open(&mut self, reopened: Reopened) {
+        self.footing.get_or_insert(Footing::Copy(reopened));
     }
 
     pub fn fetch_record(&mut self, cx: &mut Context, ticket: Ticket, locator: Locator) {
@@ -140,6 +148,8 @@ impl Log {
     fn receive_raft(&mut self, cx: &mut Context, frame: RaftFrame) {
         if let Kind::Snapshot(snapshot) = &frame.kind {
             let tip = snapshot.checkpoint.tip.clone();
+            // A copy may stand on blocks that no peer can write until this node helps to commit them.
+            self.footing.take_if(|footing| matches!(footing, Footing::Copy(_)));
             // Keeping the first makes sure that fetching ends, however fast the ledger grows.
             self.footing.get_or_insert(Footing::Snapshot(frame, tip));
         } else if !self.node.is_choked() {
@@ -195,7 +205,7 @@ impl Log {
     pub fn poll(&mut self, cx: &mut Context) {
         match self.footing.take_if(|footing| self.stock.holds(footing.tip())) {
             Some(Footing::Snapshot(frame, _)) => self.node.step(frame),
-            Some(Footing::Copy(copy, voters)) => self.node.open(cx, copy, &voters),
+            Some(Footing::Copy(reopened)) => self.node.open(cx, reopened),
             None => {}
         }
         self.advance(cx);
@@ -317,13 +327,16 @@ impl Log {
 
     pub fn status(&self, in_touch: bool, copy: Position) -> LogStatus {
         let (raft, totals) = (&self.node.raw.raft, self.ledger.totals);
+        // If damage took the only blocks that this copy stands on, the next order must name another copy.
+        let baseless = matches!(&self.footing, Some(footing @ Footing::Copy(_))
+            if footing.tip().head.offset > self.ledger.head().offset);
         LogStatus {
             seated: self.is_seated(),
             leader: self.node.leader().filter(|_| in_touch),
             term: raft.term,
             committed: raft.raft_log.committed,
             applied: self.node.window().applied.index,
-            copy,
+            copy: if baseless { Position::GENESIS } else { copy },
             missing_records: self.stock.missing() as u64,
             missing_ledger_bytes: self.stock.missing_bytes(&self.ledger),
             enrollments: totals.enrollments,

@@ -6,6 +6,7 @@ use std::time::Duration;
 use raft::eraftpb::{self, ConfState, EntryType, HardState, Message, MessageType};
 use raft::{RawNode, StateRole};
 
+use super::Reopened;
 use super::seats::SeatChange;
 use super::window::Window;
 use crate::context::Context;
@@ -87,8 +88,9 @@ impl Node {
         }
     }
 
-    /// Takes the named copy as this node's log, unless a leader has already begun to fill it.
-    pub fn open(&mut self, cx: &mut Context, LogCopy { base, mut entries }: LogCopy, voters: &[Incarnation]) {
+    /// Takes a copy as this node's log, unless a leader has already begun to fill it.
+    pub fn open(&mut self, cx: &mut Context, Reopened { copy, voters, named }: Reopened) {
+        let LogCopy { base, mut entries } = copy;
         if self.raw.raft.raft_log.last_index() > 0 {
             return;
         }
@@ -104,9 +106,12 @@ impl Node {
         // A vote that was given while the log was empty still stands.
         let (term, vote) = (self.raw.raft.term.max(first_term(self.era)), self.raw.raft.vote);
         window.first_state = HardState { term, vote, commit: base.at.index, ..HardState::default() };
-        *self = Self { opened: true, saved: Some(base.clone()), ..Self::new(cx, self.log, self.era, window) };
+        *self =
+            Self { opened: named, saved: Some(base.clone()), ..Self::new(cx, self.log, self.era, window) };
         self.change(Some(base), entries);
-        cx.notice(Notice::Opened(self.log));
+        if named {
+            cx.notice(Notice::Opened(self.log));
+        }
     }
 
     pub fn window(&self) -> &Window {
@@ -149,7 +154,7 @@ impl Node {
         self.window().applied.term > first_term(self.era)
     }
 
-    /// Whether the leader is silent and this node may stand. In a new era most voters are empty and vote
+    /// Whether the leader is silent and this node may stand. In a new era most voters are behind and vote
     /// for anyone, so a node that may hold only a part of the named copy must not stand. An entry of this
     /// era proves that it has all that came before.
     pub fn is_overdue(&self) -> bool {
