@@ -5,6 +5,9 @@ use std::time::{Duration, SystemTime};
 
 use hushvault_core::keys::Keys;
 use hushvault_protocol::wire::SERVER_NAME;
+use rustls::crypto::aws_lc_rs::cipher_suite::{
+    TLS13_AES_128_GCM_SHA256, TLS13_AES_256_GCM_SHA384, TLS13_CHACHA20_POLY1305_SHA256,
+};
 use rustls::crypto::{CryptoProvider, aws_lc_rs};
 use rustls::{NamedGroup, ServerConfig};
 
@@ -27,13 +30,18 @@ pub fn client_facing_tls(keys: &Keys, now: SystemTime) -> Arc<ServerConfig> {
         (now - LEAF_REACH).into()..(now + LEAF_REACH).into(),
     );
     let kx_groups = vec![aws_lc_rs::kx_group::X25519MLKEM768, aws_lc_rs::kx_group::X25519];
-    let provider = CryptoProvider { kx_groups, ..aws_lc_rs::default_provider() };
+    // A connection is nearly all handshake, whose cost is its hash. This suite pairs a 256-bit key with
+    // SHA-256, which processors do in hardware.
+    let cipher_suites =
+        vec![TLS13_CHACHA20_POLY1305_SHA256, TLS13_AES_256_GCM_SHA384, TLS13_AES_128_GCM_SHA256];
+    let provider = CryptoProvider { kx_groups, cipher_suites, ..aws_lc_rs::default_provider() };
     let mut config = ServerConfig::builder_with_provider(provider.into())
         .with_protocol_versions(&[&rustls::version::TLS13])
         .and_then(|config| {
             config.with_no_client_auth().with_single_cert(vec![leaf], key.pkcs8().clone_key().into())
         })
         .expect("the provider has TLS 1.3, and the leaf was made for this key");
+    config.ignore_client_order = true;
     forbid_resumption(&mut config);
     Arc::new(config)
 }
