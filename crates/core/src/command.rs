@@ -27,6 +27,11 @@ pub(crate) struct Batch {
 }
 
 impl Batch {
+    /// Whether the bytes are exactly one batch.
+    pub fn is_whole(bytes: &[u8]) -> bool {
+        matches!(postcard::take_from_bytes::<Self>(bytes), Ok((_, [])))
+    }
+
     pub fn all_in(entry: &Entry) -> Option<Vec<Self>> {
         let mut rest: &[u8] = if entry.entry_type == EntryType::EntryNormal { &entry.data } else { &[] };
         let mut batches = Vec::new();

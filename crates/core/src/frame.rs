@@ -1,6 +1,8 @@
 //! What boxes say to each other. Raft's messages travel in our own encoding, so that its protobuf
 //! parser never sees a byte from outside.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use raft::eraftpb::{self, ConfState, EntryType, Message, MessageType};
 use serde::{Deserialize, Serialize};
@@ -164,6 +166,18 @@ pub(crate) struct Snapshot {
     learners: Vec<u64>,
 }
 
+impl Snapshot {
+    fn is_sound(&self) -> bool {
+        let distinct = |voters: &[u64]| {
+            let mut seen = BTreeSet::from([raft::INVALID_ID]);
+            voters.iter().chain(&self.learners).all(|id| seen.insert(*id))
+        };
+        let Position { term, index } = self.checkpoint.at;
+        let has_place = term != 0 && (1..1 << 63).contains(&index);
+        has_place && !self.voters.is_empty() && distinct(&self.voters) && distinct(&self.outgoing)
+    }
+}
+
 impl RaftFrame {
     /// `tip` completes a snapshot. A message that no box ever needs to send gives `None`.
     pub fn new(era: u32, backed: bool, mut message: Message, tip: &Tip) -> Option<Self> {
@@ -198,6 +212,30 @@ impl RaftFrame {
             backed,
             kind,
         })
+    }
+
+    /// Whether a sound box could have sent this to a node in `term` whose log ends at `last_index`. Raft
+    /// panics on most that it could not, and one box gone wrong should not take its peers with it.
+    pub fn is_possible(&self, term: u64, last_index: u64) -> bool {
+        let in_range = |index| self.term < term || index <= last_index;
+        match &self.kind {
+            // Raft takes term 0 for a message of its own, and skips its checks.
+            _ if self.term == 0 => false,
+            Kind::Heartbeat => in_range(self.commit.index),
+            Kind::Appended { .. } => self.term != term || in_range(self.at.index),
+            Kind::Append(entries) => self.continues_with(entries),
+            Kind::Snapshot(snapshot) => snapshot.is_sound(),
+            _ => true,
+        }
+    }
+
+    /// Raft gives term 0 to every entry that it lacks, so that term would match where there is nothing.
+    fn continues_with(&self, entries: &[Entry]) -> bool {
+        let follow = |last: Position, next: &Entry| {
+            let next_index = last.index.checked_add(1) == Some(next.at.index);
+            (next_index && next.at.term >= last.term.max(1)).then_some(next.at)
+        };
+        (self.at.term != 0 || self.at.index == 0) && entries.iter().try_fold(self.at, follow).is_some()
     }
 
     pub fn into_message(self) -> Message {
@@ -245,5 +283,59 @@ impl RaftFrame {
             }
         };
         message
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// For a node in term 2 whose log ends at index 8.
+    fn is_possible(term: u64, at: (u64, u64), commit: u64, kind: Kind) -> bool {
+        let (one, at) = (Incarnation::vacancy(0), Position { term: at.0, index: at.1 });
+        let commit = Position { term: 0, index: commit };
+        RaftFrame { era: 0, from: one, to: one, term, at, commit, backed: true, kind }.is_possible(2, 8)
+    }
+
+    fn append(entries: &[(u64, u64)]) -> Kind {
+        let entry =
+            |&(term, index)| Entry { at: Position { term, index }, payload: Payload::Batches(Bytes::new()) };
+        Kind::Append(entries.iter().map(entry).collect())
+    }
+
+    fn snapshot(voters: &[u64], outgoing: &[u64], learners: &[u64]) -> bool {
+        snapshot_at(Position::GENESIS, voters, outgoing, learners)
+    }
+
+    fn snapshot_at(at: Position, voters: &[u64], outgoing: &[u64], learners: &[u64]) -> bool {
+        let checkpoint = Checkpoint { at, tip: Tip::genesis() };
+        let (voters, outgoing, learners) = (voters.into(), outgoing.into(), learners.into());
+        is_possible(2, (0, 0), 0, Kind::Snapshot(Snapshot { checkpoint, voters, outgoing, learners }.into()))
+    }
+
+    #[test]
+    fn no_commit_or_acknowledgement_lies_past_the_end_of_the_log() {
+        let appended = || Kind::Appended { reject: false, hint: 0 };
+        assert!(is_possible(2, (0, 0), 8, Kind::Heartbeat) && is_possible(1, (0, 0), 9, Kind::Heartbeat));
+        assert!(!is_possible(2, (0, 0), 9, Kind::Heartbeat) && !is_possible(0, (0, 0), 9, Kind::Heartbeat));
+        assert!(is_possible(2, (0, 8), 0, appended()) && !is_possible(2, (0, 9), 0, appended()));
+    }
+
+    #[test]
+    fn appended_entries_have_terms_and_follow_one_another() {
+        assert!(is_possible(2, (1, 8), 9, append(&[(1, 9), (2, 10)])));
+        assert!(!is_possible(2, (0, 9), 9, append(&[])));
+        assert!(!is_possible(2, (0, 0), 1, append(&[(0, 1)])));
+        assert!(!is_possible(2, (2, 8), 9, append(&[(2, 24)])));
+    }
+
+    #[test]
+    fn a_snapshot_has_a_place_and_voters_and_names_nobody_twice() {
+        assert!(snapshot(&[1, 2], &[1, 3], &[4]));
+        assert!(!snapshot(&[], &[1], &[2]) && !snapshot(&[1, 1], &[], &[]) && !snapshot(&[0, 1], &[], &[]));
+        assert!(!snapshot(&[1], &[2], &[2]));
+        for (term, index) in [(0, 9), (1, 0)] {
+            assert!(!snapshot_at(Position { term, index }, &[1], &[], &[]));
+        }
     }
 }

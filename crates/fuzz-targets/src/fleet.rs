@@ -106,13 +106,10 @@ impl Default for Fleet {
         fleet.link(0, 1);
         fleet.machines[..2].iter_mut().for_each(|one| one.vault.submit(fleet.order.clone()).unwrap());
         fleet.tick_until_ready(0);
-        for number in 0..ENROLLED {
-            let enroll = Request::Enroll(account(number), serde_json::from_str(&BODY).unwrap());
-            let response = fleet.converse(&mut Conversation::new(KEYS.clone()), enroll);
-            assert!(matches!(response, Response::Enrolled));
-        }
+        (0..ENROLLED).for_each(|number| fleet.enroll(number));
         (0..2).for_each(|seat| fleet.link(seat, 2));
         fleet.tick_until_ready(2);
+        assert_eq!(fleet.bad_frames, 0, "an honest frame was turned down");
         fleet
     }
 }
@@ -129,6 +126,11 @@ impl Fleet {
             self.machines[usize::from(seat)].vault.status(self.now).ready
         });
         assert!(ready, "box {seat} was never seated");
+    }
+
+    pub fn enroll(&mut self, number: u8) {
+        let enroll = Request::Enroll(account(number), serde_json::from_str(&BODY).unwrap());
+        assert!(matches!(self.converse(&mut Conversation::new(KEYS.clone()), enroll), Response::Enrolled));
     }
 
     pub fn disk(&self, seat: Seat) -> &Files {

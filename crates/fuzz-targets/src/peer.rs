@@ -2,11 +2,12 @@
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use hushvault_box::parsers::{self, Hello};
 use hushvault_core::{Event, MAX_FRAME, encode};
 use tokio::runtime::{Builder, Runtime};
 
-use crate::fleet::{ERA, Fleet, MEMBERSHIP, Reused, SEATS};
+use crate::fleet::{ENROLLED, ERA, Fleet, MEMBERSHIP, Reused, SEATS};
 use crate::{Target, tagged};
 
 struct Timers(Runtime);
@@ -58,15 +59,17 @@ impl Target for Links {
 #[derive(Default)]
 pub struct Frames(Reused);
 
-const LIFETIME: usize = 1000;
-const INPUTS_A_TICK: usize = 32;
+const LIFETIME: usize = 300;
+const INPUTS_A_TICK: usize = 8;
 
 impl Target for Frames {
-    /// One of each length and kind from the life of a fleet.
+    /// Raft drops what is out of date, so beside one of each length from the past come the very next frames.
     fn seeds(&self) -> Vec<Vec<u8>> {
-        let sent = Fleet::default().sent.into_iter();
-        let kinds = sent.map(|(from, to, frame)| ((frame[0], frame.len()), tagged(from * SEATS + to, frame)));
-        kinds.collect::<BTreeMap<_, _>>().into_values().collect()
+        let routed = |(from, to, frame): (u8, u8, Bytes)| tagged(from * SEATS + to, frame);
+        let mut fleet = Fleet::default();
+        let past: BTreeMap<_, _> = fleet.sent.drain(..).map(routed).map(|seed| (seed.len(), seed)).collect();
+        (ENROLLED..2 * ENROLLED).for_each(|number| fleet.enroll(number));
+        past.into_values().chain(fleet.sent.into_iter().map(routed)).collect()
     }
 
     fn run(&mut self, input: &[u8]) -> bool {
@@ -87,5 +90,29 @@ impl Target for Frames {
             fleet.tick();
         }
         fleet.bad_frames == bad_frames
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// An entry that cannot be read would otherwise be committed, and stop its log at every box for good.
+    #[test]
+    fn a_proposal_that_is_cut_short_stops_no_log() {
+        let mut honest = Fleet::default();
+        honest.sent.clear();
+        (ENROLLED..3 * ENROLLED).for_each(|number| honest.enroll(number));
+        let mut fleet = Fleet::default();
+        // A proposal ends with its batch, whose length is two bytes here.
+        let is_proposal = |frame: &Bytes| frame.len() > 128 && usize::from(frame[3]) + 5 == frame.len();
+        let proposals: Vec<_> = honest.sent.into_iter().filter(|(_, _, frame)| is_proposal(frame)).collect();
+        assert!(!proposals.is_empty());
+        for (from, to, frame) in proposals {
+            let mut frame = frame.to_vec();
+            frame[3] -= 1;
+            fleet.deliver(to, Event::Frame { from, frame: frame.into() });
+        }
+        (ENROLLED..3 * ENROLLED).for_each(|number| fleet.enroll(number));
     }
 }

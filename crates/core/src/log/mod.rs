@@ -136,7 +136,10 @@ impl Log {
 
     pub fn receive(&mut self, cx: &mut Context, from: Seat, frame: LogFrame) {
         match frame {
-            LogFrame::Raft(frame) => self.receive_raft(cx, frame),
+            LogFrame::Raft(frame) if self.node.could_get(&frame) => self.receive_raft(cx, frame),
+            LogFrame::Raft(_) => cx.notice(Notice::BadFrame(from)),
+            // Once committed, an entry that does not parse would stop the log at every box, and for good.
+            LogFrame::Propose(batch) if !Batch::is_whole(&batch) => cx.notice(Notice::BadFrame(from)),
             LogFrame::Propose(batch) => {
                 self.leader.iter_mut().for_each(|leader| leader.receive(batch.clone()))
             }

@@ -201,6 +201,10 @@ impl Node {
         }
     }
 
+    pub fn could_get(&self, frame: &RaftFrame) -> bool {
+        frame.is_possible(self.raw.raft.term, self.raw.raft.raft_log.last_index())
+    }
+
     pub fn step(&mut self, frame: RaftFrame) {
         let offered = match &frame.kind {
             Kind::Snapshot(snapshot) => Some(snapshot.checkpoint.clone()),

@@ -7,8 +7,8 @@ use bytes::Bytes;
 use hushvault_core::hardware::Disk;
 use hushvault_core::order::SignedOrder;
 use hushvault_core::{
-    Answer, Conversation, Effect, Event, Journal, JournalJob, Locator, Request, Seat, Shelf, ShelfJob, Step,
-    Ticket, Vault,
+    Answer, Conversation, Effect, Event, Journal, JournalJob, Locator, Notice, Request, Seat, Shelf,
+    ShelfJob, Step, Ticket, Vault,
 };
 
 use super::agenda::millis;
@@ -189,6 +189,8 @@ impl World {
                 }
                 self.reach(Moment::ShelfJob, index);
             }
+            // The simulated network damages no frame, so either the sender or the check is wrong.
+            Effect::Notice(notice @ Notice::BadFrame(_)) => return Err(format!("box {index}: {notice}")),
             Effect::Notice(notice) => {
                 self.trace(format_args!("box {index}: {notice}"));
                 count(&mut self.totals.notices, notice.kind());
