@@ -13,6 +13,7 @@ use hushvault_core::{
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep_until};
 
+use crate::board::Board;
 use crate::metrics::Metrics;
 use crate::peers::Outbox;
 use crate::{FileChip, FileDisk};
@@ -33,7 +34,7 @@ pub enum Input {
     Order(Box<SignedOrder>, oneshot::Sender<Result<(), OrderError>>),
 }
 
-type Asked = (Ask, oneshot::Sender<Answer>);
+type Asked = (Ask, Instant, oneshot::Sender<Answer>);
 
 /// How other tasks and threads reach the vault. `None` means that the box is stopping.
 #[derive(Clone)]
@@ -41,6 +42,7 @@ pub struct VaultHandle {
     inputs: mpsc::Sender<Input>,
     /// A queue of its own, so that no number of clients can keep a peer's frame waiting.
     asks: mpsc::Sender<Asked>,
+    pub board: Arc<Board>,
 }
 
 impl VaultHandle {
@@ -50,7 +52,7 @@ impl VaultHandle {
 
     pub async fn ask(&self, ask: Ask) -> Option<Answer> {
         let (reply, answer) = oneshot::channel();
-        self.asks.send((ask, reply)).await.ok()?;
+        self.asks.send((ask, Instant::now(), reply)).await.ok()?;
         answer.await.ok()
     }
 
@@ -80,8 +82,7 @@ impl VaultHandle {
 
 pub struct Driver {
     vault: Vault,
-    /// When the vault's clock read zero.
-    epoch: Instant,
+    board: Arc<Board>,
     inputs: mpsc::Receiver<Input>,
     asks: mpsc::Receiver<Asked>,
     journal: mpsc::UnboundedSender<JournalJob>,
@@ -103,7 +104,8 @@ impl Driver {
     ) -> io::Result<(Self, VaultHandle)> {
         let (input_sender, inputs) = mpsc::channel(QUEUE);
         let (ask_sender, asks) = mpsc::channel(QUEUE);
-        let handle = VaultHandle { inputs: input_sender, asks: ask_sender };
+        let board = Arc::new(Board::new());
+        let handle = VaultHandle { inputs: input_sender, asks: ask_sender, board: board.clone() };
         let seconds = metrics.journal_seconds.clone();
         let journal = handle.worker("journal", move |job| {
             let started = Instant::now();
@@ -113,9 +115,9 @@ impl Driver {
         })?;
         let start = |mut shelf: Shelf<_>| handle.worker("shelf", move |job| Event::Shelf(shelf.run(job)));
         let shelves = shelves.into_iter().map(start).collect::<io::Result<_>>()?;
-        let (epoch, links, waiting) = (Instant::now(), HashMap::new(), HashMap::new());
+        let (links, waiting) = (HashMap::new(), HashMap::new());
         Ok((
-            Self { vault, epoch, inputs, asks, journal, shelves, links, waiting, last_ticket: 0, metrics },
+            Self { vault, board, inputs, asks, journal, shelves, links, waiting, last_ticket: 0, metrics },
             handle,
         ))
     }
@@ -123,7 +125,7 @@ impl Driver {
     /// Runs for as long as the process does.
     pub async fn run(mut self) {
         let (mut inputs, mut asks) = (Vec::new(), Vec::new());
-        let mut alarm = std::pin::pin!(sleep_until(self.epoch));
+        let mut alarm = std::pin::pin!(sleep_until(self.board.epoch));
         loop {
             tokio::select! {
                 biased;
@@ -133,13 +135,14 @@ impl Driver {
             }
             inputs.extend(std::iter::from_fn(|| self.inputs.try_recv().ok()).take(QUEUE));
             asks.extend(std::iter::from_fn(|| self.asks.try_recv().ok()).take(QUEUE));
-            let now = self.epoch.elapsed();
+            let now = self.board.now();
             inputs.drain(..).for_each(|input| self.take(now, input));
             asks.drain(..).for_each(|asked| self.take_ask(now, asked));
+            self.board.exchange(now, &mut self.vault);
             let effects = self.vault.poll(now);
             let polled = Instant::now();
             effects.into_iter().for_each(|effect| self.carry_out(polled, effect));
-            let wake_at = self.epoch + self.vault.wake_at();
+            let wake_at = self.board.epoch + self.vault.wake_at();
             if wake_at != alarm.deadline() {
                 alarm.as_mut().reset(wake_at);
             }
@@ -167,7 +170,8 @@ impl Driver {
         }
     }
 
-    fn take_ask(&mut self, now: Duration, (ask, reply): Asked) {
+    fn take_ask(&mut self, now: Duration, (ask, since, reply): Asked) {
+        self.board.ask_waited(self.board.epoch + now - since);
         self.last_ticket += 1;
         self.waiting.insert(self.last_ticket, reply);
         self.vault.handle(now, Event::Ask { ticket: self.last_ticket, ask });
@@ -184,6 +188,9 @@ impl Driver {
             Effect::Journal(job) => drop(self.journal.send(job)),
             Effect::Shelf(job) => drop(self.shelves[job.log()].send(job)),
             Effect::Notice(notice) => self.report(&notice),
+            Effect::Seen(sightings) => {
+                sightings.into_iter().for_each(|seen| self.board.recent.note(now - self.board.epoch, seen));
+            }
         }
     }
 

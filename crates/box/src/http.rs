@@ -144,7 +144,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
         }
     }
 
-    async fn send(&mut self) -> io::Result<()> {
+    pub async fn send(&mut self) -> io::Result<()> {
         self.stream.write_all(&self.output).await?;
         self.stream.flush().await?;
         self.output.as_mut_slice().zeroize();

@@ -8,6 +8,7 @@
 //! | clients | TLS, tokens and curve operations, at a lower priority | `clients` |
 
 pub mod admin;
+mod board;
 mod boot;
 mod certificates;
 mod chip;

@@ -25,6 +25,9 @@ pub struct Metrics {
     registry: Registry,
     pub responses: Counters,
     pub refusals: Counters,
+    pub admitted: Counters,
+    pub shed: Counters,
+    pub queue_seconds: Histogram,
     pub handshakes: Counters,
     pub notices: Counters,
     pub peer_bytes: Counters,
@@ -39,15 +42,17 @@ impl Metrics {
         let mut registry = Registry::with_prefix("hushvault");
         let r = &mut registry;
         let by = |r: &mut Registry, name, label, help| Counters { label, family: add(r, name, help) };
-        let journal_seconds = Histogram::new(exponential_buckets(0.000_25, 2.0, 14));
-        r.register(
-            "journal_sync_seconds",
-            "Time to sync a batch and raise the marks",
-            journal_seconds.clone(),
-        );
+        let seconds = |r: &mut Registry, name, help| {
+            let histogram = Histogram::new(exponential_buckets(0.000_25, 2.0, 14));
+            r.register(name, help, histogram.clone());
+            histogram
+        };
         Self {
             responses: by(r, "responses", "result", "Responses to clients"),
             refusals: by(r, "refusals", "reason", "Requests that were refused"),
+            admitted: by(r, "admitted", "rank", "Connections and doubtful requests that were let in"),
+            shed: by(r, "shed", "rank", "Connections and requests turned away for lack of time"),
+            queue_seconds: seconds(r, "queue_seconds", "How long clients' work waits for a thread"),
             handshakes: by(r, "handshakes", "group", "TLS handshakes with clients, by key exchange"),
             notices: by(r, "notices", "kind", "Events that the vault reported"),
             peer_bytes: by(r, "peer_sent_bytes", "site", "Bytes sent to boxes in the same or another site"),
@@ -58,7 +63,7 @@ impl Metrics {
                 "Connections to the peer port that were turned down",
             ),
             links: add(r, "peer_links", "Authenticated links to other boxes"),
-            journal_seconds,
+            journal_seconds: seconds(r, "journal_sync_seconds", "Time to sync a batch and raise the marks"),
             registry,
         }
     }

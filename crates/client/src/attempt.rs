@@ -8,6 +8,9 @@ use hushvault_protocol::wire::{Begin, Enroll, Finish, Refusal, Response};
 
 use crate::{Client, Connection, ConnectionError, Outcome, Request};
 
+/// A box that refuses the handshake cannot say when to retry.
+const AFTER_AN_ALERT: Duration = Duration::from_millis(250);
+
 /// What every attempt of a call repeats. The same id or share goes to every box, so the fleet counts it once.
 pub enum Call<'a> {
     Enroll { token: &'a str, body: Enroll },
@@ -54,6 +57,9 @@ impl From<ConnectionError> for Failure {
         match error {
             ConnectionError::Unreachable(_) => Self::Unreachable,
             ConnectionError::FalseFleet => Self::FalseFleet,
+            ConnectionError::Overloaded => {
+                Self::Refused { reason: Refusal::Overload, retry_after: AFTER_AN_ALERT }
+            }
             ConnectionError::Broken(_) | ConnectionError::Garbled => Self::Unanswered,
         }
     }

@@ -8,7 +8,7 @@ use rustls::client::Resumption;
 use rustls::crypto::{CryptoProvider, aws_lc_rs};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, ServerName};
-use rustls::{ClientConfig, RootCertStore};
+use rustls::{AlertDescription, ClientConfig, RootCertStore};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
@@ -36,6 +36,8 @@ pub enum ConnectionError {
     Unreachable(io::Error),
     #[error("the server's certificate is not from the pinned root, so nothing was sent to it")]
     FalseFleet,
+    #[error("the box has no time for a handshake; try again later")]
+    Overloaded,
     #[error("the connection broke: {0}")]
     Broken(#[from] io::Error),
     #[error("the box's response is not one of this protocol")]
@@ -69,6 +71,9 @@ impl Connection {
         let stream = tls.connect(name, stream).await.map_err(|error| {
             match error.get_ref().and_then(|inner| inner.downcast_ref()) {
                 Some(rustls::Error::InvalidCertificate(_)) => ConnectionError::FalseFleet,
+                Some(rustls::Error::AlertReceived(AlertDescription::InternalError)) => {
+                    ConnectionError::Overloaded
+                }
                 _ => ConnectionError::Broken(error),
             }
         })?;

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use subtle::ConstantTimeEq;
 
 use crate::LOGS;
+use crate::admission::Sighting;
 use crate::keys::{AccountHash, TryId};
 use crate::ledger::rule::WrongTry;
 use crate::log::Committed;
@@ -24,6 +25,8 @@ pub(crate) struct Batch {
     /// How far the box had applied each log.
     pub seen: [u64; LOGS],
     pub commands: Vec<Command>,
+    /// For every box's admission. No ledger sees these.
+    pub sightings: Vec<Sighting>,
 }
 
 impl Batch {

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
+use crate::admission::Sighting;
 use crate::charter::Charter;
 use crate::errands::{Answer, Outcome};
 use crate::frame::Frame;
@@ -60,6 +61,8 @@ pub enum Effect {
     Shelf(ShelfJob),
     /// For the operator's log. It names no account.
     Notice(Notice),
+    /// Give each to `Recent::note`.
+    Seen(Vec<Sighting>),
 }
 
 pub(crate) struct Context {
@@ -73,6 +76,8 @@ pub(crate) struct Context {
     pub seen: [u64; LOGS],
     /// Shelf jobs that are not yet done.
     pub shelf_backlog: usize,
+    /// They ride on the next batch, to whichever log.
+    pub sightings: Vec<Sighting>,
     pub effects: Vec<Effect>,
 }
 

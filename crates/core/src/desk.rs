@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
+use crate::admission::{LogDelay, Sighting};
 use crate::command::{Batch, Command};
 use crate::context::Context;
 use crate::errands::PATIENCE_TICKS;
@@ -43,12 +44,13 @@ pub(crate) struct Desk {
     pending: BTreeMap<u64, Pending>,
     /// For the errands to collect.
     pub rulings: Vec<(Ticket, Ruling)>,
+    pub delay: LogDelay,
 }
 
 impl Desk {
     pub fn commit(&mut self, cx: &Context, ticket: Option<Ticket>, command: Command) {
         if self.commands.len() >= MAX_BATCH {
-            self.close(cx);
+            self.close(cx, Vec::new());
         }
         self.commands.push(command);
         self.waiters.commands.push(ticket);
@@ -62,10 +64,11 @@ impl Desk {
         self.pending.is_empty() && self.wake_at().is_none()
     }
 
-    fn close(&mut self, cx: &Context) {
+    fn close(&mut self, cx: &Context, sightings: Vec<Sighting>) {
         self.number += 1;
         let commands = std::mem::take(&mut self.commands);
-        let batch = encode(&Batch { origin: cx.me, number: self.number, seen: cx.seen, commands }).into();
+        let batch =
+            encode(&Batch { origin: cx.me, number: self.number, seen: cx.seen, commands, sightings }).into();
         let waiters = std::mem::take(&mut self.waiters);
         self.pending.insert(self.number, Pending { waiters, batch, closed: cx.now, sent: None });
         self.closes = cx.now + cx.pace.batch / 4;
@@ -76,10 +79,11 @@ impl Desk {
     }
 
     /// Closes the batch if its time has come, and says whether it did.
-    pub fn close_if_due(&mut self, cx: &Context) -> bool {
+    pub fn close_if_due(&mut self, cx: &mut Context) -> bool {
         let due = self.wake_at().is_some_and(|at| at <= cx.now);
         if due {
-            self.close(cx);
+            let sightings = std::mem::take(&mut cx.sightings);
+            self.close(cx, sightings);
         }
         due
     }
@@ -96,8 +100,9 @@ impl Desk {
     }
 
     /// One of this box's batches has been applied, with these rulings on its commands.
-    pub fn committed(&mut self, number: u64, rulings: Vec<Ruling>) {
-        let Some(Pending { waiters, .. }) = self.pending.remove(&number) else { return };
+    pub fn committed(&mut self, now: Duration, number: u64, rulings: Vec<Ruling>) {
+        let Some(Pending { waiters, closed, .. }) = self.pending.remove(&number) else { return };
+        self.delay.committed(now, closed);
         let barriers = waiters.barriers.into_iter().map(|ticket| (ticket, Ruling::Passed));
         let all = waiters.commands.into_iter().zip(rulings).chain(barriers);
         self.rulings.extend(all.filter_map(|(ticket, ruling)| Some((ticket?, ruling))));

@@ -4,6 +4,7 @@
 //! it, the log commits it, and the ledger judges it. **The rule "count, then compare" is `ledger/rule.rs`.**
 //! [`Vault`] ties these together: events go in and effects come out.
 
+pub mod admission;
 pub mod charter;
 pub mod hardware;
 pub mod keys;

@@ -7,6 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use hushvault_protocol::wire::Refusal;
 
+use crate::admission::{MAX_SIGHTINGS, SIGHTINGS_FOR_A_BATCH, Sighting};
 use crate::charter::{Charter, Signature};
 use crate::context::Context;
 use crate::errands::{Errands, Outcome};
@@ -102,6 +103,7 @@ impl Vault {
             linked: BTreeSet::new(),
             seen: [0; LOGS],
             shelf_backlog: 0,
+            sightings: Vec::new(),
             effects: Vec::new(),
         };
         if found.is_stale() {
@@ -203,6 +205,22 @@ impl Vault {
             self.start_journal_job();
         }
         std::mem::take(&mut self.cx.effects)
+    }
+
+    /// Passes sightings to every box, this one included.
+    pub fn spread(&mut self, sightings: impl Iterator<Item = Sighting>) {
+        self.cx.sightings.extend(sightings.take(MAX_SIGHTINGS - self.cx.sightings.len()));
+        if self.cx.sightings.len() >= SIGHTINGS_FOR_A_BATCH
+            && self.serves()
+            && let Some(log) = self.logs.iter_mut().find(|log| log.desk.is_idle())
+        {
+            log.desk.barrier(None);
+        }
+    }
+
+    /// How much longer than usual this box's batches take in each log.
+    pub fn log_delays(&self, now: Duration) -> [Duration; LOGS] {
+        self.logs.each_ref().map(|log| log.desk.delay.at(now))
     }
 
     pub fn wake_at(&self) -> Duration {

@@ -50,7 +50,7 @@ impl Target for Requests {
                 break;
             };
             assert!(request.len <= MAX_REQUEST && input[..request.len].ends_with(request.body));
-            valid = parsers::client_call(&request, &self.0.keys, &KEYS.fleet()).is_ok();
+            valid = parsers::client_call(&request, &self.0.keys, &KEYS).is_ok();
             input = &input[request.len..];
         }
         valid

@@ -170,6 +170,7 @@ impl Fleet {
                 }
                 Effect::Shelf(job) => self.events.push_back((seat, Event::Shelf(machine.shelf.run(job)))),
                 Effect::Notice(notice) => self.bad_frames += usize::from(notice.kind() == "bad_frame"),
+                Effect::Seen(_) => {}
             }
         }
     }

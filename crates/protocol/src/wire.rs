@@ -11,6 +11,9 @@ pub const SERVER_NAME: &str = "box.hushvault.internal";
 /// The most bytes in one request, head and body together.
 pub const MAX_REQUEST: usize = 4096;
 
+/// What a box with no time for a handshake sends in its place: TLS's fatal alert `internal_error`.
+pub const OVERLOAD_ALERT: [u8; 7] = [21, 3, 3, 0, 2, 2, 80];
+
 /// `POST /v1/enroll`, with `Authorization: Bearer TOKEN`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Enroll {

@@ -3,12 +3,19 @@
 use std::time::SystemTime;
 
 use hushvault_core::Request;
-use hushvault_protocol::FleetId;
+use hushvault_core::admission::Caller;
+use hushvault_core::keys::Keys;
 use hushvault_protocol::token::TokenKeys;
 use hushvault_protocol::wire::{Refusal, Response};
 use serde::de::DeserializeOwned;
 
 use crate::http;
+
+pub struct Call {
+    pub request: Request,
+    /// `None` for a request that needs no token.
+    pub caller: Option<Caller>,
+}
 
 pub struct Reply {
     pub status: &'static str,
@@ -16,12 +23,15 @@ pub struct Reply {
 }
 
 /// Turns down bad bytes and bad tokens, which cost no curve operation and never reach the vault.
-pub fn decode(request: &http::Request, tokens: &TokenKeys, fleet: &FleetId) -> Result<Request, Reply> {
-    let account = || {
+pub fn decode(request: &http::Request, tokens: &TokenKeys, keys: &Keys) -> Result<Call, Reply> {
+    let mut caller = None;
+    let mut account = || {
         let token = request.token.ok_or_else(|| denied("send a token in `Authorization: Bearer`"))?;
-        tokens.verify(token, fleet, SystemTime::now()).map(|bearer| bearer.account).map_err(denied)
+        let bearer = tokens.verify(token, &keys.fleet(), SystemTime::now()).map_err(denied)?;
+        caller = Some(Caller::new(bearer.fingerprint, keys.hash(&bearer.account)));
+        Ok::<_, Reply>(bearer.account)
     };
-    match (request.method, request.path) {
+    let request = match (request.method, request.path) {
         ("POST", "/v1/begin") => Ok(Request::Begin(account()?, body(request)?)),
         ("POST", "/v1/finish") => Ok(Request::Finish(body(request)?)),
         ("POST", "/v1/enroll") => Ok(Request::Enroll(account()?, body(request)?)),
@@ -30,7 +40,8 @@ pub fn decode(request: &http::Request, tokens: &TokenKeys, fleet: &FleetId) -> R
             "404 Not Found",
             "the calls are POST /v1/enroll, /v1/begin, /v1/finish and /v1/status",
         )),
-    }
+    }?;
+    Ok(Call { request, caller })
 }
 
 fn body<T: DeserializeOwned>(request: &http::Request) -> Result<T, Reply> {

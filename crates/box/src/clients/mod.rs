@@ -1,5 +1,6 @@
 //! Serves clients: TLS, then for each request a token check, admission and the core's `Conversation`.
 
+mod admission;
 pub mod calls;
 mod records;
 pub mod tls;
@@ -11,7 +12,7 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, SystemTime};
 
 use hushvault_core::keys::Keys;
-use hushvault_core::{Conversation, Request, Step};
+use hushvault_core::{Conversation, Step};
 use hushvault_protocol::wire::{MAX_REQUEST, Refusal, Response};
 use tokio::net::TcpStream;
 use tokio::runtime::{Builder, Runtime};
@@ -21,7 +22,8 @@ use zeroize::Zeroizing;
 
 pub use self::tokens::TokenFile;
 
-use self::calls::Reply;
+use self::admission::{Admission, Visitor};
+use self::calls::{Call, Reply};
 use self::records::Records;
 use crate::driver::VaultHandle;
 use crate::http::{self, BadRequest, Connection};
@@ -44,6 +46,7 @@ pub struct Clients {
     tls: Mutex<(TlsAcceptor, SystemTime)>,
     tokens: TokenFile,
     records: Records,
+    admission: Arc<Admission>,
     vault: Arc<SetOnce<VaultHandle>>,
     metrics: Arc<Metrics>,
 }
@@ -56,7 +59,8 @@ impl Clients {
         vault: Arc<SetOnce<VaultHandle>>,
         metrics: Arc<Metrics>,
     ) -> Self {
-        Self { tls: Mutex::new(fresh_tls(&keys)), keys, tokens, records: Records::new(disk), vault, metrics }
+        let (tls, admission) = (Mutex::new(fresh_tls(&keys)), Admission::new(vault.clone(), metrics.clone()));
+        Self { tls, keys, tokens, records: Records::new(disk), admission, vault, metrics }
     }
 
     /// Serves for as long as the returned runtime is kept.
@@ -74,13 +78,20 @@ impl Clients {
         };
         let clients = Arc::new(self);
         runtime.spawn(clients.clone().keep_up());
+        runtime.spawn(clients.admission.clone().measure());
         runtime.spawn(Lobby::run(listener, connections, PATIENCE, move |tcp, guest| {
-            clients.clone().serve(tcp, guest)
+            match clients.admission.welcome() {
+                Some(visitor) => Some(clients.clone().serve(tcp, guest, visitor)),
+                None => {
+                    tls::turn_away(tcp);
+                    None
+                }
+            }
         }));
         Ok(runtime)
     }
 
-    async fn serve(self: Arc<Self>, tcp: TcpStream, guest: Guest) {
+    async fn serve(self: Arc<Self>, tcp: TcpStream, guest: Guest, mut visitor: Visitor) {
         let handshake = lock(&self.tls).0.accept(tcp);
         let Some(Ok(stream)) = guest.wait(handshake).await else {
             self.metrics.handshakes.of("failed").inc();
@@ -91,34 +102,40 @@ impl Clients {
         let mut conversation = Conversation::new(self.keys.clone());
         while let Some(call) = guest.wait(connection.next(|request| self.decode(request))).await {
             let reply = match call {
-                Some(Ok(request)) => self.converse(&mut conversation, request).await.into(),
+                Some(Ok(call)) => self.converse(&mut conversation, &mut visitor, call).await.into(),
                 Some(Err(reply)) => reply,
                 None => return,
             };
             self.count(&reply.response);
+            visitor.answered(&reply.response);
             connection.respond(reply.status, JSON, &json(&reply.response));
+            if let Some(pause) = visitor.pause() {
+                let rest = async { (connection.send().await, tokio::time::sleep(pause).await) };
+                let Some((Ok(()), ())) = guest.wait(rest).await else { return };
+            }
         }
         let too_slow = Response::Invalid { reason: "the request came too slowly; connect again".into() };
         connection.give_up(JSON, &json(&too_slow)).await;
     }
 
-    fn decode(&self, request: Result<http::Request, BadRequest>) -> Result<Request, Reply> {
+    fn decode(&self, request: Result<http::Request, BadRequest>) -> Result<Call, Reply> {
         let request = request.map_err(|bad| calls::invalid(bad.status(), bad))?;
-        calls::decode(&request, &self.tokens.keys(), &self.keys.fleet())
+        calls::decode(&request, &self.tokens.keys(), &self.keys)
     }
 
     /// Every well-formed request passes here before it costs a curve operation or the vault's time.
-    /// This is the place to choose whom a busy box serves first.
-    fn admit(&self) -> Result<&VaultHandle, Response> {
-        self.vault.get().ok_or(Response::Refused { reason: Refusal::NoMajority, retry_after_ms: 1000 })
+    fn admit(&self, visitor: &mut Visitor, call: &Call) -> Result<&VaultHandle, Response> {
+        let loading = Response::Refused { reason: Refusal::NoMajority, retry_after_ms: 1000 };
+        let vault = self.vault.get().ok_or(loading)?;
+        visitor.admit(&vault.board, call.caller).map(|()| vault)
     }
 
-    async fn converse(&self, conversation: &mut Conversation, request: Request) -> Response {
-        let vault = match self.admit() {
+    async fn converse(&self, conversation: &mut Conversation, visitor: &mut Visitor, call: Call) -> Response {
+        let vault = match self.admit(visitor, &call) {
             Ok(vault) => vault,
             Err(refusal) => return refusal,
         };
-        let mut step = conversation.request(request, crate::random());
+        let mut step = conversation.request(call.request, crate::random());
         loop {
             step = match step {
                 Step::Reply(response) => return response,

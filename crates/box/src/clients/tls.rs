@@ -4,12 +4,14 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use hushvault_core::keys::Keys;
-use hushvault_protocol::wire::SERVER_NAME;
+use hushvault_protocol::wire::{OVERLOAD_ALERT, SERVER_NAME};
 use rustls::crypto::aws_lc_rs::cipher_suite::{
     TLS13_AES_128_GCM_SHA256, TLS13_AES_256_GCM_SHA384, TLS13_CHACHA20_POLY1305_SHA256,
 };
 use rustls::crypto::{CryptoProvider, aws_lc_rs};
 use rustls::{NamedGroup, ServerConfig};
+use socket2::SockRef;
+use tokio::net::TcpStream;
 
 use crate::certificates::{Authority, SigningKey, forbid_resumption};
 
@@ -44,6 +46,12 @@ pub fn client_facing_tls(keys: &Keys, now: SystemTime) -> Arc<ServerConfig> {
     config.ignore_client_order = true;
     forbid_resumption(&mut config);
     Arc::new(config)
+}
+
+/// Turns a connection away before its handshake, with the alert that clients take for `overload`.
+pub fn turn_away(tcp: TcpStream) {
+    // A fresh socket has room for these, and if it has failed there is nobody to tell.
+    SockRef::from(&tcp).send(&OVERLOAD_ALERT).ok();
 }
 
 /// A metric's label for a completed handshake.

@@ -13,7 +13,7 @@ use self::node::Node;
 pub(crate) use self::seats::Joiners;
 use self::window::Window;
 use crate::command::{Batch, Command};
-use crate::context::Context;
+use crate::context::{Context, Effect};
 use crate::desk::Desk;
 use crate::frame::{Frame, Kind, LogFrame, RaftFrame};
 use crate::hardware::Position;
@@ -262,7 +262,7 @@ impl Log {
                 break;
             };
             self.ledger.begin_entry(entry.index);
-            for Batch { origin, number, seen, commands } in batches {
+            for Batch { origin, number, seen, commands, sightings } in batches {
                 let (ledger, puts) = (&mut self.ledger, &mut self.stock.puts);
                 ledger.widen_horizon(seen);
                 let rulings = commands.into_iter().map(|command| match command {
@@ -271,9 +271,12 @@ impl Log {
                     Command::Enroll(enrollment) => ledger.enroll(Committed(enrollment), &cx.keys, puts),
                 });
                 if origin == cx.me {
-                    self.desk.committed(number, rulings.collect());
+                    self.desk.committed(cx.now, number, rulings.collect());
                 } else {
                     rulings.for_each(drop);
+                }
+                if !sightings.is_empty() {
+                    cx.effects.push(Effect::Seen(sightings));
                 }
                 origins.push(origin.seat());
             }

@@ -27,8 +27,6 @@ use super::timing::DROPPED;
 use super::workload::{AttackKind, Phase};
 use crate::history::{Call, Got, Line};
 
-/// The chance that a request is the last on its connection.
-const HANG_UP: f64 = 0.1;
 /// The most connections that wait for their next request, in each site.
 pub const IDLE: usize = 200;
 
@@ -37,6 +35,7 @@ pub struct Hostile {
     clock: Arc<Clock>,
     /// Bounds the requests that are under way at once.
     room: Arc<Semaphore>,
+    /// For each site, and then for each box that an attack may aim at.
     idle: Vec<Mutex<VecDeque<Connection>>>,
     stolen_keys: TokenKeys,
     forgers_keys: TokenKeys,
@@ -50,11 +49,15 @@ struct Strike {
     site: usize,
     due: f64,
     hang_up: bool,
+    only_box: Option<usize>,
+    insider: bool,
 }
 
 /// How far a request came.
 enum Reach {
     Nowhere,
+    /// The box refused the handshake.
+    Door,
     Sent,
     /// The box gave its share, and the attacker left it at that.
     Abandoned,
@@ -70,7 +73,7 @@ impl Hostile {
         keys: TokenKeys,
         start_unix_ms: u64,
     ) -> Arc<Self> {
-        let idle = (0..driver.sites()).map(|_| Mutex::default()).collect();
+        let idle = (0..driver.sites() + driver.layout.boxes.len()).map(|_| Mutex::default()).collect();
         Arc::new(Self {
             driver,
             clock,
@@ -105,7 +108,9 @@ impl Hostile {
                 account,
                 site: random.sample(&sites),
                 due,
-                hang_up: random.random_bool(HANG_UP),
+                hang_up: random.random_bool(attack.hang_up),
+                only_box: attack.only_box,
+                insider: attack.insider,
             };
             self.clock.sleep_until(due);
             match (self.room.clone().try_acquire_owned(), self.clone()) {
@@ -121,6 +126,7 @@ impl Hostile {
         let finished = timeout(DEADLINE, self.send(strike, &person, &mut reach)).await.is_ok();
         let ending = match &reach {
             Reach::Nowhere => return self.count(strike, "unreachable"),
+            Reach::Door => "turned_away",
             Reach::Sent if finished => "closed",
             Reach::Sent => "ignored",
             Reach::Abandoned => "abandoned",
@@ -141,22 +147,26 @@ impl Hostile {
     }
 
     async fn send(&self, strike: Strike, person: &Person, reach: &mut Reach) {
-        let mut idle = self.idle(strike.site).pop_front();
+        let mut idle = self.idle(strike).pop_front();
         loop {
             let reused = idle.is_some();
             let mut connection = match idle.take() {
                 Some(connection) => connection,
                 None => {
-                    let to_box = rand::random_range(self.driver.boxes_in(strike.site..strike.site + 1));
+                    let nearby = || rand::random_range(self.driver.boxes_in(strike.site..strike.site + 1));
+                    let to_box = strike.only_box.unwrap_or_else(nearby);
                     self.clock.note(strike.due, |second| second.hostile_connections += 1);
                     // Boxed, or every request would carry the memory of a handshake.
-                    let Ok(connection) = Box::pin(self.driver.connect(to_box)).await else { return };
-                    connection
+                    match Box::pin(self.driver.connect(to_box)).await {
+                        Ok(connection) => connection,
+                        Err(ConnectionError::Overloaded) => return *reach = Reach::Door,
+                        Err(_) => return,
+                    }
                 }
             };
             *reach = Reach::Sent;
             match self.converse(&mut connection, strike, person, reach).await {
-                Ok(()) if !strike.hang_up => return self.keep(strike.site, connection),
+                Ok(()) if !strike.hang_up => return self.keep(strike, connection),
                 // The box may have closed it after an earlier request, and then never saw this one.
                 Err(_) if reused && matches!(reach, Reach::Sent) => *reach = Reach::Nowhere,
                 _ => return,
@@ -179,7 +189,7 @@ impl Hostile {
             connection.receive().await?
         } else {
             let share = own.as_ref().map_or_else(new_point, Try::share);
-            by_hand::begin(connection, &self.token(strike.kind, &binding), share).await?
+            by_hand::begin(connection, &self.token(strike, &binding), share).await?
         };
         *reach = match response {
             Response::Share { .. } if strike.kind == AttackKind::Abandon => Reach::Abandoned,
@@ -197,19 +207,21 @@ impl Hostile {
         Ok(())
     }
 
-    /// The same token for an account all through the run, on every load machine.
-    fn token(&self, kind: AttackKind, Binding { fleet, account, .. }: &Binding) -> String {
-        let keys = if kind == AttackKind::Forged { &self.forgers_keys } else { &self.stolen_keys };
+    /// But for an insider, the same token for an account all through the run, on every load machine.
+    fn token(&self, strike: Strike, Binding { fleet, account, .. }: &Binding) -> String {
+        let keys = if strike.kind == AttackKind::Forged { &self.forgers_keys } else { &self.stolen_keys };
         let lifetime = Duration::from_secs(self.driver.workload.seconds() as u64 + 600);
-        keys.mint_with_id(fleet, account, Duration::from_millis(self.start_unix_ms) + lifetime, [0; 12])
+        let id = if strike.insider { rand::random() } else { [0; 12] };
+        keys.mint_with_id(fleet, account, Duration::from_millis(self.start_unix_ms) + lifetime, id)
     }
 
-    fn idle(&self, site: usize) -> MutexGuard<'_, VecDeque<Connection>> {
-        self.idle[site].lock().unwrap_or_else(PoisonError::into_inner)
+    fn idle(&self, strike: Strike) -> MutexGuard<'_, VecDeque<Connection>> {
+        let pool = strike.only_box.map_or(strike.site, |number| self.driver.sites() + number);
+        self.idle[pool].lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    fn keep(&self, site: usize, connection: Connection) {
-        let mut idle = self.idle(site);
+    fn keep(&self, strike: Strike, connection: Connection) {
+        let mut idle = self.idle(strike);
         if idle.len() < IDLE {
             idle.push_back(connection);
         }

@@ -51,6 +51,19 @@ pub struct Attack {
     accounts: Option<u64>,
     #[serde(default)]
     pub zipf: f64,
+    /// Every request goes to this box, from its own site.
+    #[serde(rename = "box")]
+    pub only_box: Option<usize>,
+    /// The attacker mints a fresh token for every request.
+    #[serde(default)]
+    pub insider: bool,
+    /// The chance that a request is the last on its connection.
+    #[serde(default = "one_in_ten")]
+    pub hang_up: f64,
+}
+
+fn one_in_ten() -> f64 {
+    0.1
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, strum::Display)]
@@ -124,8 +137,15 @@ impl Workload {
         Ok(self)
     }
 
-    /// Checks that every fault has its boxes in a fleet of this size.
+    /// Checks that every fault and attack has its boxes in a fleet of this size.
     pub fn fits(&self, sites: usize, boxes: usize) -> Result<()> {
+        for number in self.phases.iter().flat_map(|phase| &phase.attacks).filter_map(|attack| attack.only_box)
+        {
+            ensure!(
+                number < boxes,
+                "an attack aims at box {number}, but the fleet has {boxes}, numbered from 0"
+            );
+        }
         for Fault { target, .. } in self.faults() {
             let fits = match target {
                 Target::Site(site) => site < sites,
@@ -209,6 +229,7 @@ impl Phase {
         for attack in &self.attacks {
             not_negative("rate", attack.rate)?;
             not_negative("zipf", attack.zipf)?;
+            ensure!((0.0..=1.0).contains(&attack.hang_up), "`hang_up` must be from 0 to 1");
             let (kind, accounts) = (attack.kind, attack.accounts(enrolled));
             ensure!(
                 (1..=enrolled).contains(&accounts),

@@ -191,6 +191,8 @@ impl World {
             }
             // The simulated network damages no frame, so either the sender or the check is wrong.
             Effect::Notice(notice @ Notice::BadFrame(_)) => return Err(format!("box {index}: {notice}")),
+            // Simulated boxes are never short of time, so they need no admission.
+            Effect::Seen(_) => {}
             Effect::Notice(notice) => {
                 self.trace(format_args!("box {index}: {notice}"));
                 count(&mut self.totals.notices, notice.kind());

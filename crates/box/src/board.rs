@@ -1,0 +1,61 @@
+//! What the vault's thread and admission tell each other. No client can make the vault wait here.
+
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use hushvault_core::admission::{Delays, MAX_SIGHTINGS, Recent, Sighting};
+use hushvault_core::{LOGS, Vault};
+use tokio::time::Instant;
+
+use crate::lock;
+
+pub struct Board {
+    /// When the vault's clock read zero.
+    pub epoch: Instant,
+    pub recent: Recent,
+    longest_wait_us: AtomicU64,
+    notes: Mutex<Notes>,
+}
+
+#[derive(Default)]
+struct Notes {
+    sightings: Vec<Sighting>,
+    log_delays: [Duration; LOGS],
+}
+
+impl Board {
+    pub fn new() -> Self {
+        let (recent, longest_wait_us, notes) = Default::default();
+        Self { epoch: Instant::now(), recent, longest_wait_us, notes }
+    }
+
+    pub fn now(&self) -> Duration {
+        self.epoch.elapsed()
+    }
+
+    pub fn report(&self, sightings: impl ExactSizeIterator<Item = Sighting>) {
+        if sightings.len() > 0 {
+            let posted = &mut lock(&self.notes).sightings;
+            posted.extend(sightings.take(MAX_SIGHTINGS - posted.len()));
+        }
+    }
+
+    /// The logs' delays, and the longest that an ask has waited for the vault's thread since the last call.
+    pub fn take_delays(&self) -> Delays {
+        let threads = Duration::from_micros(self.longest_wait_us.swap(0, Relaxed));
+        Delays { threads, logs: lock(&self.notes).log_delays }
+    }
+
+    pub fn ask_waited(&self, wait: Duration) {
+        self.longest_wait_us.fetch_max(wait.as_micros() as u64, Relaxed);
+    }
+
+    /// For the vault's thread, which comes by so often that it can skip a turn.
+    pub fn exchange(&self, now: Duration, vault: &mut Vault) {
+        if let Ok(mut notes) = self.notes.try_lock() {
+            vault.spread(notes.sightings.drain(..));
+            notes.log_delays = vault.log_delays(now);
+        }
+    }
+}

@@ -1,0 +1,100 @@
+//! Runs the core's admission policy: measures the delays for it, and passes on its sightings.
+
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use hushvault_core::admission::{Caller, Delays, Gates, Rank, Visit};
+use hushvault_protocol::wire::{Refusal, Response};
+use tokio::sync::SetOnce;
+use tokio::time::{Instant, sleep};
+
+use crate::board::Board;
+use crate::driver::VaultHandle;
+use crate::lock;
+use crate::metrics::Metrics;
+
+/// How long a refused client is asked to wait, and a hostile connection is made to.
+const RETRY_AFTER: Duration = Duration::from_millis(250);
+/// How late the runtime's timers are when it has nothing else to do.
+const TIMER_SLACK: Duration = Duration::from_millis(2);
+
+pub struct Admission {
+    gates: Mutex<Gates>,
+    vault: Arc<SetOnce<VaultHandle>>,
+    metrics: Arc<Metrics>,
+}
+
+impl Admission {
+    pub fn new(vault: Arc<SetOnce<VaultHandle>>, metrics: Arc<Metrics>) -> Arc<Self> {
+        Arc::new(Self { gates: Mutex::default(), vault, metrics })
+    }
+
+    /// `None` means that there is no time for another handshake.
+    pub fn welcome(self: &Arc<Self>) -> Option<Visitor> {
+        self.passes(Rank::Newcomer).then(|| Visitor { admission: self.clone(), visit: Visit::default() })
+    }
+
+    fn passes(&self, rank: Rank) -> bool {
+        let passes = lock(&self.gates).admit(rank);
+        let counters = if passes { &self.metrics.admitted } else { &self.metrics.shed };
+        counters.of(rank.into()).inc();
+        passes
+    }
+
+    /// Run this on the clients' runtime, whose queue it measures by waiting in it.
+    pub async fn measure(self: Arc<Self>) {
+        let board = &self.vault.wait().await.board;
+        let mut delays = Delays::default();
+        loop {
+            let round = lock(&self.gates).next_round(&delays);
+            let due = Instant::now() + round + TIMER_SLACK;
+            sleep(round).await;
+            delays = board.take_delays();
+            delays.threads = delays.threads.max(due.elapsed());
+            self.metrics.queue_seconds.observe(delays.threads.as_secs_f64());
+        }
+    }
+}
+
+/// One connection, as admission sees it.
+pub struct Visitor {
+    admission: Arc<Admission>,
+    visit: Visit,
+}
+
+impl Visitor {
+    /// Only a `finish` has no caller.
+    pub fn admit(&mut self, board: &Board, caller: Option<Caller>) -> Result<(), Response> {
+        let rank = match caller {
+            Some(caller) => self.visit.ask(board.now(), &board.recent, caller),
+            None => self.visit.finish(board.now()),
+        };
+        if rank.is_none_or(|rank| self.admission.passes(rank)) {
+            return Ok(());
+        }
+        Err(Response::Refused { reason: Refusal::Overload, retry_after_ms: RETRY_AFTER.as_millis() as u32 })
+    }
+
+    pub fn answered(&mut self, response: &Response) {
+        if let Some(VaultHandle { board, .. }) = self.admission.vault.get() {
+            self.visit.answered(board.now(), response);
+            board.report(self.visit.sightings());
+        }
+    }
+
+    /// How long to leave the connection unread. Even refusals cost time, so a hostile one gets few. To
+    /// close it would only bring its sender back with a handshake, unrecognised.
+    pub fn pause(&self) -> Option<Duration> {
+        let paused = self.visit.is_hostile() && lock(&self.admission.gates).is_narrowed(Rank::Hostile);
+        paused.then_some(RETRY_AFTER)
+    }
+}
+
+impl Drop for Visitor {
+    fn drop(&mut self) {
+        if let Some(VaultHandle { board, .. }) = self.admission.vault.get() {
+            self.visit.abandon();
+            board.report(self.visit.sightings());
+        }
+    }
+}

@@ -1,0 +1,245 @@
+//! One gate for each rank. A gate stands open until work has queued for longer than its rank is worth.
+//!
+//! It then lets only so many through in each round, and adjusts that number to hold the delay there. Worse
+//! ranks are worth less delay. So while a gate can keep the delay down by itself, those of better ranks
+//! never learn of the flood, and it is shut altogether before any of them narrows.
+
+use std::time::Duration;
+
+use strum::{EnumCount, IntoStaticStr, VariantArray};
+
+use crate::LOGS;
+
+/// Best first. A request with nothing against it has no rank, and is never refused once it is in.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, EnumCount, IntoStaticStr, VariantArray)]
+#[strum(serialize_all = "snake_case")]
+pub enum Rank {
+    /// A connection before its handshake, which could be anyone's.
+    Newcomer,
+    /// A fresh token for an account that has had many comparisons: its owner, or an insider.
+    BusyAccount,
+    /// A token that has had more than a few tries, or a connection that has already had a call.
+    Repeated,
+    Hostile,
+}
+
+/// How long work now waits.
+#[derive(Clone, Copy, Default)]
+pub struct Delays {
+    /// For this box's client threads or its vault's thread, whichever is slower.
+    pub threads: Duration,
+    pub logs: [Duration; LOGS],
+}
+
+struct Rules {
+    threads_ms: f32,
+    log_ms: f32,
+    /// For how many rounds on end the delay must be too long before the gate first narrows.
+    grace: u32,
+    /// How many may pass in each of those rounds. With no bound, a flood would make each longer than the last.
+    burst: f32,
+    /// How much wider it gets in a round with no delay.
+    growth: f32,
+    /// However long the delay, it lets through so many a round, and this share of those who ask.
+    least: f32,
+    least_share: f32,
+}
+
+const CALM_ROUND: Duration = Duration::from_millis(20);
+const BUSY_ROUND: Duration = Duration::from_millis(5);
+/// A gate opens fully after so many rounds in which it refused nobody.
+const QUIET_ROUNDS: u32 = 200;
+
+impl Rank {
+    fn rules(self) -> Rules {
+        let suspect = |threads_ms, log_ms| Rules {
+            threads_ms,
+            log_ms,
+            grace: 3,
+            burst: 32.0,
+            growth: 0.01,
+            least: 0.0,
+            least_share: 0.0,
+        };
+        let honest = Rules { grace: 5, burst: 256.0, growth: 0.05, least: 1.0, ..suspect(50.0, 400.0) };
+        match self {
+            Self::Newcomer => honest,
+            // Its owner must get through by retrying, even if an insider's flood looks just the same.
+            Self::BusyAccount => Rules { threads_ms: 30.0, log_ms: 300.0, least_share: 0.25, ..honest },
+            // A leader's move to another site adds 80 ms, and must not shut out someone's fifth try.
+            Self::Repeated => suspect(10.0, 120.0),
+            Self::Hostile => suspect(3.0, 30.0),
+        }
+    }
+
+    /// The delay, as a multiple of what this rank is worth.
+    fn strain(self, delays: &Delays) -> f32 {
+        // One slow log is reason to refuse suspects. It may have other causes than load, so the rest take most logs.
+        let mut logs = delays.logs;
+        logs.sort();
+        let log = logs[if self >= Self::Repeated { LOGS - 1 } else { LOGS / 2 }];
+        let Rules { threads_ms, log_ms, .. } = self.rules();
+        1000.0 * f32::max(delays.threads.as_secs_f32() / threads_ms, log.as_secs_f32() / log_ms)
+    }
+}
+
+#[derive(Default)]
+pub struct Gates([Gate; Rank::COUNT]);
+
+struct Gate {
+    /// How many may pass in a round. `None` is everyone.
+    width: Option<f32>,
+    /// How many more may pass in this one.
+    room: f32,
+    asked: u32,
+    passed: u32,
+    strained_rounds: u32,
+    quiet_rounds: u32,
+}
+
+impl Default for Gate {
+    fn default() -> Self {
+        Self { width: None, room: f32::INFINITY, asked: 0, passed: 0, strained_rounds: 0, quiet_rounds: 0 }
+    }
+}
+
+impl Gates {
+    pub fn admit(&mut self, rank: Rank) -> bool {
+        let gate = &mut self.0[rank as usize];
+        gate.asked += 1;
+        gate.room += rank.rules().least_share;
+        let passes = gate.room >= 1.0;
+        if passes {
+            gate.passed += 1;
+            gate.room -= 1.0;
+        }
+        passes
+    }
+
+    pub fn is_narrowed(&self, rank: Rank) -> bool {
+        self.0[rank as usize].width.is_some()
+    }
+
+    /// Ends a round, and says how long the next should last. It lasts longer if its caller has to queue
+    /// with the clients' work, as it should: a round then admits no more than fits in the delay.
+    pub fn next_round(&mut self, delays: &Delays) -> Duration {
+        for (gate, rank) in self.0.iter_mut().zip(Rank::VARIANTS) {
+            gate.next_round(rank.strain(delays), &rank.rules());
+        }
+        if self.0.iter().any(|gate| gate.width.is_some()) { BUSY_ROUND } else { CALM_ROUND }
+    }
+}
+
+impl Gate {
+    fn next_round(&mut self, strain: f32, rules: &Rules) {
+        let (asked, passed) = (std::mem::take(&mut self.asked), std::mem::take(&mut self.passed));
+        let refused = asked > passed;
+        self.strained_rounds = if strain > 1.0 { self.strained_rounds.saturating_add(1) } else { 0 };
+        self.quiet_rounds = if refused { 0 } else { self.quiet_rounds.saturating_add(1) };
+        let width = match self.width {
+            None if self.strained_rounds >= rules.grace && asked > 0 => {
+                self.quiet_rounds = 0;
+                Some(passed as f32 / strain)
+            }
+            Some(_) if self.quiet_rounds >= QUIET_ROUNDS => None,
+            // One late round may be the operating system's doing.
+            Some(width) if self.strained_rounds > 1 => Some(width * strain.powf(-0.25).max(0.5)),
+            Some(width) if refused => Some(width + (width + 2.0) * rules.growth * (1.0 - strain).max(0.0)),
+            unchanged => unchanged,
+        };
+        self.width = width.map(|width| width.max(rules.least));
+        self.room = match self.width {
+            // A fraction of a request carries over, and little more, so that no burst can be saved up.
+            Some(width) => self.room.clamp(0.0, 1.0) + width,
+            None if strain > 1.0 => rules.burst.max(passed as f32 / strain),
+            None => f32::INFINITY,
+        };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::Rank::{BusyAccount, Hostile, Newcomer, Repeated};
+    use super::*;
+
+    /// A box that serves 2,000 requests a second from one queue, in virtual time.
+    #[derive(Default)]
+    struct Model {
+        gates: Gates,
+        queue: Duration,
+        logs: [Duration; LOGS],
+    }
+
+    const COST: Duration = Duration::from_micros(500);
+
+    impl Model {
+        /// Offers each rank at its rate for ten seconds, and gives the share of each that was admitted.
+        fn offer<const N: usize>(&mut self, rates: [(Rank, f64); N]) -> [f64; N] {
+            let (mut time, mut asked, mut admitted) = (0.0, [0.0; N], [0.0; N]);
+            while time < 10.0 {
+                let delays = Delays { threads: self.queue, logs: self.logs };
+                let round = self.gates.next_round(&delays).max(self.queue);
+                time += round.as_secs_f64();
+                for (at, (rank, rate)) in rates.into_iter().enumerate() {
+                    while asked[at] < rate * time {
+                        let passes = self.gates.admit(rank);
+                        asked[at] += 1.0;
+                        admitted[at] += f64::from(passes);
+                        self.queue += COST * passes.into();
+                    }
+                }
+                self.queue = self.queue.saturating_sub(round);
+            }
+            std::array::from_fn(|at| admitted[at] / asked[at])
+        }
+    }
+
+    #[test]
+    fn with_time_to_spare_nobody_is_refused() {
+        assert_eq!(Model::default().offer([(Newcomer, 900.0), (Hostile, 900.0)]), [1.0, 1.0]);
+    }
+
+    #[test]
+    fn the_worst_rank_is_refused_first_and_the_others_not_at_all() {
+        let mut model = Model::default();
+        let flood = [(Newcomer, 600.0), (BusyAccount, 300.0), (Repeated, 300.0), (Hostile, 20_000.0)];
+        model.offer(flood);
+        let [newcomers, owners, repeated, hostile] = model.offer(flood);
+        assert_eq!([newcomers, owners, repeated], [1.0; 3]);
+        assert!((0.02..0.05).contains(&hostile), "{hostile}");
+        assert!(model.queue < Duration::from_millis(10));
+    }
+
+    #[test]
+    fn too_many_honest_people_keep_the_box_busy_and_its_queue_short() {
+        for rate in [4000.0, 40_000.0] {
+            let mut model = Model::default();
+            model.offer([(Newcomer, rate)]);
+            let [share] = model.offer([(Newcomer, rate)]);
+            assert!(share * rate > 1900.0, "{share}");
+            assert!(model.queue < Duration::from_millis(100));
+        }
+    }
+
+    #[test]
+    fn owners_of_busy_accounts_are_never_shut_out() {
+        let [_, owners] = Model::default().offer([(Newcomer, 9000.0), (BusyAccount, 4000.0)]);
+        assert!((0.25..0.5).contains(&owners), "{owners}");
+    }
+
+    #[test]
+    fn one_slow_log_shuts_out_suspects_only() {
+        let mut model = Model::default();
+        model.logs[2] = Duration::from_secs(1);
+        let [newcomers, hostile] = model.offer([(Newcomer, 500.0), (Hostile, 500.0)]);
+        assert!(newcomers == 1.0 && hostile < 0.05, "{newcomers} {hostile}");
+    }
+
+    #[test]
+    fn every_gate_opens_again_after_a_flood() {
+        let mut model = Model::default();
+        model.offer([(Newcomer, 40_000.0), (Repeated, 40_000.0), (Hostile, 40_000.0)]);
+        model.offer([(Newcomer, 500.0), (Repeated, 100.0), (Hostile, 100.0)]);
+        assert!(!Rank::VARIANTS.iter().any(|rank| model.gates.is_narrowed(*rank)));
+    }
+}

@@ -1,0 +1,21 @@
+//! Admission: whom a box serves first when it is short of time.
+//!
+//! A [`Visit`] gives each request a [`Rank`], from what the whole fleet has seen lately ([`Recent`]) and
+//! from what its own connection has done. The [`Gates`] turn the worst ranks away while work queues, and
+//! nobody while it does not. Nothing here sees a share, a proof or which way a verdict went, and nothing
+//! here matters for safety.
+
+mod gates;
+mod log_delay;
+mod recent;
+mod visit;
+
+pub use gates::{Delays, Gates, Rank};
+pub(crate) use log_delay::LogDelay;
+pub use recent::{Recent, Sighting};
+pub use visit::{Caller, Visit};
+
+/// The most sightings that wait for a batch. Dropping one at worst spares an attacker's token once.
+pub const MAX_SIGHTINGS: usize = 4096;
+/// Fewer than this are not worth a batch of their own.
+pub(crate) const SIGHTINGS_FOR_A_BATCH: usize = 256;
