@@ -72,7 +72,7 @@ pub(crate) enum Done {
     Written { segment_bytes: u64 },
     Accepted(Box<Reopening>, Signature),
     Refused(Box<Reopening>, OrderError),
-    Read { log: usize, at: Position, copy: Option<LogCopy> },
+    Read { log: usize, at: Position, copy: Option<Box<LogCopy>> },
 }
 
 /// What the chip and the disk hold.
@@ -136,7 +136,7 @@ impl<D: Disk, C: Chip> Journal<D, C> {
         let result = match job.0 {
             Job::Write { era, changes, next_segment } => self.write(era, &changes, &next_segment),
             Job::Accept(order) => self.accept(order),
-            Job::Read { log, at } => Ok(Done::Read { log, at, copy: self.read(log, at) }),
+            Job::Read { log, at } => Ok(Done::Read { log, at, copy: self.read(log, at).map(Box::new) }),
         };
         JournalDone { result, found: self.found() }
     }

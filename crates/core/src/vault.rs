@@ -397,7 +397,7 @@ impl Vault {
                 let named = at == opening.order.copies[log];
                 match copy {
                     Some(copy) => {
-                        self.logs[log].open(Reopened { copy, voters: opening.voters(&self.cx), named })
+                        self.logs[log].open(Reopened { copy: *copy, voters: opening.voters(&self.cx), named })
                     }
                     None if named => self.cx.notice(Notice::CopyGone(log)),
                     None => {}

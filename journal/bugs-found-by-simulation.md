@@ -1,0 +1,60 @@
+# Bugs found by simulation
+
+`hushvault simulate` was the core's first test. Seeds are for 5 boxes, and all are in
+`crates/lab/src/simulate/once-failed.txt`. A seed replays exactly on the code that it failed on. Once the core's timing
+changes it is another run of the same plan, so the list is a weaker guard than a fresh batch of seeds.
+
+## In the core
+
+1. **A restarted box never got its seat in an idle log** (seed 0). After a snapshot, Raft keeps a follower in its probing
+   state until the next entry, and the leader swapped in only followers that were past probing. A learner that has
+   everything committed now counts as keeping up.
+2. **Two candidates split the vote forever** (seed 13). A deposed leader ranks itself first, and so does its successor,
+   which leaves it out. With a bare majority alive they stood in step for 80 terms. A candidate that has not won now adds
+   a jitter, hashed from its id and term. This bug and the first failed 22 of the first 300 seeds.
+3. **A read error could delete the copy that a mark names** (seed 30278, by the check that an honest disk is never behind
+   its chip). A segment that could not be read looked empty, and was pruned. Nothing is pruned now while the disk seems
+   to be behind the chip.
+4. **An honest reopening hung when only a refusing box had the named copy** (seeds 9340 and 16260). Its chip was ahead in
+   some log, so it dropped the order. Such a box now counts the others' acceptances, and opens from its copy once they are
+   a majority. So does a box that another log's leader brings into the era before the order arrives.
+5. **One damaged disk and a power cut lost an acknowledged key** (seeds 3717 and 5550, by the closing audit). The freshest
+   box had moved the enrollment from its journal to its shelf, where the damage hit it. The others held it only in their
+   journals, and threw those away for a snapshot. Now every box starts the new era with its own copy, though only the named
+   copy may stand for election, and Raft keeps what matches. 100,000 seeds had missed this. We suspected it from reading
+   the code, and added an ending that cuts the power under load; then 2 of 15,000 seeds found it.
+6. **The vault stayed closed when the freshest copy stood on ledger blocks that were gone** (seed 17337). Every draft named
+   that copy again. A box that lacks a copy's blocks now stops offering it, and the next order names the next best.
+
+## In the checks
+
+- The history checker did not allow that an enrollment is committed, loses its answer, and finds on its retry that guesses
+  have locked the account (seed 213). That enrollment may now be the account's maker.
+- The simulated client took `no_account` from one box while its proof was on the way to another (seed 23221). The real
+  client does not, and now neither does this one.
+- A box that lost its seat to a clone reports ready until it applies that swap (seed 3514). The ending now demands that
+  all boxes have caught up before it takes a minority away.
+- The audit demanded a key whose every copy the operator had destroyed (seed 78732). It now demands every key unless a
+  majority of the disks was unsound at one time. What does come back is still checked.
+
+## Not fixed
+
+A chip that accepts an order which never reaches a majority has left its era for good. The others go on serving, and that
+box gets its seat back only by another reopening.
+
+## Can the checks fail?
+
+Each bug was planted by hand, before tries were judged in lanes, and run on seeds 0 to 999.
+
+| Planted | Seeds that failed | Mostly by |
+|---|---|---|
+| answering before the commit | 994 | an answer needs a majority of marks beyond its request |
+| acking before the sync | 343 | the same |
+| no sync in the journal | 471 | an honest disk is never behind its chip |
+| the same Raft id after a restart | 790 | a panic in Raft |
+| a success resets the count | 851 | the count of all verdicts, delivered or not |
+| a retry is charged twice | 801 | a key under a spent try; the history checker |
+| reopening without marks | 8 | ledger digests differ |
+| `no_account` without a barrier | 942 | an answer needs a majority of marks beyond its request |
+| an error on the identity point | 514 | no error to a well-formed request |
+| a right proof makes its command a byte longer | 108 | the twin run with the opposite password |
