@@ -2,7 +2,7 @@
 
 use std::io;
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
@@ -13,19 +13,22 @@ use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{SetOnce, oneshot};
+use tokio::time::timeout;
 
 use crate::admin::SignedFleet;
 use crate::admin::server::{self, Admin};
 use crate::clients::{Clients, TokenFile};
-use crate::driver::Driver;
+use crate::driver::{Driver, Input};
 use crate::metrics::Metrics;
 use crate::peers::{self, ChipTls, Member, Peers};
 use crate::sockets::Port;
-use crate::{ChipError, Config, FileChip, FileDisk, process, random};
+use crate::{ChipError, Config, FileChip, FileDisk, disk_format, process, random};
 
 const CHIP_PATIENCE: Duration = Duration::from_secs(5);
 /// Ports close a moment after the chip is free, when a predecessor is still dying.
 const PORT_PATIENCE: Duration = Duration::from_secs(2);
+/// How long a graceful stop may take. It is more than the longest wait for a verdict.
+const STOP_PATIENCE: Duration = Duration::from_secs(5);
 /// File descriptors kept for the disk and the runtimes.
 const OWN_FILES: usize = 160;
 /// Bounds the memory of idle clients where the limit on open files does not.
@@ -56,7 +59,8 @@ pub enum BoxError {
     System(#[from] io::Error),
 }
 
-/// Runs a box until SIGTERM or SIGINT. It takes over the process, which must exit when this returns.
+/// Runs a box until SIGTERM, which stops it gracefully, or SIGINT, which stops it at once. It takes over the
+/// process, which must exit when this returns.
 ///
 /// There is nothing to flush on the way out: whatever a box has acknowledged is already synced.
 pub fn run(config: Config) -> Result<(), BoxError> {
@@ -68,12 +72,18 @@ pub fn run(config: Config) -> Result<(), BoxError> {
             (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
         // Handled, a limit on file size fails the write like a full disk. Unhandled, it kills without a word.
         let _too_large = signal(SignalKind::from_raw(rustix::process::Signal::XFSZ.as_raw()))?;
-        let (fail, failure) = oneshot::channel();
-        thread::Builder::new().name("vault".into()).spawn(move || fail.send(booting.serve()))?;
-        tokio::spawn(admin.run(admin_port.listen()?));
+        let ((stop, stopping), (end, mut ended)) = (oneshot::channel(), oneshot::channel());
+        thread::Builder::new().name("vault".into()).spawn(move || end.send(booting.serve(stopping)))?;
+        tokio::spawn(admin.clone().run(admin_port.listen()?));
         tokio::select! {
-            Ok(Err(error)) = failure => return Err(error),
-            _ = terminate.recv() => tracing::info!("stopping on SIGTERM"),
+            Ok(Err(error)) = &mut ended => return Err(error),
+            _ = terminate.recv() => {
+                tracing::info!("stopping on SIGTERM");
+                if admin.vault.initialized() && stop.send(()).is_ok() {
+                    let in_time = timeout(STOP_PATIENCE, ended).await.is_ok();
+                    tracing::info!(in_time, "stopped");
+                }
+            }
             _ = interrupt.recv() => tracing::info!("stopping on SIGINT"),
         }
         Ok(())
@@ -100,7 +110,7 @@ impl Booting {
         let admin = Admin {
             chip: tls.chip,
             peers: config.peers.len(),
-            metrics: Arc::new(Metrics::new()),
+            metrics: Arc::new(Metrics::new(config.peers.len())),
             founding: SetOnce::new(),
             fleet: SetOnce::new(),
             vault: Arc::default(),
@@ -109,7 +119,7 @@ impl Booting {
             |address| Port::bind(address, PORT_PATIENCE).map_err(|error| BoxError::Listen(address, error));
         let admin_port = bind(config.listen.admin)?;
         let booting = Self {
-            disk: FileDisk::open(&config.disk).map_err(|error| BoxError::Disk(config.disk.clone(), error))?,
+            disk: open_disk(&config.disk).map_err(|error| BoxError::Disk(config.disk.clone(), error))?,
             tokens: TokenFile::open(&config.token_keys)?,
             client_port: bind(config.listen.clients)?,
             peer_port: bind(config.listen.peers)?,
@@ -123,7 +133,7 @@ impl Booting {
     }
 
     /// The vault's thread.
-    fn serve(self) -> Result<(), BoxError> {
+    fn serve(self, stopping: oneshot::Receiver<()>) -> Result<(), BoxError> {
         let Self { config, mut chip, disk, tls, tokens, client_port, peer_port, max_clients, admin } = self;
         let runtime = one_thread_runtime()?;
         let _inside = runtime.enter();
@@ -135,12 +145,13 @@ impl Booting {
         let metrics = admin.metrics.clone();
         let clients = Clients::new(
             member.keys.clone(),
+            member.membership.charter.post_quantum_only,
             tokens,
             config.disk.clone(),
             admin.vault.clone(),
             metrics.clone(),
         );
-        let _clients = clients.start(client_port, config.workers(), max_clients)?;
+        let clients = clients.start(client_port, config.workers(), max_clients)?;
 
         let (driver, vault) = {
             let Member { keys, membership, seat, .. } = &member;
@@ -159,8 +170,17 @@ impl Booting {
         tracing::info!(seat = member.seat, fleet = %member.keys.fleet(), "started");
         admin.vault.set(vault.clone()).ok();
         let site_delay = Duration::from_millis(config.site_delay_ms);
-        Peers { member, site_delay, vault, metrics }.start(listener, &config.peers);
-        runtime.block_on(driver.run());
+        Peers { member, site_delay, vault: vault.clone(), metrics }.start(listener, &config.peers);
+        let leave = async {
+            stopping.await.ok();
+            tokio::join!(clients.drain(), vault.call(Input::Leave));
+        };
+        runtime.block_on(async {
+            tokio::select! {
+                () = driver.run() => {}
+                () = leave => {}
+            }
+        });
         Ok(())
     }
 }
@@ -192,6 +212,12 @@ async fn belong(
     }
     let seat = membership.charter.seat_of(&tls.chip).ok_or(BoxError::NoSeat)?;
     Ok(Member { keys: Arc::new(Keys::new(&membership)), membership, seat, tls })
+}
+
+fn open_disk(folder: &Path) -> io::Result<FileDisk> {
+    let mut disk = FileDisk::open(folder)?;
+    disk_format::claim(&mut disk).map_err(io::Error::other)?;
+    Ok(disk)
 }
 
 fn load_ledgers(disk: &FileDisk, keys: &Keys) -> [Ledger; LOGS] {

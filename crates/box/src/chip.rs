@@ -16,6 +16,7 @@ use aws_lc_rs::signature::Ed25519KeyPair;
 use hushvault_core::charter::{PublicKey, Signature};
 use hushvault_core::hardware::{Chip, Marks, SealingKey};
 use hushvault_core::keys::Membership;
+use hushvault_protocol::version::{UnknownVersion, Version};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
@@ -34,15 +35,21 @@ pub enum ChipError {
     Held(PathBuf),
     #[error("{0} is damaged or is not a chip; this box cannot run until it has a sound one")]
     Damaged(PathBuf),
+    #[error("cannot use the chip {0}: {1}")]
+    Version(PathBuf, UnknownVersion),
     #[error("{0} is damaged or is not a factory's key")]
     NotAFactory(PathBuf),
     #[error("the chip {0} already belongs to a fleet, and can never join another")]
     AlreadyMember(PathBuf),
 }
 
+/// Covers the whole file. Every later format must keep it where it is, at the start of the device.
+type Format = Version<1>;
+
 /// What the factory puts in a chip.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Device {
+    pub format: Format,
     pub key: SigningKey,
     pub certificate: Vec<u8>,
     pub factory_root: Vec<u8>,
@@ -105,6 +112,9 @@ impl FileChip {
         let mut bytes = Zeroizing::new(Vec::with_capacity(MAX_FILE + 1));
         let read = (&file).take(MAX_FILE as u64).read_to_end(&mut bytes);
         read.map_err(|error| ChipError::Io(path.into(), error))?;
+        if let Some((format, _)) = bytes.get(2 * SLOT..).and_then(unpack::<u16>) {
+            Format::try_from(format).map_err(|error| ChipError::Version(path.into(), error))?;
+        }
         Self::parse(path, file, &bytes).ok_or_else(|| ChipError::Damaged(path.into()))
     }
 
@@ -281,6 +291,13 @@ mod tests {
         fs::write(&chip.path, [fs::read(&chip.path).unwrap(), half].concat()).unwrap();
         chip.hold().unwrap().join(membership(&[&chip])).unwrap();
         assert!(chip.hold().unwrap().membership().is_some());
+    }
+
+    #[test]
+    fn a_chip_in_a_later_format_is_not_called_damaged() {
+        let chip = TestChip::new(&Factory::generate());
+        fs::write(&chip.path, [&[0; 2 * SLOT][..], &pack(&(2u16, "new things"))].concat()).unwrap();
+        assert!(matches!(chip.hold(), Err(ChipError::Version(..))));
     }
 
     #[test]

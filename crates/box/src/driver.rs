@@ -31,6 +31,8 @@ pub enum Input {
     LinkUp(Seat, Outbox),
     LinkDown(Seat),
     Status(oneshot::Sender<Status>),
+    /// Answered once this box leads no log.
+    Leave(oneshot::Sender<()>),
     Order(Box<SignedOrder>, oneshot::Sender<Result<(), OrderError>>),
 }
 
@@ -91,6 +93,7 @@ pub struct Driver {
     links: HashMap<Seat, Outbox>,
     waiting: HashMap<Ticket, oneshot::Sender<Answer>>,
     last_ticket: Ticket,
+    leaving: Option<oneshot::Sender<()>>,
     metrics: Arc<Metrics>,
 }
 
@@ -117,7 +120,19 @@ impl Driver {
         let shelves = shelves.into_iter().map(start).collect::<io::Result<_>>()?;
         let (links, waiting) = (HashMap::new(), HashMap::new());
         Ok((
-            Self { vault, board, inputs, asks, journal, shelves, links, waiting, last_ticket: 0, metrics },
+            Self {
+                vault,
+                board,
+                inputs,
+                asks,
+                journal,
+                shelves,
+                links,
+                waiting,
+                last_ticket: 0,
+                leaving: None,
+                metrics,
+            },
             handle,
         ))
     }
@@ -142,6 +157,9 @@ impl Driver {
             let effects = self.vault.poll(now);
             let polled = Instant::now();
             effects.into_iter().for_each(|effect| self.carry_out(polled, effect));
+            if let Some(reply) = self.leaving.take_if(|_| self.vault.has_handed_over()) {
+                reply.send(()).ok();
+            }
             let wake_at = self.board.epoch + self.vault.wake_at();
             if wake_at != alarm.deadline() {
                 alarm.as_mut().reset(wake_at);
@@ -165,6 +183,10 @@ impl Driver {
             }
             // The end of a link that a newer one has replaced.
             Input::LinkDown(_) => {}
+            Input::Leave(reply) => {
+                self.leaving = Some(reply);
+                self.vault.handle(now, Event::Leave);
+            }
             Input::Status(reply) => drop(reply.send(self.vault.status(now))),
             Input::Order(order, reply) => drop(reply.send(self.vault.submit(*order))),
         }

@@ -36,6 +36,7 @@ impl Factory {
         let authority = Authority::new(self.0.clone(), "Hushvault chip factory");
         let key = SigningKey::generate();
         let device = Device {
+            format: Default::default(),
             certificate: authority.certify(&key, CHIP_NAME, forever()).to_vec(),
             factory_root: authority.certificate().der().to_vec(),
             sealing_key: SealingKey::new(crate::random()),

@@ -37,6 +37,7 @@ pub fn membership(chips: &[&TestChip]) -> Membership {
         threshold: 1,
         guesses: GUESSES,
         stretching: Stretching::CHEAP,
+        post_quantum_only: false,
         block_facts: Charter::BLOCK_FACTS,
     };
     Membership { seed: Seed::new(crate::random()), charter }

@@ -15,6 +15,7 @@ mod chip;
 mod clients;
 mod config;
 mod disk;
+mod disk_format;
 mod driver;
 mod factory;
 #[cfg(test)]

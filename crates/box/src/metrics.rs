@@ -38,9 +38,10 @@ pub struct Metrics {
 }
 
 impl Metrics {
-    pub fn new() -> Self {
+    pub fn new(seats: usize) -> Self {
         let mut registry = Registry::with_prefix("hushvault");
         let r = &mut registry;
+        add::<Gauge>(r, "seats", "How many boxes the fleet has").set(seats as i64);
         let by = |r: &mut Registry, name, label, help| Counters { label, family: add(r, name, help) };
         let seconds = |r: &mut Registry, name, help| {
             let histogram = Histogram::new(exponential_buckets(0.000_25, 2.0, 14));
@@ -70,10 +71,10 @@ impl Metrics {
 
     /// `status` is `None` until the vault runs.
     pub fn render(&self, status: Option<&Status>) -> String {
-        use prometheus_client::encoding::text::{encode, encode_registry};
+        use prometheus_client::encoding::prometheus_text::encode;
         let mut text = String::new();
-        encode_registry(&mut text, &self.registry)
-            .and_then(|()| encode_registry(&mut text, &process()))
+        encode(&mut text, &self.registry)
+            .and_then(|()| encode(&mut text, &process()))
             .and_then(|()| encode(&mut text, &gauges(status)))
             .expect("writing to memory cannot fail");
         text
@@ -93,9 +94,10 @@ fn process() -> Registry {
 
 type Reading = fn(&LogStatus) -> i64;
 
-const FOR_EACH_LOG: [(&str, &str, Reading); 10] = [
+const FOR_EACH_LOG: [(&str, &str, Reading); 11] = [
     ("log_leader", "The leader's seat, or -1", |log| log.leader.map_or(-1, i64::from)),
     ("log_seated", "Whether this box has a vote", |log| log.seated.into()),
+    ("log_swapping", "Whether a change of seats is unfinished", |log| log.swapping.into()),
     ("log_term", "The Raft term, whose upper half is the era", |log| log.term as i64),
     ("log_committed", "The last committed index", |log| log.committed as i64),
     ("log_applied", "The last applied index", |log| log.applied as i64),
@@ -112,6 +114,7 @@ fn gauges(status: Option<&Status>) -> Registry {
     gauge("ready", "Seated and in touch with a majority", status.is_some_and(|status| status.ready).into());
     let Some(status) = status else { return registry };
     gauge("halted", "The disk or chip has failed", status.halted.is_some().into());
+    gauge("seat", "This box's seat", status.incarnation.seat().into());
     gauge("era", "The era that this box is in", status.era.into());
     for (name, help, read) in FOR_EACH_LOG {
         let family: Family<[(&str, usize); 1], Gauge> = add(&mut registry, name, help);

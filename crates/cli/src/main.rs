@@ -5,6 +5,7 @@ mod ceremony;
 mod check;
 mod make;
 mod many;
+mod operate;
 mod person;
 mod run_box;
 mod simulate;
@@ -49,6 +50,9 @@ enum Command {
     Found(ceremony::Found),
     /// Run the custodians' ceremony for a closed vault.
     Reopen(ceremony::Reopen),
+    /// See how a running fleet stands, or restart it.
+    #[command(subcommand)]
+    Fleet(operate::Command),
     /// Run a command that dies with the given parent. `up` starts its boxes through this.
     #[command(hide = true)]
     Tethered(up::Tethered),
@@ -78,6 +82,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::LayOut(args) => make::lay_out(&args),
         Command::Found(args) => ceremony::found(args),
         Command::Reopen(args) => ceremony::reopen(args),
+        Command::Fleet(command) => operate::run(command),
         Command::Tethered(args) => up::tethered(&args),
         Command::Bench(args) => bench::run(&args),
         Command::Merge(args) => bench::merge(&args),

@@ -43,6 +43,9 @@ pub struct Charter {
     /// How many of them must sign an order.
     #[arg(long)]
     threshold: u8,
+    /// Refuse, for good, every client that lacks X25519MLKEM768.
+    #[arg(long)]
+    post_quantum_only: bool,
     #[command(flatten)]
     cost: Cost,
     file: PathBuf,
@@ -84,10 +87,9 @@ fn custodian(file: &Path) -> Result<()> {
 fn charter(args: Charter) -> Result<()> {
     let chips = |site: &String| site.split(',').map(public_key).collect();
     let sites: Vec<Vec<PublicKey>> = args.sites.iter().map(chips).collect::<Result<_>>()?;
-    files::publish(
-        &args.file,
-        &ceremony::charter(&sites, args.custodians, args.threshold, args.cost.stretching())?,
-    )
+    let mut charter = ceremony::charter(&sites, args.custodians, args.threshold, args.cost.stretching())?;
+    charter.post_quantum_only = args.post_quantum_only;
+    files::publish(&args.file, &charter)
 }
 
 pub fn lay_out(args: &LayOut) -> Result<ExitCode> {

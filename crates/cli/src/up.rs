@@ -73,7 +73,7 @@ pub async fn run(args: &Args) -> Result<ExitCode> {
         let fleet = LocalFleet::start(&options).await?;
         let (boxes, file) = (fleet.boxes().len(), fleet.folder().fleet_path());
         println!("ready: {boxes} boxes are seated. Clients need {}. Ctrl-C stops the fleet.", file.display());
-        std::future::pending().await
+        match fleet.restart_on_request().await? {}
     })
     .await
 }

@@ -34,6 +34,9 @@ pub struct Charter {
     /// Wrong guesses for each account. A box founds no fleet with another limit than ten.
     pub guesses: u8,
     pub stretching: Stretching,
+    /// Boxes refuse clients that offer only plain X25519.
+    #[serde(default)]
+    pub post_quantum_only: bool,
     /// How many facts close a block of the ledger. Every box must cut its blocks alike.
     pub block_facts: u32,
 }

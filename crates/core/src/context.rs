@@ -72,6 +72,8 @@ pub(crate) struct Context {
     pub keys: Arc<Keys>,
     pub charter: Charter,
     pub linked: BTreeSet<Seat>,
+    /// This box is about to stop.
+    pub leaving: bool,
     /// How far this box has applied each log.
     pub seen: [u64; LOGS],
     /// Shelf jobs that are not yet done.

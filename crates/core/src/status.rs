@@ -8,8 +8,10 @@ use crate::{LOGS, Seat};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Status {
+    /// The release that this box runs.
+    pub release: String,
     pub incarnation: Incarnation,
-    /// Seated in every log and in touch with a majority.
+    /// Seated in every log, in touch with a majority, and not about to stop.
     pub ready: bool,
     /// Why the box has stopped, if it has.
     pub halted: Option<String>,
@@ -25,6 +27,8 @@ pub struct Status {
 pub struct LogStatus {
     /// This incarnation has a vote.
     pub seated: bool,
+    /// A change of seats is unfinished, so a commit needs a majority of the old holders too.
+    pub swapping: bool,
     /// The leader, if this box is in touch with one.
     pub leader: Option<Seat>,
     pub term: u64,

@@ -55,6 +55,8 @@ pub enum Event {
     },
     Journal(JournalDone),
     Shelf(ShelfDone),
+    /// The box is about to stop. It goes on voting and answering, but hands over its logs.
+    Leave,
 }
 
 /// The journal job that is under way.
@@ -101,6 +103,7 @@ impl Vault {
             keys,
             charter,
             linked: BTreeSet::new(),
+            leaving: false,
             seen: [0; LOGS],
             shelf_backlog: 0,
             sightings: Vec::new(),
@@ -140,6 +143,7 @@ impl Vault {
             }
             Event::Ask { ticket, .. } => self.cx.answer(ticket, Outcome::Refused(Refusal::NoMajority)),
             _ if self.halted.is_some() => {}
+            Event::Leave => self.cx.leaving = true,
             Event::Linked(seat) => {
                 self.cx.linked.insert(seat);
                 if let Some(join) = self.last_join {
@@ -223,6 +227,11 @@ impl Vault {
         self.logs.each_ref().map(|log| log.desk.delay.at(now))
     }
 
+    /// Whether this box could stop now without leaving any log to wait for an election.
+    pub fn has_handed_over(&self) -> bool {
+        !self.serves() || self.logs.iter().all(|log| log.is_led_by_another(&self.cx))
+    }
+
     pub fn wake_at(&self) -> Duration {
         let logs = self.logs.iter().filter(|_| self.halted.is_none());
         logs.filter_map(Log::wake_at).chain(self.sync_at()).fold(self.next_tick, Duration::min)
@@ -232,8 +241,9 @@ impl Vault {
         let in_touch =
             |log: &Log| log.last_contact().is_some_and(|at| now <= at + self.cx.ticks(TOUCH_TICKS));
         Status {
+            release: env!("CARGO_PKG_VERSION").into(),
             incarnation: self.cx.me,
-            ready: self.serves() && self.logs.iter().all(in_touch),
+            ready: self.serves() && !self.cx.leaving && self.logs.iter().all(in_touch),
             halted: self.halted.clone(),
             era: self.era,
             marks: self.found.marks,
@@ -260,7 +270,9 @@ impl Vault {
     fn tick(&mut self) {
         self.logs.iter_mut().for_each(|log| log.tick(&mut self.cx, &self.joiners));
         self.attend_clients();
-        if self.logs_in_touch(TOUCH_TICKS) == LOGS && self.logs.iter().all(Log::is_seated) {
+        // No leader hands its log to a box that has lately announced itself, so one that is leaving does.
+        if !self.cx.leaving && self.logs_in_touch(TOUCH_TICKS) == LOGS && self.logs.iter().all(Log::is_seated)
+        {
             (self.last_join, self.opening) = (None, None);
             return;
         }

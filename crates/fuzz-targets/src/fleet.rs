@@ -38,6 +38,7 @@ pub static MEMBERSHIP: LazyLock<Membership> = LazyLock::new(|| {
         threshold: 1,
         guesses: GUESSES,
         stretching: Stretching::CHEAP,
+        post_quantum_only: false,
         block_facts: 2,
     };
     Membership { seed: Seed::new([7; 32]), charter }

@@ -13,7 +13,7 @@ use zeroize::Zeroizing;
 pub fn read<T: DeserializeOwned>(path: &Path) -> Result<T> {
     let bytes = Zeroizing::new(fs::read(path).with_context(|| format!("cannot read {}", path.display()))?);
     serde_json::from_slice(&bytes)
-        .with_context(|| format!("{} is damaged or is another kind of file", path.display()))
+        .with_context(|| format!("{} is damaged, or is another kind or version of file", path.display()))
 }
 
 /// Replaces the file in one step, so that a script never reads half of it.

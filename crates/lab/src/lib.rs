@@ -12,4 +12,5 @@ pub mod folder;
 pub mod history;
 pub mod local;
 pub mod machine;
+pub mod operate;
 pub mod simulate;

@@ -6,13 +6,14 @@ mod ports;
 mod process;
 mod relay;
 
+use std::convert::Infallible;
 use std::fs::{self, File};
 use std::path::PathBuf;
 use std::process::{Command, Stdio};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::join_all;
 use hushvault_core::Status;
 use rustix::process::Signal;
@@ -30,6 +31,7 @@ use crate::folder::{Folder, Layout};
 use crate::{files, machine};
 
 const GLANCE: Duration = Duration::from_millis(100);
+const STOP_PATIENCE: Duration = Duration::from_secs(10);
 
 /// One entry of `boxes.json`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -71,9 +73,28 @@ impl LocalFleet {
         let boxes = (0..arrangement.layout.boxes.len())
             .map(|number| LocalBox::start(options, &folder, &arrangement.layout, number))
             .collect::<Result<Vec<_>>>()?;
-        let listings: Vec<Listing> = boxes.iter().map(LocalBox::listing).collect();
-        files::publish(&folder.path().join("boxes.json"), &listings)?;
-        Ok(Self { boxes, folder, arrangement, _lock: lock })
+        let fleet = Self { boxes, folder, arrangement, _lock: lock };
+        fleet.publish_listings()?;
+        Ok(fleet)
+    }
+
+    fn publish_listings(&self) -> Result<()> {
+        let listings: Vec<Listing> = self.boxes.iter().map(LocalBox::listing).collect();
+        files::publish(&self.folder.path().join("boxes.json"), &listings)
+    }
+
+    /// Stands in for a service manager: gracefully restarts each box for which [`ask_restart`] is called.
+    pub async fn restart_on_request(&self) -> Result<Infallible> {
+        loop {
+            for one in &self.boxes {
+                if fs::remove_file(restart_path(&self.folder, one.number)).is_ok() {
+                    one.stop().await;
+                    one.restart()?;
+                    self.publish_listings()?;
+                }
+            }
+            tokio::time::sleep(GLANCE).await;
+        }
     }
 
     async fn open(&self) -> Result<()> {
@@ -208,6 +229,16 @@ impl LocalBox {
         self.process().kill();
     }
 
+    /// With SIGTERM, and with SIGKILL if that takes too long.
+    pub async fn stop(&self) {
+        let deadline = Instant::now() + STOP_PATIENCE;
+        self.process().signal(Signal::TERM);
+        while self.is_alive() && Instant::now() < deadline {
+            tokio::time::sleep(GLANCE).await;
+        }
+        self.kill();
+    }
+
     pub fn pause(&self) {
         self.process().signal(Signal::STOP);
     }
@@ -259,6 +290,17 @@ impl LocalBox {
     fn process(&self) -> MutexGuard<'_, Process> {
         self.process.lock().unwrap_or_else(PoisonError::into_inner)
     }
+}
+
+/// Asks the `hushvault up` that runs this folder's fleet to restart a box, dead or alive.
+pub fn ask_restart(folder: &Folder, number: usize) -> Result<()> {
+    let shown = folder.path().display();
+    ensure!(lock(folder).is_err(), "no `hushvault up` runs the fleet in {shown}; give --command");
+    fs::write(restart_path(folder, number), "").with_context(|| format!("cannot write in {shown}"))
+}
+
+fn restart_path(folder: &Folder, number: usize) -> PathBuf {
+    folder.home(number).join("restart")
 }
 
 fn log_path(folder: &Folder, number: usize) -> PathBuf {

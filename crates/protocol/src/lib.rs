@@ -8,6 +8,7 @@ pub mod fleet;
 pub mod password;
 mod symmetric;
 pub mod token;
+pub mod version;
 pub mod wire;
 
 use std::fmt;

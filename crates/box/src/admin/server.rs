@@ -161,7 +161,7 @@ fn readiness(status: Status) -> Result<Page, Problem> {
     match status.halted {
         Some(why) => Err(Problem(UNAVAILABLE, format!("halted: {why}"))),
         None if status.ready => Ok((TEXT, "ready\n".into())),
-        None => Err(Problem(UNAVAILABLE, "not seated, or not in touch with a majority; see /status".into())),
+        None => Err(Problem(UNAVAILABLE, "not seated, not in touch with a majority, or stopping".into())),
     }
 }
 

@@ -16,8 +16,8 @@ use hushvault_core::{Conversation, Step};
 use hushvault_protocol::wire::{MAX_REQUEST, Refusal, Response};
 use tokio::net::TcpStream;
 use tokio::runtime::{Builder, Runtime};
-use tokio::sync::SetOnce;
-use tokio_rustls::TlsAcceptor;
+use tokio::sync::{SetOnce, watch};
+use tokio::task::JoinHandle;
 use zeroize::Zeroizing;
 
 pub use self::tokens::TokenFile;
@@ -25,6 +25,7 @@ pub use self::tokens::TokenFile;
 use self::admission::{Admission, Visitor};
 use self::calls::{Call, Reply};
 use self::records::Records;
+use self::tls::Leaf;
 use crate::driver::VaultHandle;
 use crate::http::{self, BadRequest, Connection};
 use crate::lobby::{Guest, Lobby};
@@ -35,15 +36,15 @@ use crate::{lock, process};
 /// How long a client may take over its handshake, or from one response to the end of its next request.
 const PATIENCE: Duration = Duration::from_secs(10);
 const UPKEEP: Duration = Duration::from_secs(1);
-const LEAF_RENEWAL: Duration = Duration::from_secs(3600);
 /// Threads for reading records that are not in the page cache.
 const DISK_READERS: usize = 32;
 const JSON: &str = "application/json";
 
 pub struct Clients {
     keys: Arc<Keys>,
-    /// With the time at which its leaf was made.
-    tls: Mutex<(TlsAcceptor, SystemTime)>,
+    leaf: Mutex<Leaf>,
+    /// Each open connection holds a receiver of this.
+    open: watch::Sender<()>,
     tokens: TokenFile,
     records: Records,
     admission: Arc<Admission>,
@@ -54,17 +55,27 @@ pub struct Clients {
 impl Clients {
     pub fn new(
         keys: Arc<Keys>,
+        post_quantum_only: bool,
         tokens: TokenFile,
         disk: PathBuf,
         vault: Arc<SetOnce<VaultHandle>>,
         metrics: Arc<Metrics>,
     ) -> Self {
-        let (tls, admission) = (Mutex::new(fresh_tls(&keys)), Admission::new(vault.clone(), metrics.clone()));
-        Self { tls, keys, tokens, records: Records::new(disk), admission, vault, metrics }
+        let leaf = Mutex::new(Leaf::new(keys.clone(), post_quantum_only, SystemTime::now()));
+        let admission = Admission::new(vault.clone(), metrics.clone());
+        Self {
+            leaf,
+            open: watch::Sender::new(()),
+            keys,
+            tokens,
+            records: Records::new(disk),
+            admission,
+            vault,
+            metrics,
+        }
     }
 
-    /// Serves for as long as the returned runtime is kept.
-    pub fn start(self, port: Port, workers: usize, connections: usize) -> io::Result<Runtime> {
+    pub fn start(self, port: Port, workers: usize, connections: usize) -> io::Result<Serving> {
         let runtime = Builder::new_multi_thread()
             .thread_name("clients")
             .worker_threads(workers)
@@ -76,10 +87,11 @@ impl Clients {
             let _inside = runtime.enter();
             port.listen()?
         };
+        let open = self.open.clone();
         let clients = Arc::new(self);
         runtime.spawn(clients.clone().keep_up());
         runtime.spawn(clients.admission.clone().measure());
-        runtime.spawn(Lobby::run(listener, connections, PATIENCE, move |tcp, guest| {
+        let accepting = runtime.spawn(Lobby::run(listener, connections, PATIENCE, move |tcp, guest| {
             match clients.admission.welcome() {
                 Some(visitor) => Some(clients.clone().serve(tcp, guest, visitor)),
                 None => {
@@ -88,11 +100,12 @@ impl Clients {
                 }
             }
         }));
-        Ok(runtime)
+        Ok(Serving { _runtime: runtime, accepting, open })
     }
 
     async fn serve(self: Arc<Self>, tcp: TcpStream, guest: Guest, mut visitor: Visitor) {
-        let handshake = lock(&self.tls).0.accept(tcp);
+        let _open = self.open.subscribe();
+        let handshake = lock(&self.leaf).acceptor().accept(tcp);
         let Some(Ok(stream)) = guest.wait(handshake).await else {
             self.metrics.handshakes.of("failed").inc();
             return;
@@ -162,18 +175,24 @@ impl Clients {
             tokio::time::sleep(UPKEEP).await;
             self.tokens.reload();
             self.records.close_files();
-            // An error means that the clock was set back, which also calls for a new leaf.
-            let age = lock(&self.tls).1.elapsed();
-            if age.map_or(true, |age| age >= LEAF_RENEWAL) {
-                *lock(&self.tls) = fresh_tls(&self.keys);
-            }
+            lock(&self.leaf).renew_if_due(SystemTime::now());
         }
     }
 }
 
-fn fresh_tls(keys: &Keys) -> (TlsAcceptor, SystemTime) {
-    let now = SystemTime::now();
-    (tls::client_facing_tls(keys, now).into(), now)
+/// Clients are served for as long as this is kept.
+pub struct Serving {
+    _runtime: Runtime,
+    accepting: JoinHandle<()>,
+    open: watch::Sender<()>,
+}
+
+impl Serving {
+    /// Closes the port, so that newcomers go elsewhere at once, and waits for those who are here to finish.
+    pub async fn drain(&self) {
+        self.accepting.abort();
+        self.open.closed().await;
+    }
 }
 
 fn json(response: &Response) -> Zeroizing<Vec<u8>> {

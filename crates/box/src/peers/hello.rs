@@ -73,7 +73,13 @@ impl Member {
         let mut peer = self.tls.accept(tcp).await?;
         // A genuine chip is not enough, or an operator could buy one and ask for the secrets.
         let seat = self.seat_of(&peer)?;
-        match hear(&mut peer.stream).await? {
+        let hello = hear(&mut peer.stream).await;
+        if let Err(LinkError::Version(_)) = hello {
+            // The dialer is the one who reports a failed link, so it needs our version.
+            peer.stream.write_u16(VERSION).await?;
+            peer.stream.flush().await?;
+        }
+        match hello? {
             Hello::Member(proof) if seat < self.seat => {
                 self.check(&peer, proof)?;
                 self.prove(&mut peer).await?;

@@ -69,6 +69,7 @@ async fn a_chip_from_another_factory_is_given_nothing_even_with_a_seat() {
     // The forger trusts our factory, so only our own check can end the handshake.
     let (genuine, own) = (a.hold().unwrap(), forged.hold().unwrap());
     let device = crate::chip::Device {
+        format: own.device().format,
         key: own.device().key.clone(),
         certificate: own.device().certificate.clone(),
         factory_root: genuine.device().factory_root.clone(),
@@ -91,4 +92,19 @@ async fn an_unfounded_box_takes_no_charter_that_is_invalid_or_leaves_out_the_sen
         let (given, _) = meet(member(&a, &offer), async |at| ask_to_join(&tls(&b), at).await).await;
         assert!(matches!(given, Err(LinkError::BadOffer)));
     }
+}
+
+#[tokio::test]
+async fn a_peer_that_speaks_another_version_is_told_ours_and_gets_no_link() {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+    let [a, b] = chips();
+    let newer = async |at: &str| {
+        let mut stream = tls(&a).connect(at).await?.stream;
+        stream.write_u16(2).await?;
+        stream.flush().await?;
+        stream.read_u16().await
+    };
+    let met = meet(member(&b, &membership(&[&a, &b])), newer).await;
+    assert!(matches!(met, (Ok(1), Err(LinkError::Version(2)))));
 }

@@ -76,7 +76,13 @@ impl Fleet {
 
     pub fn client(&self) -> Client {
         let sites = vec![vec![String::new(); 9]; 5];
-        let file = FleetFile { fleet: FLEET, root: self.root.clone(), stretching: Stretching::CHEAP, sites };
+        let file = FleetFile {
+            version: Default::default(),
+            fleet: FLEET,
+            root: self.root.clone(),
+            stretching: Stretching::CHEAP,
+            sites,
+        };
         Client::with_connector(file, self.clone()).unwrap()
     }
 

@@ -162,7 +162,7 @@ impl Leader {
         }
     }
 
-    /// Passes the log to its home site, or to anyone if this box's disk holds it up.
+    /// Passes the log to its home site, or to anyone if this box is leaving or its disk holds the log up.
     fn hand_over(
         &mut self,
         cx: &mut Context,
@@ -173,17 +173,20 @@ impl Leader {
         let at_home = |seat| cx.charter.site_of(seat) == Some(home(&cx.charter, self.log));
         let stuck =
             node.is_choked() || node.unsynced_since().is_some_and(|at| !cx.within(SLOW_DISK_TICKS, at));
-        if cx.within(SETTLE_TICKS, self.last_handover) || (at_home(cx.me.seat()) && !stuck) {
+        let content = cx.within(SETTLE_TICKS, self.last_handover) || (at_home(cx.me.seat()) && !stuck);
+        if content && !cx.leaving {
             return false;
         }
-        let settled =
-            |seat: &Seat| (stuck || at_home(*seat)) && joiners.recent(cx, *seat, SETTLE_TICKS).is_none();
-        let mut voters = succession
+        let settled = |seat: &Seat| {
+            (stuck || cx.leaving || at_home(*seat)) && joiners.recent(cx, *seat, SETTLE_TICKS).is_none()
+        };
+        let voters = succession
             .iter()
             .copied()
             .filter(settled)
             .filter_map(|seat| holder(&node.window().seats.voters, seat));
-        let Some(heir) = voters.find(|voter| self.keeps_up(cx, node, *voter)) else { return false };
+        let heirs = voters.filter(|voter| self.keeps_up(cx, node, *voter));
+        let Some(heir) = heirs.min_by_key(|heir| cx.leaving && !at_home(heir.seat())) else { return false };
         self.last_handover = cx.now;
         cx.notice(Notice::HandingOver { log: self.log, to: heir.seat() });
         node.raw.transfer_leader(heir.raft_id());

@@ -318,6 +318,10 @@ impl Log {
         self.leader.is_some()
     }
 
+    pub fn is_led_by_another(&self, cx: &Context) -> bool {
+        self.node.leader().is_some_and(|leader| leader != cx.me.seat())
+    }
+
     pub fn is_seated(&self) -> bool {
         self.node.is_seated() && self.node.has_this_era()
     }
@@ -338,6 +342,7 @@ impl Log {
             if footing.tip().head.offset > self.ledger.head().offset);
         LogStatus {
             seated: self.is_seated(),
+            swapping: !self.node.window().seats.voters_outgoing.is_empty(),
             leader: self.node.leader().filter(|_| in_touch),
             term: raft.term,
             committed: raft.raft_log.committed,

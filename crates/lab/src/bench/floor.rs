@@ -23,7 +23,7 @@ const ROUNDS: usize = 501;
 pub fn measure(charter: Charter) -> Result<f64> {
     // The fleet's own secrets never leave its boxes, and any others cost the same.
     let keys = Keys::new(&Membership { seed: Seed::new(rand::random()), charter });
-    let server = hushvault_box::client_facing_tls(&keys, SystemTime::now());
+    let server = hushvault_box::client_facing_tls(&keys, true, SystemTime::now());
     let mut roots = RootCertStore::empty();
     roots.add(CertificateDer::from_pem_slice(hushvault_box::fleet_root(&keys).as_bytes())?)?;
     let client = ClientConfig::builder_with_provider(server.crypto_provider().clone());

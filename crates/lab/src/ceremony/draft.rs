@@ -80,6 +80,7 @@ mod tests {
             threshold: 1,
             guesses: 10,
             stretching: Stretching::CHEAP,
+            post_quantum_only: false,
             block_facts: 8,
         }
     }
@@ -89,6 +90,7 @@ mod tests {
         let at = |index| Position { term: 1 << 32, index };
         let log = |_| LogStatus {
             seated: false,
+            swapping: false,
             leader: None,
             term: 0,
             committed: 0,
@@ -102,6 +104,7 @@ mod tests {
             ledger_digest: (0, 0),
         };
         Status {
+            release: String::new(),
             incarnation: Incarnation([1, 1, 1, 1, 1, 1, 1, seat]),
             ready: false,
             halted: None,

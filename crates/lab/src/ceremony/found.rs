@@ -8,6 +8,7 @@ use hushvault_box::admin::SignedFleet;
 use hushvault_core::charter::{Charter, PublicKey, SeatHolder};
 use hushvault_protocol::GUESSES;
 use hushvault_protocol::fleet::{FleetFile, Stretching};
+use hushvault_protocol::version::Version;
 
 use crate::admin::{Admin, AdminError};
 
@@ -32,6 +33,7 @@ pub fn charter(
         threshold,
         guesses: GUESSES,
         stretching,
+        post_quantum_only: false,
         block_facts: Charter::BLOCK_FACTS,
     };
     charter.validate()?;
@@ -53,7 +55,13 @@ pub async fn found(charter: &Charter, first: &Admin, sites: Vec<Vec<String>>) ->
         fleet.charter == *charter,
         "the box belongs to a fleet with another charter; do not pin its root"
     );
-    Ok(FleetFile { fleet: fleet.id, root: fleet.root_certificate, stretching: charter.stretching, sites })
+    Ok(FleetFile {
+        version: Version,
+        fleet: fleet.id,
+        root: fleet.root_certificate,
+        stretching: charter.stretching,
+        sites,
+    })
 }
 
 async fn ask(charter: &Charter, first: &Admin) -> Result<SignedFleet, AdminError> {

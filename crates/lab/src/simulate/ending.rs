@@ -29,7 +29,12 @@ impl World {
             if sound_disks {
                 self.final_blow()?;
             }
-            self.audit(sound_disks && !self.operator.may_have_lost_records)?;
+            let whole = sound_disks && !self.operator.may_have_lost_records;
+            self.audit(whole)?;
+            if whole && self.tampered_disks() == 0 && self.dice.chance(0.2) {
+                self.roll()?;
+                self.audit(whole)?;
+            }
         } else {
             self.note("the vault stayed closed for good");
             self.schedule_calls(10, seconds(1));
@@ -218,7 +223,7 @@ impl World {
         }
     }
 
-    fn all_ready(&self) -> bool {
+    pub fn all_ready(&self) -> bool {
         self.statuses().iter().all(|status| status.ready && status.era == status.marks.era)
     }
 
@@ -232,7 +237,7 @@ impl World {
         self.all_ready() && (0..LOGS).all(level)
     }
 
-    fn demand(&mut self, otherwise: &str, done: impl Fn(&Self) -> bool) -> Checked {
+    pub fn demand(&mut self, otherwise: &str, done: impl Fn(&Self) -> bool) -> Checked {
         if self.run_until(PATIENCE, done)? {
             Ok(())
         } else {

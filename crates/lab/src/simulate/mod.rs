@@ -15,6 +15,7 @@ mod machine;
 mod network;
 mod plan;
 mod process;
+mod rolling;
 mod tamper;
 #[cfg(test)]
 mod tests;

@@ -144,7 +144,7 @@ impl World {
         self.machines[index].process.as_mut().expect("only a running box is given work")
     }
 
-    fn hand(&mut self, index: usize, event: Event) {
+    pub fn hand(&mut self, index: usize, event: Event) {
         let now = self.now();
         let process = self.process(index);
         process.vault.handle(now + process.clock_offset, event);

@@ -69,6 +69,7 @@ impl World {
             threshold: 1,
             guesses: GUESSES,
             stretching: Stretching::CHEAP,
+            post_quantum_only: false,
             block_facts: plan.block_facts,
         };
         let membership = Membership { seed: Seed::new(dice.bytes()), charter: charter.clone() };

@@ -1,0 +1,110 @@
+//! `hushvault fleet`: what an operator does with a running fleet.
+
+use std::path::PathBuf;
+use std::process::{self, ExitCode, Stdio};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use hushvault_lab::admin::Admin;
+use hushvault_lab::folder::Folder;
+use hushvault_lab::local;
+use hushvault_lab::operate::{Operator, Restart};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Show each box's seat, lag and leadership, and how many more may be lost. Fails if the vault is closed.
+    Status {
+        #[command(flatten)]
+        boxes: Boxes,
+        #[arg(long)]
+        json: bool,
+    },
+    /// Restart the boxes one at a time, never at the cost of the majority.
+    Restart(RestartArgs),
+}
+
+#[derive(clap::Args)]
+#[group(required = true, multiple = false)]
+pub struct Boxes {
+    /// The fleet's folder.
+    #[arg(long)]
+    dir: Option<PathBuf>,
+    /// Every box's admin address, by seat, separated by commas.
+    #[arg(long, value_name = "ADDRESSES", value_delimiter = ',')]
+    admins: Vec<String>,
+}
+
+#[derive(clap::Args)]
+pub struct RestartArgs {
+    #[command(flatten)]
+    boxes: Boxes,
+    /// A shell command that restarts the box in seat $SEAT, on $HOST. A fleet from `up` needs none.
+    #[arg(long, required_unless_present = "dir")]
+    command: Option<String>,
+    /// Restart only these seats, in this order.
+    #[arg(long, value_name = "SEATS", value_delimiter = ',')]
+    only: Vec<usize>,
+    /// Leave out these seats, such as boxes that are known to be dead.
+    #[arg(long, value_name = "SEATS", value_delimiter = ',')]
+    skip: Vec<usize>,
+    /// How many boxes beyond the majority must stay ready [default: a quarter of the fleet]
+    #[arg(long, value_name = "BOXES")]
+    margin: Option<usize>,
+    /// How long to wait for the fleet to be safe, and for each box to come back.
+    #[arg(long, value_name = "SECONDS", default_value_t = 600)]
+    patience: u64,
+}
+
+#[tokio::main(flavor = "current_thread")]
+pub async fn run(command: Command) -> Result<ExitCode> {
+    match command {
+        Command::Status { boxes, json } => status(&boxes, json).await,
+        Command::Restart(args) => restart(&args).await,
+    }
+}
+
+async fn status(boxes: &Boxes, json: bool) -> Result<ExitCode> {
+    let standing = boxes.meet().await?.look().await?;
+    println!("{}", if json { serde_json::to_string(&standing)? } else { standing.to_string() });
+    Ok(if standing.spare >= 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+async fn restart(args: &RestartArgs) -> Result<ExitCode> {
+    let operator = args.boxes.meet().await?;
+    let size = operator.admins.len();
+    ensure!(args.only.iter().chain(&args.skip).all(|seat| *seat < size), "the seats are 0 to {}", size - 1);
+    let (margin, patience) = (args.margin.unwrap_or((size - 1) / 4), Duration::from_secs(args.patience));
+    let restart = Restart { operator: &operator, margin, patience };
+    let seats = if args.only.is_empty() { (0..size).collect() } else { args.only.clone() };
+    for seat in seats.into_iter().filter(|seat| !args.skip.contains(seat)) {
+        let started = Instant::now();
+        restart.one(seat, || args.restart_box(seat, &operator.admins[seat])).await?;
+        println!("box {seat} is back after {:.1} s", started.elapsed().as_secs_f32());
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+impl Boxes {
+    async fn meet(&self) -> Result<Operator> {
+        let admins = match &self.dir {
+            Some(dir) => Folder::at(dir)?.layout()?.admins(),
+            None => self.admins.iter().cloned().map(Admin).collect(),
+        };
+        Operator::meet(admins).await
+    }
+}
+
+impl RestartArgs {
+    fn restart_box(&self, seat: usize, Admin(address): &Admin) -> Result<()> {
+        let Some(command) = &self.command else {
+            let dir = self.boxes.dir.as_ref().context("give --command")?;
+            return local::ask_restart(&Folder::at(dir)?, seat);
+        };
+        let host = address.rsplit_once(':').map_or(&**address, |(host, _)| host).trim_matches(['[', ']']);
+        let mut shell = process::Command::new("sh");
+        shell.args(["-c", command]).env("SEAT", seat.to_string()).env("HOST", host).stdin(Stdio::null());
+        let ended = shell.status().context("cannot run sh")?;
+        ensure!(ended.success(), "the command for box {seat} failed ({ended}), so nothing more is restarted");
+        Ok(())
+    }
+}

@@ -1,0 +1,7 @@
+//! Running a fleet from its admin ports: how it stands, and restarting it box by box.
+
+mod restart;
+mod standing;
+
+pub use self::restart::Restart;
+pub use self::standing::{BoxStanding, Operator, Standing};

@@ -1,0 +1,145 @@
+//! How a fleet stands, and how many more boxes it can lose.
+
+use std::fmt;
+
+use anyhow::{Context, Result, ensure};
+use futures_util::future::select_ok;
+use hushvault_core::{LOGS, Status};
+use serde::Serialize;
+
+use crate::admin::{self, Admin, AdminError};
+
+/// Someone who reaches every box's admin port.
+pub struct Operator {
+    /// By seat, as are the sites.
+    pub admins: Vec<Admin>,
+    sites: Vec<u8>,
+}
+
+#[derive(Serialize)]
+pub struct Standing {
+    pub majority: usize,
+    pub ready: usize,
+    /// How many more boxes may be lost. It is negative when too few are ready to serve.
+    pub spare: isize,
+    /// A change of seats is unfinished in some log.
+    pub swapping: bool,
+    pub era: u32,
+    pub boxes: Vec<BoxStanding>,
+}
+
+#[derive(Default, Serialize)]
+pub struct BoxStanding {
+    pub seat: usize,
+    pub site: u8,
+    pub admin: String,
+    pub ready: bool,
+    /// `ready`, or why it is not.
+    pub state: String,
+    pub incarnation: Option<String>,
+    pub release: Option<String>,
+    /// Entries behind the freshest box, in the log where it is furthest behind.
+    pub lag: Option<u64>,
+    /// The logs that it leads.
+    pub leads: Vec<usize>,
+}
+
+impl Operator {
+    /// Learns the sites from whichever box answers first.
+    pub async fn meet(admins: Vec<Admin>) -> Result<Self> {
+        ensure!(!admins.is_empty(), "give every box's admin address");
+        let first = select_ok(admins.iter().map(|admin| Box::pin(admin.fleet()))).await;
+        let seats = first.context("no box answers; the last one asked")?.0.fleet.charter.seats;
+        let (given, wanted) = (admins.len(), seats.len());
+        ensure!(given == wanted, "the fleet has {wanted} seats; give an admin address for each, not {given}");
+        Ok(Self { admins, sites: seats.iter().map(|seat| seat.site).collect() })
+    }
+
+    pub async fn look(&self) -> Result<Standing> {
+        self.judge(admin::survey(&self.admins).await)
+    }
+
+    fn judge(&self, answers: Vec<Result<Status, AdminError>>) -> Result<Standing> {
+        let statuses = || answers.iter().flatten();
+        let era = statuses().map(|status| status.era).max().unwrap_or_default();
+        let ends = std::array::from_fn(|log| statuses().map(|status| status.logs[log].committed).max());
+        let mut boxes = Vec::new();
+        for (seat, answer) in answers.iter().enumerate() {
+            let admin = self.admins[seat].0.clone();
+            let place = BoxStanding { seat, site: self.sites[seat], admin, ..BoxStanding::default() };
+            boxes.push(match answer {
+                Ok(status) => place.with(status, era, ends)?,
+                Err(error) => BoxStanding { state: error.to_string(), ..place },
+            });
+        }
+        let (ready, majority) = (boxes.iter().filter(|one| one.ready).count(), boxes.len() / 2 + 1);
+        let swapping = statuses().any(|status| status.ready && status.logs.iter().any(|log| log.swapping));
+        Ok(Standing { majority, ready, spare: ready as isize - majority as isize, swapping, era, boxes })
+    }
+}
+
+impl BoxStanding {
+    fn with(self, status: &Status, era: u32, ends: [Option<u64>; LOGS]) -> Result<Self> {
+        let seat = status.incarnation.seat();
+        // Otherwise one box could be counted twice, or the wrong one be stopped.
+        ensure!(
+            usize::from(seat) == self.seat,
+            "{} is box {seat}, not box {}; list the admin addresses by seat",
+            self.admin,
+            self.seat
+        );
+        let ready = status.ready && status.era == era;
+        let behind = |log: usize| ends[log].unwrap_or_default().saturating_sub(status.logs[log].applied);
+        Ok(Self {
+            ready,
+            state: if ready { "ready".into() } else { why_not_ready(status, era) },
+            incarnation: Some(status.incarnation.to_string()),
+            release: Some(status.release.clone()),
+            lag: (0..LOGS).map(behind).max(),
+            leads: (0..LOGS).filter(|&log| status.logs[log].leader == Some(seat)).collect(),
+            ..self
+        })
+    }
+}
+
+fn why_not_ready(status: &Status, era: u32) -> String {
+    let logs = || status.logs.iter();
+    if let Some(why) = &status.halted {
+        format!("halted: {why}")
+    } else if status.era < era {
+        format!("still in era {}", status.era)
+    } else if logs().any(|log| log.leader.is_none() && log.missing_ledger_bytes == 0) {
+        let seated = if logs().all(|log| log.seated) { "seated" } else { "not seated" };
+        format!("{seated}, and hears no leader in some log")
+    } else if logs().all(|log| log.seated) {
+        "stopping".into()
+    } else {
+        let (bytes, records): (u64, u64) =
+            (logs().map(|log| log.missing_ledger_bytes).sum(), logs().map(|log| log.missing_records).sum());
+        format!("catching up: {bytes} ledger bytes and {records} records to go")
+    }
+}
+
+impl fmt::Display for Standing {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let width = self.boxes.iter().map(|one| one.admin.len()).max().unwrap_or_default();
+        writeln!(f, "seat  site  {:width$}  release     lag  leads      state", "admin")?;
+        for BoxStanding { seat, site, admin, state, release, lag, leads, .. } in &self.boxes {
+            let release = release.as_deref().unwrap_or("-");
+            let lag = lag.map_or("-".into(), |lag| lag.to_string());
+            let leads = leads.iter().map(usize::to_string).collect::<Vec<_>>().join(",");
+            writeln!(f, "{seat:4}  {site:4}  {admin:width$}  {release:7}  {lag:>6}  {leads:9}  {state}")?;
+        }
+        let Self { ready, majority, spare, era, .. } = self;
+        write!(
+            f,
+            "\n{ready} of {} boxes are ready in era {era}, and {majority} are needed: ",
+            self.boxes.len()
+        )?;
+        match spare {
+            ..0 => write!(f, "the vault does not serve; see docs/runbook.md"),
+            _ if self.swapping => write!(f, "{spare} more may be lost once the seats have finished changing"),
+            _ => write!(f, "{spare} more may be lost"),
+        }
+    }
+}
