@@ -36,6 +36,7 @@ changes it is another run of the same plan, so the list is a weaker guard than a
   all boxes have caught up before it takes a minority away.
 - The audit demanded a key whose every copy the operator had destroyed (seed 78732). It now demands every key unless a
   majority of the disks was unsound at one time. What does come back is still checked.
+- The ending began while a false order still waited behind a slow disk (seed 64064). It now waits for such jobs.
 
 ## Not fixed
 

@@ -50,7 +50,11 @@ impl World {
     fn calm_down(&mut self) -> Checked {
         self.operator.at_large = false;
         self.custodians.on_call = false;
-        self.run_for(self.operator.quiet_at.saturating_sub(self.now()) + millis(500))?;
+        // A slow disk can hold up a job, and an order behind it, beyond the end of its fault.
+        while self.now() < self.operator.quiet_at {
+            self.run_for(self.operator.quiet_at - self.now())?;
+        }
+        self.run_for(millis(500))?;
         for clone in self.plan.boxes..self.machines.len() {
             let loser = self.dice.pick(&[clone, self.machines[clone].seat.into()]);
             self.machines[loser].retired = true;

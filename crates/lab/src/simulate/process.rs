@@ -205,6 +205,9 @@ impl World {
     fn after_disk(&mut self, address: Address, input: Input) {
         let slow = self.machines[address.machine].slow_disk;
         let delay = self.dice.up_to(if slow { millis(1500) } else { self.plan.disk_latency });
+        if slow {
+            self.operator.quiet_at = self.operator.quiet_at.max(self.now() + delay);
+        }
         self.agenda.after(delay, Happening::Input(address, input));
     }
 
