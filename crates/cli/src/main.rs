@@ -33,6 +33,12 @@ enum Command {
     Recover(person::Args),
     /// Show whether an account is enrolled, and how many guesses it has left.
     Status(person::Args),
+    /// Put the same key under a new password. With --password-stdin, the new one is the second line.
+    ChangePassword(person::Args),
+    /// Put a new key under the same password.
+    ReplaceKey(person::EnrollArgs),
+    /// Erase the key, given its password. The account keeps its count of wrong guesses.
+    Erase(person::Args),
     /// Start a fleet on this machine and tell the story of one account.
     Demo,
     /// Run a fleet on this machine, one process for each box.
@@ -74,6 +80,9 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Enroll(args) => person::enroll(&args),
         Command::Recover(args) => person::recover(&args),
         Command::Status(args) => person::status(&args),
+        Command::ChangePassword(args) => person::change_password(&args),
+        Command::ReplaceKey(args) => person::replace_key(&args),
+        Command::Erase(args) => person::erase(&args),
         Command::Demo => up::demo(),
         Command::Up(args) => up::run(&args),
         Command::Token(args) => many::token(args),

@@ -1,4 +1,4 @@
-//! `enroll`, `recover` and `status`: what one person's phone would do.
+//! `enroll`, `recover`, `status` and the changes: what one person's phone would do.
 
 use std::io::{BufRead, Write};
 use std::path::{Path, PathBuf};
@@ -11,12 +11,16 @@ use zeroize::Zeroizing;
 
 const MAX_PASSWORD_BYTES: usize = 4096;
 
-const EXIT_CODES: &str = "Exit codes: 0 enrolled, key or active; 1 error; 2 usage; 10 exists; 11 wrong; \
+const EXIT_CODES: &str = "Exit codes: 0 enrolled, key, active, changed or erased; 1 error; 2 usage; 10 exists; 11 wrong; \
     12 locked; 13 no_account; 14 refused; 15 unknown; 16 denied; 17 invalid.";
 
 fn exit_code(outcome: &Outcome) -> u8 {
     match outcome {
-        Outcome::Enrolled | Outcome::Key { .. } | Outcome::Active { .. } => 0,
+        Outcome::Enrolled
+        | Outcome::Key { .. }
+        | Outcome::Active { .. }
+        | Outcome::Changed
+        | Outcome::Erased => 0,
         Outcome::Exists => 10,
         Outcome::Wrong { .. } => 11,
         Outcome::Locked => 12,
@@ -60,20 +64,25 @@ pub struct EnrollArgs {
     key_file: Option<PathBuf>,
 }
 
-pub fn enroll(EnrollArgs { person, key_file }: &EnrollArgs) -> Result<ExitCode> {
-    let client = person.client()?;
-    let key = match key_file {
-        Some(path) => read_key(path)?,
-        None => BackupKey::new(rand::random()),
-    };
-    let password = person.password()?;
-    if !person.password_stdin {
-        let again = prompt("Password again: ")?;
-        ensure!(again.expose() == password.expose(), "the two passwords differ, so nothing was enrolled");
-    }
-    let outcome = wait_for(client.enroll(&person.token, password, &key, &person.options()))?;
-    let may_be_stored = matches!(outcome, Outcome::Enrolled | Outcome::Unknown);
-    person.report(&outcome, (key_file.is_none() && may_be_stored).then_some(&key))
+pub fn enroll(args @ EnrollArgs { person, .. }: &EnrollArgs) -> Result<ExitCode> {
+    let (client, key, password) = (person.client()?, args.key()?, person.chosen_password("Password")?);
+    args.report(&wait_for(client.enroll(&person.token, password, &key, &person.options()))?, &key)
+}
+
+pub fn replace_key(args @ EnrollArgs { person, .. }: &EnrollArgs) -> Result<ExitCode> {
+    let (client, key, password) = (person.client()?, args.key()?, person.password()?);
+    args.report(&wait_for(client.replace_key(&person.token, password, &key, &person.options()))?, &key)
+}
+
+pub fn change_password(person: &Args) -> Result<ExitCode> {
+    let (client, current, new) =
+        (person.client()?, person.password()?, person.chosen_password("New password")?);
+    person.report(&wait_for(client.change_password(&person.token, current, new, &person.options()))?, None)
+}
+
+pub fn erase(person: &Args) -> Result<ExitCode> {
+    let outcome = wait_for(person.client()?.erase(&person.token, person.password()?, &person.options()))?;
+    person.report(&outcome, None)
 }
 
 pub fn recover(person: &Args) -> Result<ExitCode> {
@@ -83,6 +92,17 @@ pub fn recover(person: &Args) -> Result<ExitCode> {
 
 pub fn status(person: &Args) -> Result<ExitCode> {
     person.report(&wait_for(person.client()?.status(&person.token, &person.options()))?, None)
+}
+
+impl EnrollArgs {
+    fn key(&self) -> Result<BackupKey> {
+        self.key_file.as_deref().map_or_else(|| Ok(BackupKey::new(rand::random())), read_key)
+    }
+
+    fn report(&self, outcome: &Outcome, key: &BackupKey) -> Result<ExitCode> {
+        let may_be_stored = matches!(outcome, Outcome::Enrolled | Outcome::Changed | Outcome::Unknown);
+        self.person.report(outcome, (self.key_file.is_none() && may_be_stored).then_some(key))
+    }
 }
 
 impl Args {
@@ -100,6 +120,16 @@ impl Args {
 
     fn password(&self) -> Result<Password> {
         if self.password_stdin { first_line(std::io::stdin().lock()) } else { prompt("Password: ") }
+    }
+
+    /// Asks twice, since a slip of the finger here would lose the key.
+    fn chosen_password(&self, name: &str) -> Result<Password> {
+        if self.password_stdin {
+            return self.password();
+        }
+        let (password, again) = (prompt(&format!("{name}: "))?, prompt(&format!("{name} again: "))?);
+        ensure!(again.expose() == password.expose(), "the two passwords differ, so nothing was stored");
+        Ok(password)
     }
 
     /// A key has standard output to itself, so that it can be piped to a file.

@@ -3,8 +3,9 @@
 use std::pin::Pin;
 use std::time::Duration;
 
-use hushvault_protocol::exchange::{Binding, Share, Try};
-use hushvault_protocol::wire::{Begin, Enroll, Finish, Refusal, Response};
+use hushvault_protocol::Version;
+use hushvault_protocol::exchange::{Binding, Share, Try, Verifier, WrappedKey};
+use hushvault_protocol::wire::{Begin, Change, Enroll, Finish, Refusal, Response};
 
 use crate::{Client, Connection, ConnectionError, Outcome, Request};
 
@@ -14,8 +15,26 @@ const AFTER_AN_ALERT: Duration = Duration::from_millis(250);
 /// What every attempt of a call repeats. The same id or share goes to every box, so the fleet counts it once.
 pub enum Call<'a> {
     Enroll { token: &'a str, body: Enroll },
-    Recover { token: &'a str, binding: Binding, typed: Try },
+    Try { token: &'a str, binding: Binding, typed: Try, aim: Aim },
     Status { token: &'a str },
+}
+
+/// What a try does if its password is right.
+pub enum Aim {
+    Recover,
+    Change {
+        verifier: Verifier,
+        wrapped_key: WrappedKey,
+        /// The key was read from this version of the record, and must not overwrite a later one.
+        only_from: Option<Version>,
+    },
+    Erase,
+}
+
+impl Call<'_> {
+    pub fn only_from(&self) -> Option<Version> {
+        if let Self::Try { aim: Aim::Change { only_from, .. }, .. } = self { *only_from } else { None }
+    }
 }
 
 /// What an attempt waits for, least advanced first.
@@ -35,7 +54,9 @@ pub struct Step<'a> {
 
 pub enum Progress {
     Connected(Box<Connection>),
-    Begun(Box<Connection>, Share),
+    Begun(Box<Connection>, Share, Version),
+    /// The enrollment must be sent again, naming this version.
+    Vacant(Box<Connection>, Version),
     Answered(Outcome),
 }
 
@@ -77,23 +98,24 @@ impl<'a> Step<'a> {
     }
 
     /// Sends the call's first request.
-    pub fn ask(call: &'a Call<'a>, mut connection: Box<Connection>) -> Self {
+    pub fn ask(call: &'a Call<'a>, mut connection: Box<Connection>, version: Version) -> Self {
         match call {
             Call::Enroll { token, body } => Self::new(Stage::Commit, async move {
+                let body = &Enroll { version, ..body.clone() };
                 match connection.call(Request::Enroll { token, body }).await? {
                     Response::Enrolled => Ok(Progress::Answered(Outcome::Enrolled)),
                     Response::Exists => Ok(Progress::Answered(Outcome::Exists)),
+                    Response::Vacant { version: later } if later > version => {
+                        Ok(Progress::Vacant(connection, later))
+                    }
                     other => answer_to_any_request(other),
                 }
             }),
-            Call::Recover { token, typed, .. } => Self::new(Stage::Share, async move {
+            Call::Try { token, typed, aim, .. } => Self::new(Stage::Share, async move {
                 let body = &Begin { share: typed.share() };
                 match connection.call(Request::Begin { token, body }).await? {
-                    Response::Share { share } => Ok(Progress::Begun(connection, share)),
-                    Response::Wrong { guesses_left } => {
-                        Ok(Progress::Answered(Outcome::Wrong { guesses_left }))
-                    }
-                    other => answer_to_any_request(other),
+                    Response::Share { share, version } => Ok(Progress::Begun(connection, share, version)),
+                    other => answer_to_a_try(aim, other),
                 }
             }),
             Call::Status { token } => Self::new(Stage::Status, async move {
@@ -113,19 +135,36 @@ impl<'a> Step<'a> {
         mut connection: Box<Connection>,
         share: &Share,
     ) -> Result<Self, Failure> {
-        let Call::Recover { binding, typed, .. } = call else { return Err(Failure::Unanswered) };
+        let Call::Try { binding, typed, aim, .. } = call else { return Err(Failure::Unanswered) };
         let (exchange, proof) = typed.prove(binding, share).map_err(|_| Failure::Unanswered)?;
         Ok(Self::new(Stage::Commit, async move {
-            match connection.call(Request::Finish { body: &Finish { proof } }).await? {
+            let response = match aim {
+                Aim::Recover => connection.call(Request::Finish { body: &Finish { proof } }).await?,
+                Aim::Erase => connection.call(Request::Erase { body: &Finish { proof } }).await?,
+                Aim::Change { verifier, wrapped_key, .. } => {
+                    let body =
+                        &Change { proof, verifier: verifier.clone(), wrapped_key: wrapped_key.clone() };
+                    connection.call(Request::Change { body }).await?
+                }
+            };
+            match response {
                 Response::Key { proof, parcel, guesses_left } => {
                     let wrapped = exchange.open(&proof, &parcel).map_err(|_| Failure::Unanswered)?;
                     let key = typed.password().unwrap(&wrapped).map_err(|_| Failure::Unanswered)?;
                     Ok(Progress::Answered(Outcome::Key { key, guesses_left }))
                 }
-                Response::Wrong { guesses_left } => Ok(Progress::Answered(Outcome::Wrong { guesses_left })),
-                other => answer_to_any_request(other),
+                other => answer_to_a_try(aim, other),
             }
         }))
+    }
+}
+
+fn answer_to_a_try(aim: &Aim, response: Response) -> Result<Progress, Failure> {
+    match (response, aim) {
+        (Response::Wrong { guesses_left }, _) => Ok(Progress::Answered(Outcome::Wrong { guesses_left })),
+        (Response::Changed, Aim::Change { .. }) => Ok(Progress::Answered(Outcome::Changed)),
+        (Response::Changed, Aim::Erase) => Ok(Progress::Answered(Outcome::Erased)),
+        (other, _) => answer_to_any_request(other),
     }
 }
 

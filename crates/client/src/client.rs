@@ -1,4 +1,4 @@
-//! The three calls: enroll, recover and status.
+//! The calls that an app makes.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -8,11 +8,11 @@ use hushvault_protocol::exchange::{Binding, Try};
 use hushvault_protocol::password::BadStretching;
 use hushvault_protocol::token::{Denial, claimed_account};
 use hushvault_protocol::wire::Enroll;
-use hushvault_protocol::{AccountId, EnrollmentId};
+use hushvault_protocol::{AccountId, EnrollmentId, Version};
 use tokio::sync::Semaphore;
 use tokio_rustls::TlsConnector;
 
-use crate::attempt::Call;
+use crate::attempt::{Aim, Call};
 use crate::connection::{fits_a_header, pin_root};
 use crate::failover::Failover;
 use crate::plan::Plan;
@@ -133,38 +133,68 @@ impl Client {
         key: &BackupKey,
         options: &Options,
     ) -> Outcome {
-        let password = password.into();
-        if matches!(&password, Secret::Typed(typed) if is_common(typed)) {
-            return Outcome::Invalid { reason: "that password is too common; choose another".into() };
-        }
-        let Some(account) = account_of(token) else { return malformed_token() };
-        let password = self.stretched(&account, password).await;
+        let password = match self.chosen(token, password.into()).await {
+            Ok(password) => password,
+            Err(outcome) => return outcome,
+        };
         let body = Enroll {
             enrollment_id: EnrollmentId(rand::random()),
             verifier: password.verifier(),
             wrapped_key: password.wrap(key),
+            version: 0,
         };
-        self.run(Call::Enroll { token, body }, options).await
+        self.run(Call::Enroll { token, body }, options).await.0
     }
 
     /// Makes one try. A wrong password costs one guess, however many boxes hear it, and a right one none.
     pub async fn recover(&self, token: &str, password: impl Into<Secret>, options: &Options) -> Outcome {
-        let password = password.into();
-        if matches!(&password, Secret::Typed(typed) if typed.expose().is_empty()) {
-            return Outcome::Invalid { reason: "the password is empty, so no guess was spent on it".into() };
-        }
-        let Some(account) = account_of(token) else { return malformed_token() };
-        let password = self.stretched(&account, password).await;
-        let binding = Binding { fleet: self.0.fleet.fleet, account };
-        let typed = Try::new(password, &zeroize::Zeroizing::new(rand::random()));
-        self.run(Call::Recover { token, binding, typed }, options).await
+        self.try_once(token, password.into(), |_| Aim::Recover, options).await
+    }
+
+    /// Puts the same key under a new password. Like [`Self::recover`], it costs one guess if `current` is wrong.
+    ///
+    /// No box can wrap the key anew, so this recovers it first. Each half has the whole deadline.
+    pub async fn change_password(
+        &self,
+        token: &str,
+        current: impl Into<Secret>,
+        new: impl Into<Secret>,
+        options: &Options,
+    ) -> Outcome {
+        let changing = async {
+            let new = self.chosen(token, new.into()).await?;
+            let (binding, current) = self.typed(token, current.into()).await?;
+            let call = |aim| a_try(token, binding.clone(), current.clone(), aim);
+            let (key, version) = match self.run(call(Aim::Recover), options).await {
+                (Outcome::Key { key, .. }, version) => (key, version),
+                (other, _) => return Err(other),
+            };
+            Ok(self.run(call(change_to(&new, &key, Some(version))), options).await.0)
+        };
+        changing.await.unwrap_or_else(|outcome| outcome)
+    }
+
+    /// Puts a new key under the same password. It costs one guess if `password` is wrong.
+    pub async fn replace_key(
+        &self,
+        token: &str,
+        password: impl Into<Secret>,
+        key: &BackupKey,
+        options: &Options,
+    ) -> Outcome {
+        self.try_once(token, password.into(), |password| change_to(password, key, None), options).await
+    }
+
+    /// Erases the record, and keeps the count of wrong guesses. It costs one guess if `password` is wrong.
+    pub async fn erase(&self, token: &str, password: impl Into<Secret>, options: &Options) -> Outcome {
+        self.try_once(token, password.into(), |_| Aim::Erase, options).await
     }
 
     pub async fn status(&self, token: &str, options: &Options) -> Outcome {
         if account_of(token).is_none() {
             return malformed_token();
         }
-        self.run(Call::Status { token }, options).await
+        self.run(Call::Status { token }, options).await.0
     }
 
     /// Runs Argon2id at the fleet's cost, without holding up the async threads.
@@ -191,26 +221,76 @@ impl Client {
         Connection::secure(&self.0.tls, stream).await
     }
 
-    async fn stretched(&self, account: &AccountId, password: Secret) -> Stretched {
-        match password {
-            Secret::Typed(password) => self.stretch(account, password).await,
-            Secret::Stretched(password) => password,
+    async fn try_once(
+        &self,
+        token: &str,
+        password: Secret,
+        aim: impl FnOnce(&Stretched) -> Aim,
+        options: &Options,
+    ) -> Outcome {
+        match self.typed(token, password).await {
+            Ok((binding, password)) => {
+                let aim = aim(&password);
+                self.run(a_try(token, binding, password, aim), options).await.0
+            }
+            Err(outcome) => outcome,
         }
     }
 
-    async fn run(&self, call: Call<'_>, options: &Options) -> Outcome {
+    /// Stretches a password that is to protect a key.
+    async fn chosen(&self, token: &str, password: Secret) -> Result<Stretched, Outcome> {
+        if matches!(&password, Secret::Typed(typed) if is_common(typed)) {
+            return Err(Outcome::Invalid { reason: "that password is too common; choose another".into() });
+        }
+        Ok(self.typed(token, password).await?.1)
+    }
+
+    /// Stretches a password that is to be tried.
+    async fn typed(&self, token: &str, password: Secret) -> Result<(Binding, Stretched), Outcome> {
+        if matches!(&password, Secret::Typed(typed) if typed.expose().is_empty()) {
+            let reason = "the password is empty, so no guess was spent on it".into();
+            return Err(Outcome::Invalid { reason });
+        }
+        let account = account_of(token).ok_or_else(malformed_token)?;
+        let password = match password {
+            Secret::Typed(password) => self.stretch(&account, password).await,
+            Secret::Stretched(password) => password,
+        };
+        Ok((Binding { fleet: self.0.fleet.fleet, account }, password))
+    }
+
+    /// The outcome, and the version of the record that a key came from.
+    async fn run(&self, call: Call<'_>, options: &Options) -> (Outcome, Version) {
+        match self.plan(options) {
+            Ok(plan) => {
+                let mut failover = Failover::new(self, &call, options, plan);
+                (failover.run().await, failover.version())
+            }
+            Err(reason) => (Outcome::Invalid { reason }, 0),
+        }
+    }
+
+    fn plan(&self, options: &Options) -> Result<Plan, String> {
         let (sites, boxes) = (self.0.fleet.sites.len(), self.0.boxes.len());
         if options.site >= sites {
-            return Outcome::Invalid { reason: format!("the site must be from 0 to {}", sites - 1) };
+            return Err(format!("the site must be from 0 to {}", sites - 1));
         }
         if options.only_box.is_some_and(|number| number >= boxes) {
-            return Outcome::Invalid { reason: format!("the box must be from 0 to {}", boxes - 1) };
+            return Err(format!("the box must be from 0 to {}", boxes - 1));
         }
         let allowed = (self.0.boxes.iter().enumerate())
             .filter(|(number, _)| options.only_box.is_none_or(|only| only == *number))
             .map(|(number, (site, _))| (number, *site));
-        Failover::new(self, &call, options, Plan::new(allowed, sites, options.site)).run().await
+        Ok(Plan::new(allowed, sites, options.site))
     }
+}
+
+fn a_try(token: &str, binding: Binding, password: Stretched, aim: Aim) -> Call<'_> {
+    Call::Try { token, binding, typed: Try::new(password, &zeroize::Zeroizing::new(rand::random())), aim }
+}
+
+fn change_to(password: &Stretched, key: &BackupKey, only_from: Option<Version>) -> Aim {
+    Aim::Change { verifier: password.verifier(), wrapped_key: password.wrap(key), only_from }
 }
 
 fn account_of(token: &str) -> Option<AccountId> {

@@ -3,7 +3,7 @@
 use std::io::{self, Write};
 use std::sync::Arc;
 
-use hushvault_protocol::wire::{Begin, Enroll, Finish, Response, SERVER_NAME};
+use hushvault_protocol::wire::{Begin, Change, Enroll, Finish, Response, SERVER_NAME};
 use rustls::client::Resumption;
 use rustls::crypto::{CryptoProvider, aws_lc_rs};
 use rustls::pki_types::pem::PemObject;
@@ -27,6 +27,8 @@ pub enum Request<'a> {
     Enroll { token: &'a str, body: &'a Enroll },
     Begin { token: &'a str, body: &'a Begin },
     Finish { body: &'a Finish },
+    Change { body: &'a Change },
+    Erase { body: &'a Finish },
     Status { token: &'a str },
 }
 
@@ -125,6 +127,8 @@ impl Request<'_> {
             Self::Enroll { token, body } => ("enroll", Some(token), serde_json::to_writer(&mut *json, body)),
             Self::Begin { token, body } => ("begin", Some(token), serde_json::to_writer(&mut *json, body)),
             Self::Finish { body } => ("finish", None, serde_json::to_writer(&mut *json, body)),
+            Self::Change { body } => ("change", None, serde_json::to_writer(&mut *json, body)),
+            Self::Erase { body } => ("erase", None, serde_json::to_writer(&mut *json, body)),
             Self::Status { token } => ("status", Some(token), Ok(())),
         };
         written?;

@@ -7,6 +7,7 @@ use std::pin::pin;
 use std::task::Poll;
 use std::time::Duration;
 
+use hushvault_protocol::Version;
 use hushvault_protocol::wire::Refusal;
 use tokio::time::{Instant, sleep_until};
 
@@ -34,6 +35,8 @@ pub struct Failover<'a> {
     /// A box has said `locked`, so no new attempt starts.
     locked: bool,
     obstacle: Obstacle,
+    /// The latest version of the account that a box has shown. Every command that is awaited is for this one.
+    version: Version,
 }
 
 struct Attempt<'a> {
@@ -55,10 +58,15 @@ impl<'a> Failover<'a> {
             lost_a_command: false,
             locked: false,
             obstacle: Obstacle::Unreachable,
+            version: call.only_from().unwrap_or(0),
         }
     }
 
-    pub async fn run(mut self) -> Outcome {
+    pub fn version(&self) -> Version {
+        self.version
+    }
+
+    pub async fn run(&mut self) -> Outcome {
         loop {
             let now = Instant::now();
             if now >= self.deadline || self.is_hopeless() {
@@ -147,10 +155,23 @@ impl<'a> Failover<'a> {
         if attempt.stalled && result.is_ok() {
             self.plan.was_only_slow();
         }
+        if let Ok(Progress::Begun(.., version) | Progress::Vacant(_, version)) = result
+            && version > self.version
+        {
+            self.move_on_to(version);
+            if self.call.only_from().is_some() {
+                return Some(Outcome::Refused { reason: Obstacle::Overtaken });
+            }
+        }
         let next = match result {
             Ok(Progress::Answered(outcome)) => return self.accept(attempt.target, outcome),
-            Ok(Progress::Connected(connection)) => Ok(Step::ask(self.call, connection)),
-            Ok(Progress::Begun(connection, share)) => Step::finish(self.call, connection, &share),
+            Ok(Progress::Connected(connection) | Progress::Vacant(connection, _)) => {
+                Ok(Step::ask(self.call, connection, self.version))
+            }
+            Ok(Progress::Begun(.., version)) if version < self.version => {
+                Err(Failure::Refused { reason: Refusal::Again, retry_after: Duration::ZERO })
+            }
+            Ok(Progress::Begun(connection, share, _)) => Step::finish(self.call, connection, &share),
             Err(failure) => Err(failure),
         };
         match next {
@@ -161,6 +182,15 @@ impl<'a> Failover<'a> {
             Err(failure) => self.note_failure(&attempt, failure),
         }
         None
+    }
+
+    /// The box would have said so if a command for an earlier version had taken effect, and now none can. A key
+    /// from one must not be reported either, since the same password may yet be counted wrong at this version.
+    fn move_on_to(&mut self, version: Version) {
+        for outdated in self.attempts.extract_if(.., |attempt| attempt.step.stage == Stage::Commit) {
+            self.plan.abandoned(outdated.target, Instant::now());
+        }
+        (self.version, self.lost_a_command) = (version, false);
     }
 
     /// Boxes have been refusing, and not even another refusal could be back in time. One more command would

@@ -12,6 +12,10 @@ pub enum Outcome {
     Enrolled,
     /// A different enrollment was there first.
     Exists,
+    /// The new password or key is in force at every site.
+    Changed,
+    /// The record is gone. The account may enroll again, with the guesses that it had left.
+    Erased,
     Key {
         key: BackupKey,
         guesses_left: u8,
@@ -52,6 +56,8 @@ pub enum Obstacle {
     NoMajority,
     #[error("the vault is busy; try again later")]
     Overload,
+    #[error("another device changed the record at the same moment; try again")]
+    Overtaken,
 }
 
 impl Outcome {
@@ -60,6 +66,8 @@ impl Outcome {
         match self {
             Self::Enrolled => "enrolled",
             Self::Exists => "exists",
+            Self::Changed => "changed",
+            Self::Erased => "erased",
             Self::Key { .. } => "key",
             Self::Wrong { .. } => "wrong",
             Self::Active { .. } => "active",
@@ -85,7 +93,13 @@ impl Outcome {
             }
             Self::Refused { reason } => json["reason"] = reason.to_string().into(),
             Self::Denied { reason } | Self::Invalid { reason } => json["reason"] = reason.as_str().into(),
-            Self::Enrolled | Self::Exists | Self::Locked | Self::NoAccount | Self::Unknown => {}
+            Self::Enrolled
+            | Self::Exists
+            | Self::Changed
+            | Self::Erased
+            | Self::Locked
+            | Self::NoAccount
+            | Self::Unknown => {}
         }
         json
     }
@@ -96,6 +110,8 @@ impl fmt::Display for Outcome {
         match self {
             Self::Enrolled => write!(f, "Enrolled. This password now recovers the key."),
             Self::Exists => write!(f, "This account is already enrolled. Nothing was changed."),
+            Self::Changed => write!(f, "Changed. The old record is gone."),
+            Self::Erased => write!(f, "Erased. No password recovers the key any more."),
             Self::Key { guesses_left, .. } => write!(f, "Right password. Guesses left: {guesses_left}."),
             Self::Wrong { guesses_left: 0 } => {
                 write!(f, "Wrong password. That was the last guess: the key is erased for good.")

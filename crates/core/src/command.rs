@@ -1,7 +1,7 @@
 //! What goes into the logs. Nothing here is compressed: equal proofs would compress smaller.
 
 use hushvault_protocol::exchange::Proof;
-use hushvault_protocol::secret_bytes;
+use hushvault_protocol::{Version, secret_bytes};
 use raft::eraftpb::{Entry, EntryType};
 use serde::{Deserialize, Serialize};
 use subtle::ConstantTimeEq;
@@ -12,7 +12,7 @@ use crate::keys::{AccountHash, TryId};
 use crate::ledger::rule::WrongTry;
 use crate::log::Committed;
 use crate::order::Incarnation;
-use crate::record::Sealed;
+use crate::record::{Locator, Sealed};
 
 /// One box's commands, in the order of their arrival. A log entry is any number of batches, end to end.
 ///
@@ -49,10 +49,13 @@ impl Batch {
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Command {
-    /// To any log, as a lane. The others go to the account's home.
+    /// This and `Fence` go to any log, as a lane. The others go to the account's home.
     Attempt(Attempt),
     Tally(Tally),
     Enroll(Enrollment),
+    Change(Change),
+    Fence(Milestone),
+    Settle(Milestone),
 }
 
 /// Reports a try that a lane holds.
@@ -62,11 +65,44 @@ pub(crate) struct Tally {
     pub wrong: WrongTry,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Enrollment {
     pub account: AccountHash,
+    /// The erasure that the client knows of, if any.
+    pub version: Version,
     /// Sealed under no version.
     pub record: Box<Sealed>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Change {
+    pub account: AccountHash,
+    pub from: Version,
+    pub by: TryId,
+    pub successor: Successor,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) enum Successor {
+    /// Sealed under no version. It keeps the old record's enrollment id.
+    Record(Box<Sealed>),
+    Nothing {
+        enrollment: TryId,
+    },
+}
+
+impl Change {
+    /// It takes a right password to propose one.
+    pub fn new(attempt: &Attempt, _: Matched, successor: Successor) -> Self {
+        Self { account: attempt.account, from: attempt.version, by: attempt.try_id, successor }
+    }
+}
+
+/// Names the change that a `Fence` or a `Settle` is for.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Milestone {
+    pub account: AccountHash,
+    pub version: Version,
 }
 
 secret_bytes! {
@@ -78,6 +114,8 @@ secret_bytes! {
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Attempt {
     pub account: AccountHash,
+    /// Of the record that the expected proof comes from.
+    pub version: Version,
     pub try_id: TryId,
     /// The try that the lane held when the proposer looked, which the proposer has seen pardoned.
     pub pardoned: Option<TryId>,
@@ -86,9 +124,21 @@ pub(crate) struct Attempt {
 }
 
 impl Attempt {
-    pub fn new(account: AccountHash, try_id: TryId, expected: &Proof, presented: &Proof) -> Self {
+    pub fn new(
+        Locator { account, version, .. }: Locator,
+        try_id: TryId,
+        expected: &Proof,
+        presented: &Proof,
+    ) -> Self {
         let shorten = |proof: &Proof| ShortProof::new(std::array::from_fn(|at| proof.expose()[at]));
-        Self { account, try_id, pardoned: None, expected: shorten(expected), presented: shorten(presented) }
+        Self {
+            account,
+            version,
+            try_id,
+            pardoned: None,
+            expected: shorten(expected),
+            presented: shorten(presented),
+        }
     }
 }
 

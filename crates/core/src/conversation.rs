@@ -2,12 +2,12 @@
 
 use std::sync::Arc;
 
-use hushvault_protocol::exchange::{Binding, BoxExchange, BoxReply, Share, WrappedKey};
-use hushvault_protocol::wire::{Begin, Enroll, Finish, Refusal, Response};
-use hushvault_protocol::{AccountId, EnrollmentId};
+use hushvault_protocol::exchange::{Binding, BoxExchange, BoxReply, Proof, Share, Verifier, WrappedKey};
+use hushvault_protocol::wire::{Begin, Change, Enroll, Finish, Refusal, Response};
+use hushvault_protocol::{AccountId, EnrollmentId, MAX_VERSION, Version};
 use zeroize::Zeroizing;
 
-use crate::command::{Attempt, Matched};
+use crate::command::{Attempt, Enrollment, Matched, Successor};
 use crate::errands::{Answer, Ask, Outcome, Want};
 use crate::keys::{Keys, TryId};
 use crate::record::{Locator, NO_VERSION, Record, Sealed};
@@ -17,6 +17,8 @@ pub enum Request {
     Enroll(AccountId, Enroll),
     Begin(AccountId, Begin),
     Finish(Finish),
+    Change(Change),
+    Erase(Finish),
     Status(AccountId),
 }
 
@@ -49,13 +51,39 @@ enum State {
         entropy: Zeroizing<[u8; 64]>,
     },
     /// The box's share is out. Any next request ends this state, so one share gets at most one proof.
-    Begun {
-        exchange: Box<BoxExchange>,
-        locator: Locator,
-        try_id: TryId,
-        key: WrappedKey,
-    },
+    Begun(Box<Begun>),
     Finishing(Unjudged),
+}
+
+struct Begun {
+    exchange: BoxExchange,
+    locator: Locator,
+    try_id: TryId,
+    enrollment_id: EnrollmentId,
+    key: WrappedKey,
+}
+
+impl Begun {
+    /// From here to the commit nothing depends on the password.
+    fn judge(self, proof: &Proof, successor: Option<Successor>) -> (Step, Unjudged) {
+        let (expected, reply) = self.exchange.finish();
+        let attempt = Attempt::new(self.locator, self.try_id, &expected, proof);
+        (ask_about(self.locator, Want::Judge(attempt, successor)), Unjudged { reply, key: self.key })
+    }
+
+    fn change(self, keys: &Keys, Change { proof, verifier, wrapped_key }: Change) -> Step {
+        if let Some(objection) = objection(&verifier, self.locator.version) {
+            return invalid(objection);
+        }
+        let record = Record { enrollment_id: self.enrollment_id, verifier, wrapped_key };
+        let sealed = record.seal(keys, self.locator.account, NO_VERSION);
+        self.judge(&proof, Some(Successor::Record(sealed.into()))).0
+    }
+
+    fn erase(self, keys: &Keys, proof: &Proof) -> Step {
+        let enrollment = keys.enrollment(self.locator.account, &self.enrollment_id);
+        self.judge(proof, Some(Successor::Nothing { enrollment })).0
+    }
 }
 
 /// The reply to a right password, held while the attempt is in the log.
@@ -89,28 +117,31 @@ impl Conversation {
                 self.state = State::Beginning { binding, share, try_id, entropy: Zeroizing::new(entropy) };
                 Step::Ask(Ask { account: hash, want: Want::Begin(try_id) })
             }
-            (Request::Finish(Finish { proof }), State::Begun { exchange, locator, try_id, key }) => {
-                // From here to the commit nothing depends on the password.
-                let (expected, reply) = exchange.finish();
-                self.state = State::Finishing(Unjudged { reply, key });
-                ask_about(locator, Want::Judge(Attempt::new(locator.account, try_id, &expected, &proof)))
+            (Request::Finish(Finish { proof }), State::Begun(begun)) => {
+                let (step, unjudged) = begun.judge(&proof, None);
+                self.state = State::Finishing(unjudged);
+                step
             }
-            (Request::Finish(_), _) => invalid("finish must directly follow begin, on the same connection"),
+            (Request::Change(change), State::Begun(begun)) => begun.change(&self.keys, change),
+            (Request::Erase(Finish { proof }), State::Begun(begun)) => begun.erase(&self.keys, &proof),
+            (Request::Finish(_) | Request::Change(_) | Request::Erase(_), _) => {
+                invalid("a proof must directly follow begin, on the same connection")
+            }
         }
     }
 
     fn enroll(
         &mut self,
         account: &AccountId,
-        Enroll { enrollment_id, verifier, wrapped_key }: Enroll,
+        Enroll { enrollment_id, verifier, wrapped_key, version }: Enroll,
     ) -> Step {
-        if verifier.validate().is_err() {
-            return invalid("the verifier is not a canonical scalar and a valid ristretto255 point");
+        if let Some(objection) = objection(&verifier, version) {
+            return invalid(objection);
         }
         let account = self.keys.hash(account);
         let record = Record { enrollment_id, verifier, wrapped_key }.seal(&self.keys, account, NO_VERSION);
         self.state = State::Enrolling(enrollment_id);
-        Step::Ask(Ask { account, want: Want::Enroll(Box::new(record)) })
+        Step::Ask(Ask { account, want: Want::Enroll(Enrollment { account, version, record: record.into() }) })
     }
 
     pub fn answered(&mut self, Answer(outcome): Answer) -> Step {
@@ -133,10 +164,12 @@ impl Conversation {
             Outcome::Wrong { guesses_left } => Response::Wrong { guesses_left },
             Outcome::Active { guesses_left } => Response::Active { guesses_left },
             Outcome::Enrolled => Response::Enrolled,
+            Outcome::Vacant(version) => Response::Vacant { version },
+            Outcome::Changed => Response::Changed,
             Outcome::Locked => Response::Locked,
             Outcome::NoAccount => Response::NoAccount,
             Outcome::Refused(reason) => refused(reason),
-            Outcome::Unknown => Response::Unknown,
+            Outcome::Unknown | Outcome::Unsettled(_) => Response::Unknown,
         };
         match std::mem::take(&mut self.state) {
             // The record that could not be read may be this very enrollment, so `refused` could be a lie.
@@ -163,9 +196,9 @@ impl Conversation {
                 else {
                     return invalid("the share is not a valid ristretto255 point");
                 };
-                self.state =
-                    State::Begun { exchange: exchange.into(), locator, try_id, key: record.wrapped_key };
-                Response::Share { share }
+                let Record { enrollment_id, wrapped_key: key, .. } = record;
+                self.state = State::Begun(Begun { exchange, locator, try_id, enrollment_id, key }.into());
+                Response::Share { share, version: locator.version }
             }
             // Comparing verifiers instead of ids would be a guess that nobody counts.
             State::Enrolling(id) if id == record.enrollment_id => Response::Enrolled,
@@ -173,6 +206,14 @@ impl Conversation {
             _ => Response::Unknown,
         })
     }
+}
+
+/// Why no record with this verifier may follow this version. The last version is kept for an erasure.
+fn objection(verifier: &Verifier, follows: Version) -> Option<&'static str> {
+    if verifier.validate().is_err() {
+        return Some("the verifier is not a canonical scalar and a valid ristretto255 point");
+    }
+    (follows >= MAX_VERSION - 1).then_some("this account has been changed too often to take another record")
 }
 
 fn ask_about(locator: Locator, want: Want) -> Step {

@@ -11,12 +11,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use hushvault_protocol::Version;
 use hushvault_protocol::wire::Refusal;
 
-use crate::command::{Attempt, Command, Enrollment, Matched};
+use crate::command::{Attempt, Change, Command, Enrollment, Matched, Milestone, Successor};
 use crate::context::Context;
 use crate::keys::{AccountHash, TryId};
-use crate::lanes::{can_move, place};
+use crate::lanes::{can_move, place, settle};
 use crate::ledger::rule::Ruling;
 use crate::log::{Log, Reach};
 use crate::record::{Locator, Sealed};
@@ -32,10 +33,11 @@ pub struct Ask {
 }
 
 pub(crate) enum Want {
-    Enroll(Box<Sealed>),
+    Enroll(Enrollment),
     Status,
     Begin(TryId),
-    Judge(Attempt),
+    /// With what to put in the record's place, if the try is a change.
+    Judge(Attempt, Option<Successor>),
     /// The slot on this disk did not open.
     Record(Locator),
 }
@@ -59,6 +61,12 @@ pub(crate) enum Outcome {
     Enrolled,
     /// An enrollment was there first, which may be this same one.
     Taken(Locator),
+    /// The account has no record, and is at another version than the enrollment named.
+    Vacant(Version),
+    /// This try's change has taken effect.
+    Changed,
+    /// A change is under way. This is never an answer: the errand finishes the change, and looks again.
+    Unsettled(Version),
     Locked,
     NoAccount,
     Refused(Refusal),
@@ -106,15 +114,11 @@ impl Errands {
                 home.desk.barrier(Some(ticket));
                 Stage::In(account.home())
             }
-            Want::Enroll(record) => {
-                home.desk.commit(
-                    cx,
-                    Some(ticket),
-                    Command::Enroll(Enrollment { account, record: record.clone() }),
-                );
+            Want::Enroll(enrollment) => {
+                home.desk.commit(cx, Some(ticket), Command::Enroll(enrollment.clone()));
                 Stage::In(account.home())
             }
-            Want::Judge(attempt) => Stage::In(place(cx, logs, ticket, attempt)),
+            Want::Judge(attempt, _) => Stage::In(place(cx, logs, ticket, attempt)),
         };
         self.open.insert(ticket, Errand { ask, since: cx.now, stage });
     }
@@ -127,13 +131,14 @@ impl Errands {
             }
         }
         for home in 0..LOGS {
-            let ledger = &logs[home].ledger;
-            while let Some(ticket) = pop_through(&mut self.right[home], ledger.through()) {
-                let Some(errand) = self.open.get_mut(&ticket) else { continue };
-                if let Stage::Right(matched) = std::mem::replace(&mut errand.stage, Stage::In(home)) {
+            while let Some(ticket) = pop_through(&mut self.right[home], logs[home].ledger.through()) {
+                if let Some(Errand { ask: Ask { want: Want::Judge(attempt, _), .. }, stage, .. }) =
+                    self.open.get_mut(&ticket)
+                    && let Stage::Right(matched) = std::mem::replace(stage, Stage::In(home))
+                {
                     let right = |guesses_left| Outcome::Right { matched, guesses_left };
-                    let outcome = ledger.standing(errand.ask.account).map_or_else(|locked| locked, right);
-                    self.decide(logs, ticket, outcome);
+                    let outcome = logs[home].ledger.review(attempt).map_or_else(|overtaken| overtaken, right);
+                    self.decide(cx, logs, ticket, outcome);
                 }
             }
             let lanes = (0..LOGS).filter(|lane| *lane != home);
@@ -162,13 +167,22 @@ impl Errands {
         let outcome = match (ruling, &*stage, &*want) {
             (_, Stage::Right(_) | Stage::Decided(_), _) => return,
             (Ruling::Declined | Ruling::Passed, Stage::In(awaited), _) if *awaited != log => return,
+            (Ruling::Right(matched), _, Want::Judge(attempt, Some(successor))) => {
+                let change = Command::Change(Change::new(attempt, matched, successor.clone()));
+                logs[account.home()].desk.commit(cx, Some(ticket), change);
+                return *stage = Stage::In(account.home());
+            }
             (Ruling::Right(matched), ..) => {
                 *stage = Stage::Right(matched);
                 self.right[account.home()].insert((logs[log].ledger.horizon()[account.home()], ticket));
                 return;
             }
             (Ruling::Enrollment(outcome), ..) => outcome,
-            (_, _, Want::Judge(attempt)) => match ledger.admit(*account, attempt.try_id) {
+            (_, _, Want::Enroll(enrollment)) => {
+                logs[account.home()].desk.commit(cx, Some(ticket), Command::Enroll(enrollment.clone()));
+                return *stage = Stage::In(account.home());
+            }
+            (_, _, Want::Judge(attempt, _)) => match ledger.review(attempt) {
                 Ok(_) => return *stage = Stage::In(place(cx, logs, ticket, attempt)),
                 Err(settled) => settled,
             },
@@ -179,11 +193,14 @@ impl Errands {
                 .standing(*account)
                 .map_or_else(|absent| absent, |guesses_left| Outcome::Active { guesses_left }),
         };
-        self.decide(logs, ticket, outcome);
+        self.decide(cx, logs, ticket, outcome);
     }
 
-    fn decide(&mut self, logs: &[Log; LOGS], ticket: Ticket, outcome: Outcome) {
+    fn decide(&mut self, cx: &Context, logs: &mut [Log; LOGS], ticket: Ticket, outcome: Outcome) {
         let Some(Errand { ask, stage, .. }) = self.open.get_mut(&ticket) else { return };
+        if let Outcome::Unsettled(version) = outcome {
+            return *stage = Stage::In(settle(cx, logs, ticket, Milestone { account: ask.account, version }));
+        }
         *stage = Stage::Decided(outcome);
         self.decided[ask.account.home()]
             .insert((logs[ask.account.home()].ledger.last_tally(ask.account), ticket));
@@ -194,7 +211,7 @@ impl Errands {
         let lost = logs.each_ref().map(|log| log.reach(cx) == Reach::Lost);
         for (ticket, Errand { ask, stage, .. }) in self.open.iter_mut().filter(|_| lost.contains(&true)) {
             // A dead leader holds up nobody who can be judged elsewhere.
-            if let (Stage::In(lane), Want::Judge(attempt)) = (&*stage, &ask.want)
+            if let (Stage::In(lane), Want::Judge(attempt, _)) = (&*stage, &ask.want)
                 && lost[*lane]
                 && can_move(cx, logs, attempt)
             {
@@ -219,7 +236,7 @@ impl Errands {
     fn give_up(&mut self, cx: &mut Context, over: impl Fn(&Context, &Errand) -> bool) {
         for (ticket, errand) in self.open.extract_if(.., |_, errand| over(cx, errand)).collect::<Vec<_>>() {
             // A command that has left this box may still commit, so it can no longer be called refused.
-            let commands = matches!(errand.ask.want, Want::Enroll(_) | Want::Judge(_));
+            let commands = matches!(errand.ask.want, Want::Enroll(_) | Want::Judge(..));
             cx.answer(
                 ticket,
                 if commands { Outcome::Unknown } else { Outcome::Refused(Refusal::NoMajority) },

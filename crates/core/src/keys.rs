@@ -3,7 +3,7 @@
 use aws_lc_rs::aead::{AES_256_GCM_SIV, Aad, LessSafeKey, Nonce, UnboundKey};
 use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
 use hushvault_protocol::exchange::Share;
-use hushvault_protocol::{AccountId, FleetId, public_bytes, secret_bytes};
+use hushvault_protocol::{AccountId, EnrollmentId, FleetId, public_bytes, secret_bytes};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
@@ -77,7 +77,16 @@ impl Keys {
 
     /// The key matters: whoever could search offline for two shares with one id would have a free guess.
     pub fn try_id(&self, account: AccountHash, share: &Share) -> TryId {
-        let hash = blake3::Hasher::new_keyed(&self.tries).update(&account.0).update(&share.0).finalize();
+        self.name(account, &share.0)
+    }
+
+    /// Names an enrollment among the tries, so that one list can hold both.
+    pub(crate) fn enrollment(&self, account: AccountHash, id: &EnrollmentId) -> TryId {
+        self.name(account, &id.0)
+    }
+
+    fn name(&self, account: AccountHash, bytes: &[u8]) -> TryId {
+        let hash = blake3::Hasher::new_keyed(&self.tries).update(&account.0).update(bytes).finalize();
         TryId(std::array::from_fn(|at| hash.as_bytes()[at]))
     }
 

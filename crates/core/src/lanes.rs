@@ -1,9 +1,9 @@
 //! Which lane judges a try, and how a held try reaches its tally. Nothing here matters for the limit, which
-//! `ledger/rule.rs` keeps whatever is proposed. It matters for the wait.
+//! `ledger/rule.rs` keeps whatever is proposed. It matters for the wait, and [`settle`] for the order of answers.
 
 use std::collections::VecDeque;
 
-use crate::command::{Attempt, Command, Tally};
+use crate::command::{Attempt, Command, Milestone, Tally};
 use crate::context::Context;
 use crate::keys::{AccountHash, TryId};
 use crate::ledger::rule::{Hold, WrongTry};
@@ -44,9 +44,33 @@ pub(crate) fn can_move(cx: &Context, logs: &[Log; LOGS], attempt: &Attempt) -> b
     !is_judged(logs, attempt) && (0..LOGS).any(open)
 }
 
-fn is_judged(logs: &[Log; LOGS], &Attempt { account, try_id, .. }: &Attempt) -> bool {
-    logs[account.home()].ledger.admit(account, try_id).is_err()
-        || logs.iter().any(|lane| lane.ledger.held(account) == Some(try_id))
+/// Takes the next step of a change that is not yet settled, and returns the log to wait for.
+///
+/// A fenced lane holds its last try against the old record, and any before that one was tallied to be pardoned.
+pub(crate) fn settle(cx: &Context, logs: &mut [Log; LOGS], ticket: Ticket, change: Milestone) -> usize {
+    let (account, home) = (change.account, change.account.home());
+    let mut awaited = None;
+    for lane in 0..LOGS {
+        if logs[lane].ledger.fence(account) < change.version {
+            logs[lane].desk.commit(cx, None, Command::Fence(change));
+            awaited = awaited.into_iter().chain([lane]).max_by_key(|&log| logs[log].reach(cx));
+        } else if logs[lane].ledger.held(account).is_some_and(|id| tally(cx, logs, lane, account, id)) {
+            awaited.get_or_insert(home);
+        }
+    }
+    match awaited {
+        Some(log) => logs[log].desk.barrier(Some(ticket)),
+        None => logs[home].desk.commit(cx, Some(ticket), Command::Settle(change)),
+    }
+    awaited.unwrap_or(home)
+}
+
+/// Whether no lane needs to compare it: it is known to be wrong, or its record is outdated.
+fn is_judged(logs: &[Log; LOGS], attempt @ &Attempt { account, version, try_id, .. }: &Attempt) -> bool {
+    logs[account.home()].ledger.review(attempt).is_err()
+        || logs
+            .iter()
+            .any(|lane| lane.ledger.held(account) == Some(try_id) || lane.ledger.fence(account) > version)
 }
 
 fn is_free(logs: &[Log; LOGS], lane: usize, account: AccountHash) -> bool {
@@ -54,15 +78,18 @@ fn is_free(logs: &[Log; LOGS], lane: usize, account: AccountHash) -> bool {
     held.is_none_or(|held| logs[account.home()].ledger.hold(account, lane, held) == Hold::Pardoned)
 }
 
-fn tally(cx: &Context, logs: &mut [Log; LOGS], lane: usize, account: AccountHash, id: TryId) {
+/// Proposes the tally of a held try, and says whether it needed one.
+fn tally(cx: &Context, logs: &mut [Log; LOGS], lane: usize, account: AccountHash, id: TryId) -> bool {
     let home = &mut logs[account.home()];
-    if home.ledger.hold(account, lane, id) == Hold::Untallied {
+    let untallied = home.ledger.hold(account, lane, id) == Hold::Untallied;
+    if untallied {
         home.desk.commit(
             cx,
             None,
             Command::Tally(Tally { account, wrong: WrongTry { id, lane: lane as u8 } }),
         );
     }
+    untallied
 }
 
 /// A box may die between a lane's ruling and the tally. The guess is spent either way, but until it is tallied
@@ -78,7 +105,9 @@ impl Orphans {
             if by_tick.len() > ORPHAN_TICKS
                 && let Some(old) = by_tick.pop_front().filter(|_| logs[lane].leads())
             {
-                old.into_iter().for_each(|(account, id)| tally(cx, logs, lane, account, id));
+                for (account, id) in old {
+                    tally(cx, logs, lane, account, id);
+                }
             }
         }
     }

@@ -1,7 +1,7 @@
 //! Records: what the vault keeps for one account, sealed into a slot of a flat file.
 
 use hushvault_protocol::exchange::{Verifier, WrappedKey};
-use hushvault_protocol::{EnrollmentId, public_bytes};
+use hushvault_protocol::{EnrollmentId, Version, public_bytes};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
@@ -9,9 +9,6 @@ use crate::LOGS;
 use crate::keys::{AccountHash, Keys, TAG};
 
 pub(crate) type Slot = u32;
-
-/// Counts an account's records from 1, and is never reused.
-pub(crate) type Version = u16;
 
 /// The version of a record that is only proposed, and of a free slot. No slot opens under it, so an
 /// enrollment that lost its race can never pass for the one that won.

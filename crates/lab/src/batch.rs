@@ -29,6 +29,7 @@ struct Request {
     op: Op,
     account: String,
     password: Option<String>,
+    new_password: Option<String>,
     key: Option<BackupKey>,
     site: Option<usize>,
     #[serde(rename = "box")]
@@ -42,6 +43,9 @@ enum Op {
     Enroll,
     Recover,
     Status,
+    ChangePassword,
+    ReplaceKey,
+    Erase,
 }
 
 /// An answer keeps its call's turn until it is printed, so a slow reader slows the intake.
@@ -107,11 +111,15 @@ impl Batch {
         let typed = request.password.map(Zeroizing::new);
         let password =
             || typed.as_ref().map(|typed| Password::new(typed)).context("this op needs a `password`");
+        let key = || request.key.as_ref().context("this op needs a `key` of 64 hex digits");
         Ok(match request.op {
-            Op::Enroll => {
-                let key = request.key.context("`enroll` needs a `key` of 64 hex digits")?;
-                self.client.enroll(&token, password()?, &key, &options).await
+            Op::Enroll => self.client.enroll(&token, password()?, key()?, &options).await,
+            Op::ChangePassword => {
+                let new = Zeroizing::new(request.new_password.context("this op needs a `new_password`")?);
+                self.client.change_password(&token, password()?, Password::new(&new), &options).await
             }
+            Op::ReplaceKey => self.client.replace_key(&token, password()?, key()?, &options).await,
+            Op::Erase => self.client.erase(&token, password()?, &options).await,
             Op::Recover => self.client.recover(&token, password()?, &options).await,
             Op::Status => self.client.status(&token, &options).await,
         })

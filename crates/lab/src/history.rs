@@ -14,6 +14,10 @@ pub enum Line {
     Enroll(Call),
     Recover(Call),
     Status(Call),
+    /// A try that, if it is right, stores `new_password`, `key` or both. What it leaves out stays as it was.
+    #[serde(alias = "change_password", alias = "replace_key")]
+    Change(Call),
+    Erase(Call),
     /// A span in which no majority of the boxes could have answered: they were dead, paused or cut off.
     NoMajority {
         start_us: u64,
@@ -32,7 +36,9 @@ pub struct Call {
     /// The password that was typed, or any label that is equal exactly when the passwords are.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub password: Option<String>,
-    /// In hex: the key that was enrolled, or the key that came back.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub new_password: Option<String>,
+    /// In hex: the key that was stored, or the key that came back.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub key: Option<String>,
     pub result: Got,
@@ -50,6 +56,8 @@ pub struct Call {
 pub enum Got {
     Enrolled,
     Exists,
+    Changed,
+    Erased,
     Key,
     Wrong,
     Active,

@@ -16,6 +16,12 @@ use std::fmt;
 /// Wrong guesses that an account gets, across the fleet and forever.
 pub const GUESSES: u8 = 10;
 
+/// Counts an account's enrollments, changes and erasures from 1, and is never reused.
+pub type Version = u16;
+
+/// Only an erasure may take an account to this version, and nothing beyond it.
+pub const MAX_VERSION: Version = 1000;
+
 public_bytes! {
     /// Names a fleet. It commits to the fleet's root key and to its founding charter.
     FleetId, 32

@@ -1,9 +1,9 @@
-//! The JSON bodies of the four HTTPS calls. `docs/protocol.md` is their specification.
+//! The JSON bodies of the HTTPS calls. `docs/protocol.md` is their specification.
 
 use serde::{Deserialize, Serialize};
 
-use crate::EnrollmentId;
 use crate::exchange::{Parcel, Proof, Share, Verifier, WrappedKey};
+use crate::{EnrollmentId, Version};
 
 /// The name in every box's certificate. The pinned root, not the name, identifies the fleet.
 pub const SERVER_NAME: &str = "box.hushvault.internal";
@@ -20,6 +20,9 @@ pub struct Enroll {
     pub enrollment_id: EnrollmentId,
     pub verifier: Verifier,
     pub wrapped_key: WrappedKey,
+    /// Zero, or what a `vacant` answer said. The enrollment takes effect at this version only.
+    #[serde(default)]
+    pub version: Version,
 }
 
 /// `POST /v1/begin`, with a token. (`POST /v1/status` has a token and no body.)
@@ -30,9 +33,18 @@ pub struct Begin {
 }
 
 /// `POST /v1/finish`, the next request on the connection that began. It needs no token.
+/// `POST /v1/erase` takes its place to erase the record, with the same body.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Finish {
     pub proof: Proof,
+}
+
+/// `POST /v1/change`, in place of `finish`. If the proof is right, this becomes the account's record.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Change {
+    pub proof: Proof,
+    pub verifier: Verifier,
+    pub wrapped_key: WrappedKey,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -41,6 +53,8 @@ pub enum Response {
     /// Answers `begin`. It says nothing about any password.
     Share {
         share: Share,
+        /// Of the record that the exchange is with.
+        version: Version,
     },
     Key {
         proof: Proof,
@@ -53,6 +67,12 @@ pub enum Response {
     },
     Enrolled,
     Exists,
+    /// Answers an `enroll` that named another version. It stored nothing, and never will.
+    Vacant {
+        version: Version,
+    },
+    /// Answers `change` or `erase`, or the `begin` of a try whose change has already taken effect.
+    Changed,
     Active {
         guesses_left: u8,
     },

@@ -34,11 +34,13 @@ pub fn decode(request: &http::Request, tokens: &TokenKeys, keys: &Keys) -> Resul
     let request = match (request.method, request.path) {
         ("POST", "/v1/begin") => Ok(Request::Begin(account()?, body(request)?)),
         ("POST", "/v1/finish") => Ok(Request::Finish(body(request)?)),
+        ("POST", "/v1/change") => Ok(Request::Change(body(request)?)),
+        ("POST", "/v1/erase") => Ok(Request::Erase(body(request)?)),
         ("POST", "/v1/enroll") => Ok(Request::Enroll(account()?, body(request)?)),
         ("POST", "/v1/status") => Ok(Request::Status(account()?)),
         _ => Err(invalid(
             "404 Not Found",
-            "the calls are POST /v1/enroll, /v1/begin, /v1/finish and /v1/status",
+            "the calls are POST /v1/enroll, /v1/begin, /v1/finish, /v1/change, /v1/erase and /v1/status",
         )),
     }?;
     Ok(Call { request, caller })
@@ -71,6 +73,8 @@ pub fn describe(response: &Response) -> (&'static str, &'static str) {
         Response::Wrong { .. } => ("wrong", "200 OK"),
         Response::Enrolled => ("enrolled", "200 OK"),
         Response::Exists => ("exists", "200 OK"),
+        Response::Vacant { .. } => ("vacant", "200 OK"),
+        Response::Changed => ("changed", "200 OK"),
         Response::Active { .. } => ("active", "200 OK"),
         Response::Locked => ("locked", "200 OK"),
         Response::NoAccount => ("no_account", "200 OK"),

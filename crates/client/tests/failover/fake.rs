@@ -169,7 +169,7 @@ async fn respond(act: &Act, path: &str, body: &str, exchange: &mut Option<BoxExc
             let (begun, share) =
                 BoxExchange::begin(binding, &password.verifier(), share, &rand::random()).unwrap();
             *exchange = Some(begun);
-            return Some(Response::Share { share });
+            return Some(Response::Share { share, version: 1 });
         }
         (Act::Crash, _) => return None,
         (Act::Hang, _) => std::future::pending().await,

@@ -135,7 +135,7 @@ mod tests {
 
     const NOW: Duration = Duration::from_secs(1);
     const WRONG: Response = Response::Wrong { guesses_left: 1 };
-    const SHARE: Response = Response::Share { share: Share([0; 32]) };
+    const SHARE: Response = Response::Share { share: Share([0; 32]), version: 1 };
 
     fn caller(token: u8, account: u8) -> Caller {
         Caller { token: [token, 0, 0, 1, 1], account: [account, 1, 0, 1, 1] }

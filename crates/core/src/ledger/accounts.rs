@@ -1,10 +1,12 @@
 //! The ledger's tables, laid out for 600 million accounts: a 14-byte row each, and an index of 4-byte slots.
 
 use hashbrown::HashTable;
+use hushvault_protocol::Version;
 
 use super::rule::WrongTry;
+use super::versions::Past;
 use crate::keys::{AccountHash, TryId};
-use crate::record::{NO_VERSION, Slot, Version};
+use crate::record::{NO_VERSION, Slot};
 
 #[derive(Clone, Copy)]
 pub(super) struct Row {
@@ -28,6 +30,9 @@ pub(super) struct Accounts {
     wrong: Shards<WrongTries>,
     /// Accounts of any log for which this one, as a lane, has found a try wrong.
     held: Shards<(AccountHash, TryId)>,
+    /// Only accounts that have been changed or erased are in these two. The fences are for accounts of any log.
+    pasts: Shards<(AccountHash, Past)>,
+    fences: Shards<(AccountHash, Version)>,
 }
 
 impl Accounts {
@@ -45,7 +50,8 @@ impl Accounts {
     }
 
     pub fn insert(&mut self, account: AccountHash) -> Slot {
-        let row = Row { account, version: 1 };
+        let version = if self.past(account).is_some() { self.next_version(account) } else { 1 };
+        let row = Row { account, version };
         let slot = self.free.pop().unwrap_or(self.slots());
         match self.rows.get_mut(slot as usize) {
             Some(freed) => *freed = row,
@@ -87,14 +93,41 @@ impl Accounts {
     }
 
     pub fn held(&self, account: AccountHash) -> Option<TryId> {
-        self.held.of(account).find(spread(account), |held| held.0 == account).map(|held| held.1)
+        self.held.get(account).copied()
     }
 
     pub fn hold(&mut self, account: AccountHash, try_id: TryId) {
-        let shard = self.held.of_mut(account);
-        shard
-            .entry(spread(account), |held| held.0 == account, |held| spread(held.0))
-            .insert((account, try_id));
+        *self.held.get_or(account, try_id) = try_id;
+    }
+
+    pub fn fence(&self, account: AccountHash) -> Version {
+        self.fences.get(account).copied().unwrap_or(NO_VERSION)
+    }
+
+    pub fn set_fence(&mut self, account: AccountHash, version: Version) {
+        *self.fences.get_or(account, version) = version;
+    }
+
+    pub fn past(&self, account: AccountHash) -> Option<&Past> {
+        self.pasts.get(account)
+    }
+
+    pub fn past_mut(&mut self, account: AccountHash) -> &mut Past {
+        self.pasts.get_or(account, Past { version: 1, unsettled: None, done: Vec::new() })
+    }
+
+    /// Gives the account's slot its next version, which is unsettled.
+    pub fn supersede(&mut self, account: AccountHash, by: TryId) -> Option<Slot> {
+        let slot = self.slot_of(account)?;
+        self.rows[slot as usize].version = self.next_version(account);
+        self.past_mut(account).unsettled = Some(by);
+        Some(slot)
+    }
+
+    fn next_version(&mut self, account: AccountHash) -> Version {
+        let past = self.past_mut(account);
+        past.version += 1;
+        past.version
     }
 }
 
@@ -121,6 +154,18 @@ impl<T> Shards<T> {
 
     fn of_mut(&mut self, account: AccountHash) -> &mut HashTable<T> {
         &mut self.0[shard(account)]
+    }
+}
+
+impl<T> Shards<(AccountHash, T)> {
+    fn get(&self, account: AccountHash) -> Option<&T> {
+        self.of(account).find(spread(account), |entry| entry.0 == account).map(|entry| &entry.1)
+    }
+
+    fn get_or(&mut self, account: AccountHash, first: T) -> &mut T {
+        let entry =
+            self.of_mut(account).entry(spread(account), |entry| entry.0 == account, |entry| spread(entry.0));
+        &mut entry.or_insert((account, first)).into_mut().1
     }
 }
 

@@ -1,6 +1,6 @@
 //! The ledger: who exists, who has guessed wrong and who is locked. It alone decides.
 //!
-//! [`rule`] is how commands change it. Each change is a [`Fact`], and the ledger is nothing but its facts
+//! [`rule`] and [`versions`] are how commands change it. Each change is a [`Fact`], and the ledger is nothing but its facts
 //! in order. So its snapshot is the list of them, which only grows: see [`blocks`].
 
 mod accounts;
@@ -8,10 +8,11 @@ pub(crate) mod blocks;
 #[cfg(feature = "fill")]
 pub mod fill;
 pub(crate) mod rule;
+mod versions;
 
 use std::collections::VecDeque;
 
-use hushvault_protocol::GUESSES;
+use hushvault_protocol::{GUESSES, Version};
 use serde::{Deserialize, Serialize};
 
 use self::accounts::Accounts;
@@ -28,6 +29,18 @@ pub(crate) enum Fact {
     Held(AccountHash, TryId),
     /// In the account's home log.
     Wrong(AccountHash, WrongTry),
+    Changed {
+        account: AccountHash,
+        by: TryId,
+    },
+    Erased {
+        account: AccountHash,
+        by: TryId,
+        enrollment: TryId,
+    },
+    /// In any log, as a lane.
+    Fenced(AccountHash, Version),
+    Settled(AccountHash),
 }
 
 /// What a fact means for the record file.
@@ -83,6 +96,24 @@ impl Ledger {
                 let locked = self.accounts.add_wrong_try(account, wrong, self.tip.through) >= GUESSES.into();
                 self.totals.lockouts += u64::from(locked);
                 locked.then(|| self.accounts.remove(account).map(SlotChange::Freed))?
+            }
+            Fact::Changed { account, by } => {
+                let slot = self.accounts.supersede(account, by)?;
+                self.locator(slot).map(SlotChange::Filled)
+            }
+            Fact::Erased { account, by, enrollment } => {
+                self.accounts.supersede(account, by);
+                self.accounts.past_mut(account).done.push(enrollment);
+                self.accounts.remove(account).map(SlotChange::Freed)
+            }
+            Fact::Fenced(account, version) => {
+                self.accounts.set_fence(account, version);
+                None
+            }
+            Fact::Settled(account) => {
+                let past = self.accounts.past_mut(account);
+                past.done.extend(past.unsettled.take());
+                None
             }
         }
     }

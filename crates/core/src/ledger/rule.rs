@@ -12,11 +12,11 @@ use serde::{Deserialize, Serialize};
 
 use super::{Fact, Ledger, Put, SlotChange};
 use crate::LOGS;
-use crate::command::{Attempt, Enrollment, Matched, Tally};
+use crate::command::{Attempt, Matched, Tally};
 use crate::errands::Outcome;
-use crate::keys::{AccountHash, Keys, TryId};
+use crate::keys::{AccountHash, TryId};
 use crate::log::Committed;
-use crate::record::{Locator, NO_VERSION, Sealed};
+use crate::record::{Locator, Sealed};
 
 const PARDONS: usize = GUESSES as usize - LOGS;
 
@@ -32,10 +32,10 @@ pub(crate) enum Ruling {
     Right(Matched),
     /// The try is wrong, and its lane holds it.
     Held,
-    /// Nothing was compared: the lane holds a try that the proposer had not seen.
+    /// Nothing was compared: the lane holds a try that the proposer had not seen, or the record is outdated.
     Declined,
     Enrollment(Outcome),
-    /// A tally, or a barrier.
+    /// Any other command, or a barrier.
     Passed,
 }
 
@@ -56,7 +56,7 @@ impl Ledger {
         if held == Some(attempt.try_id) {
             return Ruling::Held;
         }
-        if held != attempt.pardoned {
+        if held != attempt.pardoned || attempt.version < self.fence(attempt.account) {
             return Ruling::Declined;
         }
         if let Some(matched) = attempt.compare() {
@@ -84,8 +84,11 @@ impl Ledger {
     }
 
     /// Puts a held try on the count, once. The tenth erases the record.
+    ///
+    /// It counts even if its record has since been changed or erased: the next may have the same password.
     pub(crate) fn tally(&mut self, tally: Committed<Tally>, puts: &mut Vec<Put>) -> Ruling {
-        if self.admit(tally.account, tally.wrong.id).is_ok()
+        if self.guesses_left(tally.account) > 0
+            && self.accounts.wrong_tries(tally.account).iter().all(|wrong| wrong.id != tally.wrong.id)
             && let Some(SlotChange::Freed(slot)) = self.learn(Fact::Wrong(tally.account, tally.wrong))
         {
             puts.push((slot, Sealed::ERASED));
@@ -97,23 +100,11 @@ impl Ledger {
     pub(crate) fn admit(&self, account: AccountHash, try_id: TryId) -> Result<Locator, Outcome> {
         match self.accounts.wrong_tries(account).iter().position(|wrong| wrong.id == try_id) {
             Some(earlier) => Err(Outcome::Wrong { guesses_left: GUESSES - earlier as u8 - 1 }),
+            None if self.accounts.past(account).is_some_and(|past| past.done.contains(&try_id)) => {
+                Err(Outcome::Changed)
+            }
             None => self.locate(account),
         }
-    }
-
-    pub(crate) fn enroll(&mut self, new: Committed<Enrollment>, keys: &Keys, puts: &mut Vec<Put>) -> Ruling {
-        let outcome = match (self.locate(new.account), new.record.open(keys, new.account, NO_VERSION)) {
-            (Ok(first), _) => Outcome::Taken(first),
-            (Err(Outcome::NoAccount), Some(record)) => {
-                if let Some(SlotChange::Filled(at)) = self.learn(Fact::Enrolled(new.account)) {
-                    puts.push((at.slot, record.seal(keys, at.account, at.version)));
-                }
-                Outcome::Enrolled
-            }
-            (Err(Outcome::NoAccount), None) => Outcome::Unknown,
-            (Err(locked), _) => locked,
-        };
-        Ruling::Enrollment(outcome)
     }
 
     /// How many guesses an account has left, or why it has none.
@@ -121,15 +112,17 @@ impl Ledger {
         self.locate(account).map(|_| self.guesses_left(account))
     }
 
-    fn locate(&self, account: AccountHash) -> Result<Locator, Outcome> {
-        match self.accounts.slot_of(account).and_then(|slot| self.locator(slot)) {
-            Some(locator) => Ok(locator),
-            None if self.guesses_left(account) == 0 => Err(Outcome::Locked),
-            None => Err(Outcome::NoAccount),
+    /// The record that is in force.
+    pub(super) fn locate(&self, account: AccountHash) -> Result<Locator, Outcome> {
+        let record = self.accounts.slot_of(account).and_then(|slot| self.locator(slot));
+        match self.accounts.past(account) {
+            _ if record.is_none() && self.guesses_left(account) == 0 => Err(Outcome::Locked),
+            Some(past) if past.unsettled.is_some() => Err(Outcome::Unsettled(past.version)),
+            _ => record.ok_or(Outcome::NoAccount),
         }
     }
 
-    fn guesses_left(&self, account: AccountHash) -> u8 {
+    pub(super) fn guesses_left(&self, account: AccountHash) -> u8 {
         GUESSES.saturating_sub(self.accounts.wrong_tries(account).len() as u8)
     }
 }

@@ -269,6 +269,9 @@ impl Log {
                     Command::Attempt(attempt) => ledger.judge(Committed(attempt)),
                     Command::Tally(tally) => ledger.tally(Committed(tally), puts),
                     Command::Enroll(enrollment) => ledger.enroll(Committed(enrollment), &cx.keys, puts),
+                    Command::Change(change) => ledger.change(Committed(change), &cx.keys, puts),
+                    Command::Fence(fence) => ledger.raise_fence(Committed(fence)),
+                    Command::Settle(change) => ledger.settle(Committed(change)),
                 });
                 if origin == cx.me {
                     self.desk.committed(cx.now, number, rulings.collect());

@@ -58,6 +58,7 @@ impl Line {
             enrollment_id: EnrollmentId(rand::random()),
             verifier: password.verifier(),
             wrapped_key: password.wrap(&person.key()),
+            version: 0,
         };
         let (name, start_us, since) = (person.account.as_str(), now_us(), Instant::now());
         loop {

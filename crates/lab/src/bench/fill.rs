@@ -127,6 +127,7 @@ fn enrollment(person: &Person) -> Enroll {
         enrollment_id: EnrollmentId([0; _]),
         verifier: password.verifier(),
         wrapped_key: password.wrap(&person.key()),
+        version: 0,
     }
 }
 

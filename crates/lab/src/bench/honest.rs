@@ -179,7 +179,7 @@ impl Honest {
         let begun = timeout(DEADLINE, by_hand::begin(&mut connection, &token, attempt.share())).await;
         let answer = match begun.ok()?.ok()? {
             Response::Share { .. } if steps == 2 => return None,
-            Response::Share { share } => {
+            Response::Share { share, .. } => {
                 let stay = random.random_range(0.0..VANISH_WITHIN_S);
                 let finishing = by_hand::finish(&mut connection, &binding, &attempt, &share);
                 let heard = timeout(Duration::from_secs_f64(stay), finishing).await;

@@ -193,7 +193,7 @@ impl Hostile {
         };
         *reach = match response {
             Response::Share { .. } if strike.kind == AttackKind::Abandon => Reach::Abandoned,
-            Response::Share { share } => {
+            Response::Share { share, .. } => {
                 *reach = Reach::Answered(Got::Unknown.into());
                 Reach::Answered(match &own {
                     Some(typed) => by_hand::finish(connection, &binding, typed, &share).await?,

@@ -84,6 +84,7 @@ pub fn write_line(to: &mut impl Write, line: &Line) -> io::Result<()> {
 impl Answer {
     pub fn call(&self, person: &Person, typed: Typed, start_us: u64) -> Call {
         Call {
+            new_password: None,
             account: person.account.as_str().into(),
             start_us,
             end_us: now_us(),
@@ -121,6 +122,8 @@ impl From<Outcome> for Answer {
             Outcome::Active { guesses_left } => Self::counted(Got::Active, guesses_left),
             Outcome::Enrolled => Got::Enrolled.into(),
             Outcome::Exists => Got::Exists.into(),
+            Outcome::Changed => Got::Changed.into(),
+            Outcome::Erased => Got::Erased.into(),
             Outcome::Locked => Got::Locked.into(),
             Outcome::NoAccount => Got::NoAccount.into(),
             Outcome::Refused { .. } => Got::Refused.into(),
@@ -140,9 +143,10 @@ impl From<Response> for Answer {
             Response::Active { guesses_left } => Self::counted(Got::Active, guesses_left),
             Response::Enrolled => Got::Enrolled.into(),
             Response::Exists => Got::Exists.into(),
+            Response::Changed => Got::Changed.into(),
             Response::Locked => Got::Locked.into(),
             Response::NoAccount => Got::NoAccount.into(),
-            Response::Refused { .. } => Got::Refused.into(),
+            Response::Refused { .. } | Response::Vacant { .. } => Got::Refused.into(),
             Response::Unknown | Response::Share { .. } => Got::Unknown.into(),
             Response::Denied { .. } => Got::Denied.into(),
             Response::Invalid { .. } => Got::Invalid.into(),

@@ -23,15 +23,17 @@ pub struct Claim {
     pub most: Stage,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub enum Op {
     Enroll,
     Recover,
     Status,
+    Change,
+    Erase,
 }
 
 /// Stands for a password or a key. It keeps big histories small, and secrets out of the findings.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Fingerprint(NonZeroU64);
 
 impl Fingerprint {
@@ -48,6 +50,7 @@ pub struct Entry {
     pub start: u64,
     pub end: u64,
     pub password: Option<Fingerprint>,
+    pub new_password: Option<Fingerprint>,
     pub key: Option<Fingerprint>,
     pub op: Op,
     pub result: Got,
@@ -62,6 +65,8 @@ impl Entry {
             Line::Enroll(call) => (Op::Enroll, call),
             Line::Recover(call) => (Op::Recover, call),
             Line::Status(call) => (Op::Status, call),
+            Line::Change(call) => (Op::Change, call),
+            Line::Erase(call) => (Op::Erase, call),
             Line::Clock { .. } | Line::NoMajority { .. } => return None,
         };
         let entry = Self {
@@ -69,6 +74,7 @@ impl Entry {
             start: call.start_us,
             end: call.end_us,
             password: call.password.as_deref().map(Fingerprint::of),
+            new_password: call.new_password.as_deref().map(Fingerprint::of),
             key: call.key.as_ref().map(|hex| Fingerprint::of(&hex.to_ascii_lowercase())),
             op,
             result: call.result,
@@ -99,7 +105,7 @@ impl Entry {
             Got::NoAccount => (ABSENT, ABSENT),
             Got::Enrolled => (FRESH, FRESH),
             Got::Exists => (FRESH, LOCKED),
-            Got::Key | Got::Active => (FRESH, LOCKED - 1),
+            Got::Key | Got::Active | Got::Changed | Got::Erased => (FRESH, LOCKED - 1),
             Got::Wrong => (FRESH + 1, LOCKED),
             Got::Locked => (LOCKED, LOCKED),
             Got::Refused | Got::Unknown | Got::Denied | Got::Invalid => return None,
@@ -116,6 +122,8 @@ impl fmt::Display for Entry {
             Op::Enroll => "an enrollment",
             Op::Recover => "a try",
             Op::Status => "a status request",
+            Op::Change => "a change",
+            Op::Erase => "an erasure",
         };
         let result = serde_json::to_string(&self.result).map_err(|_| fmt::Error)?;
         write!(f, "line {}: {op} from {} to {} µs got {result}", self.line, self.start, self.end)?;

@@ -4,6 +4,7 @@
 //! even the number ten, so that a mistake there cannot excuse itself here.
 
 mod account;
+mod changes;
 mod conditions;
 mod entry;
 mod findings;

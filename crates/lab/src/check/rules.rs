@@ -7,7 +7,7 @@
 use super::account::Account;
 use super::entry::{Entry, FRESH, GUESSES, LOCKED, Op};
 use super::findings::{Rule, Violation};
-use super::{linearize, owner};
+use super::{changes, linearize, owner};
 use crate::history::Got;
 
 /// Each rule reports its first offence on the account.
@@ -20,6 +20,11 @@ pub fn check(account: &Account) -> Vec<Violation> {
     violations.extend(at_most_ten_verdicts(account));
     violations.extend(every_wrong_guess_counts(account));
     violations.extend(counts_are_possible(account));
+    // The rest take it that an account has one record for life.
+    if changes::may_have_changed(account) {
+        violations.extend(changes::check(account));
+        return violations;
+    }
     violations.extend(nothing_is_forgotten(account));
     match owner::candidates(account) {
         Err(violation) => violations.push(violation),
@@ -38,15 +43,21 @@ fn well_formed(account: &Account) -> Option<Violation> {
 }
 
 fn flaw(call: &Entry) -> Option<&'static str> {
+    let is_try = matches!(call.op, Op::Recover | Op::Change | Op::Erase);
     let fits_op = match call.result {
         Got::Enrolled | Got::Exists => call.op == Op::Enroll,
-        Got::Key | Got::Wrong => call.op == Op::Recover,
+        Got::Key => call.op == Op::Recover,
+        Got::Wrong => is_try,
+        Got::Changed => call.op == Op::Change,
+        Got::Erased => call.op == Op::Erase,
         Got::Active => call.op == Op::Status,
         Got::NoAccount => call.op != Op::Enroll,
         Got::Locked | Got::Refused | Got::Unknown | Got::Denied | Got::Invalid => true,
     };
     let needs_key = matches!(call.result, Got::Enrolled | Got::Key) || call.is_in_doubt(Op::Enroll);
-    let needs_password = needs_key || call.result == Got::Wrong || call.is_in_doubt(Op::Recover);
+    let needs_password = needs_key
+        || matches!(call.result, Got::Wrong | Got::Changed | Got::Erased)
+        || (is_try && call.is_in_doubt(call.op));
     if call.end < call.start {
         Some("a call ends before it starts")
     } else if !fits_op {
@@ -75,7 +86,9 @@ fn no_majority_no_answer(account: &Account) -> Option<Violation> {
 }
 
 fn keys_come_only_as_verdicts(account: &Account) -> Option<Violation> {
-    let leaks = |call: &&Entry| call.op != Op::Enroll && call.result != Got::Key && call.key.is_some();
+    let leaks = |call: &&Entry| {
+        !matches!(call.op, Op::Enroll | Op::Change) && call.result != Got::Key && call.key.is_some()
+    };
     let call = account.calls.iter().find(leaks)?;
     Some(account.violation(Rule::ExactKeyToItsOwner, "a key came back with another result", [call]))
 }

@@ -7,10 +7,11 @@ use std::time::Duration;
 use hushvault_core::Request;
 use hushvault_protocol::exchange::{Binding, ClientExchange, Share, Try};
 use hushvault_protocol::password::{BackupKey, Stretched};
-use hushvault_protocol::wire::{Begin, Enroll, Finish, Response};
-use hushvault_protocol::{AccountId, EnrollmentId};
+use hushvault_protocol::wire::{Begin, Change, Enroll, Finish, Response};
+use hushvault_protocol::{AccountId, EnrollmentId, Version};
 
 use super::agenda::{millis, seconds};
+use super::changers::{Beliefs, Deed};
 use super::machine::Address;
 use super::process::Input;
 use super::world::{Checked, Happening, World};
@@ -27,7 +28,8 @@ pub struct Clients {
     /// How many accounts someone has set out to enroll.
     enrolling: usize,
     /// How many clients have yet to arrive.
-    expected: usize,
+    pub expected: usize,
+    pub beliefs: Beliefs,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -35,6 +37,8 @@ pub enum Op {
     Enroll,
     Status,
     Try(Guess),
+    /// A try with this password, on an account that changes.
+    Owner(u32, Deed),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -72,6 +76,8 @@ pub struct Call {
     start: Duration,
     /// Proofs and enrollments that were sent and not refused.
     in_doubt: usize,
+    /// The latest that a box has shown.
+    version: Version,
 }
 
 pub struct Connection {
@@ -79,10 +85,13 @@ pub struct Connection {
     pub password: u32,
     to: Address,
     exchange: Option<ClientExchange>,
+    /// The version that its proof or enrollment was for.
+    sent_for: Option<Version>,
 }
 
 pub enum ClientEvent {
     Arrive,
+    Changer(usize),
     Retry(usize),
     Reply(usize, Box<Response>),
     GiveUp(usize),
@@ -102,6 +111,7 @@ impl Clients {
             stretched: BTreeMap::new(),
             enrolling: 0,
             expected: 0,
+            beliefs: Beliefs::default(),
         }
     }
 
@@ -138,6 +148,7 @@ impl World {
     pub fn client_event(&mut self, event: ClientEvent) -> Checked {
         match event {
             ClientEvent::Arrive => self.arrive(),
+            ClientEvent::Changer(account) => self.changer_arrives(account),
             ClientEvent::Retry(call) => self.retry(call),
             ClientEvent::Reply(connection, response) => return self.hear(connection, *response),
             ClientEvent::GiveUp(call) => {
@@ -176,7 +187,7 @@ impl World {
         (0..self.dice.pick(&[1, 1, 1, 2])).for_each(|_| self.call_somehow(account, Op::Enroll));
     }
 
-    fn call_somehow(&mut self, account: usize, op: Op) {
+    pub fn call_somehow(&mut self, account: usize, op: Op) {
         let manner = Manner {
             only_at: self.dice.chance(0.2).then(|| self.dice.below(self.machines.len())),
             hedges: self.dice.pick(&[0, 0, 0, 0, 0, 0, 1, 2]),
@@ -194,11 +205,19 @@ impl World {
             && self.watch.probe.chooses(call, self.agenda.now());
         let wrong =
             matches!(op, Op::Try(Guess::Wrong | Guess::Several)) != (probed && self.watch.probe.flips);
-        let password = if wrong { 1 + call as u32 } else { RIGHT };
-        // A zero scalar leaves just the mask as the share.
-        let entropy = if manner.identity_share { [0; 64] } else { self.dice.bytes() };
-        let share =
-            if let Op::Try(_) = op { self.clients.typed(password, &entropy).share() } else { Share([0; 32]) };
+        let password = match op {
+            Op::Owner(password, _) => password,
+            _ if wrong => 1 + call as u32,
+            _ => RIGHT,
+        };
+        // A zero scalar leaves just the mask as the share. Owners repeat passwords, so it would make their tries one.
+        let entropy =
+            if manner.identity_share && !matches!(op, Op::Owner(..)) { [0; 64] } else { self.dice.bytes() };
+        let share = if let Op::Try(_) | Op::Owner(..) = op {
+            self.clients.typed(password, &entropy).share()
+        } else {
+            Share([0; 32])
+        };
         self.clients.calls.push(Call {
             account,
             op,
@@ -211,6 +230,7 @@ impl World {
             key: self.dice.bytes(),
             start: self.now(),
             in_doubt: 0,
+            version: 0,
         });
         self.trace(format_args!("call {call}: {op:?} on account {account}, {manner:?}"));
         self.agenda.after(Duration::ZERO, Happening::Client(ClientEvent::Retry(call)));
@@ -237,18 +257,27 @@ impl World {
         let account = account_id(call.account);
         let request = match call.op {
             Op::Status => Request::Status(account),
-            Op::Try(_) => Request::Begin(account, Begin { share: call.share }),
+            Op::Try(_) | Op::Owner(..) => Request::Begin(account, Begin { share: call.share }),
             Op::Enroll => {
                 call.in_doubt += 1;
                 let (verifier, wrapped_key) = (right.verifier(), right.wrap(&BackupKey::new(call.key)));
-                Request::Enroll(account, Enroll { enrollment_id: call.enrollment_id, verifier, wrapped_key })
+                Request::Enroll(
+                    account,
+                    Enroll {
+                        enrollment_id: call.enrollment_id,
+                        verifier,
+                        wrapped_key,
+                        version: call.version,
+                    },
+                )
             }
         };
         let password = match call.op {
             Op::Try(Guess::Several) => u32::MAX - connection as u32,
             _ => call.password,
         };
-        self.clients.connections.push(Connection { call: index, password, to, exchange: None });
+        let sent_for = (call.op == Op::Enroll).then_some(call.version);
+        self.clients.connections.push(Connection { call: index, password, to, exchange: None, sent_for });
         self.send_request(connection, request);
     }
 
@@ -270,10 +299,25 @@ impl World {
     }
 
     fn hear(&mut self, connection: usize, response: Response) -> Checked {
-        let Connection { call: index, password, ref mut exchange, .. } = self.clients.connections[connection];
+        let Connection { call: index, password, ref mut exchange, sent_for, to } =
+            self.clients.connections[connection];
         let (exchange, call) = (exchange.take(), &mut self.clients.calls[index]);
+        if let Response::Share { version, .. } | Response::Vacant { version } = response
+            && version > call.version
+        {
+            (call.version, call.in_doubt) = (version, 0);
+        }
         match response {
-            Response::Share { share } => return self.prove(connection, &share),
+            Response::Share { share, version } if version == call.version => {
+                return self.prove(connection, &share);
+            }
+            Response::Vacant { .. } if call.result.is_none() => self.connect(index, to),
+            Response::Share { .. } | Response::Vacant { .. } => {}
+            _ if sent_for.is_some_and(|version| version < call.version) => {}
+            Response::Changed if matches!(call.op, Op::Owner(_, Deed::Erase)) => {
+                self.conclude(index, Got::Erased, None, None)
+            }
+            Response::Changed => self.conclude(index, Got::Changed, None, None),
             Response::Refused { .. } => {
                 call.in_doubt -= usize::from(exchange.is_some() || call.op == Op::Enroll)
             }
@@ -303,12 +347,22 @@ impl World {
             return Ok(());
         }
         call.in_doubt += 1;
+        let (op, key, version) = (call.op, BackupKey::new(call.key), call.version);
         let (binding, entropy) =
             (Binding { fleet: self.keys.fleet(), account: account_id(call.account) }, call.entropy);
         let proved = self.clients.typed(password, &entropy).prove(&binding, box_share);
         let (exchange, proof) = proved.map_err(|_| "a box sent a share that is no point")?;
         self.clients.connections[connection].exchange = Some(exchange);
-        self.send_request(connection, Request::Finish(Finish { proof }));
+        self.clients.connections[connection].sent_for = Some(version);
+        let request = match op {
+            Op::Owner(_, Deed::Change(new)) => {
+                let new = self.clients.stretched(new);
+                Request::Change(Change { proof, verifier: new.verifier(), wrapped_key: new.wrap(&key) })
+            }
+            Op::Owner(_, Deed::Erase) => Request::Erase(Finish { proof }),
+            _ => Request::Finish(Finish { proof }),
+        };
+        self.send_request(connection, request);
         Ok(())
     }
 
@@ -326,6 +380,7 @@ impl World {
             start_us: call.start.as_micros() as u64,
             end_us: now.as_micros() as u64,
             password: password.map(|number| number.to_string()),
+            new_password: if let Op::Owner(_, Deed::Change(new)) = op { Some(new.to_string()) } else { None },
             key: key.map(hex::encode),
             result,
             guesses_left,
@@ -337,7 +392,13 @@ impl World {
             Op::Try(Guess::Right) => Some(Line::Recover(record(Some(0), key))),
             Op::Try(Guess::Wrong | Guess::Several) => Some(Line::Recover(record(Some(1 + index), key))),
             Op::Try(Guess::RightUnderSpentId) => None,
+            Op::Owner(typed, Deed::Recover) => Some(Line::Recover(record(Some(typed as usize), key))),
+            Op::Owner(typed, Deed::Change(_)) => {
+                Some(Line::Change(record(Some(typed as usize), Some(call.key))))
+            }
+            Op::Owner(typed, Deed::Erase) => Some(Line::Erase(record(Some(typed as usize), None))),
         });
+        self.clients.beliefs.learn(account, op, result);
         self.trace(format_args!("call {index} ends: {result:?} {guesses_left:?}"));
         if op == Op::Try(Guess::Several) && result == Got::Wrong {
             let again = self.call(account, Op::Try(Guess::RightUnderSpentId), Manner::default(), seconds(2));

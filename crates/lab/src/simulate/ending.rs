@@ -195,7 +195,9 @@ impl World {
         self.run_until(PATIENCE, |world| world.clients.all_concluded())?;
         let accounts: BTreeSet<_> = self.clients.calls.iter().map(|call| call.account).collect();
         let boxes: Vec<_> = self.running().iter().map(|one| one.machine).collect();
-        let everywhere = |&account: &usize| boxes.iter().map(move |&at| (account, Op::Try(Guess::Right), at));
+        let beliefs = &self.clients.beliefs;
+        let everywhere =
+            |&account: &usize| boxes.iter().map(move |&at| (account, beliefs.recovery(account), at));
         self.call_each(accounts.iter().flat_map(everywhere).collect(), owed)?;
         if owed && self.dice.chance(0.25) {
             self.note("the audit guessed until an account locked");

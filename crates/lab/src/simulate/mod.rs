@@ -5,6 +5,7 @@
 //! it is owed, and an audit closes the run ([`ending`]).
 
 mod agenda;
+mod changers;
 mod clients;
 mod custodians;
 mod dice;

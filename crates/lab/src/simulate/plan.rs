@@ -25,6 +25,8 @@ pub struct Plan {
     pub probe_at: Option<Duration>,
     pub calls: usize,
     pub accounts: usize,
+    /// Further calls, on accounts that are changed and erased.
+    pub bursts_of_changes: usize,
     pub pace: Pace,
     pub block_facts: u32,
     /// One way, between sites.
@@ -70,6 +72,7 @@ impl Plan {
             block_facts: dice.pick(&[1, 2, 3, 5, 16, 2048]),
             latency: millis(dice.pick(&[1, 10, 40, 40])),
             disk_latency: millis(dice.pick(&[1, 4, 30])),
+            bursts_of_changes: dice.pick(&[0, 0, 15, 30]),
         }
     }
 

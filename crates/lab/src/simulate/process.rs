@@ -232,7 +232,10 @@ impl World {
     fn request(&mut self, address: Address, connection: usize, request: Request) -> Checked {
         let (keys, entropy) = (self.keys.clone(), self.dice.bytes());
         self.watch_request(connection, &request);
-        if matches!(request, Request::Finish(_) | Request::Enroll(..)) {
+        if matches!(
+            request,
+            Request::Finish(_) | Request::Change(_) | Request::Erase(_) | Request::Enroll(..)
+        ) {
             self.reach(Moment::Proposal, address.machine);
         }
         let conversations = &mut self.process(address.machine).conversations;

@@ -11,6 +11,7 @@ use hushvault_protocol::exchange::Share;
 use hushvault_protocol::wire::{Refusal, Response};
 
 use super::agenda::millis;
+use super::changers::Deed;
 use super::clients::{Guess, Op, RIGHT, account_id};
 use super::machine::Tampered;
 use super::plan::Plan;
@@ -125,7 +126,7 @@ impl World {
     pub fn watch_request(&mut self, connection: usize, request: &Request) {
         let index = self.clients.connections[connection].call;
         let (watch, call) = (&mut self.watch, &self.clients.calls[index]);
-        let finishes = matches!(request, Request::Finish(_));
+        let finishes = matches!(request, Request::Finish(_) | Request::Change(_) | Request::Erase(_));
         let wrong = watch.wrong.entry(call.account).or_default();
         let arrival = Arrival {
             log: (!finishes).then(|| self.keys.hash(&account_id(call.account)).home()),
@@ -182,7 +183,10 @@ impl World {
                 rule(wrong.len() <= GUESSES.into(), "as an eleventh verdict")
             }
             Response::Key { guesses_left, .. } => {
-                rule(connection.password == RIGHT, "to a wrong password")?;
+                rule(
+                    connection.password == RIGHT || matches!(call.op, Op::Owner(_, Deed::Recover)),
+                    "to a wrong password",
+                )?;
                 rule(!arrival.id_spent, "under a spent try id, which makes guessing free")?;
                 rule((1..=at_most_left).contains(&guesses_left.into()), "but forgot a wrong guess")
             }
@@ -255,6 +259,8 @@ fn kind(response: &Response) -> &'static str {
         Response::Wrong { .. } => "wrong",
         Response::Enrolled => "enrolled",
         Response::Exists => "exists",
+        Response::Vacant { .. } => "vacant",
+        Response::Changed => "changed",
         Response::Active { .. } => "active",
         Response::Locked => "locked",
         Response::NoAccount => "no account",

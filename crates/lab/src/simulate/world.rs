@@ -108,6 +108,7 @@ impl World {
             }
         }
         self.schedule_calls(self.plan.calls, self.plan.storm);
+        self.schedule_changers(self.plan.bursts_of_changes, self.plan.storm);
         self.unleash_faults();
         Ok(())
     }

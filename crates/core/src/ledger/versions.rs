@@ -1,0 +1,115 @@
+//! How an account's record is changed or erased, while five lanes may be judging tries against it.
+//!
+//! A change takes three steps, and any box that finds one unfinished takes the rest ([`crate::lanes::settle`]).
+//!
+//! 1. The home log *changes* the record, if it is still the version whose password was proved.
+//! 2. Every lane is *fenced*: it compares nothing more against an older version.
+//! 3. Once the tries that the lanes hold are tallied, the home log *settles* the change.
+//!
+//! The change takes effect at the third step. Between the first and the third no exchange begins and no answer
+//! shows the record. So every comparison with the old record comes before, and is on the count, and every
+//! comparison with the new one comes after. No step touches the count, or what a lane holds.
+
+use hushvault_protocol::Version;
+use hushvault_protocol::wire::Refusal;
+
+use super::rule::Ruling;
+use super::{Fact, Ledger, Put, SlotChange};
+use crate::command::{Attempt, Change, Enrollment, Milestone, Successor};
+use crate::errands::Outcome;
+use crate::keys::{AccountHash, Keys, TryId};
+use crate::log::Committed;
+use crate::record::{NO_VERSION, Record, Sealed};
+
+/// What the home log remembers of an account that has been changed or erased.
+pub(super) struct Past {
+    /// The latest. An erasure takes a version too.
+    pub version: Version,
+    /// The try that made the latest version, until that is settled.
+    pub unsettled: Option<TryId>,
+    /// The changes that took effect, and the enrollments that were erased. A retry of one must be recognised
+    /// however late it comes, or it would cost a guess or bring an old record back. `MAX_VERSION` bounds these.
+    pub done: Vec<TryId>,
+}
+
+impl Ledger {
+    pub(crate) fn enroll(&mut self, new: Committed<Enrollment>, keys: &Keys, puts: &mut Vec<Put>) -> Ruling {
+        let Some(record) = new.record.open(keys, new.account, NO_VERSION) else {
+            return Ruling::Enrollment(Outcome::Unknown);
+        };
+        let past = self.accounts.past(new.account);
+        if past.is_some_and(|past| past.done.contains(&keys.enrollment(new.account, &record.enrollment_id))) {
+            return Ruling::Enrollment(Outcome::Enrolled);
+        }
+        let version = past.map_or(NO_VERSION, |past| past.version);
+        Ruling::Enrollment(match self.locate(new.account) {
+            Ok(first) => Outcome::Taken(first),
+            // An enrollment that lost its race long ago must not win after an erasure.
+            Err(Outcome::NoAccount) if new.version != version => Outcome::Vacant(version),
+            // The lanes need no new fence, since no try was ever made against an erasure.
+            Err(Outcome::NoAccount) => {
+                self.store(Fact::Enrolled(new.account), &record, keys, puts);
+                Outcome::Enrolled
+            }
+            Err(other) => other,
+        })
+    }
+
+    /// Step 1. Of two changes from one version, or two copies of one, only the first does anything.
+    pub(crate) fn change(&mut self, change: Committed<Change>, keys: &Keys, puts: &mut Vec<Put>) -> Ruling {
+        let (account, by) = (change.account, change.by);
+        let Some(old) = self.locate(account).ok().filter(|old| old.version == change.from) else {
+            return Ruling::Passed;
+        };
+        match &change.successor {
+            Successor::Record(sealed) => {
+                if let Some(record) = sealed.open(keys, account, NO_VERSION) {
+                    self.store(Fact::Changed { account, by }, &record, keys, puts);
+                }
+            }
+            &Successor::Nothing { enrollment } => {
+                self.learn(Fact::Erased { account, by, enrollment });
+                puts.push((old.slot, Sealed::ERASED));
+            }
+        }
+        Ruling::Passed
+    }
+
+    /// Step 2, in any log, as a lane.
+    pub(crate) fn raise_fence(&mut self, fence: Committed<Milestone>) -> Ruling {
+        if self.fence(fence.account) < fence.version {
+            self.learn(Fact::Fenced(fence.account, fence.version));
+        }
+        Ruling::Passed
+    }
+
+    /// Step 3. If the last tallies locked the account, the change never takes effect.
+    pub(crate) fn settle(&mut self, change: Committed<Milestone>) -> Ruling {
+        if matches!(self.locate(change.account), Err(Outcome::Unsettled(version)) if version == change.version)
+        {
+            self.learn(Fact::Settled(change.account));
+        }
+        Ruling::Passed
+    }
+
+    /// The oldest version that this lane still compares with.
+    pub(crate) fn fence(&self, account: AccountHash) -> Version {
+        self.accounts.fence(account)
+    }
+
+    /// How many guesses are left, if the attempt's record is still in force. Otherwise, the attempt's answer.
+    pub(crate) fn review(&self, attempt: &Attempt) -> Result<u8, Outcome> {
+        match self.admit(attempt.account, attempt.try_id) {
+            Ok(record) if record.version == attempt.version => Ok(self.guesses_left(attempt.account)),
+            // A later version is settled, and this try is neither tallied nor done. So it never will be.
+            Ok(_) | Err(Outcome::NoAccount) => Err(Outcome::Refused(Refusal::Again)),
+            Err(other) => Err(other),
+        }
+    }
+
+    fn store(&mut self, fact: Fact, record: &Record, keys: &Keys, puts: &mut Vec<Put>) {
+        if let Some(SlotChange::Filled(at)) = self.learn(fact) {
+            puts.push((at.slot, record.seal(keys, at.account, at.version)));
+        }
+    }
+}

@@ -1,0 +1,158 @@
+//! Accounts whose record may have been changed or erased. Their steps have no fixed order, so this searches
+//! for one: every answer must be what the specification, [`State`], gives at some moment within its call.
+
+use std::collections::{BTreeSet, HashSet};
+
+use super::account::Account;
+use super::entry::{Entry, Fingerprint, GUESSES, Op};
+use super::findings::{Rule, Violation};
+use crate::history::Got;
+
+/// Calls looked at, over all the orders tried. A history that needs more fails: it is never waved through.
+const MOST_WORK: usize = 50_000_000;
+
+pub fn may_have_changed(account: &Account) -> bool {
+    let changes = |call: &Entry| call.is_in_doubt(Op::Change) || call.is_in_doubt(Op::Erase);
+    account.calls.iter().any(|call| matches!(call.result, Got::Changed | Got::Erased) || changes(call))
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+struct Record {
+    password: Option<Fingerprint>,
+    key: Option<Fingerprint>,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
+struct State {
+    record: Option<Record>,
+    wrong: usize,
+}
+
+impl State {
+    /// The specification: what a call gets, and what it leaves. Nothing ever lowers the count.
+    fn after(self, call: &Entry) -> (Got, Self) {
+        let with = |record| Self { record, ..self };
+        match (call.op, self.record) {
+            _ if self.wrong == GUESSES => (Got::Locked, self),
+            (Op::Enroll, None) => {
+                (Got::Enrolled, with(Some(Record { password: call.password, key: call.key })))
+            }
+            (Op::Enroll, Some(_)) => (Got::Exists, self),
+            (_, None) => (Got::NoAccount, self),
+            (Op::Status, _) => (Got::Active, self),
+            (_, Some(old)) if old.password != call.password => {
+                (Got::Wrong, Self { wrong: self.wrong + 1, ..self })
+            }
+            (Op::Recover, _) => (Got::Key, self),
+            (Op::Change, Some(old)) => {
+                let new = Record { password: call.new_password.or(old.password), key: call.key.or(old.key) };
+                (Got::Changed, with(Some(new)))
+            }
+            (Op::Erase, _) => (Got::Erased, with(None)),
+        }
+    }
+
+    /// What an answered call leaves, if this state explains its answer.
+    fn explains(self, call: &Entry) -> Option<Self> {
+        let (due, next) = self.after(call);
+        let result = call.result == due || (call.result, due) == (Got::Exists, Got::Locked);
+        let key = due != Got::Key || self.record.is_some_and(|record| record.key == call.key);
+        let count = call.guesses_left.is_none_or(|left| usize::from(left) == GUESSES - next.wrong);
+        (result && key && count).then_some(next)
+    }
+}
+
+/// A state, and the calls that have yet to take effect, by index and so in order of their start.
+#[derive(Clone, PartialEq, Eq, Hash)]
+struct Point {
+    state: State,
+    answered: Vec<usize>,
+    in_doubt: Vec<usize>,
+}
+
+struct Search<'s, 'a> {
+    account: &'s Account<'a>,
+    /// Every password that a record may have had. All others are alike.
+    chosen: BTreeSet<Fingerprint>,
+}
+
+pub fn check(account: &Account) -> Option<Violation> {
+    let calls = account.calls;
+    let those = |wanted: fn(&Entry) -> bool| (0..calls.len()).filter(|at| wanted(&calls[*at])).collect();
+    let chooses = |call: &Entry| if call.op == Op::Enroll { call.password } else { call.new_password };
+    let search = Search { account, chosen: calls.iter().filter_map(chooses).collect() };
+    let start =
+        Point { state: State::default(), answered: those(Entry::is_answered), in_doubt: those(is_loose) };
+    let mut furthest = start.answered.clone();
+    let (mut stack, mut seen, mut work) = (vec![start], HashSet::new(), 0);
+    while let Some(mut point) = stack.pop() {
+        search.take_lookers(&mut point);
+        if point.answered.is_empty() {
+            return None;
+        }
+        if point.answered.len() < furthest.len() {
+            furthest.clone_from(&point.answered);
+        }
+        work += point.answered.len() + point.in_doubt.len();
+        if work > MOST_WORK {
+            return Some(account.violation(Rule::Linearizable, "its changes are too tangled to decide", []));
+        }
+        if seen.insert(point.clone()) {
+            stack.extend(search.steps(&point));
+        }
+    }
+    let what = "no order of the calls explains their answers: the best stops before these";
+    Some(account.violation(Rule::Linearizable, what, furthest.iter().map(|at| &calls[*at])))
+}
+
+/// Whether it may take effect unseen. An enrollment may find on its retry that its account is locked.
+fn is_loose(call: &Entry) -> bool {
+    call.is_in_doubt(call.op) || (call.op == Op::Enroll && call.result == Got::Locked && !call.forged)
+}
+
+impl Search<'_, '_> {
+    /// Those of `calls` that may come next, since no answered call that is left was over before they began.
+    fn due<'c>(
+        &'c self,
+        point: &Point,
+        calls: &'c [usize],
+    ) -> impl Iterator<Item = (usize, &'c Entry)> + use<'c> {
+        let all = self.account.calls;
+        let limit = point.answered.iter().map(|at| self.account.over(&all[*at])).min().unwrap_or(0);
+        calls.iter().map(move |at| &all[*at]).enumerate().take_while(move |(_, call)| call.start <= limit)
+    }
+
+    /// A call that only looks loses nothing by going as early as it can.
+    fn take_lookers(&self, point: &mut Point) {
+        let looks =
+            |call: &Entry| !matches!(call.result, Got::Enrolled | Got::Wrong | Got::Changed | Got::Erased);
+        loop {
+            let fits = |(_, call): &(usize, &Entry)| looks(call) && point.state.explains(call).is_some();
+            let Some((place, _)) = self.due(point, &point.answered).find(fits) else { return };
+            point.answered.remove(place);
+        }
+    }
+
+    /// Answered steps come last, so that they are tried first. Of equal calls in doubt only the earliest is tried.
+    fn steps(&self, point: &Point) -> Vec<Point> {
+        let (mut steps, mut kinds) = (Vec::new(), HashSet::new());
+        for (place, call) in self.due(point, &point.in_doubt) {
+            let may_be_right = call.password.filter(|password| self.chosen.contains(password));
+            let kind = may_be_right.map(|password| (call.op, password, call.new_password, call.key));
+            let (_, state) = point.state.after(call);
+            if state != point.state && kinds.insert(kind) {
+                let mut next = Point { state, ..point.clone() };
+                next.in_doubt.remove(place);
+                steps.push(next);
+            }
+        }
+        for (place, call) in self.due(point, &point.answered) {
+            if let Some(state) = point.state.explains(call) {
+                let mut next = Point { state, ..point.clone() };
+                next.answered.remove(place);
+                steps.push(next);
+            }
+        }
+        steps
+    }
+}

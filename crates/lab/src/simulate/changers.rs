@@ -1,0 +1,84 @@
+//! People who change, erase and enroll again from several phones at once, on accounts of their own.
+//!
+//! Nobody knows for sure which password such an account has, so the history checker alone judges the verdicts.
+
+use std::time::Duration;
+
+use super::agenda::millis;
+use super::clients::{ClientEvent, Guess, Op, RIGHT};
+use super::world::{Happening, World};
+use crate::history::Got;
+
+/// Above the numbers of all other accounts.
+const FIRST_ACCOUNT: usize = 100;
+const ACCOUNTS: usize = 3;
+/// So few that an old password often comes back, as a late duplicate needs it to.
+const PASSWORDS: [u32; 3] = [RIGHT, 1_000_001, 1_000_002];
+
+/// What a try does if its password is right.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Deed {
+    Recover,
+    /// To this password, which may be the same, and a new key.
+    Change(u32),
+    Erase,
+}
+
+/// For each account, the password that its owner would type.
+#[derive(Default)]
+pub struct Beliefs([u32; ACCOUNTS]);
+
+impl Beliefs {
+    /// The try with which the account's owner recovers.
+    pub fn recovery(&self, account: usize) -> Op {
+        match account.checked_sub(FIRST_ACCOUNT) {
+            Some(at) => Op::Owner(self.0[at], Deed::Recover),
+            None => Op::Try(Guess::Right),
+        }
+    }
+
+    pub fn learn(&mut self, account: usize, op: Op, result: Got) {
+        let Some(belief) = account.checked_sub(FIRST_ACCOUNT).map(|at| &mut self.0[at]) else { return };
+        *belief = match (op, result) {
+            (Op::Enroll, Got::Enrolled) => RIGHT,
+            (Op::Owner(_, Deed::Change(new)), Got::Changed) => new,
+            (Op::Owner(typed, _), Got::Key) => typed,
+            (Op::Owner(typed, _), Got::Wrong) if typed == *belief => PASSWORDS
+                .into_iter()
+                .cycle()
+                .skip_while(|password| *password != typed)
+                .nth(1)
+                .unwrap_or(RIGHT),
+            _ => *belief,
+        };
+    }
+}
+
+impl World {
+    /// Calls come in bursts, so that they meet a change in each of its steps.
+    pub fn schedule_changers(&mut self, bursts: usize, within: Duration) {
+        for _ in 0..bursts {
+            let (start, account) = (self.dice.up_to(within), self.dice.below(ACCOUNTS));
+            for _ in 0..self.dice.within(1..=4) {
+                self.clients.expected += 1;
+                let delay = start + self.dice.any_scale_up_to(millis(800));
+                self.agenda.after(delay, Happening::Client(ClientEvent::Changer(account)));
+            }
+        }
+    }
+
+    pub fn changer_arrives(&mut self, account: usize) {
+        self.clients.expected -= 1;
+        let believed = self.clients.beliefs.0[account];
+        let typed = if self.dice.chance(0.9) { believed } else { self.dice.pick(&PASSWORDS) };
+        let op = match self.dice.below(20) {
+            0..5 => Op::Enroll,
+            5..7 => Op::Status,
+            7..9 => Op::Owner(typed, Deed::Erase),
+            9..11 => Op::Owner(typed, Deed::Change(typed)),
+            11..15 => Op::Owner(typed, Deed::Change(self.dice.pick(&PASSWORDS))),
+            _ => Op::Owner(typed, Deed::Recover),
+        };
+        self.call_somehow(FIRST_ACCOUNT + account, op);
+    }
+}
