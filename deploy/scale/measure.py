@@ -132,7 +132,7 @@ class Box:
 
     def lend(self):
         """Both the copy and the rebuild after it find the source's page cache empty."""
-        server = socket.create_server((self.place["host"], self.place["port"] + COPY_PORT))
+        server = socket.create_server(("", self.place["port"] + COPY_PORT))
         while True:
             with server.accept()[0] as link:
                 forget(self.disk)
