@@ -1,8 +1,10 @@
 //! No disk is believed: whatever is done to one, its box repairs it or stops.
 
 use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 
+use hushvault_core::Locator;
 use hushvault_lab::local::{Image, LocalBox};
 use serde_json::json;
 
@@ -143,4 +145,37 @@ async fn halts_until_mended(rig: &Rig, complaint: &str) {
     victim.wipe().and_then(|()| victim.restart()).unwrap();
     rig.all_seated().await;
     people.recover(0..100, 10, Some(4));
+}
+
+/// All five record files, end to end.
+fn slots(one: &LocalBox) -> Vec<u8> {
+    (0..5).flat_map(|log| fs::read(one.disk().join(format!("records-{log}"))).unwrap_or_default()).collect()
+}
+
+#[tokio::test]
+async fn the_scrub_repairs_records_that_nobody_has_asked_for() {
+    let rig = Rig::five().await;
+    let one = &rig.boxes()[2];
+    rig.people().enroll(0..80);
+    eventually("the records are written", async || slots(one).len() == 80 * Locator::LEN).await;
+    let sound = slots(one);
+    let file = fs::File::options().write(true).open(one.disk().join("records-3")).unwrap();
+    file.write_all_at(b"damage", 10).unwrap();
+    eventually("the damage is gone", async || slots(one) == sound).await;
+}
+
+#[tokio::test]
+async fn an_erased_slot_is_overwritten_and_used_again() {
+    let rig = Rig::five().await;
+    let one = &rig.boxes()[2];
+    rig.people().enroll(0..1);
+    rig.people().lock(0);
+    eventually("the slot is blank", async || slots(one) == [0; Locator::LEN]).await;
+    rig.people().enroll(1..101);
+    let filled = |slot: &[u8]| slot != [0; Locator::LEN];
+    eventually("all are written", async || {
+        slots(one).chunks(Locator::LEN).filter(|slot| filled(slot)).count() == 100
+    })
+    .await;
+    assert_eq!(slots(one).len(), 100 * Locator::LEN);
 }
