@@ -3,12 +3,14 @@
 
 mod haul;
 mod scrub;
+mod source;
 mod wants;
 
 use std::time::Duration;
 
 use self::haul::Haul;
 use self::scrub::Scrub;
+use self::source::Source;
 use self::wants::Wants;
 use crate::context::Context;
 use crate::frame::{Checkpoint, Frame, LogFrame, Records};
@@ -41,35 +43,6 @@ pub(crate) struct Stock {
     haul: Haul,
     wants: Wants,
     scrub: Scrub,
-}
-
-/// The peer that this box fetches from. It starts with a neighbour, and moves on from one that cannot help.
-struct Source {
-    peers: Vec<Seat>,
-    turn: usize,
-}
-
-impl Source {
-    fn new(cx: &Context, log: usize) -> Self {
-        let (me, charter) = (cx.me.seat(), &cx.charter);
-        let mut peers: Vec<_> = charter.all_seats().filter(|seat| *seat != me).collect();
-        let shuffled = |seat: Seat| *blake3::hash(&[me, log as u8, seat]).as_bytes();
-        peers.sort_by_cached_key(|&seat| (charter.site_of(seat) != charter.site_of(me), shuffled(seat)));
-        Self { peers, turn: 0 }
-    }
-
-    fn current(&self, cx: &Context) -> Option<Seat> {
-        let (asked, rest) = self.peers.split_at(self.turn);
-        rest.iter().chain(asked).copied().find(|seat| cx.linked.contains(seat))
-    }
-
-    fn pass_over(&mut self, seat: Seat) {
-        self.turn = self.peers.iter().position(|peer| *peer == seat).map_or(0, |at| at + 1);
-    }
-
-    fn prefer(&mut self, seat: Seat) {
-        self.turn = self.peers.iter().position(|peer| *peer == seat).unwrap_or(self.turn);
-    }
 }
 
 impl Stock {
@@ -152,13 +125,16 @@ impl Stock {
         }
         let arrived = goal.is_some_and(|goal| ledger.through() >= goal.through && !self.holds(goal));
         let due = arrived || !self.pieces.is_empty() || self.unflushed > cx.pace.segment_bytes / 16;
+        let lacking = (ledger.head().offset < self.goal_offset).then(|| ledger.head());
         if due && self.flushing.is_none() {
+            if lacking.is_some() && !self.pieces.is_empty() {
+                self.source.look_nearer();
+            }
             self.write_puts(cx);
             self.unflushed = 0;
             self.flushing = Some(Checkpoint { at: applied, tip: ledger.tip().clone() });
             cx.shelve(self.log, Task::Flush(std::mem::take(&mut self.pieces)));
         }
-        let lacking = (ledger.head().offset < self.goal_offset).then(|| ledger.head());
         if let Some(head) = lacking.or(self.scrub.broken_block())
             && self.pieces.is_empty()
             && cx.now >= self.next_block_request
