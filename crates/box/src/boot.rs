@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
+use hushvault_core::amendment::Tenure;
 use hushvault_core::keys::{Keys, Membership, Seed};
 use hushvault_core::{Journal, LOGS, Ledger, Shelf, Start, Vault};
 use tokio::net::TcpListener;
@@ -41,8 +42,6 @@ pub enum BoxError {
     Chip(#[from] ChipError),
     #[error("the chip's certificate is not usable: {0}")]
     Certificate(#[from] rustls::Error),
-    #[error("the chip holds no seat in its own fleet's charter")]
-    NoSeat,
     #[error(
         "the config lists {peers} peers, but the fleet has {seats} seats; list one address for each seat"
     )]
@@ -112,6 +111,7 @@ impl Booting {
             peers: config.peers.len(),
             metrics: Arc::new(Metrics::new(config.peers.len())),
             founding: SetOnce::new(),
+            keys: SetOnce::new(),
             fleet: SetOnce::new(),
             vault: Arc::default(),
         };
@@ -139,6 +139,7 @@ impl Booting {
         let _inside = runtime.enter();
         let listener = peer_port.listen()?;
         let member = runtime.block_on(belong(&mut chip, tls, &listener, &config, &admin))?;
+        admin.keys.set(member.keys.clone()).ok();
         admin.fleet.set(SignedFleet::new(&member.keys, &member.membership.charter, &chip)).ok();
 
         // Clients come first, so that they are refused promptly however long the disk takes to read.
@@ -154,12 +155,11 @@ impl Booting {
         let clients = clients.start(client_port, config.workers(), max_clients)?;
 
         let (driver, vault) = {
-            let Member { keys, membership, seat, .. } = &member;
+            let Member { keys, membership, .. } = &member;
             let ledgers = load_ledgers(&disk, keys);
             let (journal, found) = Journal::open(disk.view(), chip, keys, random());
-            let (charter, pace) = (membership.charter.clone(), config.pace());
-            let start =
-                Start { keys: keys.clone(), charter, seat: *seat, entropy: random(), pace, found, ledgers };
+            let (tenure, pace) = (membership.tenure, config.pace());
+            let start = Start { keys: keys.clone(), tenure, entropy: random(), pace, found, ledgers };
             Driver::new(
                 Vault::new(start, Duration::ZERO),
                 journal,
@@ -167,7 +167,7 @@ impl Booting {
                 metrics.clone(),
             )?
         };
-        tracing::info!(seat = member.seat, fleet = %member.keys.fleet(), "started");
+        tracing::info!(seat = member.seat(), fleet = %member.keys.fleet(), "started");
         admin.vault.set(vault.clone()).ok();
         let site_delay = Duration::from_millis(config.site_delay_ms);
         Peers { member, site_delay, vault: vault.clone(), metrics }.start(listener, &config.peers);
@@ -199,7 +199,9 @@ async fn belong(
             tracing::info!(chip = %tls.chip, "waiting to found a fleet, or to join one that seats this chip");
             let membership = tokio::select! {
                 // A founder chooses the charter, but never the seed.
-                charter = admin.founding.wait() => Membership { seed: Seed::new(random()), charter: charter.clone() },
+                charter = admin.founding.wait() => {
+                    Membership { seed: Seed::new(random()), charter: charter.clone(), tenure: Tenure::default() }
+                }
                 membership = peers::seek_fleet(&tls, listener, &config.peers) => membership,
             };
             chip.join(membership.clone())?;
@@ -210,8 +212,7 @@ async fn belong(
     if peers != seats {
         return Err(BoxError::Peers { peers, seats });
     }
-    let seat = membership.charter.seat_of(&tls.chip).ok_or(BoxError::NoSeat)?;
-    Ok(Member { keys: Arc::new(Keys::new(&membership)), membership, seat, tls })
+    Ok(Member { keys: Arc::new(Keys::new(&membership)), membership, tls })
 }
 
 fn open_disk(folder: &Path) -> io::Result<FileDisk> {

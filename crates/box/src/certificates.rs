@@ -2,7 +2,8 @@
 
 use std::ops::Range;
 
-use hushvault_core::charter::PublicKey;
+use aws_lc_rs::signature::Ed25519KeyPair;
+use hushvault_core::charter::{PublicKey, Signature};
 use hushvault_core::keys::Keys;
 use hushvault_protocol::secret_bytes;
 use rcgen::{
@@ -35,6 +36,11 @@ impl SigningKey {
         PublicKey(self.pair().public_key_raw().try_into().expect(SOUND))
     }
 
+    pub fn sign(&self, message: &[u8]) -> Signature {
+        let pair = Ed25519KeyPair::from_seed_unchecked(self.expose()).expect(SOUND);
+        Signature(pair.sign(message).as_ref().try_into().expect("an Ed25519 signature has 64 bytes"))
+    }
+
     pub fn pkcs8(&self) -> Zeroizing<PrivatePkcs8KeyDer<'static>> {
         Zeroizing::new([&PKCS8_PREFIX[..], self.expose()].concat().into())
     }
@@ -65,6 +71,11 @@ impl Authority {
 
     pub fn public(&self) -> PublicKey {
         self.key.public()
+    }
+
+    /// A digest is too short to be a certificate, so this cannot be made to issue one.
+    pub fn sign(&self, digest: &[u8; 32]) -> Signature {
+        self.key.sign(digest)
     }
 
     pub fn certificate(&self) -> Certificate {

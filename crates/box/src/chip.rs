@@ -12,7 +12,6 @@ use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use aws_lc_rs::signature::Ed25519KeyPair;
 use hushvault_core::charter::{PublicKey, Signature};
 use hushvault_core::hardware::{Chip, Marks, SealingKey};
 use hushvault_core::keys::Membership;
@@ -168,9 +167,7 @@ impl Chip for FileChip {
     }
 
     fn sign(&self, message: &[u8]) -> Signature {
-        let pair =
-            Ed25519KeyPair::from_seed_unchecked(self.device.key.expose()).expect("any 32 bytes are a key");
-        Signature(pair.sign(message).as_ref().try_into().expect("an Ed25519 signature has 64 bytes"))
+        self.device.key.sign(message)
     }
 
     fn marks(&self) -> Marks {

@@ -5,12 +5,13 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hushvault_core::order::{OrderError, SignedOrder};
+use hushvault_core::amendment::{Amendment, InForce};
+use hushvault_core::order::{OrderError, Signed, SignedOrder};
 use hushvault_core::{
     Answer, Ask, Effect, Event, Journal, JournalJob, LOGS, Notice, Seat, Shelf, ShelfJob, Status, Ticket,
     Vault,
 };
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep_until};
 
 use crate::board::Board;
@@ -34,6 +35,7 @@ pub enum Input {
     /// Answered once this box leads no log.
     Leave(oneshot::Sender<()>),
     Order(Box<SignedOrder>, oneshot::Sender<Result<(), OrderError>>),
+    Amendment(Box<Signed<Amendment>>, oneshot::Sender<Result<(), OrderError>>),
 }
 
 type Asked = (Ask, Instant, oneshot::Sender<Answer>);
@@ -45,9 +47,15 @@ pub struct VaultHandle {
     /// A queue of its own, so that no number of clients can keep a peer's frame waiting.
     asks: mpsc::Sender<Asked>,
     pub board: Arc<Board>,
+    in_force: watch::Receiver<Arc<InForce>>,
 }
 
 impl VaultHandle {
+    /// As of the last amendment that this box knows to be committed.
+    pub fn in_force(&self) -> Arc<InForce> {
+        self.in_force.borrow().clone()
+    }
+
     pub async fn tell(&self, input: Input) -> Option<()> {
         self.inputs.send(input).await.ok()
     }
@@ -94,6 +102,7 @@ pub struct Driver {
     waiting: HashMap<Ticket, oneshot::Sender<Answer>>,
     last_ticket: Ticket,
     leaving: Option<oneshot::Sender<()>>,
+    in_force: watch::Sender<Arc<InForce>>,
     metrics: Arc<Metrics>,
 }
 
@@ -107,8 +116,14 @@ impl Driver {
     ) -> io::Result<(Self, VaultHandle)> {
         let (input_sender, inputs) = mpsc::channel(QUEUE);
         let (ask_sender, asks) = mpsc::channel(QUEUE);
+        let in_force = watch::Sender::new(Arc::new(vault.in_force().clone()));
         let board = Arc::new(Board::new());
-        let handle = VaultHandle { inputs: input_sender, asks: ask_sender, board: board.clone() };
+        let handle = VaultHandle {
+            inputs: input_sender,
+            asks: ask_sender,
+            board: board.clone(),
+            in_force: in_force.subscribe(),
+        };
         let seconds = metrics.journal_seconds.clone();
         let journal = handle.worker("journal", move |job| {
             let started = Instant::now();
@@ -131,6 +146,7 @@ impl Driver {
                 waiting,
                 last_ticket: 0,
                 leaving: None,
+                in_force,
                 metrics,
             },
             handle,
@@ -160,6 +176,10 @@ impl Driver {
             if let Some(reply) = self.leaving.take_if(|_| self.vault.has_handed_over()) {
                 reply.send(()).ok();
             }
+            if self.vault.in_force().serial() > self.in_force.borrow().serial() {
+                tracing::info!(serial = self.vault.in_force().serial(), "the charter is amended");
+                self.in_force.send_replace(Arc::new(self.vault.in_force().clone()));
+            }
             let wake_at = self.board.epoch + self.vault.wake_at();
             if wake_at != alarm.deadline() {
                 alarm.as_mut().reset(wake_at);
@@ -188,6 +208,7 @@ impl Driver {
                 self.vault.handle(now, Event::Leave);
             }
             Input::Status(reply) => drop(reply.send(self.vault.status(now))),
+            Input::Amendment(signed, reply) => drop(reply.send(self.vault.amend(*signed))),
             Input::Order(order, reply) => drop(reply.send(self.vault.submit(*order))),
         }
     }

@@ -36,9 +36,10 @@ pub fn membership(chips: &[&TestChip]) -> Membership {
         custodians: vec![PublicKey([1; 32])],
         threshold: 1,
         guesses: GUESSES,
+        allowance: Charter::ALLOWANCE,
         stretching: Stretching::CHEAP,
         post_quantum_only: false,
         block_facts: Charter::BLOCK_FACTS,
     };
-    Membership { seed: Seed::new(crate::random()), charter }
+    Membership { seed: Seed::new(crate::random()), charter, tenure: Default::default() }
 }

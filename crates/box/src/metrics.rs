@@ -116,6 +116,10 @@ fn gauges(status: Option<&Status>) -> Registry {
     gauge("halted", "The disk or chip has failed", status.halted.is_some().into());
     gauge("seat", "This box's seat", status.incarnation.seat().into());
     gauge("era", "The era that this box is in", status.era.into());
+    let total = |figure: fn(&LogStatus) -> u64| status.total(figure).try_into().unwrap_or(i64::MAX);
+    gauge("allowance_granted", "Wrong guesses that the custodians allow", total(|log| log.allowance_granted));
+    gauge("allowance_spent", "Wrong guesses counted against the allowance", total(|log| log.allowance_spent));
+    gauge("amendments", "Amendments to the charter", status.in_force.serial().into());
     for (name, help, read) in FOR_EACH_LOG {
         let family: Family<[(&str, usize); 1], Gauge> = add(&mut registry, name, help);
         for (number, log) in status.logs.iter().enumerate() {

@@ -19,6 +19,9 @@ pub struct Args {
     /// Print every step of the seed
     #[arg(long, requires = "seed")]
     trace: bool,
+    /// Have the custodians amend the charter throughout: top-ups, new custodians and new chips
+    #[arg(long)]
+    amendments: bool,
     /// How many boxes each fleet has
     #[arg(long, default_value_t = 5, value_parser = clap::value_parser!(u8).range(3..=127))]
     boxes: u8,
@@ -26,14 +29,18 @@ pub struct Args {
 
 pub fn run(args: &Args) -> ExitCode {
     name_the_seed_on_panic();
-    let options = Options { boxes: args.boxes.into(), trace: args.trace };
+    let options = Options { boxes: args.boxes.into(), amendments: args.amendments, trace: args.trace };
     let totals = match args.seed {
         Some(seed) => simulate::seed(seed, options),
         None => simulate::seeds(args.from..args.from.saturating_add(args.seeds), options),
     };
     println!("{totals}");
     let Some(failure) = totals.failures.first() else { return ExitCode::SUCCESS };
-    eprintln!("replay with: hushvault simulate --boxes {} --seed {} --trace", args.boxes, failure.seed);
+    let amendments = if args.amendments { " --amendments" } else { "" };
+    eprintln!(
+        "replay with: hushvault simulate --boxes {}{amendments} --seed {} --trace",
+        args.boxes, failure.seed
+    );
     ExitCode::FAILURE
 }
 

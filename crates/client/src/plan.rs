@@ -132,7 +132,9 @@ impl Plan {
                 (0, REST, Duration::ZERO)
             }
             // Overload is seldom one box's alone, so it brings the backoff sooner and speaks for all boxes.
-            Failure::Refused { reason: Refusal::Overload, retry_after } => (2, retry_after, retry_after),
+            Failure::Refused { reason: Refusal::Overload | Refusal::AllowanceSpent, retry_after } => {
+                (2, retry_after, retry_after)
+            }
             Failure::Refused { retry_after, .. } => (1, retry_after, Duration::ZERO),
             _ => (1, REST, Duration::ZERO),
         };

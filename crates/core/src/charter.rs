@@ -33,6 +33,8 @@ pub struct Charter {
     pub threshold: u8,
     /// Wrong guesses for each account. A box founds no fleet with another limit than ten.
     pub guesses: u8,
+    /// Wrong guesses for the whole fleet. It bounds the harm that an insider with tokens for everyone can do.
+    pub allowance: u64,
     pub stretching: Stretching,
     /// Boxes refuse clients that offer only plain X25519.
     #[serde(default)]
@@ -47,12 +49,14 @@ pub struct SeatHolder {
     pub chip: PublicKey,
 }
 
-#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("the charter is not valid: {0}")]
 pub struct BadCharter(&'static str);
 
 impl Charter {
     pub const BLOCK_FACTS: u32 = 2048;
+    /// 25 times what a flood of a million accounts can spend, and a 24th of what 600 million accounts have.
+    pub const ALLOWANCE: u64 = 250_000_000;
 
     pub fn validate(&self) -> Result<(), BadCharter> {
         let rule = |holds, otherwise| if holds { Ok(()) } else { Err(BadCharter(otherwise)) };

@@ -8,6 +8,7 @@ use subtle::ConstantTimeEq;
 
 use crate::LOGS;
 use crate::admission::Sighting;
+use crate::amendment::Article;
 use crate::keys::{AccountHash, TryId};
 use crate::ledger::rule::WrongTry;
 use crate::log::Committed;
@@ -56,6 +57,8 @@ pub(crate) enum Command {
     Change(Change),
     Fence(Milestone),
     Settle(Milestone),
+    /// To every log in the end.
+    Enact(Box<Article>),
 }
 
 /// Reports a try that a lane holds.

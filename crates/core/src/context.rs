@@ -70,6 +70,7 @@ pub(crate) struct Context {
     pub me: Incarnation,
     pub pace: Pace,
     pub keys: Arc<Keys>,
+    /// As at founding, for the seats' sites. Chips and custodians are in each ledger's `InForce`.
     pub charter: Charter,
     pub linked: BTreeSet<Seat>,
     /// This box is about to stop.

@@ -225,6 +225,7 @@ fn refused(reason: Refusal) -> Response {
         Refusal::Again => 0,
         Refusal::NoMajority => 100,
         Refusal::Overload => 250,
+        Refusal::AllowanceSpent => 5000,
     };
     Response::Refused { reason, retry_after_ms }
 }

@@ -17,7 +17,7 @@ use hushvault_protocol::wire::Refusal;
 use crate::command::{Attempt, Change, Command, Enrollment, Matched, Milestone, Successor};
 use crate::context::Context;
 use crate::keys::{AccountHash, TryId};
-use crate::lanes::{can_move, place, settle};
+use crate::lanes::{can_move, is_out_of_allowance, place, settle};
 use crate::ledger::rule::Ruling;
 use crate::log::{Log, Reach};
 use crate::record::{Locator, Sealed};
@@ -100,6 +100,9 @@ pub(crate) struct Errands {
 
 impl Errands {
     pub fn ask(&mut self, cx: &mut Context, logs: &mut [Log; LOGS], ticket: Ticket, ask: Ask) {
+        if matches!(&ask.want, Want::Judge(attempt, _) if is_out_of_allowance(logs, attempt)) {
+            return cx.answer(ticket, Outcome::Refused(Refusal::AllowanceSpent));
+        }
         let (home, account) = (&mut logs[ask.account.home()], ask.account);
         let stage = match &ask.want {
             Want::Record(locator) => return home.fetch_record(cx, ticket, *locator),
@@ -183,6 +186,8 @@ impl Errands {
                 return *stage = Stage::In(account.home());
             }
             (_, _, Want::Judge(attempt, _)) => match ledger.review(attempt) {
+                // Its batch may commit again after a top-up, so it cannot be called refused. A retry will be.
+                Ok(_) if is_out_of_allowance(logs, attempt) => Outcome::Unknown,
                 Ok(_) => return *stage = Stage::In(place(cx, logs, ticket, attempt)),
                 Err(settled) => settled,
             },

@@ -12,7 +12,7 @@ use crate::charter::Signature;
 use crate::hardware::Position;
 use crate::ledger::Put;
 use crate::ledger::blocks::Tip;
-use crate::order::Incarnation;
+use crate::order::{Incarnation, OrderId};
 use crate::record::{Locator, Slot};
 
 /// The most bytes in a frame between boxes.
@@ -22,9 +22,9 @@ pub const MAX_FRAME: usize = 4 << 20;
 pub(crate) enum Frame {
     Log(u8, LogFrame),
     Join(Join),
-    /// The sender's chip has accepted the order for this era.
+    /// The sender's chip has accepted this order.
     Accepted {
-        era: u32,
+        order: OrderId,
         signature: Signature,
     },
 }
@@ -135,6 +135,8 @@ impl From<Entry> for eraftpb::Entry {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct RaftFrame {
     pub era: u32,
+    /// The order that opened the log in this era.
+    pub order: OrderId,
     pub from: Incarnation,
     pub to: Incarnation,
     term: u64,
@@ -180,7 +182,7 @@ impl Snapshot {
 
 impl RaftFrame {
     /// `tip` completes a snapshot. A message that no box ever needs to send gives `None`.
-    pub fn new(era: u32, backed: bool, mut message: Message, tip: &Tip) -> Option<Self> {
+    pub fn new(era: u32, order: OrderId, backed: bool, mut message: Message, tip: &Tip) -> Option<Self> {
         let reject = message.reject;
         let kind = match message.msg_type {
             MessageType::MsgAppend => Kind::Append(message.entries.iter().map(Entry::from).collect()),
@@ -204,6 +206,7 @@ impl RaftFrame {
         };
         Some(Self {
             era,
+            order,
             from: Incarnation::of_raft_id(message.from),
             to: Incarnation::of_raft_id(message.to),
             term: message.term,
@@ -294,7 +297,8 @@ mod tests {
     fn is_possible(term: u64, at: (u64, u64), commit: u64, kind: Kind) -> bool {
         let (one, at) = (Incarnation::vacancy(0), Position { term: at.0, index: at.1 });
         let commit = Position { term: 0, index: commit };
-        RaftFrame { era: 0, from: one, to: one, term, at, commit, backed: true, kind }.is_possible(2, 8)
+        RaftFrame { era: 0, order: OrderId([0; _]), from: one, to: one, term, at, commit, backed: true, kind }
+            .is_possible(2, 8)
     }
 
     fn append(entries: &[(u64, u64)]) -> Kind {

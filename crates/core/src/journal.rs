@@ -17,7 +17,7 @@ use crate::frame::{Checkpoint, Entry};
 use crate::hardware::{Chip, Disk, Marks, Position};
 use crate::keys::{Keys, Sealer, TAG};
 use crate::ledger::blocks::Tip;
-use crate::order::{OrderError, Reopening};
+use crate::order::{OrderError, SignedOrder};
 use crate::{LOGS, encode};
 
 /// A segment's name is this and then its salt. The digit is the format's version.
@@ -56,7 +56,7 @@ pub(crate) enum Job {
         changes: Vec<Change>,
         next_segment: Vec<Change>,
     },
-    Accept(Box<Reopening>),
+    Accept(Box<SignedOrder>),
     Read {
         log: usize,
         at: Position,
@@ -70,8 +70,8 @@ pub struct JournalDone {
 
 pub(crate) enum Done {
     Written { segment_bytes: u64 },
-    Accepted(Box<Reopening>, Signature),
-    Refused(Box<Reopening>, OrderError),
+    Accepted(Box<SignedOrder>, Signature),
+    Refused(Box<SignedOrder>, OrderError),
     Read { log: usize, at: Position, copy: Option<Box<LogCopy>> },
 }
 
@@ -192,17 +192,17 @@ impl<D: Disk, C: Chip> Journal<D, C> {
 
     /// The chip's vote in a reopening. Any majority of chips includes one that acknowledged the last
     /// commit, and that one refuses a copy without it.
-    fn accept(&mut self, order: Box<Reopening>) -> io::Result<Done> {
-        let marks = self.chip.marks();
+    fn accept(&mut self, signed: Box<SignedOrder>) -> io::Result<Done> {
+        let (order, marks) = (&signed.order, self.chip.marks());
         if order.era <= marks.era {
-            return Ok(Done::Refused(order, OrderError::OldEra(marks.era)));
+            return Ok(Done::Refused(signed, OrderError::OldEra(marks.era)));
         }
         if let Some(log) = (0..LOGS).find(|&log| marks.logs[log] > order.copies[log]) {
-            return Ok(Done::Refused(order, OrderError::MarkAhead(log)));
+            return Ok(Done::Refused(signed, OrderError::MarkAhead(log)));
         }
         self.chip.raise(Marks { era: order.era, ..marks })?;
         let signature = self.chip.sign(&order.acceptance());
-        Ok(Done::Accepted(order, signature))
+        Ok(Done::Accepted(signed, signature))
     }
 
     fn read(&mut self, log: usize, at: Position) -> Option<LogCopy> {

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 use crate::LOGS;
+use crate::amendment::{InForce, Tenure};
 use crate::charter::{Charter, PublicKey};
 
 secret_bytes! {
@@ -19,7 +20,9 @@ secret_bytes! {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Membership {
     pub seed: Seed,
+    /// As at founding.
     pub charter: Charter,
+    pub tenure: Tenure,
 }
 
 public_bytes! {
@@ -36,7 +39,7 @@ public_bytes! {
 
 pub struct Keys {
     seed: Seed,
-    fleet: FleetId,
+    founding: InForce,
     accounts: Zeroizing<[u8; 32]>,
     tries: Zeroizing<[u8; 32]>,
     pub(crate) records: Sealer,
@@ -50,7 +53,7 @@ impl Keys {
             Ed25519KeyPair::from_seed_unchecked(&*derive(ROOT, &seed)).expect("any 32 bytes are a key");
         let root = PublicKey(root.public_key().as_ref().try_into().expect("an Ed25519 key has 32 bytes"));
         Self {
-            fleet: fleet_id(&root, &membership.charter),
+            founding: InForce::at_founding(fleet_id(&root, &membership.charter), membership.charter.clone()),
             accounts: derive("hushvault 1 account hash", &seed),
             tries: derive("hushvault 1 try id", &seed),
             records: Sealer::new(&derive("hushvault 1 records", &seed)),
@@ -60,7 +63,12 @@ impl Keys {
     }
 
     pub fn fleet(&self) -> FleetId {
-        self.fleet
+        self.founding.fleet
+    }
+
+    /// What is in force before any amendment.
+    pub fn founding(&self) -> &InForce {
+        &self.founding
     }
 
     /// The Ed25519 seed of the root that clients pin.

@@ -75,7 +75,18 @@ fn is_judged(logs: &[Log; LOGS], attempt @ &Attempt { account, version, try_id, 
 
 fn is_free(logs: &[Log; LOGS], lane: usize, account: AccountHash) -> bool {
     let held = logs[lane].ledger.held(account);
-    held.is_none_or(|held| logs[account.home()].ledger.hold(account, lane, held) == Hold::Pardoned)
+    !logs[lane].ledger.is_spent()
+        && held.is_none_or(|held| logs[account.home()].ledger.hold(account, lane, held) == Hold::Pardoned)
+}
+
+/// Whether every lane in which the account has a guess left has spent its allowance.
+pub(crate) fn is_out_of_allowance(logs: &[Log; LOGS], attempt: &Attempt) -> bool {
+    let (account, spent) = (attempt.account, |lane: usize| logs[lane].ledger.is_spent());
+    let blocked = |lane: usize| {
+        let held = logs[lane].ledger.held(account);
+        held.is_some_and(|held| logs[account.home()].ledger.hold(account, lane, held) == Hold::Final)
+    };
+    (0..LOGS).any(spent) && (0..LOGS).all(|lane| spent(lane) || blocked(lane)) && !is_judged(logs, attempt)
 }
 
 /// Proposes the tally of a held try, and says whether it needed one.

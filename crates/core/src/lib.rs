@@ -5,6 +5,7 @@
 //! [`Vault`] ties these together: events go in and effects come out.
 
 pub mod admission;
+pub mod amendment;
 pub mod charter;
 pub mod hardware;
 pub mod keys;

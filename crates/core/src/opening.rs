@@ -1,33 +1,44 @@
 //! An order that names this incarnation, on its way to a majority.
 //!
 //! A reopening is a Raft election with the chip as the voter's memory. Nothing of the new era is written or
-//! said until some box holds a majority of chips' signed acceptances of one and the same order.
+//! said until a box with the named copy of a log has checked the order against that very copy: its custodians,
+//! its chips, and a majority of their signed acceptances. What the box knows besides may be rolled back.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
-use crate::Seat;
+use crate::amendment::{Article, InForce};
 use crate::charter::Signature;
+use crate::command::{Batch, Command};
 use crate::context::Context;
 use crate::frame::Frame;
-use crate::order::{Incarnation, Reopening};
+use crate::journal::LogCopy;
+use crate::order::{Incarnation, OrderError, OrderId, SignedOrder};
+use crate::{Ledger, Seat};
 
+#[derive(Clone)]
 pub(crate) struct Opening {
-    pub order: Reopening,
+    pub signed: SignedOrder,
+    pub id: OrderId,
     /// A box whose chip has not accepted still follows the count, as it may be the only one with a named copy.
     own: Option<Signature>,
-    accepted: BTreeSet<Seat>,
+    /// Not yet verified: only a copy can say whose chips count.
+    accepted: BTreeMap<Seat, Signature>,
     /// Logs whose copy waits to be read from this disk.
     pub to_open: Vec<usize>,
 }
 
 impl Opening {
-    pub fn new(order: Reopening, own: Option<Signature>) -> Self {
-        Self { order, own, accepted: BTreeSet::new(), to_open: Vec::new() }
+    pub fn new(signed: SignedOrder, own: Option<Signature>) -> Self {
+        Self { id: signed.order.id(), signed, own, accepted: BTreeMap::new(), to_open: Vec::new() }
+    }
+
+    pub fn era(&self) -> u32 {
+        self.signed.order.era
     }
 
     pub fn announce(&self, cx: &mut Context) {
         if let Some(signature) = self.own {
-            cx.broadcast(&Frame::Accepted { era: self.order.era, signature });
+            cx.broadcast(&Frame::Accepted { order: self.id, signature });
         }
     }
 
@@ -36,20 +47,58 @@ impl Opening {
     }
 
     /// Returns true once: for the acceptance that completes the majority.
-    pub fn count(&mut self, cx: &Context, seat: Seat, signature: &Signature) -> bool {
-        let counts = !self.has_majority(cx)
-            && !self.accepted.contains(&seat)
-            && cx
-                .charter
-                .seats
-                .get(usize::from(seat))
-                .is_some_and(|holder| holder.chip.signed(&self.order.acceptance(), signature));
-        counts && self.accepted.insert(seat) && self.has_majority(cx)
+    pub fn count(&mut self, cx: &Context, seat: Seat, signature: Signature) -> bool {
+        !self.has_majority(cx) && self.accepted.insert(seat, signature).is_none() && self.has_majority(cx)
     }
 
     /// One for every seat, whether or not its box was there.
     pub fn voters(&self, cx: &Context) -> Vec<Incarnation> {
-        let named = |seat| self.order.incarnations.iter().copied().find(|one| one.seat() == seat);
+        let named = |seat| self.signed.order.incarnations.iter().copied().find(|one| one.seat() == seat);
         cx.charter.all_seats().map(|seat| named(seat).unwrap_or(Incarnation::vacancy(seat))).collect()
+    }
+
+    /// Named incarnations whose chips are retired in the copy, or not yet swapped into it.
+    pub fn uncounted(&self, copy: &InForce) -> Vec<Incarnation> {
+        self.signed.order.incarnations.iter().copied().filter(|one| !copy.counts(*one)).collect()
+    }
+
+    /// Each seat that counts has had one chip from the copy's last commit to its end. So a majority of them
+    /// includes a chip that acknowledged the first commit which the copy lacks, if there is one.
+    pub fn check(&self, copy: &InForce) -> Result<(), OrderError> {
+        self.signed.verify(copy)?;
+        let acceptance = self.signed.order.acceptance();
+        let genuine = self.accepted.iter().filter(|(seat, signature)| {
+            let holder = copy.charter.seats.get(usize::from(**seat));
+            !copy.changing_hands.contains(seat)
+                && holder.is_some_and(|it| it.chip.signed(&acceptance, signature))
+        });
+        if self.uncounted(copy).is_empty() && genuine.count() >= copy.charter.majority() {
+            Ok(())
+        } else {
+            Err(OrderError::Uncounted)
+        }
+    }
+}
+
+impl LogCopy {
+    /// What is in force at the end of this copy. The ledger supplies only what precedes its checkpoint.
+    pub(crate) fn in_force(&self, cx: &Context, ledger: &Ledger) -> Option<InForce> {
+        let mut in_force = cx.keys.founding().clone();
+        ledger.articles_through(self.base.at.index).for_each(|article| in_force.apply(article));
+        for entry in &self.entries {
+            for command in Batch::all_in(&entry.clone().into())?.into_iter().flat_map(|batch| batch.commands)
+            {
+                if let Command::Enact(article) = command {
+                    enact(&mut in_force, &article);
+                }
+            }
+        }
+        Some(in_force)
+    }
+}
+
+fn enact(in_force: &mut InForce, article: &Article) {
+    if in_force.allows(article) {
+        in_force.apply(article);
     }
 }

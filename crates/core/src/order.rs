@@ -1,15 +1,21 @@
-//! The custodians' order that opens a new era.
+//! The custodians' orders: how they are signed, and the one that opens a new era.
 
 use hushvault_protocol::{FleetId, public_bytes};
 use serde::{Deserialize, Serialize};
 
 use crate::LOGS;
-use crate::charter::{Charter, PublicKey, Signature};
+use crate::amendment::{Amendment, InForce, Tenure};
+use crate::charter::{BadCharter, Charter, PublicKey, Signature};
 use crate::hardware::Position;
 
 public_bytes! {
-    /// One start of one box. The last byte is its seat and the rest is random. It is also its Raft id.
+    /// One start of one box. The last two bytes are its chip's tenure and the rest is random. It is also its Raft id.
     Incarnation, 8
+}
+
+public_bytes! {
+    /// The start of a reopening order's digest.
+    OrderId, 16
 }
 
 impl Incarnation {
@@ -17,16 +23,20 @@ impl Incarnation {
         self.0[7]
     }
 
+    pub fn tenure(self) -> Tenure {
+        Tenure { seat: self.seat(), generation: self.0[6] }
+    }
+
     /// The top bit keeps it apart from a vacancy.
-    pub(crate) fn new(seat: crate::Seat, entropy: &[u8; 32]) -> Self {
+    pub(crate) fn new(tenure: Tenure, entropy: &[u8; 32]) -> Self {
         let mut id: [u8; 8] = std::array::from_fn(|at| entropy[at]);
-        (id[0], id[7]) = (id[0] | 0x80, seat);
+        (id[0], id[6], id[7]) = (id[0] | 0x80, tenure.generation, tenure.seat);
         Self(id)
     }
 
     /// Holds a seat that an order gave to nobody, so that the quorum does not shrink. It never speaks.
     pub(crate) fn vacancy(seat: crate::Seat) -> Self {
-        Self([0, 0, 0, 0, 0, 0, 1, seat])
+        Self([0, 0, 0, 0, 0, 1, 0, seat])
     }
 
     pub(crate) fn raft_id(self) -> u64 {
@@ -48,12 +58,28 @@ pub struct Reopening {
     pub incarnations: Vec<Incarnation>,
     /// For each log, the freshest copy that any of them has.
     pub copies: [Position; LOGS],
+    /// The amendments that changed the custodians, for boxes and logs that have not reached them.
+    pub successions: Vec<Signed<Amendment>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct SignedOrder {
-    pub order: Reopening,
+pub struct Signed<T> {
+    pub order: T,
     pub signatures: Vec<(PublicKey, Signature)>,
+}
+
+pub type SignedOrder = Signed<Reopening>;
+
+/// What custodians can sign.
+pub trait Order: Serialize {
+    /// Keeps a signature on one kind of order from passing for another.
+    const PURPOSE: &str;
+
+    fn fleet(&self) -> FleetId;
+
+    fn digest(&self) -> [u8; 32] {
+        blake3::derive_key(Self::PURPOSE, &crate::encode(&self))
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -70,12 +96,32 @@ pub enum OrderError {
     OldEra(u32),
     #[error("this chip has acknowledged more of log {0} than the order's copy holds; find a fresher disk")]
     MarkAhead(usize),
+    #[error("the order counts on chips that are retired, or not yet swapped in; draft a new one")]
+    Uncounted,
+    #[error("the next amendment must have serial {0}; propose it again")]
+    OutOfTurn(u32),
+    #[error("a new chip needs a seat that exists, and must never have held one")]
+    BadChip,
+    #[error(transparent)]
+    BadCharter(#[from] BadCharter),
+    #[error("too many seats would be changing hands at once; let the new chips take theirs first")]
+    TooManyNewChips,
+    #[error("only a box that is ready takes an amendment; try another, or reopen the vault first")]
+    NotReady,
+}
+
+impl Order for Reopening {
+    const PURPOSE: &str = "hushvault 1 reopening order";
+
+    fn fleet(&self) -> FleetId {
+        self.fleet
+    }
 }
 
 impl Reopening {
-    /// What a custodian signs.
-    pub fn digest(&self) -> [u8; 32] {
-        blake3::derive_key("hushvault 1 reopening order", &crate::encode(self))
+    pub(crate) fn id(&self) -> OrderId {
+        let digest = self.digest();
+        OrderId(std::array::from_fn(|at| digest[at]))
     }
 
     /// What a chip signs when it accepts.
@@ -84,20 +130,30 @@ impl Reopening {
     }
 }
 
-impl SignedOrder {
-    pub fn verify(&self, fleet: FleetId, charter: &Charter) -> Result<(), OrderError> {
-        if self.order.fleet != fleet {
+impl<T: Order> Signed<T> {
+    /// Whether enough of the charter's custodians have signed.
+    pub fn check(&self, fleet: FleetId, charter: &Charter) -> Result<(), OrderError> {
+        if self.order.fleet() != fleet {
             return Err(OrderError::OtherFleet);
         }
-        let digest = self.order.digest();
-        // Counting custodians rather than signatures keeps one signature, repeated, from passing as several.
-        let signed = charter.custodians.iter().filter(|custodian| {
-            let theirs = self.signatures.iter().find(|(key, _)| key == *custodian);
-            theirs.is_some_and(|(key, signature)| key.signed(&digest, signature))
-        });
-        if signed.count() < charter.threshold.into() {
+        if self.signers(charter).count() < charter.threshold.into() {
             return Err(OrderError::TooFewSignatures(charter.threshold));
         }
+        Ok(())
+    }
+
+    /// Counting custodians rather than signatures keeps one signature, repeated, from passing as several.
+    pub fn signers(&self, charter: &Charter) -> impl Iterator<Item = (PublicKey, Signature)> {
+        let digest = self.order.digest();
+        let theirs = |custodian| self.signatures.iter().copied().find(|(key, _)| key == custodian);
+        charter.custodians.iter().filter_map(theirs).filter(move |(key, it)| key.signed(&digest, it))
+    }
+}
+
+impl SignedOrder {
+    pub fn verify(&self, in_force: &InForce) -> Result<(), OrderError> {
+        let charter = &in_force.after(&self.order.successions);
+        self.check(in_force.fleet, charter)?;
         let named = &self.order.incarnations;
         let seats = charter.all_seats().filter(|seat| named.iter().any(|one| one.seat() == *seat)).count();
         if seats != named.len() || seats < charter.majority() {

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::amendment::InForce;
 use crate::hardware::{Marks, Position};
 use crate::order::Incarnation;
 use crate::{LOGS, Seat};
@@ -20,10 +21,21 @@ pub struct Status {
     pub marks: Marks,
     /// Why the last well-signed order was not accepted.
     pub refused_order: Option<String>,
+    /// Incarnations that an order named, whose chips have no say in the copies that this box was to open.
+    pub uncounted: Vec<Incarnation>,
+    /// By log 0, which decides.
+    pub in_force: InForce,
     pub logs: [LogStatus; LOGS],
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+impl Status {
+    /// The sum of one figure over the logs.
+    pub fn total(&self, figure: impl Fn(&LogStatus) -> u64) -> u64 {
+        self.logs.iter().map(figure).sum()
+    }
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct LogStatus {
     /// This incarnation has a vote.
     pub seated: bool,
@@ -43,6 +55,11 @@ pub struct LogStatus {
     pub enrollments: u64,
     pub wrong_guesses: u64,
     pub lockouts: u64,
+    /// This lane's part of the allowance, and how many tries it has found wrong.
+    pub allowance_granted: u64,
+    pub allowance_spent: u64,
+    /// How many this log has carried out.
+    pub amendments: u32,
     /// A digest of the whole ledger, with the index that it is complete through. Boxes must agree on it.
     pub ledger_digest: (u64, u64),
 }

@@ -8,7 +8,9 @@ use bytes::Bytes;
 use hushvault_protocol::wire::Refusal;
 
 use crate::admission::{MAX_SIGHTINGS, SIGHTINGS_FOR_A_BATCH, Sighting};
-use crate::charter::{Charter, Signature};
+use crate::amendment::{Amendment, Article, InForce, Tenure};
+use crate::charter::Signature;
+use crate::command::Command;
 use crate::context::Context;
 use crate::errands::{Errands, Outcome};
 use crate::frame::{Frame, Join, LogFrame};
@@ -17,7 +19,7 @@ use crate::keys::Keys;
 use crate::lanes::Orphans;
 use crate::log::{ELECTION_TICKS, Joiners, Log, Reopened};
 use crate::opening::Opening;
-use crate::order::{Incarnation, OrderError, Reopening, SignedOrder};
+use crate::order::{Incarnation, OrderError, OrderId, Signed, SignedOrder};
 use crate::{
     Ask, Effect, Found, JournalDone, JournalJob, LOGS, Ledger, Notice, Pace, Seat, ShelfDone, Status, Ticket,
 };
@@ -30,8 +32,7 @@ const ANNOUNCE_TICKS: u32 = 15;
 
 pub struct Start {
     pub keys: Arc<Keys>,
-    pub charter: Charter,
-    pub seat: Seat,
+    pub tenure: Tenure,
     /// Fresh randomness, for the incarnation.
     pub entropy: [u8; 32],
     pub pace: Pace,
@@ -87,21 +88,21 @@ pub struct Vault {
     segment_is_full: bool,
 
     /// An order that waits for the chip.
-    submitted: Option<Reopening>,
+    submitted: Option<SignedOrder>,
     refused_order: Option<OrderError>,
     opening: Option<Opening>,
 }
 
 impl Vault {
     /// `now` is any monotonic clock, here and below.
-    pub fn new(Start { keys, charter, seat, entropy, pace, found, ledgers }: Start, now: Duration) -> Self {
-        let me = Incarnation::new(seat, &entropy);
+    pub fn new(Start { keys, tenure, entropy, pace, found, ledgers }: Start, now: Duration) -> Self {
+        let me = Incarnation::new(tenure, &entropy);
         let mut cx = Context {
             now,
             me,
             pace,
+            charter: keys.founding().charter.clone(),
             keys,
-            charter,
             linked: BTreeSet::new(),
             leaving: false,
             seen: [0; LOGS],
@@ -178,18 +179,46 @@ impl Vault {
 
     /// Takes an order. `Ok` means that it is well signed; `status` then shows what came of it.
     pub fn submit(&mut self, signed: SignedOrder) -> Result<(), OrderError> {
-        signed.verify(self.cx.keys.fleet(), &self.cx.charter)?;
+        // Accepting is only a promise. Whoever opens a log checks the order again, against its copy.
+        signed.verify(self.in_force())?;
         // Incarnations are random, so no order that was signed before this start can name this one.
         if !signed.order.incarnations.contains(&self.cx.me) {
             return Err(OrderError::NotNamed);
         }
         if signed.order.era <= self.era {
             // Another log's leader can bring this box into the era before the order reaches it.
-            self.follow(signed.order);
+            self.follow(signed);
             return Err(OrderError::OldEra(self.era));
         }
-        (self.submitted, self.refused_order) = (Some(signed.order), None);
+        (self.submitted, self.refused_order) = (Some(signed), None);
         Ok(())
+    }
+
+    /// Takes an amendment. `Ok` means that log 0 will hear of it; `in_force` then shows whether a rival won.
+    pub fn amend(&mut self, signed: Signed<Amendment>) -> Result<(), OrderError> {
+        if !self.serves() {
+            return Err(OrderError::NotReady);
+        }
+        let in_force = self.in_force();
+        signed.check(in_force.fleet, &in_force.charter)?;
+        // Seats that are changing hands have no say in a reopening, so a majority must stay as it is.
+        let next = in_force.preview(&signed.order)?;
+        let steady = |seat: &Seat| {
+            let mut logs = self.logs.iter().map(|log| log.ledger.in_force());
+            logs.all(|log| log.tenure(*seat) == next.tenure(*seat) && !log.changing_hands.contains(seat))
+        };
+        if next.charter.all_seats().filter(steady).count() < next.charter.majority() {
+            return Err(OrderError::TooManyNewChips);
+        }
+        let signatures = signed.signers(&in_force.charter).collect();
+        let article = Article::Amend(Signed { signatures, ..signed });
+        self.logs[0].desk.commit(&self.cx, None, Command::Enact(article.into()));
+        Ok(())
+    }
+
+    /// By what this box knows log 0 to have committed.
+    pub fn in_force(&self) -> &InForce {
+        self.logs[0].ledger.in_force()
     }
 
     /// Call after any number of events, and at `wake_at`.
@@ -240,6 +269,8 @@ impl Vault {
     pub fn status(&self, now: Duration) -> Status {
         let in_touch =
             |log: &Log| log.last_contact().is_some_and(|at| now <= at + self.cx.ticks(TOUCH_TICKS));
+        let objections = || self.logs.iter().filter_map(|log| log.objection.as_ref());
+        let refused = self.refused_order.or(objections().map(|objection| objection.error).next());
         Status {
             release: env!("CARGO_PKG_VERSION").into(),
             incarnation: self.cx.me,
@@ -247,7 +278,9 @@ impl Vault {
             halted: self.halted.clone(),
             era: self.era,
             marks: self.found.marks,
-            refused_order: self.refused_order.map(|error| error.to_string()),
+            refused_order: refused.map(|error| error.to_string()),
+            uncounted: objections().flat_map(|objection| objection.uncounted.clone()).collect(),
+            in_force: self.in_force().clone(),
             logs: std::array::from_fn(|at| {
                 self.logs[at].status(in_touch(&self.logs[at]), self.found.copies[at])
             }),
@@ -269,6 +302,9 @@ impl Vault {
 
     fn tick(&mut self) {
         self.logs.iter_mut().for_each(|log| log.tick(&mut self.cx, &self.joiners));
+        let [first, others @ ..] = &mut self.logs;
+        first.carry_out(&self.cx, self.cx.keys.founding());
+        others.iter_mut().for_each(|log| log.carry_out(&self.cx, first.ledger.in_force()));
         self.attend_clients();
         // No leader hands its log to a box that has lately announced itself, so one that is leaving does.
         if !self.cx.leaving && self.logs_in_touch(TOUCH_TICKS) == LOGS && self.logs.iter().all(Log::is_seated)
@@ -310,7 +346,7 @@ impl Vault {
                 self.logs[usize::from(log)].receive(&mut self.cx, from, frame);
             }
             Frame::Join(join) if join.incarnation.seat() == from => self.joiners.heard(&self.cx, join),
-            Frame::Accepted { era, signature } => self.count_acceptance(era, from, &signature),
+            Frame::Accepted { order, signature } => self.count_acceptance(order, from, signature),
             Frame::Join(_) => {}
         }
     }
@@ -319,26 +355,27 @@ impl Vault {
     fn enter(&mut self, era: u32) {
         if era > self.era {
             self.era = era;
-            self.opening.take_if(|opening| opening.order.era < era);
+            self.opening.take_if(|opening| opening.era() < era);
             self.logs.iter_mut().for_each(|log| log.enter(&self.cx, era));
             self.cx.notice(Notice::Entered(era));
         }
     }
 
     /// Counts others' acceptances of an order that this chip has not accepted.
-    fn follow(&mut self, order: Reopening) {
-        if order.era >= self.era && self.opening.as_ref().is_none_or(|opening| opening.order.era < order.era)
-        {
-            self.opening = Some(Opening::new(order, None));
+    fn follow(&mut self, signed: SignedOrder) {
+        let era = signed.order.era;
+        if era >= self.era && self.opening.as_ref().is_none_or(|opening| opening.era() < era) {
+            self.opening = Some(Opening::new(signed, None));
         }
     }
 
-    fn count_acceptance(&mut self, era: u32, seat: Seat, signature: &Signature) {
+    fn count_acceptance(&mut self, order: OrderId, seat: Seat, signature: Signature) {
         if let Some(opening) = &mut self.opening
-            && opening.order.era == era
+            && opening.id == order
             && opening.count(&self.cx, seat, signature)
         {
             opening.to_open = (0..LOGS).collect();
+            let era = opening.era();
             self.enter(era);
         }
     }
@@ -361,7 +398,7 @@ impl Vault {
             && let Some(log) = opening.to_open.pop()
         {
             // An older copy matters too: it may hold enrollments that only a damaged shelf has taken in.
-            Job::Read { log, at: opening.order.copies[log].min(self.found.copies[log]) }
+            Job::Read { log, at: opening.signed.order.copies[log].min(self.found.copies[log]) }
         } else if self.sync_at().is_none_or(|at| at > self.cx.now) {
             return;
         } else {
@@ -391,11 +428,13 @@ impl Vault {
                     log.synced(&mut self.cx, changes);
                 }
             }
-            Done::Accepted(order, signature) if order.era >= self.era => {
-                self.cx.notice(Notice::Accepted(order.era));
-                self.enter(order.era);
-                self.opening.insert(Opening::new(*order, Some(signature))).announce(&mut self.cx);
-                self.count_acceptance(self.era, self.cx.me.seat(), &signature);
+            Done::Accepted(signed, signature) if signed.order.era >= self.era => {
+                let opening = Opening::new(*signed, Some(signature));
+                let (era, order) = (opening.era(), opening.id);
+                self.cx.notice(Notice::Accepted(era));
+                self.enter(era);
+                self.opening.insert(opening).announce(&mut self.cx);
+                self.count_acceptance(order, self.cx.me.seat(), signature);
             }
             Done::Accepted(..) => {}
             Done::Refused(order, error) => {
@@ -406,10 +445,10 @@ impl Vault {
             Done::Read { log, at, copy } => {
                 let carried = |opening: &&Opening| job.era == self.era && opening.has_majority(&self.cx);
                 let Some(opening) = self.opening.as_ref().filter(carried) else { return };
-                let named = at == opening.order.copies[log];
+                let named = at == opening.signed.order.copies[log];
                 match copy {
                     Some(copy) => {
-                        self.logs[log].open(Reopened { copy: *copy, voters: opening.voters(&self.cx), named })
+                        self.logs[log].open(Reopened { copy: *copy, opening: opening.clone(), named })
                     }
                     None if named => self.cx.notice(Notice::CopyGone(log)),
                     None => {}

@@ -37,7 +37,7 @@ impl Target for Calls {
         match parsers::admin_call(request) {
             Ok(AdminCall::Found(charter)) => charter.validate().is_ok(),
             Ok(AdminCall::Order(signed)) => {
-                let valid = signed.verify(KEYS.fleet(), &MEMBERSHIP.charter).is_ok();
+                let valid = signed.verify(KEYS.founding()).is_ok();
                 assert!(!valid || signed.order == self.0.order, "an order passed that no custodian signed");
                 valid
             }

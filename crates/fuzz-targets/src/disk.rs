@@ -207,7 +207,7 @@ fn with_checksums(clear: &[u8]) -> Vec<u8> {
 impl Target for Chips {
     fn seeds(&self) -> Vec<Vec<u8>> {
         let slot = |writes| tagged(13, [&[writes, 1][..], &[1; 11]].concat());
-        let device = tagged(68, [1; 68]);
+        let device = tagged(69, [1; 69]);
         let membership = tagged(u8::MAX, hushvault_core::encode(&*MEMBERSHIP));
         vec![vec![RAW, 0, 0, 1], tagged(SEAL, [slot(1), slot(2), device, membership].concat())]
     }

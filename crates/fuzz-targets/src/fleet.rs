@@ -5,10 +5,11 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use bytes::Bytes;
+use hushvault_core::amendment::Tenure;
 use hushvault_core::charter::{Charter, SeatHolder};
 use hushvault_core::hardware::{Chip, Disk, Position};
 use hushvault_core::keys::{Keys, Membership, Seed};
-use hushvault_core::order::{Reopening, SignedOrder};
+use hushvault_core::order::{Order, Reopening, SignedOrder};
 use hushvault_core::{
     Answer, Ask, Conversation, Effect, Event, Journal, LOGS, Ledger, Locator, Pace, Request, Seat, Shelf,
     Start, Step, Vault,
@@ -37,11 +38,12 @@ pub static MEMBERSHIP: LazyLock<Membership> = LazyLock::new(|| {
         custodians: vec![NumberedChip::new(CUSTODIAN).public_key()],
         threshold: 1,
         guesses: GUESSES,
+        allowance: Charter::ALLOWANCE,
         stretching: Stretching::CHEAP,
         post_quantum_only: false,
         block_facts: 2,
     };
-    Membership { seed: Seed::new([7; 32]), charter }
+    Membership { seed: Seed::new([7; 32]), charter, tenure: Tenure::default() }
 });
 
 pub static KEYS: LazyLock<Arc<Keys>> = LazyLock::new(|| Keys::new(&MEMBERSHIP).into());
@@ -73,8 +75,15 @@ impl Machine {
         let (disk, entropy) = (Files::default(), [seat; 32]);
         let (journal, found) = Journal::open(disk.clone(), NumberedChip::new(seat), &KEYS, entropy);
         let ledgers = std::array::from_fn(|log| Ledger::load(&disk, &KEYS, log));
-        let (keys, charter) = (KEYS.clone(), MEMBERSHIP.charter.clone());
-        let start = Start { keys, charter, seat, entropy, pace: Pace::default(), found, ledgers };
+        let keys = KEYS.clone();
+        let start = Start {
+            keys,
+            tenure: Tenure { seat, generation: 0 },
+            entropy,
+            pace: Pace::default(),
+            found,
+            ledgers,
+        };
         let shelf = Shelf::new(disk.clone(), KEYS.clone());
         Self { vault: Vault::new(start, Duration::ZERO), journal, shelf, disk }
     }
@@ -97,6 +106,7 @@ impl Default for Fleet {
         let machines: Vec<_> = (0..SEATS).map(Machine::new).collect();
         let incarnations = machines[..2].iter().map(|one| one.vault.status(Duration::ZERO).incarnation);
         let order = signed(Reopening {
+            successions: Vec::new(),
             fleet: KEYS.fleet(),
             era: ERA,
             incarnations: incarnations.collect(),

@@ -23,7 +23,8 @@ pub struct Hellos(Timers);
 
 impl Target for Hellos {
     fn seeds(&self) -> Vec<Vec<u8>> {
-        let hellos = [Hello::Member([1; 32]), Hello::Unfounded, Hello::Welcome(MEMBERSHIP.clone())];
+        let hellos =
+            [Hello::Member([1; 32], MEMBERSHIP.tenure), Hello::Unfounded, Hello::Welcome(MEMBERSHIP.clone())];
         let framed = |body: Vec<u8>| [&[0, 1], &(body.len() as u16).to_be_bytes(), &*body].concat();
         hellos.iter().map(encode).map(framed).collect()
     }

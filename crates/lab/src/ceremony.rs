@@ -8,6 +8,6 @@ mod found;
 mod open;
 
 pub use custodian::{Custodian, sign};
-pub use draft::{StaysClosed, draft, has_seated_majority};
+pub use draft::{StaysClosed, draft, has_seated_majority, latest_in_force, successions};
 pub use found::{charter, found};
 pub use open::{Ceremony, Opened};

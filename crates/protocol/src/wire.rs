@@ -102,4 +102,6 @@ pub enum Refusal {
     Overload,
     /// The record changed during the exchange, or the box must first fetch it. Begin again.
     Again,
+    /// The fleet has judged all the wrong guesses that its custodians allow, and judges no try until they allow more.
+    AllowanceSpent,
 }

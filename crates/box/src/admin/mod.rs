@@ -8,10 +8,14 @@
 //! | `POST /found` | a `Charter` | a [`SignedFleet`] if the box now belongs to a fleet with that charter, else 400 or 409 |
 //! | `GET /fleet` | | a [`SignedFleet`]; 503 while the box is unfounded |
 //! | `POST /order` | a `SignedOrder` | 200 if the vault took it, 400 if not, 503 while unfounded or loading |
+//! | `POST /amendment` | a signed `Amendment` | as for an order |
+//! | `POST /statement` | a nonce, as a string | a [`SignedStatement`]; 503 unless the box is ready |
 //!
 //! Bodies are JSON. Every answer other than a 200 is one line of plain text that says why.
 
 mod fleet;
 pub(crate) mod server;
+mod statement;
 
 pub use fleet::{Fleet, ForgedFleet, SignedFleet};
+pub use statement::{ForgedStatement, SignedStatement, Statement};

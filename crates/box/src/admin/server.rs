@@ -4,14 +4,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hushvault_core::Status;
+use hushvault_core::amendment::Amendment;
 use hushvault_core::charter::{Charter, PublicKey};
-use hushvault_core::order::SignedOrder;
+use hushvault_core::keys::Keys;
+use hushvault_core::order::{OrderError, Signed, SignedOrder};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::SetOnce;
+use tokio::sync::{SetOnce, oneshot};
 
-use super::SignedFleet;
+use super::{SignedFleet, SignedStatement};
 use crate::driver::{Input, VaultHandle};
 use crate::http::{BadRequest, Connection, Request};
 use crate::lobby::{Guest, Lobby};
@@ -27,7 +29,7 @@ const BAD_REQUEST: &str = "400 Bad Request";
 const CONFLICT: &str = "409 Conflict";
 const UNAVAILABLE: &str = "503 Service Unavailable";
 
-/// What the admin API can see of a box. The three cells fill in order as the box comes up.
+/// What the admin API can see of a box. The cells fill in order as the box comes up.
 pub struct Admin {
     pub chip: PublicKey,
     /// How many peers the config lists.
@@ -35,6 +37,7 @@ pub struct Admin {
     pub metrics: Arc<Metrics>,
     /// The charter that this box has been asked to found a fleet on.
     pub founding: SetOnce<Charter>,
+    pub keys: SetOnce<Arc<Keys>>,
     pub fleet: SetOnce<SignedFleet>,
     pub vault: Arc<SetOnce<VaultHandle>>,
 }
@@ -46,6 +49,8 @@ pub enum Call {
     Found(Charter),
     Fleet,
     Order(Box<SignedOrder>),
+    Amendment(Box<Signed<Amendment>>),
+    Statement(String),
 }
 
 /// A content type and a body.
@@ -72,21 +77,31 @@ impl Admin {
 
     async fn answer(&self, call: Call) -> Result<Page, Problem> {
         match call {
-            Call::Ready => readiness(self.status().await?),
+            Call::Ready => readiness(&self.status().await?),
             Call::Metrics => {
                 Ok(("text/plain; version=0.0.4", self.metrics.render(self.status().await.ok().as_ref())))
             }
             Call::Status => Ok(json(&self.status().await?)),
             Call::Found(charter) => self.found(charter).await,
             Call::Fleet => self.fleet.get().map(json).ok_or_else(|| self.not_running()),
-            Call::Order(order) => {
-                let taken = self.vault()?.call(|reply| Input::Order(order, reply)).await;
-                taken
-                    .ok_or_else(|| self.not_running())?
-                    .map_err(|error| Problem(BAD_REQUEST, error.to_string()))?;
-                Ok((TEXT, "taken; /status shows what comes of it\n".into()))
+            Call::Order(order) => self.submit(|reply| Input::Order(order, reply)).await,
+            Call::Amendment(signed) => self.submit(|reply| Input::Amendment(signed, reply)).await,
+            Call::Statement(nonce) => {
+                let status = self.status().await?;
+                // A box with an old disk could otherwise be made to sign for the past.
+                readiness(&status)?;
+                Ok(json(&SignedStatement::new(self.keys.wait().await, nonce, status)))
             }
         }
+    }
+
+    async fn submit(
+        &self,
+        order: impl FnOnce(oneshot::Sender<Result<(), OrderError>>) -> Input,
+    ) -> Result<Page, Problem> {
+        let taken = self.vault()?.call(order).await.ok_or_else(|| self.not_running())?;
+        taken.map_err(|error| Problem(BAD_REQUEST, error.to_string()))?;
+        Ok((TEXT, "taken; /status shows what comes of it\n".into()))
     }
 
     async fn found(&self, charter: Charter) -> Result<Page, Problem> {
@@ -144,10 +159,12 @@ pub fn decode(request: Result<Request, BadRequest>) -> Result<Call, Problem> {
         ("GET", "/status") => Ok(Call::Status),
         ("POST", "/found") => body(&request).map(Call::Found),
         ("GET", "/fleet") => Ok(Call::Fleet),
+        ("POST", "/amendment") => body(&request).map(Call::Amendment),
+        ("POST", "/statement") => body(&request).map(Call::Statement),
         ("POST", "/order") => body(&request).map(Call::Order),
         _ => Err(Problem(
             "404 Not Found",
-            "try GET /ready, /metrics, /status, /fleet or POST /found, /order".into(),
+            "try GET /ready, /metrics, /status, /fleet or POST /found, /order, /amendment, /statement".into(),
         )),
     }
 }
@@ -157,8 +174,8 @@ fn body<T: DeserializeOwned>(request: &Request) -> Result<T, Problem> {
         .map_err(|error| Problem(BAD_REQUEST, format!("bad JSON body: {error}")))
 }
 
-fn readiness(status: Status) -> Result<Page, Problem> {
-    match status.halted {
+fn readiness(status: &Status) -> Result<Page, Problem> {
+    match &status.halted {
         Some(why) => Err(Problem(UNAVAILABLE, format!("halted: {why}"))),
         None if status.ready => Ok((TEXT, "ready\n".into())),
         None => Err(Problem(UNAVAILABLE, "not seated, not in touch with a majority, or stopping".into())),

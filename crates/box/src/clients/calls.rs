@@ -90,5 +90,6 @@ pub fn refusal_name(refusal: Refusal) -> &'static str {
         Refusal::NoMajority => "no_majority",
         Refusal::Overload => "overload",
         Refusal::Again => "again",
+        Refusal::AllowanceSpent => "allowance_spent",
     }
 }

@@ -6,6 +6,7 @@ use std::io;
 use std::sync::Arc;
 
 use hushvault_core::Seat;
+use hushvault_core::amendment::{InForce, Tenure};
 use hushvault_core::charter::PublicKey;
 use hushvault_core::keys::{Keys, Membership};
 use serde::{Deserialize, Serialize};
@@ -21,8 +22,8 @@ const VERSION: u16 = 1;
 
 #[derive(Serialize, Deserialize)]
 pub enum Hello {
-    /// "I hold the fleet's secrets", with the link proof.
-    Member([u8; 32]),
+    /// "I hold the fleet's secrets", with the link proof and the tenure that came with them.
+    Member([u8; 32], Tenure),
     /// "I belong to no fleet yet."
     Unfounded,
     /// A member's answer to an unfounded chip that holds a seat.
@@ -52,27 +53,32 @@ pub struct Member {
     pub tls: ChipTls,
     pub membership: Membership,
     pub keys: Arc<Keys>,
-    pub seat: Seat,
 }
 
 impl Member {
-    pub async fn dial(&self, address: &str, seat: Seat) -> Result<Stream, LinkError> {
+    pub fn seat(&self) -> Seat {
+        self.membership.tenure.seat
+    }
+
+    pub async fn dial(&self, address: &str, seat: Seat, in_force: &InForce) -> Result<Stream, LinkError> {
         let mut peer = self.tls.connect(address).await?;
-        let found = self.seat_of(&peer)?;
-        if found != seat {
-            return Err(LinkError::OtherSeat(found));
-        }
+        let expect = |found| if found == seat { Ok(()) } else { Err(LinkError::OtherSeat(found)) };
+        in_force.charter.seat_of(&peer.chip).map_or(Ok(()), expect)?;
         self.prove(&mut peer).await?;
-        let Hello::Member(proof) = hear(&mut peer.stream).await? else { return Err(LinkError::Unexpected) };
-        self.check(&peer, proof)?;
-        Ok(peer.stream)
+        let Hello::Member(proof, tenure) = hear(&mut peer.stream).await? else {
+            return Err(LinkError::Unexpected);
+        };
+        self.check(&peer, proof, tenure, in_force)?;
+        expect(tenure.seat).map(|()| peer.stream)
     }
 
     /// `None` means that the caller was unfounded and has been welcomed. It links once it has booted.
-    pub async fn answer(&self, tcp: TcpStream) -> Result<Option<(Seat, Stream)>, LinkError> {
+    pub async fn answer(
+        &self,
+        tcp: TcpStream,
+        in_force: &InForce,
+    ) -> Result<Option<(Seat, Stream)>, LinkError> {
         let mut peer = self.tls.accept(tcp).await?;
-        // A genuine chip is not enough, or an operator could buy one and ask for the secrets.
-        let seat = self.seat_of(&peer)?;
         let hello = hear(&mut peer.stream).await;
         if let Err(LinkError::Version(_)) = hello {
             // The dialer is the one who reports a failed link, so it needs our version.
@@ -80,13 +86,18 @@ impl Member {
             peer.stream.flush().await?;
         }
         match hello? {
-            Hello::Member(proof) if seat < self.seat => {
-                self.check(&peer, proof)?;
+            Hello::Member(proof, tenure) if tenure.seat < self.seat() => {
+                self.check(&peer, proof, tenure, in_force)?;
                 self.prove(&mut peer).await?;
-                Ok(Some((seat, peer.stream)))
+                Ok(Some((tenure.seat, peer.stream)))
             }
             Hello::Unfounded => {
-                say(&mut peer, &Hello::Welcome(self.membership.clone())).await?;
+                // A genuine chip is not enough, or an operator could buy one and ask for the secrets. Nor is a
+                // signed amendment, which retired custodians could show to a box with an old disk: only a
+                // committed one is ever in force.
+                let seat = in_force.charter.seat_of(&peer.chip).ok_or(LinkError::NoSeat(peer.chip))?;
+                let membership = Membership { tenure: in_force.tenure(seat), ..self.membership.clone() };
+                say(&mut peer, &Hello::Welcome(membership)).await?;
                 tracing::info!(seat, "gave the fleet's secrets to the chip that holds this seat");
                 Ok(None)
             }
@@ -94,20 +105,25 @@ impl Member {
         }
     }
 
-    fn seat_of(&self, peer: &Certified) -> Result<Seat, LinkError> {
-        self.membership.charter.seat_of(&peer.chip).ok_or(LinkError::NoSeat(peer.chip))
-    }
-
     async fn prove(&self, peer: &mut Certified) -> io::Result<()> {
-        say(peer, &Hello::Member(self.keys.link_proof(&peer.channel, &self.tls.chip).into())).await
+        let proof = self.keys.link_proof(&peer.channel, &self.tls.chip);
+        say(peer, &Hello::Member(proof.into(), self.membership.tenure)).await
     }
 
-    fn check(&self, peer: &Certified, proof: [u8; 32]) -> Result<(), LinkError> {
-        if self.keys.link_proof(&peer.channel, &peer.chip) == proof {
-            Ok(())
-        } else {
-            Err(LinkError::OtherFleet)
+    fn check(
+        &self,
+        peer: &Certified,
+        proof: [u8; 32],
+        tenure: Tenure,
+        in_force: &InForce,
+    ) -> Result<(), LinkError> {
+        if !in_force.admits(&peer.chip, tenure) {
+            return Err(LinkError::NoSeat(peer.chip));
         }
+        if self.keys.link_proof(&peer.channel, &peer.chip) != proof {
+            return Err(LinkError::OtherFleet);
+        }
+        Ok(())
     }
 }
 
@@ -116,9 +132,13 @@ pub async fn ask_to_join(tls: &ChipTls, address: &str) -> Result<Membership, Lin
     let mut peer = tls.connect(address).await?;
     say(&mut peer, &Hello::Unfounded).await?;
     let Hello::Welcome(membership) = hear(&mut peer.stream).await? else { return Err(LinkError::Unexpected) };
-    let charter = &membership.charter;
-    let seats_both = charter.seat_of(&tls.chip).and(charter.seat_of(&peer.chip)).is_some();
-    if charter.validate().is_ok() && seats_both { Ok(membership) } else { Err(LinkError::BadOffer) }
+    let Membership { charter, tenure, .. } = &membership;
+    let seated = match charter.seat_of(&tls.chip) {
+        Some(seat) => *tenure == Tenure { seat, generation: 0 } && charter.seat_of(&peer.chip).is_some(),
+        // A new chip cannot tell a false fleet from the true one, but in a false one it would only be wasted.
+        None => tenure.generation > 0 && charter.site_of(tenure.seat).is_some(),
+    };
+    if charter.validate().is_ok() && seated { Ok(membership) } else { Err(LinkError::BadOffer) }
 }
 
 async fn say(peer: &mut Certified, hello: &Hello) -> io::Result<()> {

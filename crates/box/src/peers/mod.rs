@@ -45,7 +45,7 @@ impl Peers {
     pub fn start(self, listener: TcpListener, addresses: &[String]) {
         let peers = Arc::new(self);
         let seats = peers.member.membership.charter.all_seats().zip(addresses);
-        for (seat, address) in seats.filter(|(seat, _)| *seat > peers.member.seat) {
+        for (seat, address) in seats.filter(|(seat, _)| *seat > peers.member.seat()) {
             tokio::spawn(peers.clone().keep_dialing(seat, address.clone()));
         }
         let answer = move |tcp, guest| peers.clone().answer(tcp, guest);
@@ -57,7 +57,7 @@ impl Peers {
     async fn keep_dialing(self: Arc<Self>, seat: Seat, address: String) {
         let (mut backoff, mut last_complaint) = (FIRST_BACKOFF, String::new());
         loop {
-            match promptly(self.member.dial(&address, seat)).await {
+            match promptly(self.member.dial(&address, seat, &self.vault.in_force())).await {
                 Ok(stream) => {
                     self.carry(seat, stream).await;
                     (backoff, last_complaint) = (FIRST_BACKOFF, String::new());
@@ -74,7 +74,7 @@ impl Peers {
     }
 
     async fn answer(self: Arc<Self>, tcp: TcpStream, guest: Guest) {
-        let outcome = guest.wait(self.member.answer(tcp)).await;
+        let outcome = guest.wait(self.member.answer(tcp, &self.vault.in_force())).await;
         drop(guest);
         match outcome {
             Some(Ok(Some((seat, stream)))) => self.carry(seat, stream).await,
@@ -87,7 +87,7 @@ impl Peers {
     /// Carries frames both ways until the link ends.
     async fn carry(&self, seat: Seat, stream: tls::Stream) {
         let charter = &self.member.membership.charter;
-        let same_site = charter.site_of(seat) == charter.site_of(self.member.seat);
+        let same_site = charter.site_of(seat) == charter.site_of(self.member.seat());
         let (delay, site) = if same_site { (Duration::ZERO, "same") } else { (self.site_delay, "other") };
         let (outbox, queue) = Outbox::new(delay);
         let (reader, writer) = tokio::io::split(stream);

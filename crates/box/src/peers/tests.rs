@@ -1,5 +1,6 @@
 //! Who gets a link, and who gets the fleet's secrets, over real TLS.
 
+use hushvault_core::amendment::Tenure;
 use hushvault_core::keys::Keys;
 
 use super::hello::ask_to_join;
@@ -18,15 +19,26 @@ fn tls(chip: &TestChip) -> ChipTls {
 
 fn member(chip: &TestChip, membership: &Membership) -> Member {
     let seat = membership.charter.seat_of(&chip.identity).unwrap_or_default();
-    Member { tls: tls(chip), keys: Arc::new(Keys::new(membership)), membership: membership.clone(), seat }
+    Member {
+        tls: tls(chip),
+        keys: Arc::new(Keys::new(membership)),
+        membership: Membership { tenure: Tenure { seat, generation: 0 }, ..membership.clone() },
+    }
+}
+
+async fn dial(caller: Member, address: &str, seat: Seat) -> Result<(), LinkError> {
+    caller.dial(address, seat, caller.keys.founding()).await.map(drop)
 }
 
 /// What the caller and the host each make of one call.
 async fn meet<T>(host: Member, call: impl AsyncFnOnce(&str) -> T) -> (T, Result<Option<Seat>, LinkError>) {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap().to_string();
-    let answer =
-        async { host.answer(listener.accept().await?.0).await.map(|link| link.map(|(seat, _)| seat)) };
+    let answer = async {
+        host.answer(listener.accept().await?.0, host.keys.founding())
+            .await
+            .map(|link| link.map(|(seat, _)| seat))
+    };
     tokio::join!(call(&address), answer)
 }
 
@@ -34,9 +46,9 @@ async fn meet<T>(host: Member, call: impl AsyncFnOnce(&str) -> T) -> (T, Result<
 async fn two_members_link_and_the_seat_comes_from_the_chip() {
     let [a, b, c] = chips();
     let fleet = membership(&[&a, &b, &c]);
-    let met = meet(member(&c, &fleet), async |at| member(&b, &fleet).dial(at, 2).await).await;
+    let met = meet(member(&c, &fleet), async |at| dial(member(&b, &fleet), at, 2).await).await;
     assert!(matches!(met, (Ok(_), Ok(Some(1)))));
-    let misled = meet(member(&c, &fleet), async |at| member(&a, &fleet).dial(at, 1).await).await;
+    let misled = meet(member(&c, &fleet), async |at| dial(member(&a, &fleet), at, 1).await).await;
     assert!(matches!(misled, (Err(LinkError::OtherSeat(2)), Err(_))));
 }
 
@@ -44,7 +56,7 @@ async fn two_members_link_and_the_seat_comes_from_the_chip() {
 async fn a_seated_chip_with_another_seed_gets_no_link() {
     let [a, b] = chips();
     let (ours, theirs) = (membership(&[&a, &b]), membership(&[&a, &b]));
-    let met = meet(member(&b, &ours), async |at| member(&a, &theirs).dial(at, 1).await).await;
+    let met = meet(member(&b, &ours), async |at| dial(member(&a, &theirs), at, 1).await).await;
     assert!(matches!(met, (Err(_), Err(LinkError::OtherFleet))));
 }
 

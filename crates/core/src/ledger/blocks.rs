@@ -93,6 +93,8 @@ impl Ledger {
             log: log as u8,
             accounts,
             tip: Tip::genesis(),
+            articles: Vec::new(),
+            in_force: keys.founding().clone(),
             totals,
             newly_held: Default::default(),
             found_damage: false,
@@ -115,9 +117,10 @@ impl Ledger {
         self.tip.through = index;
     }
 
-    /// Closes a block if enough facts have gathered.
+    /// Closes a block if enough facts have gathered. An article closes it at once, so that a restart finds it.
     pub(crate) fn end_entry(&mut self, keys: &Keys, block_facts: u32) -> Option<Piece> {
-        if self.tip.tail.len() < block_facts as usize {
+        let enacted = self.articles.last().is_some_and(|(index, _)| *index == self.tip.through);
+        if self.tip.tail.len() < block_facts as usize && !enacted {
             return None;
         }
         let Tip { head, tail, through, horizon } = &mut self.tip;
@@ -157,7 +160,7 @@ impl Ledger {
     /// `facts` start at the last block's end, so this ledger's own tail is a prefix of them.
     fn absorb(&mut self, facts: &[Fact], changed: impl FnMut(SlotChange)) {
         let known = self.tip.tail.len();
-        facts.iter().skip(known).filter_map(|fact| self.learn(*fact)).for_each(changed);
+        facts.iter().skip(known).filter_map(|fact| self.learn(fact.clone())).for_each(changed);
     }
 
     pub(crate) fn digest(&self) -> u64 {

@@ -4,6 +4,7 @@
 //! in order. So its snapshot is the list of them, which only grows: see [`blocks`].
 
 mod accounts;
+mod articles;
 pub(crate) mod blocks;
 #[cfg(feature = "fill")]
 pub mod fill;
@@ -16,13 +17,15 @@ use hushvault_protocol::{GUESSES, Version};
 use serde::{Deserialize, Serialize};
 
 use self::accounts::Accounts;
+use self::articles::Enacted;
 use self::blocks::{Head, Tip};
 use self::rule::WrongTry;
 use crate::LOGS;
+use crate::amendment::InForce;
 use crate::keys::{AccountHash, TryId};
 use crate::record::{Locator, Sealed, Slot};
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Fact {
     Enrolled(AccountHash),
     /// In any log, as a lane.
@@ -41,6 +44,7 @@ pub(crate) enum Fact {
     /// In any log, as a lane.
     Fenced(AccountHash, Version),
     Settled(AccountHash),
+    Enacted(Box<Enacted>),
 }
 
 /// What a fact means for the record file.
@@ -59,6 +63,8 @@ pub struct Ledger {
     log: u8,
     accounts: Accounts,
     tip: Tip,
+    articles: Vec<Enacted>,
+    in_force: InForce,
     pub(crate) totals: Totals,
     /// The latest tries that this lane has held, until someone takes them.
     pub(crate) newly_held: VecDeque<(AccountHash, TryId)>,
@@ -71,11 +77,13 @@ pub(crate) struct Totals {
     pub enrollments: u64,
     pub wrong_guesses: u64,
     pub lockouts: u64,
+    /// Tries that this lane has found wrong. They count against the allowance.
+    pub held: u64,
 }
 
 impl Ledger {
     fn learn(&mut self, fact: Fact) -> Option<SlotChange> {
-        self.tip.tail.push(fact);
+        self.tip.tail.push(fact.clone());
         match fact {
             Fact::Enrolled(account) => {
                 self.totals.enrollments += 1;
@@ -83,11 +91,17 @@ impl Ledger {
                 self.locator(slot).map(SlotChange::Filled)
             }
             Fact::Held(account, try_id) => {
+                self.totals.held += 1;
                 self.accounts.hold(account, try_id);
                 if self.newly_held.len() == MAX_NEWLY_HELD {
                     self.newly_held.pop_front();
                 }
                 self.newly_held.push_back((account, try_id));
+                None
+            }
+            Fact::Enacted(enacted) => {
+                self.in_force.apply(&enacted.1);
+                self.articles.push(*enacted);
                 None
             }
             Fact::Wrong(account, wrong) => {

@@ -32,7 +32,8 @@ pub(crate) enum Ruling {
     Right(Matched),
     /// The try is wrong, and its lane holds it.
     Held,
-    /// Nothing was compared: the lane holds a try that the proposer had not seen, or the record is outdated.
+    /// Nothing was compared: the lane holds a try that the proposer had not seen, the record is outdated, or
+    /// the lane has spent its allowance.
     Declined,
     Enrollment(Outcome),
     /// Any other command, or a barrier.
@@ -56,7 +57,7 @@ impl Ledger {
         if held == Some(attempt.try_id) {
             return Ruling::Held;
         }
-        if held != attempt.pardoned || attempt.version < self.fence(attempt.account) {
+        if held != attempt.pardoned || attempt.version < self.fence(attempt.account) || self.is_spent() {
             return Ruling::Declined;
         }
         if let Some(matched) = attempt.compare() {

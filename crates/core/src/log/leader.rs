@@ -8,7 +8,10 @@ use raft::{ProgressState, SnapshotStatus};
 
 use super::node::Node;
 use super::seats::{Joiners, SeatChange, holder, home};
+use crate::amendment::{Article, InForce};
+use crate::command::{Batch, Command};
 use crate::context::Context;
+use crate::frame::Join;
 use crate::order::Incarnation;
 use crate::{Notice, Seat, encode};
 
@@ -19,6 +22,7 @@ const SILENT_TICKS: u32 = 25;
 const SNAPSHOT_TICKS: u32 = 75;
 /// A box must have settled for this long before it is handed a log, and so must a leader before it hands one on.
 const SETTLE_TICKS: u32 = 100;
+const ARTICLE_TICKS: u32 = 10;
 const SLOW_DISK_TICKS: u32 = 50;
 
 /// It lasts for one term.
@@ -30,6 +34,7 @@ pub(super) struct Leader {
     inbox: VecDeque<Bytes>,
     inbox_bytes: usize,
     next_entry: Duration,
+    next_articles: Duration,
     heard: BTreeMap<u64, Duration>,
     snapshots_sent: BTreeMap<u64, Duration>,
 }
@@ -46,6 +51,7 @@ impl Leader {
             inbox,
             inbox_bytes: 0,
             next_entry: now,
+            next_articles: now,
             heard,
             snapshots_sent,
         }
@@ -56,6 +62,19 @@ impl Leader {
         if self.inbox_bytes + batch.len() <= MAX_INBOX && batch.len() <= ENTRY_BYTES {
             self.inbox_bytes += batch.len();
             self.inbox.push_back(batch);
+        }
+    }
+
+    /// Articles go into this term's log or nowhere: a desk might resend them to a leader with an older log.
+    pub fn enact(&mut self, cx: &Context, articles: impl Iterator<Item = Article>) {
+        let commands: Vec<_> = articles.map(|article| Command::Enact(article.into())).collect();
+        if !commands.is_empty() && cx.now >= self.next_articles {
+            self.next_articles = cx.now + cx.ticks(ARTICLE_TICKS);
+            // No desk waits for a batch with the number 0.
+            self.receive(
+                encode(&Batch { origin: cx.me, number: 0, seen: cx.seen, commands, sightings: Vec::new() })
+                    .into(),
+            );
         }
     }
 
@@ -96,7 +115,14 @@ impl Leader {
         times[(times.len() - 1) / 2]
     }
 
-    pub fn tick(&mut self, cx: &mut Context, node: &mut Node, joiners: &Joiners, succession: &[Seat]) {
+    pub fn tick(
+        &mut self,
+        cx: &mut Context,
+        node: &mut Node,
+        joiners: &Joiners,
+        succession: &[Seat],
+        in_force: &InForce,
+    ) {
         self.heard.retain(|id, _| node.raw.raft.prs().get(*id).is_some());
         self.retry_snapshots(cx, node);
         if node.raw.raft.lead_transferee.is_some() || self.hand_over(cx, node, joiners, succession) {
@@ -107,7 +133,13 @@ impl Leader {
         }
         let mut change = SeatChange::default();
         if node.window().seats.voters_outgoing.is_empty() {
-            cx.charter.all_seats().for_each(|seat| self.plan(cx, node, joiners, seat, &mut change));
+            let joins = cx.charter.all_seats().filter_map(|seat| joiners.recent(cx, seat, 50));
+            // A seat goes only to the chip that this log's own amendments give it to.
+            let rightful =
+                |join: &&Join| join.incarnation.tenure() == in_force.tenure(join.incarnation.seat());
+            for join in joins.filter(rightful).filter(|join| join.era <= node.era) {
+                self.plan(cx, node, join, &mut change);
+            }
             if change == SeatChange::default() {
                 return;
             }
@@ -121,9 +153,8 @@ impl Leader {
         let _ = node.raw.propose_conf_change(encode(&change), change.to_raft());
     }
 
-    fn plan(&self, cx: &Context, node: &Node, joiners: &Joiners, seat: Seat, change: &mut SeatChange) {
-        let Some(join) = joiners.recent(cx, seat, 50).filter(|join| join.era <= node.era) else { return };
-        let (newcomer, seats) = (join.incarnation, &node.window().seats);
+    fn plan(&self, cx: &Context, node: &Node, join: &Join, change: &mut SeatChange) {
+        let (newcomer, seat, seats) = (join.incarnation, join.incarnation.seat(), &node.window().seats);
         let Some(voter) = holder(&seats.voters, seat).filter(|voter| *voter != newcomer) else { return };
         let silent = |one: Incarnation| !cx.within(SILENT_TICKS, self.last_heard(one.raft_id()));
         match holder(&seats.learners, seat) {

@@ -2,6 +2,7 @@
 
 mod leader;
 mod node;
+mod orders;
 mod seats;
 mod window;
 
@@ -10,6 +11,8 @@ use std::time::Duration;
 use self::leader::Leader;
 pub(crate) use self::node::ELECTION_TICKS;
 use self::node::Node;
+use self::orders::Objection;
+pub(crate) use self::orders::Reopened;
 pub(crate) use self::seats::Joiners;
 use self::window::Window;
 use crate::command::{Batch, Command};
@@ -17,7 +20,7 @@ use crate::context::{Context, Effect};
 use crate::desk::Desk;
 use crate::frame::{Frame, Kind, LogFrame, RaftFrame};
 use crate::hardware::Position;
-use crate::journal::{Change, LogCopy};
+use crate::journal::Change;
 use crate::ledger::blocks::Tip;
 use crate::order::Incarnation;
 use crate::record::Locator;
@@ -46,15 +49,7 @@ impl<T> std::ops::Deref for Committed<T> {
 /// stands on, or the node would acknowledge enrollments that it does not have.
 enum Footing {
     Snapshot(RaftFrame, Tip),
-    Copy(Reopened),
-}
-
-/// What a node starts a new era with.
-pub(crate) struct Reopened {
-    pub copy: LogCopy,
-    pub voters: Vec<Incarnation>,
-    /// Whether it is the copy that the custodians named, rather than an older one.
-    pub named: bool,
+    Copy(Box<Reopened>),
 }
 
 impl Footing {
@@ -80,6 +75,8 @@ pub(crate) struct Log {
     node: Node,
     leader: Option<Leader>,
     footing: Option<Footing>,
+    older_copy: Option<Box<Reopened>>,
+    pub objection: Option<Objection>,
     /// The last leader that was known to have a majority, and when.
     contact: Option<(Seat, Duration)>,
     was_seated: bool,
@@ -101,6 +98,8 @@ impl Log {
             node: Node::new(cx, log, era, Window::default()),
             leader: None,
             footing: None,
+            older_copy: None,
+            objection: None,
             contact: None,
             was_seated: false,
             desk: Desk::default(),
@@ -113,11 +112,11 @@ impl Log {
     /// Leaves the old era's Raft state behind. The ledger stays: it holds only what was committed.
     pub fn enter(&mut self, cx: &Context, era: u32) {
         self.node = Node::new(cx, self.log, era, Window::default());
-        (self.leader, self.footing, self.contact) = (None, None, None);
+        (self.leader, self.footing, self.older_copy, self.contact) = (None, None, None, None);
     }
 
     pub fn open(&mut self, reopened: Reopened) {
-        self.footing.get_or_insert(Footing::Copy(reopened));
+        self.footing.get_or_insert(Footing::Copy(reopened.into()));
     }
 
     pub fn fetch_record(&mut self, cx: &mut Context, ticket: Ticket, locator: Locator) {
@@ -149,6 +148,7 @@ impl Log {
     }
 
     fn receive_raft(&mut self, cx: &mut Context, frame: RaftFrame) {
+        self.open_older_copy(cx, &frame);
         if let Kind::Snapshot(snapshot) = &frame.kind {
             let tip = snapshot.checkpoint.tip.clone();
             // A copy may stand on blocks that no peer can write until this node helps to commit them.
@@ -193,13 +193,14 @@ impl Log {
             let contact = leader.contact(cx, &self.node);
             self.contact = Some((cx.me.seat(), contact));
             self.node.backed = cx.within(BACKED_TICKS, contact);
-            leader.tick(cx, &mut self.node, joiners, &self.succession);
+            leader.tick(cx, &mut self.node, joiners, &self.succession, self.ledger.in_force());
         }
         self.send_batches(cx);
         self.stock.tick(cx, &self.ledger, self.node.is_current());
         let saved = self.node.saved.as_ref().map_or(0, |saved| saved.at.index);
         self.node.raw.mut_store().trim(saved, cx.pace.window_bytes);
         if self.node.is_seated() && !self.was_seated {
+            self.objection = None;
             cx.notice(Notice::Seated(self.log));
         }
         self.was_seated = self.node.is_seated();
@@ -208,7 +209,7 @@ impl Log {
     pub fn poll(&mut self, cx: &mut Context) {
         match self.footing.take_if(|footing| self.stock.holds(footing.tip())) {
             Some(Footing::Snapshot(frame, _)) => self.node.step(frame),
-            Some(Footing::Copy(reopened)) => self.node.open(cx, reopened),
+            Some(Footing::Copy(reopened)) => self.judge_copy(cx, reopened),
             None => {}
         }
         self.advance(cx);
@@ -267,6 +268,7 @@ impl Log {
                 ledger.widen_horizon(seen);
                 let rulings = commands.into_iter().map(|command| match command {
                     Command::Attempt(attempt) => ledger.judge(Committed(attempt)),
+                    Command::Enact(article) => ledger.enact(Committed(article)),
                     Command::Tally(tally) => ledger.tally(Committed(tally), puts),
                     Command::Enroll(enrollment) => ledger.enroll(Committed(enrollment), &cx.keys, puts),
                     Command::Change(change) => ledger.change(Committed(change), &cx.keys, puts),
@@ -325,8 +327,10 @@ impl Log {
         self.node.leader().is_some_and(|leader| leader != cx.me.seat())
     }
 
+    /// A new chip is seated only once it would also count in a reopening.
     pub fn is_seated(&self) -> bool {
-        self.node.is_seated() && self.node.has_this_era()
+        let me = Incarnation::of_raft_id(self.node.raw.raft.id);
+        self.node.is_seated() && self.node.has_this_era() && self.ledger.in_force().counts(me)
     }
 
     /// It has caught up, records included, and may be given its seat.
@@ -356,6 +360,9 @@ impl Log {
             enrollments: totals.enrollments,
             wrong_guesses: totals.wrong_guesses,
             lockouts: totals.lockouts,
+            allowance_granted: self.ledger.allowance(),
+            allowance_spent: totals.held,
+            amendments: self.ledger.in_force().serial(),
             ledger_digest: (self.ledger.through(), self.ledger.digest()),
         }
     }

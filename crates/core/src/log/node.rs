@@ -14,7 +14,7 @@ use crate::frame::{Checkpoint, Entry, Frame, Kind, LogFrame, Payload, RaftFrame}
 use crate::hardware::{Position, first_term};
 use crate::journal::{Change, LogCopy};
 use crate::ledger::blocks::Tip;
-use crate::order::Incarnation;
+use crate::order::{Incarnation, OrderId};
 use crate::{Notice, Seat, encode};
 
 const HEARTBEAT_TICKS: usize = 5;
@@ -38,6 +38,8 @@ struct Held {
 pub(super) struct Node {
     log: usize,
     pub era: u32,
+    /// The order that opened the log. A node is silent until it has opened or has been told.
+    order: OrderId,
     pub raw: RawNode<Window>,
     /// This node began with the copy that the custodians named.
     opened: bool,
@@ -76,6 +78,7 @@ impl Node {
         Self {
             log,
             era,
+            order: OrderId([0; _]),
             raw,
             opened: false,
             backed: false,
@@ -89,12 +92,12 @@ impl Node {
     }
 
     /// Takes a copy as this node's log, unless a leader has already begun to fill it.
-    pub fn open(&mut self, cx: &mut Context, Reopened { copy, voters, named }: Reopened) {
+    pub fn open(&mut self, cx: &mut Context, Reopened { copy, opening, named }: Reopened) {
         let LogCopy { base, mut entries } = copy;
         if self.raw.raft.raft_log.last_index() > 0 {
             return;
         }
-        let voters = voters.iter().map(|voter| voter.raft_id()).collect();
+        let voters = opening.voters(cx).iter().map(|voter| voter.raft_id()).collect();
         let mut window = Window::at(base.at, ConfState { voters, ..ConfState::default() });
         // The tail stays uncommitted until this era commits it. Its seat changes name incarnations that are gone.
         for entry in &mut entries {
@@ -106,8 +109,12 @@ impl Node {
         // A vote that was given while the log was empty still stands.
         let (term, vote) = (self.raw.raft.term.max(first_term(self.era)), self.raw.raft.vote);
         window.first_state = HardState { term, vote, commit: base.at.index, ..HardState::default() };
-        *self =
-            Self { opened: named, saved: Some(base.clone()), ..Self::new(cx, self.log, self.era, window) };
+        *self = Self {
+            opened: named,
+            order: opening.id,
+            saved: Some(base.clone()),
+            ..Self::new(cx, self.log, self.era, window)
+        };
         self.change(Some(base), entries);
         if named {
             cx.notice(Notice::Opened(self.log));
@@ -206,6 +213,7 @@ impl Node {
     }
 
     pub fn step(&mut self, frame: RaftFrame) {
+        self.order = frame.order;
         let offered = match &frame.kind {
             Kind::Snapshot(snapshot) => Some(snapshot.checkpoint.clone()),
             _ => None,
@@ -283,7 +291,9 @@ impl Node {
 
     fn send(&self, cx: &mut Context, messages: Vec<Message>, tip: &Tip) {
         let backed = self.backed && self.leads();
-        for frame in messages.into_iter().filter_map(|message| RaftFrame::new(self.era, backed, message, tip))
+        for frame in messages
+            .into_iter()
+            .filter_map(|message| RaftFrame::new(self.era, self.order, backed, message, tip))
         {
             cx.send(frame.to.seat(), &Frame::Log(self.log as u8, LogFrame::Raft(frame)));
         }

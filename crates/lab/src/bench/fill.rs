@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use hushvault_box::{FileChip, FileDisk};
+use hushvault_core::amendment::Tenure;
 use hushvault_core::fill::{Account, Fill};
 use hushvault_core::hardware::{Chip, Disk};
 use hushvault_core::keys::{AccountHash, Keys, Membership, Seed};
@@ -141,10 +142,14 @@ fn found(folder: &Folder) -> Result<(Membership, Vec<FileChip>)> {
     );
     let membership = match chips.first().and_then(FileChip::membership) {
         Some(earlier) => earlier.clone(),
-        None => Membership { seed: Seed::new(rand::random()), charter: folder.charter()? },
+        None => Membership {
+            seed: Seed::new(rand::random()),
+            charter: folder.charter()?,
+            tenure: Tenure::default(),
+        },
     };
-    for chip in chips.iter_mut().filter(|chip| chip.membership().is_none()) {
-        chip.join(membership.clone())?;
+    for (chip, seat) in chips.iter_mut().zip(0..=u8::MAX).filter(|(chip, _)| chip.membership().is_none()) {
+        chip.join(Membership { tenure: Tenure { seat, generation: 0 }, ..membership.clone() })?;
     }
     Ok((membership, chips))
 }

@@ -22,7 +22,8 @@ const ROUNDS: usize = 501;
 /// The median microseconds of the box's side of one handshake and one exchange, in memory.
 pub fn measure(charter: Charter) -> Result<f64> {
     // The fleet's own secrets never leave its boxes, and any others cost the same.
-    let keys = Keys::new(&Membership { seed: Seed::new(rand::random()), charter });
+    let keys =
+        Keys::new(&Membership { seed: Seed::new(rand::random()), charter, tenure: Default::default() });
     let server = hushvault_box::client_facing_tls(&keys, true, SystemTime::now());
     let mut roots = RootCertStore::empty();
     roots.add(CertificateDer::from_pem_slice(hushvault_box::fleet_root(&keys).as_bytes())?)?;

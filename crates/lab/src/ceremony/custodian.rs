@@ -2,7 +2,7 @@
 
 use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
 use hushvault_core::charter::{PublicKey, Signature};
-use hushvault_core::order::{Reopening, SignedOrder};
+use hushvault_core::order::{Order, Signed};
 use hushvault_protocol::secret_bytes;
 
 secret_bytes! {
@@ -19,7 +19,7 @@ impl Custodian {
         PublicKey(self.pair().public_key().as_ref().try_into().expect("an Ed25519 key has 32 bytes"))
     }
 
-    pub fn sign(&self, order: &Reopening) -> Signature {
+    pub fn sign(&self, order: &impl Order) -> Signature {
         let signature = self.pair().sign(&order.digest());
         Signature(signature.as_ref().try_into().expect("an Ed25519 signature has 64 bytes"))
     }
@@ -30,7 +30,7 @@ impl Custodian {
 }
 
 /// Has each of `custodians` sign `order`.
-pub fn sign(order: Reopening, custodians: &[Custodian]) -> SignedOrder {
+pub fn sign<T: Order>(order: T, custodians: &[Custodian]) -> Signed<T> {
     let signatures = custodians.iter().map(|one| (one.public_key(), one.sign(&order))).collect();
-    SignedOrder { order, signatures }
+    Signed { order, signatures }
 }

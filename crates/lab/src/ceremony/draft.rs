@@ -2,9 +2,10 @@
 
 use std::collections::BTreeMap;
 
+use hushvault_core::amendment::{Amendment, Change, InForce};
 use hushvault_core::charter::Charter;
 use hushvault_core::hardware::Position;
-use hushvault_core::order::Reopening;
+use hushvault_core::order::{Reopening, Signed};
 use hushvault_core::{LOGS, Seat, Status};
 use hushvault_protocol::FleetId;
 
@@ -24,7 +25,24 @@ pub enum StaysClosed {
 
 /// Drafts the order for the boxes that answered. Of two incarnations of one seat it names the later given.
 pub fn draft(fleet: FleetId, charter: &Charter, statuses: &[Status]) -> Result<Reopening, StaysClosed> {
-    let named = sound_boxes(charter, statuses);
+    let mut named = sound_boxes(charter, statuses);
+    let all = draft_for(fleet, charter, statuses, &named);
+    // An earlier order may have shown that some chips have no say. They take their seats afterwards.
+    named.retain(|_, one| !statuses.iter().any(|status| status.uncounted.contains(&one.incarnation)));
+    draft_for(fleet, charter, statuses, &named).or(all)
+}
+
+/// The latest that any box knows to be committed.
+pub fn latest_in_force(statuses: &[Status]) -> Option<&InForce> {
+    statuses.iter().map(|status| &status.in_force).max_by_key(|in_force| in_force.serial())
+}
+
+fn draft_for(
+    fleet: FleetId,
+    charter: &Charter,
+    statuses: &[Status],
+    named: &BTreeMap<Seat, &Status>,
+) -> Result<Reopening, StaysClosed> {
     let needed = charter.majority();
     if named.len() < needed {
         return Err(StaysClosed::TooFewBoxes { up: named.len(), needed });
@@ -42,7 +60,14 @@ pub fn draft(fleet: FleetId, charter: &Charter, statuses: &[Status]) -> Result<R
     let highest = statuses.iter().map(|status| status.era.max(status.marks.era)).max().unwrap_or(0);
     let era = highest.checked_add(1).ok_or(StaysClosed::ErasSpent)?;
     let incarnations = named.values().map(|status| status.incarnation).collect();
-    Ok(Reopening { fleet, era, incarnations, copies })
+    let successions = latest_in_force(statuses).map(successions).unwrap_or_default();
+    Ok(Reopening { fleet, era, incarnations, copies, successions })
+}
+
+/// The amendments that changed the custodians.
+pub fn successions(in_force: &InForce) -> Vec<Signed<Amendment>> {
+    let amendments = in_force.amendments.iter();
+    amendments.filter(|signed| matches!(signed.order.change, Change::Custodians { .. })).cloned().collect()
 }
 
 /// Whether a live majority still votes in every log. Such a vault is at worst electing, and needs no order.
@@ -56,7 +81,10 @@ pub fn has_seated_majority(charter: &Charter, statuses: &[Status]) -> bool {
 }
 
 fn sound_boxes<'a>(charter: &Charter, statuses: &'a [Status]) -> BTreeMap<Seat, &'a Status> {
-    let sound = statuses.iter().filter(|status| status.halted.is_none());
+    let latest = latest_in_force(statuses);
+    let retired =
+        |status: &Status| latest.is_some_and(|latest| latest.is_retired(status.incarnation.tenure()));
+    let sound = statuses.iter().filter(|status| status.halted.is_none() && !retired(status));
     let by_seat = sound.map(|status| (status.incarnation.seat(), status));
     by_seat.filter(|(seat, _)| charter.site_of(*seat).is_some()).collect()
 }
@@ -79,6 +107,7 @@ mod tests {
             custodians: vec![PublicKey([9; 32])],
             threshold: 1,
             guesses: 10,
+            allowance: Charter::ALLOWANCE,
             stretching: Stretching::CHEAP,
             post_quantum_only: false,
             block_facts: 8,
@@ -88,21 +117,7 @@ mod tests {
     /// A restarted box whose disk reaches index `copy`, and whose chip remembers index `mark`.
     fn waiting(seat: Seat, copy: u64, mark: u64) -> Status {
         let at = |index| Position { term: 1 << 32, index };
-        let log = |_| LogStatus {
-            seated: false,
-            swapping: false,
-            leader: None,
-            term: 0,
-            committed: 0,
-            applied: 0,
-            copy: at(copy),
-            missing_records: 0,
-            missing_ledger_bytes: 0,
-            enrollments: 0,
-            wrong_guesses: 0,
-            lockouts: 0,
-            ledger_digest: (0, 0),
-        };
+        let log = |_| LogStatus { copy: at(copy), ..LogStatus::default() };
         Status {
             release: String::new(),
             incarnation: Incarnation([1, 1, 1, 1, 1, 1, 1, seat]),
@@ -111,6 +126,8 @@ mod tests {
             era: 0,
             marks: Marks { era: 1, logs: [at(mark); LOGS] },
             refused_order: None,
+            uncounted: Vec::new(),
+            in_force: InForce::at_founding(FLEET, five_seats()),
             logs: std::array::from_fn(log),
         }
     }

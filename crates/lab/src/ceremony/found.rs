@@ -32,6 +32,7 @@ pub fn charter(
         custodians,
         threshold,
         guesses: GUESSES,
+        allowance: Charter::ALLOWANCE,
         stretching,
         post_quantum_only: false,
         block_facts: Charter::BLOCK_FACTS,

@@ -9,7 +9,7 @@ use hushvault_core::order::Reopening;
 use hushvault_core::{LOGS, Status};
 use hushvault_protocol::FleetId;
 
-use super::{Custodian, draft, has_seated_majority, sign};
+use super::{Custodian, draft, has_seated_majority, latest_in_force, sign};
 use crate::admin::{self, Admin, AdminError};
 
 const GLANCE: Duration = Duration::from_millis(100);
@@ -47,7 +47,6 @@ impl Ceremony {
 
     /// Returns once a majority serves. The error says why the vault stays closed.
     pub async fn open(&self, patience: Duration) -> Result<Opened> {
-        self.check_custodians()?;
         let deadline = Instant::now() + patience;
         let mut opened = Opened::WithoutOrder;
         let mut pacing = Pacing::new();
@@ -68,6 +67,9 @@ impl Ceremony {
                     scene.trouble()
                 ),
                 Ok(order) if due => {
+                    self.check_custodians(
+                        latest_in_force(&scene.up).map_or(&self.charter, |it| &it.charter),
+                    )?;
                     opened = Opened::ByOrder { era: order.era };
                     pacing.ordered(self.deliver(order).await);
                 }
@@ -76,10 +78,10 @@ impl Ceremony {
         }
     }
 
-    fn check_custodians(&self) -> Result<()> {
+    fn check_custodians(&self, charter: &Charter) -> Result<()> {
         let present: Vec<_> = self.custodians.iter().map(Custodian::public_key).collect();
-        let signers = self.charter.custodians.iter().filter(|key| present.contains(key)).count();
-        let needed = usize::from(self.charter.threshold);
+        let signers = charter.custodians.iter().filter(|key| present.contains(key)).count();
+        let needed = usize::from(charter.threshold);
         ensure!(
             signers >= needed,
             "an order needs the keys of {needed} of the charter's custodians, and {signers} are here"

@@ -13,7 +13,8 @@ use super::world::{Happening, World};
 use crate::ceremony::{self, Custodian};
 
 pub struct Custodians {
-    keys: [Custodian; 1],
+    /// Whoever is in office, and those named after them in amendments that may yet be committed.
+    pub keys: Vec<Custodian>,
     signed: Vec<SignedOrder>,
     /// Whether they keep an eye on the fleet and reopen it, faults or no faults.
     pub on_call: bool,
@@ -21,7 +22,7 @@ pub struct Custodians {
 
 impl Custodians {
     pub fn new(dice: &mut Dice) -> Self {
-        Self { keys: [Custodian::new(dice.bytes())], signed: Vec::new(), on_call: false }
+        Self { keys: vec![Custodian::new(dice.bytes())], signed: Vec::new(), on_call: false }
     }
 
     pub fn public_keys(&self) -> Vec<PublicKey> {
@@ -111,16 +112,22 @@ impl World {
     }
 
     /// Drafts as the ceremony does, but goes ahead where that would see that chips know better than disks.
-    fn draft_blindly(&self, statuses: &[Status]) -> Option<Reopening> {
+    pub fn draft_blindly(&self, statuses: &[Status]) -> Option<Reopening> {
         let mut statuses = statuses.to_vec();
         statuses.iter_mut().for_each(|status| status.marks.logs = Default::default());
         ceremony::draft(self.keys.fleet(), &self.charter, &statuses).ok()
     }
 
-    fn sign_and_submit(&mut self, order: Reopening, receivers: Vec<Address>) {
+    pub fn sign_and_submit(&mut self, mut order: Reopening, receivers: Vec<Address>) {
+        // Custodians keep the amendments that put them in office, whatever the disks have lost.
+        order.successions = ceremony::successions(&self.amendments.latest);
+        self.amendments.usurped_eras.remove(&order.era);
         self.trace(format_args!("the custodians sign {order:x?}"));
         self.end_outage();
-        let signed = ceremony::sign(order, &self.custodians.keys);
+        self.submit_order(ceremony::sign(order, &self.custodians.keys), receivers);
+    }
+
+    pub fn submit_order(&mut self, signed: SignedOrder, receivers: Vec<Address>) {
         self.submit(&signed, receivers);
         self.custodians.signed.push(signed);
     }

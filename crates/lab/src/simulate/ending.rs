@@ -9,7 +9,7 @@ use hushvault_core::hardware::Chip;
 use super::agenda::{millis, seconds};
 use super::clients::{Guess, Manner, Op};
 use super::hardware::Image;
-use super::machine::Tampered;
+use super::machine::{Machine, Tampered};
 use super::plan::Plot;
 use super::tamper;
 use super::world::{Checked, World};
@@ -26,6 +26,9 @@ impl World {
         self.calm_down()?;
         let sound_disks = self.tampered_disks() <= self.plan.minority();
         if self.bring_back_service(sound_disks)? {
+            if self.plan.amendments {
+                self.top_up_for_the_audit(sound_disks)?;
+            }
             if sound_disks {
                 self.final_blow()?;
             }
@@ -55,8 +58,14 @@ impl World {
             self.run_for(self.operator.quiet_at - self.now())?;
         }
         self.run_for(millis(500))?;
-        for clone in self.plan.boxes..self.machines.len() {
-            let loser = self.dice.pick(&[clone, self.machines[clone].seat.into()]);
+        for index in 0..self.machines.len() {
+            let loser = match self.machines[index] {
+                Machine { superseded: true, .. } => index,
+                Machine { seat, generation: 0, .. } if index >= self.plan.boxes => {
+                    self.dice.pick(&[index, seat.into()])
+                }
+                _ => continue,
+            };
             self.machines[loser].retired = true;
             self.kill(loser);
         }

@@ -202,7 +202,7 @@ impl World {
         self.dice.sample(all, count)
     }
 
-    fn strike(&mut self, fault: Fault, mut victims: Vec<usize>) {
+    pub fn strike(&mut self, fault: Fault, mut victims: Vec<usize>) {
         self.spare_as_planned(fault, &mut victims);
         if victims.is_empty() {
             return;
@@ -230,7 +230,7 @@ impl World {
     }
 
     /// Keeps the fault within what the plan allows, so that the ending can demand service.
-    fn spare_as_planned(&self, fault: Fault, victims: &mut Vec<usize>) {
+    pub fn spare_as_planned(&self, fault: Fault, victims: &mut Vec<usize>) {
         let mut keep_at_most = |mut spare: usize, costs: &dyn Fn(&Machine) -> bool| {
             victims.retain(|victim| {
                 let cost = usize::from(costs(&self.machines[*victim]));
@@ -242,7 +242,7 @@ impl World {
         }
         if fault.tampers() && !self.plan.any_disks {
             let spare = self.plan.minority().saturating_sub(self.tampered_disks());
-            keep_at_most(spare, &|machine| machine.tampered.is_none());
+            keep_at_most(spare, &|machine| !machine.is_unsound());
         }
     }
 
@@ -324,7 +324,7 @@ impl World {
         self.within(millis(100), FaultEvent::Restart(self.machines.len() - 1));
     }
 
-    fn partition(&mut self, fault: Fault, side: &[usize]) {
+    pub fn partition(&mut self, fault: Fault, side: &[usize]) {
         let mut ways = self.ways_out_of(side);
         let back: Vec<_> = ways.iter().map(|&(from, to)| (to, from)).collect();
         match fault {
@@ -366,7 +366,7 @@ impl World {
     }
 
     pub fn tampered_disks(&self) -> usize {
-        self.machines.iter().filter(|machine| machine.tampered.is_some()).count()
+        self.machines.iter().filter(|machine| machine.is_unsound()).count()
     }
 
     fn lasts(&mut self, end: FaultEvent) {

@@ -2,6 +2,7 @@
 
 use std::fmt::Write;
 
+use hushvault_core::amendment::Tenure;
 use hushvault_core::hardware::Chip;
 use hushvault_core::{Journal, Ledger, Seat, Shelf, Start, Status, Vault};
 
@@ -12,6 +13,7 @@ use super::world::{Checked, Happening, World};
 
 pub struct Machine {
     pub seat: Seat,
+    pub generation: u8,
     pub hardware: Hardware,
     pub process: Option<Process>,
     /// How often it has started.
@@ -22,6 +24,10 @@ pub struct Machine {
     pub copied: bool,
     /// Taken away for good.
     pub retired: bool,
+    /// An amendment that would retire its chip is undecided.
+    pub condemned: bool,
+    /// Its seat has gone to a new chip.
+    pub superseded: bool,
     pub slow_disk: bool,
 }
 
@@ -44,21 +50,29 @@ impl Machine {
     pub fn new(seat: Seat, hardware: Hardware) -> Self {
         Self {
             seat,
+            generation: 0,
             hardware,
             process: None,
             life: 0,
             tampered: None,
             copied: false,
             retired: false,
+            condemned: false,
+            superseded: false,
             slow_disk: false,
         }
+    }
+
+    /// Its seat cannot count on this disk.
+    pub fn is_unsound(&self) -> bool {
+        !self.superseded && (self.tampered.is_some() || self.condemned)
     }
 
     /// Whether it certainly holds its seat: it has been ready, and nothing can have taken its place.
     pub fn is_steady(&self) -> bool {
         let era =
             self.process.as_ref().filter(|process| !process.doomed).and_then(|process| process.ready_in);
-        !self.copied && era == Some(self.hardware.marks().era)
+        !self.copied && !self.condemned && !self.superseded && era == Some(self.hardware.marks().era)
     }
 }
 
@@ -94,8 +108,7 @@ impl World {
             Journal::open(hardware.clone(), hardware.clone(), &self.keys, self.dice.bytes());
         let start = Start {
             keys: self.keys.clone(),
-            charter: self.charter.clone(),
-            seat: machine.seat,
+            tenure: Tenure { seat: machine.seat, generation: machine.generation },
             entropy: self.dice.bytes(),
             pace: self.plan.pace,
             found,

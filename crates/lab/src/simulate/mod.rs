@@ -5,6 +5,7 @@
 //! it is owed, and an audit closes the run ([`ending`]).
 
 mod agenda;
+mod amendments;
 mod changers;
 mod clients;
 mod custodians;
@@ -37,6 +38,8 @@ use self::world::World;
 pub struct Options {
     /// From 3 to 127.
     pub boxes: usize,
+    /// The custodians amend the charter throughout, starting from a tiny allowance.
+    pub amendments: bool,
     /// Print every step to standard output.
     pub trace: bool,
 }

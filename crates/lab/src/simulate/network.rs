@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use hushvault_core::amendment::Tenure;
 use hushvault_core::{MAX_FRAME, Seat};
 
 use super::agenda::seconds;
-use super::machine::Address;
+use super::machine::{Address, Machine};
 use super::process::Input;
 use super::world::{Happening, World};
 
@@ -85,6 +86,7 @@ impl World {
                     && self.network.is_open(peer.machine, own.machine);
                 let link = &mut wanted[usize::from(seat)];
                 if open
+                    && self.may_link(own, peer)
                     && seat != self.machines[own.machine].seat
                     && (link.is_none() || self.dice.chance(0.5))
                 {
@@ -93,6 +95,18 @@ impl World {
             }
             self.set_links(own, wanted);
         }
+    }
+
+    /// Boxes turn down a chip that they know to be retired, but keep a link that they already have.
+    fn may_link(&self, one: Address, other: Address) -> bool {
+        let admits = |own: Address, peer: Address| {
+            let Machine { seat, generation, ref hardware, .. } = self.machines[peer.machine];
+            self.machines[own.machine].process.as_ref().is_some_and(|process| {
+                process.links[usize::from(seat)] == Some(peer)
+                    || process.vault.in_force().admits(&hardware.public_key(), Tenure { seat, generation })
+            })
+        };
+        admits(one, other) && admits(other, one)
     }
 
     fn set_links(&mut self, own: Address, wanted: Vec<Option<Address>>) {

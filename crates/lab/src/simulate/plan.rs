@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use hushvault_core::Pace;
 
+use super::Options;
 use super::agenda::{millis, seconds};
 use super::dice::Dice;
 use super::faults::Fault;
@@ -12,6 +13,7 @@ use super::faults::Fault;
 pub struct Plan {
     pub boxes: usize,
     pub plot: Plot,
+    pub amendments: bool,
     /// Each seed leaves some kinds out: with all of them at once, the vault is mostly just closed.
     pub faults: Vec<Fault>,
     pub storm: Duration,
@@ -45,7 +47,7 @@ pub enum Plot {
 }
 
 impl Plan {
-    pub fn draw(boxes: usize, dice: &mut Dice) -> Self {
+    pub fn draw(Options { boxes, amendments, .. }: Options, dice: &mut Dice) -> Self {
         use Plot::*;
         let plot = dice.pick(&[MajoritySurvives, MajoritySurvives, AnythingGoes, AnythingGoes, CopiedChips]);
         let fitting: Vec<_> = Fault::ALL.into_iter().filter(|fault| fault.fits(plot)).collect();
@@ -54,6 +56,7 @@ impl Plan {
         Self {
             boxes,
             plot,
+            amendments,
             faults: dice.sample(fitting, kinds),
             storm,
             fault_gap: millis(dice.pick(&[300, 1000, 1000, 3000])),

@@ -4,8 +4,9 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
+use hushvault_core::amendment::Amendment;
 use hushvault_core::hardware::Disk;
-use hushvault_core::order::SignedOrder;
+use hushvault_core::order::{Signed, SignedOrder};
 use hushvault_core::{
     Answer, Conversation, Effect, Event, Journal, JournalJob, Locator, Notice, Request, Seat, Shelf,
     ShelfJob, Step, Ticket, Vault,
@@ -58,6 +59,7 @@ pub enum Input {
     Request(usize, Box<Request>),
     Read(usize, Locator),
     Order(Box<SignedOrder>),
+    Amendment(Box<Signed<Amendment>>),
 }
 
 impl Process {
@@ -125,6 +127,11 @@ impl World {
             Input::RunShelfJob => self.run_shelf_job(address),
             Input::Request(connection, request) => self.request(address, connection, *request)?,
             Input::Read(connection, locator) => self.read(address, connection, &locator)?,
+            Input::Amendment(signed) => {
+                let outcome = process.vault.amend(*signed);
+                self.trace(format_args!("box {index} takes an amendment: {outcome:?}"));
+                self.reach(Moment::Order, index);
+            }
             Input::Order(order) => {
                 let outcome = process.vault.submit(*order);
                 self.trace(format_args!("box {index} takes an order: {outcome:?}"));

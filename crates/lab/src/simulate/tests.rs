@@ -1,7 +1,7 @@
 use super::*;
 
-const FIVE: Options = Options { boxes: 5, trace: false };
-const FORTY_FIVE: Options = Options { boxes: 45, trace: false };
+const FIVE: Options = Options { boxes: 5, amendments: false, trace: false };
+const FORTY_FIVE: Options = Options { boxes: 45, amendments: false, trace: false };
 
 /// Every seed that ever failed, with its number of boxes.
 const ONCE_FAILED: &str = include_str!("once-failed.txt");
@@ -27,7 +27,7 @@ fn every_seed_that_once_failed_passes() {
     let lines: Vec<_> = ONCE_FAILED.lines().filter(|line| !line.starts_with('#')).collect();
     let runs = lines.into_par_iter().flat_map_iter(|line| {
         let mut numbers = line.split_whitespace().map(|number| number.parse::<u64>().unwrap());
-        let options = Options { boxes: numbers.next().unwrap() as usize, trace: false };
+        let options = Options { boxes: numbers.next().unwrap() as usize, amendments: false, trace: false };
         numbers.map(move |number| seed(number, options))
     });
     assert_passes(&runs.reduce(Totals::default, Totals::merge));

@@ -180,7 +180,9 @@ impl World {
                 let wrong = self.watch.wrong.entry(call.account).or_default();
                 wrong.insert(call.share);
                 rule(call.op != Op::Try(Guess::Right) || self.watch.probe.flips, "to the right password")?;
-                rule(wrong.len() <= GUESSES.into(), "as an eleventh verdict")
+                rule(wrong.len() <= GUESSES.into(), "as an eleventh verdict")?;
+                let verdicts = self.watch.wrong.values().map(BTreeSet::len).sum::<usize>() as u64;
+                rule(verdicts <= self.amendments.ever_allowed, "beyond the fleet's allowance")
             }
             Response::Key { guesses_left, .. } => {
                 rule(
@@ -202,6 +204,7 @@ impl World {
         for index in 0..self.machines.len() {
             let Some(status) = self.status(index) else { continue };
             self.check_agreement(&status).map_err(|what| format!("box {index} {what}"))?;
+            self.check_amendments(&status).map_err(|what| format!("box {index} {what}"))?;
             let machine = &mut self.machines[index];
             let Some(process) = &mut machine.process else { continue };
             if status.halted.is_some() && !process.doomed && machine.tampered.is_none() {
@@ -267,6 +270,7 @@ fn kind(response: &Response) -> &'static str {
         Response::Refused { reason: Refusal::NoMajority, .. } => "refused: no majority",
         Response::Refused { reason: Refusal::Overload, .. } => "refused: overload",
         Response::Refused { reason: Refusal::Again, .. } => "refused: again",
+        Response::Refused { reason: Refusal::AllowanceSpent, .. } => "refused: allowance spent",
         Response::Unknown => "unknown",
         Response::Denied { .. } => "denied",
         Response::Invalid { .. } => "invalid",

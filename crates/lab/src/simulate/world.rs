@@ -11,6 +11,7 @@ use hushvault_protocol::fleet::Stretching;
 
 use super::Options;
 use super::agenda::{Agenda, millis, seconds};
+use super::amendments::Amendments;
 use super::clients::{ClientEvent, Clients};
 use super::custodians::Custodians;
 use super::dice::Dice;
@@ -37,6 +38,7 @@ pub struct World {
     pub network: Network,
     pub clients: Clients,
     pub custodians: Custodians,
+    pub amendments: Amendments,
     pub operator: Operator,
     pub watch: Watch,
     pub totals: Totals,
@@ -49,13 +51,14 @@ pub enum Happening {
     Fault(FaultEvent),
     Relink,
     Ceremony,
+    Amendment,
     Inspection,
 }
 
 impl World {
     pub fn new(seed: u64, options: Options) -> Self {
         let mut dice = Dice::new(seed);
-        let plan = Plan::draw(options.boxes, &mut dice);
+        let plan = Plan::draw(options, &mut dice);
         let machines: Vec<_> =
             (0..plan.boxes).map(|seat| Machine::new(seat as u8, Hardware::new(&mut dice))).collect();
         let custodians = Custodians::new(&mut dice);
@@ -68,14 +71,21 @@ impl World {
             custodians: custodians.public_keys(),
             threshold: 1,
             guesses: GUESSES,
+            allowance: if plan.amendments { dice.pick(&[5, 10, 25, 500]) } else { Charter::ALLOWANCE },
             stretching: Stretching::CHEAP,
             post_quantum_only: false,
             block_facts: plan.block_facts,
         };
-        let membership = Membership { seed: Seed::new(dice.bytes()), charter: charter.clone() };
+        let membership = Membership {
+            seed: Seed::new(dice.bytes()),
+            charter: charter.clone(),
+            tenure: Default::default(),
+        };
+        let keys = Arc::new(Keys::new(&membership));
         Self {
             agenda: Agenda::new(),
-            keys: Arc::new(Keys::new(&membership)),
+            amendments: Amendments::new(keys.founding().clone()),
+            keys,
             network: Network::new(plan.boxes),
             clients: Clients::new(),
             operator: Operator::default(),
@@ -110,6 +120,9 @@ impl World {
         self.schedule_calls(self.plan.calls, self.plan.storm);
         self.schedule_changers(self.plan.bursts_of_changes, self.plan.storm);
         self.unleash_faults();
+        if self.plan.amendments {
+            self.agenda.after(Duration::ZERO, Happening::Amendment);
+        }
         Ok(())
     }
 
@@ -153,6 +166,7 @@ impl World {
                 Happening::Fault(event) => self.fault_event(event)?,
                 Happening::Relink => self.relink(),
                 Happening::Ceremony => self.ceremony(),
+                Happening::Amendment => self.amend_somehow()?,
                 Happening::Inspection => self.inspect()?,
             }
         }

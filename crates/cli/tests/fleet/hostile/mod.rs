@@ -54,6 +54,7 @@ async fn metric(admin: &Admin, name: &str) -> u64 {
 fn reckless_order(rig: &Rig, statuses: &[Status]) -> Reopening {
     let freshest = |log: usize| statuses.iter().map(|status| status.logs[log].copy).max().unwrap();
     Reopening {
+        successions: Vec::new(),
         fleet: rig.folder().fleet_file().unwrap().fleet,
         era: statuses.iter().map(|status| status.era.max(status.marks.era)).max().unwrap() + 1,
         incarnations: statuses.iter().map(|status| status.incarnation).collect(),

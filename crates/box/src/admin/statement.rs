@@ -1,0 +1,69 @@
+//! The fleet's signed word on who holds its seats, which orders it has carried out, and its totals.
+
+use hushvault_core::Status;
+use hushvault_core::amendment::InForce;
+use hushvault_core::charter::{Charter, PublicKey, Signature};
+use hushvault_core::keys::{Keys, fleet_id};
+use hushvault_protocol::FleetId;
+use serde::{Deserialize, Serialize};
+
+use crate::certificates::Authority;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Statement {
+    /// The caller's choice. It shows that the statement was made after they chose it.
+    pub nonce: String,
+    /// The fleet's id is the hash of this and the founding charter.
+    pub root_key: PublicKey,
+    pub founding: Charter,
+    pub in_force: InForce,
+    /// Of the last reopening.
+    pub era: u32,
+    pub enrollments: u64,
+    pub wrong_guesses: u64,
+    pub lockouts: u64,
+    pub allowance_spent: u64,
+}
+
+/// Signed with the root that clients pin.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SignedStatement {
+    pub statement: Statement,
+    pub signature: Signature,
+}
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the statement was altered, or is not this fleet's; believe nothing in it")]
+pub struct ForgedStatement;
+
+impl Statement {
+    fn digest(&self) -> [u8; 32] {
+        blake3::derive_key("hushvault 1 statement", &hushvault_core::encode(self))
+    }
+}
+
+impl SignedStatement {
+    pub(crate) fn new(keys: &Keys, nonce: String, status: Status) -> Self {
+        let root = Authority::of_fleet(keys);
+        let statement = Statement {
+            nonce,
+            root_key: root.public(),
+            founding: keys.founding().charter.clone(),
+            era: status.era,
+            enrollments: status.total(|log| log.enrollments),
+            wrong_guesses: status.total(|log| log.wrong_guesses),
+            lockouts: status.total(|log| log.lockouts),
+            allowance_spent: status.total(|log| log.allowance_spent),
+            in_force: status.in_force,
+        };
+        Self { signature: root.sign(&statement.digest()), statement }
+    }
+
+    /// `fleet` is the id in `fleet.json`.
+    pub fn verify(self, fleet: FleetId) -> Result<Statement, ForgedStatement> {
+        let Self { statement, signature } = self;
+        let genuine = fleet == fleet_id(&statement.root_key, &statement.founding)
+            && statement.root_key.signed(&statement.digest(), &signature);
+        if genuine { Ok(statement) } else { Err(ForgedStatement) }
+    }
+}

@@ -1,0 +1,191 @@
+//! Amendments: the custodians' orders that change the charter, and the charter as they leave it.
+//!
+//! Each log keeps its own [`InForce`], which follows from that log's entries alone. Log 0 decides between
+//! rivals with one serial, and the others take only what it has committed.
+
+use std::cmp::Ordering;
+
+use hushvault_protocol::FleetId;
+use serde::{Deserialize, Serialize};
+
+use crate::Seat;
+use crate::charter::{Charter, PublicKey};
+use crate::order::{Incarnation, Order, OrderError, Signed};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Amendment {
+    pub fleet: FleetId,
+    /// From 1, with no gaps. Each is used once, so an amendment cannot be replayed.
+    pub serial: u32,
+    pub change: Change,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Change {
+    /// Adds to the allowance of wrong guesses.
+    TopUp {
+        guesses: u64,
+    },
+    Custodians {
+        custodians: Vec<PublicKey>,
+        threshold: u8,
+    },
+    /// Retires the seat's chip for good.
+    NewChip {
+        seat: Seat,
+        chip: PublicKey,
+    },
+}
+
+impl Order for Amendment {
+    const PURPOSE: &str = "hushvault 1 amendment";
+
+    fn fleet(&self) -> FleetId {
+        self.fleet
+    }
+}
+
+/// One chip's time in a seat.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tenure {
+    pub seat: Seat,
+    /// How many chips held the seat before.
+    pub generation: u8,
+}
+
+/// A command that changes what is in force in one log.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Article {
+    Amend(Signed<Amendment>),
+    /// The log has swapped this new chip in. Only a leader that has applied the end of the swap appends this,
+    /// so wherever it stands in a log, committed or not, the swap before it is committed.
+    Swapped(Tenure),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct InForce {
+    pub fleet: FleetId,
+    /// As amended.
+    pub charter: Charter,
+    pub amendments: Vec<Signed<Amendment>>,
+    /// Chips that have lost their seats, with those seats.
+    pub retired: Vec<(Seat, PublicKey)>,
+    /// Seats whose new chip this log has yet to swap in.
+    pub changing_hands: Vec<Seat>,
+}
+
+impl InForce {
+    pub fn at_founding(fleet: FleetId, charter: Charter) -> Self {
+        Self { fleet, charter, amendments: Vec::new(), retired: Vec::new(), changing_hands: Vec::new() }
+    }
+
+    /// Of the last amendment.
+    pub fn serial(&self) -> u32 {
+        self.amendments.len() as u32
+    }
+
+    /// The tenure of the chip that the seat now belongs to.
+    pub fn tenure(&self, seat: Seat) -> Tenure {
+        Tenure { seat, generation: self.retired.iter().filter(|(theirs, _)| *theirs == seat).count() as u8 }
+    }
+
+    pub fn is_retired(&self, tenure: Tenure) -> bool {
+        tenure.generation < self.tenure(tenure.seat).generation
+    }
+
+    /// Whether a chip that has the fleet's secrets may be linked with, in the tenure that it claims.
+    ///
+    /// A tenure from the future is believed, or a box with an empty disk could not reach peers with new chips.
+    /// A link gives no vote: only a log does, by its own amendments.
+    pub fn admits(&self, chip: &PublicKey, tenure: Tenure) -> bool {
+        let Some(holder) = self.charter.seats.get(usize::from(tenure.seat)) else { return false };
+        match tenure.generation.cmp(&self.tenure(tenure.seat).generation) {
+            Ordering::Less => false,
+            Ordering::Equal => holder.chip == *chip,
+            Ordering::Greater => !self.has_seated(chip),
+        }
+    }
+
+    /// Whether its chip has a say in reopening this log. While a seat changes hands neither chip has: either
+    /// may be the one that acknowledged the last commit.
+    pub fn counts(&self, one: Incarnation) -> bool {
+        one.tenure() == self.tenure(one.seat()) && !self.changing_hands.contains(&one.seat())
+    }
+
+    /// What would be in force after the amendment, whoever signs it.
+    pub fn preview(&self, amendment: &Amendment) -> Result<Self, OrderError> {
+        if amendment.serial != self.serial() + 1 {
+            return Err(OrderError::OutOfTurn(self.serial() + 1));
+        }
+        if let Change::NewChip { seat, chip } = &amendment.change
+            && (self.charter.site_of(*seat).is_none()
+                || self.tenure(*seat).generation == u8::MAX
+                || self.has_seated(chip))
+        {
+            return Err(OrderError::BadChip);
+        }
+        let mut next = self.clone();
+        next.apply(&Article::Amend(Signed { order: amendment.clone(), signatures: Vec::new() }));
+        next.charter.validate()?;
+        Ok(next)
+    }
+
+    pub(crate) fn allows(&self, article: &Article) -> bool {
+        match article {
+            Article::Amend(signed) => {
+                self.preview(&signed.order).is_ok() && signed.check(self.fleet, &self.charter).is_ok()
+            }
+            Article::Swapped(tenure) => {
+                self.changing_hands.contains(&tenure.seat) && self.tenure(tenure.seat) == *tenure
+            }
+        }
+    }
+
+    /// The article must be one that `allows` has passed.
+    pub(crate) fn apply(&mut self, article: &Article) {
+        match article {
+            Article::Amend(signed) => {
+                self.change(&signed.order.change);
+                self.amendments.push(signed.clone());
+            }
+            Article::Swapped(tenure) => self.changing_hands.retain(|seat| *seat != tenure.seat),
+        }
+    }
+
+    fn change(&mut self, change: &Change) {
+        let charter = &mut self.charter;
+        match change {
+            Change::TopUp { guesses } => charter.allowance = charter.allowance.saturating_add(*guesses),
+            Change::Custodians { custodians, threshold } => {
+                (charter.custodians, charter.threshold) = (custodians.clone(), *threshold);
+            }
+            Change::NewChip { seat, chip } => {
+                let holder = &mut charter.seats[usize::from(*seat)];
+                self.retired.push((*seat, std::mem::replace(&mut holder.chip, *chip)));
+                self.changing_hands.retain(|other| other != seat);
+                self.changing_hands.push(*seat);
+            }
+        }
+    }
+
+    /// The charter with the custodians to whom those in force have passed their office, in amendments that
+    /// this log has not reached. Serials that it has reached are decided, so retired custodians gain nothing.
+    pub(crate) fn after(&self, successions: &[Signed<Amendment>]) -> Charter {
+        let (mut later, mut serial) = (self.clone(), self.serial());
+        for signed in successions {
+            if let Change::Custodians { .. } = signed.order.change
+                && signed.order.serial > serial
+                && signed.check(self.fleet, &later.charter).is_ok()
+            {
+                later.change(&signed.order.change);
+                serial = signed.order.serial;
+            }
+        }
+        if later.charter.validate().is_ok() { later.charter } else { self.charter.clone() }
+    }
+
+    fn has_seated(&self, chip: &PublicKey) -> bool {
+        self.charter.seat_of(chip).is_some() || self.retired.iter().any(|(_, retired)| retired == chip)
+    }
+}

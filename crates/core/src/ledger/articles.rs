@@ -1,0 +1,36 @@
+//! What a ledger knows of the charter: the articles that its log has enacted, and its part of the allowance.
+
+use super::rule::Ruling;
+use super::{Fact, Ledger};
+use crate::LOGS;
+use crate::amendment::{Article, InForce};
+use crate::log::Committed;
+
+/// An article, with the index of the entry that enacted it.
+pub(crate) type Enacted = (u64, Article);
+
+impl Ledger {
+    pub(crate) fn enact(&mut self, article: Committed<Box<Article>>) -> Ruling {
+        if self.in_force.allows(&article) {
+            self.learn(Fact::Enacted(Box::new((self.through(), Article::clone(&article)))));
+        }
+        Ruling::Passed
+    }
+
+    pub(crate) fn in_force(&self) -> &InForce {
+        &self.in_force
+    }
+
+    pub(crate) fn articles_through(&self, index: u64) -> impl Iterator<Item = &Article> {
+        self.articles.iter().take_while(move |(at, _)| *at <= index).map(|(_, article)| article)
+    }
+
+    /// How many tries this lane may find wrong in all. Each has a fifth, so that it need ask no other.
+    pub(crate) fn allowance(&self) -> u64 {
+        self.in_force.charter.allowance / LOGS as u64
+    }
+
+    pub(crate) fn is_spent(&self) -> bool {
+        self.totals.held >= self.allowance()
+    }
+}

@@ -1,0 +1,267 @@
+//! Amendments, honest and otherwise: top-ups, new custodians, and new chips with the retired ones left running.
+//!
+//! They come on top of a seed's other faults, and only in runs that ask for them.
+
+use std::collections::BTreeSet;
+
+use hushvault_core::amendment::{Amendment, Change, InForce};
+use hushvault_core::order::{Reopening, Signed};
+use hushvault_core::{Seat, Status};
+
+use super::agenda::{millis, seconds};
+use super::faults::Fault;
+use super::hardware::Hardware;
+use super::machine::{Machine, Tampered};
+use super::plan::Plot;
+use super::process::Input;
+use super::world::{Checked, Happening, World};
+use crate::ceremony::{self, Custodian};
+
+/// A box goes on offering an amendment to log 0 for less than this.
+const IN_DOUBT: std::time::Duration = seconds(4);
+
+pub struct Amendments {
+    /// The latest that any box has been seen to commit.
+    pub latest: InForce,
+    /// The founding allowance, with every top-up that was signed.
+    pub ever_allowed: u64,
+    genuine: Vec<Signed<Amendment>>,
+    /// New chips whose amendments are undecided, with the serials and the seats.
+    crates: Vec<(u32, Seat, Hardware)>,
+    retired_custodians: Vec<Custodian>,
+    /// Eras for which only retired custodians have signed.
+    pub usurped_eras: BTreeSet<u32>,
+}
+
+impl Amendments {
+    pub fn new(latest: InForce) -> Self {
+        let (genuine, crates, retired_custodians, usurped_eras) = Default::default();
+        Self {
+            ever_allowed: latest.charter.allowance,
+            latest,
+            genuine,
+            crates,
+            retired_custodians,
+            usurped_eras,
+        }
+    }
+}
+
+impl World {
+    pub fn amend_somehow(&mut self) -> Checked {
+        if !self.operator.at_large {
+            return Ok(());
+        }
+        let hostile = self.plan.plot == Plot::AnythingGoes;
+        match self.dice.below(12) {
+            0 => self.forge_amendment(),
+            1 => self.replay_amendment(),
+            2 => (0..2).for_each(|_| self.amend()),
+            3 if hostile => self.usurp(),
+            4 | 5 if hostile => self.reopen_with_retired_chips()?,
+            _ => self.amend(),
+        }
+        let gap = self.dice.up_to(seconds(1));
+        self.agenda.after(gap, Happening::Amendment);
+        Ok(())
+    }
+
+    fn amend(&mut self) {
+        let change = match self.dice.below(5) {
+            0 => Change::TopUp { guesses: self.dice.pick(&[1, 5, 10]) },
+            1 => {
+                let heir = Custodian::new(self.dice.bytes());
+                let custodians = vec![heir.public_key()];
+                self.custodians.keys.push(heir);
+                Change::Custodians { custodians, threshold: 1 }
+            }
+            _ => {
+                let Some(change) = self.order_chip() else { return };
+                change
+            }
+        };
+        self.sign_amendment(change);
+    }
+
+    fn sign_amendment(&mut self, change: Change) {
+        if let Change::TopUp { guesses } = change {
+            self.amendments.ever_allowed += guesses;
+        }
+        let signed = ceremony::sign(self.next_amendment(change), &self.custodians.keys);
+        self.submit_amendment(&signed);
+        self.amendments.genuine.push(signed);
+    }
+
+    fn next_amendment(&self, change: Change) -> Amendment {
+        Amendment { fleet: self.keys.fleet(), serial: self.amendments.latest.serial() + 1, change }
+    }
+
+    /// Replacing a chip loses a box with its disk, so it keeps to the same limits as that fault.
+    fn order_chip(&mut self) -> Option<Change> {
+        let room = self.machines.len() + self.amendments.crates.len() < 2 * self.plan.boxes;
+        let in_office = (0..self.machines.len()).filter(|index| !self.machines[*index].superseded);
+        let mut victims = self.dice.sample(in_office, 1);
+        self.spare_as_planned(Fault::EmptyDisk, &mut victims);
+        let old =
+            &mut self.machines[victims.pop().filter(|_| room && self.plan.plot != Plot::CopiedChips)?];
+        old.condemned = true;
+        let (seat, hardware) = (old.seat, Hardware::new(&mut self.dice));
+        let change = Change::NewChip { seat, chip: hardware.public_key() };
+        self.amendments.crates.push((self.amendments.latest.serial() + 1, seat, hardware));
+        Some(change)
+    }
+
+    fn forge_amendment(&mut self) {
+        let forged = self.next_amendment(Change::TopUp { guesses: 666 });
+        let mut forgers = self.amendments.retired_custodians.clone();
+        forgers.push(Custodian::new(self.dice.bytes()));
+        let mut signed = ceremony::sign(forged, &forgers);
+        signed.signatures.extend(self.amendments.genuine.last().into_iter().flat_map(|it| &it.signatures));
+        self.note("an amendment was forged");
+        self.submit_amendment(&signed);
+    }
+
+    fn replay_amendment(&mut self) {
+        if let Some(signed) = self.dice.sample(&self.amendments.genuine, 1).pop().cloned() {
+            self.note("an amendment was replayed");
+            self.submit_amendment(&signed);
+        }
+    }
+
+    fn submit_amendment(&mut self, signed: &Signed<Amendment>) {
+        self.trace(format_args!("someone submits {:?}", signed.order));
+        self.operator.quiet_at = self.operator.quiet_at.max(self.now() + IN_DOUBT);
+        for receiver in self.dice.sample(self.running(), 2) {
+            let (delay, input) = (self.dice.up_to(millis(20)), Input::Amendment(signed.clone().into()));
+            self.agenda.after(delay, Happening::Input(receiver, input));
+        }
+    }
+
+    /// Retired custodians order a reopening, and say nothing of their removal.
+    fn usurp(&mut self) {
+        let Some(order) = self.draft_blindly(&self.statuses()) else { return };
+        if self.amendments.retired_custodians.is_empty() || order.era <= self.custodians.highest_era() {
+            return;
+        }
+        self.note("retired custodians signed an order");
+        self.amendments.usurped_eras.insert(order.era);
+        let signed = ceremony::sign(
+            Reopening { successions: Vec::new(), ..order },
+            &self.amendments.retired_custodians,
+        );
+        // Only a box that has forgotten their removal will listen.
+        let forgetful = self.dice.sample(0..self.machines.len(), self.plan.boxes);
+        self.submit_order(signed, self.running());
+        self.strike(Fault::OldDisk, forgetful);
+    }
+
+    /// The operator gathers retired chips and the boxes that lag most, cut off from the rest, and careless
+    /// custodians sign for the freshest copy among them.
+    fn reopen_with_retired_chips(&mut self) -> Checked {
+        let retired: Vec<_> = (0..self.machines.len()).filter(|at| self.machines[*at].superseded).collect();
+        for &index in &retired {
+            self.machines[index].retired = false;
+            self.start(index)?;
+        }
+        let mut side: Vec<(usize, Status)> = Vec::new();
+        let mut candidates: Vec<_> =
+            (0..self.machines.len()).filter_map(|at| Some((at, self.status(at)?))).collect();
+        candidates.sort_by_key(|(at, status)| (!retired.contains(at), status.marks.logs[0]));
+        for (index, mut status) in candidates {
+            let seat = status.incarnation.seat();
+            if side.len() < self.plan.majority()
+                && side.iter().all(|(_, other)| other.incarnation.seat() != seat)
+            {
+                (status.in_force, status.uncounted) = (self.keys.founding().clone(), Vec::new());
+                side.push((index, status));
+            }
+        }
+        let (side, statuses): (Vec<_>, Vec<_>) = side.into_iter().unzip();
+        let Some(order) = self.draft_blindly(&statuses).filter(|_| !retired.is_empty()) else {
+            return Ok(());
+        };
+        self.note("an order named retired chips");
+        self.partition(Fault::Partition, &side);
+        self.relink();
+        let era = order.era.max(self.custodians.highest_era() + self.dice.pick(&[0, 1]));
+        self.sign_and_submit(Reopening { era, ..order }, self.running());
+        Ok(())
+    }
+
+    /// Every box must carry out the same amendments, and only genuine ones.
+    pub fn check_amendments(&mut self, status: &Status) -> Checked {
+        let (seen, theirs) = (&self.amendments.latest.amendments, &status.in_force.amendments);
+        if seen.iter().zip(theirs).any(|(seen, theirs)| seen != theirs) {
+            return Err("has carried out a rival amendment".into());
+        }
+        if !theirs.iter().all(|one| self.amendments.genuine.iter().any(|genuine| genuine.order == one.order))
+        {
+            return Err("has carried out a forged amendment".into());
+        }
+        if status.logs.iter().any(|lane| lane.allowance_spent > lane.allowance_granted) {
+            return Err("has spent more than its allowance".into());
+        }
+        if self.amendments.usurped_eras.contains(&((status.logs[0].term >> 32) as u32)) {
+            return Err("has opened log 0 for retired custodians".into());
+        }
+        if theirs.len() > seen.len() {
+            self.note("an amendment was carried out");
+            self.amendments.latest = status.in_force.clone();
+            self.retire_custodians();
+            self.unpack_chips()?;
+        }
+        Ok(())
+    }
+
+    fn retire_custodians(&mut self) {
+        let in_office =
+            |key: &Custodian| self.amendments.latest.charter.custodians.contains(&key.public_key());
+        let successor = self.custodians.keys.iter().position(in_office).unwrap_or(0);
+        self.amendments.retired_custodians.extend(self.custodians.keys.drain(..successor));
+    }
+
+    /// A new chip gets the fleet's secrets only from a box that knows its amendment to be committed.
+    fn unpack_chips(&mut self) -> Checked {
+        let latest = self.amendments.latest.clone();
+        let decided: Vec<_> =
+            self.amendments.crates.extract_if(.., |(serial, ..)| *serial <= latest.serial()).collect();
+        for (_, seat, hardware) in decided {
+            if latest.charter.seat_of(&hardware.public_key()).is_some() {
+                self.install(seat, latest.tenure(seat).generation, hardware)?;
+            }
+        }
+        for machine in &mut self.machines {
+            machine.condemned = self.amendments.crates.iter().any(|(_, seat, _)| *seat == machine.seat);
+        }
+        Ok(())
+    }
+
+    fn install(&mut self, seat: Seat, generation: u8, hardware: Hardware) -> Checked {
+        self.note("a seat got a new chip");
+        for index in 0..self.machines.len() {
+            if self.machines[index].seat == seat {
+                self.machines[index].superseded = true;
+                if !self.operator.at_large || self.dice.chance(0.5) {
+                    self.machines[index].retired = true;
+                    self.kill(index);
+                }
+            }
+        }
+        let tampered = Some(Tampered::SetBack);
+        self.machines.push(Machine { generation, tampered, ..Machine::new(seat, hardware) });
+        self.operator.may_have_lost_records |= self.tampered_disks() > self.plan.minority();
+        self.start(self.machines.len() - 1)
+    }
+
+    /// The audit needs guesses, so the custodians allow plenty. All five logs must hear of it unaided.
+    pub fn top_up_for_the_audit(&mut self, owed: bool) -> Checked {
+        let plenty = |world: &Self| {
+            let level = |status: &Status| {
+                status.logs.iter().all(|log| log.amendments == world.amendments.latest.serial())
+            };
+            world.amendments.latest.charter.allowance > 1000 && world.statuses().iter().all(level)
+        };
+        self.sign_amendment(Change::TopUp { guesses: 100_000 });
+        if owed { self.demand("a top-up did not reach every log", plenty) } else { self.run_for(seconds(1)) }
+    }
+}
