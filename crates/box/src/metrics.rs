@@ -1,12 +1,15 @@
 //! What a box counts. Every label comes from a short list of our own, never from a request.
 
+use hushvault_core::admission::Rank;
 use hushvault_core::{LogStatus, Status};
+use hushvault_protocol::wire::Refusal;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::{Metric, Registry};
 
+use crate::clients::calls::refusal_name;
 use crate::process::Usage;
 
 /// Counters told apart by one label.
@@ -48,7 +51,7 @@ impl Metrics {
             r.register(name, help, histogram.clone());
             histogram
         };
-        Self {
+        let metrics = Self {
             responses: by(r, "responses", "result", "Responses to clients"),
             refusals: by(r, "refusals", "reason", "Requests that were refused"),
             admitted: by(r, "admitted", "rank", "Connections and doubtful requests that were let in"),
@@ -66,7 +69,11 @@ impl Metrics {
             links: add(r, "peer_links", "Authenticated links to other boxes"),
             journal_seconds: seconds(r, "journal_sync_seconds", "Time to sync a batch and raise the marks"),
             registry,
-        }
+        };
+        // A rate needs a series that began at zero, or an alert would miss the first burst.
+        metrics.shed.of(Rank::Newcomer.into());
+        metrics.refusals.of(refusal_name(Refusal::NoMajority));
+        metrics
     }
 
     /// `status` is `None` until the vault runs.

@@ -14,7 +14,7 @@ use tempfile::tempdir;
 
 use crate::rig::*;
 
-fn up(dir: &Path) -> (Started, Vec<Listing>) {
+pub fn up(dir: &Path) -> (Started, Vec<Listing>) {
     let mut command = hushvault(["up", "--boxes-per-site", "1", "--cheap-stretching", "--dir"]);
     let mut up = Started::quietly(command.arg(dir));
     let mut line = String::new();

@@ -1,0 +1,171 @@
+//! What the runbook relies on: `fleet status`, graceful stops, rolling restarts and versions.
+
+use std::fs;
+use std::process::{Output, Stdio};
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use hushvault_box::Config;
+use hushvault_lab::files;
+use hushvault_lab::folder::{Folder, Layout};
+use hushvault_lab::local::{Lease, LocalFleet, Options};
+use hushvault_protocol::fleet::Stretching;
+use rustix::process::{Pid, Signal, kill_process};
+use rustls::crypto::{CryptoProvider, SupportedKxGroup, aws_lc_rs};
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
+use serde_json::{Value, json};
+
+use crate::operator::up;
+use crate::rig::*;
+
+fn fleet(rig: &Rig, arguments: &[&str]) -> Output {
+    run(hushvault(["fleet"]).args(arguments).arg("--dir").arg(rig.folder().path()), "")
+}
+
+fn standing(rig: &Rig) -> Value {
+    serde_json::from_slice(&fleet(rig, &["status", "--json"]).stdout).unwrap()
+}
+
+#[tokio::test]
+async fn status_counts_down_the_boxes_that_may_be_lost_and_fails_without_a_majority() {
+    let rig = Rig::five().await;
+    for (lost, one) in rig.boxes()[..3].iter().enumerate() {
+        eventually("the rest serve", async || standing(&rig)["spare"] == 2 - lost).await;
+        one.kill();
+    }
+    let closed = fleet(&rig, &["status"]);
+    assert_eq!(closed.status.code(), Some(1));
+    let table = String::from_utf8_lossy(&closed.stdout);
+    assert!(table.matches("it is down").count() == 3 && table.contains("does not serve"), "{table}");
+
+    let twice = [3, 3, 3, 4, 4].map(|number| rig.boxes()[number].admin.0.clone()).join(",");
+    assert_fails(&run(&mut hushvault(["fleet", "status", "--admins", &twice]), ""), "by seat");
+}
+
+#[tokio::test]
+async fn a_stopping_box_hands_over_its_logs_before_it_goes() {
+    let rig = Rig::five().await;
+    let leader = standing(&rig)["boxes"].as_array().unwrap().iter().position(|one| one["leads"] != json!([]));
+    let leader = &rig.boxes()[leader.unwrap()];
+    leader.stop().await;
+    let log = leader.log();
+    let (_, last_words) = log.split_once("stopping on SIGTERM").unwrap();
+    assert!(last_words.contains("handing log") && last_words.contains("in_time=true"), "{last_words}");
+}
+
+#[tokio::test]
+async fn a_stopping_box_closes_its_port_and_waits_for_a_client_but_not_for_ever() {
+    let rig = Rig::five().await;
+    rig.boxes()[0].kill();
+    let mut command = hushvault(["box", "--log-json", "--config"]);
+    let mut started = Started(command.arg(rig.folder().config(0)).stderr(Stdio::piped()).spawn().unwrap());
+    rig.all_seated().await;
+    let client = rig.folder().client().unwrap();
+    let mut lingering = client.connect(0, 0).await.unwrap();
+
+    kill_process(Pid::from_child(&started.0), Signal::TERM).unwrap();
+    eventually("the port is closed", async || client.connect(0, 0).await.is_err()).await;
+    assert!(lingering.call(hushvault_client::Request::Status { token: &rig.token(0) }).await.is_ok());
+    let log = std::io::read_to_string(started.0.stderr.take().unwrap()).unwrap();
+    assert!(started.0.wait().unwrap().success());
+    let lines: Vec<Value> = log.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
+    assert!(lines.iter().any(|line| line["message"] == "stopped" && line["in_time"] == false), "{log}");
+}
+
+#[tokio::test]
+async fn restarting_every_box_fails_no_recovery_and_needs_no_custodian() {
+    let (_turn, dir) = (turn(5).await, tempfile::tempdir().unwrap());
+    let (people, (_up, before)) = (People(dir.path()), up(dir.path()));
+    people.enroll(0..50);
+    people.mistype(0..50, 9);
+    let over = AtomicBool::new(false);
+    let output = std::thread::scope(|scope| {
+        scope.spawn(|| {
+            while !over.load(Ordering::Relaxed) {
+                let answers = people.ask((0..50).map(|one| with(recover(one), "deadline_ms", 10_000)));
+                assert_eq!(answers, (0..50).map(|one| key_answer(one, 9)).collect::<Vec<_>>());
+            }
+        });
+        let output = run(hushvault(["fleet", "restart", "--patience", "90", "--dir"]).arg(dir.path()), "");
+        over.store(true, Ordering::Relaxed);
+        output
+    });
+    assert_eq!(stdout_of(output).lines().count(), 5);
+    let after: Vec<hushvault_lab::local::Listing> = files::read(&dir.path().join("boxes.json")).unwrap();
+    assert!(before.iter().zip(after).all(|(before, after)| before.pid != after.pid));
+}
+
+#[tokio::test]
+async fn a_restart_goes_no_further_if_a_box_is_not_back_or_the_majority_is_at_stake() {
+    let rig = Rig::five().await;
+    let asked = rig.folder().path().join("asked");
+    let command = format!("echo $SEAT $HOST >> {}", asked.display());
+    let restart =
+        |more: &[&str]| fleet(&rig, &[&["restart", "--patience", "3", "--command", &command], more].concat());
+
+    assert_fails(&restart(&["--skip", "0"]), "box 1 has not come back");
+    rig.boxes()[4].kill();
+    assert_fails(&restart(&[]), "not safe to restart box 0");
+    rig.boxes()[3].pause();
+    assert_fails(&restart(&["--margin", "0"]), "not safe to restart box 0");
+    assert_eq!(fs::read_to_string(asked).unwrap(), "1 127.0.0.1\n");
+}
+
+#[tokio::test]
+async fn a_disk_or_a_fleet_file_from_a_later_release_is_refused_and_left_alone() {
+    let rig = Rig::five().await;
+    rig.people().enroll(0..1);
+    let one = &rig.boxes()[0];
+    one.kill();
+    let words = "hushvault disk format 2";
+    let marker = format!("{words} {}\n", &blake3::hash(words.as_bytes()).to_hex()[..16]);
+    fs::write(one.disk().join("version"), marker).unwrap();
+    let contents = || crate::disks::files(one).iter().map(|file| fs::read(file).unwrap()).collect::<Vec<_>>();
+    let before = contents();
+    assert_fails(&run(hushvault(["box", "--config"]).arg(rig.folder().config(0)), ""), "in format 2");
+    assert!(contents() == before);
+
+    let (token, path) = (rig.token(0), rig.folder().fleet_path());
+    files::publish(&path, &with(files::read(&path).unwrap(), "version", 2)).unwrap();
+    assert_fails(&run(hushvault(["status", "--token", &token, "--fleet"]).arg(path), ""), "in format 2");
+}
+
+fn shakes_hands(folder: &Folder, offer: &'static dyn SupportedKxGroup) -> bool {
+    let file = folder.fleet_file().unwrap();
+    let mut pinned = rustls::RootCertStore::empty();
+    pinned.add(CertificateDer::from_pem_slice(file.root.as_bytes()).unwrap()).unwrap();
+    let provider = CryptoProvider { kx_groups: vec![offer], ..aws_lc_rs::default_provider() };
+    let config = rustls::ClientConfig::builder_with_provider(provider.into());
+    let config = config.with_safe_default_protocol_versions().unwrap().with_root_certificates(pinned);
+    let name = hushvault_protocol::wire::SERVER_NAME.try_into().unwrap();
+    let mut session = rustls::ClientConnection::new(config.with_no_client_auth().into(), name).unwrap();
+    session.complete_io(&mut std::net::TcpStream::connect(&file.sites[0][0]).unwrap()).is_ok()
+}
+
+#[tokio::test]
+async fn a_fleet_counts_plain_x25519_unless_it_was_founded_to_refuse_it() {
+    let _turn = turn(1).await;
+    for post_quantum_only in [false, true] {
+        let dir = tempfile::tempdir().unwrap();
+        let (folder, port) = (Folder::at(dir.path()).unwrap(), Lease::take(0).unwrap().port);
+        let layout = Layout::of_hosts(&[vec!["127.0.0.1".into()]], port).unwrap();
+        folder.lay_out(&layout, Stretching::CHEAP).unwrap();
+        let mut charter = folder.charter().unwrap();
+        charter.post_quantum_only = post_quantum_only;
+        files::publish(&dir.path().join("charter.json"), &charter).unwrap();
+        let fleet = LocalFleet::start(&Options::new(PROGRAM, dir.path())).await.unwrap();
+
+        assert!(shakes_hands(&folder, aws_lc_rs::kx_group::X25519MLKEM768));
+        assert_eq!(shakes_hands(&folder, aws_lc_rs::kx_group::X25519), !post_quantum_only);
+        let line = format!("{{group=\"{}\"}} 1", if post_quantum_only { "failed" } else { "x25519" });
+        eventually(&line, async || fleet.boxes()[0].admin.metrics().await.unwrap().contains(&line)).await;
+    }
+}
+
+#[test]
+fn the_five_site_example_is_a_config_that_lists_its_hosts_in_order() {
+    let example = crate::monitoring::deploy("five-sites");
+    let hosts = fs::read_to_string(example.join("hosts")).unwrap();
+    let peers: Vec<_> = hosts.split_whitespace().map(|host| format!("{host}:7001")).collect();
+    assert_eq!(Config::load(&example.join("config.toml")).unwrap().peers, peers);
+}

@@ -1,0 +1,63 @@
+# promtool test rules deploy/monitoring/alerts.test.yml
+#
+# `*firing` is whatever fires at the time, so each case also shows that nothing else does.
+rule_files: [alerts.yml]
+evaluation_interval: 1m
+
+tests:
+  - name: boxes are lost one after another, until not one answers
+    interval: 1m
+    input_series:
+      - {series: 'hushvault_seats{instance="a"}', values: 45x19 stale}
+      # One series stands for the sum of many boxes.
+      - {series: 'hushvault_ready{instance="a"}', values: 45 45 45 32 32 32 31 31 31 23 23 23 22 22 22x5 stale}
+      - {series: 'up{job="hushvault", instance="a"}', values: 1x19 0x20}
+    promql_expr_test:
+      - {expr: &firing 'count by (alertname) (ALERTS{alertstate="firing"})', eval_time: 5m, exp_samples: []}
+      - {expr: *firing, eval_time: 8m, exp_samples: &at_risk [{labels: '{alertname="MajorityAtRisk"}', value: 1}]}
+      - {expr: *firing, eval_time: 11m, exp_samples: *at_risk}
+      - {expr: *firing, eval_time: 14m, exp_samples: &closed [{labels: '{alertname="VaultClosed"}', value: 1}]}
+      - {expr: *firing, eval_time: 26m, exp_samples: *closed}
+
+  - name: a restart raises nothing, but a box that stays away does
+    interval: 1m
+    input_series:
+      - {series: 'hushvault_seats{instance="a"}', values: 45x30}
+      - {series: 'hushvault_ready{instance="a"}', values: 43x30}
+      - {series: 'hushvault_ready{instance="b"}', values: 1 0 1 1 1 0x25}
+      - {series: 'up{job="hushvault", instance="c"}', values: 1 1 0 1 1 0x25}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 13m, exp_samples: []}
+      - {expr: *firing, eval_time: 16m, exp_samples: [{labels: '{alertname="BoxDown"}', value: 2}]}
+
+  - name: steady typos and a box that catches up are no surge, but ten times the typos are
+    interval: 1m
+    input_series:
+      - {series: 'hushvault_ready{instance="a"}', values: 1x80}
+      - {series: 'hushvault_log_wrong_guesses{instance="a", log="0"}', values: 9000000+6000x59 9360000+60000x20}
+      - {series: 'hushvault_ready{instance="b"}', values: 1x39 0 0 0 1x5}
+      - {series: 'hushvault_log_wrong_guesses{instance="b", log="0"}', values: 9000000+6000x39 0 10 5000000 9258000}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 47m, exp_samples: []}
+      - {expr: *firing, eval_time: 59m, exp_samples: []}
+      - {expr: *firing, eval_time: 70m, exp_samples: [{labels: '{alertname="WrongGuessesSurging"}', value: 1}]}
+
+  - name: the allowance is half spent, and then topped up
+    interval: 1m
+    input_series:
+      - {series: 'hushvault_ready{instance="a"}', values: 1x4}
+      - {series: 'hushvault_allowance_spent{instance="a"}', values: 0 499 500 500 500}
+      - {series: 'hushvault_allowance_granted{instance="a"}', values: 1000 1000 1000 1000 2000}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 1m, exp_samples: []}
+      - {expr: *firing, eval_time: 2m, exp_samples: [{labels: '{alertname="AllowanceHalfSpent"}', value: 1}]}
+      - {expr: *firing, eval_time: 4m, exp_samples: []}
+
+  - name: shedding attackers raises nothing, but shedding newcomers does
+    interval: 1m
+    input_series:
+      - {series: 'hushvault_shed_total{instance="a", rank="hostile"}', values: 0+900000x30}
+      - {series: 'hushvault_shed_total{instance="a", rank="newcomer"}', values: 0x15 0+6000x14}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 15m, exp_samples: []}
+      - {expr: *firing, eval_time: 25m, exp_samples: [{labels: '{alertname="ShuttingOutNewcomers"}', value: 1}]}

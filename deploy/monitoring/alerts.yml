@@ -1,0 +1,64 @@
+# For a Prometheus that scrapes one fleet, under the job name `hushvault`. alerts.test.yml tests these.
+groups:
+  - name: hushvault
+    rules:
+      # With every box down, only the list of targets says how large the fleet is.
+      - record: hushvault:seats
+        expr: max(hushvault_seats) or count(up{job="hushvault"})
+      - record: hushvault:spare_boxes
+        expr: (sum(hushvault_ready) or vector(0)) - floor(hushvault:seats / 2) - 1
+      # Every box has the same totals, but one that is catching up replays them from zero.
+      - record: hushvault:wrong_guesses
+        expr: sum(max by (log) (hushvault_log_wrong_guesses and on (instance) hushvault_ready == 1))
+      - record: hushvault:wrong_guesses:rate5m
+        expr: delta(hushvault:wrong_guesses[5m]) / 300
+      - record: hushvault:allowance_spent:ratio
+        expr: max(hushvault_allowance_spent / hushvault_allowance_granted and on (instance) hushvault_ready == 1)
+
+      - alert: VaultClosed
+        expr: hushvault:spare_boxes < 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: Fewer than a majority of the boxes are ready.
+          runbook: docs/runbook.md#a-power-cut
+
+      - alert: MajorityAtRisk
+        expr: hushvault:spare_boxes >= 0 and hushvault:spare_boxes < hushvault:seats / 5
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: Losing one more site could close the vault. Restart nothing that is ready.
+          runbook: docs/runbook.md#a-dead-site
+
+      - alert: BoxDown
+        expr: up{job="hushvault"} == 0 or hushvault_ready == 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: A box is down, halted or not seated.
+          runbook: docs/runbook.md#a-dead-box
+
+      - alert: WrongGuessesSurging
+        expr: hushvault:wrong_guesses:rate5m > 10
+          and hushvault:wrong_guesses:rate5m > 5 * avg_over_time(hushvault:wrong_guesses:rate5m[1d] offset 15m)
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: Wrong guesses come five times as fast as in the last day.
+          runbook: docs/runbook.md#a-flood
+
+      - alert: AllowanceHalfSpent
+        expr: hushvault:allowance_spent:ratio >= 0.5
+        labels: {severity: page}
+        annotations:
+          summary: Half the allowance of wrong guesses is spent. When all is, every try is refused.
+          runbook: docs/runbook.md#a-flood
+
+      - alert: ShuttingOutNewcomers
+        expr: sum(rate(hushvault_shed_total{rank="newcomer"}[5m])) > 1
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: Boxes are so short of time that they turn away new connections, honest ones too.
+          runbook: docs/runbook.md#a-flood
