@@ -1,10 +1,13 @@
 //! Runs the core's admission policy: measures the delays for it, and passes on its sightings.
 
+use std::future::poll_fn;
 use std::sync::{Arc, Mutex};
+use std::task::Poll;
 use std::time::Duration;
 
 use hushvault_core::admission::{Caller, Delays, Gates, Rank, Visit};
 use hushvault_protocol::wire::{Refusal, Response};
+use tokio::runtime::Handle;
 use tokio::sync::SetOnce;
 use tokio::time::{Instant, sleep};
 
@@ -49,10 +52,29 @@ impl Admission {
             let round = lock(&self.gates).next_round(&delays);
             let due = Instant::now() + round + TIMER_SLACK;
             sleep(round).await;
+            wait_in_line().await;
             delays = board.take_delays();
             delays.threads = delays.threads.max(due.elapsed());
             self.metrics.queue_seconds.observe(delays.threads.as_secs_f64());
         }
+    }
+}
+
+/// Waits behind every task that is ready. A timer alone does not: the runtime lets its task go first.
+async fn wait_in_line() {
+    // A task that wakes itself goes to the end of its thread's queue.
+    let mut woken = false;
+    poll_fn(|context| {
+        if std::mem::replace(&mut woken, true) {
+            return Poll::Ready(());
+        }
+        context.waker().wake_by_ref();
+        Poll::Pending
+    })
+    .await;
+    // That queue overflows into a shared one, which a task joins by being woken from outside.
+    if Handle::current().metrics().global_queue_depth() > 0 {
+        tokio::task::spawn_blocking(|| ()).await.ok();
     }
 }
 

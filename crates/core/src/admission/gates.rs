@@ -34,8 +34,8 @@ pub struct Delays {
 struct Rules {
     threads_ms: f32,
     log_ms: f32,
-    /// For how many rounds on end the delay must be too long before the gate first narrows.
-    grace: u32,
+    /// How many late rounds it takes to narrow an open gate.
+    grace: f32,
     /// How many may pass in each of those rounds. With no bound, a flood would make each longer than the last.
     burst: f32,
     /// How much wider it gets in a round with no delay.
@@ -55,13 +55,13 @@ impl Rank {
         let suspect = |threads_ms, log_ms| Rules {
             threads_ms,
             log_ms,
-            grace: 3,
+            grace: 3.0,
             burst: 32.0,
             growth: 0.01,
             least: 0.0,
             least_share: 0.0,
         };
-        let honest = Rules { grace: 5, burst: 256.0, growth: 0.05, least: 1.0, ..suspect(50.0, 400.0) };
+        let honest = Rules { grace: 4.0, burst: 64.0, growth: 0.05, least: 1.0, ..suspect(50.0, 400.0) };
         match self {
             Self::Newcomer => honest,
             // Its owner must get through by retrying, even if an insider's flood looks just the same.
@@ -93,13 +93,14 @@ struct Gate {
     room: f32,
     asked: u32,
     passed: u32,
-    strained_rounds: u32,
+    /// Late rounds, less half of those that were not. A runtime is unfair, so some are quick in any overload.
+    late_rounds: f32,
     quiet_rounds: u32,
 }
 
 impl Default for Gate {
     fn default() -> Self {
-        Self { width: None, room: f32::INFINITY, asked: 0, passed: 0, strained_rounds: 0, quiet_rounds: 0 }
+        Self { width: None, room: f32::INFINITY, asked: 0, passed: 0, late_rounds: 0.0, quiet_rounds: 0 }
     }
 }
 
@@ -134,16 +135,17 @@ impl Gate {
     fn next_round(&mut self, strain: f32, rules: &Rules) {
         let (asked, passed) = (std::mem::take(&mut self.asked), std::mem::take(&mut self.passed));
         let refused = asked > passed;
-        self.strained_rounds = if strain > 1.0 { self.strained_rounds.saturating_add(1) } else { 0 };
+        let late = strain > 1.0;
+        self.late_rounds = (self.late_rounds + if late { 1.0 } else { -0.5 }).clamp(0.0, rules.grace);
         self.quiet_rounds = if refused { 0 } else { self.quiet_rounds.saturating_add(1) };
         let width = match self.width {
-            None if self.strained_rounds >= rules.grace && asked > 0 => {
+            None if self.late_rounds >= rules.grace && asked > 0 => {
                 self.quiet_rounds = 0;
                 Some(passed as f32 / strain)
             }
             Some(_) if self.quiet_rounds >= QUIET_ROUNDS => None,
             // One late round may be the operating system's doing.
-            Some(width) if self.strained_rounds > 1 => Some(width * strain.powf(-0.25).max(0.5)),
+            Some(width) if late && self.late_rounds > 1.0 => Some(width * strain.powf(-0.25).max(0.5)),
             Some(width) if refused => Some(width + (width + 2.0) * rules.growth * (1.0 - strain).max(0.0)),
             unchanged => unchanged,
         };
@@ -151,7 +153,7 @@ impl Gate {
         self.room = match self.width {
             // A fraction of a request carries over, and little more, so that no burst can be saved up.
             Some(width) => self.room.clamp(0.0, 1.0) + width,
-            None if strain > 1.0 => rules.burst.max(passed as f32 / strain),
+            None if self.late_rounds > 0.0 => rules.burst.max(passed as f32 / strain.max(1.0)),
             None => f32::INFINITY,
         };
     }
