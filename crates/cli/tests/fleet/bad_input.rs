@@ -76,6 +76,7 @@ async fn malformed_and_oversized_requests_are_invalid() {
         (post("begin", &token, "[".repeat(3000)), "JSON"),
         (post("enroll", &token, " ".repeat(100_000)), "larger than"),
         (post("status", &"a".repeat(10_000), ""), "larger than"),
+        ("POST /v2/status HTTP/1.1\r\n\r\n".into(), "/v1/"),
         ("POST /v1/status HTTP/1.1\r\nContent-Length: -1\r\n\r\n".into(), "Content-Length"),
     ];
     for (request, reason) in requests {

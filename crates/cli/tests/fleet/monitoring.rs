@@ -51,7 +51,7 @@ async fn metrics_pass_promtool_every_panel_has_data_and_a_closed_vault_raises_it
     let rig = Rig::five().await;
     let prometheus = Prometheus::watching(&rig);
     rig.people().enroll(0..20);
-    rig.people().mistype(0..20, 9);
+    rig.people().mistype(1..20, 9);
     rig.people().lock(0);
     rig.people().recover(1..20, 9, Some(0));
     succeed(

@@ -122,6 +122,8 @@ impl Scene {
             return (!(0..LOGS).all(is_led)).then_some(WAIT_FOR_LEADERS);
         }
         let waits = self.absent.iter().map(|error| match error {
+            // A new chip has no copy to wait for, and without an order it never joins.
+            AdminError::Starting(why) if why.starts_with("unfounded") => WAIT_FOR_SILENT,
             AdminError::Starting(_) => WAIT_FOR_STARTING,
             AdminError::Silent => WAIT_FOR_SILENT,
             _ => WAIT_FOR_DOWN,
