@@ -135,13 +135,14 @@ impl Gate {
     fn next_round(&mut self, strain: f32, rules: &Rules) {
         let (asked, passed) = (std::mem::take(&mut self.asked), std::mem::take(&mut self.passed));
         let refused = asked > passed;
-        let late = strain > 1.0;
+        // A round that only the bound on bursts kept short was late as well.
+        let late = strain > 1.0 || (refused && self.width.is_none());
         self.late_rounds = (self.late_rounds + if late { 1.0 } else { -0.5 }).clamp(0.0, rules.grace);
         self.quiet_rounds = if refused { 0 } else { self.quiet_rounds.saturating_add(1) };
         let width = match self.width {
             None if self.late_rounds >= rules.grace && asked > 0 => {
                 self.quiet_rounds = 0;
-                Some(passed as f32 / strain)
+                Some(passed as f32 / strain.max(1.0))
             }
             Some(_) if self.quiet_rounds >= QUIET_ROUNDS => None,
             // One late round may be the operating system's doing.
