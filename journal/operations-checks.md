@@ -9,7 +9,7 @@ from ready boxes only, since one that catches up replays them from zero. The thr
 The dashboard's queries run against a real Prometheus in CI. It has never been opened in Grafana.
 
 **The unit** passes `systemd-analyze verify`, and `systemd-analyze security` rates its exposure at 1.2 of 10. It has never
-run under systemd.
+run under systemd. A box traced through a start, a recovery and a stop made no system call that its filter forbids.
 
 **The runbook's** commands were extracted from the page and run on 45 local boxes, with stand-ins for `ssh`, `scp`, `sudo`
 and `systemctl`. That found `reopen` waiting a minute for a replacement box that had no copy to offer.

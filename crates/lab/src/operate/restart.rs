@@ -8,6 +8,7 @@ use anyhow::{Result, bail};
 use super::{Operator, Standing};
 
 const GLANCE: Duration = Duration::from_millis(100);
+const REMINDER: Duration = Duration::from_secs(15);
 
 pub struct Restart<'a> {
     pub operator: &'a Operator,
@@ -31,7 +32,7 @@ impl Restart<'_> {
     }
 
     async fn until(&self, otherwise: &str, holds: impl Fn(&Standing) -> bool) -> Result<Standing> {
-        let started = Instant::now();
+        let (started, mut reminded) = (Instant::now(), Instant::now());
         loop {
             let standing = self.operator.look().await?;
             if holds(&standing) {
@@ -39,6 +40,10 @@ impl Restart<'_> {
             }
             if started.elapsed() >= self.patience {
                 bail!("{otherwise} after {:?}, so nothing more is restarted\n\n{standing}", self.patience);
+            }
+            if reminded.elapsed() >= REMINDER {
+                reminded = Instant::now();
+                eprintln!("still waiting: {otherwise}; `hushvault fleet status` shows why");
             }
             tokio::time::sleep(GLANCE).await;
         }
