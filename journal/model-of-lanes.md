@@ -60,5 +60,5 @@ linearizable, since those tries were never answered, and no lane compares anythi
   ended before it began, and a counted try hears only its own position. A wrong try begins at its first comparison, the latest
   and so the strictest choice.
 - **No dead end** means that a way forward exists while every log can commit. It says nothing of time or fairness.
-- **Not modelled:** enrollment and record versions, `refused` and `unknown`, the fleet's allowance, and the cryptography. That
+- **Not modelled:** enrollment, record versions (which have [a model of their own](changing-a-record.md)), `refused` and `unknown`, the fleet's allowance, and the cryptography. That
   one id is one password is assumed. The model shares no code with the box, and tells states apart by a 64-bit hash.

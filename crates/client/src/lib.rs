@@ -14,6 +14,8 @@
 //!
 //! One call is one try: it moves between boxes by itself, and costs at most one guess. Dropping its future
 //! closes its connections.
+//!
+//! `docs/apps.md` says what to show a person for each [`Outcome`]. `examples/` restores a backup and issues a token.
 
 mod attempt;
 mod client;

@@ -5,6 +5,7 @@ use std::fmt;
 use crate::BackupKey;
 
 /// The results of `docs/interface.md`. `Display` words them for a person, and never shows the key.
+/// `docs/apps.md` says what an app should do next.
 #[derive(Clone, Debug)]
 #[must_use]
 pub enum Outcome {

@@ -64,6 +64,19 @@ async fn every_result_has_its_exit_code() {
 }
 
 #[tokio::test]
+async fn a_person_changes_their_password_replaces_their_key_and_erases_it() {
+    let rig = Rig::five().await;
+    let (phone, old, new) = (Phone::of(&rig, 0), password(0), password(1));
+    rig.people().enroll(0..1);
+    phone.expect(&["change-password"], &format!("{old}\n{new}\n"), "changed", 0);
+    phone.expect(&["erase"], &old, "wrong", 11);
+    let made = phone.expect(&["replace-key"], &new, "changed", 0)["key"].take();
+    assert_eq!(phone.expect(&["recover"], &new, "key", 0)["key"], made);
+    phone.expect(&["erase"], &new, "erased", 0);
+    phone.expect(&["status"], "", "no_account", 13);
+}
+
+#[tokio::test]
 async fn a_key_file_comes_back_alone_on_standard_output() {
     let rig = Rig::five().await;
     let (phone, file) = (Phone::of(&rig, 0), rig.folder().path().join("backup.key"));

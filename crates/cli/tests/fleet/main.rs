@@ -1,7 +1,9 @@
 //! Fleets of real processes, driven through the real binary. One test program, so that they can take turns.
 
+mod app;
 mod bad_input;
 mod bench;
+mod changes;
 mod commands;
 mod disks;
 mod filled;

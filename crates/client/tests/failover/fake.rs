@@ -39,7 +39,11 @@ pub enum Act {
     Crash,
     /// Takes the proof or the enrollment, and says nothing.
     Hang,
+    /// Serves, but takes this long to commit.
+    CommitIn(Duration),
     ForgeProof,
+    /// Its shares are for this version of the record, and otherwise it does as this says.
+    At(u16, Box<Act>),
 }
 
 #[derive(Clone, Default)]
@@ -161,6 +165,7 @@ async fn read_request(stream: &mut impl Stream) -> io::Result<(String, String)> 
 
 async fn respond(act: &Act, path: &str, body: &str, exchange: &mut Option<BoxExchange>) -> Option<Response> {
     let password = Password::new(PASSWORD).stretch(&FLEET, &account(), Stretching::CHEAP).unwrap();
+    let (version, act) = if let Act::At(version, act) = act { (*version, &**act) } else { (1, act) };
     match (act, path) {
         (Act::Say(response), _) => return Some(response.clone()),
         (_, "/v1/begin") => {
@@ -169,7 +174,7 @@ async fn respond(act: &Act, path: &str, body: &str, exchange: &mut Option<BoxExc
             let (begun, share) =
                 BoxExchange::begin(binding, &password.verifier(), share, &rand::random()).unwrap();
             *exchange = Some(begun);
-            return Some(Response::Share { share, version: 1 });
+            return Some(Response::Share { share, version });
         }
         (Act::Crash, _) => return None,
         (Act::Hang, _) => std::future::pending().await,
@@ -177,10 +182,12 @@ async fn respond(act: &Act, path: &str, body: &str, exchange: &mut Option<BoxExc
             sleep(*wait).await;
             return Some(response.clone());
         }
+        (Act::CommitIn(wait), _) => sleep(*wait).await,
         _ => sleep(COMMIT).await,
     }
     Some(match path {
         "/v1/enroll" => Response::Enrolled,
+        "/v1/change" | "/v1/erase" => Response::Changed,
         "/v1/status" => Response::Active { guesses_left: 10 },
         _ => judge(act, exchange.take()?, &serde_json::from_str(body).unwrap(), &password),
     })

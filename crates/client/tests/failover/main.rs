@@ -212,3 +212,20 @@ async fn an_enrollment_that_every_box_refuses_is_refused_wherever_the_deadline_f
         assert_eq!(outcome.name(), "refused", "at {deadline:?}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_key_from_an_old_record_is_ignored_once_the_password_is_put_to_a_newer_one() {
+    let wrong = Act::Conclude(ms(2000), Response::Wrong { guesses_left: 9 });
+    let fleet = Fleet::in_turn([Act::CommitIn(ms(1000)), Act::At(2, wrong.into()), Act::Serve]);
+    assert!(matches!(recover(&fleet).await, Outcome::Wrong { .. }));
+    assert_eq!(fleet.seen().requests.iter().filter(|(path, _)| path == "/v1/finish").count(), 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_change_of_password_stops_if_the_record_moves_on_after_its_key_was_read() {
+    let fleet = Fleet::in_turn([Act::Serve, Act::At(2, Act::Serve.into())]);
+    let (current, new) = (Password::new(PASSWORD), Password::new("quince-hedge-7"));
+    let outcome = fleet.client().change_password(&token(), current, new, &Options::default()).await;
+    assert!(matches!(outcome, Outcome::Refused { reason: Obstacle::Overtaken }), "{outcome:?}");
+    assert!(fleet.seen().requests.iter().all(|(path, _)| path != "/v1/change"));
+}

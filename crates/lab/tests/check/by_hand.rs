@@ -224,3 +224,59 @@ fn a_violation_names_the_promise_the_account_and_the_calls() {
 2 calls (2 answered) on 1 accounts (0 locked): 1 violation"#;
     assert_eq!(findings.to_string(), expected);
 }
+
+const NEW: &str = "quince-hedge-7";
+
+fn change_password(start: u64, from: &str, to: &str, result: Got) -> Line {
+    Line::Change(Call {
+        password: Some(from.into()),
+        new_password: Some(to.into()),
+        ..call(start, result, None)
+    })
+}
+
+fn erase(start: u64, password: &str, result: Got) -> Line {
+    Line::Erase(Call { password: Some(password.into()), ..call(start, result, None) })
+}
+
+#[test]
+fn a_change_needs_the_password_shows_at_once_and_keeps_the_count() {
+    let then = |call| after_wrong(2, [change_password(100, RIGHT, NEW, Got::Changed), call]);
+    passes(then(recover(110, NEW, Got::Key, Some(8))));
+    passes(then(recover(110, RIGHT, Got::Wrong, Some(7))));
+    passes(then(recover(103, RIGHT, Got::Key, Some(8))));
+    for call in [
+        recover(110, RIGHT, Got::Key, Some(8)),
+        recover(110, NEW, Got::Wrong, Some(7)),
+        recover(110, NEW, Got::Key, Some(10)),
+        status(110, Got::Active, Some(7)),
+        with(recover(110, NEW, Got::Key, Some(8)), |call| call.key = Some("bad".into())),
+        erase(110, RIGHT, Got::Erased),
+    ] {
+        breaks(Rule::Linearizable, then(call));
+    }
+    breaks(Rule::Linearizable, after_wrong(10, [change_password(200, RIGHT, NEW, Got::Changed)]));
+}
+
+#[test]
+fn a_change_in_doubt_takes_effect_once_or_never() {
+    let then =
+        |calls: &[Line]| after_wrong(0, [&[change_password(10, RIGHT, NEW, Got::Unknown)], calls].concat());
+    let (old, new) = (|at| recover(at, RIGHT, Got::Key, Some(10)), |at| recover(at, NEW, Got::Key, Some(10)));
+    passes(then(&[old(20), new(30)]));
+    breaks(Rule::Linearizable, then(&[new(20), old(30)]));
+    breaks(Rule::Linearizable, then(&[new(20), status(30, Got::Active, Some(9))]));
+    breaks(Rule::Linearizable, then(&[change_password(20, NEW, RIGHT, Got::Changed), new(30)]));
+}
+
+#[test]
+fn an_erased_account_may_enroll_again_with_the_guesses_it_had_left() {
+    let then = |calls: &[Line]| after_wrong(3, [&[erase(100, RIGHT, Got::Erased)], calls].concat());
+    passes(then(&[
+        status(110, Got::NoAccount, None),
+        enroll(120, NEW, Got::Enrolled),
+        status(130, Got::Active, Some(7)),
+    ]));
+    breaks(Rule::Linearizable, then(&[enroll(120, NEW, Got::Enrolled), status(130, Got::Active, Some(10))]));
+    breaks(Rule::Linearizable, then(&[recover(110, RIGHT, Got::Key, Some(7))]));
+}

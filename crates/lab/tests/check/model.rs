@@ -54,12 +54,26 @@ impl Spec {
 }
 
 pub fn call(line: &Line) -> &Call {
-    let (Line::Enroll(call) | Line::Recover(call) | Line::Status(call)) = line else { panic!("not a call") };
+    let (Line::Enroll(call)
+    | Line::Recover(call)
+    | Line::Status(call)
+    | Line::Change(call)
+    | Line::Erase(call)) = line
+    else {
+        panic!("not a call")
+    };
     call
 }
 
 pub fn call_mut(line: &mut Line) -> &mut Call {
-    let (Line::Enroll(call) | Line::Recover(call) | Line::Status(call)) = line else { panic!("not a call") };
+    let (Line::Enroll(call)
+    | Line::Recover(call)
+    | Line::Status(call)
+    | Line::Change(call)
+    | Line::Erase(call)) = line
+    else {
+        panic!("not a call")
+    };
     call
 }
 

@@ -4,6 +4,7 @@
 //! `journal/model-of-lanes.md`. Run it with `--nocapture` for state counts and counterexamples, and with
 //! `--ignored` for the larger scopes.
 
+mod changes;
 mod properties;
 mod rules;
 mod scope;
