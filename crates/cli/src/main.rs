@@ -6,6 +6,7 @@ mod check;
 mod make;
 mod many;
 mod operate;
+mod orders;
 mod person;
 mod run_box;
 mod simulate;
@@ -56,6 +57,12 @@ enum Command {
     Found(ceremony::Found),
     /// Run the custodians' ceremony for a closed vault.
     Reopen(ceremony::Reopen),
+    /// Propose, inspect, sign and submit the custodians' orders, as files.
+    #[command(subcommand)]
+    Order(orders::OrderCommand),
+    /// Fetch or verify the fleet's signed statement of its seats, orders and totals.
+    #[command(subcommand)]
+    Statement(orders::StatementCommand),
     /// See how a running fleet stands, or restart it.
     #[command(subcommand)]
     Fleet(operate::Command),
@@ -91,6 +98,8 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::LayOut(args) => make::lay_out(&args),
         Command::Found(args) => ceremony::found(args),
         Command::Reopen(args) => ceremony::reopen(args),
+        Command::Order(command) => orders::order(command),
+        Command::Statement(command) => orders::statement(command),
         Command::Fleet(command) => operate::run(command),
         Command::Tethered(args) => up::tethered(&args),
         Command::Bench(args) => bench::run(&args),

@@ -43,6 +43,9 @@ pub struct Charter {
     /// How many of them must sign an order.
     #[arg(long)]
     threshold: u8,
+    /// How many wrong guesses the whole fleet judges before the custodians must allow more.
+    #[arg(long, value_name = "GUESSES", default_value_t = hushvault_core::charter::Charter::ALLOWANCE)]
+    allowance: u64,
     /// Refuse, for good, every client that lacks X25519MLKEM768.
     #[arg(long)]
     post_quantum_only: bool,
@@ -88,6 +91,7 @@ fn charter(args: Charter) -> Result<()> {
     let chips = |site: &String| site.split(',').map(public_key).collect();
     let sites: Vec<Vec<PublicKey>> = args.sites.iter().map(chips).collect::<Result<_>>()?;
     let mut charter = ceremony::charter(&sites, args.custodians, args.threshold, args.cost.stretching())?;
+    charter.allowance = args.allowance;
     charter.post_quantum_only = args.post_quantum_only;
     files::publish(&args.file, &charter)
 }
@@ -111,6 +115,6 @@ pub fn split_sites(sites: &[String]) -> Vec<Vec<String>> {
         .collect()
 }
 
-fn public_key(text: &str) -> Result<PublicKey> {
+pub fn public_key(text: &str) -> Result<PublicKey> {
     serde_json::from_value(text.into()).with_context(|| format!("`{text}` is not a public key"))
 }

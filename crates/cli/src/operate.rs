@@ -85,12 +85,15 @@ async fn restart(args: &RestartArgs) -> Result<ExitCode> {
 }
 
 impl Boxes {
-    async fn meet(&self) -> Result<Operator> {
-        let admins = match &self.dir {
+    pub fn admins(&self) -> Result<Vec<Admin>> {
+        Ok(match &self.dir {
             Some(dir) => Folder::at(dir)?.layout()?.admins(),
             None => self.admins.iter().cloned().map(Admin).collect(),
-        };
-        Operator::meet(admins).await
+        })
+    }
+
+    async fn meet(&self) -> Result<Operator> {
+        Operator::meet(self.admins()?).await
     }
 }
 

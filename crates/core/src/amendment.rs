@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Seat;
 use crate::charter::{Charter, PublicKey};
-use crate::order::{Incarnation, Order, OrderError, Signed};
+use crate::order::{Order, OrderError, Signed};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Amendment {
@@ -107,10 +107,14 @@ impl InForce {
         }
     }
 
-    /// Whether its chip has a say in reopening this log. While a seat changes hands neither chip has: either
+    /// Whether a chip has a say in reopening this log. While a seat changes hands neither chip has: either
     /// may be the one that acknowledged the last commit.
-    pub fn counts(&self, one: Incarnation) -> bool {
-        one.tenure() == self.tenure(one.seat()) && !self.changing_hands.contains(&one.seat())
+    pub fn counts(&self, tenure: Tenure) -> bool {
+        tenure == self.tenure(tenure.seat) && !self.changing_hands.contains(&tenure.seat)
+    }
+
+    pub(crate) fn counted(&self) -> impl Iterator<Item = Tenure> {
+        self.charter.all_seats().map(|seat| self.tenure(seat)).filter(|tenure| self.counts(*tenure))
     }
 
     /// What would be in force after the amendment, whoever signs it.
@@ -187,5 +191,75 @@ impl InForce {
 
     fn has_seated(&self, chip: &PublicKey) -> bool {
         self.charter.seat_of(chip).is_some() || self.retired.iter().any(|(_, retired)| retired == chip)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
+
+    use super::*;
+    use crate::charter::Signature;
+
+    fn custodian(number: u8) -> (PublicKey, Ed25519KeyPair) {
+        let pair = Ed25519KeyPair::from_seed_unchecked(&[number; 32]).unwrap();
+        (PublicKey(pair.public_key().as_ref().try_into().unwrap()), pair)
+    }
+
+    /// Three seats, and custodian 0 alone in office.
+    fn founding() -> InForce {
+        let charter = Charter {
+            seats: (0..3)
+                .map(|site| crate::charter::SeatHolder { site, chip: PublicKey([site; 32]) })
+                .collect(),
+            custodians: vec![custodian(0).0],
+            threshold: 1,
+            guesses: 10,
+            allowance: 50,
+            stretching: hushvault_protocol::fleet::Stretching::CHEAP,
+            post_quantum_only: false,
+            block_facts: 1,
+        };
+        InForce::at_founding(FleetId([7; 32]), charter)
+    }
+
+    fn signed(by: u8, serial: u32, change: Change) -> Signed<Amendment> {
+        let (order, (key, pair)) = (Amendment { fleet: founding().fleet, serial, change }, custodian(by));
+        let signature = Signature(pair.sign(&order.digest()).as_ref().try_into().unwrap());
+        Signed { order, signatures: vec![(key, signature)] }
+    }
+
+    fn succession(by: u8, serial: u32, to: u8) -> Signed<Amendment> {
+        signed(by, serial, Change::Custodians { custodians: vec![custodian(to).0], threshold: 1 })
+    }
+
+    #[test]
+    fn retired_custodians_cannot_name_heirs_at_any_serial() {
+        let mut in_force = founding();
+        assert_eq!(in_force.after(&[succession(0, 4, 1), succession(1, 6, 2)]).custodians, [custodian(2).0]);
+        in_force.apply(&Article::Amend(succession(0, 1, 1)));
+        for serial in 0..4 {
+            assert_eq!(in_force.after(&[succession(0, serial, 9)]), in_force.charter);
+            assert!(!in_force.allows(&Article::Amend(succession(0, serial, 9))));
+        }
+    }
+
+    #[test]
+    fn no_chip_counts_for_a_seat_until_the_latest_is_swapped_in_and_none_ever_returns() {
+        let new_chip = |serial, chip| {
+            Article::Amend(signed(0, serial, Change::NewChip { seat: 1, chip: PublicKey([chip; 32]) }))
+        };
+        let tenure = |generation| Tenure { seat: 1, generation };
+        let mut in_force = founding();
+        in_force.apply(&new_chip(1, 11));
+        in_force.apply(&new_chip(2, 12));
+        assert!((0..3).all(|generation| !in_force.counts(tenure(generation))));
+        assert!(!in_force.allows(&Article::Swapped(tenure(1))));
+        in_force.apply(&Article::Swapped(tenure(2)));
+        assert_eq!([0, 1, 2].map(|generation| in_force.counts(tenure(generation))), [false, false, true]);
+        assert_eq!(
+            [0, 1, 11, 13].map(|chip| in_force.allows(&new_chip(3, chip))),
+            [false, false, false, true]
+        );
     }
 }

@@ -40,7 +40,7 @@ pub use ledger::fill;
 pub use notice::Notice;
 pub use record::Locator;
 pub use shelf::{Shelf, ShelfDone, ShelfJob};
-pub use status::{LogStatus, Status};
+pub use status::{LogStatus, Objection, Status};
 pub use vault::{Event, Start, Vault};
 
 /// How many logs a fleet has. Every log spans every box.

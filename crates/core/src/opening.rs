@@ -57,11 +57,6 @@ impl Opening {
         cx.charter.all_seats().map(|seat| named(seat).unwrap_or(Incarnation::vacancy(seat))).collect()
     }
 
-    /// Named incarnations whose chips are retired in the copy, or not yet swapped into it.
-    pub fn uncounted(&self, copy: &InForce) -> Vec<Incarnation> {
-        self.signed.order.incarnations.iter().copied().filter(|one| !copy.counts(*one)).collect()
-    }
-
     /// Each seat that counts has had one chip from the copy's last commit to its end. So a majority of them
     /// includes a chip that acknowledged the first commit which the copy lacks, if there is one.
     pub fn check(&self, copy: &InForce) -> Result<(), OrderError> {
@@ -72,7 +67,8 @@ impl Opening {
             !copy.changing_hands.contains(seat)
                 && holder.is_some_and(|it| it.chip.signed(&acceptance, signature))
         });
-        if self.uncounted(copy).is_empty() && genuine.count() >= copy.charter.majority() {
+        let all_count = self.signed.order.incarnations.iter().all(|one| copy.counts(one.tenure()));
+        if all_count && genuine.count() >= copy.charter.majority() {
             Ok(())
         } else {
             Err(OrderError::Uncounted)

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::amendment::InForce;
+use crate::amendment::{InForce, Tenure};
 use crate::hardware::{Marks, Position};
 use crate::order::Incarnation;
 use crate::{LOGS, Seat};
@@ -21,8 +21,6 @@ pub struct Status {
     pub marks: Marks,
     /// Why the last well-signed order was not accepted.
     pub refused_order: Option<String>,
-    /// Incarnations that an order named, whose chips have no say in the copies that this box was to open.
-    pub uncounted: Vec<Incarnation>,
     /// By log 0, which decides.
     pub in_force: InForce,
     pub logs: [LogStatus; LOGS],
@@ -60,6 +58,17 @@ pub struct LogStatus {
     pub allowance_spent: u64,
     /// How many this log has carried out.
     pub amendments: u32,
+    pub objection: Option<Objection>,
     /// A digest of the whole ledger, with the index that it is complete through. Boxes must agree on it.
     pub ledger_digest: (u64, u64),
+}
+
+/// Why this box would not open a log from its copy.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Objection {
+    /// Of the order.
+    pub era: u32,
+    pub why: String,
+    /// The chips that have a say in that copy. The next order must name no other.
+    pub counted: Vec<Tenure>,
 }

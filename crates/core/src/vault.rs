@@ -203,11 +203,8 @@ impl Vault {
         signed.check(in_force.fleet, &in_force.charter)?;
         // Seats that are changing hands have no say in a reopening, so a majority must stay as it is.
         let next = in_force.preview(&signed.order)?;
-        let steady = |seat: &Seat| {
-            let mut logs = self.logs.iter().map(|log| log.ledger.in_force());
-            logs.all(|log| log.tenure(*seat) == next.tenure(*seat) && !log.changing_hands.contains(seat))
-        };
-        if next.charter.all_seats().filter(steady).count() < next.charter.majority() {
+        let steady = |tenure: &Tenure| self.logs.iter().all(|log| log.ledger.in_force().counts(*tenure));
+        if next.counted().filter(steady).count() < next.charter.majority() {
             return Err(OrderError::TooManyNewChips);
         }
         let signatures = signed.signers(&in_force.charter).collect();
@@ -269,8 +266,6 @@ impl Vault {
     pub fn status(&self, now: Duration) -> Status {
         let in_touch =
             |log: &Log| log.last_contact().is_some_and(|at| now <= at + self.cx.ticks(TOUCH_TICKS));
-        let objections = || self.logs.iter().filter_map(|log| log.objection.as_ref());
-        let refused = self.refused_order.or(objections().map(|objection| objection.error).next());
         Status {
             release: env!("CARGO_PKG_VERSION").into(),
             incarnation: self.cx.me,
@@ -278,8 +273,7 @@ impl Vault {
             halted: self.halted.clone(),
             era: self.era,
             marks: self.found.marks,
-            refused_order: refused.map(|error| error.to_string()),
-            uncounted: objections().flat_map(|objection| objection.uncounted.clone()).collect(),
+            refused_order: self.refused_order.map(|error| error.to_string()),
             in_force: self.in_force().clone(),
             logs: std::array::from_fn(|at| {
                 self.logs[at].status(in_touch(&self.logs[at]), self.found.copies[at])

@@ -3,10 +3,11 @@
 use std::io;
 use std::time::Duration;
 
-use hushvault_box::admin::SignedFleet;
+use hushvault_box::admin::{SignedFleet, SignedStatement};
 use hushvault_core::Status;
+use hushvault_core::amendment::Amendment;
 use hushvault_core::charter::Charter;
-use hushvault_core::order::SignedOrder;
+use hushvault_core::order::{Signed, SignedOrder};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -56,6 +57,15 @@ impl Admin {
 
     pub async fn order(&self, order: &SignedOrder) -> Result<(), AdminError> {
         self.post("/order", order).await
+    }
+
+    pub async fn amendment(&self, amendment: &Signed<Amendment>) -> Result<(), AdminError> {
+        self.post("/amendment", amendment).await
+    }
+
+    pub async fn statement(&self, nonce: &str) -> Result<SignedStatement, AdminError> {
+        let answer = self.call("POST /statement", &serde_json::Value::from(nonce).to_string()).await?;
+        serde_json::from_str(&answer).map_err(|_| AdminError::Garbled)
     }
 
     async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T, AdminError> {

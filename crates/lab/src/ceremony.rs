@@ -6,8 +6,12 @@ mod custodian;
 mod draft;
 mod found;
 mod open;
+mod papers;
+mod words;
 
 pub use custodian::{Custodian, sign};
 pub use draft::{StaysClosed, draft, has_seated_majority, latest_in_force, successions};
 pub use found::{charter, found};
 pub use open::{Ceremony, Opened};
+pub use papers::{OrderFile, Paper};
+pub use words::Words;

@@ -1,6 +1,6 @@
 //! Who gets a link, and who gets the fleet's secrets, over real TLS.
 
-use hushvault_core::amendment::Tenure;
+use hushvault_core::amendment::{Amendment, Change, InForce, Tenure};
 use hushvault_core::keys::Keys;
 
 use super::hello::ask_to_join;
@@ -32,12 +32,18 @@ async fn dial(caller: Member, address: &str, seat: Seat) -> Result<(), LinkError
 
 /// What the caller and the host each make of one call.
 async fn meet<T>(host: Member, call: impl AsyncFnOnce(&str) -> T) -> (T, Result<Option<Seat>, LinkError>) {
+    meet_under(&host.keys.founding().clone(), host, call).await
+}
+
+async fn meet_under<T>(
+    in_force: &InForce,
+    host: Member,
+    call: impl AsyncFnOnce(&str) -> T,
+) -> (T, Result<Option<Seat>, LinkError>) {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap().to_string();
     let answer = async {
-        host.answer(listener.accept().await?.0, host.keys.founding())
-            .await
-            .map(|link| link.map(|(seat, _)| seat))
+        host.answer(listener.accept().await?.0, in_force).await.map(|link| link.map(|(seat, _)| seat))
     };
     tokio::join!(call(&address), answer)
 }
@@ -119,4 +125,25 @@ async fn a_peer_that_speaks_another_version_is_told_ours_and_gets_no_link() {
     };
     let met = meet(member(&b, &membership(&[&a, &b])), newer).await;
     assert!(matches!(met, (Ok(1), Err(LinkError::Version(2)))));
+}
+
+#[tokio::test]
+async fn a_new_chip_gets_the_secrets_only_once_its_amendment_is_in_force_and_the_old_one_no_link() {
+    let [old, host, new] = chips();
+    let fleet = membership(&[&old, &host]);
+    let (keys, change) = (Keys::new(&fleet), Change::NewChip { seat: 0, chip: new.identity });
+    let amended = keys.founding().preview(&Amendment { fleet: keys.fleet(), serial: 1, change }).unwrap();
+    let join = async |at: &str| ask_to_join(&tls(&new), at).await;
+    assert!(matches!(meet(member(&host, &fleet), join).await, (Err(_), Err(LinkError::NoSeat(_)))));
+
+    let given = meet_under(&amended, member(&host, &fleet), join).await.0.unwrap();
+    assert_eq!(given.tenure, Tenure { seat: 0, generation: 1 });
+    for in_force in [keys.founding(), &amended] {
+        let caller = Member { membership: given.clone(), ..member(&new, &fleet) };
+        let met = meet_under(in_force, member(&host, &fleet), async |at| dial(caller, at, 1).await).await;
+        assert!(matches!(met, (Ok(()), Ok(Some(0)))));
+    }
+    let met =
+        meet_under(&amended, member(&host, &fleet), async |at| dial(member(&old, &fleet), at, 1).await).await;
+    assert!(matches!(met, (Err(_), Err(LinkError::NoSeat(_)))));
 }

@@ -5,6 +5,7 @@ mod bad_input;
 mod bench;
 mod changes;
 mod commands;
+mod custodians;
 mod disks;
 mod filled;
 mod forty_five;

@@ -6,8 +6,10 @@ use std::path::Path;
 use std::process::{Command, Output, Stdio};
 use std::time::{Duration, Instant};
 
+use hushvault_core::charter::Charter;
+use hushvault_lab::folder::{Folder, Layout, Place};
 use hushvault_lab::local::{LocalFleet, Options};
-use hushvault_lab::machine;
+use hushvault_lab::{files, machine};
 use hushvault_protocol::AccountId;
 use hushvault_protocol::fleet::Stretching;
 use serde_json::{Value, json};
@@ -36,16 +38,26 @@ pub struct Rig {
 impl Rig {
     /// One box in each of five sites.
     pub async fn five() -> Self {
-        Self::start(1, 20).await
+        Self::start(1, 20, TempDir::new().unwrap()).await
+    }
+
+    /// Like `five`, with so many wrong guesses for the whole fleet.
+    pub async fn with_allowance(allowance: u64) -> Self {
+        let dir = TempDir::new().unwrap();
+        let boxes = (0..5).map(|site| Place { site, host: "127.0.0.1".into(), port: 0 }).collect();
+        let folder = Folder::at(dir.path()).unwrap();
+        folder.lay_out(&Layout { rtt_ms: 0, boxes }, Stretching::CHEAP).unwrap();
+        let charter = Charter { allowance, ..folder.charter().unwrap() };
+        files::publish(&dir.path().join("charter.json"), &charter).unwrap();
+        Self::start(1, 20, dir).await
     }
 
     pub async fn forty_five() -> Self {
-        Self::start(9, 80).await
+        Self::start(9, 80, TempDir::new().unwrap()).await
     }
 
-    async fn start(boxes_per_site: usize, rtt_ms: u64) -> Self {
+    async fn start(boxes_per_site: usize, rtt_ms: u64, dir: TempDir) -> Self {
         let _turn = turn(5 * boxes_per_site).await;
-        let dir = TempDir::new().unwrap();
         let options = Options {
             boxes_per_site,
             rtt_ms: Some(rtt_ms),

@@ -11,7 +11,6 @@ use std::time::Duration;
 use self::leader::Leader;
 pub(crate) use self::node::ELECTION_TICKS;
 use self::node::Node;
-use self::orders::Objection;
 pub(crate) use self::orders::Reopened;
 pub(crate) use self::seats::Joiners;
 use self::window::Window;
@@ -24,6 +23,7 @@ use crate::journal::Change;
 use crate::ledger::blocks::Tip;
 use crate::order::Incarnation;
 use crate::record::Locator;
+use crate::status::Objection;
 use crate::stock::Stock;
 use crate::{Ledger, LogStatus, Notice, Seat, Ticket, shelf};
 
@@ -76,7 +76,7 @@ pub(crate) struct Log {
     leader: Option<Leader>,
     footing: Option<Footing>,
     older_copy: Option<Box<Reopened>>,
-    pub objection: Option<Objection>,
+    objection: Option<Objection>,
     /// The last leader that was known to have a majority, and when.
     contact: Option<(Seat, Duration)>,
     was_seated: bool,
@@ -200,10 +200,10 @@ impl Log {
         let saved = self.node.saved.as_ref().map_or(0, |saved| saved.at.index);
         self.node.raw.mut_store().trim(saved, cx.pace.window_bytes);
         if self.node.is_seated() && !self.was_seated {
-            self.objection = None;
             cx.notice(Notice::Seated(self.log));
         }
         self.was_seated = self.node.is_seated();
+        self.objection.take_if(|_| self.node.has_this_era());
     }
 
     pub fn poll(&mut self, cx: &mut Context) {
@@ -330,7 +330,7 @@ impl Log {
     /// A new chip is seated only once it would also count in a reopening.
     pub fn is_seated(&self) -> bool {
         let me = Incarnation::of_raft_id(self.node.raw.raft.id);
-        self.node.is_seated() && self.node.has_this_era() && self.ledger.in_force().counts(me)
+        self.node.is_seated() && self.node.has_this_era() && self.ledger.in_force().counts(me.tenure())
     }
 
     /// It has caught up, records included, and may be given its seat.
@@ -360,6 +360,7 @@ impl Log {
             enrollments: totals.enrollments,
             wrong_guesses: totals.wrong_guesses,
             lockouts: totals.lockouts,
+            objection: self.objection.clone(),
             allowance_granted: self.ledger.allowance(),
             allowance_spent: totals.held,
             amendments: self.ledger.in_force().serial(),

@@ -8,7 +8,7 @@ use crate::context::Context;
 use crate::frame::RaftFrame;
 use crate::journal::LogCopy;
 use crate::opening::Opening;
-use crate::order::{Incarnation, OrderError};
+use crate::status::Objection;
 
 /// What a node starts a new era with.
 pub(crate) struct Reopened {
@@ -16,12 +16,6 @@ pub(crate) struct Reopened {
     pub opening: Opening,
     /// Whether it is the copy that the custodians named, rather than an older one.
     pub named: bool,
-}
-
-/// Why this box would not open the log from its copy.
-pub(crate) struct Objection {
-    pub error: OrderError,
-    pub uncounted: Vec<Incarnation>,
 }
 
 impl Log {
@@ -38,7 +32,8 @@ impl Log {
             Ok(()) => self.node.open(cx, *reopened),
             Err(error) => {
                 cx.notice(Notice::RefusedOrder(error));
-                self.objection = Some(Objection { error, uncounted: reopened.opening.uncounted(&in_force) });
+                let (era, why) = (reopened.opening.era(), error.to_string());
+                self.objection = Some(Objection { era, why, counted: in_force.counted().collect() });
             }
         }
     }

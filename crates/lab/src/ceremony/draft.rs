@@ -28,7 +28,12 @@ pub fn draft(fleet: FleetId, charter: &Charter, statuses: &[Status]) -> Result<R
     let mut named = sound_boxes(charter, statuses);
     let all = draft_for(fleet, charter, statuses, &named);
     // An earlier order may have shown that some chips have no say. They take their seats afterwards.
-    named.retain(|_, one| !statuses.iter().any(|status| status.uncounted.contains(&one.incarnation)));
+    for log in 0..LOGS {
+        let objections = statuses.iter().filter_map(|status| status.logs[log].objection.as_ref());
+        if let Some(latest) = objections.max_by_key(|objection| objection.era) {
+            named.retain(|_, status| latest.counted.contains(&status.incarnation.tenure()));
+        }
+    }
     draft_for(fleet, charter, statuses, &named).or(all)
 }
 
@@ -126,7 +131,6 @@ mod tests {
             era: 0,
             marks: Marks { era: 1, logs: [at(mark); LOGS] },
             refused_order: None,
-            uncounted: Vec::new(),
             in_force: InForce::at_founding(FLEET, five_seats()),
             logs: std::array::from_fn(log),
         }

@@ -133,7 +133,8 @@ impl Scene {
 
     fn trouble(&self) -> String {
         let complaint = self.up.iter().find_map(|status| {
-            let why = status.halted.as_ref().or(status.refused_order.as_ref())?;
+            let objection = status.logs.iter().find_map(|log| Some(&log.objection.as_ref()?.why));
+            let why = status.halted.as_ref().or(status.refused_order.as_ref()).or(objection)?;
             Some(format!("box {} says: {why}", status.incarnation.seat()))
         });
         let heard = format!("{} boxes answer and {} do not", self.up.len(), self.absent.len());

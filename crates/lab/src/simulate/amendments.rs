@@ -172,7 +172,8 @@ impl World {
             if side.len() < self.plan.majority()
                 && side.iter().all(|(_, other)| other.incarnation.seat() != seat)
             {
-                (status.in_force, status.uncounted) = (self.keys.founding().clone(), Vec::new());
+                status.in_force = self.keys.founding().clone();
+                status.logs.iter_mut().for_each(|log| log.objection = None);
                 side.push((index, status));
             }
         }
@@ -261,6 +262,8 @@ impl World {
             };
             world.amendments.latest.charter.allowance > 1000 && world.statuses().iter().all(level)
         };
+        // A reopening may just have committed an amendment, and the next inspection will show its serial.
+        self.run_for(millis(100))?;
         self.sign_amendment(Change::TopUp { guesses: 100_000 });
         if owed { self.demand("a top-up did not reach every log", plenty) } else { self.run_for(seconds(1)) }
     }

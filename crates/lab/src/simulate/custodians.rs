@@ -53,7 +53,11 @@ impl World {
     /// An honest ceremony. Returns whether it could draft an order.
     pub fn reopen(&mut self) -> bool {
         match ceremony::draft(self.keys.fleet(), &self.charter, &self.statuses()) {
-            Ok(order) => {
+            Ok(mut order) => {
+                if self.plan.amendments {
+                    // Only retired chips may have taken the last order, and the ending waits for the highest era.
+                    order.era = order.era.max(self.custodians.highest_era());
+                }
                 self.sign_and_submit(order, self.running());
                 true
             }

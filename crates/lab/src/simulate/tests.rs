@@ -18,6 +18,18 @@ fn five_boxes_keep_the_promises_under_every_fault() {
 }
 
 #[test]
+fn amendments_and_retired_chips_keep_the_promises_under_every_fault() {
+    let totals = seeds(0..400, Options { amendments: true, ..FIVE });
+    assert_passes(&totals);
+    for situation in
+        ["a seat got a new chip", "an order named retired chips", "retired custodians signed an order"]
+    {
+        assert!(totals.situations.contains_key(situation), "{totals}");
+    }
+    assert!(totals.results.contains_key("refused: allowance spent"), "{totals}");
+}
+
+#[test]
 fn forty_five_boxes_keep_the_promises() {
     assert_passes(&seeds(0..10, FORTY_FIVE));
 }

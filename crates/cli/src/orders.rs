@@ -1,0 +1,166 @@
+//! `hushvault order` and `hushvault statement`: what custodians do, and how anyone can see what they did.
+
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+
+use anyhow::{Context, Result, ensure};
+use hushvault_box::admin::SignedStatement;
+use hushvault_core::amendment::Change;
+use hushvault_core::charter::PublicKey;
+use hushvault_lab::admin::Admin;
+use hushvault_lab::ceremony::{OrderFile, Words};
+use hushvault_lab::files;
+use hushvault_protocol::fleet::FleetFile;
+
+use crate::make::public_key;
+use crate::operate::Boxes;
+
+#[derive(clap::Subcommand)]
+pub enum OrderCommand {
+    /// Write an unsigned order. Anyone who can reach the boxes may.
+    Propose {
+        #[command(flatten)]
+        boxes: Boxes,
+        /// Where to write it.
+        #[arg(long)]
+        out: PathBuf,
+        #[command(subcommand)]
+        proposal: Proposal,
+    },
+    /// Say in plain words what an order would do, and who has signed it. It needs no network.
+    Inspect { file: PathBuf },
+    /// Add a custodian's signature to the file. It needs no network.
+    Sign {
+        /// The custodian's key.
+        #[arg(long)]
+        key: PathBuf,
+        /// The custodian's own copy of the fleet file.
+        #[arg(long)]
+        fleet: PathBuf,
+        file: PathBuf,
+    },
+    /// Gather the signatures from copies of one order, and have the fleet carry it out.
+    Submit {
+        #[command(flatten)]
+        boxes: Boxes,
+        #[arg(required = true)]
+        files: Vec<PathBuf>,
+    },
+}
+
+#[derive(clap::Subcommand)]
+pub enum Proposal {
+    /// Reopen a closed vault. Restarting a box that the order names takes that box out of it.
+    Reopen {
+        /// A signed change of custodians that the boxes have lost sight of. Give each signed copy.
+        #[arg(long, value_name = "FILE")]
+        after: Vec<PathBuf>,
+    },
+    /// Retire a seat's chip, and give the seat to a new one.
+    NewChip {
+        #[arg(long)]
+        seat: u8,
+        /// The identity that `make chip` printed.
+        #[arg(long, value_parser = public_key)]
+        chip: PublicKey,
+    },
+    /// Replace the list of custodians.
+    Custodians {
+        /// All of their public keys, separated by commas.
+        #[arg(long, required = true, value_delimiter = ',', value_parser = public_key)]
+        keys: Vec<PublicKey>,
+        /// How many of them must sign an order.
+        #[arg(long)]
+        threshold: u8,
+    },
+    /// Add to the fleet's allowance of wrong guesses.
+    TopUp {
+        #[arg(long)]
+        guesses: u64,
+    },
+}
+
+#[derive(clap::Subcommand)]
+pub enum StatementCommand {
+    /// Have a box that is ready sign for the fleet's seats, orders and totals.
+    Fetch {
+        /// The box's admin address.
+        #[arg(long)]
+        admin: String,
+        /// Any text that the reader has just chosen. It shows them that the statement is new.
+        #[arg(long)]
+        nonce: String,
+        file: PathBuf,
+    },
+    /// Check a statement against the fleet file, and say it in plain words. It needs no network.
+    Verify {
+        #[arg(long)]
+        fleet: PathBuf,
+        /// Fail unless the statement has this nonce.
+        #[arg(long)]
+        nonce: Option<String>,
+        file: PathBuf,
+    },
+}
+
+#[tokio::main(flavor = "current_thread")]
+pub async fn order(command: OrderCommand) -> Result<ExitCode> {
+    match command {
+        OrderCommand::Propose { boxes, out, proposal } => {
+            publish(&out, &propose(&boxes.admins()?, proposal).await?)?;
+        }
+        OrderCommand::Inspect { file } => print!("{}", Words(&files::read::<OrderFile>(&file)?)),
+        OrderCommand::Sign { key, fleet, file } => {
+            let mut order: OrderFile = files::read(&file)?;
+            let ours = files::read::<FleetFile>(&fleet)?.fleet;
+            ensure!(order.fleet() == ours, "the order is for another fleet; do not sign it");
+            order.sign(&files::read(&key)?);
+            publish(&file, &order)?;
+        }
+        OrderCommand::Submit { boxes, files } => {
+            let mut copies = read_all(&files)?;
+            let mut order = copies.pop().context("give at least one file")?;
+            copies.iter().try_for_each(|copy| order.gather(copy))?;
+            order.submit(&boxes.admins()?).await?;
+            println!("the order is carried out");
+        }
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+async fn propose(admins: &[Admin], proposal: Proposal) -> Result<OrderFile> {
+    let change = match proposal {
+        Proposal::Reopen { after } => return OrderFile::propose_reopening(admins, read_all(&after)?).await,
+        Proposal::NewChip { seat, chip } => Change::NewChip { seat, chip },
+        Proposal::Custodians { keys, threshold } => Change::Custodians { custodians: keys, threshold },
+        Proposal::TopUp { guesses } => Change::TopUp { guesses },
+    };
+    OrderFile::propose_amendment(admins, change).await
+}
+
+fn publish(path: &Path, order: &OrderFile) -> Result<()> {
+    print!("{}", Words(order));
+    files::publish(path, order)
+}
+
+fn read_all(paths: &[PathBuf]) -> Result<Vec<OrderFile>> {
+    paths.iter().map(|path| files::read(path)).collect()
+}
+
+#[tokio::main(flavor = "current_thread")]
+pub async fn statement(command: StatementCommand) -> Result<ExitCode> {
+    match command {
+        StatementCommand::Fetch { admin, nonce, file } => {
+            let signed = Admin(admin).statement(&nonce).await.context("the box gave no statement")?;
+            files::publish(&file, &signed)?;
+        }
+        StatementCommand::Verify { fleet, nonce, file } => {
+            let fleet = files::read::<FleetFile>(&fleet)?.fleet;
+            let statement = files::read::<SignedStatement>(&file)?.verify(fleet)?;
+            let fresh = nonce.is_none_or(|nonce| nonce == statement.nonce);
+            ensure!(fresh, "the statement is genuine but has another nonce, so it may be old");
+            print!("{}", Words(&statement));
+        }
+    }
+    Ok(ExitCode::SUCCESS)
+}

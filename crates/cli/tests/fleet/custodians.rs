@@ -1,0 +1,214 @@
+//! Each of the custodians' orders, as files and through the real binary, and the fleet's statement.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Output;
+
+use hushvault_lab::local::LocalBox;
+use serde_json::json;
+
+use crate::rig::*;
+
+const FOUNDERS: [&str; 3] = ["0", "2", "4"];
+
+/// Runs `hushvault` in the fleet's folder.
+fn command(rig: &Rig, line: &str) -> Output {
+    run(hushvault(line.split(' ')).current_dir(rig.folder().path()), "")
+}
+
+fn say(rig: &Rig, line: &str) -> String {
+    stdout_of(command(rig, line))
+}
+
+fn path(rig: &Rig, file: impl AsRef<Path>) -> PathBuf {
+    rig.folder().path().join(file)
+}
+
+/// Each custodian signs a copy of their own. Returns the copies' names.
+fn signed(rig: &Rig, name: &str, proposal: &str, custodians: &[&str]) -> String {
+    say(rig, &format!("order propose --dir . --out {name} {proposal}"));
+    let copies = custodians.iter().map(|custodian| {
+        let copy = format!("{name}.{custodian}");
+        fs::copy(path(rig, name), path(rig, &copy)).unwrap();
+        say(rig, &format!("order sign --fleet fleet.json --key custodians/{custodian}.key {copy}"));
+        copy
+    });
+    copies.collect::<Vec<_>>().join(" ")
+}
+
+fn submit(rig: &Rig, files: &str) -> Output {
+    command(rig, &format!("order submit --dir . {files}"))
+}
+
+fn order(rig: &Rig, proposal: &str, custodians: &[&str]) -> Output {
+    submit(rig, &signed(rig, "order", proposal, custodians))
+}
+
+fn statement(rig: &Rig, number: usize) -> String {
+    say(rig, &format!("statement fetch --admin {} --nonce today statement", rig.boxes()[number].admin.0));
+    say(rig, "statement verify --fleet fleet.json --nonce today statement")
+}
+
+#[track_caller]
+fn assert_says(text: &str, words: &str) {
+    assert!(text.contains(words), "{words:?} is not in {text}");
+}
+
+async fn power_cut(rig: &Rig) {
+    rig.boxes().iter().for_each(LocalBox::kill);
+    for one in rig.boxes() {
+        one.restart().unwrap();
+        eventually("the box has read its disk", async || one.status().await.is_ok()).await;
+    }
+}
+
+/// Destroys a box, and starts another in its place. Returns the new chip's identity.
+fn swap_hardware(rig: &Rig, number: usize) -> String {
+    rig.boxes()[number].wipe().unwrap();
+    fs::rename(rig.folder().chip(number), path(rig, format!("retired-{number}"))).unwrap();
+    let identity = say(rig, &format!("make chip --factory factory.key boxes/{number}/chip"));
+    rig.boxes()[number].restart().unwrap();
+    identity
+}
+
+#[tokio::test]
+async fn an_insider_with_tokens_for_everyone_is_stopped_at_the_allowance() {
+    let rig = Rig::with_allowance(100).await;
+    let people = rig.people();
+    people.enroll(0..100);
+    people.lock(0);
+
+    // Three common passwords on everyone, until no lane judges any more.
+    let briefly = |request| with(request, "deadline_ms", BRIEF_MS);
+    let mut verdicts = 10;
+    eventually("the allowance is spent", async || {
+        let answers =
+            people.ask((1..50).flat_map(|person| [guess(person), guess(person), guess(person)]).map(briefly));
+        verdicts += answers.iter().filter(|answer| answer["result"] == "wrong").count();
+        statement(&rig, 0).contains("Allowance: 100 of 100 spent")
+    })
+    .await;
+    assert!(verdicts <= 100, "{verdicts} verdicts");
+
+    power_cut(&rig).await;
+    stdout_of(order(&rig, "reopen", &FOUNDERS));
+    rig.all_seated().await;
+    let onslaught = (50..60).flat_map(|person| (0..10).map(move |_| guess(person))).chain([recover(60)]);
+    for answer in people.ask(onslaught.map(briefly)) {
+        assert!(answer["result"] == "refused" || answer["result"] == "unknown", "{answer}");
+    }
+    assert_says(&rig.boxes()[0].admin.metrics().await.unwrap(), "\nhushvault_allowance_spent 100\n");
+
+    let top_up = signed(&rig, "top-up", "top-up --guesses 1000", &FOUNDERS);
+    assert_says(&say(&rig, "order inspect top-up.0"), "allow 1000 more wrong guesses");
+    stdout_of(submit(&rig, &top_up));
+    stdout_of(submit(&rig, &top_up));
+    people.recover(50..100, 10, None);
+    for (person, answer) in (1..50).zip(people.ask((1..50).map(recover))) {
+        assert_eq!(answer["key"], key(person), "{answer}");
+    }
+    assert_eq!(people.ask_one(recover(0)), json!({"result": "locked"}));
+    assert_says(&statement(&rig, 0), "Allowance: 100 of 1100 spent");
+}
+
+#[tokio::test]
+async fn an_amendment_that_is_short_of_signatures_edited_or_outrun_changes_nothing() {
+    let rig = Rig::five().await;
+    let unsigned = "signatures of 3 different";
+    assert_fails(&order(&rig, "top-up --guesses 7", &["0", "1", "1"]), unsigned);
+
+    let loser = signed(&rig, "loser", "top-up --guesses 7777", &FOUNDERS);
+    for custodian in FOUNDERS {
+        let text = fs::read_to_string(path(&rig, format!("loser.{custodian}"))).unwrap();
+        fs::write(path(&rig, format!("edited.{custodian}")), text.replace(": 7777", ": 9999")).unwrap();
+    }
+    assert_says(&say(&rig, "order inspect edited.0"), "Signatures so far: 0");
+    assert_fails(&submit(&rig, "edited.0 edited.2 edited.4"), unsigned);
+    assert_fails(&submit(&rig, "edited.0 loser.2"), "different orders");
+
+    stdout_of(order(&rig, "top-up --guesses 5", &FOUNDERS));
+    assert_fails(&submit(&rig, &loser), "another amendment has taken serial 1");
+    eventually("box 0 says so", async || statement(&rig, 0).contains("0 of 250000005 spent")).await;
+}
+
+#[tokio::test]
+async fn retired_custodians_reopen_nothing_even_at_boxes_that_have_forgotten_their_removal() {
+    let rig = Rig::five().await;
+    rig.people().enroll(0..3);
+    let heirs = ["ann", "bo"].map(|name| say(&rig, &format!("make custodian custodians/{name}.key")));
+    let proposal = format!("custodians --threshold 2 --keys {}", heirs.join(","));
+    let succession = signed(&rig, "succession", &proposal, &FOUNDERS);
+    stdout_of(submit(&rig, &succession));
+    assert_fails(&order(&rig, "top-up --guesses 5", &FOUNDERS), "signatures of 2 different");
+    stdout_of(order(&rig, "top-up --guesses 5", &["ann", "bo"]));
+
+    // Without their ledger files the boxes know only the founding charter, but their copies know better.
+    rig.boxes().iter().for_each(LocalBox::kill);
+    let ledgers = rig.boxes().iter().map(|one| one.disk().join("ledger-0"));
+    ledgers.for_each(|ledger| fs::write(ledger, "").unwrap());
+    power_cut(&rig).await;
+    assert_fails(&order(&rig, "reopen", &FOUNDERS), "stays closed: the order needs the signatures of 2");
+    assert_eq!(rig.people().ask_one(with(recover(0), "deadline_ms", BRIEF_MS))["result"], "refused");
+
+    let after: Vec<_> = succession.split(' ').map(|file| format!("--after {file}")).collect();
+    stdout_of(order(&rig, &format!("reopen {}", after.join(" ")), &["ann", "bo"]));
+    rig.people().recover(0..3, 10, None);
+}
+
+#[tokio::test]
+async fn a_fleet_outlives_every_one_of_its_chips_and_the_retired_ones_get_nowhere() {
+    let rig = Rig::five().await;
+    let people = rig.people();
+    people.enroll(0..5);
+    for number in 0..5 {
+        let chip = swap_hardware(&rig, number);
+        people.mistype(0..1, 9 - number as u8);
+        assert_says(&rig.boxes()[number].status().await.map(drop).unwrap_err().to_string(), "unfounded");
+        stdout_of(order(&rig, &format!("new-chip --seat {number} --chip {chip}"), &FOUNDERS));
+        rig.all_seated().await;
+        assert_says(&statement(&rig, number), &format!("{number}, site {number}: {chip}\n"));
+    }
+
+    // With an empty disk a box knows none of its peers' chips.
+    rig.boxes()[2].wipe().unwrap();
+    rig.boxes()[2].restart().unwrap();
+    rig.all_seated().await;
+    people.recover(1..5, 10, Some(2));
+
+    let one = &rig.boxes()[0];
+    one.wipe().unwrap();
+    fs::rename(rig.folder().chip(0), path(&rig, "chip-0")).unwrap();
+    fs::rename(path(&rig, "retired-0"), rig.folder().chip(0)).unwrap();
+    one.restart().unwrap();
+    let at_the_retired = with(with(recover(1), "box", 0), "deadline_ms", 2 * BRIEF_MS);
+    assert_eq!(people.ask_one(at_the_retired)["result"], "refused");
+    one.kill();
+    fs::rename(path(&rig, "chip-0"), rig.folder().chip(0)).unwrap();
+
+    power_cut(&rig).await;
+    stdout_of(order(&rig, "reopen", &FOUNDERS));
+    people.recover(0..1, 5, None);
+}
+
+#[tokio::test]
+async fn a_statement_verifies_only_unaltered_with_its_nonce_and_comes_only_from_a_ready_box() {
+    let rig = Rig::five().await;
+    rig.people().enroll(0..3);
+    rig.people().lock(0);
+    let totals = "3 enrollments, 10 wrong guesses, 1 lockouts";
+    eventually("box 4 says so", async || statement(&rig, 4).contains(totals)).await;
+    let verify = |rest: &str| command(&rig, &format!("statement verify {rest}"));
+    assert_fails(&verify("--fleet fleet.json --nonce tomorrow statement"), "another nonce");
+
+    let text = fs::read_to_string(path(&rig, "statement")).unwrap();
+    fs::write(path(&rig, "edited"), text.replace("\"lockouts\": 1", "\"lockouts\": 0")).unwrap();
+    assert_fails(&verify("--fleet fleet.json edited"), "altered");
+    let mut other = rig.folder().fleet_file().unwrap();
+    other.fleet.0[0] ^= 1;
+    hushvault_lab::files::publish(&path(&rig, "other.json"), &other).unwrap();
+    assert_fails(&verify("--fleet other.json statement"), "not this fleet's");
+
+    power_cut(&rig).await;
+    let fetch = format!("statement fetch --admin {} --nonce today closed", rig.boxes()[0].admin.0);
+    assert_fails(&command(&rig, &fetch), "not seated");
+}

@@ -1,0 +1,182 @@
+//! Orders as files, for custodians whose keys are on separate machines: propose, sign, gather and submit.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use futures_util::future::join_all;
+use hushvault_core::Status;
+use hushvault_core::amendment::{Amendment, Change, InForce};
+use hushvault_core::charter::{PublicKey, Signature};
+use hushvault_core::order::{Order, Signed, SignedOrder};
+use hushvault_protocol::FleetId;
+use hushvault_protocol::version::Version;
+use serde::{Deserialize, Serialize};
+
+use super::{Custodian, draft, latest_in_force};
+use crate::admin::{self, Admin};
+
+const GLANCE: Duration = Duration::from_millis(100);
+const PATIENCE: Duration = Duration::from_secs(60);
+
+/// An order with the signatures that it has so far. It holds no secret.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct OrderFile {
+    version: Version<1>,
+    #[serde(flatten)]
+    pub paper: Paper,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Paper {
+    Reopening(SignedOrder),
+    Amendment(Signed<Amendment>),
+}
+
+impl OrderFile {
+    pub async fn propose_amendment(admins: &[Admin], change: Change) -> Result<Self> {
+        let (_, in_force) = look(admins).await?;
+        let order = Amendment { fleet: in_force.fleet, serial: in_force.serial() + 1, change };
+        in_force.preview(&order)?;
+        Ok(Self { version: Version, paper: Paper::Amendment(Signed { order, signatures: Vec::new() }) })
+    }
+
+    /// `after` are signed changes of custodians that the boxes may have lost sight of.
+    pub async fn propose_reopening(admins: &[Admin], after: Vec<Self>) -> Result<Self> {
+        let (statuses, in_force) = look(admins).await?;
+        let ready = statuses.iter().filter(|status| status.ready).count();
+        ensure!(ready < in_force.charter.majority(), "the vault serves, and needs no order");
+        let mut order = draft(in_force.fleet, &in_force.charter, &statuses)?;
+        for file in after {
+            let Paper::Amendment(signed) = file.paper else { bail!("an order can only follow amendments") };
+            match order.successions.iter_mut().find(|known| known.order == signed.order) {
+                Some(known) => known.signatures.extend(signed.signatures),
+                None => order.successions.push(signed),
+            }
+        }
+        order.successions.sort_by_key(|signed| signed.order.serial);
+        Ok(Self { version: Version, paper: Paper::Reopening(Signed { order, signatures: Vec::new() }) })
+    }
+
+    pub fn fleet(&self) -> FleetId {
+        match &self.paper {
+            Paper::Reopening(signed) => signed.order.fleet,
+            Paper::Amendment(signed) => signed.order.fleet,
+        }
+    }
+
+    pub fn digest(&self) -> [u8; 32] {
+        match &self.paper {
+            Paper::Reopening(signed) => signed.order.digest(),
+            Paper::Amendment(signed) => signed.order.digest(),
+        }
+    }
+
+    /// The signatures that are valid, whoever made them.
+    pub fn signatures(&self) -> Vec<(PublicKey, Signature)> {
+        let (Paper::Reopening(Signed { signatures, .. }) | Paper::Amendment(Signed { signatures, .. })) =
+            &self.paper;
+        signatures.iter().copied().filter(|(key, signature)| key.signed(&self.digest(), signature)).collect()
+    }
+
+    pub fn sign(&mut self, custodian: &Custodian) {
+        let signature = match &self.paper {
+            Paper::Reopening(signed) => custodian.sign(&signed.order),
+            Paper::Amendment(signed) => custodian.sign(&signed.order),
+        };
+        self.add(vec![(custodian.public_key(), signature)]);
+    }
+
+    /// Takes the signatures from another copy of the same order.
+    pub fn gather(&mut self, other: &Self) -> Result<()> {
+        ensure!(
+            self.digest() == other.digest(),
+            "the files hold different orders; all must sign the same one"
+        );
+        self.add(other.signatures());
+        Ok(())
+    }
+
+    fn add(&mut self, mut all: Vec<(PublicKey, Signature)>) {
+        all.extend(self.signatures());
+        all.sort_by_key(|(key, _)| *key);
+        all.dedup_by_key(|(key, _)| *key);
+        let (Paper::Reopening(Signed { signatures, .. }) | Paper::Amendment(Signed { signatures, .. })) =
+            &mut self.paper;
+        *signatures = all;
+    }
+
+    /// Returns once the boxes say that the order is carried out.
+    pub async fn submit(&self, admins: &[Admin]) -> Result<()> {
+        match &self.paper {
+            Paper::Reopening(signed) => reopen(admins, signed).await,
+            Paper::Amendment(signed) => amend(admins, signed).await,
+        }
+    }
+}
+
+async fn reopen(admins: &[Admin], signed: &SignedOrder) -> Result<()> {
+    let answers = join_all(admins.iter().map(|admin| admin.order(signed))).await;
+    let (taken, refusal) =
+        (answers.iter().flatten().count(), answers.iter().find_map(|it| it.as_ref().err()));
+    if let Some(refusal) = refusal.filter(|_| taken == 0) {
+        bail!("no box took the order; of the first, {refusal}");
+    }
+    let deadline = Instant::now() + PATIENCE;
+    loop {
+        let (statuses, in_force) = look(admins).await?;
+        let in_era = || statuses.iter().filter(|status| status.era == signed.order.era);
+        if in_era().filter(|status| status.ready).count() >= in_force.charter.majority() {
+            return Ok(());
+        }
+        let mut objections =
+            in_era().flat_map(|status| &status.logs).filter_map(|log| log.objection.as_ref());
+        if let Some(objection) = objections.find(|objection| objection.era == signed.order.era) {
+            bail!("the vault stays closed: {}", objection.why);
+        }
+        let why = statuses.iter().find_map(|status| status.refused_order.as_deref());
+        ensure!(
+            Instant::now() < deadline,
+            "{taken} boxes took the order, but the vault is not open yet: {}",
+            why.unwrap_or("boxes may still be fetching; watch `hushvault fleet status`")
+        );
+        tokio::time::sleep(GLANCE).await;
+    }
+}
+
+/// A box may die with the amendment, so it is offered again until it or a rival is committed.
+async fn amend(admins: &[Admin], signed: &Signed<Amendment>) -> Result<()> {
+    let (serial, deadline) = (signed.order.serial, Instant::now() + PATIENCE);
+    loop {
+        let (statuses, in_force) = look(admins).await?;
+        match in_force.amendments.iter().find(|decided| decided.order.serial == serial) {
+            Some(decided) if decided.order != signed.order => {
+                bail!("another amendment has taken serial {serial}; propose this one again")
+            }
+            Some(_) if statuses.iter().any(|it| it.logs.iter().all(|log| log.amendments >= serial)) => {
+                return Ok(());
+            }
+            Some(_) => {}
+            None => {
+                let answers = join_all(admins.iter().map(|admin| admin.amendment(signed))).await;
+                // Boxes also turn it down once they have carried it out.
+                if let Some(Err(refusal)) = answers.first().filter(|_| answers.iter().all(Result::is_err))
+                    && look(admins).await?.1.serial() == in_force.serial()
+                {
+                    let ready = statuses.iter().find(|status| status.ready);
+                    let theirs =
+                        ready.and_then(|it| answers.get(usize::from(it.incarnation.seat()))?.as_ref().err());
+                    bail!("no box took the amendment; of one, {}", theirs.unwrap_or(refusal));
+                }
+            }
+        }
+        ensure!(Instant::now() < deadline, "the amendment is not yet in every log; submit it again");
+        tokio::time::sleep(5 * GLANCE).await;
+    }
+}
+
+async fn look(admins: &[Admin]) -> Result<(Vec<Status>, InForce)> {
+    let statuses: Vec<_> = admin::survey(admins).await.into_iter().flatten().collect();
+    let in_force = latest_in_force(&statuses).context("no box answers; check the admin addresses")?.clone();
+    Ok((statuses, in_force))
+}

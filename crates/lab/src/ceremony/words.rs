@@ -1,0 +1,109 @@
+//! Orders and statements in plain words. Every word comes from the bytes that are signed, so that whoever
+//! carries a file cannot make it read one way and act another.
+
+use std::fmt::{self, Display, Formatter};
+
+use hushvault_box::admin::Statement;
+use hushvault_core::amendment::{Amendment, Change};
+use hushvault_core::charter::PublicKey;
+use hushvault_core::order::Reopening;
+
+use super::{OrderFile, Paper};
+
+/// Shows what it holds to a person.
+pub struct Words<'a, T>(pub &'a T);
+
+impl Display for Words<'_, OrderFile> {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        writeln!(f, "Order {} for fleet {}", hex::encode(&self.0.digest()[..16]), self.0.fleet())?;
+        match &self.0.paper {
+            Paper::Reopening(signed) => Words(&signed.order).fmt(f)?,
+            Paper::Amendment(signed) => {
+                writeln!(f, "{}{}", Words(&signed.order), caution(&signed.order.change))?;
+            }
+        }
+        let signers: Vec<_> = self.0.signatures().into_iter().map(|(key, _)| key).collect();
+        write!(f, "Signatures so far: {}\n{}", signers.len(), Words(&signers))
+    }
+}
+
+fn caution(change: &Change) -> &'static str {
+    match change {
+        Change::TopUp { .. } => {
+            "Every ten of them can destroy one person's key. Find out what spent the last."
+        }
+        Change::Custodians { .. } => {
+            "Anyone not listed loses their say for good. Confirm each key with its owner."
+        }
+        Change::NewChip { .. } => {
+            "That chip gets the fleet's secrets. Confirm its identity with the factory."
+        }
+    }
+}
+
+impl Display for Words<'_, Amendment> {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        write!(f, "Amendment {}: ", self.0.serial)?;
+        match &self.0.change {
+            Change::TopUp { guesses } => writeln!(f, "allow {guesses} more wrong guesses, across the fleet."),
+            Change::Custodians { custodians, threshold } => {
+                let all = custodians.len();
+                write!(
+                    f,
+                    "from now on, orders need {threshold} of these {all} custodians.\n{}",
+                    Words(custodians)
+                )
+            }
+            Change::NewChip { seat, chip } => {
+                writeln!(f, "retire the chip in seat {seat} for good, and give the seat to\n  {chip}")
+            }
+        }
+    }
+}
+
+impl Display for Words<'_, Reopening> {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let Reopening { era, incarnations, copies, successions, .. } = self.0;
+        let seats: Vec<_> = incarnations.iter().map(|one| one.seat()).collect();
+        writeln!(f, "Reopen the vault in era {era}, with the {} boxes in seats {seats:?}.", seats.len())?;
+        for (log, copy) in copies.iter().enumerate() {
+            writeln!(f, "  log {log} goes on from entry {}, written in era {}", copy.index, copy.term >> 32)?;
+        }
+        for signed in successions {
+            write!(f, "It relies on {}", Words(&signed.order))?;
+        }
+        writeln!(
+            f,
+            "Sign only if you know why the vault closed, and that no machine was restored from an image."
+        )
+    }
+}
+
+impl Display for Words<'_, Statement> {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let Statement { nonce, in_force, era, enrollments, wrong_guesses, lockouts, allowance_spent, .. } =
+            self.0;
+        let charter = &in_force.charter;
+        writeln!(f, "Fleet {} signed this, for the nonce {nonce:?}.", in_force.fleet)?;
+        writeln!(
+            f,
+            "Totals: {enrollments} enrollments, {wrong_guesses} wrong guesses, {lockouts} lockouts."
+        )?;
+        writeln!(f, "Allowance: {allowance_spent} of {} spent.", charter.allowance)?;
+        writeln!(f, "Last reopened in era {era}.")?;
+        write!(f, "Orders need {} of these custodians:\n{}", charter.threshold, Words(&charter.custodians))?;
+        writeln!(f, "Seats:")?;
+        for (seat, holder) in charter.all_seats().zip(&charter.seats) {
+            let note = if in_force.changing_hands.contains(&seat) { ", not yet swapped in" } else { "" };
+            writeln!(f, "  {seat:>3}, site {}: {}{note}", holder.site, holder.chip)?;
+        }
+        writeln!(f, "Amendments carried out: {}", in_force.serial())?;
+        in_force.amendments.iter().try_for_each(|signed| Words(&signed.order).fmt(f))
+    }
+}
+
+impl Display for Words<'_, Vec<PublicKey>> {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        self.0.iter().try_for_each(|key| writeln!(f, "  {key}"))
+    }
+}
