@@ -13,7 +13,7 @@ from urllib.request import urlopen
 TICKS_PER_S = os.sysconf("SC_CLK_TCK")
 CPU_STATES = ("user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal")
 TCP_COUNTS = ("OutSegs", "InSegs", "RetransSegs", "PassiveOpens", "ActiveOpens")
-BOX_COUNTS = re.compile(r"hushvault_(\w+_(?:total|sum|count)(?:\{.*\})?) (\S+)")
+BOX_COUNTS = re.compile(r"^hushvault_(\w+_(?:total|sum|count)(?:\{.*\})?) (\S+)", re.MULTILINE)
 NAP_S = 0.01
 LONGEST_STALL = "longest stall, ms"
 

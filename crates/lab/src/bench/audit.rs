@@ -53,7 +53,8 @@ pub async fn run(driver: &Arc<Driver>, timing: &Timing) -> Result<Audit> {
         unanswered: 0.into(),
     });
     let visits = audit.enrolled_during_run + audit.sampled + audit.guessed_until_locked;
-    let workers = (driver.boxes_in(driver.part.sites(sites)).len() * CALLS_PER_BOX).min(driver.sockets / 2);
+    let boxes = driver.boxes_in(driver.part.sites(sites)).len();
+    let workers = (boxes * driver.part.calls_per_box(CALLS_PER_BOX)).min(driver.sockets / 2);
     Queue::work("auditing", 0..visits, workers, |_, queue| auditor.clone().work(queue)).await?;
     audit.unanswered = auditor.unanswered.load(Ordering::Relaxed);
     Ok(audit)

@@ -31,7 +31,8 @@ pub async fn run(driver: &Arc<Driver>) -> Result<()> {
     }
     let boxes = driver.boxes_in(driver.part.sites(driver.sites()));
     let worthwhile = (accounts.end - accounts.start).div_ceil(ACCOUNTS_PER_CONNECTION) as usize;
-    let workers = (boxes.len() * CONNECTIONS_PER_BOX).min(worthwhile).min(driver.sockets);
+    let workers =
+        (boxes.len() * driver.part.calls_per_box(CONNECTIONS_PER_BOX)).min(worthwhile).min(driver.sockets);
     Queue::work("enrolling", accounts, workers, |worker, queue| {
         let mut line =
             Line { driver: driver.clone(), to_box: boxes.start + worker % boxes.len(), open: None };

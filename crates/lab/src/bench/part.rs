@@ -6,6 +6,8 @@ use std::ops::Range;
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 
+const MACHINES_AT_FULL_PACE: usize = 5;
+
 /// Machine `index` of the `count` that play the clients of `site`, or of every site.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Part {
@@ -36,6 +38,12 @@ impl Part {
         let mine = self.sites(fleet.len());
         let share = |(site, share)| if mine.contains(&site) { share / self.count as f64 } else { 0.0 };
         fleet.iter().enumerate().map(share).collect()
+    }
+
+    /// How many calls this part may keep open at a box, if a machine alone may keep `alone`. These steps go as
+    /// fast as they are answered, so without a common bound each further machine would add to the overload.
+    pub fn calls_per_box(self, alone: usize) -> usize {
+        (alone * MACHINES_AT_FULL_PACE).div_ceil(self.count).min(alone)
     }
 
     /// This part's slice of `0..items`. The slices of all parts cover it exactly.
@@ -83,6 +91,12 @@ mod tests {
         let accounts: Vec<u64> = uneven().iter().flat_map(|part| part.slice(101, 2)).collect();
         assert_eq!(accounts, Vec::from_iter(0..101));
         assert_eq!(uneven().iter().flat_map(|part| part.shares(&[0.75, 0.25])).sum::<f64>(), 1.0);
+    }
+
+    #[test]
+    fn many_machines_press_a_box_no_harder_than_a_few() {
+        let together = |count| Part { count, ..Part::WHOLE }.calls_per_box(40) * count;
+        assert_eq!([1, 5, 50].map(together), [40, 200, 200]);
     }
 
     #[test]
