@@ -21,6 +21,12 @@ pub const MAX_FRAME: usize = 4 << 20;
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Frame {
     Log(u8, LogFrame),
+    /// From a leader, for these incarnations in the receiver's site.
+    Relay {
+        log: u8,
+        frame: RaftFrame,
+        to: Vec<Incarnation>,
+    },
     Join(Join),
     /// The sender's chip has accepted this order.
     Accepted {
@@ -86,7 +92,8 @@ impl Frame {
 
     pub fn decode(bytes: &[u8]) -> Option<Self> {
         match postcard::from_bytes(bytes).ok()? {
-            Self::Log(log, _) if usize::from(log) >= LOGS => None,
+            Self::Log(log, _) | Self::Relay { log, .. } if usize::from(log) >= LOGS => None,
+            Self::Relay { to, .. } if to.len() > 512 => None,
             frame => Some(frame),
         }
     }
@@ -132,7 +139,7 @@ impl From<Entry> for eraftpb::Entry {
     }
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct RaftFrame {
     pub era: u32,
     /// The order that opened the log in this era.
@@ -148,7 +155,7 @@ pub(crate) struct RaftFrame {
     pub kind: Kind,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum Kind {
     Append(Vec<Entry>),
     Appended { reject: bool, hint: u64 },
@@ -160,7 +167,7 @@ pub(crate) enum Kind {
     TakeOver,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Snapshot {
     pub checkpoint: Checkpoint,
     voters: Vec<u64>,

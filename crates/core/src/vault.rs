@@ -331,13 +331,24 @@ impl Vault {
             Frame::Log(log, frame) => {
                 if let LogFrame::Raft(raft) = &frame {
                     // What was meant for an earlier incarnation of this box must never reach this one.
-                    if raft.to != self.cx.me || raft.from.seat() != from || raft.era < self.era {
+                    if raft.to != self.cx.me || raft.era < self.era {
                         return;
                     }
                     // Raft speaks in an era only after a majority of chips has accepted it.
                     self.enter(raft.era);
                 }
                 self.logs[usize::from(log)].receive(&mut self.cx, from, frame);
+            }
+            Frame::Relay { log, mut frame, to } => {
+                for one in to {
+                    frame.to = one;
+                    let frame = Frame::Log(log, LogFrame::Raft(frame.clone()));
+                    if one == self.cx.me {
+                        self.receive(from, frame)
+                    } else {
+                        self.cx.send(one.seat(), &frame)
+                    }
+                }
             }
             Frame::Join(join) if join.incarnation.seat() == from => self.joiners.heard(&self.cx, join),
             Frame::Accepted { order, signature } => self.count_acceptance(order, from, signature),

@@ -6,6 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use raft::{ProgressState, SnapshotStatus};
 
+use super::LOST_TICKS;
 use super::node::Node;
 use super::seats::{Joiners, SeatChange, holder, home};
 use crate::amendment::{Article, InForce};
@@ -125,6 +126,11 @@ impl Leader {
     ) {
         self.heard.retain(|id, _| node.raw.raft.prs().get(*id).is_some());
         self.retry_snapshots(cx, node);
+        let heard = self.heard.iter().filter(|(_, at)| cx.within(LOST_TICKS, **at));
+        let live =
+            heard.filter_map(|(id, _)| Some((Incarnation::of_raft_id(*id), node.raw.raft.prs().get(*id)?)));
+        let live: Vec<_> = live.filter(|(one, _)| cx.linked.contains(&one.seat())).collect();
+        node.relays.choose(cx, &live, succession);
         if node.raw.raft.lead_transferee.is_some() || self.hand_over(cx, node, joiners, succession) {
             return;
         }

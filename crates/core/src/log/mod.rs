@@ -3,6 +3,7 @@
 mod leader;
 mod node;
 mod orders;
+mod relays;
 mod seats;
 mod window;
 

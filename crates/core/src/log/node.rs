@@ -7,6 +7,7 @@ use raft::eraftpb::{self, ConfState, EntryType, HardState, Message, MessageType}
 use raft::{RawNode, StateRole};
 
 use super::Reopened;
+use super::relays::{Relayed, Relays};
 use super::seats::SeatChange;
 use super::window::Window;
 use crate::context::Context;
@@ -45,6 +46,7 @@ pub(super) struct Node {
     opened: bool,
     /// At its last tick as leader, it had lately heard from a majority.
     pub backed: bool,
+    pub relays: Relays,
     /// The newest checkpoint that the shelf has made durable. A segment starts from it.
     pub saved: Option<Checkpoint>,
     /// The snapshot that Raft is restoring.
@@ -82,6 +84,7 @@ impl Node {
             raw,
             opened: false,
             backed: false,
+            relays: Relays::default(),
             saved: None,
             restoring: None,
             changes,
@@ -289,13 +292,16 @@ impl Node {
         }
     }
 
-    fn send(&self, cx: &mut Context, messages: Vec<Message>, tip: &Tip) {
-        let backed = self.backed && self.leads();
-        for frame in messages
-            .into_iter()
-            .filter_map(|message| RaftFrame::new(self.era, self.order, backed, message, tip))
-        {
-            cx.send(frame.to.seat(), &Frame::Log(self.log as u8, LogFrame::Raft(frame)));
+    fn send(&self, cx: &mut Context, mut messages: Vec<Message>, tip: &Tip) {
+        let (log, backed) = (self.log as u8, self.backed && self.leads());
+        let frame = |message| RaftFrame::new(self.era, self.order, backed, message, tip);
+        for Relayed { relay, message, to } in self.relays.gather(cx, self.raw.raft.prs(), &mut messages) {
+            frame(message)
+                .into_iter()
+                .for_each(|frame| cx.send(relay.seat(), &Frame::Relay { log, frame, to: to.clone() }));
+        }
+        for frame in messages.into_iter().filter_map(frame) {
+            cx.send(frame.to.seat(), &Frame::Log(log, LogFrame::Raft(frame)));
         }
     }
 
