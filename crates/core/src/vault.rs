@@ -1,5 +1,7 @@
 //! The vault: one box's five logs, its era and its journal. Events go in and effects come out.
 
+mod orders;
+
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,9 +10,7 @@ use bytes::Bytes;
 use hushvault_protocol::wire::Refusal;
 
 use crate::admission::{MAX_SIGHTINGS, SIGHTINGS_FOR_A_BATCH, Sighting};
-use crate::amendment::{Amendment, Article, InForce, Tenure};
-use crate::charter::Signature;
-use crate::command::Command;
+use crate::amendment::Tenure;
 use crate::context::Context;
 use crate::errands::{Errands, Outcome};
 use crate::frame::{Frame, Join, LogFrame};
@@ -19,7 +19,7 @@ use crate::keys::Keys;
 use crate::lanes::Orphans;
 use crate::log::{ELECTION_TICKS, Joiners, Log, Reopened};
 use crate::opening::Opening;
-use crate::order::{Incarnation, OrderError, OrderId, Signed, SignedOrder};
+use crate::order::{Incarnation, OrderError, SignedOrder};
 use crate::{
     Ask, Effect, Found, JournalDone, JournalJob, LOGS, Ledger, Notice, Pace, Seat, ShelfDone, Status, Ticket,
 };
@@ -177,47 +177,6 @@ impl Vault {
         }
     }
 
-    /// Takes an order. `Ok` means that it is well signed; `status` then shows what came of it.
-    pub fn submit(&mut self, signed: SignedOrder) -> Result<(), OrderError> {
-        // Accepting is only a promise. Whoever opens a log checks the order again, against its copy.
-        signed.verify(self.in_force())?;
-        // Incarnations are random, so no order that was signed before this start can name this one.
-        if !signed.order.incarnations.contains(&self.cx.me) {
-            return Err(OrderError::NotNamed);
-        }
-        if signed.order.era <= self.era {
-            // Another log's leader can bring this box into the era before the order reaches it.
-            self.follow(signed);
-            return Err(OrderError::OldEra(self.era));
-        }
-        (self.submitted, self.refused_order) = (Some(signed), None);
-        Ok(())
-    }
-
-    /// Takes an amendment. `Ok` means that log 0 will hear of it; `in_force` then shows whether a rival won.
-    pub fn amend(&mut self, signed: Signed<Amendment>) -> Result<(), OrderError> {
-        if !self.serves() {
-            return Err(OrderError::NotReady);
-        }
-        let in_force = self.in_force();
-        signed.check(in_force.fleet, &in_force.charter)?;
-        // Seats that are changing hands have no say in a reopening, so a majority must stay as it is.
-        let next = in_force.preview(&signed.order)?;
-        let steady = |tenure: &Tenure| self.logs.iter().all(|log| log.ledger.in_force().counts(*tenure));
-        if next.counted().filter(steady).count() < next.charter.majority() {
-            return Err(OrderError::TooManyNewChips);
-        }
-        let signatures = signed.signers(&in_force.charter).collect();
-        let article = Article::Amend(Signed { signatures, ..signed });
-        self.logs[0].desk.commit(&self.cx, None, Command::Enact(article.into()));
-        Ok(())
-    }
-
-    /// By what this box knows log 0 to have committed.
-    pub fn in_force(&self) -> &InForce {
-        self.logs[0].ledger.in_force()
-    }
-
     /// Call after any number of events, and at `wake_at`.
     pub fn poll(&mut self, now: Duration) -> Vec<Effect> {
         self.cx.now = now;
@@ -363,25 +322,6 @@ impl Vault {
             self.opening.take_if(|opening| opening.era() < era);
             self.logs.iter_mut().for_each(|log| log.enter(&self.cx, era));
             self.cx.notice(Notice::Entered(era));
-        }
-    }
-
-    /// Counts others' acceptances of an order that this chip has not accepted.
-    fn follow(&mut self, signed: SignedOrder) {
-        let era = signed.order.era;
-        if era >= self.era && self.opening.as_ref().is_none_or(|opening| opening.era() < era) {
-            self.opening = Some(Opening::new(signed, None));
-        }
-    }
-
-    fn count_acceptance(&mut self, order: OrderId, seat: Seat, signature: Signature) {
-        if let Some(opening) = &mut self.opening
-            && opening.id == order
-            && opening.count(&self.cx, seat, signature)
-        {
-            opening.to_open = (0..LOGS).collect();
-            let era = opening.era();
-            self.enter(era);
         }
     }
 

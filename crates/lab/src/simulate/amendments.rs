@@ -57,7 +57,7 @@ impl World {
             0 => self.forge_amendment(),
             1 => self.replay_amendment(),
             2 => (0..2).for_each(|_| self.amend()),
-            3 if hostile => self.usurp(),
+            3 if hostile => self.usurp()?,
             4 | 5 if hostile => self.reopen_with_retired_chips()?,
             _ => self.amend(),
         }
@@ -138,21 +138,34 @@ impl World {
     }
 
     /// Retired custodians order a reopening, and say nothing of their removal.
-    fn usurp(&mut self) {
-        let Some(order) = self.draft_blindly(&self.statuses()) else { return };
-        if self.amendments.retired_custodians.is_empty() || order.era <= self.custodians.highest_era() {
-            return;
+    fn usurp(&mut self) -> Checked {
+        if self.amendments.retired_custodians.is_empty() {
+            return Ok(());
         }
+        if self.plan.any_disks {
+            (0..self.machines.len()).try_for_each(|index| self.forget_amendments(index))?;
+        }
+        let order = self.draft_blindly(&self.statuses());
+        let Some(order) = order.filter(|order| order.era > self.custodians.highest_era()) else {
+            return Ok(());
+        };
         self.note("retired custodians signed an order");
         self.amendments.usurped_eras.insert(order.era);
-        let signed = ceremony::sign(
-            Reopening { successions: Vec::new(), ..order },
-            &self.amendments.retired_custodians,
-        );
-        // Only a box that has forgotten their removal will listen.
-        let forgetful = self.dice.sample(0..self.machines.len(), self.plan.boxes);
-        self.submit_order(signed, self.running());
-        self.strike(Fault::OldDisk, forgetful);
+        let order = Reopening { successions: Vec::new(), ..order };
+        self.submit_order(ceremony::sign(order, &self.amendments.retired_custodians), self.running());
+        Ok(())
+    }
+
+    /// Restarts a box without the ledger of log 0, so that only its journal knows who is in office.
+    fn forget_amendments(&mut self, index: usize) -> Checked {
+        self.kill(index);
+        let machine = &mut self.machines[index];
+        let mut image = machine.hardware.image();
+        image.remove("ledger-0");
+        machine.hardware.restore(image);
+        machine.tampered = Some(Tampered::Damaged);
+        self.operator.may_have_lost_records = true;
+        self.start(index)
     }
 
     /// The operator gathers retired chips and the boxes that lag most, cut off from the rest, and careless

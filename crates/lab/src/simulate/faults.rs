@@ -202,7 +202,7 @@ impl World {
         self.dice.sample(all, count)
     }
 
-    pub fn strike(&mut self, fault: Fault, mut victims: Vec<usize>) {
+    fn strike(&mut self, fault: Fault, mut victims: Vec<usize>) {
         self.spare_as_planned(fault, &mut victims);
         if victims.is_empty() {
             return;

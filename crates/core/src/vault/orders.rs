@@ -1,0 +1,71 @@
+//! How the custodians' orders come into a vault.
+
+use super::Vault;
+use crate::amendment::{Amendment, Article, InForce, Tenure};
+use crate::charter::Signature;
+use crate::command::Command;
+use crate::opening::Opening;
+use crate::order::{OrderError, OrderId, Signed, SignedOrder};
+use crate::{LOGS, Seat};
+
+impl Vault {
+    /// Takes an order. `Ok` means that it is well signed; `status` then shows what came of it.
+    pub fn submit(&mut self, signed: SignedOrder) -> Result<(), OrderError> {
+        // Accepting is only a promise. Whoever opens a log checks the order again, against its copy.
+        signed.verify(self.in_force())?;
+        // Incarnations are random, so no order that was signed before this start can name this one.
+        if !signed.order.incarnations.contains(&self.cx.me) {
+            return Err(OrderError::NotNamed);
+        }
+        if signed.order.era <= self.era {
+            // Another log's leader can bring this box into the era before the order reaches it.
+            self.follow(signed);
+            return Err(OrderError::OldEra(self.era));
+        }
+        (self.submitted, self.refused_order) = (Some(signed), None);
+        Ok(())
+    }
+
+    /// Takes an amendment. `Ok` means that log 0 will hear of it; `in_force` then shows whether a rival won.
+    pub fn amend(&mut self, signed: Signed<Amendment>) -> Result<(), OrderError> {
+        if !self.serves() {
+            return Err(OrderError::NotReady);
+        }
+        let in_force = self.in_force();
+        signed.check(in_force.fleet, &in_force.charter)?;
+        // Seats that are changing hands have no say in a reopening, so a majority must stay as it is.
+        let next = in_force.preview(&signed.order)?;
+        let steady = |tenure: &Tenure| self.logs.iter().all(|log| log.ledger.in_force().counts(*tenure));
+        if next.counted().filter(steady).count() < next.charter.majority() {
+            return Err(OrderError::TooManyNewChips);
+        }
+        let signatures = signed.signers(&in_force.charter).collect();
+        let article = Article::Amend(Signed { signatures, ..signed });
+        self.logs[0].desk.commit(&self.cx, None, Command::Enact(article.into()));
+        Ok(())
+    }
+
+    /// By what this box knows log 0 to have committed.
+    pub fn in_force(&self) -> &InForce {
+        self.logs[0].ledger.in_force()
+    }
+
+    /// Counts others' acceptances of an order that this chip has not accepted.
+    pub(super) fn follow(&mut self, signed: SignedOrder) {
+        let era = signed.order.era;
+        if era >= self.era && self.opening.as_ref().is_none_or(|opening| opening.era() < era) {
+            self.opening = Some(Opening::new(signed, None));
+        }
+    }
+
+    pub(super) fn count_acceptance(&mut self, order: OrderId, seat: Seat, signature: Signature) {
+        if let Some(opening) = &mut self.opening
+            && opening.id == order
+            && opening.count(&self.cx, seat, signature)
+        {
+            opening.to_open = (0..LOGS).collect();
+            let era = opening.era();
+            self.enter(era);
+        }
+    }
+}
