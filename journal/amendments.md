@@ -32,3 +32,18 @@ single round trip. The price is that a spent lane takes one guess from every acc
 took turns leaving out one or the other, for ever: 3 of the first 400 seeds. It now reports the chips that count. Two other
 failing seeds were the simulator's own: its custodians drafted an era lower than one they had given to retired chips, and
 signed a serial that was 60 ms out of date. The first test on real processes expected ten guesses from lanes of five each.
+
+**What the simulator can see.** `simulate --amendments` passed 3,000 seeds of 5 boxes (6,556 new chips, 2,616 orders that
+named retired ones), 1,000 of 3 and 16 of 45. With one rule taken out at a time, this many of 1,000 seeds failed:
+
+| rule taken out | seeds |
+|---|---|
+| a lane stops at its allowance | 76 |
+| the opener reads the copy's tail | 9, all by staying closed |
+| the opener checks the chips | 6 |
+| the opener checks the custodians | 6; none until the simulator also took away the ledgers of log 0 |
+| a new chip waits for `Swapped` | 1 |
+| a leader seats only the rightful generation | **0** |
+| an older copy waits for its own order | **0** |
+
+The last two rest on the argument above, and on no test.
