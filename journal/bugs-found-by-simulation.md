@@ -41,7 +41,7 @@ changes it is another run of the same plan, so the list is a weaker guard than a
 ## Not fixed
 
 A chip that accepts an order which never reaches a majority has left its era for good. The others go on serving, and that
-box gets its seat back only by another reopening.
+box gets its seat back only by another reopening, which `reopen --stranded` asks for.
 
 ## Can the checks fail?
 

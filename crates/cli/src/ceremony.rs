@@ -43,6 +43,9 @@ pub struct Reopen {
     /// The fleet's folder, with the custodians' keys in it.
     #[arg(long, conflicts_with = "parts")]
     dir: Option<PathBuf>,
+    /// Bring back boxes that `fleet status` calls stranded, though that interrupts a vault that serves.
+    #[arg(long)]
+    stranded: bool,
     #[command(flatten)]
     parts: Option<ReopenParts>,
 }
@@ -71,7 +74,7 @@ pub async fn found(args: Found) -> Result<ExitCode> {
             let folder = Folder::at(&dir)?;
             let fleet = folder.found().await?.fleet;
             println!("founded fleet {fleet}; clients need {}", folder.fleet_path().display());
-            open(&folder.ceremony()?).await
+            Ok(report(folder.ceremony()?.open(Ceremony::PATIENCE).await?))
         }
         (_, Some(FoundParts { charter, admin, sites, out })) => {
             let file = ceremony::found(&files::read(&charter)?, &Admin(admin), split_sites(&sites)).await?;
@@ -95,13 +98,17 @@ pub async fn reopen(args: Reopen) -> Result<ExitCode> {
         },
         _ => bail!("give --dir, or --fleet, --charter, --admins and --custodians"),
     };
-    open(&ceremony).await
+    Ok(report(if args.stranded {
+        ceremony.rejoin_stranded(Ceremony::PATIENCE).await?
+    } else {
+        ceremony.open(Ceremony::PATIENCE).await?
+    }))
 }
 
-async fn open(ceremony: &Ceremony) -> Result<ExitCode> {
-    match ceremony.open(Ceremony::PATIENCE).await? {
+fn report(opened: Opened) -> ExitCode {
+    match opened {
         Opened::WithoutOrder => println!("the vault serves; it needed no order"),
         Opened::ByOrder { era } => println!("the vault serves, in era {era}"),
     }
-    Ok(ExitCode::SUCCESS)
+    ExitCode::SUCCESS
 }

@@ -47,11 +47,27 @@ impl Ceremony {
 
     /// Returns once a majority serves. The error says why the vault stays closed.
     pub async fn open(&self, patience: Duration) -> Result<Opened> {
+        self.open_era(0, patience).await
+    }
+
+    /// A chip that accepted an order which never carried has left the fleet's era for good. Only a later
+    /// era brings it back, so this interrupts a vault that serves.
+    pub async fn rejoin_stranded(&self, patience: Duration) -> Result<Opened> {
+        let highest = admin::survey(&self.admins).await.iter().flatten().map(|status| status.era).max();
+        self.open_era(highest.unwrap_or_default(), patience).await
+    }
+
+    /// Boxes in an era before `least` count as neither ready nor seated.
+    async fn open_era(&self, least: u32, patience: Duration) -> Result<Opened> {
         let deadline = Instant::now() + patience;
         let mut opened = Opened::WithoutOrder;
         let mut pacing = Pacing::new();
         loop {
-            let scene = Scene::of(admin::survey(&self.admins).await);
+            let mut scene = Scene::of(admin::survey(&self.admins).await);
+            for status in scene.up.iter_mut().filter(|status| status.era < least) {
+                status.ready = false;
+                status.logs.iter_mut().for_each(|log| log.seated = false);
+            }
             if scene.up.iter().filter(|status| status.ready).count() >= self.charter.majority() {
                 return Ok(opened);
             }

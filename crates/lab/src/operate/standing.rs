@@ -61,7 +61,7 @@ impl Operator {
 
     fn judge(&self, answers: Vec<Result<Status, AdminError>>) -> Result<Standing> {
         let statuses = || answers.iter().flatten();
-        let era = statuses().map(|status| status.era).max().unwrap_or_default();
+        let era = statuses().map(|status| (status.ready, status.era)).max().map_or(0, |(_, era)| era);
         let ends = std::array::from_fn(|log| statuses().map(|status| status.logs[log].committed).max());
         let mut boxes = Vec::new();
         for (seat, answer) in answers.iter().enumerate() {
@@ -106,6 +106,8 @@ fn why_not_ready(status: &Status, era: u32) -> String {
     let logs = || status.logs.iter();
     if let Some(why) = &status.halted {
         format!("halted: {why}")
+    } else if status.era > era {
+        format!("stranded in era {}, whose order never carried; see `reopen --stranded`", status.era)
     } else if status.era < era {
         format!("still in era {}", status.era)
     } else if logs().any(|log| log.leader.is_none() && log.missing_ledger_bytes == 0) {

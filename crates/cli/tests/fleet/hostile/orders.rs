@@ -78,3 +78,21 @@ async fn an_order_that_is_forged_short_of_signatures_or_replayed_opens_nothing()
     assert_closed(&people);
     assert_eq!(highest_era().await, genuine.order.era);
 }
+
+#[tokio::test]
+async fn a_box_that_alone_accepted_an_order_comes_back_by_another() {
+    let rig = Rig::five().await;
+    let (people, admins) = (rig.people(), rig.layout().admins());
+    people.enroll(0..1);
+    people.mistype(0..1, 9);
+
+    let mut order = reckless_order(&rig, &statuses(&admins).await);
+    order.copies.iter_mut().for_each(|copy| copy.index += 1000);
+    admins[4].order(&sign(order, &rig.folder().ceremony().unwrap().custodians)).await.unwrap();
+    eventually("the box has left the era", async || statuses(&admins).await[4].era == 2).await;
+    people.mistype(0..1, 8);
+
+    rig.folder().ceremony().unwrap().rejoin_stranded(PATIENCE).await.unwrap();
+    rig.all_seated().await;
+    people.recover(0..1, 8, Some(4));
+}
