@@ -49,7 +49,7 @@ impl<T> std::ops::Deref for Committed<T> {
 /// A new start for the node. It waits until the shelf durably holds the ledger and records that it
 /// stands on, or the node would acknowledge enrollments that it does not have.
 enum Footing {
-    Snapshot(RaftFrame, Tip),
+    Snapshot(Box<RaftFrame>, Tip),
     Copy(Box<Reopened>),
 }
 
@@ -155,7 +155,7 @@ impl Log {
             // A copy may stand on blocks that no peer can write until this node helps to commit them.
             self.footing.take_if(|footing| matches!(footing, Footing::Copy(_)));
             // Keeping the first makes sure that fetching ends, however fast the ledger grows.
-            self.footing.get_or_insert(Footing::Snapshot(frame, tip));
+            self.footing.get_or_insert(Footing::Snapshot(frame.into(), tip));
         } else if !self.node.is_choked() {
             let (from, backed) = (frame.from, frame.backed);
             self.node.step(frame);
@@ -209,7 +209,7 @@ impl Log {
 
     pub fn poll(&mut self, cx: &mut Context) {
         match self.footing.take_if(|footing| self.stock.holds(footing.tip())) {
-            Some(Footing::Snapshot(frame, _)) => self.node.step(frame),
+            Some(Footing::Snapshot(frame, _)) => self.node.step(*frame),
             Some(Footing::Copy(reopened)) => self.judge_copy(cx, reopened),
             None => {}
         }
