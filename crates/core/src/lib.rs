@@ -37,6 +37,8 @@ pub use journal::{Found, Journal, JournalDone, JournalJob};
 pub use ledger::Ledger;
 #[cfg(feature = "fill")]
 pub use ledger::fill;
+#[cfg(feature = "replay")]
+pub use log::replay;
 pub use notice::Notice;
 pub use record::Locator;
 pub use shelf::{Shelf, ShelfDone, ShelfJob};

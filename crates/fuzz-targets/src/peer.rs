@@ -98,6 +98,21 @@ impl Target for Frames {
 mod tests {
     use super::*;
 
+    /// Some of the very next frames make no sense to a fleet that has not got that far. All others must.
+    #[test]
+    fn every_honest_frame_is_taken_in_its_turn_and_again_afterwards() {
+        let mut fleet = Fleet::default();
+        let mut target = Frames::default();
+        for (from, to, frame) in std::mem::take(&mut fleet.sent) {
+            assert!(target.run(&tagged(from * SEATS + to, frame)));
+        }
+        (ENROLLED..2 * ENROLLED).for_each(|number| fleet.enroll(number));
+        for (from, to, frame) in std::mem::take(&mut fleet.sent) {
+            fleet.deliver(to, Event::Frame { from, frame });
+        }
+        assert_eq!(fleet.bad_frames, 0);
+    }
+
     /// An entry that cannot be read would otherwise be committed, and stop its log at every box for good.
     #[test]
     fn a_proposal_that_is_cut_short_stops_no_log() {

@@ -86,10 +86,9 @@ impl Head {
 }
 
 impl Ledger {
-    /// Reads what is valid of a log's ledger file. Damage is no error: the rest comes from peers.
-    pub fn load(disk: &impl Disk, keys: &Keys, log: usize) -> Self {
+    pub(crate) fn empty(keys: &Keys, log: usize) -> Self {
         let (accounts, totals) = (Accounts::default(), Totals::default());
-        let mut ledger = Self {
+        Self {
             log: log as u8,
             accounts,
             tip: Tip::genesis(),
@@ -98,7 +97,12 @@ impl Ledger {
             totals,
             newly_held: Default::default(),
             found_damage: false,
-        };
+        }
+    }
+
+    /// Reads what is valid of a log's ledger file. Damage is no error: the rest comes from peers.
+    pub fn load(disk: &impl Disk, keys: &Keys, log: usize) -> Self {
+        let mut ledger = Self::empty(keys, log);
         loop {
             let chunk = disk.read(LEDGER_FILES[log], ledger.tip.head.offset, CHUNK);
             if ledger.absorb_blocks(keys, chunk.as_deref().unwrap_or_default(), |_| ()) == 0 {

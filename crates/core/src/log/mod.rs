@@ -4,6 +4,8 @@ mod leader;
 mod node;
 mod orders;
 mod relays;
+#[cfg(feature = "replay")]
+pub mod replay;
 mod seats;
 mod window;
 
@@ -21,7 +23,10 @@ use crate::desk::Desk;
 use crate::frame::{Frame, Kind, LogFrame, RaftFrame};
 use crate::hardware::Position;
 use crate::journal::Change;
+use crate::keys::Keys;
+use crate::ledger::Put;
 use crate::ledger::blocks::Tip;
+use crate::ledger::rule::Ruling;
 use crate::order::Incarnation;
 use crate::record::Locator;
 use crate::status::Objection;
@@ -35,7 +40,7 @@ const BACKED_TICKS: u32 = 10;
 /// A leader that has missed a heartbeat by this much is not waited for.
 const LOST_TICKS: u32 = 8;
 
-/// A command that a majority has synced. Only [`Log::apply`] makes one.
+/// A command that a majority has synced. In a box only [`Log::apply`] makes one, through [`rule_on`].
 pub(crate) struct Committed<T>(T);
 
 impl<T> std::ops::Deref for Committed<T> {
@@ -43,6 +48,18 @@ impl<T> std::ops::Deref for Committed<T> {
 
     fn deref(&self) -> &T {
         &self.0
+    }
+}
+
+fn rule_on(command: Command, ledger: &mut Ledger, keys: &Keys, puts: &mut Vec<Put>) -> Ruling {
+    match command {
+        Command::Attempt(attempt) => ledger.judge(Committed(attempt)),
+        Command::Enact(article) => ledger.enact(Committed(article)),
+        Command::Tally(tally) => ledger.tally(Committed(tally), puts),
+        Command::Enroll(enrollment) => ledger.enroll(Committed(enrollment), keys, puts),
+        Command::Change(change) => ledger.change(Committed(change), keys, puts),
+        Command::Fence(fence) => ledger.raise_fence(Committed(fence)),
+        Command::Settle(change) => ledger.settle(Committed(change)),
     }
 }
 
@@ -267,15 +284,7 @@ impl Log {
             for Batch { origin, number, seen, commands, sightings } in batches {
                 let (ledger, puts) = (&mut self.ledger, &mut self.stock.puts);
                 ledger.widen_horizon(seen);
-                let rulings = commands.into_iter().map(|command| match command {
-                    Command::Attempt(attempt) => ledger.judge(Committed(attempt)),
-                    Command::Enact(article) => ledger.enact(Committed(article)),
-                    Command::Tally(tally) => ledger.tally(Committed(tally), puts),
-                    Command::Enroll(enrollment) => ledger.enroll(Committed(enrollment), &cx.keys, puts),
-                    Command::Change(change) => ledger.change(Committed(change), &cx.keys, puts),
-                    Command::Fence(fence) => ledger.raise_fence(Committed(fence)),
-                    Command::Settle(change) => ledger.settle(Committed(change)),
-                });
+                let rulings = commands.into_iter().map(|command| rule_on(command, ledger, &cx.keys, puts));
                 if origin == cx.me {
                     self.desk.committed(cx.now, number, rulings.collect());
                 } else {

@@ -352,6 +352,7 @@ impl World {
             (Binding { fleet: self.keys.fleet(), account: account_id(call.account) }, call.entropy);
         let proved = self.clients.typed(password, &entropy).prove(&binding, box_share);
         let (exchange, proof) = proved.map_err(|_| "a box sent a share that is no point")?;
+        self.wiretap.expect(&proof, connection);
         self.clients.connections[connection].exchange = Some(exchange);
         self.clients.connections[connection].sent_for = Some(version);
         let request = match op {

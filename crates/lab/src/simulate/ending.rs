@@ -7,11 +7,12 @@ use hushvault_core::LOGS;
 use hushvault_core::hardware::Chip;
 
 use super::agenda::{millis, seconds};
-use super::clients::{Guess, Manner, Op};
+use super::clients::{Call, Guess, Manner, Op};
 use super::hardware::Image;
 use super::machine::{Machine, Tampered};
 use super::plan::Plot;
 use super::tamper;
+use super::watch::broken;
 use super::world::{Checked, World};
 use crate::check;
 use crate::history::Got;
@@ -21,10 +22,15 @@ const PATIENCE: Duration = seconds(30);
 /// How long to wait for what may happen but is not owed.
 const HOPE: Duration = seconds(4);
 
+fn is_served(call: &Call) -> bool {
+    !matches!(call.result, Some(Got::Refused | Got::Unknown))
+}
+
 impl World {
     pub fn end(&mut self) -> Checked {
         self.calm_down()?;
         let sound_disks = self.tampered_disks() <= self.plan.minority();
+        let at_risk = self.accounts(|call| call.op == Op::Enroll && self.operator.may_have_lost_records);
         if self.bring_back_service(sound_disks)? {
             if self.plan.amendments {
                 self.top_up_for_the_audit(sound_disks)?;
@@ -32,11 +38,17 @@ impl World {
             if sound_disks {
                 self.final_blow()?;
             }
-            let whole = sound_disks && !self.operator.may_have_lost_records;
-            self.audit(whole)?;
-            if whole && self.tampered_disks() == 0 && self.dice.chance(0.2) {
+            self.audit(sound_disks, &at_risk)?;
+            if sound_disks
+                && !self.operator.may_have_lost_records
+                && self.tampered_disks() == 0
+                && self.dice.chance(0.2)
+            {
                 self.roll()?;
-                self.audit(whole)?;
+                self.audit(true, &at_risk)?;
+            }
+            if self.plan.plot != Plot::CopiedChips && self.dice.chance(0.3) {
+                self.roll_back_and_reopen()?;
             }
         } else {
             self.note("the vault stayed closed for good");
@@ -126,7 +138,9 @@ impl World {
 
     /// Tests what the fleet now claims: that it can lose any minority with their disks, or all its power.
     fn final_blow(&mut self) -> Checked {
-        self.demand("the boxes did not catch up with each other", Self::all_caught_up)?;
+        if self.machines.iter().any(|machine| machine.copied) {
+            self.demand("the boxes did not catch up with each other", Self::all_caught_up)?;
+        }
         let minority = self.dice.sample(self.running().iter().map(|one| one.machine), self.plan.minority());
         if let Some(span) = self.plan.exile {
             return self.exile(&minority, span);
@@ -151,7 +165,7 @@ impl World {
             self.run_for(millis(200))?;
             self.reopen_honestly(true)?;
         }
-        self.demand("the boxes that lost their disks did not get their seats back", Self::all_ready)
+        self.demand("the boxes that lost their disks did not get their seats back", Self::all_caught_up)
     }
 
     /// The moment is one at which boxes differ most in what they have synced. It may ruin a `minority` of disks.
@@ -200,15 +214,30 @@ impl World {
     }
 
     /// Every box must hand out every key from its own records. The checker then judges keys and counts.
-    fn audit(&mut self, owed: bool) -> Checked {
+    ///
+    /// The operator may have destroyed every copy of a record that is `at_risk`. Its count is owed all the same,
+    /// and so is its key if any box can serve it.
+    fn audit(&mut self, owed: bool, at_risk: &BTreeSet<usize>) -> Checked {
         self.run_until(PATIENCE, |world| world.clients.all_concluded())?;
-        let accounts: BTreeSet<_> = self.clients.calls.iter().map(|call| call.account).collect();
         let boxes: Vec<_> = self.running().iter().map(|one| one.machine).collect();
-        let beliefs = &self.clients.beliefs;
-        let everywhere =
-            |&account: &usize| boxes.iter().map(move |&at| (account, beliefs.recovery(account), at));
-        self.call_each(accounts.iter().flat_map(everywhere).collect(), owed)?;
-        if owed && self.dice.chance(0.25) {
+        let everywhere = |accounts: &BTreeSet<usize>, op: &dyn Fn(usize) -> Op| {
+            accounts
+                .iter()
+                .flat_map(|&account| boxes.iter().map(move |&at| (account, op(account), at)))
+                .collect()
+        };
+        let mut lost = BTreeSet::new();
+        if owed && !at_risk.is_empty() {
+            self.call_each(everywhere(at_risk, &|_| Op::Status), true)?;
+            let first = self.clients.calls.len();
+            self.call_each(everywhere(at_risk, &|account| self.clients.beliefs.recovery(account)), false)?;
+            let served = self.clients.calls[first..].iter().filter(|call| is_served(call));
+            lost = at_risk - &served.map(|call| call.account).collect();
+            lost.iter().for_each(|_| self.note("every copy of a record was destroyed"));
+        }
+        let accounts = &self.accounts(|_| true) - &lost;
+        self.call_each(everywhere(&accounts, &|account| self.clients.beliefs.recovery(account)), owed)?;
+        if owed && !lost.contains(&0) && self.dice.chance(0.25) {
             self.note("the audit guessed until an account locked");
             for op in [Op::Try(Guess::Wrong); 11].into_iter().chain([Op::Try(Guess::Right)]) {
                 let at = self.dice.pick(&boxes);
@@ -216,6 +245,10 @@ impl World {
             }
         }
         Ok(())
+    }
+
+    fn accounts(&self, of: impl Fn(&Call) -> bool) -> BTreeSet<usize> {
+        self.clients.calls.iter().filter(|call| of(call)).map(|call| call.account).collect()
     }
 
     /// Makes calls at once, each on an account and at one box only, and waits for them.
@@ -227,12 +260,14 @@ impl World {
             .collect();
         let result = |world: &Self, call: usize| world.clients.calls[call].result;
         self.run_until(2 * PATIENCE, |world| made.iter().all(|call| result(world, *call).is_some()))?;
-        let unserved =
-            |(call, _): &(&usize, _)| matches!(result(self, **call), Some(Got::Refused | Got::Unknown));
+        let unserved = |(call, _): &(&usize, _)| !is_served(&self.clients.calls[**call]);
         match made.iter().zip(&calls).find(unserved) {
-            Some((call, (_, op, at))) if owed => Err(format!(
-                "box {at} did not serve call {call}, {op:?}, in a calm fleet\n{}",
-                self.describe_fleet()
+            Some((call, (_, op, at))) if owed => Err(broken(
+                if matches!(op, Op::Status | Op::Enroll) { 5 } else { 2 },
+                format!(
+                    "box {at} did not serve call {call}, {op:?}, in a calm fleet\n{}",
+                    self.describe_fleet()
+                ),
             )),
             _ => Ok(()),
         }

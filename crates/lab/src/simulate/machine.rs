@@ -128,6 +128,7 @@ impl World {
 
     /// The disk jobs that are under way get only so far.
     pub fn kill(&mut self, index: usize) {
+        self.watch.last_words.extend(self.status(index));
         let machine = &mut self.machines[index];
         let Some(mut process) = machine.process.take() else { return };
         let interrupted = process.interrupt_jobs(&machine.hardware, &mut self.dice);

@@ -1,7 +1,7 @@
 //! A deterministic simulator: the real core, with real cryptography, in virtual time.
 //!
 //! A seed decides everything: the fleet's sizes ([`plan`]), what clients do ([`clients`]) and what goes wrong
-//! ([`faults`]). Safety is watched throughout ([`watch`]). When the faults stop, service must return wherever
+//! ([`faults`]). Safety is watched throughout ([`watch`], [`wiretap`]). When the faults stop, service must return wherever
 //! it is owed, and an audit closes the run ([`ending`]).
 
 mod agenda;
@@ -17,12 +17,14 @@ mod machine;
 mod network;
 mod plan;
 mod process;
+mod rollback;
 mod rolling;
 mod tamper;
 #[cfg(test)]
 mod tests;
 mod totals;
 mod watch;
+mod wiretap;
 mod world;
 
 use std::cell::Cell;

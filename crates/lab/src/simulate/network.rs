@@ -49,6 +49,7 @@ impl World {
     pub fn send(&mut self, sender: usize, to: Seat, frame: Bytes) {
         assert!(frame.len() <= MAX_FRAME, "box {sender} sent a frame of {} bytes", frame.len());
         self.watch.probe.observe(self.agenda.now(), [sender, to.into(), frame.len()]);
+        self.wiretap.overhear(&frame);
         let machine = &self.machines[sender];
         let link = machine.process.as_ref().and_then(|process| process.links[usize::from(to)]);
         let Some(receiver) = link.filter(|link| self.network.is_open(sender, link.machine)) else { return };

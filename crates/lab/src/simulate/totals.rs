@@ -64,12 +64,13 @@ fn add<K: Ord>(sum: &mut Counts<K>, more: Counts<K>) {
 
 impl fmt::Display for Totals {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        const LISTED: usize = 30;
+        const IN_FULL: usize = 30;
         table(f, "faults", &self.faults)?;
         table(f, "what boxes answered", &self.results)?;
         table(f, "paths in the core", &self.notices)?;
         table(f, "situations", &self.situations)?;
-        for Failure { seed, what } in self.failures.iter().take(LISTED) {
+        for (earlier, Failure { seed, what }) in self.failures.iter().enumerate() {
+            let what = if earlier < IN_FULL { what } else { what.lines().next().unwrap_or_default() };
             writeln!(f, "seed {seed} FAILED: {what}")?;
         }
         let Self { seeds, events, fingerprint, .. } = self;

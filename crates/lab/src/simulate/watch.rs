@@ -2,6 +2,7 @@
 //! chip. The history checker sees only what reaches clients.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::fmt::Display;
 use std::time::Duration;
 
 use hushvault_core::hardware::{Chip, Position};
@@ -25,6 +26,12 @@ pub struct Watch {
     marks: [Vec<Position>; LOGS],
     /// For each account, the tries that some box has called wrong.
     wrong: BTreeMap<usize, BTreeSet<Share>>,
+    /// The accounts that some box has shown to exist.
+    existing: BTreeSet<usize>,
+    /// The accounts that someone has set out to erase.
+    erasable: BTreeSet<usize>,
+    /// What boxes knew as they died, until the next inspection.
+    pub last_words: Vec<Status>,
     /// By connection.
     requests: BTreeMap<usize, Arrival>,
     digests: BTreeMap<(usize, u64), u64>,
@@ -36,12 +43,17 @@ pub struct Watch {
 /// How things stood when a request reached its box.
 #[derive(Clone, Copy)]
 struct Arrival {
-    /// The log that must commit first, unless any may: the box chooses the lane that judges a try.
-    log: Option<usize>,
+    home: usize,
     /// For each log, no chip had acknowledged anything beyond this.
     frontier: [Position; LOGS],
     wrong_tries: usize,
     id_spent: bool,
+    existed: bool,
+}
+
+/// Words a violation of one of the numbered promises in `docs/promises.md`.
+pub fn broken(promise: u8, what: impl Display) -> String {
+    format!("promise {promise} is broken: {what}")
 }
 
 /// Records what can be seen from outside, until one chosen attempt may have been committed.
@@ -51,7 +63,8 @@ pub struct Probe {
     pub fingerprint: u64,
     after: Option<Duration>,
     call: Option<usize>,
-    arrival: Option<Arrival>,
+    /// By connection, those of its proofs that have reached a box.
+    arrivals: Vec<(usize, Arrival)>,
     observed: Option<(Duration, u64)>,
 }
 
@@ -70,6 +83,12 @@ impl Probe {
         chosen
     }
 
+    pub fn close(&mut self, now: Duration) {
+        if self.call.is_some() {
+            self.observed.get_or_insert((now, self.fingerprint));
+        }
+    }
+
     /// When the attempt could first have been committed, and the fingerprint until then.
     pub fn observed(&self) -> Option<(Duration, u64)> {
         self.observed
@@ -82,6 +101,9 @@ impl Watch {
             probe: Probe { after: plan.probe_at, ..Probe::default() },
             marks: std::array::from_fn(|_| vec![Position::default(); plan.boxes]),
             wrong: BTreeMap::new(),
+            existing: BTreeSet::new(),
+            erasable: BTreeSet::new(),
+            last_words: Vec::new(),
             requests: BTreeMap::new(),
             digests: BTreeMap::new(),
             leaders: BTreeMap::new(),
@@ -89,12 +111,15 @@ impl Watch {
         }
     }
 
-    /// A command that a request caused lies beyond its frontier, so until this holds it is not committed.
-    fn majority_is_beyond(&self, arrival: Arrival) -> bool {
-        (0..LOGS).filter(|log| arrival.log.is_none_or(|home| home == *log)).any(|log| {
-            let marks = &self.marks[log];
-            marks.iter().filter(|mark| **mark > arrival.frontier[log]).count() > marks.len() / 2
-        })
+    fn majority_marked(&self, log: usize, far_enough: impl Fn(Position) -> bool) -> bool {
+        self.marks[log].iter().filter(|mark| far_enough(**mark)).count() > self.marks[log].len() / 2
+    }
+
+    pub fn check_digest(&mut self, log: usize, (index, digest): (u64, u64)) -> Checked {
+        if *self.digests.entry((log, index)).or_insert(digest) != digest {
+            return Err(broken(5, format!("log {log} has two different ledgers at index {index}")));
+        }
+        Ok(())
     }
 }
 
@@ -105,9 +130,24 @@ impl World {
             let highest = &mut marks[usize::from(machine.seat)];
             *highest = mark.max(*highest);
         }
-        if watch.probe.arrival.is_some_and(|arrival| watch.majority_is_beyond(arrival)) {
-            watch.probe.observed.get_or_insert((self.agenda.now(), watch.probe.fingerprint));
+        let mut arrivals = self.watch.probe.arrivals.iter();
+        if arrivals.any(|(connection, arrival)| self.majority_has_proof(*connection, &arrival.frontier)) {
+            self.watch.probe.close(self.now());
         }
+    }
+
+    /// Whether a majority has acknowledged an entry that carries this connection's proof, in that entry's log.
+    fn majority_has_proof(&self, connection: usize, frontier: &[Position; LOGS]) -> bool {
+        let mut carriers = self.wiretap.carriers(connection).iter();
+        carriers.any(|&(log, at)| self.watch.majority_marked(log, |mark| mark >= at && mark > frontier[log]))
+    }
+
+    /// The same for any proof of this connection's try, however long ago.
+    fn majority_has_try(&self, connection: usize) -> bool {
+        let (connections, calls) = (&self.clients.connections, &self.clients.calls);
+        let share = |connection: usize| calls[connections[connection].call].share;
+        let mut retries = (0..connections.len()).filter(|other| share(*other) == share(connection));
+        retries.any(|retry| self.majority_has_proof(retry, &Default::default()))
     }
 
     /// A mark stands for a synced copy, so only tampering can leave a disk behind its chip.
@@ -116,9 +156,10 @@ impl World {
             return Ok(());
         };
         match (0..LOGS).find(|log| status.logs[*log].copy < status.marks.logs[*log]) {
-            Some(log) => {
-                Err(format!("box {index} acknowledged more of log {log} than its honest disk holds"))
-            }
+            Some(log) => Err(broken(
+                5,
+                format!("box {index} acknowledged more of log {log} than its honest disk holds"),
+            )),
             None => Ok(()),
         }
     }
@@ -129,13 +170,17 @@ impl World {
         let finishes = matches!(request, Request::Finish(_) | Request::Change(_) | Request::Erase(_));
         let wrong = watch.wrong.entry(call.account).or_default();
         let arrival = Arrival {
-            log: (!finishes).then(|| self.keys.hash(&account_id(call.account)).home()),
+            home: self.keys.hash(&account_id(call.account)).home(),
             frontier: watch.marks.each_ref().map(|marks| marks.iter().copied().max().unwrap_or_default()),
             wrong_tries: wrong.len(),
             id_spent: wrong.contains(&call.share),
+            existed: watch.existing.contains(&call.account),
         };
+        if let Request::Erase(_) = request {
+            watch.erasable.insert(call.account);
+        }
         if finishes && watch.probe.call == Some(index) {
-            watch.probe.arrival.get_or_insert(arrival);
+            watch.probe.arrivals.push((connection, arrival));
         }
         watch.requests.insert(connection, arrival);
     }
@@ -146,32 +191,53 @@ impl World {
         count(&mut self.totals.results, kind);
         self.watch.probe.observe(self.agenda.now(), [index, connection, kind.bytes().map(usize::from).sum()]);
         let arrival = self.watch.requests.remove(&connection).ok_or("a request was answered twice")?;
-        self.check_committed(arrival, response)
+        self.check_committed(connection, arrival, response)
+            .and_then(|()| self.check_existence(connection, arrival, response))
             .and_then(|()| self.check_verdict(connection, arrival, response))
-            .map_err(|what| format!("box {index} answered call {call} `{kind}` {what}"))
+            .map_err(|(promise, what)| {
+                broken(promise, format!("box {index} answered call {call} `{kind}` {what}"))
+            })
     }
 
-    /// Whatever a box says about an account must come from a commit that follows the request.
-    fn check_committed(&self, arrival: Arrival, response: &Response) -> Result<(), &'static str> {
-        let needs_commit = match response {
-            Response::Share { .. } | Response::Refused { .. } | Response::Unknown => false,
+    /// Whatever a box says about an account must come from a commit that follows the request: that of the
+    /// request's own proof, or one in the account's home log.
+    fn check_committed(
+        &self,
+        connection: usize,
+        Arrival { home, frontier, .. }: Arrival,
+        response: &Response,
+    ) -> Kept {
+        let own_proof = self.majority_has_proof(connection, &frontier);
+        let fresh = own_proof || self.watch.majority_marked(home, |mark| mark > frontier[home]);
+        match response {
+            Response::Share { .. } | Response::Refused { .. } | Response::Unknown => return Ok(()),
             // Every request here is well formed. An error for some passwords would be an uncounted verdict.
-            Response::Invalid { .. } | Response::Denied { .. } => return Err("to a well-formed request"),
-            _ => true,
-        };
-        if needs_commit && !self.watch.majority_is_beyond(arrival) {
-            return Err("before a majority had synced anything newer than the request");
+            Response::Invalid { .. } | Response::Denied { .. } => {
+                return Err((4, "to a well-formed request"));
+            }
+            Response::Key { .. } => rule(4, own_proof, "before a majority had synced its attempt")?,
+            Response::Wrong { .. } | Response::Changed => {
+                rule(4, self.majority_has_try(connection), "before a majority had synced its attempt")?
+            }
+            _ => {}
+        }
+        rule(5, fresh, "before a majority had synced anything newer than the request")
+    }
+
+    /// A client that has a proof under way ignores `no_account`, so no history would show a false one.
+    fn check_existence(&mut self, connection: usize, arrival: Arrival, response: &Response) -> Kept {
+        let account = self.clients.calls[self.clients.connections[connection].call].account;
+        match response {
+            Response::NoAccount | Response::Vacant { .. } if arrival.existed => {
+                return rule(5, self.watch.erasable.contains(&account), "for an account that had been shown");
+            }
+            Response::NoAccount | Response::Vacant { .. } | Response::Refused { .. } | Response::Unknown => {}
+            _ => _ = self.watch.existing.insert(account),
         }
         Ok(())
     }
 
-    fn check_verdict(
-        &mut self,
-        connection: usize,
-        arrival: Arrival,
-        response: &Response,
-    ) -> Result<(), &'static str> {
-        let rule = |holds, otherwise| if holds { Ok(()) } else { Err(otherwise) };
+    fn check_verdict(&mut self, connection: usize, arrival: Arrival, response: &Response) -> Kept {
         let connection = &self.clients.connections[connection];
         let call = &self.clients.calls[connection.call];
         let at_most_left = usize::from(GUESSES).saturating_sub(arrival.wrong_tries);
@@ -179,21 +245,22 @@ impl World {
             Response::Wrong { .. } => {
                 let wrong = self.watch.wrong.entry(call.account).or_default();
                 wrong.insert(call.share);
-                rule(call.op != Op::Try(Guess::Right) || self.watch.probe.flips, "to the right password")?;
-                rule(wrong.len() <= GUESSES.into(), "as an eleventh verdict")?;
+                rule(2, call.op != Op::Try(Guess::Right) || self.watch.probe.flips, "to the right password")?;
+                rule(1, wrong.len() <= GUESSES.into(), "as an eleventh verdict")?;
                 let verdicts = self.watch.wrong.values().map(BTreeSet::len).sum::<usize>() as u64;
-                rule(verdicts <= self.amendments.ever_allowed, "beyond the fleet's allowance")
+                rule(1, verdicts <= self.amendments.ever_allowed, "beyond the fleet's allowance")
             }
             Response::Key { guesses_left, .. } => {
                 rule(
+                    7,
                     connection.password == RIGHT || matches!(call.op, Op::Owner(_, Deed::Recover)),
                     "to a wrong password",
                 )?;
-                rule(!arrival.id_spent, "under a spent try id, which makes guessing free")?;
-                rule((1..=at_most_left).contains(&guesses_left.into()), "but forgot a wrong guess")
+                rule(1, !arrival.id_spent, "under a spent try id, which makes guessing free")?;
+                rule(5, (1..=at_most_left).contains(&guesses_left.into()), "but forgot a wrong guess")
             }
             Response::Active { guesses_left } => {
-                rule((1..=at_most_left).contains(&guesses_left.into()), "but forgot a wrong guess")
+                rule(5, (1..=at_most_left).contains(&guesses_left.into()), "but forgot a wrong guess")
             }
             _ => Ok(()),
         }
@@ -201,9 +268,13 @@ impl World {
 
     /// Looks at every box's status, several times a second.
     pub fn inspect(&mut self) -> Checked {
+        std::mem::take(&mut self.watch.last_words)
+            .iter()
+            .try_for_each(|status| self.follow_commits(status))?;
         for index in 0..self.machines.len() {
             let Some(status) = self.status(index) else { continue };
-            self.check_agreement(&status).map_err(|what| format!("box {index} {what}"))?;
+            self.follow_commits(&status)?;
+            self.check_agreement(&status).map_err(|what| format!("{what}, at box {index}"))?;
             self.check_amendments(&status).map_err(|what| format!("box {index} {what}"))?;
             let machine = &mut self.machines[index];
             let Some(process) = &mut machine.process else { continue };
@@ -223,15 +294,10 @@ impl World {
 
     fn check_agreement(&mut self, status: &Status) -> Checked {
         for (log, status) in status.logs.iter().enumerate() {
-            let (index, digest) = status.ledger_digest;
-            if *self.watch.digests.entry((log, index)).or_insert(digest) != digest {
-                return Err(format!(
-                    "has another ledger for log {log} at index {index} than a box had before"
-                ));
-            }
+            self.watch.check_digest(log, status.ledger_digest)?;
             let Some(leader) = status.leader else { continue };
             if *self.watch.leaders.entry((log, status.term)).or_insert(leader) != leader {
-                return Err(format!("follows a second leader of log {log} in term {:x}", status.term));
+                return Err(format!("log {log} has a second leader in term {:x}", status.term));
             }
         }
         Ok(())
@@ -252,6 +318,13 @@ impl World {
         let (start_us, end_us) = (start.as_micros() as u64, self.now().as_micros() as u64);
         self.clients.history.push(Line::NoMajority { start_us, end_us });
     }
+}
+
+/// Otherwise, the number of a promise and how an answer broke it.
+type Kept = Result<(), (u8, &'static str)>;
+
+fn rule(promise: u8, holds: bool, otherwise: &'static str) -> Kept {
+    if holds { Ok(()) } else { Err((promise, otherwise)) }
 }
 
 fn kind(response: &Response) -> &'static str {

@@ -22,7 +22,8 @@ use super::network::Network;
 use super::plan::Plan;
 use super::process::Input;
 use super::totals::{Totals, count};
-use super::watch::Watch;
+use super::watch::{Watch, broken};
+use super::wiretap::Wiretap;
 
 /// A violation, in words.
 pub type Checked<T = ()> = Result<T, String>;
@@ -41,6 +42,7 @@ pub struct World {
     pub amendments: Amendments,
     pub operator: Operator,
     pub watch: Watch,
+    pub wiretap: Wiretap,
     pub totals: Totals,
     tracing: bool,
 }
@@ -85,6 +87,7 @@ impl World {
         Self {
             agenda: Agenda::new(),
             amendments: Amendments::new(keys.founding().clone()),
+            wiretap: Wiretap::new(keys.clone()),
             keys,
             network: Network::new(plan.boxes),
             clients: Clients::new(),
@@ -104,6 +107,7 @@ impl World {
         self.trace(format_args!("{:?}", self.plan));
         self.begin_storm()?;
         self.run_for(self.plan.storm)?;
+        self.watch.probe.close(self.now());
         self.end()
     }
 
@@ -126,21 +130,22 @@ impl World {
         Ok(())
     }
 
-    /// Commit before compare: replays the seed with one proof made from the opposite password. Until that
-    /// attempt can have been committed, every frame and reply must have the same size at the same time.
+    /// Commit before compare: replays the seed with one try made from the opposite password. Until an entry
+    /// that carries it can have been committed, or else until the storm ends, every frame and reply must have the same size at the same time.
     pub fn compare_with_twin(&mut self, seed: u64, options: Options) -> Checked {
         let Some((until, seen)) = self.watch.probe.observed() else { return Ok(()) };
         let mut twin = Self::new(seed, Options { trace: false, ..options });
         twin.watch.probe.flips = true;
         twin.begin_storm()?;
         let storm_end = twin.now() + twin.plan.storm;
-        twin.run_for(until.min(storm_end) - twin.now())?;
-        if until > storm_end {
-            return Ok(());
-        }
+        twin.run_for(until - twin.now())?;
+        twin.watch.probe.close(storm_end);
         self.note("a twin run changed one password");
         if twin.watch.probe.observed() != Some((until, seen)) {
-            return Err("before an attempt was committed, what boxes sent depended on its password".into());
+            return Err(broken(
+                4,
+                "before an attempt was committed, what boxes sent depended on its password",
+            ));
         }
         Ok(())
     }

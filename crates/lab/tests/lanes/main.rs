@@ -11,6 +11,8 @@ mod scope;
 mod steps;
 mod world;
 
+use std::mem::discriminant;
+
 use rand::prelude::*;
 use stateright::{Checker, Expectation, HasDiscoveries, Model};
 
@@ -66,20 +68,42 @@ fn four_lanes_count_exactly() {
 
 /// The real size is too large to exhaust, so it is sampled. `stateright` 0.31 can walk at random too, but
 /// panics when asked what it found.
-#[test]
-fn random_histories_of_five_lanes_and_ten_guesses_break_nothing() {
-    let scope = Scope::new(5, 10, 1);
+fn first_broken_in_random_histories(scope: Scope) -> Option<(u64, &'static str)> {
     let mut invariants = scope.properties();
     invariants.retain(|property| property.expectation == Expectation::Always);
-    for seed in 0..500 {
+    for seed in 0..1000 {
         let mut random = StdRng::seed_from_u64(seed);
         let mut world = World::new(&scope);
         while world.highest_answered < scope.limit {
-            world = *scope.next_states(&world).choose(&mut random).expect("a reader can always move");
-            for invariant in &invariants {
-                assert!((invariant.condition)(&scope, &world), "seed {seed} breaks: {}", invariant.name);
+            let mut steps = scope.next_steps(&world);
+            // Wrong attempts far outnumber the other steps, so the later seeds choose a kind of step first.
+            if seed >= 500 {
+                let mut kinds: Vec<_> = steps.iter().map(|(step, _)| discriminant(step)).collect();
+                kinds.dedup();
+                let kind = kinds.choose(&mut random).copied();
+                steps.retain(|(step, _)| Some(discriminant(step)) == kind);
+            }
+            world = steps.choose(&mut random).expect("a reader can always move").1;
+            if let Some(broken) = invariants.iter().find(|invariant| !(invariant.condition)(&scope, &world)) {
+                return Some((seed, broken.name));
             }
         }
+    }
+    None
+}
+
+#[test]
+fn random_histories_of_five_lanes_and_ten_guesses_break_nothing() {
+    assert_eq!(first_broken_in_random_histories(Scope::new(5, 10, 1)), None);
+}
+
+#[test]
+fn random_histories_find_broken_rules() {
+    use Flaw::*;
+    for flaw in
+        [IdsNotBoundToPasswords, OnePardonTooMany, NoAfterCheck, NoPardonForDuplicates, NoWaitBeforeAnswering]
+    {
+        assert!(first_broken_in_random_histories(Scope::new(5, 10, 1).with(flaw)).is_some(), "{flaw:?}");
     }
 }
 

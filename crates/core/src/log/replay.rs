@@ -1,0 +1,124 @@
+//! For the simulator: the logs as a wiretap shows them, applied to ledgers of its own.
+//!
+//! A box never calls this, and it can reach no vault. It reads only the frames that it is given.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use hushvault_protocol::exchange::Proof;
+use raft::eraftpb::Entry;
+
+use super::{Committed, rule_on};
+use crate::command::{Attempt, Batch, Command};
+use crate::frame::{Frame, LogFrame};
+use crate::hardware::Position;
+use crate::keys::Keys;
+use crate::ledger::rule::Ruling;
+use crate::record::Locator;
+use crate::{LOGS, Ledger, encode};
+
+pub struct Replay {
+    keys: Arc<Keys>,
+    logs: [Overheard; LOGS],
+}
+
+struct Overheard {
+    /// Each with the position before it.
+    entries: BTreeMap<Position, (Position, Entry)>,
+    applied: Position,
+    ledger: Ledger,
+}
+
+/// An attempt, encoded. It holds the proof that its client sent.
+pub type AttemptBytes = Vec<u8>;
+
+/// What came of one committed entry.
+pub struct Applied {
+    /// As in `LogStatus`.
+    pub ledger_digest: (u64, u64),
+    /// The attempts that were not ruled right, and would have been with the right password.
+    pub found_wrong: Vec<AttemptBytes>,
+}
+
+/// A commit does not follow from those before it.
+pub struct Fork;
+
+impl Replay {
+    pub fn new(keys: Arc<Keys>) -> Self {
+        let logs = std::array::from_fn(|log| Overheard {
+            entries: BTreeMap::new(),
+            applied: Position::GENESIS,
+            ledger: Ledger::empty(&keys, log),
+        });
+        Self { keys, logs }
+    }
+
+    /// Returns the attempts in the entries that are new, each with its log and position.
+    pub fn overhear(&mut self, frame: &[u8]) -> Vec<(usize, Position, AttemptBytes)> {
+        let Some(Frame::Log(log, LogFrame::Raft(frame))) = Frame::decode(frame) else { return Vec::new() };
+        let (log, message, mut attempts) = (usize::from(log), frame.into_message(), Vec::new());
+        let mut before = Position { term: message.log_term, index: message.index };
+        for entry in message.entries {
+            let at = Position { term: entry.term, index: entry.index };
+            self.logs[log].entries.entry(at).or_insert_with(|| {
+                for command in batches(&entry).flat_map(|batch| batch.commands) {
+                    if let Command::Attempt(attempt) = command {
+                        attempts.push((log, at, encode(&attempt)));
+                    }
+                }
+                (before, entry)
+            });
+            before = at;
+        }
+        attempts
+    }
+
+    /// Applies a log up to a box's commit index. An index of an earlier term than the box's waits for a later one.
+    pub fn commit(&mut self, log: usize, through: Position) -> Result<Vec<Applied>, Fork> {
+        let Overheard { entries, applied, ledger } = &mut self.logs[log];
+        if through.index <= applied.index || !entries.contains_key(&through) {
+            return Ok(Vec::new());
+        }
+        let (mut at, mut newest_first) = (through, Vec::new());
+        while at.index > applied.index {
+            let (before, entry) = entries.get(&at).ok_or(Fork)?;
+            newest_first.push(entry);
+            at = *before;
+        }
+        if at != std::mem::replace(applied, through) {
+            return Err(Fork);
+        }
+        Ok(newest_first.into_iter().rev().map(|entry| apply(ledger, &self.keys, entry)).collect())
+    }
+}
+
+fn batches(entry: &Entry) -> impl Iterator<Item = Batch> + use<> {
+    Batch::all_in(entry).into_iter().flatten()
+}
+
+fn apply(ledger: &mut Ledger, keys: &Keys, entry: &Entry) -> Applied {
+    let mut found_wrong = Vec::new();
+    ledger.begin_entry(entry.index);
+    for batch in batches(entry) {
+        ledger.widen_horizon(batch.seen);
+        for command in batch.commands {
+            let compared = match &command {
+                Command::Attempt(attempt) if would_match(ledger, attempt) => Some(encode(attempt)),
+                _ => None,
+            };
+            if !matches!(rule_on(command, ledger, keys, &mut Vec::new()), Ruling::Right(_)) {
+                found_wrong.extend(compared);
+            }
+        }
+    }
+    ledger.end_entry(keys, keys.founding().charter.block_facts);
+    Applied { ledger_digest: (ledger.through(), ledger.digest()), found_wrong }
+}
+
+/// Asks the real rule about the same attempt with a right password, which must leave the ledger as it is.
+fn would_match(ledger: &mut Ledger, &Attempt { account, version, try_id, pardoned, .. }: &Attempt) -> bool {
+    let proof = Proof::new([0; _]);
+    let mut right = Attempt::new(Locator { log: 0, slot: 0, account, version }, try_id, &proof, &proof);
+    right.pardoned = pardoned;
+    matches!(ledger.judge(Committed(right)), Ruling::Right(_))
+}
