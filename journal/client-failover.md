@@ -40,5 +40,7 @@ second slow, a try makes 3 connections and gets its key in 3.2 s.
 | `overload`, retry after 200 ms | 3.4 s, 0 | 11 |
 | takes the proof and hangs for ever | 4.3 s, **1** | 10 |
 
+The `overload` row is from before [admission](admission.md) lengthened that backoff.
+
 **What is left.** The one failure met ten hanging boxes in a row. A real box that is cut off soon refuses instead.
 Patience assumes a client close to its site: a phone on a slow link will open a second connection that it did not need.

@@ -22,6 +22,9 @@ const MAX_PATIENCE: f32 = 8.0;
 const FREE_SETBACKS: u32 = 4;
 const FIRST_BACKOFF: Duration = Duration::from_millis(50);
 const MAX_BACKOFF: Duration = Duration::from_secs(1);
+/// Even a refusal costs an overloaded box time, and those who are refused outnumber those whom it serves.
+const FIRST_OVERLOAD_BACKOFF: Duration = Duration::from_millis(400);
+const MAX_OVERLOAD_BACKOFF: Duration = Duration::from_secs(3);
 /// The least time before a box that failed is asked again.
 const REST: Duration = Duration::from_millis(100);
 
@@ -143,9 +146,14 @@ impl Plan {
         self.marks_by_site[candidate.site] += FOR_A_FAILURE;
         self.setbacks += setbacks;
         if setbacks > 0 && self.setbacks > FREE_SETBACKS {
-            let backoff =
-                FIRST_BACKOFF.saturating_mul(2u32.saturating_pow(self.setbacks - FREE_SETBACKS - 1));
-            let wait = jittered(backoff.min(MAX_BACKOFF).max(fleet_rest));
+            let (first, most) = match failure {
+                Failure::Refused { reason: Refusal::Overload, .. } => {
+                    (FIRST_OVERLOAD_BACKOFF, MAX_OVERLOAD_BACKOFF)
+                }
+                _ => (FIRST_BACKOFF, MAX_BACKOFF),
+            };
+            let backoff = first.saturating_mul(2u32.saturating_pow(self.setbacks - FREE_SETBACKS - 1));
+            let wait = jittered(backoff.min(most).max(fleet_rest));
             self.backoff_until = self.backoff_until.max(now + wait);
         }
     }
