@@ -47,6 +47,8 @@ struct Rules {
 
 const CALM_ROUND: Duration = Duration::from_millis(20);
 const BUSY_ROUND: Duration = Duration::from_millis(5);
+/// Even an open gate takes no sudden crowd at once, such as all who gathered while the box was frozen.
+const OPEN_ROOM: f32 = 256.0;
 /// A gate opens fully after so many rounds in which it refused nobody.
 const QUIET_ROUNDS: u32 = 200;
 
@@ -87,7 +89,7 @@ impl Rank {
 pub struct Gates([Gate; Rank::COUNT]);
 
 struct Gate {
-    /// How many may pass in a round. `None` is everyone.
+    /// How many may pass in a round. `None` while it is open.
     width: Option<f32>,
     /// How many more may pass in this one.
     room: f32,
@@ -100,7 +102,7 @@ struct Gate {
 
 impl Default for Gate {
     fn default() -> Self {
-        Self { width: None, room: f32::INFINITY, asked: 0, passed: 0, late_rounds: 0.0, quiet_rounds: 0 }
+        Self { width: None, room: OPEN_ROOM, asked: 0, passed: 0, late_rounds: 0.0, quiet_rounds: 0 }
     }
 }
 
@@ -155,7 +157,7 @@ impl Gate {
             // A fraction of a request carries over, and little more, so that no burst can be saved up.
             Some(width) => self.room.clamp(0.0, 1.0) + width,
             None if self.late_rounds > 0.0 => rules.burst.max(passed as f32 / strain.max(1.0)),
-            None => f32::INFINITY,
+            None => OPEN_ROOM.max(2.0 * passed as f32),
         };
     }
 }
