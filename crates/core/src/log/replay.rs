@@ -55,7 +55,11 @@ impl Replay {
 
     /// Returns the attempts in the entries that are new, each with its log and position.
     pub fn overhear(&mut self, frame: &[u8]) -> Vec<(usize, Position, AttemptBytes)> {
-        let Some(Frame::Log(log, LogFrame::Raft(frame))) = Frame::decode(frame) else { return Vec::new() };
+        let Some(Frame::Log(log, LogFrame::Raft(frame)) | Frame::Relay { log, frame, .. }) =
+            Frame::decode(frame)
+        else {
+            return Vec::new();
+        };
         let (log, message, mut attempts) = (usize::from(log), frame.into_message(), Vec::new());
         let mut before = Position { term: message.log_term, index: message.index };
         for entry in message.entries {
