@@ -15,7 +15,7 @@ const AFTER_AN_ALERT: Duration = Duration::from_millis(250);
 /// What every attempt of a call repeats. The same id or share goes to every box, so the fleet counts it once.
 pub enum Call<'a> {
     Enroll { token: &'a str, body: Enroll },
-    Try { token: &'a str, binding: Binding, typed: Try, aim: Aim },
+    Try { token: &'a str, binding: Binding, typed: Box<Try>, aim: Aim },
     Status { token: &'a str },
 }
 

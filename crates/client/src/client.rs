@@ -286,7 +286,12 @@ impl Client {
 }
 
 fn a_try(token: &str, binding: Binding, password: Stretched, aim: Aim) -> Call<'_> {
-    Call::Try { token, binding, typed: Try::new(password, &zeroize::Zeroizing::new(rand::random())), aim }
+    Call::Try {
+        token,
+        binding,
+        typed: Try::new(password, &zeroize::Zeroizing::new(rand::random())).into(),
+        aim,
+    }
 }
 
 fn change_to(password: &Stretched, key: &BackupKey, only_from: Option<Version>) -> Aim {
