@@ -1,7 +1,7 @@
 //! Accounts whose record may have been changed or erased. Their steps have no fixed order, so this searches
 //! for one: every answer must be what the specification, [`State`], gives at some moment within its call.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 
 use super::account::Account;
 use super::entry::{Entry, Fingerprint, GUESSES, Op};
@@ -63,7 +63,7 @@ impl State {
 }
 
 /// A state, and the calls that have yet to take effect, by index and so in order of their start.
-#[derive(Clone, PartialEq, Eq, Hash)]
+#[derive(Clone)]
 struct Point {
     state: State,
     answered: Vec<usize>,
@@ -77,14 +77,15 @@ struct Search<'s, 'a> {
 }
 
 pub fn check(account: &Account) -> Option<Violation> {
-    let calls = account.calls;
+    let calls = &with_unseen_keys_alike(account)[..];
+    let account = &Account { calls, ..*account };
     let those = |wanted: fn(&Entry) -> bool| (0..calls.len()).filter(|at| wanted(&calls[*at])).collect();
     let chooses = |call: &Entry| if call.op == Op::Enroll { call.password } else { call.new_password };
     let search = Search { account, chosen: calls.iter().filter_map(chooses).collect() };
     let start =
         Point { state: State::default(), answered: those(Entry::is_answered), in_doubt: those(is_loose) };
     let mut furthest = start.answered.clone();
-    let (mut stack, mut seen, mut work) = (vec![start], HashSet::new(), 0);
+    let (mut stack, mut seen, mut work) = (vec![start], Seen::default(), 0);
     while let Some(mut point) = stack.pop() {
         search.take_lookers(&mut point);
         if point.answered.is_empty() {
@@ -97,12 +98,35 @@ pub fn check(account: &Account) -> Option<Violation> {
         if work > MOST_WORK {
             return Some(account.violation(Rule::Linearizable, "its changes are too tangled to decide", []));
         }
-        if seen.insert(point.clone()) {
+        if !search.has_overspent(&point) && seen.is_news(&point) {
             stack.extend(search.steps(&point));
         }
     }
     let what = "no order of the calls explains their answers: the best stops before these";
     Some(account.violation(Rule::Linearizable, what, furthest.iter().map(|at| &calls[*at])))
+}
+
+/// No answer tells apart the keys that never came back, so one of them can stand for all.
+fn with_unseen_keys_alike(account: &Account) -> Vec<Entry> {
+    let seen: BTreeSet<_> = account.that_got(Got::Key).filter_map(|call| call.key).collect();
+    let mut stand_in = None;
+    let mut alike = |key| if seen.contains(&key) { key } else { *stand_in.get_or_insert(key) };
+    account.calls.iter().map(|call| Entry { key: call.key.map(&mut alike), ..*call }).collect()
+}
+
+/// For each state and set of answered calls left, the sets of calls in doubt that it was reached with.
+#[derive(Default)]
+struct Seen(HashMap<(State, Vec<usize>), Vec<Vec<usize>>>);
+
+impl Seen {
+    /// A call in doubt need never take effect, so having fewer of them left opens no new way.
+    fn is_news(&mut self, point: &Point) -> bool {
+        let earlier = self.0.entry((point.state, point.answered.clone())).or_default();
+        let covers = |more: &Vec<usize>| point.in_doubt.iter().all(|call| more.binary_search(call).is_ok());
+        let news = !earlier.iter().any(covers);
+        earlier.extend(news.then(|| point.in_doubt.clone()));
+        news
+    }
 }
 
 /// Whether it may take effect unseen. An enrollment may find on its retry that its account is locked.
@@ -120,6 +144,12 @@ impl Search<'_, '_> {
         let all = self.account.calls;
         let limit = point.answered.iter().map(|at| self.account.over(&all[*at])).min().unwrap_or(0);
         calls.iter().map(move |at| &all[*at]).enumerate().take_while(move |(_, call)| call.start <= limit)
+    }
+
+    /// Whether some answer that is left shows more guesses than there are. None ever comes back.
+    fn has_overspent(&self, point: &Point) -> bool {
+        let mut shown = point.answered.iter().filter_map(|at| self.account.calls[*at].guesses_left);
+        shown.any(|left| usize::from(left) > GUESSES - point.state.wrong)
     }
 
     /// A call that only looks loses nothing by going as early as it can.

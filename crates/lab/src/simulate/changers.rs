@@ -4,8 +4,8 @@
 
 use std::time::Duration;
 
-use super::agenda::millis;
-use super::clients::{ClientEvent, Guess, Op, RIGHT};
+use super::agenda::{millis, seconds};
+use super::clients::{ClientEvent, Guess, Manner, Op, RIGHT};
 use super::world::{Happening, World};
 use crate::history::Got;
 
@@ -79,6 +79,29 @@ impl World {
             11..15 => Op::Owner(typed, Deed::Change(self.dice.pick(&PASSWORDS))),
             _ => Op::Owner(typed, Deed::Recover),
         };
+        let first = self.clients.calls.len();
         self.call_somehow(FIRST_ACCOUNT + account, op);
+        if self.dice.chance(0.3) {
+            self.clients.calls[first].deaf_until = self.now() + self.dice.up_to(seconds(2));
+        }
+        if let Op::Owner(_, Deed::Change(new)) = op
+            && self.operator.at_large
+            && self.dice.chance(0.4)
+        {
+            self.race_from_a_straggler(account, new);
+        }
+    }
+
+    /// Tries the new password on the old record, at a box whose attempt or tally then comes after the change.
+    fn race_from_a_straggler(&mut self, account: usize, new: u32) {
+        let machine = self.dice.below(self.machines.len());
+        let start = self.now() + self.dice.up_to(millis(20) + 3 * self.plan.latency);
+        let end = start + seconds(1) + self.dice.up_to(seconds(1));
+        self.network.straggler = Some((machine, start..end));
+        self.operator.quiet_at = self.operator.quiet_at.max(end);
+        self.call(FIRST_ACCOUNT + account, Op::Owner(new, Deed::Recover), Manner::only_at(machine), seconds(4));
+        self.clients.expected += 1;
+        let before_the_end = end - self.now() - millis(300);
+        self.agenda.after(before_the_end, Happening::Client(ClientEvent::Changer(account)));
     }
 }

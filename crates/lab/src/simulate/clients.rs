@@ -76,6 +76,8 @@ pub struct Call {
     start: Duration,
     /// Proofs and enrollments that were sent and not refused.
     in_doubt: usize,
+    /// Until then it loses every answer that would end it.
+    pub deaf_until: Duration,
     /// The latest that a box has shown.
     version: Version,
 }
@@ -230,6 +232,7 @@ impl World {
             key: self.dice.bytes(),
             start: self.now(),
             in_doubt: 0,
+            deaf_until: Duration::ZERO,
             version: 0,
         });
         self.trace(format_args!("call {call}: {op:?} on account {account}, {manner:?}"));
@@ -313,6 +316,7 @@ impl World {
             }
             Response::Vacant { .. } if call.result.is_none() => self.connect(index, to),
             Response::Share { .. } | Response::Vacant { .. } => {}
+            _ if self.agenda.now() < call.deaf_until => {}
             _ if sent_for.is_some_and(|version| version < call.version) => {}
             Response::Changed if matches!(call.op, Op::Owner(_, Deed::Erase)) => {
                 self.conclude(index, Got::Erased, None, None)

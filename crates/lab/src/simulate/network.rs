@@ -1,5 +1,6 @@
 //! Links between boxes, and what becomes of the frames on them.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -17,6 +18,8 @@ pub struct Network {
     /// For each sender and receiver, how many cuts stand between them. Every seat has room for a clone.
     cuts: Vec<Vec<u16>>,
     pub weather: Weather,
+    /// A box, and a span. What it sends within the span arrives at its end.
+    pub straggler: Option<(usize, Range<Duration>)>,
 }
 
 /// The chances that a frame is lost, repeated or held back.
@@ -29,7 +32,7 @@ pub struct Weather {
 
 impl Network {
     pub fn new(boxes: usize) -> Self {
-        Self { cuts: vec![vec![0; 2 * boxes]; 2 * boxes], weather: Weather::default() }
+        Self { cuts: vec![vec![0; 2 * boxes]; 2 * boxes], weather: Weather::default(), straggler: None }
     }
 
     pub fn cut(&mut self, ways: &[(usize, usize)]) {
@@ -38,6 +41,11 @@ impl Network {
 
     pub fn heal(&mut self, ways: &[(usize, usize)]) {
         ways.iter().for_each(|&(from, to)| self.cuts[from][to] -= 1);
+    }
+
+    fn lag(&self, sender: usize, now: Duration) -> Duration {
+        let straggles = self.straggler.as_ref().filter(|(machine, span)| *machine == sender && span.contains(&now));
+        straggles.map_or(Duration::ZERO, |(_, span)| span.end - now)
     }
 
     fn is_open(&self, from: usize, to: usize) -> bool {
@@ -55,7 +63,7 @@ impl World {
         let Some(receiver) = link.filter(|link| self.network.is_open(sender, link.machine)) else { return };
         let (from, weather) = (machine.seat, self.network.weather);
         let near = self.charter.site_of(from) == self.charter.site_of(to);
-        let latency = if near { WITHIN_SITE } else { self.plan.latency };
+        let latency = if near { WITHIN_SITE } else { self.plan.latency } + self.network.lag(sender, self.now());
         if self.dice.chance(weather.repeat) {
             let late = latency + self.dice.any_scale_up_to(seconds(8));
             self.deliver(late, receiver, Input::Frame(from, frame.clone()));
