@@ -99,7 +99,12 @@ impl World {
         let end = start + seconds(1) + self.dice.up_to(seconds(1));
         self.network.straggler = Some((machine, start..end));
         self.operator.quiet_at = self.operator.quiet_at.max(end);
-        self.call(FIRST_ACCOUNT + account, Op::Owner(new, Deed::Recover), Manner::only_at(machine), seconds(4));
+        self.call(
+            FIRST_ACCOUNT + account,
+            Op::Owner(new, Deed::Recover),
+            Manner::only_at(machine),
+            seconds(4),
+        );
         self.clients.expected += 1;
         let before_the_end = end - self.now() - millis(300);
         self.agenda.after(before_the_end, Happening::Client(ClientEvent::Changer(account)));

@@ -44,7 +44,8 @@ impl Network {
     }
 
     fn lag(&self, sender: usize, now: Duration) -> Duration {
-        let straggles = self.straggler.as_ref().filter(|(machine, span)| *machine == sender && span.contains(&now));
+        let straggles =
+            self.straggler.as_ref().filter(|(machine, span)| *machine == sender && span.contains(&now));
         straggles.map_or(Duration::ZERO, |(_, span)| span.end - now)
     }
 
@@ -63,7 +64,8 @@ impl World {
         let Some(receiver) = link.filter(|link| self.network.is_open(sender, link.machine)) else { return };
         let (from, weather) = (machine.seat, self.network.weather);
         let near = self.charter.site_of(from) == self.charter.site_of(to);
-        let latency = if near { WITHIN_SITE } else { self.plan.latency } + self.network.lag(sender, self.now());
+        let latency =
+            if near { WITHIN_SITE } else { self.plan.latency } + self.network.lag(sender, self.now());
         if self.dice.chance(weather.repeat) {
             let late = latency + self.dice.any_scale_up_to(seconds(8));
             self.deliver(late, receiver, Input::Frame(from, frame.clone()));

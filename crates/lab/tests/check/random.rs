@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use hushvault_lab::check::{self, Findings, Rule};
-use hushvault_lab::history::{Got, Line};
+use hushvault_lab::history::{Call, Got, Line};
 use rand::rngs::StdRng;
 use rand::seq::{IndexedMutRandom, IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
@@ -116,6 +116,22 @@ fn the_checker_agrees_with_brute_force_on_damaged_histories() {
     for outcome in [None, Some(Rule::NotLockedBeforeTen), Some(Rule::LockedForGood), Some(Rule::Linearizable)]
     {
         assert!(outcomes.get(&outcome) > Some(&20), "{outcomes:?}");
+    }
+}
+
+/// An erasure that begins after everything else explains nothing, but sends the account through the other search.
+#[test]
+fn the_search_for_changed_accounts_is_as_strict_as_brute_force() {
+    let (start_us, password) = (u64::MAX / 2, Some("late".into()));
+    let late =
+        Line::Erase(Call { account: "ana".into(), start_us, end_us: start_us, password, ..Call::default() });
+    for seed in 0..30_000 {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let (mut lines, slack) = damaged_history(rng);
+        let linearizable = model::linearizable(&lines, slack);
+        lines.push(late.clone());
+        let findings = shuffled_and_checked(rng, lines, slack);
+        assert_eq!(findings.violations.is_empty(), linearizable, "seed {seed}: {findings}");
     }
 }
 
