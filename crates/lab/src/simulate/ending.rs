@@ -47,9 +47,7 @@ impl World {
                 self.roll()?;
                 self.audit(true, &at_risk)?;
             }
-            if self.plan.plot != Plot::CopiedChips && self.dice.chance(0.3) {
-                self.roll_back_and_reopen()?;
-            }
+            self.stage_attacks()?;
         } else {
             self.note("the vault stayed closed for good");
             self.schedule_calls(10, seconds(1));
@@ -93,7 +91,7 @@ impl World {
         }
         if self.run_until(HOPE, Self::all_ready)? {
             if self.watch.outage.is_some() {
-                return Err("a closed vault opened without an order".into());
+                return Err(broken(6, "a closed vault opened without an order"));
             }
             self.note("service returned unaided");
             return Ok(true);

@@ -123,6 +123,7 @@ impl World {
         self.trace(format_args!("starts: {}", self.describe(index)));
         self.agenda.after(millis(0), Happening::Input(address, Input::Poll));
         self.relink_within(millis(50));
+        self.check_incarnation_is_new(index)?;
         self.check_disk_holds_marks(index)
     }
 

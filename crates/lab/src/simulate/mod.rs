@@ -17,8 +17,8 @@ mod machine;
 mod network;
 mod plan;
 mod process;
-mod rollback;
 mod rolling;
+mod staged;
 mod tamper;
 #[cfg(test)]
 mod tests;

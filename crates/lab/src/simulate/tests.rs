@@ -15,6 +15,14 @@ fn five_boxes_keep_the_promises_under_every_fault() {
     let totals = seeds(0..1000, FIVE);
     assert_passes(&totals);
     assert_eq!(totals.faults.len(), faults::Fault::ALL.len(), "{totals}");
+    for situation in [
+        "lanes compared a tenth wrong password",
+        "a twin run changed one password",
+        "in the end, a box missed a wrong guess",
+        "in the end, every disk was rolled back",
+    ] {
+        assert!(totals.situations.contains_key(situation), "{totals}");
+    }
 }
 
 #[test]

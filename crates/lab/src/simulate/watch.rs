@@ -6,6 +6,7 @@ use std::fmt::Display;
 use std::time::Duration;
 
 use hushvault_core::hardware::{Chip, Position};
+use hushvault_core::order::Incarnation;
 use hushvault_core::{LOGS, Request, Seat, Status};
 use hushvault_protocol::GUESSES;
 use hushvault_protocol::exchange::Share;
@@ -32,6 +33,7 @@ pub struct Watch {
     erasable: BTreeSet<usize>,
     /// What boxes knew as they died, until the next inspection.
     pub last_words: Vec<Status>,
+    incarnations: BTreeSet<Incarnation>,
     /// By connection.
     requests: BTreeMap<usize, Arrival>,
     digests: BTreeMap<(usize, u64), u64>,
@@ -104,6 +106,7 @@ impl Watch {
             existing: BTreeSet::new(),
             erasable: BTreeSet::new(),
             last_words: Vec::new(),
+            incarnations: BTreeSet::new(),
             requests: BTreeMap::new(),
             digests: BTreeMap::new(),
             leaders: BTreeMap::new(),
@@ -148,6 +151,17 @@ impl World {
         let share = |connection: usize| calls[connections[connection].call].share;
         let mut retries = (0..connections.len()).filter(|other| share(*other) == share(connection));
         retries.any(|retry| self.majority_has_proof(retry, &Default::default()))
+    }
+
+    /// A box that starts has forgotten its votes. Under an old id, its peers would count it at once.
+    pub fn check_incarnation_is_new(&mut self, index: usize) -> Checked {
+        if self.status(index).is_some_and(|status| !self.watch.incarnations.insert(status.incarnation)) {
+            return Err(broken(
+                6,
+                format!("box {index} is back under its old id, with a vote that it has not earned"),
+            ));
+        }
+        Ok(())
     }
 
     /// A mark stands for a synced copy, so only tampering can leave a disk behind its chip.
