@@ -93,8 +93,11 @@ impl Visit {
             }
             // The fleet's own failings count against no token, or an outage would turn everyone hostile.
             (Response::Refused { .. } | Response::Unknown, _) => self.strikes = self.strikes.max(1),
-            // Whoever moves accounts into the fleet enrolls many on one connection.
-            (Response::Enrolled, _) => self.strikes = 1,
+            // Whoever moves accounts into the fleet enrolls many on one connection, but each with its own token.
+            (Response::Enrolled, State::Asking(caller)) => {
+                self.strikes = 0;
+                self.served(caller, 1);
+            }
             (_, State::Finishing(caller)) => {
                 self.sightings.push(Sighting::Comparison(caller.account));
                 self.served(caller, 1);
@@ -193,6 +196,21 @@ mod tests {
         visit.answered(NOW, &Response::Denied { reason: String::new() });
         assert_eq!(exchange(&recent, &mut visit, caller(1, 1), None), Some(Hostile));
         assert_eq!(on_a_new_connection(&recent, caller(1, 1), None), Some(Hostile));
+    }
+
+    #[test]
+    fn one_enrollment_sent_over_and_over_sinks_its_token_but_many_different_ones_do_not() {
+        let last_rank = |token: fn(u8) -> u8| {
+            let (recent, mut visit) = (Recent::default(), Visit::default());
+            let ranks = (0..20).map(|n| {
+                let rank = visit.ask(NOW, &recent, caller(token(n), token(n)));
+                visit.answered(NOW, &Response::Enrolled);
+                visit.sightings().for_each(|sighting| recent.note(NOW, sighting));
+                rank
+            });
+            ranks.max().flatten()
+        };
+        assert_eq!([last_rank(|_| 1), last_rank(|n| n)], [Some(Hostile), Some(Repeated)]);
     }
 
     #[test]
