@@ -130,6 +130,14 @@ impl Conversation {
         }
     }
 
+    /// Call with every response. A request that was turned away before it came here ends an exchange too,
+    /// or exchanges could be saved up for ever and then finished where admission no longer knows them.
+    pub fn replied(&mut self, response: &Response) {
+        if !matches!(response, Response::Share { .. }) {
+            self.state = State::Idle;
+        }
+    }
+
     fn enroll(
         &mut self,
         account: &AccountId,

@@ -120,6 +120,7 @@ impl Clients {
                 None => return,
             };
             self.count(&reply.response);
+            conversation.replied(&reply.response);
             visitor.answered(&reply.response);
             connection.respond(reply.status, JSON, &json(&reply.response));
             if let Some(pause) = visitor.pause() {

@@ -97,6 +97,21 @@ async fn a_bad_point_or_a_finish_without_a_begin_is_invalid() {
     assert_unharmed(&rig);
 }
 
+/// Otherwise exchanges could be kept alive past their tokens' expiry, and all finished at once, unranked.
+#[tokio::test]
+async fn a_request_that_never_reaches_the_vault_still_ends_an_exchange() {
+    let rig = rig_with_one_person().await;
+    let finish = post("finish", "", json!({"proof": "11".repeat(PROOF_BYTES)}));
+    for interruption in [post("export", "", ""), post("finish", "", "{"), post("status", "nonsense", "")] {
+        let (mut connection, answer) = begin(&rig, POINT).await;
+        assert_eq!(answer["result"], "share");
+        send(&mut connection, &interruption).await;
+        let answer = send(&mut connection, &finish).await;
+        assert_result(&answer, "invalid", "begin");
+    }
+    assert_unharmed(&rig);
+}
+
 #[tokio::test]
 async fn forged_expired_and_other_fleets_tokens_are_denied() {
     let rig = rig_with_one_person().await;
