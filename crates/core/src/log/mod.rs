@@ -7,6 +7,8 @@ mod relays;
 #[cfg(feature = "replay")]
 pub mod replay;
 mod seats;
+#[cfg(test)]
+mod tests;
 mod window;
 
 use std::time::Duration;

@@ -1,0 +1,114 @@
+//! Two rules about retired chips, whose breach takes more coincidences than the simulator finds.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use hushvault_protocol::fleet::Stretching;
+use raft::eraftpb::{ConfState, Message, MessageType};
+
+use super::*;
+use crate::amendment::{Amendment, Change, Tenure};
+use crate::charter::{Charter, PublicKey, SeatHolder};
+use crate::frame::{Checkpoint, Join};
+use crate::hardware::first_term;
+use crate::journal::LogCopy;
+use crate::keys::{Membership, Seed};
+use crate::opening::Opening;
+use crate::order::{Reopening, Signed};
+use crate::{LOGS, Pace};
+
+fn incarnation(seat: Seat, generation: u8, start: u8) -> Incarnation {
+    Incarnation::new(Tenure { seat, generation }, &[start; 32])
+}
+
+fn founders() -> Vec<Incarnation> {
+    (0..3).map(|seat| incarnation(seat, 0, 0)).collect()
+}
+
+/// The box in seat 0 of three.
+fn context() -> Context {
+    let charter = Charter {
+        seats: (0..3).map(|site| SeatHolder { site, chip: PublicKey([site; 32]) }).collect(),
+        custodians: vec![PublicKey([9; 32])],
+        threshold: 1,
+        guesses: 10,
+        allowance: Charter::ALLOWANCE,
+        stretching: Stretching::CHEAP,
+        post_quantum_only: false,
+        block_facts: 1,
+    };
+    let membership =
+        Membership { seed: Seed::new([0; 32]), charter: charter.clone(), tenure: Tenure::default() };
+    Context {
+        now: Duration::ZERO,
+        me: founders()[0],
+        pace: Pace::default(),
+        keys: Arc::new(Keys::new(&membership)),
+        charter,
+        linked: BTreeSet::new(),
+        leaving: false,
+        seen: [0; LOGS],
+        shelf_backlog: 0,
+        sightings: Vec::new(),
+        effects: Vec::new(),
+    }
+}
+
+/// Whether a leader begins to seat a box that asks for seat 1, once that seat has been given to a new chip.
+fn is_let_in(generation: u8) -> bool {
+    let mut cx = context();
+    let change = Change::NewChip { seat: 1, chip: PublicKey([7; 32]) };
+    let in_force =
+        cx.keys.founding().preview(&Amendment { fleet: cx.keys.fleet(), serial: 1, change }).unwrap();
+    let voters = founders().into_iter().map(Incarnation::raft_id).collect();
+    let mut node =
+        Node::new(&cx, 0, 0, Window::at(Position::GENESIS, ConfState { voters, ..ConfState::default() }));
+    node.raw.raft.become_candidate();
+    node.raw.raft.become_leader();
+    let mut joiners = Joiners::default();
+    joiners.heard(&cx, Join { incarnation: incarnation(1, generation, 1), era: 0, fit: [true; LOGS] });
+    Leader::new(&mut cx, 0, node.raw.raft.term).tick(&mut cx, &mut node, &joiners, &[0, 1, 2], &in_force);
+    node.raw.raft.has_pending_conf()
+}
+
+#[test]
+fn a_leader_seats_only_the_chip_that_its_log_gives_the_seat_to() {
+    assert_eq!([0, 1, 2].map(is_let_in), [false, true, false]);
+}
+
+fn opening(cx: &Context, incarnations: Vec<Incarnation>) -> Opening {
+    let copies = [Position { term: 1, index: 9 }; LOGS];
+    let order = Reopening { fleet: cx.keys.fleet(), era: 1, incarnations, copies, successions: Vec::new() };
+    Opening::new(Signed { order, signatures: Vec::new() }, None)
+}
+
+/// How many voters a box with an older copy takes from the order that it accepted, before and after a
+/// leader speaks under the order that names `spoken`.
+fn voters_taken(accepted: Vec<Incarnation>, spoken: Vec<Incarnation>) -> [usize; 2] {
+    let mut cx = context();
+    let ledger = Ledger::empty(&cx.keys, 0);
+    let mut log = Log::new(&mut cx, 0, 1, ledger);
+    let copy =
+        LogCopy { base: Checkpoint { at: Position::GENESIS, tip: Tip::genesis() }, entries: Vec::new() };
+    let reopened = Reopened { copy, opening: opening(&cx, accepted), named: false };
+    log.judge_copy(&mut cx, reopened.into());
+    let before = log.node.window().seats.voters.len();
+
+    let heartbeat = Message {
+        msg_type: MessageType::MsgHeartbeat,
+        from: founders()[2].raft_id(),
+        to: cx.me.raft_id(),
+        term: first_term(1) + 1,
+        ..Message::default()
+    };
+    let frame = RaftFrame::new(1, opening(&cx, spoken).id, true, heartbeat, &Tip::genesis()).unwrap();
+    log.receive(&mut cx, 2, LogFrame::Raft(frame));
+    [before, log.node.window().seats.voters.len()]
+}
+
+#[test]
+fn an_older_copy_opens_only_once_raft_speaks_under_its_own_order() {
+    let rival = vec![founders()[0], incarnation(1, 1, 1), founders()[2]];
+    assert_eq!(voters_taken(founders(), founders()), [0, 3]);
+    assert_eq!(voters_taken(founders(), rival), [0, 0]);
+}
