@@ -52,13 +52,14 @@ impl World {
 
     /// An honest ceremony. Returns whether it could draft an order.
     pub fn reopen(&mut self) -> bool {
+        self.reopen_from(0)
+    }
+
+    /// Likewise, in no lower era than this.
+    pub fn reopen_from(&mut self, era: u32) -> bool {
         match ceremony::draft(self.keys.fleet(), &self.charter, &self.statuses()) {
-            Ok(mut order) => {
-                if self.plan.amendments {
-                    // Only retired chips may have taken the last order, and the ending waits for the highest era.
-                    order.era = order.era.max(self.custodians.highest_era());
-                }
-                self.sign_and_submit(order, self.running());
+            Ok(order) => {
+                self.sign_and_submit(Reopening { era: order.era.max(era), ..order }, self.running());
                 true
             }
             Err(why) => {

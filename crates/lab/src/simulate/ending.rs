@@ -117,7 +117,9 @@ impl World {
     /// An order is out of date if the old era moves on while it is drafted, so the custodians may try again.
     fn reopen_honestly(&mut self, owed: bool) -> Checked<bool> {
         for _ in 0..if owed { 3 } else { 1 } {
-            let patience = if self.reopen() && owed { PATIENCE } else { HOPE };
+            // Only retired chips may have taken the last order, and this waits for the highest era.
+            let least = if self.plan.amendments { self.custodians.highest_era() } else { 0 };
+            let patience = if self.reopen_from(least) && owed { PATIENCE } else { HOPE };
             let era = self.custodians.highest_era();
             let in_era = |world: &Self| world.statuses().iter().all(|status| status.era == era);
             if self.run_until(patience, |world| world.all_ready() && in_era(world))? {
