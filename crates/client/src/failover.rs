@@ -226,6 +226,7 @@ impl<'a> Failover<'a> {
             Failure::Unreachable | Failure::Unanswered => Obstacle::Unreachable,
             Failure::FalseFleet => Obstacle::FalseFleet,
             Failure::Refused { reason: Refusal::NoMajority, .. } => Obstacle::NoMajority,
+            Failure::Refused { reason: Refusal::AllowanceSpent, .. } => Obstacle::AllowanceSpent,
             Failure::Refused { .. } => Obstacle::Overload,
         });
         self.plan.failed(attempt.target, failure, Instant::now());

@@ -57,6 +57,8 @@ pub enum Obstacle {
     NoMajority,
     #[error("the vault is busy; try again later")]
     Overload,
+    #[error("the vault judges no password until its custodians allow more guesses; the key is safe")]
+    AllowanceSpent,
     #[error("another device changed the record at the same moment; try again")]
     Overtaken,
 }

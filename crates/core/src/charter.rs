@@ -55,7 +55,8 @@ pub struct BadCharter(&'static str);
 
 impl Charter {
     pub const BLOCK_FACTS: u32 = 2048;
-    /// 25 times what a flood of a million accounts can spend, and a 24th of what 600 million accounts have.
+    /// A 24th of the guesses that 600 million accounts have. Each lane that compares a try charges it, so a
+    /// flood of a million accounts spends 10 million, or up to 40 million if it sends each try to every lane.
     pub const ALLOWANCE: u64 = 250_000_000;
 
     pub fn validate(&self) -> Result<(), BadCharter> {

@@ -32,6 +32,13 @@ pub struct Ask {
     pub(crate) want: Want,
 }
 
+impl Ask {
+    /// One for each log: the status of an account that nobody has.
+    pub fn barriers() -> [Self; LOGS] {
+        std::array::from_fn(|log| Self { account: AccountHash::unused(log), want: Want::Status })
+    }
+}
+
 pub(crate) enum Want {
     Enroll(Enrollment),
     Status,
@@ -44,6 +51,13 @@ pub(crate) enum Want {
 
 /// From the vault to a conversation.
 pub struct Answer(pub(crate) Outcome);
+
+impl Answer {
+    /// For one of [`Ask::barriers`]: this box has applied all that the log had committed when it was asked.
+    pub fn passed_barrier(&self) -> bool {
+        matches!(self.0, Outcome::NoAccount)
+    }
+}
 
 pub(crate) enum Outcome {
     Located(Locator),

@@ -106,6 +106,11 @@ impl Keys {
 }
 
 impl AccountHash {
+    /// One with this home that no name hashes to, but by a chance of one in 2^96.
+    pub(crate) fn unused(home: usize) -> Self {
+        Self(std::array::from_fn(|at| if at == 8 { home as u8 } else { 0 }))
+    }
+
     /// The log that keeps the account's record and its count.
     pub fn home(self) -> usize {
         usize::from(u16::from_le_bytes([self.0[8], self.0[9]])) % LOGS

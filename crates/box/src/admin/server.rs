@@ -3,15 +3,16 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use hushvault_core::Status;
 use hushvault_core::amendment::Amendment;
 use hushvault_core::charter::{Charter, PublicKey};
 use hushvault_core::keys::Keys;
 use hushvault_core::order::{OrderError, Signed, SignedOrder};
+use hushvault_core::{Ask, Status};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{SetOnce, oneshot};
+use tokio::task::JoinSet;
 
 use super::{SignedFleet, SignedStatement};
 use crate::driver::{Input, VaultHandle};
@@ -87,12 +88,25 @@ impl Admin {
             Call::Order(order) => self.submit(|reply| Input::Order(order, reply)).await,
             Call::Amendment(signed) => self.submit(|reply| Input::Amendment(signed, reply)).await,
             Call::Statement(nonce) => {
+                readiness(&self.status().await?)?;
+                self.catch_up().await?;
                 let status = self.status().await?;
-                // A box with an old disk could otherwise be made to sign for the past.
-                readiness(&status)?;
                 Ok(json(&SignedStatement::new(self.keys.wait().await, nonce, status)))
             }
         }
+    }
+
+    /// Readiness goes by this box's clock. With its links delayed, a ready box could be made to sign for the past.
+    async fn catch_up(&self) -> Result<(), Problem> {
+        let vault = self.vault()?;
+        let passes = Ask::barriers().map(|barrier| {
+            let vault = vault.clone();
+            async move { vault.ask(barrier).await.is_some_and(|answer| answer.passed_barrier()) }
+        });
+        if JoinSet::from_iter(passes).join_all().await.contains(&false) {
+            return Err(Problem(UNAVAILABLE, "no majority confirms that this box is up to date".into()));
+        }
+        Ok(())
     }
 
     async fn submit(

@@ -97,6 +97,10 @@ async fn an_insider_with_tokens_for_everyone_is_stopped_at_the_allowance() {
     for answer in people.ask(onslaught.map(briefly)) {
         assert!(answer["result"] == "refused" || answer["result"] == "unknown", "{answer}");
     }
+    eventually("a right password is refused for this very reason", async || {
+        people.ask_one(briefly(recover(60)))["reason"].as_str().is_some_and(|why| why.contains("allow"))
+    })
+    .await;
     assert_says(&rig.boxes()[0].admin.metrics().await.unwrap(), "\nhushvault_allowance_spent 100\n");
 
     let top_up = signed(&rig, "top-up", "top-up --guesses 1000", &FOUNDERS);
@@ -211,4 +215,15 @@ async fn a_statement_verifies_only_unaltered_with_its_nonce_and_comes_only_from_
     power_cut(&rig).await;
     let fetch = format!("statement fetch --admin {} --nonce today closed", rig.boxes()[0].admin.0);
     assert_fails(&command(&rig, &fetch), "not seated");
+}
+
+/// A box whose links or clock an operator holds back believes itself ready for as long as they like.
+#[tokio::test]
+async fn a_box_that_has_not_yet_missed_its_majority_signs_no_statement() {
+    let rig = Rig::five().await;
+    let (one, others) = rig.boxes().split_first().unwrap();
+    others.iter().for_each(LocalBox::pause);
+    let signed = one.admin.statement("today").await.is_ok();
+    others.iter().for_each(LocalBox::resume);
+    assert!(!signed);
 }
