@@ -19,3 +19,8 @@ into the index and 21% growing it.
 
 **What a wrong guess costs.** 10 million accounts took 239 MiB, and 1,570 MiB with one wrong try each: 140 bytes more an account,
 six times the account itself. We had been watching the 22 bytes. See [docs/capacity.md](../docs/capacity.md).
+
+**Shards.** Every box grows the same shard of the index at the same moment, so that pause is the whole fleet's. In a copy of the
+index at 120 million accounts, one log's share, it took 18 ms (at most 31) with 512 shards and 1.8 ms (3.1) with 4,096, which cost
+2% more memory. Runs on separate machines had bad seconds that may come from it, so we went from 512 to 2,048. That is a guess
+until they are repeated.

@@ -139,7 +139,7 @@ fn spread(account: AccountHash) -> u64 {
 /// Many small tables, so that growing one stalls the log only briefly.
 struct Shards<T>(Vec<HashTable<T>>);
 
-const SHARDS: usize = 512;
+const SHARDS: usize = 2048;
 
 impl<T> Default for Shards<T> {
     fn default() -> Self {
