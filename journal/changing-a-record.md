@@ -61,5 +61,5 @@ frames it delays, and has clients lose their answers for a while.
 - The first run failed 50 seeds of 500. The simulated owners sometimes used `x = 0`, as its attackers do, so two tries with one
   password had one id. That breaks the protocol, and they no longer do it. The vault was not changed.
 - The checker's new search gave up on one seed in 2,000. It now prunes dominated and overspent orders, under the same limit
-  on its work, and agrees with brute force on 30,000 damaged histories. Those have no changes in them: the specification of a
-  change is tested by hand-made histories only.
+  on its work, and agrees with brute force on 30,000 damaged histories. Those have no changes in them.
+  [An independent review](history-checker.md#a-review-of-the-search-for-changed-accounts) added some, and tightened the specification.

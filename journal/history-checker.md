@@ -30,3 +30,42 @@ appear to imply; it stays, since it is the definition.
 
 **What failed.** The first violation that the checker reported was in its own model, which turned a refused enrollment
 into `locked` but kept the early end of a client that had given up.
+
+## A review of the search for changed accounts
+
+The author of the vault's changes extended the checker (4da028c, b493ac6). This review used the documents, the checker and
+the simulator's clients, and none of the vault's code.
+
+**Accounts without changes: as strict as before.** They take the old path, and so do those whose changes were all refused.
+
+**The specification: right about answers, too lenient about `unknown`.** No change hid an eleventh verdict or a reset
+count. But a call in doubt could take effect on any later record, which the protocol rules out. So these passed:
+
+- nine wrong tries, a right one whose phone died, a later change of password (even an `unknown` one), and a lockout;
+- a delayed enrollment that brought back an erased account;
+- a delayed replacement that put an older key over an acknowledged one.
+
+Now a new version ends every call in doubt whose client had left by then. A change that names neither a new password nor
+a key also passed, as doing nothing, and is now malformed. One leniency stays, as on all accounts: a try in doubt may
+count after a *first* enrollment that came after its end.
+
+**The pruning in b493ac6: sound.** Dropping dominated and overspent orders could at worst fail a good history, and merging
+keys touches only those that no answer shows. On 300,000 damaged histories with changes, of up to 25 calls, the old search
+agreed with brute force under the old specification (156,744 pass), and the new one under the new (156,031 pass). The tests
+repeat 30,000. Brute force itself needed a fix first, at seed 92,415: it did not know that an enrollment that got `locked`
+may have made the account. The simulator passes the stricter checker on seeds 0 to 1,999, with 5 boxes.
+
+**The owners' `x = 0` (4da028c): the test was wrong.** The protocol asks for a fresh `x` for each try, and says that the
+fleet takes an equal share for a retry. Seeds 0 to 499, with 5 boxes:
+
+| owners use `x = 0` | seeds that fail |
+|---|---|
+| freely, as at first | 55 |
+| once for each account and password, so no two tries have one share | 0 |
+| never, as now | 0 |
+
+So the cause is the repeated share, which a client that draws 64 random bytes does not meet. The failures look like
+repeated answers: 25 a result of another kind of request, 14 one count twice, 3 more than ten `wrong`, 13 no order.
+
+**Not covered.** Simulated attackers reuse a share only on accounts that never change. Simulated changes always store a
+new key, so the two tries of a real change of password, which keeps the key, are not simulated.

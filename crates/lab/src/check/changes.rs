@@ -1,7 +1,10 @@
 //! Accounts whose record may have been changed or erased. Their steps have no fixed order, so this searches
 //! for one: every answer must be what the specification, [`State`], gives at some moment within its call.
+//!
+//! A proof or an enrollment holds for one version of the account. So a call in doubt may take effect long after
+//! its client left, but not on a version that began after that.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap};
 
 use super::account::Account;
 use super::entry::{Entry, Fingerprint, GUESSES, Op};
@@ -26,12 +29,13 @@ struct Record {
 struct State {
     record: Option<Record>,
     wrong: usize,
+    ever_enrolled: bool,
 }
 
 impl State {
     /// The specification: what a call gets, and what it leaves. Nothing ever lowers the count.
     fn after(self, call: &Entry) -> (Got, Self) {
-        let with = |record| Self { record, ..self };
+        let with = |record| Self { record, ever_enrolled: true, ..self };
         match (call.op, self.record) {
             _ if self.wrong == GUESSES => (Got::Locked, self),
             (Op::Enroll, None) => {
@@ -52,13 +56,12 @@ impl State {
         }
     }
 
-    /// What an answered call leaves, if this state explains its answer.
-    fn explains(self, call: &Entry) -> Option<Self> {
+    fn explains(self, call: &Entry) -> bool {
         let (due, next) = self.after(call);
         let result = call.result == due || (call.result, due) == (Got::Exists, Got::Locked);
         let key = due != Got::Key || self.record.is_some_and(|record| record.key == call.key);
         let count = call.guesses_left.is_none_or(|left| usize::from(left) == GUESSES - next.wrong);
-        (result && key && count).then_some(next)
+        result && key && count
     }
 }
 
@@ -66,6 +69,8 @@ impl State {
 #[derive(Clone)]
 struct Point {
     state: State,
+    /// The latest start of a call that has taken effect. Nothing further can happen before then.
+    now: u64,
     answered: Vec<usize>,
     in_doubt: Vec<usize>,
 }
@@ -82,8 +87,8 @@ pub fn check(account: &Account) -> Option<Violation> {
     let those = |wanted: fn(&Entry) -> bool| (0..calls.len()).filter(|at| wanted(&calls[*at])).collect();
     let chooses = |call: &Entry| if call.op == Op::Enroll { call.password } else { call.new_password };
     let search = Search { account, chosen: calls.iter().filter_map(chooses).collect() };
-    let start =
-        Point { state: State::default(), answered: those(Entry::is_answered), in_doubt: those(is_loose) };
+    let (answered, in_doubt) = (those(Entry::is_answered), those(is_loose));
+    let start = Point { state: State::default(), now: 0, answered, in_doubt };
     let mut furthest = start.answered.clone();
     let (mut stack, mut seen, mut work) = (vec![start], Seen::default(), 0);
     while let Some(mut point) = stack.pop() {
@@ -114,17 +119,24 @@ fn with_unseen_keys_alike(account: &Account) -> Vec<Entry> {
     account.calls.iter().map(|call| Entry { key: call.key.map(&mut alike), ..*call }).collect()
 }
 
-/// For each state and set of answered calls left, the sets of calls in doubt that it was reached with.
+/// For each state and set of answered calls left, the moments and the calls in doubt that it was reached with.
 #[derive(Default)]
-struct Seen(HashMap<(State, Vec<usize>), Vec<Vec<usize>>>);
+struct Seen(HashMap<(State, Vec<usize>), Vec<Leeway>>);
+
+struct Leeway {
+    now: u64,
+    in_doubt: Vec<usize>,
+}
 
 impl Seen {
-    /// A call in doubt need never take effect, so having fewer of them left opens no new way.
+    /// A call in doubt need never take effect, so coming later or with fewer of them left opens no new way.
     fn is_news(&mut self, point: &Point) -> bool {
         let earlier = self.0.entry((point.state, point.answered.clone())).or_default();
-        let covers = |more: &Vec<usize>| point.in_doubt.iter().all(|call| more.binary_search(call).is_ok());
+        let covers = |had: &Leeway| {
+            had.now <= point.now && point.in_doubt.iter().all(|call| had.in_doubt.binary_search(call).is_ok())
+        };
         let news = !earlier.iter().any(covers);
-        earlier.extend(news.then(|| point.in_doubt.clone()));
+        earlier.extend(news.then(|| Leeway { now: point.now, in_doubt: point.in_doubt.clone() }));
         news
     }
 }
@@ -152,37 +164,71 @@ impl Search<'_, '_> {
         shown.any(|left| usize::from(left) > GUESSES - point.state.wrong)
     }
 
-    /// A call that only looks loses nothing by going as early as it can.
+    /// Up to this moment, putting off the next version ends no call in doubt that it would not end anyway.
+    fn horizon(&self, point: &Point) -> u64 {
+        let all = self.account.calls;
+        let first_write = |calls: &[usize]| calls.iter().map(|at| &all[*at]).find(|call| call.may_write());
+        let writes = [first_write(&point.answered), first_write(&point.in_doubt)];
+        let soonest = writes.into_iter().flatten().map(|call| call.start.max(point.now)).min();
+        let ends = point.in_doubt.iter().map(|at| self.account.over(&all[*at]));
+        ends.filter(|end| soonest.is_some_and(|soonest| soonest <= *end)).min().unwrap_or(u64::MAX)
+    }
+
+    /// Within the horizon, a call that only looks loses nothing by going as early as it can.
     fn take_lookers(&self, point: &mut Point) {
+        let horizon = self.horizon(point);
         let looks =
             |call: &Entry| !matches!(call.result, Got::Enrolled | Got::Wrong | Got::Changed | Got::Erased);
         loop {
-            let fits = |(_, call): &(usize, &Entry)| looks(call) && point.state.explains(call).is_some();
-            let Some((place, _)) = self.due(point, &point.answered).find(fits) else { return };
+            let fits = |(_, call): &(usize, &Entry)| {
+                looks(call) && call.start <= horizon && point.state.explains(call)
+            };
+            let Some((place, call)) = self.due(point, &point.answered).find(fits) else { return };
+            point.now = point.now.max(call.start);
             point.answered.remove(place);
         }
     }
 
-    /// Answered steps come last, so that they are tried first. Of equal calls in doubt only the earliest is tried.
+    /// Answered steps come last, so that they are tried first.
     fn steps(&self, point: &Point) -> Vec<Point> {
-        let (mut steps, mut kinds) = (Vec::new(), HashSet::new());
-        for (place, call) in self.due(point, &point.in_doubt) {
+        let in_doubt = self.worth_trying(point).into_iter().map(|(place, call)| {
+            let mut next = point.clone();
+            next.in_doubt.remove(place);
+            self.take_effect(next, call)
+        });
+        let explained = self.due(point, &point.answered).filter(|(_, call)| point.state.explains(call));
+        let answered = explained.map(|(place, call)| {
+            let mut next = point.clone();
+            next.answered.remove(place);
+            self.take_effect(next, call)
+        });
+        in_doubt.chain(answered).collect()
+    }
+
+    /// The calls in doubt that would do something now. Of two that do the same, one that neither starts nor
+    /// ends later is the one to spend.
+    fn worth_trying<'c>(&'c self, point: &'c Point) -> Vec<(usize, &'c Entry)> {
+        let acts = |(_, call): &(usize, &Entry)| point.state.after(call).1 != point.state;
+        let mut calls: Vec<_> = self.due(point, &point.in_doubt).filter(acts).collect();
+        calls.sort_by_key(|(_, call)| (call.start.max(point.now), call.end));
+        let mut first_ends = HashMap::new();
+        calls.retain(|(_, call)| {
             let may_be_right = call.password.filter(|password| self.chosen.contains(password));
             let kind = may_be_right.map(|password| (call.op, password, call.new_password, call.key));
-            let (_, state) = point.state.after(call);
-            if state != point.state && kinds.insert(kind) {
-                let mut next = Point { state, ..point.clone() };
-                next.in_doubt.remove(place);
-                steps.push(next);
-            }
+            let ends_first = first_ends.get(&kind).is_none_or(|end| call.end < *end);
+            first_ends.extend(ends_first.then_some((kind, call.end)));
+            ends_first
+        });
+        calls
+    }
+
+    /// The first enrollment ends no call in doubt, as on an account that never changes.
+    fn take_effect(&self, mut point: Point, call: &Entry) -> Point {
+        let (got, state) = point.state.after(call);
+        let now = point.now.max(call.start);
+        if point.state.ever_enrolled && matches!(got, Got::Enrolled | Got::Changed | Got::Erased) {
+            point.in_doubt.retain(|at| now <= self.account.over(&self.account.calls[*at]));
         }
-        for (place, call) in self.due(point, &point.answered) {
-            if let Some(state) = point.state.explains(call) {
-                let mut next = Point { state, ..point.clone() };
-                next.answered.remove(place);
-                steps.push(next);
-            }
-        }
-        steps
+        Point { state, now, ..point }
     }
 }

@@ -94,6 +94,13 @@ impl Entry {
         self.op == op && self.result == Got::Unknown && !self.forged
     }
 
+    /// Whether it may have stored, changed or erased a record.
+    pub fn may_write(&self) -> bool {
+        matches!(self.result, Got::Enrolled | Got::Changed | Got::Erased)
+            || [Op::Enroll, Op::Change, Op::Erase].into_iter().any(|op| self.is_in_doubt(op))
+            || (self.op == Op::Enroll && self.result == Got::Locked)
+    }
+
     /// Whether the answer says that this very call moved the account on by a stage.
     pub fn is_step(&self) -> bool {
         matches!(self.result, Got::Enrolled | Got::Wrong)

@@ -66,6 +66,8 @@ fn flaw(call: &Entry) -> Option<&'static str> {
         Some("a call lacks its password")
     } else if needs_key && call.key.is_none() {
         Some("a call lacks its key")
+    } else if call.op == Op::Change && call.may_write() && call.new_password.or(call.key).is_none() {
+        Some("a change has neither a new password nor a key")
     } else {
         None
     }

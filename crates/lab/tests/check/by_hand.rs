@@ -5,46 +5,46 @@ use hushvault_lab::history::{Call, Got, Line};
 
 use crate::model::call_mut;
 
-const RIGHT: &str = "plum-tree-41";
-const TYPO: &str = "plum-tree-14";
+pub const RIGHT: &str = "plum-tree-41";
+pub const TYPO: &str = "plum-tree-14";
 const KEY: &str = "c0ffee";
 
 /// Every call lasts 5 µs unless it is given another end.
-fn call(start_us: u64, result: Got, guesses_left: Option<u8>) -> Call {
+pub fn call(start_us: u64, result: Got, guesses_left: Option<u8>) -> Call {
     Call { account: "ana".into(), start_us, end_us: start_us + 5, result, guesses_left, ..Call::default() }
 }
 
-fn enroll(start: u64, password: &str, result: Got) -> Line {
+pub fn enroll(start: u64, password: &str, result: Got) -> Line {
     Line::Enroll(Call { password: Some(password.into()), key: Some(KEY.into()), ..call(start, result, None) })
 }
 
-fn recover(start: u64, password: &str, result: Got, left: Option<u8>) -> Line {
+pub fn recover(start: u64, password: &str, result: Got, left: Option<u8>) -> Line {
     let key = (result == Got::Key).then(|| KEY.into());
     Line::Recover(Call { password: Some(password.into()), key, ..call(start, result, left) })
 }
 
-fn status(start: u64, result: Got, left: Option<u8>) -> Line {
+pub fn status(start: u64, result: Got, left: Option<u8>) -> Line {
     Line::Status(call(start, result, left))
 }
 
-fn with(mut line: Line, change: impl FnOnce(&mut Call)) -> Line {
+pub fn with(mut line: Line, change: impl FnOnce(&mut Call)) -> Line {
     change(call_mut(&mut line));
     line
 }
 
 /// An enrollment at 0, a wrong guess at each of 10, 20 and so on, and then `rest`.
-fn after_wrong(guesses: u8, rest: impl IntoIterator<Item = Line>) -> Vec<Line> {
+pub fn after_wrong(guesses: u8, rest: impl IntoIterator<Item = Line>) -> Vec<Line> {
     let wrong = (1..=guesses).map(|n| recover(10 * u64::from(n), TYPO, Got::Wrong, Some(10 - n)));
     [enroll(0, RIGHT, Got::Enrolled)].into_iter().chain(wrong).chain(rest).collect()
 }
 
 #[track_caller]
-fn passes(lines: impl IntoIterator<Item = Line>) {
+pub fn passes(lines: impl IntoIterator<Item = Line>) {
     assert_eq!(check::lines(lines).violations, []);
 }
 
 #[track_caller]
-fn breaks(rule: Rule, lines: impl IntoIterator<Item = Line>) {
+pub fn breaks(rule: Rule, lines: impl IntoIterator<Item = Line>) {
     let findings = check::lines(lines);
     assert!(findings.violations.iter().any(|violation| violation.rule == rule), "{findings}");
 }
@@ -223,60 +223,4 @@ fn a_violation_names_the_promise_the_account_and_the_calls() {
   line 2: a status request from 6 to 11 µs got "no_account"
 2 calls (2 answered) on 1 accounts (0 locked): 1 violation"#;
     assert_eq!(findings.to_string(), expected);
-}
-
-const NEW: &str = "quince-hedge-7";
-
-fn change_password(start: u64, from: &str, to: &str, result: Got) -> Line {
-    Line::Change(Call {
-        password: Some(from.into()),
-        new_password: Some(to.into()),
-        ..call(start, result, None)
-    })
-}
-
-fn erase(start: u64, password: &str, result: Got) -> Line {
-    Line::Erase(Call { password: Some(password.into()), ..call(start, result, None) })
-}
-
-#[test]
-fn a_change_needs_the_password_shows_at_once_and_keeps_the_count() {
-    let then = |call| after_wrong(2, [change_password(100, RIGHT, NEW, Got::Changed), call]);
-    passes(then(recover(110, NEW, Got::Key, Some(8))));
-    passes(then(recover(110, RIGHT, Got::Wrong, Some(7))));
-    passes(then(recover(103, RIGHT, Got::Key, Some(8))));
-    for call in [
-        recover(110, RIGHT, Got::Key, Some(8)),
-        recover(110, NEW, Got::Wrong, Some(7)),
-        recover(110, NEW, Got::Key, Some(10)),
-        status(110, Got::Active, Some(7)),
-        with(recover(110, NEW, Got::Key, Some(8)), |call| call.key = Some("bad".into())),
-        erase(110, RIGHT, Got::Erased),
-    ] {
-        breaks(Rule::Linearizable, then(call));
-    }
-    breaks(Rule::Linearizable, after_wrong(10, [change_password(200, RIGHT, NEW, Got::Changed)]));
-}
-
-#[test]
-fn a_change_in_doubt_takes_effect_once_or_never() {
-    let then =
-        |calls: &[Line]| after_wrong(0, [&[change_password(10, RIGHT, NEW, Got::Unknown)], calls].concat());
-    let (old, new) = (|at| recover(at, RIGHT, Got::Key, Some(10)), |at| recover(at, NEW, Got::Key, Some(10)));
-    passes(then(&[old(20), new(30)]));
-    breaks(Rule::Linearizable, then(&[new(20), old(30)]));
-    breaks(Rule::Linearizable, then(&[new(20), status(30, Got::Active, Some(9))]));
-    breaks(Rule::Linearizable, then(&[change_password(20, NEW, RIGHT, Got::Changed), new(30)]));
-}
-
-#[test]
-fn an_erased_account_may_enroll_again_with_the_guesses_it_had_left() {
-    let then = |calls: &[Line]| after_wrong(3, [&[erase(100, RIGHT, Got::Erased)], calls].concat());
-    passes(then(&[
-        status(110, Got::NoAccount, None),
-        enroll(120, NEW, Got::Enrolled),
-        status(130, Got::Active, Some(7)),
-    ]));
-    breaks(Rule::Linearizable, then(&[enroll(120, NEW, Got::Enrolled), status(130, Got::Active, Some(10))]));
-    breaks(Rule::Linearizable, then(&[recover(110, RIGHT, Got::Key, Some(7))]));
 }

@@ -12,6 +12,8 @@ pub struct Spec {
     /// The password and the key.
     record: Option<(String, String)>,
     wrong: u8,
+    /// How many enrollments, changes and erasures there have been.
+    version: u32,
 }
 
 impl Spec {
@@ -21,6 +23,7 @@ impl Spec {
         let (result, guesses_left) = match (&mut *line, &self.record) {
             (Line::Enroll(call), None) => {
                 self.record = call.password.clone().zip(call.key.clone());
+                self.version += 1;
                 (Got::Enrolled, None)
             }
             (Line::Enroll(_), Some(_)) => (Got::Exists, None),
@@ -30,7 +33,18 @@ impl Spec {
                 call.key = Some(key.clone());
                 (Got::Key, Some(left))
             }
-            (Line::Recover(_), _) => {
+            (Line::Change(call), Some((password, key))) if call.password.as_ref() == Some(password) => {
+                let password = call.new_password.as_ref().unwrap_or(password).clone();
+                self.record = Some((password, call.key.as_ref().unwrap_or(key).clone()));
+                self.version += 1;
+                (Got::Changed, None)
+            }
+            (Line::Erase(call), Some((password, _))) if call.password.as_ref() == Some(password) => {
+                self.record = None;
+                self.version += 1;
+                (Got::Erased, None)
+            }
+            (Line::Recover(_) | Line::Change(_) | Line::Erase(_), _) => {
                 self.wrong += 1;
                 (Got::Wrong, Some(left - 1))
             }
@@ -38,6 +52,11 @@ impl Spec {
         };
         let call = call_mut(line);
         (call.result, call.guesses_left) = (result, guesses_left);
+    }
+
+    /// Whether this version, unlike that of `earlier`, is one that a client must have heard of to act on it.
+    fn supersedes(&self, earlier: &Self) -> bool {
+        self.version > earlier.version.max(1)
     }
 
     /// The state after `line` takes effect now, if that fits its answer.
@@ -98,15 +117,17 @@ pub struct Shape {
     pub guess: f64,
     pub lost: f64,
     pub bare: f64,
+    /// The chance that a try is a change or an erasure.
+    pub changes: f64,
 }
 
 /// A linearizable history of one account, in the order in which its calls took effect.
 pub fn history(rng: &mut StdRng, account: &str, shape: Shape) -> Vec<Line> {
-    let mut spec = Spec::default();
+    let (mut spec, mut version_began) = (Spec::default(), 0);
     let make = |index| {
         let at = shape.spread + 10 * index + rng.random_range(0..=shape.slack);
         let mut line = request(rng, &spec, shape);
-        let lost = rng.random_bool(shape.lost);
+        let (lost, before) = (rng.random_bool(shape.lost), spec.clone());
         if !lost || rng.random() {
             spec.serve(&mut line);
         } else if rng.random() {
@@ -123,6 +144,10 @@ pub fn history(rng: &mut StdRng, account: &str, shape: Shape) -> Vec<Line> {
         call.start_us = at - rng.random_range(0..=shape.spread);
         // A client may give up before its call takes effect.
         call.end_us = if lost { call.start_us } else { at } + rng.random_range(0..=shape.spread);
+        call.end_us = call.end_us.max(version_began);
+        if spec.supersedes(&before) {
+            version_began = shape.spread + 10 * index;
+        }
         line
     };
     (0..shape.calls).map(make).collect()
@@ -141,20 +166,46 @@ fn request(rng: &mut StdRng, spec: &Spec, shape: Shape) -> Line {
     if let Some((right, _)) = spec.record.as_ref().filter(|_| !rng.random_bool(shape.guess)) {
         password = Some(right.clone());
     }
-    Line::Recover(Call { password, ..Call::default() })
+    let call = Call { password, ..Call::default() };
+    if shape.changes > 0.0 && rng.random_bool(shape.changes) {
+        change(rng, call)
+    } else {
+        Line::Recover(call)
+    }
 }
 
-/// Tries every order of up to 32 calls that real time allows.
+fn change(rng: &mut StdRng, call: Call) -> Line {
+    let new_password = Some(format!("plum-{}", rng.random_range(0..4)));
+    let key = Some(format!("{:064x}", rng.random_range(0..6)));
+    match rng.random_range(0..4) {
+        0 => Line::Erase(call),
+        1 => Line::Change(Call { new_password, ..call }),
+        2 => Line::Change(Call { key, ..call }),
+        _ => Line::Change(Call { new_password, key, ..call }),
+    }
+}
+
+/// Tries every order of up to 32 calls that real time allows, each call at its earliest moment. No call acts on
+/// a version that began after its client had left.
 pub fn linearizable(lines: &[Line], slack: u64) -> bool {
-    let lines: Vec<_> = lines.iter().filter(|line| call(line).result != Got::Refused).collect();
+    // An enrollment that found the account locked may have made it, in an attempt whose answer was lost.
+    let overtaken = |line: &&Line| matches!(line, Line::Enroll(call) if call.result == Got::Locked);
+    let mut attempts: Vec<_> = lines.iter().filter(overtaken).cloned().collect();
+    attempts.iter_mut().for_each(|line| answer_with(line, Got::Unknown));
+    let lines: Vec<_> =
+        lines.iter().chain(&attempts).filter(|line| call(line).result != Got::Refused).collect();
     let mut seen = HashSet::new();
-    let mut open = vec![(0u32, Spec::default())];
-    while let Some((done, spec)) = open.pop() {
+    let mut open = vec![(0u64, Spec::default(), 0, 0)];
+    while let Some((done, spec, now, version_began)) = open.pop() {
         let waiting = || lines.iter().enumerate().filter(|(index, _)| done & 1 << index == 0);
         let answered = waiting().map(|(_, line)| call(line)).filter(|call| call.result != Got::Unknown);
         let Some(deadline) = answered.map(|call| call.end_us + slack).min() else { return true };
         for (index, line) in waiting().filter(|(_, line)| call(line).start_us <= deadline) {
-            let next = spec.after(line).map(|next| (done | 1 << index, next));
+            let now = call(line).start_us.max(now);
+            let next = spec.after(line).filter(|_| version_began <= call(line).end_us + slack).map(|next| {
+                let version_began = if next.supersedes(&spec) { now } else { version_began };
+                (done | 1 << index, next, now, version_began)
+            });
             open.extend(next.filter(|next| seen.insert(next.clone())));
         }
     }

@@ -18,7 +18,13 @@ fn shape(rng: &mut StdRng, most_calls: u64) -> Shape {
         guess: *[0.5, 1.0, 1.0].choose(rng).unwrap(),
         lost: *[0.0, 0.15, 0.3].choose(rng).unwrap(),
         bare: *[0.0, 0.0, 0.5, 1.0].choose(rng).unwrap(),
+        changes: 0.0,
     }
+}
+
+fn shape_with_changes(rng: &mut StdRng, most_calls: u64) -> Shape {
+    let (guess, changes) = *[(0.2, 0.6), (0.5, 0.3), (1.0, 0.3)].choose(rng).unwrap();
+    Shape { guess, changes, ..shape(rng, most_calls) }
 }
 
 fn shuffled_and_checked(rng: &mut StdRng, mut lines: Vec<Line>, slack_us: u64) -> Findings {
@@ -46,7 +52,8 @@ fn a_hot_account_with_many_calls_in_doubt_gets_an_exact_answer() {
     for seed in 0..6 {
         let rng = &mut StdRng::seed_from_u64(seed);
         let bare = (seed % 2) as f64;
-        let shape = Shape { calls: 50_000, spread: 5_000, slack: 100, guess: 0.002, lost: 0.3, bare };
+        let shape =
+            Shape { calls: 50_000, spread: 5_000, slack: 100, guess: 0.002, lost: 0.3, bare, changes: 0.0 };
         let mut lines = model::history(rng, "ana", shape);
         let findings = shuffled_and_checked(rng, lines.clone(), shape.slack);
         assert_eq!((findings.violations, findings.locked_accounts), (vec![], 1), "seed {seed}");
@@ -61,9 +68,9 @@ fn a_hot_account_with_many_calls_in_doubt_gets_an_exact_answer() {
 /// With no overlap and nothing in doubt there is one order only, so each of these changes must be caught.
 #[test]
 fn every_false_answer_in_a_sequential_history_fails() {
-    for seed in 0..200 {
+    for (seed, changes) in (0..200).flat_map(|seed| [(seed, 0.0), (seed, 0.3)]) {
         let rng = &mut StdRng::seed_from_u64(seed);
-        let shape = Shape { calls: 30, spread: 4, slack: 0, guess: 0.8, lost: 0.0, bare: 0.0 };
+        let shape = Shape { calls: 30, spread: 4, slack: 0, guess: 0.8, lost: 0.0, bare: 0.0, changes };
         let lines = model::history(rng, "ana", shape);
         for (index, line) in lines.iter().enumerate() {
             for lie in lies(line) {
@@ -86,7 +93,7 @@ fn lies(truth: &Line) -> Vec<Line> {
         Got::Exists => &[Got::Enrolled],
         Got::NoAccount => &[Got::Locked, Got::Active, Got::Wrong],
         Got::Locked => &[Got::NoAccount, Got::Active, Got::Wrong, Got::Enrolled],
-        Got::Key | Got::Active => &[Got::NoAccount, Got::Locked, Got::Wrong],
+        Got::Key | Got::Active | Got::Changed | Got::Erased => &[Got::NoAccount, Got::Locked, Got::Wrong],
         _ => &[Got::NoAccount, Got::Locked],
     };
     let mut lies: Vec<_> = results.iter().map(|&result| changed(&|line| answer_with(line, result))).collect();
@@ -135,8 +142,38 @@ fn the_search_for_changed_accounts_is_as_strict_as_brute_force() {
     }
 }
 
+#[test]
+fn histories_with_changes_from_the_model_pass() {
+    for seed in 0..10_000 {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let shape = shape_with_changes(rng, 60);
+        let lines = model::history(rng, "ana", shape);
+        let findings = shuffled_and_checked(rng, lines, shape.slack);
+        assert!(findings.violations.is_empty(), "seed {seed}: {findings}");
+    }
+}
+
+#[test]
+fn the_checker_agrees_with_brute_force_on_damaged_histories_with_changes() {
+    let mut passed = 0;
+    for seed in 0..30_000 {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let shape = shape_with_changes(rng, 22);
+        let (lines, slack) = damaged(rng, shape);
+        let linearizable = model::linearizable(&lines, slack);
+        let findings = shuffled_and_checked(rng, lines, slack);
+        assert_eq!(findings.violations.is_empty(), linearizable, "seed {seed}: {findings}");
+        passed += u32::from(linearizable);
+    }
+    assert!((5_000..25_000).contains(&passed), "{passed} passed");
+}
+
 pub fn damaged_history(rng: &mut StdRng) -> (Vec<Line>, u64) {
     let shape = shape(rng, 22);
+    damaged(rng, shape)
+}
+
+fn damaged(rng: &mut StdRng, shape: Shape) -> (Vec<Line>, u64) {
     let mut lines = model::history(rng, "ana", shape);
     for _ in 0..rng.random_range(1..=3) {
         damage(rng, &mut lines);
