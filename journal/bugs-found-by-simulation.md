@@ -45,7 +45,8 @@ box gets its seat back only by another reopening, which `reopen --stranded` asks
 
 ## Can the checks fail?
 
-Each bug was planted by hand, before tries were judged in lanes, and run on seeds 0 to 999.
+Each bug was planted by hand, before tries were judged in lanes, and run on seeds 0 to 999. They are now patches, and
+[docs/testing.md](../docs/testing.md#planted-bugs) has their present figures.
 
 | Planted | Seeds that failed | Mostly by |
 |---|---|---|

@@ -26,7 +26,7 @@ No property was broken.
 
 A reader is a right try or a status call; each may be followed by any number of others. Rows without one check the count
 alone. Three lanes, a limit of 4 and two readers did not finish in 100 s. The real size, 5 and 10, is only sampled, by
-500 random histories that each run to the lockout.
+1,000 random histories that each run to the lockout.
 
 ## It can fail
 

@@ -1,0 +1,41 @@
+# Changed fault tests, reviewed
+
+A fault test may be replaced only if it was wrong, by one as strict, and someone else must check that. This review is by
+someone who wrote neither the tests nor the changes.
+
+| commit | change | was the old test wrong? | as strict? | done about it |
+|---|---|---|---|---|
+| `f69d60e` | An enrollment answered `locked` may have made the account. | Yes: it can commit, lose its answer, and be retried after ten guesses. | Yes. It applies only if no enrollment was acknowledged, and its password, key and times must still fit. | Nothing. |
+| `08230da` | The simulated client ignores `no_account` once a proof is out. | Yes: the real client does so too. | **No.** A false `no_account` then reached no history. | Each `no_account` and `vacant` is checked at the box, against what any box had shown before the request. |
+| `08230da` | The ending waits for all boxes to catch up before it takes a minority away. | Yes, where a clone has taken a seat. | **No.** It waited in every seed, so the blow never met a lagging box. | It waits only if a chip was copied. Otherwise boxes must catch up after the blow. |
+| `ebebf0a` | No key is owed once a majority of disks was unsound. | Yes: every copy of a record may be gone. | **No.** It waived the whole audit. | Counts are always owed. So is a key enrolled after the storm, and one that any box can serve. |
+| `0784c83` | The storm ends only when slow disks have finished their jobs. | Yes: the fault was still acting. | Yes. Safety is watched meanwhile, and no deadline is longer. | Nothing. |
+| `18f2515` | A seeded loop, in place of `stateright`'s random walker. | Yes: the walker panics when asked what it found. | Yes: every invariant in every state. But nothing showed that it could fail, and it missed a missing horizon wait. | 500 more histories choose a kind of step first. A test has the walk find five broken rules. |
+| `186fdb7` | Half of the fuzzer's frame seeds must be taken, not all. (`98df879` changed no check.) | Yes, for the new seeds, which come from the fleet's future. | **No.** The old seeds were let off too. | A test demands every past frame, and every later one in its turn. |
+| `35dd5f3` | An answer to a proof needs a commit in any log, not in the account's. | Yes: any lane may judge. | **No.** Traffic in another log satisfied it. | See below. |
+| `35dd5f3` | The twin run flips a try, not a connection. | Yes: a share now commits to its password. | **No.** It stopped at any log's next commit, and skipped tries that sent no proof. | It runs until that try's own entry has a majority, or else to the end of the storm. |
+
+The vault passed all the stricter checks unchanged: 25,000 seeds of 5 boxes, 1,000 with amendments and 16 of 45. None of them
+destroyed every copy of a record, so that one waiver has not been exercised since.
+
+## The verdict that nobody sends
+
+With lanes, a right password is answered when its lane rules, so silence from then on says "wrong". The simulator counted only
+`wrong` answers, and an eleventh try is answered `locked`. **So it could not see an eleventh guess.** Seeds 0 to 499 all passed with
+six pardons, with no pardon check, and with a blocked lane that lets right passwords through. The model of lanes catches the
+first two, but shares no code with the box.
+
+The simulator now taps the frames between boxes. It finds each client's proof in the entries, which gives the log and position
+that a key must wait for. It also applies the committed entries to ledgers of its own, whose digests must be the boxes'. Before
+each attempt it asks the real rule whether the right password would have matched there. If so, and this one does not, that is a
+verdict, tallied or not. Eleven on one account fail the seed.
+
+Counting the tries that lanes hold would have been simpler. It would miss the third bug, which compares and holds nothing.
+The cost is `crates/core/src/log/replay.rs`, behind a feature that only the lab asks for. It reads the frames that it is handed,
+and no box calls it.
+
+## Rare catches
+
+Reopening without marks failed 5 of 500 seeds, and so did reading the count before the horizon. The ending now stages both in about
+a fifth of the seeds, after the audit, so that no seed's storm changed. Keeping the Raft id used to end in a panic or a frame
+turned down, which names no promise; now no id may start twice. [docs/testing.md](../docs/testing.md#planted-bugs) has the figures.
