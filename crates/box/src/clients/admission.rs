@@ -85,7 +85,7 @@ pub struct Visitor {
 }
 
 impl Visitor {
-    /// Only a `finish` has no caller.
+    /// Only a request that ends an exchange has no caller.
     pub fn admit(&mut self, board: &Board, caller: Option<Caller>) -> Result<(), Response> {
         let rank = match caller {
             Some(caller) => self.visit.ask(board.now(), &board.recent, caller),

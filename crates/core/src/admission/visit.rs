@@ -71,7 +71,7 @@ impl Visit {
         }
     }
 
-    /// Ranks a `finish`. Refusing one would waste all that its exchange has cost.
+    /// Ranks a `finish`, `change` or `erase`. Refusing one would waste all that its exchange has cost.
     pub fn finish(&mut self, now: Duration) -> Option<Rank> {
         let State::Begun(caller, since) = self.state else { return None };
         self.state = State::Finishing(caller);

@@ -1,11 +1,10 @@
 //! One of the five logs, with the ledger that it feeds.
 
+mod commit;
 mod leader;
 mod node;
 mod orders;
 mod relays;
-#[cfg(feature = "replay")]
-pub mod replay;
 mod seats;
 #[cfg(test)]
 mod tests;
@@ -13,22 +12,22 @@ mod window;
 
 use std::time::Duration;
 
+pub(crate) use self::commit::Committed;
+#[cfg(feature = "replay")]
+pub use self::commit::replay;
 use self::leader::Leader;
 pub(crate) use self::node::ELECTION_TICKS;
 use self::node::Node;
 pub(crate) use self::orders::Reopened;
 pub(crate) use self::seats::Joiners;
 use self::window::Window;
-use crate::command::{Batch, Command};
-use crate::context::{Context, Effect};
+use crate::command::Batch;
+use crate::context::Context;
 use crate::desk::Desk;
 use crate::frame::{Frame, Kind, LogFrame, RaftFrame};
 use crate::hardware::Position;
 use crate::journal::Change;
-use crate::keys::Keys;
-use crate::ledger::Put;
 use crate::ledger::blocks::Tip;
-use crate::ledger::rule::Ruling;
 use crate::order::Incarnation;
 use crate::record::Locator;
 use crate::status::Objection;
@@ -41,29 +40,6 @@ const BACKED_TICKS: u32 = 10;
 
 /// A leader that has missed a heartbeat by this much is not waited for.
 const LOST_TICKS: u32 = 8;
-
-/// A command that a majority has synced. In a box only [`Log::apply`] makes one, through [`rule_on`].
-pub(crate) struct Committed<T>(T);
-
-impl<T> std::ops::Deref for Committed<T> {
-    type Target = T;
-
-    fn deref(&self) -> &T {
-        &self.0
-    }
-}
-
-fn rule_on(command: Command, ledger: &mut Ledger, keys: &Keys, puts: &mut Vec<Put>) -> Ruling {
-    match command {
-        Command::Attempt(attempt) => ledger.judge(Committed(attempt)),
-        Command::Enact(article) => ledger.enact(Committed(article)),
-        Command::Tally(tally) => ledger.tally(Committed(tally), puts),
-        Command::Enroll(enrollment) => ledger.enroll(Committed(enrollment), keys, puts),
-        Command::Change(change) => ledger.change(Committed(change), keys, puts),
-        Command::Fence(fence) => ledger.raise_fence(Committed(fence)),
-        Command::Settle(change) => ledger.settle(Committed(change)),
-    }
-}
 
 /// A new start for the node. It waits until the shelf durably holds the ledger and records that it
 /// stands on, or the node would acknowledge enrollments that it does not have.
@@ -269,39 +245,6 @@ impl Log {
             let frame = Frame::Log(self.log as u8, LogFrame::Committed(Position { term, index }));
             waiting.into_iter().for_each(|seat| cx.send(seat, &frame));
         }
-    }
-
-    /// Applies what is newly committed, and returns the boxes that it came from. This does not wait for
-    /// this box's own disk: a commit is a fact about a majority.
-    fn apply(&mut self, cx: &mut Context) -> Vec<Seat> {
-        let (committed, mut origins) = (self.node.raw.raft.raft_log.committed, Vec::new());
-        while let Some(entry) = self.node.window().get(self.ledger.through() + 1)
-            && entry.index <= committed
-        {
-            let Some(batches) = Batch::all_in(entry) else {
-                cx.notice(Notice::BadEntry(self.log));
-                break;
-            };
-            self.ledger.begin_entry(entry.index);
-            for Batch { origin, number, seen, commands, sightings } in batches {
-                let (ledger, puts) = (&mut self.ledger, &mut self.stock.puts);
-                ledger.widen_horizon(seen);
-                let rulings = commands.into_iter().map(|command| rule_on(command, ledger, &cx.keys, puts));
-                if origin == cx.me {
-                    self.desk.committed(cx.now, number, rulings.collect());
-                } else {
-                    rulings.for_each(drop);
-                }
-                if !sightings.is_empty() {
-                    cx.effects.push(Effect::Seen(sightings));
-                }
-                origins.push(origin.seat());
-            }
-            let block = self.ledger.end_entry(&cx.keys, cx.charter.block_facts);
-            self.stock.applied(window::weight(entry), block);
-        }
-        cx.seen[self.log] = self.ledger.through();
-        origins
     }
 
     pub fn wake_at(&self) -> Option<Duration> {

@@ -1,5 +1,6 @@
 //! The vault: one box's five logs, its era and its journal. Events go in and effects come out.
 
+mod journaling;
 mod orders;
 
 use std::collections::BTreeSet;
@@ -9,20 +10,18 @@ use std::time::Duration;
 use bytes::Bytes;
 use hushvault_protocol::wire::Refusal;
 
+use self::journaling::Journaling;
 use crate::admission::{MAX_SIGHTINGS, SIGHTINGS_FOR_A_BATCH, Sighting};
 use crate::amendment::Tenure;
 use crate::context::Context;
 use crate::errands::{Errands, Outcome};
 use crate::frame::{Frame, Join, LogFrame};
-use crate::journal::{Done, Job};
 use crate::keys::Keys;
 use crate::lanes::Orphans;
-use crate::log::{ELECTION_TICKS, Joiners, Log, Reopened};
+use crate::log::{ELECTION_TICKS, Joiners, Log};
 use crate::opening::Opening;
 use crate::order::{Incarnation, OrderError, SignedOrder};
-use crate::{
-    Ask, Effect, Found, JournalDone, JournalJob, LOGS, Ledger, Notice, Pace, Seat, ShelfDone, Status, Ticket,
-};
+use crate::{Ask, Effect, Found, JournalDone, LOGS, Ledger, Notice, Pace, Seat, ShelfDone, Status, Ticket};
 
 /// A box that has had no leader in some log for this long is not ready, and asks to join again.
 const TOUCH_TICKS: u32 = 50;
@@ -60,13 +59,6 @@ pub enum Event {
     Leave,
 }
 
-/// The journal job that is under way.
-struct Underway {
-    era: u32,
-    /// For each log, how many of its changes will be synced when the job is done.
-    changes: [u64; LOGS],
-}
-
 pub struct Vault {
     cx: Context,
     era: u32,
@@ -79,14 +71,7 @@ pub struct Vault {
     next_tick: Duration,
     next_announcement: Duration,
     halted: Option<String>,
-
-    found: Found,
-    underway: Option<Underway>,
-    next_sync: Duration,
-    /// The size at which the journal's segment ends. It is unknown until the segment has begun.
-    segment_end: Option<u64>,
-    segment_is_full: bool,
-
+    journal: Journaling,
     /// An order that waits for the chip.
     submitted: Option<SignedOrder>,
     refused_order: Option<OrderError>,
@@ -125,11 +110,7 @@ impl Vault {
             next_tick: now,
             next_announcement: now,
             halted: None,
-            found,
-            underway: None,
-            next_sync: now,
-            segment_end: None,
-            segment_is_full: false,
+            journal: Journaling::new(found, now),
             submitted: None,
             refused_order: None,
             opening: None,
@@ -159,14 +140,7 @@ impl Vault {
                 Some(frame) => self.receive(from, frame),
                 None => self.cx.notice(Notice::BadFrame(from)),
             },
-            Event::Journal(JournalDone { result, found }) => {
-                self.found = found;
-                match (result, self.underway.take()) {
-                    (Ok(done), Some(job)) => self.journal_done(done, &job),
-                    (Ok(_), None) => {}
-                    (Err(error), _) => self.halt(&error),
-                }
-            }
+            Event::Journal(done) => self.end_journal_job(done),
             Event::Shelf(ShelfDone { log, result }) => {
                 self.cx.shelf_backlog -= 1;
                 match result {
@@ -231,11 +205,11 @@ impl Vault {
             ready: self.serves() && !self.cx.leaving && self.logs.iter().all(in_touch),
             halted: self.halted.clone(),
             era: self.era,
-            marks: self.found.marks,
+            marks: self.journal.found.marks,
             refused_order: self.refused_order.map(|error| error.to_string()),
             in_force: self.in_force().clone(),
             logs: std::array::from_fn(|at| {
-                self.logs[at].status(in_touch(&self.logs[at]), self.found.copies[at])
+                self.logs[at].status(in_touch(&self.logs[at]), self.journal.found.copies[at])
             }),
         }
     }
@@ -322,83 +296,6 @@ impl Vault {
             self.opening.take_if(|opening| opening.era() < era);
             self.logs.iter_mut().for_each(|log| log.enter(&self.cx, era));
             self.cx.notice(Notice::Entered(era));
-        }
-    }
-
-    /// Syncs are spaced, so that one serves many entries of all logs. That delays a commit by far less than
-    /// the spacing: a leader needs only the quickest of its distant followers, whose turns come at all times.
-    fn sync_at(&self) -> Option<Duration> {
-        let free = self.halted.is_none() && self.underway.is_none();
-        (free && self.logs.iter().any(Log::has_changes)).then_some(self.next_sync)
-    }
-
-    fn start_journal_job(&mut self) {
-        if self.underway.is_some() {
-            return;
-        }
-        let mut underway = Underway { era: self.era, changes: [0; LOGS] };
-        let job = if let Some(order) = self.submitted.take() {
-            Job::Accept(Box::new(order))
-        } else if let Some(opening) = &mut self.opening
-            && let Some(log) = opening.to_open.pop()
-        {
-            // An older copy matters too: it may hold enrollments that only a damaged shelf has taken in.
-            Job::Read { log, at: opening.signed.order.copies[log].min(self.found.copies[log]) }
-        } else if self.sync_at().is_none_or(|at| at > self.cx.now) {
-            return;
-        } else {
-            self.next_sync = self.cx.now + self.cx.pace.batch;
-            let mut changes = Vec::new();
-            underway.changes = self.logs.each_mut().map(|log| log.take_changes(&mut changes));
-            let mut next_segment = Vec::new();
-            if self.segment_is_full {
-                next_segment.extend(self.logs.iter().filter_map(Log::whole_copy));
-                self.segment_end = None;
-                self.cx.notice(Notice::Rotated);
-            }
-            Job::Write { era: self.era, changes, next_segment }
-        };
-        self.underway = Some(underway);
-        self.cx.effects.push(Effect::Journal(JournalJob(job)));
-    }
-
-    fn journal_done(&mut self, done: Done, job: &Underway) {
-        match done {
-            Done::Written { segment_bytes } => {
-                // Boxes differ in how long their segments are, so that they do not all end one at once.
-                let room = self.cx.pace.segment_bytes as u64;
-                let room = room * 3 / 4 + room / 512 * u64::from(self.cx.me.0[1]);
-                self.segment_is_full = segment_bytes >= *self.segment_end.get_or_insert(segment_bytes + room);
-                for (log, changes) in self.logs.iter_mut().zip(job.changes).filter(|_| job.era == self.era) {
-                    log.synced(&mut self.cx, changes);
-                }
-            }
-            Done::Accepted(signed, signature) if signed.order.era >= self.era => {
-                let opening = Opening::new(*signed, Some(signature));
-                let (era, order) = (opening.era(), opening.id);
-                self.cx.notice(Notice::Accepted(era));
-                self.enter(era);
-                self.opening.insert(opening).announce(&mut self.cx);
-                self.count_acceptance(order, self.cx.me.seat(), signature);
-            }
-            Done::Accepted(..) => {}
-            Done::Refused(order, error) => {
-                self.follow(*order);
-                self.refused_order = Some(error);
-                self.cx.notice(Notice::RefusedOrder(error));
-            }
-            Done::Read { log, at, copy } => {
-                let carried = |opening: &&Opening| job.era == self.era && opening.has_majority(&self.cx);
-                let Some(opening) = self.opening.as_ref().filter(carried) else { return };
-                let named = at == opening.signed.order.copies[log];
-                match copy {
-                    Some(copy) => {
-                        self.logs[log].open(Reopened { copy: *copy, opening: opening.clone(), named })
-                    }
-                    None if named => self.cx.notice(Notice::CopyGone(log)),
-                    None => {}
-                }
-            }
         }
     }
 

@@ -1,0 +1,120 @@
+//! What the vault asks of its journal, one job at a time: to accept an order, to read a copy, or to sync.
+
+use std::time::Duration;
+
+use super::Vault;
+use crate::journal::{Done, Job};
+use crate::log::{Log, Reopened};
+use crate::opening::Opening;
+use crate::{Effect, Found, JournalDone, JournalJob, LOGS, Notice};
+
+pub(super) struct Journaling {
+    pub found: Found,
+    underway: Option<Underway>,
+    next_sync: Duration,
+    /// The size at which the journal's segment ends. It is unknown until the segment has begun.
+    segment_end: Option<u64>,
+    segment_is_full: bool,
+}
+
+/// The journal job that is under way.
+struct Underway {
+    era: u32,
+    /// For each log, how many of its changes will be synced when the job is done.
+    changes: [u64; LOGS],
+}
+
+impl Journaling {
+    pub fn new(found: Found, now: Duration) -> Self {
+        Self { found, underway: None, next_sync: now, segment_end: None, segment_is_full: false }
+    }
+}
+
+impl Vault {
+    /// Syncs are spaced, so that one serves many entries of all logs. That delays a commit by far less than
+    /// the spacing: a leader needs only the quickest of its distant followers, whose turns come at all times.
+    pub(super) fn sync_at(&self) -> Option<Duration> {
+        let free = self.halted.is_none() && self.journal.underway.is_none();
+        (free && self.logs.iter().any(Log::has_changes)).then_some(self.journal.next_sync)
+    }
+
+    pub(super) fn start_journal_job(&mut self) {
+        if self.journal.underway.is_some() {
+            return;
+        }
+        let mut underway = Underway { era: self.era, changes: [0; LOGS] };
+        let job = if let Some(order) = self.submitted.take() {
+            Job::Accept(Box::new(order))
+        } else if let Some(opening) = &mut self.opening
+            && let Some(log) = opening.to_open.pop()
+        {
+            // An older copy matters too: it may hold enrollments that only a damaged shelf has taken in.
+            Job::Read { log, at: opening.signed.order.copies[log].min(self.journal.found.copies[log]) }
+        } else if self.sync_at().is_none_or(|at| at > self.cx.now) {
+            return;
+        } else {
+            self.journal.next_sync = self.cx.now + self.cx.pace.batch;
+            let mut changes = Vec::new();
+            underway.changes = self.logs.each_mut().map(|log| log.take_changes(&mut changes));
+            let mut next_segment = Vec::new();
+            if self.journal.segment_is_full {
+                next_segment.extend(self.logs.iter().filter_map(Log::whole_copy));
+                self.journal.segment_end = None;
+                self.cx.notice(Notice::Rotated);
+            }
+            Job::Write { era: self.era, changes, next_segment }
+        };
+        self.journal.underway = Some(underway);
+        self.cx.effects.push(Effect::Journal(JournalJob(job)));
+    }
+
+    pub(super) fn end_journal_job(&mut self, JournalDone { result, found }: JournalDone) {
+        self.journal.found = found;
+        match (result, self.journal.underway.take()) {
+            (Ok(done), Some(job)) => self.journal_done(done, &job),
+            (Ok(_), None) => {}
+            (Err(error), _) => self.halt(&error),
+        }
+    }
+
+    fn journal_done(&mut self, done: Done, job: &Underway) {
+        match done {
+            Done::Written { segment_bytes } => {
+                // Boxes differ in how long their segments are, so that they do not all end one at once.
+                let room = self.cx.pace.segment_bytes as u64;
+                let room = room * 3 / 4 + room / 512 * u64::from(self.cx.me.0[1]);
+                self.journal.segment_is_full =
+                    segment_bytes >= *self.journal.segment_end.get_or_insert(segment_bytes + room);
+                for (log, changes) in self.logs.iter_mut().zip(job.changes).filter(|_| job.era == self.era) {
+                    log.synced(&mut self.cx, changes);
+                }
+            }
+            Done::Accepted(signed, signature) if signed.order.era >= self.era => {
+                let opening = Opening::new(*signed, Some(signature));
+                let (era, order) = (opening.era(), opening.id);
+                self.cx.notice(Notice::Accepted(era));
+                self.enter(era);
+                self.opening.insert(opening).announce(&mut self.cx);
+                self.count_acceptance(order, self.cx.me.seat(), signature);
+            }
+            Done::Accepted(..) => {}
+            Done::Refused(order, error) => {
+                self.follow(*order);
+                self.refused_order = Some(error);
+                self.cx.notice(Notice::RefusedOrder(error));
+            }
+            Done::Read { log, at, copy } => {
+                let carried = |opening: &&Opening| job.era == self.era && opening.has_majority(&self.cx);
+                let Some(opening) = self.opening.as_ref().filter(carried) else { return };
+                let named = at == opening.signed.order.copies[log];
+                match copy {
+                    Some(copy) => {
+                        self.logs[log].open(Reopened { copy: *copy, opening: opening.clone(), named })
+                    }
+                    None if named => self.cx.notice(Notice::CopyGone(log)),
+                    None => {}
+                }
+            }
+        }
+    }
+}
