@@ -42,7 +42,8 @@ impl Default for Pace {
     }
 }
 
-/// Chosen by the caller and never reused, to match an answer with its ask. Each ask gets exactly one answer, within 150 ticks.
+/// Chosen by the caller and never reused, to match an answer with its ask.
+/// Each ask gets exactly one answer, within 150 ticks.
 pub type Ticket = u64;
 
 pub enum Effect {
@@ -85,6 +86,22 @@ pub(crate) struct Context {
 }
 
 impl Context {
+    pub fn new(now: Duration, me: Incarnation, pace: Pace, keys: Arc<Keys>) -> Self {
+        Self {
+            now,
+            me,
+            pace,
+            charter: keys.founding().charter.clone(),
+            keys,
+            linked: BTreeSet::new(),
+            leaving: false,
+            seen: [0; LOGS],
+            shelf_backlog: 0,
+            sightings: Vec::new(),
+            effects: Vec::new(),
+        }
+    }
+
     pub fn ticks(&self, count: u32) -> Duration {
         self.pace.tick * count
     }

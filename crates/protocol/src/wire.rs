@@ -83,7 +83,7 @@ pub enum Response {
         reason: Refusal,
         retry_after_ms: u32,
     },
-    /// The command went to the log, and the box does not know what became of it. Retry with the same id.
+    /// The command went to the log, and the box does not know what became of it. Retry with the same share or id.
     Unknown,
     Denied {
         reason: String,

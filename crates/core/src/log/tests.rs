@@ -1,6 +1,5 @@
 //! Two rules about retired chips, whose breach takes more coincidences than the simulator finds.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use hushvault_protocol::fleet::Stretching;
@@ -12,7 +11,7 @@ use crate::charter::{Charter, PublicKey, SeatHolder};
 use crate::frame::{Checkpoint, Join};
 use crate::hardware::first_term;
 use crate::journal::LogCopy;
-use crate::keys::{Membership, Seed};
+use crate::keys::{Keys, Membership, Seed};
 use crate::opening::Opening;
 use crate::order::{Reopening, Signed};
 use crate::{LOGS, Pace};
@@ -37,21 +36,8 @@ fn context() -> Context {
         post_quantum_only: false,
         block_facts: 1,
     };
-    let membership =
-        Membership { seed: Seed::new([0; 32]), charter: charter.clone(), tenure: Tenure::default() };
-    Context {
-        now: Duration::ZERO,
-        me: founders()[0],
-        pace: Pace::default(),
-        keys: Arc::new(Keys::new(&membership)),
-        charter,
-        linked: BTreeSet::new(),
-        leaving: false,
-        seen: [0; LOGS],
-        shelf_backlog: 0,
-        sightings: Vec::new(),
-        effects: Vec::new(),
-    }
+    let membership = Membership { seed: Seed::new([0; 32]), charter, tenure: Tenure::default() };
+    Context::new(Duration::ZERO, founders()[0], Pace::default(), Arc::new(Keys::new(&membership)))
 }
 
 /// Whether a leader begins to seat a box that asks for seat 1, once that seat has been given to a new chip.

@@ -3,7 +3,6 @@
 mod journaling;
 mod orders;
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -82,19 +81,7 @@ impl Vault {
     /// `now` is any monotonic clock, here and below.
     pub fn new(Start { keys, tenure, entropy, pace, found, ledgers }: Start, now: Duration) -> Self {
         let me = Incarnation::new(tenure, &entropy);
-        let mut cx = Context {
-            now,
-            me,
-            pace,
-            charter: keys.founding().charter.clone(),
-            keys,
-            linked: BTreeSet::new(),
-            leaving: false,
-            seen: [0; LOGS],
-            shelf_backlog: 0,
-            sightings: Vec::new(),
-            effects: Vec::new(),
-        };
+        let mut cx = Context::new(now, me, pace, keys);
         if found.is_stale() {
             cx.notice(Notice::StaleDisk);
         }
