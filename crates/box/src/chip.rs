@@ -15,7 +15,7 @@ use std::time::{Duration, Instant};
 use hushvault_core::charter::{PublicKey, Signature};
 use hushvault_core::hardware::{Chip, Marks, SealingKey};
 use hushvault_core::keys::Membership;
-use hushvault_protocol::version::{UnknownVersion, Version};
+use hushvault_protocol::format::{Format, UnknownFormat};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
@@ -35,7 +35,7 @@ pub enum ChipError {
     #[error("{0} is damaged or is not a chip; this box cannot run until it has a sound one")]
     Damaged(PathBuf),
     #[error("cannot use the chip {0}: {1}")]
-    Version(PathBuf, UnknownVersion),
+    Format(PathBuf, UnknownFormat),
     #[error("{0} is damaged or is not a factory's key")]
     NotAFactory(PathBuf),
     #[error("the chip {0} already belongs to a fleet, and can never join another")]
@@ -43,12 +43,12 @@ pub enum ChipError {
 }
 
 /// Covers the whole file. Every later format must keep it where it is, at the start of the device.
-type Format = Version<1>;
+type OurFormat = Format<1>;
 
 /// What the factory puts in a chip.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Device {
-    pub format: Format,
+    pub format: OurFormat,
     pub key: SigningKey,
     pub certificate: Vec<u8>,
     pub factory_root: Vec<u8>,
@@ -112,7 +112,7 @@ impl FileChip {
         let read = (&file).take(MAX_FILE as u64).read_to_end(&mut bytes);
         read.map_err(|error| ChipError::Io(path.into(), error))?;
         if let Some((format, _)) = bytes.get(2 * SLOT..).and_then(unpack::<u16>) {
-            Format::try_from(format).map_err(|error| ChipError::Version(path.into(), error))?;
+            OurFormat::try_from(format).map_err(|error| ChipError::Format(path.into(), error))?;
         }
         Self::parse(path, file, &bytes).ok_or_else(|| ChipError::Damaged(path.into()))
     }
@@ -294,7 +294,7 @@ mod tests {
     fn a_chip_in_a_later_format_is_not_called_damaged() {
         let chip = TestChip::new(&Factory::generate());
         fs::write(&chip.path, [&[0; 2 * SLOT][..], &pack(&(2u16, "new things"))].concat()).unwrap();
-        assert!(matches!(chip.hold(), Err(ChipError::Version(..))));
+        assert!(matches!(chip.hold(), Err(ChipError::Format(..))));
     }
 
     #[test]

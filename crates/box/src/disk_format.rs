@@ -4,19 +4,19 @@
 //! another release wrote the disk.
 
 use hushvault_core::hardware::Disk;
-use hushvault_protocol::version::{UnknownVersion, Version};
+use hushvault_protocol::format::{Format, UnknownFormat};
 
-type Format = Version<1>;
+type OurFormat = Format<1>;
 
 const FILE: &str = "version";
 const MAX_LINE: usize = 128;
 
 /// Refuses a disk that is marked with another format. A missing or damaged marker is written anew.
-pub fn claim(disk: &mut impl Disk) -> Result<(), UnknownVersion> {
+pub fn claim(disk: &mut impl Disk) -> Result<(), UnknownFormat> {
     if let Some(found) = parse(&disk.read(FILE, 0, MAX_LINE).unwrap_or_default()) {
-        return Format::try_from(found).map(drop);
+        return OurFormat::try_from(found).map(drop);
     }
-    let line = marker(Format::default().into());
+    let line = marker(OurFormat::default().into());
     // A disk that fails here fails the journal too, which halts the box and leaves it up to say why.
     if let Err(error) = disk.write(FILE, 0, line.as_bytes()).and_then(|()| disk.sync(FILE)) {
         tracing::warn!(%error, "cannot mark the disk's format");

@@ -28,13 +28,13 @@ const MAX_FRAME: usize = 512 << 20;
 
 /// One frame. With a base it replaces the log's copy. Without, it continues or overwrites the copy's tail.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Change {
+pub(crate) struct Edit {
     pub log: u8,
     pub base: Option<Checkpoint>,
     pub entries: Vec<Entry>,
 }
 
-impl Change {
+impl Edit {
     fn position(&self) -> Position {
         let last = self.entries.last().map(|entry| entry.at);
         last.or(self.base.as_ref().map(|base| base.at)).unwrap_or_default()
@@ -50,11 +50,11 @@ pub(crate) struct LogCopy {
 pub struct JournalJob(pub(crate) Job);
 
 pub(crate) enum Job {
-    /// Writes the changes. If `next_segment` is not empty, a new segment then begins with those whole copies.
+    /// Writes the edits. If `next_segment` is not empty, a new segment then begins with those whole copies.
     Write {
         era: u32,
-        changes: Vec<Change>,
-        next_segment: Vec<Change>,
+        edits: Vec<Edit>,
+        next_segment: Vec<Edit>,
     },
     Accept(Box<SignedOrder>),
     Read {
@@ -134,7 +134,7 @@ impl<D: Disk, C: Chip> Journal<D, C> {
 
     pub fn run(&mut self, job: JournalJob) -> JournalDone {
         let result = match job.0 {
-            Job::Write { era, changes, next_segment } => self.write(era, &changes, &next_segment),
+            Job::Write { era, edits, next_segment } => self.write(era, &edits, &next_segment),
             Job::Accept(order) => self.accept(order),
             Job::Read { log, at } => Ok(Done::Read { log, at, copy: self.read(log, at).map(Box::new) }),
         };
@@ -142,18 +142,18 @@ impl<D: Disk, C: Chip> Journal<D, C> {
     }
 
     /// The disk first and the mark second: a mark never names a copy that was not synced.
-    fn write(&mut self, era: u32, changes: &[Change], next_segment: &[Change]) -> io::Result<Done> {
+    fn write(&mut self, era: u32, edits: &[Edit], next_segment: &[Edit]) -> io::Result<Done> {
         let before = self.chip.marks();
         if era < before.era {
             return Err(io::Error::other("the chip has promised to acknowledge nothing from this era"));
         }
-        self.append(changes)?;
+        self.append(edits)?;
         if !next_segment.is_empty() {
             self.older.extend(self.current.take());
             self.append(next_segment)?;
         }
         let mut marks = Marks { era, ..before };
-        changes.iter().for_each(|change| raise(&mut marks.logs, change));
+        edits.iter().for_each(|edit| raise(&mut marks.logs, edit));
         if marks != before {
             self.chip.raise(marks)?;
         }
@@ -161,15 +161,15 @@ impl<D: Disk, C: Chip> Journal<D, C> {
         Ok(Done::Written { segment_bytes: self.current.as_ref().map_or(0, |segment| segment.len) })
     }
 
-    fn append(&mut self, changes: &[Change]) -> io::Result<()> {
-        if changes.is_empty() {
+    fn append(&mut self, edits: &[Edit]) -> io::Result<()> {
+        if edits.is_empty() {
             return Ok(());
         }
         let segment = self.current.take().unwrap_or_else(|| {
             self.salt = blake3::hash(self.salt.as_bytes());
             self.segment(format!("{PREFIX}{}", &self.salt.to_hex()[..32]))
         });
-        self.current.insert(segment).append(&mut self.disk, changes)
+        self.current.insert(segment).append(&mut self.disk, edits)
     }
 
     /// Removes each segment whose every copy is matched by a synced one elsewhere. The copy that a mark
@@ -234,11 +234,11 @@ impl<D: Disk, C: Chip> Journal<D, C> {
 }
 
 impl Segment {
-    fn append(&mut self, disk: &mut impl Disk, changes: &[Change]) -> io::Result<()> {
+    fn append(&mut self, disk: &mut impl Disk, edits: &[Edit]) -> io::Result<()> {
         let mut bytes = Vec::new();
-        for change in changes {
+        for edit in edits {
             // Sealing overwrites the plain text in place.
-            let mut frame = encode(change);
+            let mut frame = encode(edit);
             frame.extend([0; TAG]);
             self.sealer.seal(nonce(self.frames), &[], &mut frame);
             self.frames += 1;
@@ -248,41 +248,40 @@ impl Segment {
         disk.write(&self.name, self.len, &bytes)?;
         disk.sync(&self.name)?;
         self.len += bytes.len() as u64;
-        changes.iter().for_each(|change| raise(&mut self.copies, change));
+        edits.iter().for_each(|edit| raise(&mut self.copies, edit));
         Ok(())
     }
 
     /// The frames before the first damaged one.
-    fn changes<'a>(&'a self, disk: &'a impl Disk) -> impl Iterator<Item = Change> + 'a {
+    fn edits<'a>(&'a self, disk: &'a impl Disk) -> impl Iterator<Item = Edit> + 'a {
         let mut offset = 0;
         (0..).map_while(move |number| {
             let len = u32::from_le_bytes(disk.read(&self.name, offset, 4).ok()?.try_into().ok()?) as usize;
             let mut frame = Zeroizing::new(disk.read(&self.name, offset + 4, len.min(MAX_FRAME)).ok()?);
             offset += 4 + len as u64;
-            let change: Change =
-                postcard::from_bytes(self.sealer.open(nonce(number), &[], &mut frame)?).ok()?;
-            (usize::from(change.log) < LOGS).then_some(change)
+            let edit: Edit = postcard::from_bytes(self.sealer.open(nonce(number), &[], &mut frame)?).ok()?;
+            (usize::from(edit.log) < LOGS).then_some(edit)
         })
     }
 
     fn survey(&mut self, disk: &impl Disk) {
         let mut copies = Default::default();
-        self.changes(disk).for_each(|change| raise(&mut copies, &change));
+        self.edits(disk).for_each(|edit| raise(&mut copies, &edit));
         self.copies = copies;
     }
 
     fn copy(&self, disk: &impl Disk, log: usize, at: Position) -> Option<LogCopy> {
         let mut copy = None;
-        for change in self.changes(disk).filter(|change| usize::from(change.log) == log) {
-            let position = change.position();
-            if let Some(base) = change.base {
+        for edit in self.edits(disk).filter(|edit| usize::from(edit.log) == log) {
+            let position = edit.position();
+            if let Some(base) = edit.base {
                 copy = Some(LogCopy { base, entries: Vec::new() });
             }
             let LogCopy { base, entries } = copy.as_mut()?;
-            if let Some(first) = change.entries.first() {
+            if let Some(first) = edit.entries.first() {
                 let kept = first.at.index.checked_sub(base.at.index + 1)? as usize;
                 entries.get(..kept)?;
-                entries.splice(kept.., change.entries);
+                entries.splice(kept.., edit.entries);
             }
             if position == at {
                 return copy;
@@ -292,9 +291,9 @@ impl Segment {
     }
 }
 
-fn raise(positions: &mut [Position; LOGS], change: &Change) {
-    let position = &mut positions[usize::from(change.log)];
-    *position = change.position().max(*position);
+fn raise(positions: &mut [Position; LOGS], edit: &Edit) {
+    let position = &mut positions[usize::from(edit.log)];
+    *position = edit.position().max(*position);
 }
 
 fn nonce(frame: u64) -> [u8; 12] {

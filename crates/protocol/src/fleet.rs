@@ -3,12 +3,12 @@
 use serde::{Deserialize, Serialize};
 
 use crate::FleetId;
-use crate::version::Version;
+use crate::format::Format;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FleetFile {
     #[serde(default)]
-    pub version: Version<1>,
+    pub version: Format<1>,
     pub fleet: FleetId,
     /// The pinned root certificate, in PEM.
     pub root: String,

@@ -5,10 +5,10 @@ extern crate self as hushvault_protocol;
 pub mod bytes;
 pub mod exchange;
 pub mod fleet;
+pub mod format;
 pub mod password;
 mod symmetric;
 pub mod token;
-pub mod version;
 pub mod wire;
 
 use std::fmt;

@@ -11,7 +11,7 @@ use super::rule::WrongTry;
 use super::{Fact, Ledger, SlotChange};
 use crate::frame::Checkpoint;
 use crate::hardware::{Chip, Disk, Position};
-use crate::journal::{Change, Job};
+use crate::journal::{Edit, Job};
 use crate::keys::{AccountHash, Keys, TryId};
 use crate::record::Record;
 use crate::shelf::Task;
@@ -73,7 +73,7 @@ impl<D: Disk> Fill<D> {
     pub fn finish(&self, journal: &mut Journal<impl Disk, impl Chip>) -> io::Result<()> {
         let at = Position { index: self.ledger.through(), ..Position::GENESIS };
         let base = Some(Checkpoint { at, tip: self.ledger.tip().clone() });
-        let changes = vec![Change { log: self.ledger.log, base, entries: Vec::new() }];
-        journal.run(JournalJob(Job::Write { era: 0, changes, next_segment: Vec::new() })).result.map(drop)
+        let edits = vec![Edit { log: self.ledger.log, base, entries: Vec::new() }];
+        journal.run(JournalJob(Job::Write { era: 0, edits, next_segment: Vec::new() })).result.map(drop)
     }
 }

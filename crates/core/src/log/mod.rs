@@ -26,7 +26,7 @@ use crate::context::Context;
 use crate::desk::Desk;
 use crate::frame::{Frame, Kind, LogFrame, RaftFrame};
 use crate::hardware::Position;
-use crate::journal::Change;
+use crate::journal::Edit;
 use crate::ledger::blocks::Tip;
 use crate::order::Incarnation;
 use crate::record::Locator;
@@ -256,21 +256,21 @@ impl Log {
         self.stock.give_up(cx, serving);
     }
 
-    pub fn has_changes(&self) -> bool {
-        !self.node.changes.is_empty()
+    pub fn has_edits(&self) -> bool {
+        !self.node.edits.is_empty()
     }
 
-    /// This log's changes for the journal, and the number to pass to `synced` afterwards.
-    pub fn take_changes(&mut self, changes: &mut Vec<Change>) -> u64 {
-        changes.append(&mut self.node.changes);
-        self.node.changes_made
+    /// This log's edits for the journal, and the number to pass to `synced` afterwards.
+    pub fn take_edits(&mut self, edits: &mut Vec<Edit>) -> u64 {
+        edits.append(&mut self.node.edits);
+        self.node.edits_made
     }
 
-    pub fn synced(&mut self, cx: &mut Context, changes: u64) {
-        self.node.synced(cx, changes, self.ledger.tip());
+    pub fn synced(&mut self, cx: &mut Context, edits: u64) {
+        self.node.synced(cx, edits, self.ledger.tip());
     }
 
-    pub fn whole_copy(&self) -> Option<Change> {
+    pub fn whole_copy(&self) -> Option<Edit> {
         self.node.whole_copy()
     }
 

@@ -13,7 +13,7 @@ use super::window::Window;
 use crate::context::Context;
 use crate::frame::{Checkpoint, Entry, Frame, Kind, LogFrame, Payload, RaftFrame};
 use crate::hardware::{Position, first_term};
-use crate::journal::{Change, LogCopy};
+use crate::journal::{Edit, LogCopy};
 use crate::ledger::blocks::Tip;
 use crate::order::{Incarnation, OrderId};
 use crate::{Notice, Seat, encode};
@@ -30,7 +30,7 @@ const MAX_HELD: usize = 10_000;
 
 /// What Raft wants to say once the journal has caught up with it.
 struct Held {
-    changes: u64,
+    edits: u64,
     ready: u64,
     messages: Vec<Message>,
     since: Duration,
@@ -52,9 +52,9 @@ pub(super) struct Node {
     /// The snapshot that Raft is restoring.
     restoring: Option<Checkpoint>,
     /// For the journal, and how many there have been in all.
-    pub changes: Vec<Change>,
-    pub changes_made: u64,
-    changes_synced: u64,
+    pub edits: Vec<Edit>,
+    pub edits_made: u64,
+    edits_synced: u64,
     held: VecDeque<Held>,
 }
 
@@ -76,7 +76,7 @@ impl Node {
         };
         let logger = slog::Logger::root(slog::Discard, slog::o!());
         let raw = RawNode::new(&config, window, &logger).expect("the configuration is a constant");
-        let (changes, held) = Default::default();
+        let (edits, held) = Default::default();
         Self {
             log,
             era,
@@ -87,9 +87,9 @@ impl Node {
             relays: Relays::default(),
             saved: None,
             restoring: None,
-            changes,
-            changes_made: 0,
-            changes_synced: 0,
+            edits,
+            edits_made: 0,
+            edits_synced: 0,
             held,
         }
     }
@@ -118,7 +118,7 @@ impl Node {
             saved: Some(base.clone()),
             ..Self::new(cx, self.log, self.era, window)
         };
-        self.change(Some(base), entries);
+        self.edit(Some(base), entries);
         if named {
             cx.notice(Notice::Opened(self.log));
         }
@@ -244,7 +244,7 @@ impl Node {
             }
             let entries = ready.take_entries();
             if base.is_some() || !entries.is_empty() {
-                self.change(base, entries.iter().map(Entry::from).collect());
+                self.edit(base, entries.iter().map(Entry::from).collect());
             }
             for entry in entries {
                 if self.raw.mut_store().push(entry) {
@@ -253,27 +253,27 @@ impl Node {
             }
             let (committed, messages) = (ready.take_committed_entries(), ready.take_persisted_messages());
             self.held.push_back(Held {
-                changes: self.changes_made,
+                edits: self.edits_made,
                 ready: ready.number(),
                 messages,
                 since: cx.now,
             });
             self.raw.advance_append_async(ready);
             committed.iter().for_each(|entry| self.apply(cx, entry));
-            self.synced(cx, self.changes_synced, tip);
+            self.synced(cx, self.edits_synced, tip);
         }
     }
 
-    fn change(&mut self, base: Option<Checkpoint>, entries: Vec<Entry>) {
-        self.changes.push(Change { log: self.log as u8, base, entries });
-        self.changes_made += 1;
+    fn edit(&mut self, base: Option<Checkpoint>, entries: Vec<Entry>) {
+        self.edits.push(Edit { log: self.log as u8, base, entries });
+        self.edits_made += 1;
     }
 
-    /// The journal has synced this many of the node's changes.
-    pub fn synced(&mut self, cx: &mut Context, changes: u64, tip: &Tip) {
-        self.changes_synced = changes;
+    /// The journal has synced this many of the node's edits.
+    pub fn synced(&mut self, cx: &mut Context, edits: u64, tip: &Tip) {
+        self.edits_synced = edits;
         let mut messages = Vec::new();
-        while let Some(held) = self.held.pop_front_if(|held| held.changes <= changes) {
+        while let Some(held) = self.held.pop_front_if(|held| held.edits <= edits) {
             self.raw.on_persist_ready(held.ready);
             messages.extend(held.messages);
         }
@@ -328,10 +328,10 @@ impl Node {
     }
 
     /// The whole log, to begin a segment with.
-    pub fn whole_copy(&self) -> Option<Change> {
+    pub fn whole_copy(&self) -> Option<Edit> {
         let base = self.saved.clone()?;
         let entries = self.window().after(base.at.index).map(Entry::from).collect();
-        Some(Change { log: self.log as u8, base: Some(base), entries })
+        Some(Edit { log: self.log as u8, base: Some(base), entries })
     }
 }
 

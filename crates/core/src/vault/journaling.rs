@@ -20,8 +20,8 @@ pub(super) struct Journaling {
 /// The journal job that is under way.
 struct Underway {
     era: u32,
-    /// For each log, how many of its changes will be synced when the job is done.
-    changes: [u64; LOGS],
+    /// For each log, how many of its edits will be synced when the job is done.
+    edits: [u64; LOGS],
 }
 
 impl Journaling {
@@ -35,14 +35,14 @@ impl Vault {
     /// the spacing: a leader needs only the quickest of its distant followers, whose turns come at all times.
     pub(super) fn sync_at(&self) -> Option<Duration> {
         let free = self.halted.is_none() && self.journal.underway.is_none();
-        (free && self.logs.iter().any(Log::has_changes)).then_some(self.journal.next_sync)
+        (free && self.logs.iter().any(Log::has_edits)).then_some(self.journal.next_sync)
     }
 
     pub(super) fn start_journal_job(&mut self) {
         if self.journal.underway.is_some() {
             return;
         }
-        let mut underway = Underway { era: self.era, changes: [0; LOGS] };
+        let mut underway = Underway { era: self.era, edits: [0; LOGS] };
         let job = if let Some(order) = self.submitted.take() {
             Job::Accept(Box::new(order))
         } else if let Some(opening) = &mut self.opening
@@ -54,15 +54,15 @@ impl Vault {
             return;
         } else {
             self.journal.next_sync = self.cx.now + self.cx.pace.batch;
-            let mut changes = Vec::new();
-            underway.changes = self.logs.each_mut().map(|log| log.take_changes(&mut changes));
+            let mut edits = Vec::new();
+            underway.edits = self.logs.each_mut().map(|log| log.take_edits(&mut edits));
             let mut next_segment = Vec::new();
             if self.journal.segment_is_full {
                 next_segment.extend(self.logs.iter().filter_map(Log::whole_copy));
                 self.journal.segment_end = None;
                 self.cx.notice(Notice::Rotated);
             }
-            Job::Write { era: self.era, changes, next_segment }
+            Job::Write { era: self.era, edits, next_segment }
         };
         self.journal.underway = Some(underway);
         self.cx.effects.push(Effect::Journal(JournalJob(job)));
@@ -85,8 +85,8 @@ impl Vault {
                 let room = room * 3 / 4 + room / 512 * u64::from(self.cx.me.0[1]);
                 self.journal.segment_is_full =
                     segment_bytes >= *self.journal.segment_end.get_or_insert(segment_bytes + room);
-                for (log, changes) in self.logs.iter_mut().zip(job.changes).filter(|_| job.era == self.era) {
-                    log.synced(&mut self.cx, changes);
+                for (log, edits) in self.logs.iter_mut().zip(job.edits).filter(|_| job.era == self.era) {
+                    log.synced(&mut self.cx, edits);
                 }
             }
             Done::Accepted(signed, signature) if signed.order.era >= self.era => {

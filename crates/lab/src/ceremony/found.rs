@@ -8,7 +8,7 @@ use hushvault_box::admin::SignedFleet;
 use hushvault_core::charter::{Charter, PublicKey, SeatHolder};
 use hushvault_protocol::GUESSES;
 use hushvault_protocol::fleet::{FleetFile, Stretching};
-use hushvault_protocol::version::Version;
+use hushvault_protocol::format::Format;
 
 use crate::admin::{Admin, AdminError};
 
@@ -57,7 +57,7 @@ pub async fn found(charter: &Charter, first: &Admin, sites: Vec<Vec<String>>) ->
         "the box belongs to a fleet with another charter; do not pin its root"
     );
     Ok(FleetFile {
-        version: Version,
+        version: Format,
         fleet: fleet.id,
         root: fleet.root_certificate,
         stretching: charter.stretching,

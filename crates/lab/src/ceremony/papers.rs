@@ -9,7 +9,7 @@ use hushvault_core::amendment::{Amendment, Change, InForce};
 use hushvault_core::charter::{PublicKey, Signature};
 use hushvault_core::order::{Order, Signed, SignedOrder};
 use hushvault_protocol::FleetId;
-use hushvault_protocol::version::Version;
+use hushvault_protocol::format::Format;
 use serde::{Deserialize, Serialize};
 
 use super::{Custodian, draft, latest_in_force};
@@ -21,7 +21,7 @@ const PATIENCE: Duration = Duration::from_secs(60);
 /// An order with the signatures that it has so far. It holds no secret.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct OrderFile {
-    version: Version<1>,
+    version: Format<1>,
     #[serde(flatten)]
     pub paper: Paper,
 }
@@ -38,7 +38,7 @@ impl OrderFile {
         let (_, in_force) = look(admins).await?;
         let order = Amendment { fleet: in_force.fleet, serial: in_force.serial() + 1, change };
         in_force.preview(&order)?;
-        Ok(Self { version: Version, paper: Paper::Amendment(Signed { order, signatures: Vec::new() }) })
+        Ok(Self { version: Format, paper: Paper::Amendment(Signed { order, signatures: Vec::new() }) })
     }
 
     /// `after` are signed changes of custodians that the boxes may have lost sight of.
@@ -55,7 +55,7 @@ impl OrderFile {
             }
         }
         order.successions.sort_by_key(|signed| signed.order.serial);
-        Ok(Self { version: Version, paper: Paper::Reopening(Signed { order, signatures: Vec::new() }) })
+        Ok(Self { version: Format, paper: Paper::Reopening(Signed { order, signatures: Vec::new() }) })
     }
 
     pub fn fleet(&self) -> FleetId {

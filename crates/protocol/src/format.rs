@@ -5,25 +5,25 @@ use serde::{Deserialize, Serialize};
 /// Is written as `N`, and cannot be read from any other number.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(into = "u16", try_from = "u16")]
-pub struct Version<const N: u16>;
+pub struct Format<const N: u16>;
 
 #[derive(Debug, thiserror::Error)]
 #[error("it is in format {found}, and this release reads only format {known}; use the release that wrote it")]
-pub struct UnknownVersion {
+pub struct UnknownFormat {
     found: u16,
     known: u16,
 }
 
-impl<const N: u16> From<Version<N>> for u16 {
-    fn from(_: Version<N>) -> Self {
+impl<const N: u16> From<Format<N>> for u16 {
+    fn from(_: Format<N>) -> Self {
         N
     }
 }
 
-impl<const N: u16> TryFrom<u16> for Version<N> {
-    type Error = UnknownVersion;
+impl<const N: u16> TryFrom<u16> for Format<N> {
+    type Error = UnknownFormat;
 
-    fn try_from(found: u16) -> Result<Self, UnknownVersion> {
-        if found == N { Ok(Self) } else { Err(UnknownVersion { found, known: N }) }
+    fn try_from(found: u16) -> Result<Self, UnknownFormat> {
+        if found == N { Ok(Self) } else { Err(UnknownFormat { found, known: N }) }
     }
 }
