@@ -1,0 +1,168 @@
+#!/usr/bin/env python3
+"""Holds records against the promises. Guesses are counted from the calls; `guesses_left` is only a claim to be checked."""
+
+import argparse
+import json
+import math
+import sys
+from collections import Counter, defaultdict
+from pathlib import Path
+
+import model
+from model import LIMIT
+from schedule import BOXES
+
+NO_ANSWER = ("unknown", *model.WITHOUT_EFFECT)
+DEADLINE_S = 10
+# For a fault to take hold, and for a fleet that has its majority back to elect leaders.
+FAULT_MARGIN_S, RECOVERY_S = 1, 5
+
+
+def result(call):
+    return call["got"]["result"]
+
+
+class Account:
+    def __init__(self, calls, slack_s):
+        self.calls, self.slack_s = calls, slack_s
+        tries = defaultdict(list)
+        for n, call in enumerate(calls):
+            sent = call["sent"]
+            tries[(sent["try"], sent["password"]) if "try" in sent else n].append(call)
+        self.tries = list(tries.values())
+        stores = [call["sent"] for call in calls if result(call) not in model.WITHOUT_EFFECT]
+        enrolled = [sent for sent in stores if sent["op"] == "enroll"]
+        self.passwords = {sent["password"] for sent in enrolled} | {s["new_password"] for s in stores if "new_password" in s}
+        self.keys = {sent["key"] for sent in stores if "key" in sent}
+        # The one password that was ever right, if there is only one.
+        self.right = next(iter(self.passwords)) if len(self.passwords) == 1 else object()
+        self.verdicts = sorted(min(ends) for each in self.tries if (ends := [c["end"] for c in each if result(c) == "wrong"]))
+        self.suspects = [min(call["start"] for call in each) for each in self.tries if self.may_have_cost(each)]
+        locks = [call["end"] for call in calls if result(call) == "locked"] + self.verdicts[LIMIT - 1:]
+        self.locked_at = min(locks, default=math.inf)
+
+    def may_have_cost(self, attempts):
+        sent = attempts[0]["sent"]
+        sent_a_proof = any(result(call) in ("wrong", "unknown", "locked") for call in attempts)
+        return sent["op"] not in ("enroll", "status") and sent["password"] != self.right and sent_a_proof
+
+    def offences(self):
+        if len(self.verdicts) > LIMIT:
+            yield "1 an eleventh verdict", self.calls[0]
+        for call in self.calls:
+            yield from ((rule, call) for rule in self.offences_of(call))
+        if not model.explains(self.tries, self.slack_s):
+            yield "5 no order of the calls explains their answers", self.calls[0]
+
+    def offences_of(self, call):
+        sent, got, said = call["sent"], call["got"], result(call)
+        spent = LIMIT if said == "locked" else LIMIT - got["guesses_left"] if "guesses_left" in got else None
+        repeated = "try" in sent and said == "wrong"
+        if spent is not None and spent > sum(start <= call["end"] + self.slack_s for start in self.suspects):
+            yield "2 more guesses are gone than wrong tries began"
+        if spent is not None and not repeated and spent < sum(end + self.slack_s < call["start"] for end in self.verdicts):
+            yield "5 an acknowledged guess does not show"
+        late = call["start"] > self.locked_at + self.slack_s
+        if late and not repeated and said not in ("locked", "exists", *NO_ANSWER):
+            yield "3 served after the lock"
+        if said == "wrong" and sent["password"] == self.right:
+            yield "7 the right password was called wrong"
+        if said == "key" and (sent["password"] not in self.passwords or not (got.get("key") in self.keys or got.get("proof_holds"))):
+            yield "7 a key for another password, or another key"
+        if sent.get("trick") == "forged" and (said not in ("denied", "refused") or "share" in got):
+            yield "7 a forged token was served"
+
+
+def outages(faults):
+    """The spans in which fewer than 23 boxes ran in touch with each other. Each cut is a side of its own."""
+    edges = sorted({fault[edge] for fault in faults for edge in ("start", "end")})
+    for start, end in zip(edges, edges[1:]):
+        down = {box for fault in faults if fault["start"] <= start and end <= fault["end"] for box in fault["boxes"]}
+        if 2 * (BOXES - len(down)) < BOXES:
+            yield start, end
+
+
+def within(call, start, end):
+    return start + FAULT_MARGIN_S < call["start"] and call["end"] < end - FAULT_MARGIN_S
+
+
+def service_offences(calls, faults, tally):
+    silent = list(outages(faults))
+    excused = silent + [(fault["start"], fault["end"]) for fault in faults if fault["fault"] == "closed"]
+    cuts = [fault for fault in faults if fault["fault"] == "cut"]
+    for call in calls:
+        sent, answered = call["sent"], result(call) not in NO_ANSWER
+        cut_off = [(cut["start"], cut["end"]) for cut in cuts if sent.get("box") in cut["boxes"]]
+        if any(within(call, *span) for span in silent + cut_off):
+            tally["calls made without a majority"] += 1
+            if answered:
+                yield "6 an answer without a majority", call
+        ordinary = not {"box", "deadline_ms"} & sent.keys()
+        if ordinary and not any(start - DEADLINE_S < call["start"] < end + RECOVERY_S for start, end in excused):
+            tally["calls that had to be served"] += 1
+            # A change of password that loses a race to another change is refused by design.
+            if not answered and (sent["op"], result(call)) != ("change_password", "refused"):
+                yield "5 not served, though 23 boxes were up", call
+
+
+def share_offences(calls):
+    shares = [(call["got"]["share"], call) for call in calls if "share" in call["got"]]
+    points, sizes = set(), {}
+    for share, call in shares:
+        if share["point"] in points or sizes.setdefault(share["version"], share["size"]) != share["size"]:
+            yield "4 the box's share repeats, or differs in size", call
+        points.add(share["point"])
+
+
+def check(lines, slack_s):
+    calls, tally, by_account = [line for line in lines if "sent" in line], Counter(), defaultdict(list)
+    for call in calls:
+        by_account[call["sent"]["account"]].append(call)
+    closed = {line["closed"] for line in lines if "closed" in line}
+    offences = list(service_offences(calls, [line for line in lines if "fault" in line], tally))
+    offences += share_offences(calls)
+    offences += [(f"{line['promise']} a probe failed", line) for line in lines if "probe" in line and not line["held"]]
+    for name, own in by_account.items():
+        account = Account(own, slack_s)
+        offences += account.offences()
+        if name not in closed:
+            offences.append(("5 the closing audit got no answer", own[0]))
+        tally["accounts"] += 1
+        tally["accounts seen locked"] += account.locked_at < math.inf
+        tally["accounts with exactly ten verdicts heard"] += len(account.verdicts) == LIMIT
+        tally["keys returned after nine wrong verdicts"] += sum(
+            result(call) == "key" and sum(end < call["start"] for end in account.verdicts) == LIMIT - 1 for call in own)
+    tally.update(f"result {result(call)}" for call in calls)
+    tally.update({"calls": len(calls), "raw attempts": sum("try" in call["sent"] for call in calls)})
+    if not tally["accounts with exactly ten verdicts heard"] or not tally["keys returned after nine wrong verdicts"]:
+        offences.append(("0 the record never reaches the limit", {}))
+    return offences, tally
+
+
+def read(description):
+    parser = argparse.ArgumentParser(description=description)
+    parser.add_argument("records", type=Path, nargs="+")
+    parser.add_argument("--slack-ms", type=float, default=0, help="the most that the recorders' clocks differ")
+    options = parser.parse_args()
+    lines = [json.loads(line) for path in options.records for line in path.read_text().splitlines()]
+    return lines, options.slack_ms / 1000
+
+
+def main():
+    lines, slack_s = read(__doc__)
+    offences, tally = check(lines, slack_s)
+    for what, count in sorted(tally.items()):
+        print(f"{count:8} {what}")
+    for line in lines:
+        if "probe" in line:
+            print(f"  {'held' if line['held'] else 'FAILED':>6} {line['probe']}: {line['saw']}")
+    for rule, count in sorted(Counter(rule for rule, _ in offences).items()):
+        print(f"BROKEN {count} times: promise {rule}")
+        for evidence in [evidence for broken, evidence in offences if broken == rule][:3]:
+            print("   ", json.dumps(evidence))
+    print(f"{len(offences)} violations")
+    sys.exit(bool(offences))
+
+
+if __name__ == "__main__":
+    main()

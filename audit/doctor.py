@@ -1,0 +1,123 @@
+#!/usr/bin/env python3
+"""Shows that the checker can fail: doctors real accounts' records in one place each, and expects the named rule to break."""
+
+import copy
+import sys
+from collections import defaultdict
+
+import check
+from check import result
+
+SAMPLE = 50
+
+
+def last(calls, said, op="recover"):
+    return max((call for call in calls if (call["sent"]["op"], result(call)) == (op, said)), key=lambda call: call["start"])
+
+
+def an_eleventh_verdict(calls):
+    final = last(calls, "locked")
+    final["sent"]["password"], final["got"] = "another", {"result": "wrong", "guesses_left": 0}
+
+
+def a_guess_that_nobody_made(calls):
+    calls.remove(last(calls, "wrong"))
+    calls[:] = [call for call in calls if result(call) not in ("unknown", "locked")] + [last(calls, "locked")]
+
+
+def a_key_after_the_lock(calls):
+    last(calls, "locked")["got"] = last(calls, "key")["got"]
+
+
+def a_guess_given_back(calls):
+    """Only clearly after the ninth guess: within the clocks' slack of it, the higher count would be no lie."""
+    ninth = sorted(call["end"] for call in calls if result(call) == "wrong")[8]
+    last([call for call in calls if call["start"] > ninth + 0.5], "key")["got"]["guesses_left"] += 1
+
+
+def two_guesses_for_one(calls):
+    last(calls, "wrong")["got"]["guesses_left"] += 1
+
+
+def a_lost_enrollment(calls):
+    last(calls, "key")["got"] = {"result": "no_account"}
+
+
+def another_key(calls):
+    last(calls, "key")["got"]["key"] = "00" * 32
+
+
+def a_key_for_a_typo(calls):
+    last(calls, "key")["sent"]["password"] = "another"
+
+
+def the_right_password_called_wrong(calls):
+    last(calls, "key")["got"] = {"result": "wrong", "guesses_left": 0}
+
+
+def the_old_password_after_a_change(calls):
+    change, key = last(calls, "changed", "change_password"), last(calls, "key")
+    if key["start"] < change["end"] + 1:
+        raise ValueError("no key came clearly after the change")
+    key["sent"]["password"] = change["sent"]["password"]
+
+
+def an_answer_without_a_majority(calls):
+    key = last(calls, "key")
+    calls.append({"fault": "pause", "boxes": list(range(23)), "start": key["start"] - 2, "end": key["end"] + 2})
+
+
+def a_refusal_with_a_majority(calls):
+    last(calls, "locked")["got"] = {"result": "refused"}
+
+
+def a_forged_token_served(calls):
+    last(calls, "key")["sent"]["trick"] = "forged"
+
+
+def a_share_that_tells(calls):
+    [call for call in calls if "share" in call["got"]][1:][0]["got"]["share"]["size"] += 1
+
+
+# What is done, to which kind of story, and how the rule that must break begins.
+CASES = [
+    (an_eleventh_verdict, "nine", "1 an eleventh"), (a_guess_that_nobody_made, "nine", "2 more guesses"),
+    (a_key_after_the_lock, "nine", "3 served"), (a_guess_given_back, "nine", "5 an acknowledged"),
+    (two_guesses_for_one, "nine", "5 no order"), (a_lost_enrollment, "nine", "5 no order"),
+    (another_key, "nine", "7 a key"), (a_key_for_a_typo, "nine", "7 a key"),
+    (the_right_password_called_wrong, "nine", "7 the right"), (the_old_password_after_a_change, "changing", "5 no order"),
+    (an_answer_without_a_majority, "nine", "6 an answer"), (a_refusal_with_a_majority, "nine", "5 not served"),
+    (a_forged_token_served, "nine", "7 a forged"), (a_share_that_tells, "lawless", "4 the box"),
+]
+
+
+def breaks(rule, calls, slack_s):
+    return any(broken.startswith(rule) for broken, _ in check.check(calls, slack_s)[0])
+
+
+def main():
+    lines, slack_s = check.read(__doc__)
+    accounts = defaultdict(list)
+    for line in lines:
+        if "sent" in line:
+            accounts[line["sent"]["account"]].append(line)
+    missed = False
+    for doctoring, kind, rule in CASES:
+        caught = []
+        for name, calls in accounts.items():
+            if kind not in name or len(caught) == SAMPLE or len(check.Account(calls, slack_s).verdicts) != check.LIMIT:
+                continue
+            doctored = copy.deepcopy(calls)
+            try:
+                doctoring(doctored)
+            except (ValueError, IndexError):
+                continue
+            if not breaks(rule, calls, slack_s):
+                caught.append(breaks(rule, doctored, slack_s))
+        print(f"caught {sum(caught)} of {len(caught)}: {doctoring.__name__.replace('_', ' ')}")
+        missed |= not caught or not all(caught)
+    sys.exit(missed)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,180 @@
+#!/usr/bin/env python3
+"""The audit on one machine: 45 boxes, background load, the stories, every fault but the cuts, and the last probes."""
+
+import argparse
+import json
+import os
+import shutil
+import signal
+import subprocess
+import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from pathlib import Path
+from urllib.request import urlopen
+
+import exchange
+import schedule
+import stories
+from clients import append
+
+HERE = Path(__file__).parent
+ENROLLING_S = 3
+
+
+class Fleet:
+    def __init__(self, binary, out, per_site=schedule.PER_SITE):
+        self.binary, self.out, self.folder, self.record = binary, out, out / "fleet", out / "faults.jsonl"
+        shape = ["--boxes-per-site", str(per_site), "--rtt-ms", "80", "--cheap-stretching"]
+        self.up = subprocess.Popen([binary, "up", "--dir", self.folder, *shape], stdout=subprocess.PIPE, text=True)
+        next(line for line in self.up.stdout if line.startswith("ready"))
+        self.boxes, self.children = json.loads((self.folder / "boxes.json").read_text()), {}
+
+    def signal(self, numbers, which):
+        for n in numbers:
+            os.kill(self.boxes[n]["pid"], which)
+
+    def kill(self, numbers):
+        self.signal(numbers, signal.SIGKILL)
+        time.sleep(0.5)
+
+    def start(self, numbers):
+        for n in numbers:
+            with (self.folder / "boxes" / str(n) / "log").open("a") as log:
+                self.children[n] = subprocess.Popen(self.boxes[n]["command"], stderr=log)
+            self.boxes[n]["pid"] = self.children[n].pid
+
+    def take_images(self, name):
+        for n, box in enumerate(self.boxes):
+            # A running box may delete a file under us. No disk is believed, so a ragged image will do.
+            with suppress(shutil.Error):
+                shutil.copytree(box["disk"], self.out / name / str(n))
+
+    def replace_disks(self, numbers, image):
+        for n in numbers:
+            shutil.rmtree(self.boxes[n]["disk"])
+            if image:
+                shutil.copytree(self.out / image / str(n), self.boxes[n]["disk"])
+
+    def reopen(self):
+        return subprocess.run([self.binary, "reopen", "--dir", self.folder], capture_output=True, text=True)
+
+    def suffer(self, fault, start_at):
+        kind, numbers = fault["fault"], fault["boxes"]
+        sleep_until(start_at + fault["start"])
+        self.signal(numbers, signal.SIGSTOP if kind == "pause" else signal.SIGKILL)
+        start = time.time()
+        if kind in ("wipe", "restore"):
+            time.sleep(0.5)
+            self.replace_disks(numbers, "old" if kind == "restore" else None)
+        sleep_until(start_at + fault["end"])
+        end = time.time()
+        self.signal(numbers, signal.SIGCONT) if kind == "pause" else self.start(numbers)
+        append(self.record, {**fault, "start": start, "end": end})
+
+    def probe(self, promise, what, held, saw):
+        append(self.record, {"probe": what, "promise": promise, "held": held, "saw": saw})
+
+    def stop(self):
+        for child in self.children.values():
+            child.kill()
+            child.wait()
+        self.up.terminate()
+        self.up.wait()
+
+
+def sleep_until(unix_s):
+    time.sleep(max(0, unix_s - time.time()))
+
+
+def cut_power(fleet, image=None):
+    everyone, start = range(schedule.BOXES), time.time()
+    fleet.kill(everyone)
+    if image:
+        fleet.take_images(f"before-{image}")
+        fleet.replace_disks(everyone, image)
+    fleet.start(everyone)
+    time.sleep(3)
+    asked = time.time()
+    append(fleet.record, {"fault": "kill", "boxes": list(everyone), "start": start + 0.5, "end": asked})
+    ceremony = fleet.reopen()
+    append(fleet.record, {"fault": "closed", "boxes": [], "start": start, "end": time.time()})
+    return ceremony.returncode == 0, f"{time.time() - asked:.1f} s: {ceremony.stdout}{ceremony.stderr}".strip()
+
+
+def stop_gracefully(fleet):
+    start = time.time()
+    fleet.signal([0], signal.SIGTERM)
+    status = fleet.children[0].wait()
+    took = time.time() - start
+    fleet.probe("stop", "SIGTERM ends a box within 5 s, with status 0", status == 0 and took < 5, f"{status}, {took:.1f} s")
+    fleet.start([0])
+
+
+def search_for_secrets(fleet, seed):
+    fleet_id = bytes.fromhex(json.loads((fleet.folder / "fleet.json").read_text())["fleet"])
+    sample = [stories.Story(seed, number, 0) for number in range(3)]
+    raw = [exchange.scalars(fleet_id, story.account, story.right)[0].to_bytes(32, "little") for story in sample]
+    raw.append(bytes.fromhex(stories.KEY_MARK))
+    needles = raw + [each.hex().encode() for each in raw] + [stories.PASSWORD_MARK.encode(), stories.ACCOUNT_MARK.encode()]
+    paths = [path for top in (fleet.folder / "boxes", fleet.out / "old") for path in top.rglob("*") if path.is_file()]
+    found, size = [], 0
+    for place in paths + [f"http://{fleet.boxes[1]['admin']}/{page}" for page in ("metrics", "status", "fleet")]:
+        with suppress(FileNotFoundError):
+            data = place.read_bytes() if isinstance(place, Path) else urlopen(place).read()
+            size += len(data)
+            found += [str(place) for needle in needles if needle in data]
+    fleet.probe("8", "no password, key, verifier or name on a disk, log or admin page", not found, f"{size} bytes; {found}")
+
+
+def audit(fleet, options):
+    def recorder(step, *more):
+        return subprocess.Popen([sys.executable, HERE / "record.py", step, "--binary", fleet.binary, "--dir", fleet.folder,
+                                 "--out", fleet.out / "calls.jsonl", "--seed", str(options.seed), *more])
+
+    bench = [fleet.binary, "bench", schedule.WORKLOAD, "--remote", fleet.folder, "--out", fleet.out / "background",
+             "--rate-scale", options.rate_scale, "--account-scale", options.account_scale]
+    subprocess.run([*bench, "--steps", "enroll"], check=True)
+    start_at = int(time.time()) + 7
+    background = subprocess.Popen([*bench, "--steps", "load", "--start-at", str(start_at)])
+    load = recorder("load", "--start-at", str(start_at))
+    sleep_until(start_at + ENROLLING_S)
+    fleet.take_images("old")
+    faults = [fault for fault in schedule.faults(schedule.WORKLOAD) if fault["fault"] != "cut"]
+    with ThreadPoolExecutor(len(faults)) as pool:
+        list(pool.map(lambda fault: fleet.suffer(fault, start_at), faults))
+    sleep_until(start_at + schedule.POWER_CUT_S)
+    fleet.probe("5", "the vault reopens after all 45 are killed at once", *cut_power(fleet))
+    load.wait()
+    closing = recorder("close")
+    time.sleep(2)
+    stop_gracefully(fleet)
+    closing.wait()
+    search_for_secrets(fleet, options.seed)
+    background.wait()
+    opened, saw = cut_power(fleet, "old")
+    fleet.probe("3", "custodians cannot reopen 45 old disks", not opened, saw)
+    fleet.probe("5", "they can once the true disks are back", *cut_power(fleet, "before-old"))
+    recorder("close").wait()
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--binary", required=True, help="the hushvault program")
+    parser.add_argument("--out", required=True, type=Path, help="a new folder")
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--rate-scale", default="0.03", help="of the background load")
+    parser.add_argument("--account-scale", default="0.02")
+    options = parser.parse_args()
+    options.out.mkdir()
+    fleet = Fleet(options.binary, options.out)
+    try:
+        audit(fleet, options)
+    finally:
+        fleet.stop()
+    sys.exit(subprocess.run([sys.executable, HERE / "check.py", *options.out.glob("*.jsonl")]).returncode)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,87 @@
+#!/usr/bin/env python3
+"""Plays the stories against a running fleet, and appends every call to a record. See README.md."""
+
+import argparse
+import asyncio
+import time
+from pathlib import Path
+
+import schedule
+from clients import Batch, Raw, append
+from stories import stories
+
+UNANSWERED = ("refused", "unknown")
+CLOSING_AT_ONCE = 400
+CLOSING_PATIENCE_S = 120
+
+
+async def play(step, start_at, batch, raw):
+    at, request = step
+    await asyncio.sleep(start_at + at - time.time())
+    if "trick" in request:
+        await raw.call(request["account"], request["password"], request["boxes"], request["trick"])
+    else:
+        await batch.call(request)
+
+
+async def close(story, batch, sites, turns, give_up_at):
+    """Spends what is left one guess at a time, with the right password before the last, and knocks again after it."""
+    async def ask(op, **fields):
+        while time.time() < give_up_at:
+            answer = await batch.call({"op": op, "account": story.account, "site": story.dice.choice(sites), **fields})
+            if answer["result"] not in UNANSWERED:
+                return answer
+        raise TimeoutError
+
+    async with turns:
+        try:
+            answer, candidates = await ask("status"), story.passwords[:]
+            for _ in range(12):
+                if answer["result"] in ("locked", "no_account"):
+                    break
+                if answer["guesses_left"] == 1 or len(candidates) > 1:
+                    answer = await ask("recover", password=candidates[-1])
+                    if answer["result"] != "key":
+                        candidates = candidates[:-1] or candidates
+                        continue
+                    candidates = candidates[-1:]
+                answer = await ask("recover", password=story.typo())
+            await ask("recover", password=candidates[-1])
+            append(batch.record, {"closed": story.account})
+        except TimeoutError:
+            pass
+
+
+async def run(options):
+    fault_times = {fault["start"] for fault in schedule.faults(options.workload)} | {schedule.POWER_CUT_S}
+    everyone = stories(options.seed, options.seconds, options.per_second, fault_times)
+    batch = await Batch.start(options.binary, options.dir, options.out)
+    if options.step == "load":
+        raw = Raw(options.dir, options.out)
+        steps = [step for story in everyone for step in story.steps if step[1]["site"] in options.sites]
+        await asyncio.gather(*(play(step, options.start_at, batch, raw) for step in steps))
+    else:
+        mine = [story for n, story in enumerate(everyone) if n % schedule.SITES in options.sites]
+        turns, give_up_at = asyncio.Semaphore(CLOSING_AT_ONCE), time.time() + CLOSING_PATIENCE_S
+        await asyncio.gather(*(close(story, batch, options.sites, turns, give_up_at) for story in mine))
+    await batch.close()
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    add = parser.add_argument
+    add("step", choices=("load", "close"))
+    add("--binary", required=True, help="the hushvault program")
+    add("--dir", required=True, type=Path, help="the fleet's folder")
+    add("--out", required=True, type=Path, help="this machine's record")
+    add("--start-at", type=float, default=time.time() + 2, help="in Unix seconds, the same on all machines")
+    add("--sites", type=int, nargs="+", default=list(range(schedule.SITES)), help="whose clients this machine plays")
+    add("--seed", type=int, default=1, help="also names the accounts, so use each once on a fleet")
+    add("--seconds", type=int, default=schedule.POWER_CUT_S + 6)
+    add("--per-second", type=float, default=12, help="new accounts, over all machines")
+    add("--workload", type=Path, default=schedule.WORKLOAD, help="races are aimed at its faults")
+    asyncio.run(run(parser.parse_args()))
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,134 @@
+"""What happens to each account. All of it follows from the seed, so several machines can share one account's story."""
+
+import hashlib
+import random
+
+from schedule import BOXES, PER_SITE, SITES
+
+# Every secret begins the same way, so that one search finds any of them on a disk.
+ACCOUNT_MARK, PASSWORD_MARK, KEY_MARK = "audited-", "audit-secret-", "a0d17ed5ec2e7c0d"
+# A story's race comes this long after its enrollment.
+RACE_S = 6
+
+
+class Story:
+    def __init__(self, seed, number, race_s):
+        self.dice, self.race_s = random.Random(f"{seed}/{number}"), race_s
+        self.kind = self.dice.choice(KINDS)
+        self.account = f"{ACCOUNT_MARK}{seed}-{self.kind.__name__}-{number}"
+        self.steps, self.passwords, self.made = [], [], 0
+        self.right = self.new_password()
+        self.add(-RACE_S, "enroll", password=self.right, key=self.new_key())
+        self.kind(self)
+
+    def typo(self):
+        self.made += 1
+        return f"{PASSWORD_MARK}{self.made}-{self.dice.getrandbits(32):x}"
+
+    def new_password(self):
+        self.passwords.append(self.typo())
+        return self.passwords[-1]
+
+    def new_key(self):
+        return KEY_MARK + hashlib.sha256(self.typo().encode()).hexdigest()[:48]
+
+    def add(self, at, op, **fields):
+        site = fields.pop("site", self.dice.randrange(SITES))
+        request = {"op": op, "account": self.account, "site": site, **fields}
+        if op != "enroll" and self.dice.random() < 0.15:
+            request |= {"box": site * PER_SITE + self.dice.randrange(PER_SITE), "deadline_ms": 2000}
+        self.steps.append((self.race_s + at, request))
+
+    def raw(self, at, password, trick, fan=1):
+        request = {"account": self.account, "password": password, "boxes": self.dice.sample(range(BOXES), fan)}
+        self.steps.append((self.race_s + at, {**request, "trick": trick, "site": self.dice.randrange(SITES)}))
+
+    def spend(self, guesses):
+        for _ in range(guesses):
+            self.add(self.dice.uniform(-4.5, -2), "recover", password=self.typo())
+
+    def race(self, wrong, right):
+        """From all sites, within about one round trip or within a few."""
+        spread = self.dice.choice((0.01, 0.1, 0.5))
+        for n in range(wrong):
+            self.add(self.dice.uniform(0, spread), "recover", password=self.typo(), site=n % SITES)
+        for _ in range(right):
+            self.add(self.dice.uniform(0, spread + 0.4), "recover", password=self.right)
+        for _ in range(2):
+            self.add(self.dice.uniform(0, 2), "status")
+
+
+def nine(story):
+    """Exactly nine wrong, so that every right password must bring the key."""
+    before = story.dice.randint(0, 8)
+    story.spend(before)
+    story.race(9 - before, 5)
+    story.add(3, "recover", password=story.right)
+
+
+def brink(story):
+    """The ninth, tenth and eleventh at once."""
+    before = story.dice.randint(4, 9)
+    story.spend(before)
+    story.race(story.dice.randint(10, 15) - before, 4)
+    story.add(3, "recover", password=story.right)
+    story.add(3, "enroll", password=story.new_password(), key=story.new_key())
+
+
+def storm(story):
+    story.race(20, 3)
+
+
+def impatient(story):
+    """Right passwords whose phones give up midway, on the last guess."""
+    story.spend(9)
+    for _ in range(6):
+        story.add(story.dice.uniform(0, 0.5), "recover", password=story.right, deadline_ms=story.dice.randint(20, 200))
+    story.raw(0, story.right, "vanish", fan=3)
+    story.add(3, "recover", password=story.right)
+
+
+def changing(story):
+    """Changes race each other, guesses, and the old and new passwords."""
+    story.spend(story.dice.randint(0, 8))
+    new = story.new_password()
+    story.add(story.dice.uniform(-0.3, 0.2), "change_password", password=story.right, new_password=new)
+    if story.dice.random() < 0.5:
+        story.add(story.dice.uniform(-0.3, 0.3), "replace_key", password=story.right, key=story.new_key())
+    story.add(0, "erase", password=story.typo())
+    story.race(story.dice.randint(0, 4), 2)
+    for at in 0.3, 1, 3:
+        story.add(at, "recover", password=new)
+
+
+def erasing(story):
+    """An erasure races guesses and two new enrollments. The count must outlive it."""
+    story.spend(story.dice.randint(3, 9))
+    story.add(0, "erase", password=story.right)
+    story.race(story.dice.randint(0, 3), 1)
+    for at in story.dice.uniform(0, 1.5), 1.5:
+        story.add(at, "enroll", password=story.new_password(), key=story.new_key())
+    story.add(3, "status")
+
+
+def lawless(story):
+    """One share at many boxes, replays, hang-ups, forged tokens and the share that makes Z the identity."""
+    story.spend(story.dice.randint(4, 8))
+    story.raw(-1, story.right, "replay", fan=2)
+    story.raw(0, story.typo(), None, fan=5)
+    story.raw(0, story.typo(), "repeat", fan=3)
+    story.raw(0, story.typo(), story.dice.choice(("vanish", "bare")), fan=2)
+    story.raw(0, story.right, story.dice.choice((None, "bare")), fan=2)
+    story.raw(0.5, story.dice.choice((story.right, story.typo())), story.dice.choice(("abandon", "forged")))
+    story.race(story.dice.randint(0, 3), 1)
+
+
+KINDS = (nine, nine, brink, brink, brink, storm, impatient, changing, changing, erasing, lawless)
+
+
+def stories(seed, seconds, per_second, fault_times):
+    """A steady stream of races, and a crowd of them in the half second before each fault."""
+    dice = random.Random(seed)
+    times = [dice.uniform(RACE_S, seconds - 3) for _ in range(int(seconds * per_second))]
+    times += [at + dice.uniform(-0.5, 0.05) for at in sorted(fault_times) if RACE_S < at < seconds for _ in range(30)]
+    return [Story(seed, number, at) for number, at in enumerate(times)]
