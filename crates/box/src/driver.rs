@@ -5,6 +5,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use hushvault_core::admission::Sighting;
 use hushvault_core::amendment::{Amendment, InForce};
 use hushvault_core::order::{OrderError, Signed, SignedOrder};
 use hushvault_core::{
@@ -101,6 +102,8 @@ pub struct Driver {
     links: HashMap<Seat, Outbox>,
     waiting: HashMap<Ticket, oneshot::Sender<Answer>>,
     last_ticket: Ticket,
+    /// Noted after the other effects, and all together.
+    seen: Vec<Sighting>,
     leaving: Option<oneshot::Sender<()>>,
     in_force: watch::Sender<Arc<InForce>>,
     metrics: Arc<Metrics>,
@@ -145,6 +148,7 @@ impl Driver {
                 links,
                 waiting,
                 last_ticket: 0,
+                seen: Vec::new(),
                 leaving: None,
                 in_force,
                 metrics,
@@ -173,6 +177,7 @@ impl Driver {
             let effects = self.vault.poll(now);
             let polled = Instant::now();
             effects.into_iter().for_each(|effect| self.carry_out(polled, effect));
+            self.board.recent.note_all(now, &std::mem::take(&mut self.seen));
             if let Some(reply) = self.leaving.take_if(|_| self.vault.has_handed_over()) {
                 reply.send(()).ok();
             }
@@ -231,9 +236,7 @@ impl Driver {
             Effect::Journal(job) => drop(self.journal.send(job)),
             Effect::Shelf(job) => drop(self.shelves[job.log()].send(job)),
             Effect::Notice(notice) => self.report(&notice),
-            Effect::Seen(sightings) => {
-                sightings.into_iter().for_each(|seen| self.board.recent.note(now - self.board.epoch, seen));
-            }
+            Effect::Seen(sightings) => self.seen.extend(sightings),
         }
     }
 

@@ -62,7 +62,7 @@ pub enum Effect {
     Shelf(ShelfJob),
     /// For the operator's log. It names no account.
     Notice(Notice),
-    /// Give each to `Recent::note`.
+    /// Give these to `Recent::note_all`.
     Seen(Vec<Sighting>),
 }
 

@@ -52,7 +52,15 @@ impl Default for Recent {
 }
 
 impl Recent {
-    pub fn note(&self, now: Duration, sighting: Sighting) {
+    /// Nearly every bucket is a cache miss. Touching them all first lets the processor wait for many at once.
+    pub fn note_all(&self, now: Duration, sightings: &[Sighting]) {
+        for Sighting::Token(name) | Sighting::HostileToken(name) | Sighting::Comparison(name) in sightings {
+            std::hint::black_box(self.bucket(*name).0[0].load(Relaxed));
+        }
+        sightings.iter().for_each(|sighting| self.note(now, *sighting));
+    }
+
+    pub(super) fn note(&self, now: Duration, sighting: Sighting) {
         let (name, cooling, uses) = match sighting {
             Sighting::Token(name) => (name, TOKEN_COOLING, 1),
             Sighting::HostileToken(name) => (name, TOKEN_COOLING, MOST_USES),
