@@ -83,7 +83,7 @@ impl Arrangement {
         let relay =
             options.cuttable.then(|| Relay::start(boxes, machine::cores().div_ceil(8))).transpose()?;
         for number in 0..boxes {
-            let mut config = share_cores(layout.config(number), boxes.div_ceil(machine::cores()));
+            let mut config = share_cores(layout.config(number), boxes, machine::cores());
             if let Some(relay) = &relay {
                 // Of two boxes, the one in the lower seat dials.
                 for (peer, address) in config.peers.iter_mut().enumerate().skip(number + 1) {
@@ -96,11 +96,13 @@ impl Arrangement {
     }
 }
 
-/// CPU follows packets, so boxes that crowd a core send fewer and fuller ones.
-fn share_cores(config: Config, boxes_per_core: usize) -> Config {
-    match boxes_per_core {
+/// CPU follows wake-ups and packets. So a box gets no more client threads than twice its share of the cores,
+/// and boxes that crowd a core send fewer and fuller packets.
+fn share_cores(config: Config, boxes: usize, cores: usize) -> Config {
+    let config = Config { workers: Some((2 * cores / boxes).clamp(1, cores.min(256))), ..config };
+    match boxes.div_ceil(cores) {
         0..=2 => config,
-        3..=8 => Config { workers: Some(1), batch_ms: Some(12), ..config },
-        _ => Config { workers: Some(1), batch_ms: Some(25), tick_ms: Some(40), ..config },
+        3..=8 => Config { batch_ms: Some(12), ..config },
+        _ => Config { batch_ms: Some(25), tick_ms: Some(40), ..config },
     }
 }
