@@ -239,5 +239,12 @@ fn max_clients(peers: usize) -> Result<usize, BoxError> {
 }
 
 fn one_thread_runtime() -> io::Result<Runtime> {
-    Builder::new_current_thread().enable_all().build()
+    // A thread that is not listening costs nobody a wake-up.
+    let last = std::sync::Mutex::new(Instant::now());
+    let nap = move || {
+        let mut last = crate::lock(&last);
+        thread::sleep(Duration::from_millis(1).saturating_sub(last.elapsed()));
+        *last = Instant::now();
+    };
+    Builder::new_current_thread().on_thread_park(nap).enable_all().build()
 }
