@@ -239,12 +239,5 @@ fn max_clients(peers: usize) -> Result<usize, BoxError> {
 }
 
 fn one_thread_runtime() -> io::Result<Runtime> {
-    // A thread that is not listening costs nobody a wake-up.
-    let last = std::sync::Mutex::new(Instant::now());
-    let nap = move || {
-        let mut last = crate::lock(&last);
-        thread::sleep(Duration::from_millis(1).saturating_sub(last.elapsed()));
-        *last = Instant::now();
-    };
-    Builder::new_current_thread().on_thread_park(nap).enable_all().build()
+    Builder::new_current_thread().enable_all().build()
 }
