@@ -4,9 +4,9 @@
 slowest 1%. A paused box accepts a connection and hangs. A box that has just been cut off takes the proof and hangs.
 A timeout short enough for those would also kill attempts that are only waiting for an election.
 
-**The choice.** Never time an attempt out; when all have stalled, add one at another site with the same try id. Stalls
+**The choice.** Never time an attempt out; when all have stalled, add one at another site with the same share. Stalls
 are judged step by step, so progress buys more time. All attempts live in one future, so none can send a proof after the
-call has said `refused`.
+call has said `refused`. Four run at once at most, and a fifth takes the place of the one that has got least far.
 
 All figures are from the real client against the scripted boxes of `crates/client/tests/failover`, in virtual time: 80 ms
 between sites, 170 ms a commit, no elections, a deadline of 10 s. They show the client's schedule, not a real fleet.

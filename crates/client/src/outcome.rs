@@ -113,7 +113,7 @@ impl fmt::Display for Outcome {
         match self {
             Self::Enrolled => write!(f, "Enrolled. This password now recovers the key."),
             Self::Exists => write!(f, "This account is already enrolled. Nothing was changed."),
-            Self::Changed => write!(f, "Changed. The old record is gone."),
+            Self::Changed => write!(f, "Changed. The old password or key is no longer in force."),
             Self::Erased => write!(f, "Erased. No password recovers the key any more."),
             Self::Key { guesses_left, .. } => write!(f, "Right password. Guesses left: {guesses_left}."),
             Self::Wrong { guesses_left: 0 } => {

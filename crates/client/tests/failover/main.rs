@@ -74,6 +74,15 @@ async fn a_stalled_attempt_can_still_win() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn four_silent_boxes_do_not_hold_a_call_until_its_deadline() {
+    for silent in [Act::Paused, Act::Hang] {
+        let fleet = Fleet::new(move |_, turn| if turn < 4 { silent.clone() } else { Act::Serve });
+        wait_for_key(&fleet).await;
+        assert_eq!(fleet.seen().connections.len(), 5);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn every_attempt_repeats_the_same_try_or_enrollment() {
     for path in ["/v1/begin", "/v1/enroll"] {
         let fleet = Fleet::in_turn([Act::Hang, Act::Crash, Act::Serve]);

@@ -166,7 +166,7 @@ async fn amend(admins: &[Admin], signed: &Signed<Amendment>) -> Result<()> {
                     let ready = statuses.iter().find(|status| status.ready);
                     let theirs =
                         ready.and_then(|it| answers.get(usize::from(it.incarnation.seat()))?.as_ref().err());
-                    bail!("no box took the amendment; of one, {}", theirs.unwrap_or(refusal));
+                    bail!("no box took the amendment; for example, {}", theirs.unwrap_or(refusal));
                 }
             }
         }

@@ -1,0 +1,52 @@
+# The journal
+
+One entry for each decision: the problem, the options with their figures, and the mistakes. An entry tells how things stood
+when it was written, and the [architecture](../docs/architecture.md) how they stand now. "The prototypes" were throwaway
+programs that came before this repository, and "the starting design" is the plan drawn from them. Neither is kept here.
+
+In reading order:
+
+**The guess**
+
+- [How others count guesses](counting-guesses.md), and why we do not use OPAQUE
+- [The exchange's suite](exchange-suite.md), key wrapping and normalisation
+- [The baseline](baseline.md): the first version that worked, in two round trips
+- [One round trip](one-round-trip.md): ten guesses from five lanes
+- [Changing and erasing a record](changing-a-record.md)
+
+**No disk is believed**
+
+- [Using Raft](raft.md)
+- [The ledger is a list of facts](ledger-as-facts.md)
+- [A reopening names positions](reopening-by-position.md)
+- [Amendments](amendments.md), and whose chip counts
+- [The stand-in chip's file](stand-in-chip.md)
+- [A minority must refuse](a-minority-refuses.md)
+
+**Speed, floods and size**
+
+- [A box's threads and links](box-threads.md)
+- [Bounding connections](connection-limits.md)
+- [Admission](admission.md)
+- [The client's failover](client-failover.md)
+- [Filling a fleet](filling-a-fleet.md), and loading its ledger
+- [Fetching records in stretches](fetching-in-stretches.md)
+
+**Running a fleet**
+
+- [Stopping and restarting boxes](graceful-stop.md)
+- [Versions of formats](versions.md)
+- [Checking what operators use](operations-checks.md)
+
+**How we know**
+
+- [A fleet on one machine](local-fleet.md)
+- [The load generator](load-generator.md)
+- [The history checker](history-checker.md)
+- [Bugs found by simulation](bugs-found-by-simulation.md)
+- [A model of seats, marks and reopening](model.md)
+- [A model of lanes](model-of-lanes.md)
+- [Fuzzing](fuzzing.md)
+- [A hostile operator](hostile-operator.md)
+- [A second client](typescript-client.md), from the document alone
+- [Changed fault tests, reviewed](test-changes-reviewed.md)
