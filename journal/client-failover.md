@@ -18,6 +18,9 @@ between sites, 170 ms a commit, no elections, a deadline of 10 s. They show the 
 | paused | 740 ms |
 | takes the proof and hangs | 990 ms |
 
+If the first four boxes asked are all silent, the key comes from the fifth: after 2.1 s if they are paused, and 3.6 s if
+they take the proof.
+
 **How fast should patience grow?** To a client, an overloaded fleet and a paused one look alike. Fixed patience passes
 silent boxes soonest, and sends the most handshakes to a fleet that is drowning in them.
 

@@ -23,7 +23,7 @@ so that nobody can compute guesses ahead of stealing a record. We give that up; 
 - SVR2 stores the very value that it compares, and the value is the same every time. We store a SPAKE2+ verifier and
   compare proofs that are good for one exchange, and the key stays wrapped under the password.
 - Its restore request has no id, so a retried wrong PIN is charged again. Our try id makes it cost one.
-- A new backup resets its count, which needed a second phase to keep retries from handing out guesses. We enroll once.
+- A new backup resets its count, which needed a second phase to keep retries from handing out guesses. Nothing resets ours.
 
 **The price.** RFC 9383 has the verifier prove first, and we have the client do so. Whoever chose the box's share can
 test passwords against that proof, so the client's safety rests on the pinned root. The order has had no outside audit.

@@ -4,7 +4,7 @@ A wait runs from a try's scheduled start, so every delay in the generator lands 
 therefore shows the generator's lag, drops and CPU time beside the waits. All figures here are from one 32-core machine
 that other work kept at a load average of 45 to 200, so they compare options and say little about the vault.
 
-**Priority.** My first guess was to run honest clients at niceness 5, like a box's client threads, so that they could not
+**Priority.** Our first guess was to run honest clients at niceness 5, like a box's client threads, so that they could not
 starve the boxes. The other work starved them instead. On 45 boxes at a tenth of peak:
 
 | honest threads | lag p99 | dropped | recovery p99 |
@@ -12,7 +12,7 @@ starve the boxes. The other work starved them instead. On 45 boxes at a tenth of
 | niceness 5 | 3,100 ms | 48,995 | a failure |
 | normal priority | 2.5 ms | 0 | 252 ms |
 
-That is one run each, and the load around them was not the same (65 to 104, and 76 to 82). I kept normal priority and a cap
+That is one run each, and the load around them was not the same (65 to 104, and 76 to 82). We kept normal priority and a cap
 of half the cores. Attackers stay at niceness 10: an attack that falls short is reported as such, and adds nothing to the
 honest clients' lag.
 
