@@ -26,6 +26,7 @@ In reading order:
 **Speed, floods and size**
 
 - [A box's threads and links](box-threads.md)
+- [CPU for each try](cpu-per-try.md): what helped, what did not, and the miss
 - [Bounding connections](connection-limits.md)
 - [Admission](admission.md)
 - [The client's failover](client-failover.md)
