@@ -16,7 +16,7 @@ generation. Sending the signed amendments in every hello would have outgrown its
 that the copy lacks. The copy holds all that came before, so a seat that it shows as steady had the same chip when that
 commit was made, and any majority of such seats includes a chip whose mark is ahead. A seat that is changing hands counts for nobody.
 
-- I first wanted to read the chips from the copy's Raft configuration. But a reopening rewrites that, so two copies at one
+- We first wanted to read the chips from the copy's Raft configuration. But a reopening rewrites that, so two copies at one
   position would disagree. And a checkpoint moves only every 32 MB, so an idle fleet would have lost a seat's say with each new chip.
   Instead the leader appends `Swapped` after it has applied the end of the swap. That is true even in an uncommitted tail,
   provided that no desk can resend it to a leader with an older log.
