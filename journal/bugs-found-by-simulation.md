@@ -25,6 +25,10 @@ changes it is another run of the same plan, so the list is a weaker guard than a
    the code, and added an ending that cuts the power under load; then 2 of 15,000 seeds found it.
 6. **The vault stayed closed when the freshest copy stood on ledger blocks that were gone** (seed 17337). Every draft named
    that copy again. A box that lacks a copy's blocks now stops offering it, and the next order names the next best.
+7. **A log stopped for good, with a bare majority alive** (seed 79262, the one failure in 100,000 on what we took for the
+   final code). A lagging voter was fetching the blocks for a snapshot whose leader had since died. The others held those
+   entries but did not know them committed, and could not commit without that voter, which kept to its first snapshot. A
+   later leader's snapshot now replaces it.
 
 ## In the checks
 

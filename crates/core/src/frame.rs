@@ -146,7 +146,7 @@ pub(crate) struct RaftFrame {
     pub order: OrderId,
     pub from: Incarnation,
     pub to: Incarnation,
-    term: u64,
+    pub term: u64,
     /// The last entry, the entry before the appended ones, or an acknowledged index, as Raft defines.
     at: Position,
     commit: Position,

@@ -147,9 +147,13 @@ impl Log {
         self.open_older_copy(cx, &frame);
         if let Kind::Snapshot(snapshot) = &frame.kind {
             let tip = snapshot.checkpoint.tip.clone();
-            // A copy may stand on blocks that no peer can write until this node helps to commit them.
-            self.footing.take_if(|footing| matches!(footing, Footing::Copy(_)));
-            // Keeping the first makes sure that fetching ends, however fast the ledger grows.
+            // A copy, or a dead leader's snapshot, may stand on blocks that no peer can write until this node
+            // helps to commit them.
+            self.footing.take_if(|footing| match footing {
+                Footing::Snapshot(held, _) => held.term < frame.term,
+                Footing::Copy(_) => true,
+            });
+            // Keeping a leader's first makes sure that fetching ends, however fast the ledger grows.
             self.footing.get_or_insert(Footing::Snapshot(frame.into(), tip));
         } else if !self.node.is_choked() {
             let (from, backed) = (frame.from, frame.backed);
