@@ -17,6 +17,7 @@ use crate::ledger::rule::Ruling;
 use crate::{Ticket, encode};
 
 const MAX_BATCH: usize = 1024;
+const MAX_ENROLLMENTS: usize = 384;
 const RESEND_TICKS: u32 = 40;
 
 #[derive(Default)]
@@ -24,6 +25,7 @@ struct Waiters {
     /// One for each of the batch's commands, in order.
     commands: Vec<Option<Ticket>>,
     barriers: Vec<Option<Ticket>>,
+    enrollments: usize,
 }
 
 struct Pending {
@@ -52,12 +54,20 @@ impl Desk {
         if self.commands.len() >= MAX_BATCH {
             self.close(cx, Vec::new());
         }
+        self.waiters.enrollments += usize::from(matches!(command, Command::Enroll(_)));
         self.commands.push(command);
         self.waiters.commands.push(ticket);
     }
 
     pub fn barrier(&mut self, ticket: Option<Ticket>) {
         self.waiters.barriers.push(ticket);
+    }
+
+    /// Enrollments are large, and have only one log to go to. If it slows down, all who retry end up at it, and
+    /// their batches, sent again and again, would keep it slow.
+    pub fn is_full_of_enrollments(&self) -> bool {
+        let waiters = self.pending.values().map(|pending| &pending.waiters).chain([&self.waiters]);
+        waiters.map(|waiters| waiters.enrollments).sum::<usize>() >= MAX_ENROLLMENTS
     }
 
     pub fn is_idle(&self) -> bool {

@@ -127,6 +127,9 @@ impl Errands {
             _ if self.open.len() >= MAX_ERRANDS => {
                 return cx.answer(ticket, Outcome::Refused(Refusal::Overload));
             }
+            Want::Enroll(_) if home.desk.is_full_of_enrollments() => {
+                return cx.answer(ticket, Outcome::Refused(Refusal::Overload));
+            }
             Want::Begin(_) | Want::Status => {
                 home.desk.barrier(Some(ticket));
                 Stage::In(account.home())

@@ -29,6 +29,8 @@ pub struct Delays {
     /// For this box's client threads or its vault's thread, whichever is slower.
     pub threads: Duration,
     pub logs: [Duration; LOGS],
+    /// The box has no majority, and refuses every request.
+    pub refusing: bool,
 }
 
 struct Rules {
@@ -49,6 +51,12 @@ const CALM_ROUND: Duration = Duration::from_millis(20);
 const BUSY_ROUND: Duration = Duration::from_millis(5);
 /// Even an open gate takes no sudden crowd at once, such as all who gathered while the box was frozen.
 const OPEN_ROOM: f32 = 256.0;
+/// What a box admits is work for all 45. Its own spare time therefore says too little, and a quiet site would
+/// flood a busy one through the logs. So no box serves more hostile requests in a second than this.
+const HOSTILE_PER_SECOND: f32 = 1000.0;
+/// In an outage everyone retries. A box that gave all its time to handshakes, only to refuse them, would have
+/// none for the elections that end the outage.
+const HANDSHAKES_PER_SECOND_WHILE_REFUSING: f32 = 500.0;
 /// A gate opens fully after so many rounds in which it refused nobody.
 const QUIET_ROUNDS: u32 = 200;
 
@@ -129,11 +137,22 @@ impl Gates {
         for (gate, rank) in self.0.iter_mut().zip(Rank::VARIANTS) {
             gate.next_round(rank.strain(delays), &rank.rules());
         }
-        if self.0.iter().any(|gate| gate.width.is_some()) { BUSY_ROUND } else { CALM_ROUND }
+        let round = if self.0.iter().any(|gate| gate.width.is_some()) { BUSY_ROUND } else { CALM_ROUND };
+        self.0[Rank::Hostile as usize].limit(HOSTILE_PER_SECOND, round);
+        if delays.refusing {
+            self.0[Rank::Newcomer as usize].limit(HANDSHAKES_PER_SECOND_WHILE_REFUSING, round);
+        }
+        round
     }
 }
 
 impl Gate {
+    fn limit(&mut self, per_second: f32, round: Duration) {
+        let most = per_second * round.as_secs_f32();
+        self.width = self.width.map(|width| width.min(most));
+        self.room = self.room.min(most + 1.0);
+    }
+
     fn next_round(&mut self, strain: f32, rules: &Rules) {
         let (asked, passed) = (std::mem::take(&mut self.asked), std::mem::take(&mut self.passed));
         let refused = asked > passed;
@@ -173,6 +192,7 @@ mod tests {
         gates: Gates,
         queue: Duration,
         logs: [Duration; LOGS],
+        refusing: bool,
     }
 
     const COST: Duration = Duration::from_micros(500);
@@ -182,7 +202,7 @@ mod tests {
         fn offer<const N: usize>(&mut self, rates: [(Rank, f64); N]) -> [f64; N] {
             let (mut time, mut asked, mut admitted) = (0.0, [0.0; N], [0.0; N]);
             while time < 10.0 {
-                let delays = Delays { threads: self.queue, logs: self.logs };
+                let delays = Delays { threads: self.queue, logs: self.logs, refusing: self.refusing };
                 let round = self.gates.next_round(&delays).max(self.queue);
                 time += round.as_secs_f64();
                 for (at, (rank, rate)) in rates.into_iter().enumerate() {
@@ -238,6 +258,15 @@ mod tests {
         model.logs[2] = Duration::from_secs(1);
         let [newcomers, hostile] = model.offer([(Newcomer, 500.0), (Hostile, 500.0)]);
         assert!(newcomers == 1.0 && hostile < 0.05, "{newcomers} {hostile}");
+    }
+
+    #[test]
+    fn a_box_without_a_majority_spends_little_on_handshakes_until_it_has_one() {
+        let mut model = Model { refusing: true, ..Model::default() };
+        let [refusing] = model.offer([(Newcomer, 1500.0)]);
+        model.refusing = false;
+        let [serving] = model.offer([(Newcomer, 1500.0)]);
+        assert!(refusing < 0.4 && serving > 0.98, "{refusing} {serving}");
     }
 
     #[test]

@@ -126,6 +126,7 @@ impl Leader {
     ) {
         self.heard.retain(|id, _| node.raw.raft.prs().get(*id).is_some());
         self.retry_snapshots(cx, node);
+        node.pace_followers();
         let heard = self.heard.iter().filter(|(_, at)| cx.within(LOST_TICKS, **at));
         let live =
             heard.filter_map(|(id, _)| Some((Incarnation::of_raft_id(*id), node.raw.raft.prs().get(*id)?)));

@@ -24,6 +24,12 @@ pub(crate) const ELECTION_TICKS: usize = 20;
 /// Long enough for one candidate to ask twice across the wide area before the next begins.
 const RANK_TICKS: usize = 7;
 
+/// How many appends may be on their way to a follower that keeps up, and to one that lags. Sending a backlog as
+/// fast as it can be read would fill the leader's links, and cost it the followers that it still has.
+const IN_FLIGHT: usize = 512;
+const IN_FLIGHT_WHILE_LAGGING: usize = 4;
+const LAG_ENTRIES: u64 = 64;
+
 /// A node that holds more than this is not getting it onto its disk, and takes no more for now.
 const MAX_BYTES: usize = 256 << 20;
 const MAX_HELD: usize = 10_000;
@@ -69,8 +75,8 @@ impl Node {
             pre_vote: true,
             check_quorum: true,
             skip_bcast_commit: true,
-            max_size_per_msg: 1 << 20,
-            max_inflight_msgs: 512,
+            max_size_per_msg: 64 << 10,
+            max_inflight_msgs: IN_FLIGHT,
             max_uncommitted_size: 32 << 20,
             ..raft::Config::default()
         };
@@ -197,6 +203,14 @@ impl Node {
             return 0;
         }
         usize::from(blake3::hash(&encode(&(raft.id, raft.term))).as_bytes()[0]) % (2 * RANK_TICKS)
+    }
+
+    pub fn pace_followers(&mut self) {
+        let last = self.raw.raft.raft_log.last_index();
+        for (_, follower) in self.raw.raft.mut_prs().iter_mut() {
+            let lags = follower.matched + LAG_ENTRIES < last;
+            follower.ins.set_cap(if lags { IN_FLIGHT_WHILE_LAGGING } else { IN_FLIGHT });
+        }
     }
 
     /// The leader's link has closed, so there is no need to wait for its silence.
