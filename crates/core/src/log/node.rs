@@ -26,9 +26,10 @@ const RANK_TICKS: usize = 7;
 
 /// How many appends may be on their way to a follower that keeps up, and to one that lags. Sending a backlog as
 /// fast as it can be read would fill the leader's links, and cost it the followers that it still has.
+/// But a follower must catch up at many times the log's own rate, since the next fault may make it needed.
 const IN_FLIGHT: usize = 512;
-const IN_FLIGHT_WHILE_LAGGING: usize = 4;
-const LAG_ENTRIES: u64 = 64;
+const IN_FLIGHT_WHILE_LAGGING: usize = 24;
+const LAG_ENTRIES: u64 = 256;
 
 /// A node that holds more than this is not getting it onto its disk, and takes no more for now.
 const MAX_BYTES: usize = 256 << 20;

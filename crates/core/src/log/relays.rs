@@ -12,8 +12,9 @@ use crate::Seat;
 use crate::context::Context;
 use crate::order::Incarnation;
 
-/// A follower should have, by this much later, whatever its relay had acknowledged.
-const CHECK_TICKS: u32 = 15;
+/// A follower that is behind its relay, and gets nothing more for this long, is out of the relay's reach. One
+/// that is merely slow must not count: sending directly would multiply a leader's work just when it is busiest.
+const CHECK_TICKS: u32 = 25;
 /// How long a site goes without a relay after one could not reach a neighbour.
 const DIRECT_TICKS: u32 = 500;
 
@@ -21,7 +22,7 @@ const DIRECT_TICKS: u32 = 500;
 pub(super) struct Relays(BTreeMap<u8, Route>);
 
 enum Route {
-    Via { relay: Incarnation, matched: u64, checked: Duration },
+    Via { relay: Incarnation, matched: u64, least: Option<u64>, checked: Duration },
     DirectSince(Duration),
 }
 
@@ -42,30 +43,33 @@ impl Relays {
             let streaming = |progress: &Progress| progress.state == ProgressState::Replicate;
             let here =
                 || live.iter().filter(|(one, progress)| site_of(one) == Some(site) && streaming(progress));
+            let least = here().map(|(_, progress)| progress.matched).min();
             let via = |(relay, progress): &(_, &Progress)| Route::Via {
                 relay: *relay,
                 matched: progress.matched,
+                least,
                 checked: cx.now,
             };
             let route = match self.0.remove(&site) {
                 Some(Route::DirectSince(since)) if cx.within(DIRECT_TICKS, since) => {
                     Some(Route::DirectSince(since))
                 }
-                Some(route @ Route::Via { relay, matched, checked })
+                Some(route @ Route::Via { relay, matched, least: before, checked })
                     if let Some(it) = here().find(|(one, _)| *one == relay) =>
                 {
                     if cx.within(CHECK_TICKS, checked) {
                         Some(route)
-                    } else if here().any(|(_, progress)| progress.matched < matched) {
+                    } else if least == before && least < Some(matched) {
                         Some(Route::DirectSince(cx.now))
                     } else {
                         Some(via(it))
                     }
                 }
                 // Each log ranks a site's boxes differently, so its relay is seldom another log's, or a leader.
-                _ => here()
+                old => here()
                     .min_by_key(|(one, _)| succession.iter().position(|seat| *seat == one.seat()))
-                    .map(via),
+                    .map(via)
+                    .or(old.filter(|old| matches!(old, Route::Via { .. }))),
             };
             self.0.extend(route.map(|route| (site, route)));
         }
