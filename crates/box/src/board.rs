@@ -22,7 +22,6 @@ pub struct Board {
 struct Notes {
     sightings: Vec<Sighting>,
     log_delays: [Duration; LOGS],
-    refusing: bool,
 }
 
 impl Board {
@@ -45,8 +44,7 @@ impl Board {
     /// The logs' delays, and the longest that an ask has waited for the vault's thread since the last call.
     pub fn take_delays(&self) -> Delays {
         let threads = Duration::from_micros(self.longest_wait_us.swap(0, Relaxed));
-        let notes = lock(&self.notes);
-        Delays { threads, logs: notes.log_delays, refusing: notes.refusing }
+        Delays { threads, logs: lock(&self.notes).log_delays }
     }
 
     pub fn ask_waited(&self, wait: Duration) {
@@ -58,7 +56,6 @@ impl Board {
         if let Ok(mut notes) = self.notes.try_lock() {
             vault.spread(notes.sightings.drain(..));
             notes.log_delays = vault.log_delays(now);
-            notes.refusing = !vault.serves();
         }
     }
 }

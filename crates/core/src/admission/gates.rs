@@ -29,8 +29,6 @@ pub struct Delays {
     /// For this box's client threads or its vault's thread, whichever is slower.
     pub threads: Duration,
     pub logs: [Duration; LOGS],
-    /// The box has no majority, and refuses every request.
-    pub refusing: bool,
 }
 
 struct Rules {
@@ -54,9 +52,6 @@ const OPEN_ROOM: f32 = 256.0;
 /// What a box admits is work for all 45. Its own spare time therefore says too little, and a quiet site would
 /// flood a busy one through the logs. So no box serves more hostile requests in a second than this.
 const HOSTILE_PER_SECOND: f32 = 1000.0;
-/// In an outage everyone retries. A box that gave all its time to handshakes, only to refuse them, would have
-/// none for the elections that end the outage.
-const HANDSHAKES_PER_SECOND_WHILE_REFUSING: f32 = 500.0;
 /// A gate opens fully after so many rounds in which it refused nobody.
 const QUIET_ROUNDS: u32 = 200;
 
@@ -139,9 +134,6 @@ impl Gates {
         }
         let round = if self.0.iter().any(|gate| gate.width.is_some()) { BUSY_ROUND } else { CALM_ROUND };
         self.0[Rank::Hostile as usize].limit(HOSTILE_PER_SECOND, round);
-        if delays.refusing {
-            self.0[Rank::Newcomer as usize].limit(HANDSHAKES_PER_SECOND_WHILE_REFUSING, round);
-        }
         round
     }
 }
@@ -192,7 +184,6 @@ mod tests {
         gates: Gates,
         queue: Duration,
         logs: [Duration; LOGS],
-        refusing: bool,
     }
 
     const COST: Duration = Duration::from_micros(500);
@@ -202,7 +193,7 @@ mod tests {
         fn offer<const N: usize>(&mut self, rates: [(Rank, f64); N]) -> [f64; N] {
             let (mut time, mut asked, mut admitted) = (0.0, [0.0; N], [0.0; N]);
             while time < 10.0 {
-                let delays = Delays { threads: self.queue, logs: self.logs, refusing: self.refusing };
+                let delays = Delays { threads: self.queue, logs: self.logs };
                 let round = self.gates.next_round(&delays).max(self.queue);
                 time += round.as_secs_f64();
                 for (at, (rank, rate)) in rates.into_iter().enumerate() {
@@ -258,15 +249,6 @@ mod tests {
         model.logs[2] = Duration::from_secs(1);
         let [newcomers, hostile] = model.offer([(Newcomer, 500.0), (Hostile, 500.0)]);
         assert!(newcomers == 1.0 && hostile < 0.05, "{newcomers} {hostile}");
-    }
-
-    #[test]
-    fn a_box_without_a_majority_spends_little_on_handshakes_until_it_has_one() {
-        let mut model = Model { refusing: true, ..Model::default() };
-        let [refusing] = model.offer([(Newcomer, 1500.0)]);
-        model.refusing = false;
-        let [serving] = model.offer([(Newcomer, 1500.0)]);
-        assert!(refusing < 0.4 && serving > 0.98, "{refusing} {serving}");
     }
 
     #[test]

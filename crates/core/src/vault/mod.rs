@@ -203,7 +203,7 @@ impl Vault {
 
     /// An election in one log only makes its clients wait. Silence in nearly all means that this box is the
     /// one cut off, and its clients should go elsewhere at once.
-    pub fn serves(&self) -> bool {
+    fn serves(&self) -> bool {
         self.halted.is_none()
             && self.logs_in_touch(CLOSED_TICKS) == LOGS
             && self.logs_in_touch(ELECTION_TICKS as u32) > 1
