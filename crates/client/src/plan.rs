@@ -28,7 +28,7 @@ const MAX_OVERLOAD_BACKOFF: Duration = Duration::from_secs(3);
 /// The least time before a box that failed is asked again.
 const REST: Duration = Duration::from_millis(100);
 
-/// Marks against a site. The client leaves its own after one stall or two failures of live boxes.
+/// Marks against a site. The client leaves its own after one stall or two failures.
 const FOR_DISTANCE: u32 = 3;
 const FOR_A_FAILURE: u32 = 2;
 const FOR_A_STALL: u32 = 4;
@@ -143,10 +143,7 @@ impl Plan {
         };
         candidate.free_at = Some(now + jittered(box_rest));
         candidate.is_false = matches!(failure, Failure::FalseFleet);
-        // A dead box nearby says so at once, and a neighbour of its is far quicker than any distant box.
-        if candidate.site != self.home || !matches!(failure, Failure::Unreachable) {
-            self.marks_by_site[candidate.site] += FOR_A_FAILURE;
-        }
+        self.marks_by_site[candidate.site] += FOR_A_FAILURE;
         self.setbacks += setbacks;
         if setbacks > 0 && self.setbacks > FREE_SETBACKS {
             let (first, most) = match failure {
