@@ -27,8 +27,10 @@ In reading order:
 
 - [A box's threads and links](box-threads.md)
 - [CPU for each try](cpu-per-try.md): what helped, what did not, and the miss
+- [Sending each entry once to a site](relays.md)
 - [Bounding connections](connection-limits.md)
 - [Admission](admission.md)
+- [What kept the fleet down after an outage](after-an-outage.md)
 - [The client's failover](client-failover.md)
 - [Filling a fleet](filling-a-fleet.md), and loading its ledger
 - [Fetching records in stretches](fetching-in-stretches.md)

@@ -14,7 +14,8 @@ Its queue outgrows the clients' patience, they add attempts, and it works on tho
 | `hostile` | a token's ninth use, a connection's fourth call, or any after a bad or abandoned one | 3 ms, 30 ms |
 
 Six bytes for each use of a token and each comparison ride on the batches into a 16 MiB table in every box. An attacker's
-token is seen only every few seconds, so one sighting on a hostile connection marks it fleet-wide. No rate is configured.
+token is seen only every few seconds, so one sighting on a hostile connection marks it fleet-wide. No rate was configured
+at first; [two ceilings came later](after-an-outage.md).
 
 ## Figures
 

@@ -52,3 +52,19 @@ wrong try is answered only when every lane has heard of its tally.
 where they are, one in each lane, needs none.
 
 ## Measured
+
+On 45 virtual machines; p99 in the worst 10 s, in ms. The baseline's machines were at least as quick as the others'. Every run is in
+[docs/performance.md](../docs/performance.md).
+
+| | two round trips (`764d33a`) | lanes |
+|---|---|---|
+| peak | 189, 191, 202 | 109 at `34027db`; 120 to 130 later, and once 171 |
+| a site killed | 972 | 464 |
+| flood | 2,510, with no admission | 431 at `34027db`, with admission; 212 to 257 later |
+| box CPU a try at peak | 921 µs | 731 µs at `34027db`, with other savings |
+
+Timed in turn on one machine, three times each, 45 boxes at 0.15 of peak: p99 was 182, 187 and 704 ms at `430c53c`, and 104, 116 and
+121 with lanes. The flood was never run with two round trips and admission together, so that row does not separate the two.
+An account's first wrong guess costs 140 bytes of memory with lanes; we did not measure it without.
+
+We kept lanes. The aim of 110 ms was met only in the one run at `34027db`.
