@@ -44,6 +44,11 @@ changes it is another run of the same plan, so the list is a weaker guard than a
 
 ## Not fixed
 
+A box that hears its leaders calls itself ready however far behind it is (seed 60683, the one failure in 100,000 at `4e6bf93`).
+One took six seconds to catch up after a partition, began an exchange on a record that had since been erased, and answered
+`unknown`. Its client may then not believe `no_account`, and so ended with `unknown`. No answer was wrong. The seed passes now that
+followers catch up faster, but the cause stands: a box that lags should refuse.
+
 A chip that accepts an order which never reaches a majority has left its era for good. The others go on serving, and that
 box gets its seat back only by another reopening, which `reopen --stranded` asks for.
 
