@@ -28,8 +28,9 @@ use crate::{ChipError, Config, FileChip, FileDisk, disk_format, process, random}
 const CHIP_PATIENCE: Duration = Duration::from_secs(5);
 /// Ports close a moment after the chip is free, when a predecessor is still dying.
 const PORT_PATIENCE: Duration = Duration::from_secs(2);
-/// How long a graceful stop may take. It is more than the longest wait for a verdict.
-const STOP_PATIENCE: Duration = Duration::from_secs(5);
+/// How long a graceful stop may take. It is more than the longest wait for a verdict, and leaves a busy
+/// machine a second to end the process within the five that operators are promised.
+const STOP_PATIENCE: Duration = Duration::from_secs(4);
 /// File descriptors kept for the disk and the runtimes.
 const OWN_FILES: usize = 160;
 /// Bounds the memory of idle clients where the limit on open files does not.
