@@ -59,7 +59,7 @@ On 45 virtual machines; p99 in the worst 10 s, in ms. The baseline's machines we
 | | two round trips (`764d33a`) | lanes |
 |---|---|---|
 | peak | 189, 191, 202 | 109 at `34027db`; 120 to 130 later, and once 171 |
-| a site killed | 972 | 464 |
+| a site killed | 972 | 464, 530 |
 | flood | 2,510, with no admission | 431 at `34027db`, with admission; 212 to 257 later |
 | box CPU a try at peak | 921 µs | 731 µs at `34027db`, with other savings |
 
