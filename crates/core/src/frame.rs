@@ -150,7 +150,7 @@ pub(crate) struct RaftFrame {
     /// The last entry, the entry before the appended ones, or an acknowledged index, as Raft defines.
     at: Position,
     commit: Position,
-    /// The sender leads, and has lately heard from a majority.
+    /// The sender leads, has lately heard from a majority, and has sent the receiver nearly all that is committed.
     pub backed: bool,
     pub kind: Kind,
 }

@@ -16,6 +16,8 @@ mod context;
 mod conversation;
 mod desk;
 mod errands;
+#[cfg(test)]
+mod fixtures;
 mod frame;
 mod journal;
 mod lanes;

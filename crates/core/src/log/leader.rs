@@ -8,6 +8,7 @@ use raft::{ProgressState, SnapshotStatus};
 
 use super::LOST_TICKS;
 use super::node::Node;
+use super::pacing::Pacing;
 use super::seats::{Joiners, SeatChange, holder, home};
 use crate::amendment::{Article, InForce};
 use crate::command::{Batch, Command};
@@ -25,6 +26,9 @@ const SNAPSHOT_TICKS: u32 = 75;
 const SETTLE_TICKS: u32 = 100;
 const ARTICLE_TICKS: u32 = 10;
 const SLOW_DISK_TICKS: u32 = 50;
+/// A leader steps down once its majority has been silent for this long. With 23 boxes left any one of them can
+/// silence it, and at Raft's own 20 ticks every hiccup would cost five elections.
+const MAJORITY_TICKS: u32 = 60;
 
 /// It lasts for one term.
 pub(super) struct Leader {
@@ -38,6 +42,7 @@ pub(super) struct Leader {
     next_articles: Duration,
     heard: BTreeMap<u64, Duration>,
     snapshots_sent: BTreeMap<u64, Duration>,
+    pacing: Pacing,
 }
 
 impl Leader {
@@ -55,6 +60,7 @@ impl Leader {
             next_articles: now,
             heard,
             snapshots_sent,
+            pacing: Pacing::default(),
         }
     }
 
@@ -126,7 +132,8 @@ impl Leader {
     ) {
         self.heard.retain(|id, _| node.raw.raft.prs().get(*id).is_some());
         self.retry_snapshots(cx, node);
-        node.pace_followers();
+        self.bear_with_silence(cx, node);
+        self.pacing.tick(cx, node.raw.raft.raft_log.committed, node.raw.raft.mut_prs().iter_mut());
         let heard = self.heard.iter().filter(|(_, at)| cx.within(LOST_TICKS, **at));
         let live =
             heard.filter_map(|(id, _)| Some((Incarnation::of_raft_id(*id), node.raw.raft.prs().get(*id)?)));
@@ -158,6 +165,12 @@ impl Leader {
         }
         // If Raft drops it, the next tick plans afresh.
         let _ = node.raw.propose_conf_change(encode(&change), change.to_raft());
+    }
+
+    fn bear_with_silence(&self, cx: &Context, node: &mut Node) {
+        for (id, follower) in node.raw.raft.mut_prs().iter_mut() {
+            follower.recent_active |= self.heard.get(id).is_some_and(|at| cx.within(MAJORITY_TICKS, *at));
+        }
     }
 
     fn plan(&self, cx: &Context, node: &Node, join: &Join, change: &mut SeatChange) {

@@ -4,6 +4,7 @@ mod commit;
 mod leader;
 mod node;
 mod orders;
+mod pacing;
 mod relays;
 mod seats;
 #[cfg(test)]
@@ -34,8 +35,8 @@ use crate::status::Objection;
 use crate::stock::Stock;
 use crate::{Ledger, LogStatus, Notice, Seat, Ticket, shelf};
 
-/// Followers count only a leader that has heard a majority within this time. Raft lets one that has not go on
-/// for two election timeouts, and they would take commands all that while which they ought to refuse.
+/// Followers count only a leader that has heard a majority within this time. One that has not goes on for a
+/// second or more, and they would take commands all that while which they ought to refuse.
 const BACKED_TICKS: u32 = 10;
 
 /// A leader that has missed a heartbeat by this much is not waited for.

@@ -4,9 +4,10 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use raft::eraftpb::{self, ConfState, EntryType, HardState, Message, MessageType};
-use raft::{RawNode, StateRole};
+use raft::{Progress, RawNode, StateRole};
 
 use super::Reopened;
+use super::pacing::IN_FLIGHT;
 use super::relays::{Relayed, Relays};
 use super::seats::SeatChange;
 use super::window::Window;
@@ -24,12 +25,8 @@ pub(crate) const ELECTION_TICKS: usize = 20;
 /// Long enough for one candidate to ask twice across the wide area before the next begins.
 const RANK_TICKS: usize = 7;
 
-/// How many appends may be on their way to a follower that keeps up, and to one that lags. Sending a backlog as
-/// fast as it can be read would fill the leader's links, and cost it the followers that it still has.
-/// But a follower must catch up at many times the log's own rate, since the next fault may make it needed.
-const IN_FLIGHT: usize = 512;
-const IN_FLIGHT_WHILE_LAGGING: usize = 24;
-const LAG_ENTRIES: u64 = 256;
+/// A follower that has yet to be sent this many committed entries would only keep its clients waiting.
+const BEHIND_ENTRIES: u64 = 32;
 
 /// A node that holds more than this is not getting it onto its disk, and takes no more for now.
 const MAX_BYTES: usize = 256 << 20;
@@ -206,14 +203,6 @@ impl Node {
         usize::from(blake3::hash(&encode(&(raft.id, raft.term))).as_bytes()[0]) % (2 * RANK_TICKS)
     }
 
-    pub fn pace_followers(&mut self) {
-        let last = self.raw.raft.raft_log.last_index();
-        for (_, follower) in self.raw.raft.mut_prs().iter_mut() {
-            let lags = follower.matched + LAG_ENTRIES < last;
-            follower.ins.set_cap(if lags { IN_FLIGHT_WHILE_LAGGING } else { IN_FLIGHT });
-        }
-    }
-
     /// The leader's link has closed, so there is no need to wait for its silence.
     pub fn hurry(&mut self) {
         self.raw.raft.election_elapsed = self.raw.raft.election_elapsed.max(ELECTION_TICKS);
@@ -308,8 +297,9 @@ impl Node {
     }
 
     fn send(&self, cx: &mut Context, mut messages: Vec<Message>, tip: &Tip) {
-        let (log, backed) = (self.log as u8, self.backed && self.leads());
-        let frame = |message| RaftFrame::new(self.era, self.order, backed, message, tip);
+        let log = self.log as u8;
+        let frame =
+            |message: Message| RaftFrame::new(self.era, self.order, self.backs(message.to), message, tip);
         for Relayed { relay, message, to } in self.relays.gather(cx, self.raw.raft.prs(), &mut messages) {
             frame(message)
                 .into_iter()
@@ -318,6 +308,13 @@ impl Node {
         for frame in messages.into_iter().filter_map(frame) {
             cx.send(frame.to.seat(), &Frame::Log(log, LogFrame::Raft(frame)));
         }
+    }
+
+    /// Whether this node leads with a majority, and the follower is close enough behind to serve clients.
+    fn backs(&self, follower: u64) -> bool {
+        let raft = &self.raw.raft;
+        let close = |progress: &Progress| progress.next_idx + BEHIND_ENTRIES > raft.raft_log.committed;
+        self.backed && self.leads() && raft.prs().get(follower).is_some_and(close)
     }
 
     /// Only seat changes are applied here. The ledger follows the commit index by itself.

@@ -1,48 +1,25 @@
 //! Two rules about retired chips, whose breach takes more coincidences than the simulator finds.
 
-use std::sync::Arc;
-
-use hushvault_protocol::fleet::Stretching;
 use raft::eraftpb::{ConfState, Message, MessageType};
 
-use super::*;
-use crate::amendment::{Amendment, Change, Tenure};
-use crate::charter::{Charter, PublicKey, SeatHolder};
+use crate::LOGS;
+use crate::amendment::{Amendment, Change};
+use crate::charter::PublicKey;
+use crate::fixtures::{context, incarnation};
 use crate::frame::{Checkpoint, Join};
 use crate::hardware::first_term;
 use crate::journal::LogCopy;
-use crate::keys::{Keys, Membership, Seed};
+use crate::log::*;
 use crate::opening::Opening;
 use crate::order::{Reopening, Signed};
-use crate::{LOGS, Pace};
-
-fn incarnation(seat: Seat, generation: u8, start: u8) -> Incarnation {
-    Incarnation::new(Tenure { seat, generation }, &[start; 32])
-}
 
 fn founders() -> Vec<Incarnation> {
     (0..3).map(|seat| incarnation(seat, 0, 0)).collect()
 }
 
-/// The box in seat 0 of three.
-fn context() -> Context {
-    let charter = Charter {
-        seats: (0..3).map(|site| SeatHolder { site, chip: PublicKey([site; 32]) }).collect(),
-        custodians: vec![PublicKey([9; 32])],
-        threshold: 1,
-        guesses: 10,
-        allowance: Charter::ALLOWANCE,
-        stretching: Stretching::CHEAP,
-        post_quantum_only: false,
-        block_facts: 1,
-    };
-    let membership = Membership { seed: Seed::new([0; 32]), charter, tenure: Tenure::default() };
-    Context::new(Duration::ZERO, founders()[0], Pace::default(), Arc::new(Keys::new(&membership)))
-}
-
 /// Whether a leader begins to seat a box that asks for seat 1, once that seat has been given to a new chip.
 fn is_let_in(generation: u8) -> bool {
-    let mut cx = context();
+    let mut cx = context(3);
     let change = Change::NewChip { seat: 1, chip: PublicKey([7; 32]) };
     let in_force =
         cx.keys.founding().preview(&Amendment { fleet: cx.keys.fleet(), serial: 1, change }).unwrap();
@@ -71,7 +48,7 @@ fn opening(cx: &Context, incarnations: Vec<Incarnation>) -> Opening {
 /// How many voters a box with an older copy takes from the order that it accepted, before and after a
 /// leader speaks under the order that names `spoken`.
 fn voters_taken(accepted: Vec<Incarnation>, spoken: Vec<Incarnation>) -> [usize; 2] {
-    let mut cx = context();
+    let mut cx = context(3);
     let ledger = Ledger::empty(&cx.keys, 0);
     let mut log = Log::new(&mut cx, 0, 1, ledger);
     let copy =

@@ -1,0 +1,36 @@
+//! What several unit tests start from.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use hushvault_protocol::fleet::Stretching;
+
+use crate::amendment::Tenure;
+use crate::charter::{Charter, PublicKey, SeatHolder};
+use crate::context::Context;
+use crate::keys::{Keys, Membership, Seed};
+use crate::order::Incarnation;
+use crate::{Pace, Seat};
+
+pub fn incarnation(seat: Seat, generation: u8, start: u8) -> Incarnation {
+    Incarnation::new(Tenure { seat, generation }, &[start; 32])
+}
+
+/// The box in seat 0, linked to all the others. Each has a site of its own.
+pub fn context(boxes: u8) -> Context {
+    let charter = Charter {
+        seats: (0..boxes).map(|site| SeatHolder { site, chip: PublicKey([site; 32]) }).collect(),
+        custodians: vec![PublicKey([99; 32])],
+        threshold: 1,
+        guesses: 10,
+        allowance: Charter::ALLOWANCE,
+        stretching: Stretching::CHEAP,
+        post_quantum_only: false,
+        block_facts: 1,
+    };
+    let membership = Membership { seed: Seed::new([0; 32]), charter, tenure: Tenure::default() };
+    let keys = Arc::new(Keys::new(&membership));
+    let mut cx = Context::new(Duration::ZERO, incarnation(0, 0, 0), Pace::default(), keys);
+    cx.linked.extend(1..boxes);
+    cx
+}

@@ -1,0 +1,2 @@
+mod laggards;
+mod retired;
