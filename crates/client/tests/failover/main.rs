@@ -68,6 +68,14 @@ async fn losing_the_clients_whole_site_costs_one_patience_at_most() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_dead_box_far_away_sends_the_client_back_to_its_own_site() {
+    let fleet = Fleet::in_turn([Act::Dead, Act::Dead, Act::Dead, Act::Dead, Act::Dead, Act::Serve]);
+    wait_for_key(&fleet).await;
+    let at_home: Vec<_> = fleet.seen().connections.iter().map(|connection| connection.0 < 9).collect();
+    assert_eq!(at_home, [true, true, false, true, true, true]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_stalled_attempt_can_still_win() {
     let fleet = Fleet::in_turn([Act::Slow(ms(300)), Act::Paused]);
     assert_eq!(wait_for_key(&fleet).await, ms(3 * 300) + COMMIT);
