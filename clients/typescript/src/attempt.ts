@@ -1,11 +1,10 @@
 // One connection's part in a call, and what the call's attempts know together: rules 2 and 7.
 
-import { wasShed, type Connection } from "./connection.js";
+import { turnedAway, type Connection } from "./connection.js";
 import type { Address } from "./fleet.js";
-import { answers, type Call, type General, type Refusal, type ReplyTo } from "./reply.js";
+import { answers, type Call, type General, type ReplyTo } from "./reply.js";
 import type { Box } from "./route.js";
 
-const SHED: Refusal = { result: "refused", reason: "overload", retryAfterMs: 250 };
 const QUICK_STEP_MS = 250;
 const COMMITTING_STEP_MS = 500;
 const REMOTE_STEP_MS = 200;
@@ -56,7 +55,7 @@ export class Attempt {
       return this.dropped ? undefined : answer;
     } catch (error) {
       // After the handshake the same alert promises nothing about what was sent.
-      return !this.#connection && wasShed(error) ? SHED : undefined;
+      return this.#connection ? undefined : turnedAway(error);
     } finally {
       this.drop();
     }

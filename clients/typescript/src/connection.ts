@@ -5,10 +5,14 @@ import { Agent, request, type IncomingMessage } from "node:http";
 import { addAbortSignal } from "node:stream";
 import { connect, type TLSSocket } from "node:tls";
 import type { Address } from "./fleet.js";
-import { parseReply, type Call, type Reply } from "./reply.js";
+import { parseReply, type Call, type Refusal, type Reply } from "./reply.js";
 
 const SERVER_NAME = "box.hushvault.internal";
 const MOST_REPLY_BYTES = 4096;
+const REASONS = new Map<string | undefined, Refusal["reason"]>([
+  ["ERR_SSL_TLSV1_ALERT_INTERNAL_ERROR", "overload"],
+  ["ERR_SSL_TLSV1_ALERT_ACCESS_DENIED", "no_majority"],
+]);
 
 export type Connection = (call: Call, body?: object, token?: string) => Promise<Reply>;
 
@@ -31,9 +35,11 @@ export async function dial(address: Address, root: string, signal: AbortSignal):
   return overSocket(socket);
 }
 
-/** Whether `dial` failed on the alert of a box that has no time for a handshake. */
-export const wasShed = (error: unknown): boolean =>
-  (error as NodeJS.ErrnoException).code === "ERR_SSL_TLSV1_ALERT_INTERNAL_ERROR";
+/** The refusal, if `dial` failed on an alert that a box sends in place of a handshake. */
+export function turnedAway(error: unknown): Refusal | undefined {
+  const reason = REASONS.get((error as NodeJS.ErrnoException).code);
+  return reason ? { result: "refused", reason, retryAfterMs: 250 } : undefined;
+}
 
 function overSocket(socket: TLSSocket): Connection {
   // A proof must follow its `begin` on the same connection, so the pool holds this socket and no other.

@@ -4,8 +4,8 @@ use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use hushvault_core::admission::{Delays, MAX_SIGHTINGS, Recent, Sighting};
-use hushvault_core::{LOGS, Vault};
+use hushvault_core::Vault;
+use hushvault_core::admission::{MAX_SIGHTINGS, Pressure, Recent, Sighting};
 use tokio::time::Instant;
 
 use crate::lock;
@@ -21,7 +21,7 @@ pub struct Board {
 #[derive(Default)]
 struct Notes {
     sightings: Vec<Sighting>,
-    log_delays: [Duration; LOGS],
+    pressure: Pressure,
 }
 
 impl Board {
@@ -41,10 +41,10 @@ impl Board {
         }
     }
 
-    /// The logs' delays, and the longest that an ask has waited for the vault's thread since the last call.
-    pub fn take_delays(&self) -> Delays {
+    /// The vault's pressure, with the longest that an ask has waited for its thread since the last call.
+    pub fn take_pressure(&self) -> Pressure {
         let threads = Duration::from_micros(self.longest_wait_us.swap(0, Relaxed));
-        Delays { threads, logs: lock(&self.notes).log_delays }
+        Pressure { threads, ..lock(&self.notes).pressure }
     }
 
     pub fn ask_waited(&self, wait: Duration) {
@@ -55,7 +55,7 @@ impl Board {
     pub fn exchange(&self, now: Duration, vault: &mut Vault) {
         if let Ok(mut notes) = self.notes.try_lock() {
             vault.spread(notes.sightings.drain(..));
-            notes.log_delays = vault.log_delays(now);
+            notes.pressure = vault.pressure(now);
         }
     }
 }

@@ -78,9 +78,7 @@ impl From<ConnectionError> for Failure {
         match error {
             ConnectionError::Unreachable(_) => Self::Unreachable,
             ConnectionError::FalseFleet => Self::FalseFleet,
-            ConnectionError::Overloaded => {
-                Self::Refused { reason: Refusal::Overload, retry_after: AFTER_AN_ALERT }
-            }
+            ConnectionError::TurnedAway(reason) => Self::Refused { reason, retry_after: AFTER_AN_ALERT },
             ConnectionError::Broken(_) | ConnectionError::Garbled => Self::Unanswered,
         }
     }

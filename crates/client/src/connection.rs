@@ -3,7 +3,7 @@
 use std::io::{self, Write};
 use std::sync::Arc;
 
-use hushvault_protocol::wire::{Begin, Change, Enroll, Finish, Response, SERVER_NAME};
+use hushvault_protocol::wire::{Begin, Change, Enroll, Finish, Refusal, Response, SERVER_NAME};
 use rustls::client::Resumption;
 use rustls::crypto::{CryptoProvider, aws_lc_rs};
 use rustls::pki_types::pem::PemObject;
@@ -38,8 +38,8 @@ pub enum ConnectionError {
     Unreachable(io::Error),
     #[error("the server's certificate is not from the pinned root, so nothing was sent to it")]
     FalseFleet,
-    #[error("the box has no time for a handshake; try again later")]
-    Overloaded,
+    #[error("the box refused before the handshake ({0:?}); try another")]
+    TurnedAway(Refusal),
     #[error("the connection broke: {0}")]
     Broken(#[from] io::Error),
     #[error("the box's response is not one of this protocol")]
@@ -74,7 +74,10 @@ impl Connection {
             match error.get_ref().and_then(|inner| inner.downcast_ref()) {
                 Some(rustls::Error::InvalidCertificate(_)) => ConnectionError::FalseFleet,
                 Some(rustls::Error::AlertReceived(AlertDescription::InternalError)) => {
-                    ConnectionError::Overloaded
+                    ConnectionError::TurnedAway(Refusal::Overload)
+                }
+                Some(rustls::Error::AlertReceived(AlertDescription::AccessDenied)) => {
+                    ConnectionError::TurnedAway(Refusal::NoMajority)
                 }
                 _ => ConnectionError::Broken(error),
             }

@@ -14,6 +14,9 @@ pub const MAX_REQUEST: usize = 4096;
 /// What a box with no time for a handshake sends in its place: TLS's fatal alert `internal_error`.
 pub const OVERLOAD_ALERT: [u8; 7] = [21, 3, 3, 0, 2, 2, 80];
 
+/// What a box without a majority sends in its place, when many knock: the fatal alert `access_denied`.
+pub const NO_MAJORITY_ALERT: [u8; 7] = [21, 3, 3, 0, 2, 2, 49];
+
 /// `POST /v1/enroll`, with `Authorization: Bearer TOKEN`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Enroll {

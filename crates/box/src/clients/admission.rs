@@ -1,16 +1,17 @@
-//! Runs the core's admission policy: measures the delays for it, and passes on its sightings.
+//! Runs the core's admission policy: measures the pressure for it, and passes on its sightings.
 
 use std::future::poll_fn;
 use std::sync::{Arc, Mutex};
 use std::task::Poll;
 use std::time::Duration;
 
-use hushvault_core::admission::{Caller, Delays, Gates, Rank, Visit};
+use hushvault_core::admission::{Caller, Gates, Pressure, Rank, Visit};
 use hushvault_protocol::wire::{Refusal, Response};
 use tokio::runtime::Handle;
 use tokio::sync::SetOnce;
 use tokio::time::{Instant, sleep};
 
+use super::calls::refusal_name;
 use crate::board::Board;
 use crate::driver::VaultHandle;
 use crate::lock;
@@ -32,30 +33,38 @@ impl Admission {
         Arc::new(Self { gates: Mutex::default(), vault, metrics })
     }
 
-    /// `None` means that there is no time for another handshake.
-    pub fn welcome(self: &Arc<Self>) -> Option<Visitor> {
-        self.passes(Rank::Newcomer).then(|| Visitor { admission: self.clone(), visit: Visit::default() })
+    /// Says why, if this connection is not worth a handshake.
+    pub fn welcome(self: &Arc<Self>) -> Result<Visitor, Refusal> {
+        let welcome = lock(&self.gates).welcome();
+        match welcome {
+            Ok(()) | Err(Refusal::Overload) => self.count(Rank::Newcomer, welcome.is_ok()),
+            Err(reason) => drop(self.metrics.refusals.of(refusal_name(reason)).inc()),
+        }
+        welcome.map(|()| Visitor { admission: self.clone(), visit: Visit::default() })
     }
 
     fn passes(&self, rank: Rank) -> bool {
         let passes = lock(&self.gates).admit(rank);
-        let counters = if passes { &self.metrics.admitted } else { &self.metrics.shed };
-        counters.of(rank.into()).inc();
+        self.count(rank, passes);
         passes
+    }
+
+    fn count(&self, rank: Rank, passed: bool) {
+        let counters = if passed { &self.metrics.admitted } else { &self.metrics.shed };
+        counters.of(rank.into()).inc();
     }
 
     /// Run this on the clients' runtime, whose queue it measures by waiting in it.
     pub async fn measure(self: Arc<Self>) {
-        let board = &self.vault.wait().await.board;
-        let mut delays = Delays::default();
+        let mut pressure = Pressure::default();
         loop {
-            let round = lock(&self.gates).next_round(&delays);
+            let round = lock(&self.gates).next_round(pressure);
             let due = Instant::now() + round + TIMER_SLACK;
             sleep(round).await;
             wait_in_line().await;
-            delays = board.take_delays();
-            delays.threads = delays.threads.max(due.elapsed());
-            self.metrics.queue_seconds.observe(delays.threads.as_secs_f64());
+            pressure = self.vault.get().map(|vault| vault.board.take_pressure()).unwrap_or_default();
+            pressure.threads = pressure.threads.max(due.elapsed());
+            self.metrics.queue_seconds.observe(pressure.threads.as_secs_f64());
         }
     }
 }

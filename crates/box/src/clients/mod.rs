@@ -93,9 +93,9 @@ impl Clients {
         runtime.spawn(clients.admission.clone().measure());
         let accepting = runtime.spawn(Lobby::run(listener, connections, PATIENCE, move |tcp, guest| {
             match clients.admission.welcome() {
-                Some(visitor) => Some(clients.clone().serve(tcp, guest, visitor)),
-                None => {
-                    tls::turn_away(tcp);
+                Ok(visitor) => Some(clients.clone().serve(tcp, guest, visitor)),
+                Err(reason) => {
+                    tls::turn_away(tcp, reason);
                     None
                 }
             }

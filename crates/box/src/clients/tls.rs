@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use hushvault_core::keys::Keys;
-use hushvault_protocol::wire::{OVERLOAD_ALERT, SERVER_NAME};
+use hushvault_protocol::wire::{NO_MAJORITY_ALERT, OVERLOAD_ALERT, Refusal, SERVER_NAME};
 use rustls::crypto::aws_lc_rs::cipher_suite::{
     TLS13_AES_128_GCM_SHA256, TLS13_AES_256_GCM_SHA384, TLS13_CHACHA20_POLY1305_SHA256,
 };
@@ -77,10 +77,11 @@ pub fn client_facing_tls(keys: &Keys, post_quantum_only: bool, now: SystemTime) 
     Arc::new(config)
 }
 
-/// Turns a connection away before its handshake, with the alert that clients take for `overload`.
-pub fn turn_away(tcp: TcpStream) {
+/// Turns a connection away before its handshake, with the alert that clients take for this refusal.
+pub fn turn_away(tcp: TcpStream, reason: Refusal) {
+    let alert = if reason == Refusal::NoMajority { NO_MAJORITY_ALERT } else { OVERLOAD_ALERT };
     // A fresh socket has room for these, and if it has failed there is nobody to tell.
-    SockRef::from(&tcp).send(&OVERLOAD_ALERT).ok();
+    SockRef::from(&tcp).send(&alert).ok();
 }
 
 /// A metric's label for a completed handshake.

@@ -1,7 +1,8 @@
 //! The count, partitions and reopening, on five boxes.
 
-use hushvault_client::{BackupKey, Options, Outcome, Password};
+use hushvault_client::{BackupKey, ConnectionError, Options, Outcome, Password};
 use hushvault_lab::local::LocalBox;
+use hushvault_protocol::wire::Refusal;
 use serde_json::{Value, json};
 
 use crate::rig::*;
@@ -68,6 +69,18 @@ async fn a_box_that_is_cut_off_answers_nobody_and_catches_up_when_healed() {
     rig.heal(2).unwrap();
     people.recover(0..10, 9, Some(2));
     people.recover(10..11, 10, Some(2));
+}
+
+#[tokio::test]
+async fn a_box_without_a_majority_turns_a_crowd_away_before_the_handshake_and_says_why() {
+    let rig = Rig::five().await;
+    let client = rig.folder().client().unwrap();
+    rig.boxes()[2..].iter().for_each(LocalBox::kill);
+    eventually("some of a crowd hear the alert", async || {
+        let crowd = futures_util::future::join_all((0..250).map(|_| client.connect(0, 0))).await;
+        crowd.iter().any(|one| matches!(one, Err(ConnectionError::TurnedAway(Refusal::NoMajority))))
+    })
+    .await;
 }
 
 #[tokio::test]

@@ -6,6 +6,7 @@
 
 use std::time::Duration;
 
+use hushvault_protocol::wire::Refusal;
 use strum::{EnumCount, IntoStaticStr, VariantArray};
 
 use crate::LOGS;
@@ -23,17 +24,23 @@ pub enum Rank {
     Hostile,
 }
 
-/// How long work now waits.
+/// How hard pressed a box is. The default is that of a box which does not serve yet.
 #[derive(Clone, Copy, Default)]
-pub struct Delays {
-    /// For this box's client threads or its vault's thread, whichever is slower.
+pub struct Pressure {
+    pub serving: bool,
+    /// How long work waits for this box's client threads or its vault's thread, whichever is slower.
     pub threads: Duration,
+    /// How much longer than usual its batches take in each log.
     pub logs: [Duration; LOGS],
+    /// Its attempts that are not yet committed, as a share of what it may have.
+    pub backlog: f32,
 }
 
 struct Rules {
     threads_ms: f32,
     log_ms: f32,
+    /// From this backlog on, nobody passes. A delay shows only in commits, so a log that has stalled shows none.
+    backlog: f32,
     /// How many late rounds it takes to narrow an open gate.
     grace: f32,
     /// How many may pass in each of those rounds. With no bound, a flood would make each longer than the last.
@@ -52,44 +59,53 @@ const OPEN_ROOM: f32 = 256.0;
 /// What a box admits is work for all 45. Its own spare time therefore says too little, and a quiet site would
 /// flood a busy one through the logs. So no box serves more hostile requests in a second than this.
 const HOSTILE_PER_SECOND: f32 = 1000.0;
+/// In an outage everyone retries. A box that spent its time on handshakes, only to refuse inside them, would
+/// have none for the elections that end the outage.
+const HANDSHAKES_TO_REFUSE_PER_SECOND: f32 = 100.0;
 /// A gate opens fully after so many rounds in which it refused nobody.
 const QUIET_ROUNDS: u32 = 200;
 
 impl Rank {
     fn rules(self) -> Rules {
-        let suspect = |threads_ms, log_ms| Rules {
+        let suspect = |threads_ms, log_ms, backlog| Rules {
             threads_ms,
             log_ms,
+            backlog,
             grace: 3.0,
             burst: 32.0,
             growth: 0.01,
             least: 0.0,
             least_share: 0.0,
         };
-        let honest = Rules { grace: 4.0, burst: 64.0, growth: 0.05, least: 1.0, ..suspect(50.0, 400.0) };
+        let honest = Rules { grace: 4.0, burst: 64.0, growth: 0.05, least: 1.0, ..suspect(50.0, 400.0, 1.0) };
         match self {
             Self::Newcomer => honest,
             // Its owner must get through by retrying, even if an insider's flood looks just the same.
             Self::BusyAccount => Rules { threads_ms: 30.0, log_ms: 300.0, least_share: 0.25, ..honest },
             // A leader's move to another site adds 80 ms, and must not shut out someone's fifth try.
-            Self::Repeated => suspect(10.0, 120.0),
-            Self::Hostile => suspect(3.0, 30.0),
+            Self::Repeated => suspect(10.0, 120.0, 0.8),
+            Self::Hostile => suspect(3.0, 30.0, 0.5),
         }
     }
 
     /// The delay, as a multiple of what this rank is worth.
-    fn strain(self, delays: &Delays) -> f32 {
+    fn strain(self, pressure: &Pressure) -> f32 {
         // One slow log is reason to refuse suspects. It may have other causes than load, so the rest take most logs.
-        let mut logs = delays.logs;
+        let mut logs = pressure.logs;
         logs.sort();
         let log = logs[if self >= Self::Repeated { LOGS - 1 } else { LOGS / 2 }];
         let Rules { threads_ms, log_ms, .. } = self.rules();
-        1000.0 * f32::max(delays.threads.as_secs_f32() / threads_ms, log.as_secs_f32() / log_ms)
+        1000.0 * f32::max(pressure.threads.as_secs_f32() / threads_ms, log.as_secs_f32() / log_ms)
     }
 }
 
 #[derive(Default)]
-pub struct Gates([Gate; Rank::COUNT]);
+pub struct Gates {
+    gates: [Gate; Rank::COUNT],
+    pressure: Pressure,
+    /// Handshakes that were done only to refuse, and have not yet been forgiven by time.
+    wasted: f32,
+}
 
 struct Gate {
     /// How many may pass in a round. `None` while it is open.
@@ -110,8 +126,23 @@ impl Default for Gate {
 }
 
 impl Gates {
+    /// Whether a new connection gets its handshake.
+    pub fn welcome(&mut self) -> Result<(), Refusal> {
+        if self.pressure.serving {
+            self.admit(Rank::Newcomer).then_some(()).ok_or(Refusal::Overload)
+        } else if self.wasted < HANDSHAKES_TO_REFUSE_PER_SECOND {
+            self.wasted += 1.0;
+            Ok(())
+        } else {
+            Err(Refusal::NoMajority)
+        }
+    }
+
     pub fn admit(&mut self, rank: Rank) -> bool {
-        let gate = &mut self.0[rank as usize];
+        if self.is_backed_up(rank) {
+            return false;
+        }
+        let gate = &mut self.gates[rank as usize];
         gate.asked += 1;
         gate.room += rank.rules().least_share;
         let passes = gate.room >= 1.0;
@@ -123,17 +154,24 @@ impl Gates {
     }
 
     pub fn is_narrowed(&self, rank: Rank) -> bool {
-        self.0[rank as usize].width.is_some()
+        self.gates[rank as usize].width.is_some() || self.is_backed_up(rank)
+    }
+
+    fn is_backed_up(&self, rank: Rank) -> bool {
+        self.pressure.backlog >= rank.rules().backlog
     }
 
     /// Ends a round, and says how long the next should last. It lasts longer if its caller has to queue
     /// with the clients' work, as it should: a round then admits no more than fits in the delay.
-    pub fn next_round(&mut self, delays: &Delays) -> Duration {
-        for (gate, rank) in self.0.iter_mut().zip(Rank::VARIANTS) {
-            gate.next_round(rank.strain(delays), &rank.rules());
+    pub fn next_round(&mut self, pressure: Pressure) -> Duration {
+        self.pressure = pressure;
+        for (gate, rank) in self.gates.iter_mut().zip(Rank::VARIANTS) {
+            gate.next_round(rank.strain(&pressure), &rank.rules());
         }
-        let round = if self.0.iter().any(|gate| gate.width.is_some()) { BUSY_ROUND } else { CALM_ROUND };
-        self.0[Rank::Hostile as usize].limit(HOSTILE_PER_SECOND, round);
+        let busy = Rank::VARIANTS.iter().any(|rank| self.is_narrowed(*rank));
+        let round = if busy { BUSY_ROUND } else { CALM_ROUND };
+        self.gates[Rank::Hostile as usize].limit(HOSTILE_PER_SECOND, round);
+        self.wasted = (self.wasted - HANDSHAKES_TO_REFUSE_PER_SECOND * round.as_secs_f32()).max(0.0);
         round
     }
 }
@@ -184,6 +222,7 @@ mod tests {
         gates: Gates,
         queue: Duration,
         logs: [Duration; LOGS],
+        backlog: f32,
     }
 
     const COST: Duration = Duration::from_micros(500);
@@ -193,8 +232,9 @@ mod tests {
         fn offer<const N: usize>(&mut self, rates: [(Rank, f64); N]) -> [f64; N] {
             let (mut time, mut asked, mut admitted) = (0.0, [0.0; N], [0.0; N]);
             while time < 10.0 {
-                let delays = Delays { threads: self.queue, logs: self.logs };
-                let round = self.gates.next_round(&delays).max(self.queue);
+                let Self { queue: threads, logs, backlog, .. } = *self;
+                let pressure = Pressure { serving: true, threads, logs, backlog };
+                let round = self.gates.next_round(pressure).max(self.queue);
                 time += round.as_secs_f64();
                 for (at, (rank, rate)) in rates.into_iter().enumerate() {
                     while asked[at] < rate * time {
@@ -249,6 +289,29 @@ mod tests {
         model.logs[2] = Duration::from_secs(1);
         let [newcomers, hostile] = model.offer([(Newcomer, 500.0), (Hostile, 500.0)]);
         assert!(newcomers == 1.0 && hostile < 0.05, "{newcomers} {hostile}");
+    }
+
+    #[test]
+    fn a_growing_backlog_shuts_out_one_rank_after_another_and_leaves_no_trace() {
+        let mut model = Model::default();
+        let shares = [0.6, 0.9, 1.0, 0.1].map(|backlog| {
+            model.backlog = backlog;
+            model.offer([(Newcomer, 500.0), (Repeated, 100.0), (Hostile, 100.0)])
+        });
+        assert_eq!(shares, [[1.0, 1.0, 0.0], [1.0, 0.0, 0.0], [0.0; 3], [1.0; 3]]);
+    }
+
+    #[test]
+    fn a_box_that_does_not_serve_does_few_handshakes_and_never_calls_it_overload() {
+        let mut gates = Gates::default();
+        let mut knock = |serving| {
+            gates.next_round(Pressure { serving, ..Pressure::default() });
+            std::array::from_fn::<_, 200, _>(|_| gates.welcome())
+        };
+        let a_second: Vec<_> = (0..50).flat_map(|_| knock(false)).collect();
+        assert!((190..=200).contains(&a_second.iter().filter(|welcome| welcome.is_ok()).count()));
+        assert!(!a_second.contains(&Err(Refusal::Overload)));
+        assert_eq!(knock(true), [Ok(()); 200]);
     }
 
     #[test]

@@ -10,7 +10,7 @@ mod log_delay;
 mod recent;
 mod visit;
 
-pub use gates::{Delays, Gates, Rank};
+pub use gates::{Gates, Pressure, Rank};
 pub(crate) use log_delay::LogDelay;
 pub use recent::{Recent, Sighting};
 pub use visit::{Caller, Visit};

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use hushvault_protocol::wire::Refusal;
 
 use self::journaling::Journaling;
-use crate::admission::{MAX_SIGHTINGS, SIGHTINGS_FOR_A_BATCH, Sighting};
+use crate::admission::{MAX_SIGHTINGS, Pressure, SIGHTINGS_FOR_A_BATCH, Sighting};
 use crate::amendment::Tenure;
 use crate::context::Context;
 use crate::errands::{Errands, Outcome};
@@ -27,6 +27,9 @@ const TOUCH_TICKS: u32 = 50;
 /// When one log has had no leader for this long, all five stop, so that a reopening finds them still.
 const CLOSED_TICKS: u32 = 150;
 const ANNOUNCE_TICKS: u32 = 15;
+/// How many attempts the whole fleet may have on their way to a commit, each box an equal share. That is ten
+/// times what peak needs. More would commit no sooner, and would keep heartbeats waiting behind them.
+const FLEET_BACKLOG: usize = 32_768;
 
 pub struct Start {
     pub keys: Arc<Keys>,
@@ -168,9 +171,15 @@ impl Vault {
         }
     }
 
-    /// How much longer than usual this box's batches take in each log.
-    pub fn log_delays(&self, now: Duration) -> [Duration; LOGS] {
-        self.logs.each_ref().map(|log| log.desk.delay.at(now))
+    /// For admission. The delay of the box's threads is for the caller to add.
+    pub fn pressure(&self, now: Duration) -> Pressure {
+        let attempts: usize = self.logs.iter().map(|log| log.desk.waiting().attempts).sum();
+        Pressure {
+            serving: self.serves(),
+            threads: Duration::ZERO,
+            logs: self.logs.each_ref().map(|log| log.desk.delay.at(now)),
+            backlog: (attempts * (self.cx.linked.len() + 1)) as f32 / FLEET_BACKLOG as f32,
+        }
     }
 
     /// Whether this box could stop now without leaving any log to wait for an election.

@@ -159,7 +159,7 @@ impl Hostile {
                     // Boxed, or every request would carry the memory of a handshake.
                     match Box::pin(self.driver.connect(to_box)).await {
                         Ok(connection) => connection,
-                        Err(ConnectionError::Overloaded) => return *reach = Reach::Door,
+                        Err(ConnectionError::TurnedAway(_)) => return *reach = Reach::Door,
                         Err(_) => return,
                     }
                 }
