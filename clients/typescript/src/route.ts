@@ -14,8 +14,6 @@ export class Route {
   readonly #boxes: Box[];
   #setbacks = 0;
   #notBefore = 0;
-  /** A distant box has failed too, so the trouble is not the nearest site's alone. */
-  #scattered = false;
 
   /** Two boxes of the `nearest` site come first, and then a box of each site in turn. */
   constructor(sites: Address[][], nearest: number) {
@@ -36,13 +34,9 @@ export class Route {
     const earliest = Math.max(performance.now(), this.#notBefore);
     const readyAt = (box: Box) => Math.max(earliest, box.notBefore);
     const elsewhere = (box: Box) => Number(!stalled.includes(box.site));
-    const nearby = (box: Box) => Number(this.#scattered && !box.remote);
     const box = this.#boxes.reduce((best, other) => {
       const order =
-        readyAt(other) - readyAt(best) ||
-        other.asked - best.asked ||
-        elsewhere(best) - elsewhere(other) ||
-        nearby(best) - nearby(other);
+        readyAt(other) - readyAt(best) || other.asked - best.asked || elsewhere(best) - elsewhere(other);
       return order < 0 ? other : best;
     });
     return { box, waitMs: readyAt(box) - performance.now() };
@@ -51,7 +45,6 @@ export class Route {
   /** Notes a refusal or, without one, a box that gave no usable answer. */
   setBack(box: Box, refusal?: Refusal): void {
     const overloaded = refusal?.reason === "overload";
-    this.#scattered ||= box.remote && (!refusal || refusal.reason === "no_majority");
     box.notBefore = Math.max(box.notBefore, jitteredFromNow(refusal?.retryAfterMs ?? 0));
     this.#setbacks += overloaded ? 2 : 1;
     if (this.#setbacks < FREE_SETBACKS) return;

@@ -37,9 +37,9 @@ pub struct Plan {
     home: usize,
     boxes: Vec<Candidate>,
     marks_by_site: Vec<u32>,
-    /// Marks against the client's own site for boxes that are out of service. They count only until a distant box
-    /// is found so too. The loss is then not one site's, and any neighbour is quicker than a distant box.
-    marks_for_loss: Option<u32>,
+    /// Marks against the client's own site for its dead boxes. They count only until a distant box is found dead
+    /// too. The loss is then not one site's, and any live neighbour is quicker than a distant box.
+    marks_for_dead: Option<u32>,
     stalls: u32,
     setbacks: u32,
     patience: f32,
@@ -77,7 +77,7 @@ impl Plan {
             home,
             boxes: boxes.map(candidate).collect(),
             marks_by_site: (0..sites).map(|site| if site == home { 0 } else { FOR_DISTANCE }).collect(),
-            marks_for_loss: Some(0),
+            marks_for_dead: Some(0),
             stalls: 0,
             setbacks: 0,
             patience: 1.0,
@@ -94,7 +94,7 @@ impl Plan {
     /// Takes the best free box, and gives its number. Every box is tried once before any is tried twice.
     pub fn take(&mut self, now: Instant) -> Option<(Target, usize)> {
         let marks = |site: usize| {
-            self.marks_by_site[site] + self.marks_for_loss.filter(|_| site == self.home).unwrap_or(0)
+            self.marks_by_site[site] + self.marks_for_dead.filter(|_| site == self.home).unwrap_or(0)
         };
         let (index, best) = (self.boxes.iter_mut().enumerate())
             .filter(|(_, candidate)| candidate.free_at.is_some_and(|at| at <= now))
@@ -148,13 +148,12 @@ impl Plan {
         };
         candidate.free_at = Some(now + jittered(box_rest));
         candidate.is_false = matches!(failure, Failure::FalseFleet);
-        let lost =
-            matches!(failure, Failure::Unreachable | Failure::Refused { reason: Refusal::NoMajority, .. });
-        if lost && candidate.site == self.home {
-            self.marks_for_loss = self.marks_for_loss.map(|marks| marks + FOR_A_FAILURE);
+        let dead = matches!(failure, Failure::Unreachable);
+        if dead && candidate.site == self.home {
+            self.marks_for_dead = self.marks_for_dead.map(|marks| marks + FOR_A_FAILURE);
         } else {
             self.marks_by_site[candidate.site] += FOR_A_FAILURE;
-            self.marks_for_loss.take_if(|_| lost);
+            self.marks_for_dead.take_if(|_| dead);
         }
         self.setbacks += setbacks;
         if setbacks > 0 && self.setbacks > FREE_SETBACKS {

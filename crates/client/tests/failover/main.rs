@@ -76,6 +76,14 @@ async fn a_dead_box_far_away_sends_the_client_back_to_its_own_site() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_site_that_is_cut_off_is_left_for_good_even_if_another_is_too() {
+    let no_majority = Act::Say(refusal(Refusal::NoMajority, 100));
+    let fleet = Fleet::in_turn([no_majority.clone(), no_majority.clone(), no_majority, Act::Serve]);
+    wait_for_key(&fleet).await;
+    assert!(fleet.seen().connections[2..].iter().all(|connection| connection.0 >= 9));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_stalled_attempt_can_still_win() {
     let fleet = Fleet::in_turn([Act::Slow(ms(300)), Act::Paused]);
     assert_eq!(wait_for_key(&fleet).await, ms(3 * 300) + COMMIT);
