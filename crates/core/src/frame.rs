@@ -74,6 +74,8 @@ pub(crate) enum LogFrame {
         first: Slot,
         bytes: Bytes,
     },
+    /// The sender misses its leader, and its log ends here.
+    Leaderless(Position),
 }
 
 #[derive(Serialize, Deserialize)]

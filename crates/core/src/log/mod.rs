@@ -1,5 +1,6 @@
 //! One of the five logs, with the ledger that it feeds.
 
+mod candidates;
 mod commit;
 mod leader;
 mod node;
@@ -13,6 +14,7 @@ mod window;
 
 use std::time::Duration;
 
+use self::candidates::Candidates;
 pub(crate) use self::commit::Committed;
 #[cfg(feature = "replay")]
 pub use self::commit::replay;
@@ -69,6 +71,7 @@ pub(crate) enum Reach {
 pub(crate) struct Log {
     log: usize,
     succession: Vec<Seat>,
+    candidates: Candidates,
     node: Node,
     leader: Option<Leader>,
     footing: Option<Footing>,
@@ -92,6 +95,7 @@ impl Log {
         Self {
             log,
             succession: seats::succession(&cx.charter, log),
+            candidates: Candidates::default(),
             node: Node::new(cx, log, era, Window::default()),
             leader: None,
             footing: None,
@@ -140,6 +144,7 @@ impl Log {
                 self.leader.iter_mut().for_each(|leader| leader.receive(batch.clone()))
             }
             LogFrame::Committed(at) => self.node.learn_commit(at),
+            LogFrame::Leaderless(end) => self.candidates.heard(cx, from, end),
             other => self.stock.receive(cx, &mut self.ledger, from, other),
         }
     }
@@ -185,9 +190,7 @@ impl Log {
     }
 
     pub fn tick(&mut self, cx: &mut Context, joiners: &Joiners) {
-        let lost = self.contact.map(|(leader, _)| leader);
-        let rank =
-            self.node.is_overdue().then(|| seats::rank(cx, &self.node, &self.succession, joiners, lost));
+        let rank = self.node.is_overdue().then(|| self.offer_to_stand(cx, joiners));
         self.node.tick(rank);
         self.advance(cx);
         if let Some(leader) = &mut self.leader {
@@ -205,6 +208,21 @@ impl Log {
         }
         self.was_seated = self.node.is_seated();
         self.objection.take_if(|_| self.node.has_this_era());
+    }
+
+    /// Returns this box's rank among the candidates.
+    fn offer_to_stand(&mut self, cx: &mut Context, joiners: &Joiners) -> usize {
+        let end = self.node.window().last();
+        if self.candidates.should_tell(cx, end) {
+            cx.broadcast(&Frame::Log(self.log as u8, LogFrame::Leaderless(end)));
+        }
+        self.candidates.rank(
+            cx,
+            &self.node,
+            &self.succession,
+            joiners,
+            self.contact.map(|(leader, _)| leader),
+        )
     }
 
     pub fn poll(&mut self, cx: &mut Context) {

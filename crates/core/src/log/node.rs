@@ -178,8 +178,7 @@ impl Node {
         has_copy && restored && self.raw.raft.election_elapsed >= ELECTION_TICKS
     }
 
-    /// Candidates stand one after another, by rank, so that 45 voters do not split their votes. A node
-    /// without a rank does not stand.
+    /// Candidates stand one after another, by rank. A node without a rank does not stand.
     pub fn tick(&mut self, rank: Option<usize>) {
         let (jitter, raft) = (self.jitter(), &mut self.raw.raft);
         match rank {

@@ -7,7 +7,6 @@ use std::time::Duration;
 use raft::eraftpb::{ConfChangeSingle, ConfChangeTransition, ConfChangeType, ConfChangeV2};
 use serde::{Deserialize, Serialize};
 
-use super::node::Node;
 use crate::Seat;
 use crate::charter::Charter;
 use crate::context::Context;
@@ -80,20 +79,4 @@ pub(super) fn succession(charter: &Charter, log: usize) -> Vec<Seat> {
         (turn, (usize::from(site) + sites(charter) - usize::from(home(charter, log))) % sites(charter))
     });
     seats
-}
-
-/// How many boxes should stand for election before this one.
-pub(super) fn rank(
-    cx: &Context,
-    node: &Node,
-    succession: &[Seat],
-    joiners: &Joiners,
-    lost: Option<Seat>,
-) -> usize {
-    let could_stand = |seat: Seat| {
-        let voter = holder(&node.window().seats.voters, seat);
-        let restarted = joiners.recent(cx, seat, 50).is_some_and(|join| Some(join.incarnation) != voter);
-        cx.linked.contains(&seat) && !restarted && Some(seat) != lost
-    };
-    succession.iter().take_while(|&&seat| seat != cx.me.seat()).filter(|&&seat| could_stand(seat)).count()
 }

@@ -182,7 +182,7 @@ impl Stock {
                 self.write_puts(cx);
                 cx.shelve(self.log, Task::ReadRecords { asker: from, wanted, reply });
             }
-            LogFrame::Raft(_) | LogFrame::Committed(_) | LogFrame::Propose(_) => {}
+            LogFrame::Raft(_) | LogFrame::Committed(_) | LogFrame::Propose(_) | LogFrame::Leaderless(_) => {}
         }
     }
 

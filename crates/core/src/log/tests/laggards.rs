@@ -133,3 +133,13 @@ fn a_leader_outlasts_a_hiccup_of_its_majority_but_not_its_loss() {
         assert!((0..BOXES.into()).all(|seat| fleet.is_lost(seat)));
     }
 }
+
+#[test]
+fn with_a_bare_majority_left_the_box_with_the_longest_log_need_not_wait_for_its_turn() {
+    let mut fleet = Fleet::new();
+    fleet.run(5, 1..BOXES - 1);
+    fleet.0.iter_mut().for_each(|one| one.inbox.clear());
+    fleet.0[0].cx.linked.clear();
+    fleet.run(ELECTION_TICKS + 20, 0..BOXES / 2);
+    assert!(fleet.0[usize::from(BOXES) - 1].log.leads());
+}

@@ -1,0 +1,62 @@
+//! Who stands for election when. Candidates take turns, so that 45 voters do not split their votes.
+//!
+//! The first in the succession stands at once, and nearly always wins. But with 23 boxes left only one with the
+//! longest log can, and its turn might be 3 s away. So boxes tell each other how long their logs are, and the
+//! other turns go by that. Raft does not rely on any of this.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::node::Node;
+use super::seats::{Joiners, holder};
+use crate::Seat;
+use crate::context::Context;
+use crate::hardware::Position;
+
+const REPEAT_TICKS: u32 = 15;
+
+/// Where each box without a leader last said that its log ends, and when. This box is among them.
+#[derive(Default)]
+pub(super) struct Candidates(BTreeMap<Seat, (Position, Duration)>);
+
+impl Candidates {
+    pub fn heard(&mut self, cx: &Context, from: Seat, end: Position) {
+        self.0.insert(from, (end, cx.now));
+    }
+
+    /// Whether this box should now tell the others that its log ends there.
+    pub fn should_tell(&mut self, cx: &Context, end: Position) -> bool {
+        let due = self.end_of(cx, cx.me.seat(), REPEAT_TICKS) != Some(end);
+        if due {
+            self.heard(cx, cx.me.seat(), end);
+        }
+        due
+    }
+
+    fn end_of(&self, cx: &Context, seat: Seat, ticks: u32) -> Option<Position> {
+        self.0.get(&seat).filter(|(_, at)| cx.within(ticks, *at)).map(|(end, _)| *end)
+    }
+
+    /// How many boxes should stand before this one.
+    pub fn rank(
+        &self,
+        cx: &Context,
+        node: &Node,
+        succession: &[Seat],
+        joiners: &Joiners,
+        lost: Option<Seat>,
+    ) -> usize {
+        let (me, mine) = (cx.me.seat(), node.window().last());
+        let could_stand = |seat: &Seat| {
+            let voter = holder(&node.window().seats.voters, *seat);
+            let restarted = joiners.recent(cx, *seat, 50).is_some_and(|join| Some(join.incarnation) != voter);
+            *seat == me || (cx.linked.contains(seat) && !restarted && Some(*seat) != lost)
+        };
+        let mut field: Vec<_> = succession.iter().copied().filter(could_stand).collect();
+        // The sort is stable, so the succession decides between equals, and for those who have said nothing.
+        let end = |seat: Seat| self.end_of(cx, seat, 2 * REPEAT_TICKS).filter(|_| seat != me).unwrap_or(mine);
+        field[1..].sort_by_key(|seat| Reverse(end(*seat)));
+        field.iter().take_while(|seat| **seat != me).count()
+    }
+}
