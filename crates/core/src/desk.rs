@@ -19,28 +19,31 @@ use crate::{Ticket, encode};
 const MAX_BATCH: usize = 1024;
 const MAX_ENROLLMENTS: usize = 384;
 const RESEND_TICKS: u32 = 40;
-
-/// The commands that a box must not pile up.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct Waiting {
-    pub attempts: usize,
-    enrollments: usize,
-}
+/// Even a distant lane has committed by now, unless it is queuing.
+const LATE_TICKS: u32 = 12;
 
 #[derive(Default)]
 struct Waiters {
     /// One for each of the batch's commands, in order.
     commands: Vec<Option<Ticket>>,
     barriers: Vec<Option<Ticket>>,
-    counted: Waiting,
+    attempts: usize,
+    enrollments: usize,
 }
 
 struct Pending {
     waiters: Waiters,
     batch: Bytes,
     closed: Duration,
-    /// To the leader of which term, and when.
-    sent: Option<(u64, Duration)>,
+    sent: Option<Sent>,
+}
+
+/// To the leader of one term.
+#[derive(Clone, Copy)]
+struct Sent {
+    term: u64,
+    first: Duration,
+    last: Duration,
 }
 
 #[derive(Default)]
@@ -51,10 +54,10 @@ pub(crate) struct Desk {
     closes: Duration,
     number: u64,
     pending: BTreeMap<u64, Pending>,
-    /// Of the pending batches and the one that is gathering.
-    waiting: Waiting,
-    /// The latest time at which a batch that has since committed was sent.
-    got_through: Option<Duration>,
+    /// Of the batches that have committed, the one that left last: when it first did, and its number.
+    got_through: (Duration, u64),
+    /// Attempts that should have committed by the last tick.
+    pub late_attempts: usize,
     /// For the errands to collect.
     pub rulings: Vec<(Ticket, Ruling)>,
     pub delay: LogDelay,
@@ -65,10 +68,8 @@ impl Desk {
         if self.commands.len() >= MAX_BATCH {
             self.close(cx, Vec::new());
         }
-        for count in [&mut self.waiting, &mut self.waiters.counted] {
-            count.attempts += usize::from(matches!(command, Command::Attempt(_)));
-            count.enrollments += usize::from(matches!(command, Command::Enroll(_)));
-        }
+        self.waiters.attempts += usize::from(matches!(command, Command::Attempt(_)));
+        self.waiters.enrollments += usize::from(matches!(command, Command::Enroll(_)));
         self.commands.push(command);
         self.waiters.commands.push(ticket);
     }
@@ -77,13 +78,10 @@ impl Desk {
         self.waiters.barriers.push(ticket);
     }
 
-    pub fn waiting(&self) -> Waiting {
-        self.waiting
-    }
-
     /// Enrollments are large, and have only one log to go to. If it slows down, all who retry end up at it.
     pub fn is_full_of_enrollments(&self) -> bool {
-        self.waiting.enrollments >= MAX_ENROLLMENTS
+        let waiters = self.pending.values().map(|pending| &pending.waiters).chain([&self.waiters]);
+        waiters.map(|waiters| waiters.enrollments).sum::<usize>() >= MAX_ENROLLMENTS
     }
 
     pub fn is_idle(&self) -> bool {
@@ -120,52 +118,49 @@ impl Desk {
     /// the newest goes again, and the others once something that followed them has committed.
     pub fn unsent(&mut self, cx: &Context, term: u64) -> Vec<Bytes> {
         let newest = self.pending.last_key_value().map(|(number, _)| *number);
-        let lost = |number, at| {
-            !cx.within(RESEND_TICKS, at) && (Some(number) == newest || Some(at) <= self.got_through)
+        let lost = |number, last| {
+            !cx.within(RESEND_TICKS, last) && (Some(number) == newest || (last, number) < self.got_through)
         };
-        let due = |(number, pending): &(&u64, &mut Pending)| {
-            pending.sent.is_none_or(|(to, at)| to != term || lost(**number, at))
+        let send = |(&number, pending): (_, &mut Pending)| {
+            let first = match pending.sent.filter(|sent| sent.term == term) {
+                Some(sent) => lost(number, sent.last).then_some(sent.first)?,
+                None => cx.now,
+            };
+            pending.sent = Some(Sent { term, first, last: cx.now });
+            Some(pending.batch.clone())
         };
-        let batches = self.pending.iter_mut().filter(due).map(|(_, pending)| pending);
-        let send = |pending: &mut Pending| {
-            pending.sent = Some((term, cx.now));
-            pending.batch.clone()
-        };
-        batches.map(send).collect()
+        self.pending.iter_mut().filter_map(send).collect()
     }
 
     /// One of this box's batches has been applied, with these rulings on its commands.
     pub fn committed(&mut self, now: Duration, number: u64, rulings: Vec<Ruling>) {
         let Some(Pending { waiters, closed, sent, .. }) = self.pending.remove(&number) else { return };
-        self.waiting.less(&waiters);
-        self.got_through = self.got_through.max(sent.map(|(_, at)| at));
+        // It may be the first copy that has committed, so a later one proves nothing.
+        self.got_through =
+            self.got_through.max(sent.map_or_else(Default::default, |sent| (sent.first, number)));
         self.delay.committed(now, closed);
         let barriers = waiters.barriers.into_iter().map(|ticket| (ticket, Ruling::Passed));
         let all = waiters.commands.into_iter().zip(rulings).chain(barriers);
         self.rulings.extend(all.filter_map(|(ticket, ruling)| Some((ticket?, ruling))));
     }
 
-    /// Stops sending the batches that nobody waits for any longer.
-    pub fn give_up(&mut self, cx: &Context, serving: bool) {
-        let over = |_: &u64, pending: &mut Pending| !serving || !cx.within(PATIENCE_TICKS, pending.closed);
-        self.pending.extract_if(.., over).for_each(|(_, pending)| self.waiting.less(&pending.waiters));
-    }
-}
-
-impl Waiting {
-    fn less(&mut self, done: &Waiters) {
-        self.attempts -= done.counted.attempts;
-        self.enrollments -= done.counted.enrollments;
+    /// Stops sending the batches that nobody waits for any longer, and counts what is late.
+    pub fn tick(&mut self, cx: &Context, serving: bool) {
+        self.pending.retain(|_, pending| serving && cx.within(PATIENCE_TICKS, pending.closed));
+        let late = self.pending.values().take_while(|pending| !cx.within(LATE_TICKS, pending.closed));
+        self.late_attempts = late.map(|pending| pending.waiters.attempts).sum();
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use hushvault_protocol::exchange::Proof;
+
     use super::*;
-    use crate::command::Enrollment;
+    use crate::command::{Attempt, Enrollment};
     use crate::fixtures::context;
-    use crate::keys::AccountHash;
-    use crate::record::Sealed;
+    use crate::keys::{AccountHash, TryId};
+    use crate::record::{Locator, Sealed};
 
     fn send_one(desk: &mut Desk, cx: &mut Context) {
         desk.barrier(None);
@@ -191,6 +186,32 @@ mod tests {
     }
 
     #[test]
+    fn a_batch_that_was_sent_again_in_vain_does_not_make_the_others_look_lost() {
+        let (mut desk, mut cx) = (Desk::default(), context(3));
+        send_one(&mut desk, &mut cx);
+        assert_eq!(sent_again(&mut desk, &mut cx, 1), [1]);
+        (0..3).for_each(|_| send_one(&mut desk, &mut cx));
+        assert_eq!(sent_again(&mut desk, &mut cx, 2), [1, 2, 3, 4]);
+        desk.committed(cx.now, 1, Vec::new());
+        assert_eq!(sent_again(&mut desk, &mut cx, 2), [4]);
+    }
+
+    #[test]
+    fn attempts_are_a_backlog_only_once_they_are_late() {
+        let (mut desk, mut cx) = (Desk::default(), context(3));
+        let locator = Locator { account: AccountHash::unused(0), version: 1, slot: 0, log: 0 };
+        let proof = Proof::new([0; _]);
+        desk.commit(&cx, None, Command::Attempt(Attempt::new(locator, TryId([0; _]), &proof, &proof)));
+        desk.close_if_due(&mut cx);
+        let late = [LATE_TICKS, 1, PATIENCE_TICKS].map(|ticks| {
+            cx.now += cx.ticks(ticks);
+            desk.tick(&cx, true);
+            desk.late_attempts
+        });
+        assert_eq!(late, [0, 1, 0]);
+    }
+
+    #[test]
     fn enrollments_fill_the_desk_until_they_commit_or_are_given_up() {
         let (mut desk, mut cx) = (Desk::default(), context(3));
         let enrollment =
@@ -203,7 +224,7 @@ mod tests {
             cx.now += cx.pace.tick;
             desk.close_if_due(&mut cx);
             assert!(desk.is_full_of_enrollments());
-            if commits { desk.committed(cx.now, desk.number, Vec::new()) } else { desk.give_up(&cx, false) }
+            if commits { desk.committed(cx.now, desk.number, Vec::new()) } else { desk.tick(&cx, false) }
         }
     }
 }

@@ -32,7 +32,7 @@ pub struct Pressure {
     pub threads: Duration,
     /// How much longer than usual its batches take in each log.
     pub logs: [Duration; LOGS],
-    /// Its attempts that are not yet committed, as a share of what it may have.
+    /// Its attempts that are late to commit, as a share of what it may have.
     pub backlog: f32,
 }
 

@@ -17,6 +17,7 @@ const BUSY_COMPARISONS: u16 = 3;
 const HOSTILE_STRIKES: u8 = 3;
 /// After this an exchange loses its right to finish, or thousands could be saved up and finished at once.
 const PROMPT_FINISH: Duration = Duration::from_secs(2);
+const PROMPT_HOSTILE_FINISH: Duration = Duration::from_millis(200);
 
 /// Who sent a request, as far as a valid token says.
 #[derive(Clone, Copy)]
@@ -75,7 +76,10 @@ impl Visit {
     pub fn finish(&mut self, now: Duration) -> Option<Rank> {
         let State::Begun(caller, since) = self.state else { return None };
         self.state = State::Finishing(caller);
-        (now > since + PROMPT_FINISH).then_some(Rank::Repeated)
+        let hostile = self.strikes >= HOSTILE_STRIKES;
+        let (prompt, rank) =
+            if hostile { (PROMPT_HOSTILE_FINISH, Rank::Hostile) } else { (PROMPT_FINISH, Rank::Repeated) };
+        (now > since + prompt).then_some(rank)
     }
 
     /// Call with every response, those to requests that were never ranked included.
@@ -227,5 +231,14 @@ mod tests {
         visit.ask(NOW, &Recent::default(), caller(1, 1));
         visit.answered(NOW, &SHARE);
         assert_eq!(visit.finish(NOW + PROMPT_FINISH * 2), Some(Repeated));
+    }
+
+    #[test]
+    fn a_hostile_exchange_cannot_be_saved_up_even_for_a_second() {
+        let mut visit = Visit::default();
+        visit.answered(NOW, &Response::Denied { reason: String::new() });
+        visit.ask(NOW, &Recent::default(), caller(1, 1));
+        visit.answered(NOW, &SHARE);
+        assert_eq!(visit.finish(NOW + Duration::from_secs(1)), Some(Hostile));
     }
 }

@@ -17,7 +17,7 @@ use crate::errands::{Errands, Outcome};
 use crate::frame::{Frame, Join, LogFrame};
 use crate::keys::Keys;
 use crate::lanes::Orphans;
-use crate::log::{ELECTION_TICKS, Joiners, Log};
+use crate::log::{ELECTION_TICKS, Joiners, Log, Reach};
 use crate::opening::Opening;
 use crate::order::{Incarnation, OrderError, SignedOrder};
 use crate::{Ask, Effect, Found, JournalDone, LOGS, Ledger, Notice, Pace, Seat, ShelfDone, Status, Ticket};
@@ -27,9 +27,9 @@ const TOUCH_TICKS: u32 = 50;
 /// When one log has had no leader for this long, all five stop, so that a reopening finds them still.
 const CLOSED_TICKS: u32 = 150;
 const ANNOUNCE_TICKS: u32 = 15;
-/// How many attempts the whole fleet may have on their way to a commit, each box an equal share. That is ten
-/// times what peak needs. More would commit no sooner, and would keep heartbeats waiting behind them.
-const FLEET_BACKLOG: usize = 32_768;
+/// How many attempts may be late in the whole fleet, each box having an equal share: half a second of peak.
+/// More would commit no sooner, and would keep heartbeats waiting behind them.
+const FLEET_BACKLOG: usize = 16_384;
 
 pub struct Start {
     pub keys: Arc<Keys>,
@@ -173,7 +173,9 @@ impl Vault {
 
     /// For admission. The delay of the box's threads is for the caller to add.
     pub fn pressure(&self, now: Duration) -> Pressure {
-        let attempts: usize = self.logs.iter().map(|log| log.desk.waiting().attempts).sum();
+        // Attempts leave a lane that is lost, and the copies that stay behind are no reason to refuse anyone.
+        let lanes = self.logs.iter().filter(|log| log.reach(&self.cx) != Reach::Lost);
+        let attempts: usize = lanes.map(|log| log.desk.late_attempts).sum();
         Pressure {
             serving: self.serves(),
             threads: Duration::ZERO,
