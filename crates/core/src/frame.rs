@@ -241,6 +241,11 @@ impl RaftFrame {
         }
     }
 
+    /// Whether it appends beyond the end of a log, so that something before it is late or lost.
+    pub fn leaves_a_gap(&self, last_index: u64) -> bool {
+        matches!(self.kind, Kind::Append(_)) && self.at.index > last_index
+    }
+
     /// Raft gives term 0 to every entry that it lacks, so that term would match where there is nothing.
     fn continues_with(&self, entries: &[Entry]) -> bool {
         let follow = |last: Position, next: &Entry| {

@@ -26,9 +26,9 @@ const SNAPSHOT_TICKS: u32 = 75;
 const SETTLE_TICKS: u32 = 100;
 const ARTICLE_TICKS: u32 = 10;
 const SLOW_DISK_TICKS: u32 = 50;
-/// A leader steps down once its majority has been silent for this long. With 23 boxes left any one of them can
-/// silence it, and at Raft's own 20 ticks every hiccup would cost five elections.
-const MAJORITY_TICKS: u32 = 60;
+/// How much longer than Raft's own 20 to 40 ticks a leader waits for the last few of its majority. With 23 boxes
+/// left any one of them can silence it, and every hiccup would cost five elections.
+const HICCUP_TICKS: u32 = 40;
 
 /// It lasts for one term.
 pub(super) struct Leader {
@@ -116,10 +116,16 @@ impl Leader {
 
     /// When a majority was last known to follow.
     pub fn contact(&self, cx: &Context, node: &Node) -> Duration {
+        let times = self.voters_heard(cx, node);
+        times[(times.len() - 1) / 2]
+    }
+
+    /// When each was last heard, earliest first.
+    fn voters_heard(&self, cx: &Context, node: &Node) -> Vec<Duration> {
         let heard = |&id: &u64| if id == cx.me.raft_id() { cx.now } else { self.last_heard(id) };
         let mut times: Vec<_> = node.window().seats.voters.iter().map(heard).collect();
         times.sort_unstable();
-        times[(times.len() - 1) / 2]
+        times
     }
 
     pub fn tick(
@@ -138,7 +144,7 @@ impl Leader {
         let live =
             heard.filter_map(|(id, _)| Some((Incarnation::of_raft_id(*id), node.raw.raft.prs().get(*id)?)));
         let live: Vec<_> = live.filter(|(one, _)| cx.linked.contains(&one.seat())).collect();
-        node.relays.choose(cx, &live, succession);
+        node.relays.choose(cx, &live, node.raw.raft.raft_log.committed, succession);
         if node.raw.raft.lead_transferee.is_some() || self.hand_over(cx, node, joiners, succession) {
             return;
         }
@@ -167,9 +173,14 @@ impl Leader {
         let _ = node.raw.propose_conf_change(encode(&change), change.to_raft());
     }
 
+    /// A leader that hears only a few is cut off. It must go soon, since those few will vote for nobody else.
     fn bear_with_silence(&self, cx: &Context, node: &mut Node) {
+        let times = self.voters_heard(cx, node);
+        if !cx.within(LOST_TICKS, times[times.len() * 3 / 5]) {
+            return;
+        }
         for (id, follower) in node.raw.raft.mut_prs().iter_mut() {
-            follower.recent_active |= self.heard.get(id).is_some_and(|at| cx.within(MAJORITY_TICKS, *at));
+            follower.recent_active |= self.heard.get(id).is_some_and(|at| cx.within(HICCUP_TICKS, *at));
         }
     }
 

@@ -161,10 +161,11 @@ impl Log {
             });
             // Keeping a leader's first makes sure that fetching ends, however fast the ledger grows.
             self.footing.get_or_insert(Footing::Snapshot(frame.into(), tip));
-        } else if !self.node.is_choked() {
+        } else if !self.node.is_choked() && !self.node.repeats_a_gap(cx, &frame) {
             let (from, backed) = (frame.from, frame.backed);
+            let follows = matches!(frame.kind, Kind::Appended { .. } | Kind::Alive);
             self.node.step(frame);
-            if let Some(leader) = &mut self.leader {
+            if let Some(leader) = self.leader.as_mut().filter(|_| follows) {
                 leader.heard(cx, from);
             }
             if self.node.raw.raft.leader_id == from.raft_id() && backed {
@@ -275,7 +276,7 @@ impl Log {
     }
 
     pub fn give_up(&mut self, cx: &mut Context, serving: bool) {
-        self.desk.give_up(cx, serving);
+        self.desk.tick(cx, serving);
         self.stock.give_up(cx, serving);
     }
 

@@ -28,6 +28,9 @@ const RANK_TICKS: usize = 7;
 /// A follower that has yet to be sent this many committed entries would only keep its clients waiting.
 const BEHIND_ENTRIES: u64 = 32;
 
+/// How long a follower that has reported a gap says nothing of further ones.
+const GAP_TICKS: u32 = 15;
+
 /// A node that holds more than this is not getting it onto its disk, and takes no more for now.
 const MAX_BYTES: usize = 256 << 20;
 const MAX_HELD: usize = 10_000;
@@ -60,6 +63,8 @@ pub(super) struct Node {
     pub edits_made: u64,
     edits_synced: u64,
     held: VecDeque<Held>,
+    /// To the leader of which term a gap was last reported, and when.
+    gap_reported: Option<(u64, Duration)>,
 }
 
 impl Node {
@@ -95,6 +100,7 @@ impl Node {
             edits_made: 0,
             edits_synced: 0,
             held,
+            gap_reported: None,
         }
     }
 
@@ -216,6 +222,20 @@ impl Node {
 
     pub fn could_get(&self, frame: &RaftFrame) -> bool {
         frame.is_possible(self.raw.raft.term, self.raw.raft.raft_log.last_index())
+    }
+
+    /// Whether to drop an append in silence. Raft would reject every one that follows a gap, and if the missing
+    /// ones then arrive after all, the leader sends its whole backlog again for each rejection.
+    pub fn repeats_a_gap(&mut self, cx: &Context, frame: &RaftFrame) -> bool {
+        if !frame.leaves_a_gap(self.raw.raft.raft_log.last_index()) {
+            return false;
+        }
+        let repeats =
+            self.gap_reported.is_some_and(|(term, at)| term == frame.term && cx.within(GAP_TICKS, at));
+        if !repeats {
+            self.gap_reported = Some((frame.term, cx.now));
+        }
+        repeats
     }
 
     pub fn step(&mut self, frame: RaftFrame) {

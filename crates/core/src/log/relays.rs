@@ -1,8 +1,11 @@
 //! A leader sends each entry once to every other site, and a *relay* there passes it on.
 //!
 //! Raft does not know. To it, a relay that fails is a network that loses messages.
+//!
+//! Only followers that are in step with the relay are sent to that way. At any trouble a follower is sent to
+//! directly, and catches up on its own link. Nine backlogs on the relay's link would cause the next trouble.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use raft::eraftpb::{Message, MessageType};
@@ -12,18 +15,26 @@ use crate::Seat;
 use crate::context::Context;
 use crate::order::Incarnation;
 
-/// A follower that is behind its relay, and gets nothing more for this long, is out of the relay's reach. One
-/// that is merely slow must not count: sending directly would multiply a leader's work just when it is busiest.
-const CHECK_TICKS: u32 = 25;
-/// How long a site goes without a relay after one could not reach a neighbour.
-const DIRECT_TICKS: u32 = 500;
+/// How far a follower may be behind its relay to join it, and a relay behind the commit to begin.
+const STEP_ENTRIES: u64 = 4;
+/// How long a follower is sent to directly after it has left its relay.
+const REST_TICKS: u32 = 50;
+/// One that trails its relay by this long may be out of its reach, and rests for longer.
+const TRAIL_TICKS: u32 = 25;
+const LONG_REST_TICKS: u32 = 500;
 
 #[derive(Default)]
-pub(super) struct Relays(BTreeMap<u8, Route>);
+pub(super) struct Relays {
+    by_site: BTreeMap<u8, Route>,
+    resting_until: BTreeMap<Incarnation, Duration>,
+}
 
-enum Route {
-    Via { relay: Incarnation, matched: u64, least: Option<u64>, checked: Duration },
-    DirectSince(Duration),
+struct Route {
+    relay: Incarnation,
+    /// The relay is one of them.
+    members: BTreeSet<Incarnation>,
+    /// How far the relay had got at the last check, and when that was.
+    checked: (u64, Duration),
 }
 
 /// One append, and all those in one site who are to get it.
@@ -34,45 +45,60 @@ pub(super) struct Relayed {
 }
 
 impl Relays {
-    /// A site keeps its relay for as long as it works, since a change can reorder what is on its way.
     /// `live` are the followers that have just been heard.
-    pub fn choose(&mut self, cx: &Context, live: &[(Incarnation, &Progress)], succession: &[Seat]) {
+    pub fn choose(
+        &mut self,
+        cx: &Context,
+        live: &[(Incarnation, &Progress)],
+        committed: u64,
+        succession: &[Seat],
+    ) {
+        self.resting_until.retain(|_, until| cx.now < *until);
         let site_of = |one: &Incarnation| cx.charter.site_of(one.seat());
         let last_site = cx.charter.seats.last().map_or(0, |seat| seat.site);
         for site in (0..=last_site).filter(|site| Some(*site) != site_of(&cx.me)) {
-            let streaming = |progress: &Progress| progress.state == ProgressState::Replicate;
-            let here =
-                || live.iter().filter(|(one, progress)| site_of(one) == Some(site) && streaming(progress));
-            let least = here().map(|(_, progress)| progress.matched).min();
-            let via = |(relay, progress): &(_, &Progress)| Route::Via {
-                relay: *relay,
-                matched: progress.matched,
-                least,
-                checked: cx.now,
-            };
-            let route = match self.0.remove(&site) {
-                Some(Route::DirectSince(since)) if cx.within(DIRECT_TICKS, since) => {
-                    Some(Route::DirectSince(since))
+            let here = live
+                .iter()
+                .filter(|(one, at)| site_of(one) == Some(site) && at.state == ProgressState::Replicate);
+            let streaming: BTreeMap<_, _> = here.map(|(one, progress)| (*one, progress.matched)).collect();
+            let route = match self.by_site.remove(&site) {
+                Some(route) => self.keep_up(cx, route, &streaming),
+                None => {
+                    let fit = streaming
+                        .keys()
+                        .copied()
+                        .filter(|one| self.is_in_step(*one, streaming[one], committed));
+                    // Each log ranks a site's boxes differently, so its relay is seldom another log's, or a leader.
+                    let relay = fit.min_by_key(|one| succession.iter().position(|seat| *seat == one.seat()));
+                    relay.map(|relay| Route { relay, members: [relay].into(), checked: (0, cx.now) })
                 }
-                Some(route @ Route::Via { relay, matched, least: before, checked })
-                    if let Some(it) = here().find(|(one, _)| *one == relay) =>
-                {
-                    if cx.within(CHECK_TICKS, checked) {
-                        Some(route)
-                    } else if least == before && least < Some(matched) {
-                        Some(Route::DirectSince(cx.now))
-                    } else {
-                        Some(via(it))
-                    }
-                }
-                // Each log ranks a site's boxes differently, so its relay is seldom another log's, or a leader.
-                old => here()
-                    .min_by_key(|(one, _)| succession.iter().position(|seat| *seat == one.seat()))
-                    .map(via)
-                    .or(old.filter(|old| matches!(old, Route::Via { .. }))),
             };
-            self.0.extend(route.map(|route| (site, route)));
+            self.by_site.extend(route.map(|route| (site, route)));
         }
+    }
+
+    /// Drops the members that are in trouble, which is all if the relay is, and takes in those who are in step.
+    fn keep_up(
+        &mut self,
+        cx: &Context,
+        mut route: Route,
+        streaming: &BTreeMap<Incarnation, u64>,
+    ) -> Option<Route> {
+        let relayed = streaming.get(&route.relay).copied();
+        let troubled = route.members.extract_if(.., |one| relayed.is_none() || !streaming.contains_key(one));
+        self.resting_until.extend(troubled.map(|one| (one, cx.now + cx.ticks(REST_TICKS))));
+        let relayed = relayed?;
+        if !cx.within(TRAIL_TICKS, route.checked.1) {
+            let trailing = route.members.extract_if(.., |one| streaming[one] < route.checked.0);
+            self.resting_until.extend(trailing.map(|one| (one, cx.now + cx.ticks(LONG_REST_TICKS))));
+            route.checked = (relayed, cx.now);
+        }
+        route.members.extend(streaming.keys().filter(|one| self.is_in_step(**one, streaming[one], relayed)));
+        Some(route)
+    }
+
+    fn is_in_step(&self, one: Incarnation, matched: u64, with: u64) -> bool {
+        matched + STEP_ENTRIES >= with && !self.resting_until.contains_key(&one)
     }
 
     /// Takes out the messages that go by a relay. Every append of a stream must, or one would overtake another.
@@ -84,10 +110,9 @@ impl Relays {
     ) -> Vec<Relayed> {
         let relay_for = |message: &Message| {
             followers.get(message.to).filter(|progress| progress.state == ProgressState::Replicate)?;
-            match self.0.get(&cx.charter.site_of(Incarnation::of_raft_id(message.to).seat())?)? {
-                Route::Via { relay, .. } if message.msg_type == MessageType::MsgAppend => Some(*relay),
-                _ => None,
-            }
+            let to = Incarnation::of_raft_id(message.to);
+            let route = self.by_site.get(&cx.charter.site_of(to.seat())?)?;
+            (message.msg_type == MessageType::MsgAppend && route.members.contains(&to)).then_some(route.relay)
         };
         let content =
             |message: &Message| (message.term, message.index, message.entries.len(), message.commit);

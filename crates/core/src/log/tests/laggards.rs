@@ -125,10 +125,10 @@ fn a_follower_that_is_far_behind_counts_its_log_as_lost() {
 }
 
 #[test]
-fn a_leader_outlasts_a_hiccup_of_its_majority_but_not_its_loss() {
-    let mut fleet = Fleet::new();
-    for (ticks, leads) in [(SECOND, true), (SECOND, false)] {
-        fleet.run(ticks, 0..1);
+fn a_leader_outlasts_a_hiccup_of_the_last_of_its_majority_but_not_a_cut() {
+    for (ticks, deaf, leads) in [(SECOND, 1..7, true), (2 * SECOND, 1..7, false), (SECOND, 0..1, false)] {
+        let mut fleet = Fleet::new();
+        fleet.run(ticks, deaf);
         assert_eq!(fleet.0[0].log.leads(), leads);
         assert!((0..BOXES.into()).all(|seat| fleet.is_lost(seat)));
     }
