@@ -179,9 +179,12 @@ impl Node {
     /// era proves that it has all that came before.
     pub fn is_overdue(&self) -> bool {
         let has_copy = self.opened || self.window().last().term > first_term(self.era);
-        // Raft panics if it stands while a snapshot that it has restored is still on its way to the disk.
-        let restored = self.raw.raft.raft_log.applied == self.window().applied.index;
-        has_copy && restored && self.raw.raft.election_elapsed >= ELECTION_TICKS
+        has_copy && !self.is_restoring() && self.raw.raft.election_elapsed >= ELECTION_TICKS
+    }
+
+    /// Raft panics if it stands while a snapshot that it has taken in is still on its way to the disk.
+    fn is_restoring(&self) -> bool {
+        self.raw.raft.raft_log.applied != self.window().applied.index
     }
 
     /// Candidates stand one after another, by rank. A node without a rank does not stand.
@@ -239,6 +242,9 @@ impl Node {
     }
 
     pub fn step(&mut self, frame: RaftFrame) {
+        if matches!(frame.kind, Kind::TakeOver) && self.is_restoring() {
+            return;
+        }
         self.order = frame.order;
         let offered = match &frame.kind {
             Kind::Snapshot(snapshot) => Some(snapshot.checkpoint.clone()),
