@@ -15,8 +15,11 @@ use crate::Seat;
 use crate::context::Context;
 use crate::order::Incarnation;
 
-/// How far a follower may be behind its relay to join it, and a relay behind the commit to begin.
+/// How far a follower may be behind its relay to join it, and a relay behind its site's best to begin.
 const STEP_ENTRIES: u64 = 4;
+/// How far a relay may be behind the commit, which the nearest sites decide, to begin and to go on.
+const BEGIN_ENTRIES: u64 = 32;
+const SLOW_ENTRIES: u64 = 64;
 /// How long a follower is sent to directly after it has left its relay.
 const REST_TICKS: u32 = 50;
 /// One that trails its relay by this long may be out of its reach, and rests for longer.
@@ -62,12 +65,12 @@ impl Relays {
                 .filter(|(one, at)| site_of(one) == Some(site) && at.state == ProgressState::Replicate);
             let streaming: BTreeMap<_, _> = here.map(|(one, progress)| (*one, progress.matched)).collect();
             let route = match self.by_site.remove(&site) {
-                Some(route) => self.keep_up(cx, route, &streaming),
+                Some(route) => self.keep_up(cx, route, &streaming, committed),
                 None => {
-                    let fit = streaming
-                        .keys()
-                        .copied()
-                        .filter(|one| self.is_in_step(*one, streaming[one], committed));
+                    let best =
+                        streaming.values().copied().fold(committed.saturating_sub(BEGIN_ENTRIES), u64::max);
+                    let fit =
+                        streaming.keys().copied().filter(|one| self.is_in_step(*one, streaming[one], best));
                     // Each log ranks a site's boxes differently, so its relay is seldom another log's, or a leader.
                     let relay = fit.min_by_key(|one| succession.iter().position(|seat| *seat == one.seat()));
                     relay.map(|relay| Route { relay, members: [relay].into(), checked: (0, cx.now) })
@@ -83,8 +86,9 @@ impl Relays {
         cx: &Context,
         mut route: Route,
         streaming: &BTreeMap<Incarnation, u64>,
+        committed: u64,
     ) -> Option<Route> {
-        let relayed = streaming.get(&route.relay).copied();
+        let relayed = streaming.get(&route.relay).copied().filter(|at| at + SLOW_ENTRIES >= committed);
         let troubled = route.members.extract_if(.., |one| relayed.is_none() || !streaming.contains_key(one));
         self.resting_until.extend(troubled.map(|one| (one, cx.now + cx.ticks(REST_TICKS))));
         let relayed = relayed?;
