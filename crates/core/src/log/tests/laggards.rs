@@ -1,145 +1,95 @@
-//! A leader under steady load, whose followers miss some of it. The simulator's logs are too quiet for this.
+//! A leader whose followers miss some of its log. Each box has a site of its own.
 
 use std::ops::Range;
 
-use raft::eraftpb::ConfState;
+use super::fleet::{Fate, Fleet, SECOND, Shape};
+use crate::Seat;
+use crate::log::ELECTION_TICKS;
 
-use crate::Effect;
-use crate::fixtures::{context, incarnation};
-use crate::log::*;
+const BOXES: Seat = 11;
+const SMALL: Shape = Shape {
+    boxes: BOXES,
+    site_boxes: 1,
+    step_ms: 20,
+    delay_ms: 20,
+    link_speed: None,
+    batch_ms: 20,
+    entries_a_batch: 3,
+    entry_bytes: 4000,
+};
 
-const BOXES: u8 = 11;
-const ENTRIES_A_TICK: usize = 3;
-const ENTRY_BYTES: usize = 4000;
-const SECOND: usize = 50;
-
-struct Replica {
-    cx: Context,
-    log: Log,
-    /// Frames that arrive at the next tick.
-    inbox: Vec<(Seat, LogFrame)>,
-}
-
-/// Seat 0 leads.
-struct Fleet(Vec<Replica>);
-
-impl Fleet {
-    fn new() -> Self {
-        let voters: Vec<_> = (0..BOXES).map(|seat| incarnation(seat, 0, 0).raft_id()).collect();
-        let replica = |seat| {
-            let mut cx = context(BOXES);
-            (cx.me, cx.linked) =
-                (incarnation(seat, 0, 0), (0..BOXES).filter(|other| *other != seat).collect());
-            let ledger = Ledger::empty(&cx.keys, 0);
-            let mut log = Log::new(&mut cx, 0, 0, ledger);
-            let seats = ConfState { voters: voters.clone(), ..ConfState::default() };
-            log.node = Node::new(&cx, 0, 0, Window::at(Position::GENESIS, seats));
-            Replica { cx, log, inbox: Vec::new() }
-        };
-        let mut fleet = Self((0..BOXES).map(replica).collect());
-        fleet.0[0].log.node.raw.campaign().unwrap();
-        fleet.run(SECOND, 0..0);
-        fleet
-    }
-
-    /// Nothing reaches the `deaf`. Returns the most bytes that the leader sent in one tick.
-    fn run(&mut self, ticks: usize, deaf: Range<Seat>) -> usize {
-        (0..ticks).map(|_| self.tick(&deaf)).max().unwrap()
-    }
-
-    fn tick(&mut self, deaf: &Range<Seat>) -> usize {
-        let Replica { cx, log, .. } = &mut self.0[0];
-        let batch = Batch { origin: cx.me, number: 0, seen: cx.seen, commands: vec![], sightings: vec![] };
-        let batch = crate::encode(&batch);
-        for _ in 0..ENTRIES_A_TICK {
-            let _ = log.node.raw.propose(Vec::new(), batch.repeat(ENTRY_BYTES / batch.len()));
-        }
-        let sent: Vec<_> = self.0.iter_mut().map(Replica::tick).collect();
-        let by_leader = sent[0].iter().map(|(_, frame)| frame.len()).sum();
-        for (from, frames) in (0..).zip(sent) {
-            for (to, frame) in frames.into_iter().filter(|(to, _)| !deaf.contains(to)) {
-                let frame = match Frame::decode(&frame).unwrap() {
-                    Frame::Log(_, frame) => frame,
-                    Frame::Relay { frame, .. } => LogFrame::Raft(frame),
-                    _ => continue,
-                };
-                self.0[usize::from(to)].inbox.push((from, frame));
-            }
-        }
-        by_leader
-    }
-
-    fn behind(&self, seat: usize) -> u64 {
-        self.0[0].log.ledger.through() - self.0[seat].log.ledger.through()
-    }
-
-    fn is_lost(&self, seat: usize) -> bool {
-        self.0[seat].log.reach(&self.0[seat].cx) == Reach::Lost
-    }
-}
-
-impl Replica {
-    fn tick(&mut self) -> Vec<(Seat, bytes::Bytes)> {
-        let Self { cx, log, inbox } = self;
-        cx.now += cx.pace.tick;
-        inbox.drain(..).for_each(|(from, frame)| log.receive(cx, from, frame));
-        log.tick(cx, &Joiners::default());
-        let edits = log.take_edits(&mut Vec::new());
-        log.synced(cx, edits);
-        let sent = |effect| if let Effect::Send { to, frame } = effect { Some((to, frame)) } else { None };
-        cx.effects.drain(..).filter_map(sent).collect()
-    }
+fn deafen(fleet: &mut Fleet, ticks: usize, deaf: Range<Seat>) {
+    fleet.run_with(ticks, Fate::Lost, |_, to| deaf.contains(&to));
 }
 
 #[test]
 fn a_follower_whose_appends_were_lost_catches_up_as_soon_as_it_hears_again() {
     for lost_ticks in [30, 80, 90, 100, 120, 300] {
-        let mut fleet = Fleet::new();
-        fleet.run(lost_ticks, 1..2);
-        fleet.run(SECOND, 0..0);
+        let mut fleet = Fleet::new(SMALL);
+        deafen(&mut fleet, lost_ticks, 1..2);
+        fleet.run(SECOND);
         assert!(fleet.behind(1) < 10, "{} behind after {lost_ticks} ticks", fleet.behind(1));
     }
 }
 
 #[test]
 fn many_followers_catch_up_without_flooding_the_leaders_links() {
-    let mut fleet = Fleet::new();
-    fleet.run(12 * SECOND, 1..6);
-    let owed = 5 * fleet.behind(1) as usize * ENTRY_BYTES;
-    assert!(fleet.run(SECOND, 0..0) < owed / 6);
+    let mut fleet = Fleet::new(SMALL);
+    deafen(&mut fleet, 12 * SECOND, 1..6);
+    let owed = 5 * fleet.behind(1) as usize * SMALL.entry_bytes;
+    assert!(fleet.run(SECOND).most_bytes_in_a_step < owed / 6);
     assert!((1..6).all(|seat| fleet.behind(seat) < 10));
 }
 
 #[test]
 fn a_follower_that_is_far_behind_counts_its_log_as_lost() {
-    let mut fleet = Fleet::new();
-    fleet.run(12 * SECOND, 1..2);
+    let mut fleet = Fleet::new(SMALL);
+    deafen(&mut fleet, 12 * SECOND, 1..2);
     let mut heard_while_behind = false;
     while fleet.behind(1) > 600 {
-        heard_while_behind |= fleet.0[1].log.node.leader() == Some(0);
+        heard_while_behind |= fleet.log(1).node.leader() == Some(0);
         assert!(fleet.is_lost(1));
-        fleet.run(1, 0..0);
+        fleet.run(1);
     }
-    fleet.run(SECOND, 0..0);
+    fleet.run(SECOND);
     assert!(heard_while_behind && !fleet.is_lost(1));
 }
 
+/// Raft counts its followers every 20 ticks, so it matters when in that round the silence begins.
+fn after_silence(ticks: usize, deaf: Range<Seat>) -> impl Iterator<Item = Fleet> {
+    (0..ELECTION_TICKS).map(move |phase| {
+        let mut fleet = Fleet::new(SMALL);
+        fleet.run(phase);
+        deafen(&mut fleet, ticks, deaf.clone());
+        assert!((0..BOXES).all(|seat| fleet.is_lost(seat)));
+        fleet
+    })
+}
+
 #[test]
-fn a_leader_outlasts_a_hiccup_of_the_last_of_its_majority_but_not_a_cut() {
-    for (ticks, deaf, leads) in [(SECOND, 1..7, true), (2 * SECOND, 1..7, false), (SECOND, 0..1, false)] {
-        let mut fleet = Fleet::new();
-        fleet.run(ticks, deaf);
-        assert_eq!(fleet.0[0].log.leads(), leads);
-        assert!((0..BOXES.into()).all(|seat| fleet.is_lost(seat)));
+fn a_leader_outlasts_a_hiccup_of_the_last_of_its_majority() {
+    for mut fleet in after_silence(SECOND, 1..7) {
+        let term = fleet.log(0).node.raw.raft.term;
+        assert!(fleet.log(0).leads());
+        fleet.run(SECOND);
+        assert!(fleet.log(0).leads() && fleet.log(0).node.raw.raft.term == term);
+        assert!((0..BOXES).all(|seat| !fleet.is_lost(seat)));
+    }
+}
+
+#[test]
+fn a_leader_does_not_outlast_the_loss_of_its_majority_and_goes_sooner_if_it_is_cut_off() {
+    for (ticks, deaf) in [(SECOND * 17 / 10, 1..7), (SECOND, 1..8), (SECOND, 0..1)] {
+        assert!(after_silence(ticks, deaf.clone()).all(|fleet| !fleet.log(0).leads()), "{deaf:?} are deaf");
     }
 }
 
 #[test]
 fn with_a_bare_majority_left_the_box_with_the_longest_log_need_not_wait_for_its_turn() {
-    let mut fleet = Fleet::new();
-    fleet.run(5, 1..BOXES - 1);
-    fleet.0.iter_mut().for_each(|one| one.inbox.clear());
-    fleet.0[0].cx.linked.clear();
-    fleet.run(ELECTION_TICKS + 20, 0..BOXES / 2);
-    assert!(fleet.0[usize::from(BOXES) - 1].log.leads());
+    let mut fleet = Fleet::new(SMALL);
+    deafen(&mut fleet, 5, 1..BOXES - 1);
+    fleet.lose_what_is_on_its_way();
+    fleet.replicas[0].cx.linked.clear();
+    deafen(&mut fleet, ELECTION_TICKS + 20, 0..BOXES / 2);
+    assert!(fleet.log(BOXES - 1).leads());
 }

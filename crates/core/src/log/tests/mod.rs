@@ -1,2 +1,4 @@
+mod fleet;
 mod laggards;
 mod retired;
+mod sites;
