@@ -26,6 +26,8 @@ pub struct Shape {
     pub step_ms: usize,
     /// One way between sites.
     pub delay_ms: usize,
+    /// Added to that for the last site.
+    pub farther_ms: usize,
     /// Of each link from the leader to another site. They also share `LEADER_SPEED`. `None` is no bound at all.
     pub link_speed: Option<usize>,
     pub batch_ms: usize,
@@ -39,6 +41,8 @@ pub enum Fate {
     Carried,
     /// They wait, and arrive in order afterwards.
     Stalled,
+    /// To this speed.
+    Slowed(usize),
     Lost,
 }
 
@@ -149,6 +153,9 @@ impl Fleet {
         let mut spare = LEADER_SPEED * shape.step_ms;
         for (&(from, to), link) in moving {
             let mut bytes = link.queued_bytes - link.credit;
+            if let Fate::Slowed(speed) = fate_of(from, to) {
+                bytes = bytes.min(speed * shape.step_ms);
+            }
             if let Some(speed) = shape.link_speed.filter(|_| shape.is_leaders_wide(from, to)) {
                 bytes = bytes.min(speed * shape.step_ms).min(spare / sharers);
                 (spare, sharers) = (spare - bytes, sharers - 1);
@@ -186,7 +193,12 @@ impl Shape {
     }
 
     fn delay_ms(&self, from: Seat, to: Seat) -> usize {
-        if self.site(from) == self.site(to) { self.step_ms } else { self.delay_ms }
+        let far = self.site(from.max(to)) == self.site(self.boxes - 1);
+        if self.site(from) == self.site(to) {
+            self.step_ms
+        } else {
+            self.delay_ms + usize::from(far) * self.farther_ms
+        }
     }
 }
 

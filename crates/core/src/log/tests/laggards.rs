@@ -12,6 +12,7 @@ const SMALL: Shape = Shape {
     site_boxes: 1,
     step_ms: 20,
     delay_ms: 20,
+    farther_ms: 0,
     link_speed: None,
     batch_ms: 20,
     entries_a_batch: 3,

@@ -8,6 +8,7 @@ const WIDE: Shape = Shape {
     site_boxes: 9,
     step_ms: 4,
     delay_ms: 40,
+    farther_ms: 0,
     link_speed: Some(25_000),
     batch_ms: 8,
     entries_a_batch: 1,
@@ -65,6 +66,21 @@ fn relays_that_die_in_silence_are_replaced() {
     let seen = fleet.run_with(3 * SECOND, Fate::Lost, dead);
     assert!(seen.slowest_commit_ms < 600, "{seen:?}");
     assert_calm(&mut fleet, 4, dead);
+}
+
+#[test]
+fn a_site_that_is_farther_than_the_majority_gets_its_relay_back() {
+    let mut fleet = Fleet::new(Shape { farther_ms: 28, ..WIDE });
+    fleet.run_with(15, Fate::Stalled, |from, to| from == 0 && RELAYS.contains(&to));
+    fleet.run(2 * SECOND);
+    assert_calm(&mut fleet, 4, nothing);
+}
+
+#[test]
+fn a_relay_on_a_slow_link_does_not_hold_its_site_back() {
+    let mut fleet = Fleet::new(WIDE);
+    fleet.run_with(4 * SECOND, Fate::Slowed(2_200), |from, to| (from, to) == (0, RELAYS[0]));
+    assert!((10..18).all(|seat| fleet.behind(seat) < 16));
 }
 
 #[test]
