@@ -4,6 +4,7 @@
 import argparse
 import json
 import shutil
+import socket
 import subprocess
 import time
 import tomllib
@@ -111,7 +112,9 @@ def be_judge(run):
 
 
 def found(run, fleet):
-    sites = [word for site in run.sites for word in ("--site", ",".join(site["boxes"]))]
+    # With names in the fleet's file, a load machine would look one up for every connection.
+    addresses = [",".join(map(socket.gethostbyname, site["boxes"])) for site in run.sites]
+    sites = [word for site in addresses for word in ("--site", site)]
     run.hushvault("lay-out", "--dir", fleet, "--cheap-stretching", *sites, stdout=subprocess.DEVNULL)
     for number in range(len(run.boxes)):
         run.board.post_folder(f"box-{number}.tar", fleet / "boxes" / str(number))

@@ -28,6 +28,8 @@ impl Port {
             std::thread::sleep(Duration::from_millis(20));
         }
         socket.listen(BACKLOG)?;
+        // Acknowledgements ride on replies. Connections inherit this too, but only if it is set after listening.
+        socket.set_tcp_quickack(false)?;
         Ok(Self(socket.into()))
     }
 

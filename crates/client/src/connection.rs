@@ -15,6 +15,7 @@ use tokio_rustls::client::TlsStream;
 use zeroize::Zeroizing;
 
 use crate::Stream;
+use crate::corked::Corked;
 
 /// The most bytes in one response, head and body together.
 const MAX_RESPONSE: usize = 4096;
@@ -63,14 +64,14 @@ pub(crate) fn pin_root(pem: &str) -> Option<TlsConnector> {
 
 /// A connection to a box that has proved that it belongs to the fleet. After an error, drop it.
 pub struct Connection {
-    stream: TlsStream<Box<dyn Stream>>,
+    stream: TlsStream<Corked>,
     unread: Vec<u8>,
 }
 
 impl Connection {
     pub(crate) async fn secure(tls: &TlsConnector, stream: Box<dyn Stream>) -> Result<Self, ConnectionError> {
         let name = ServerName::try_from(SERVER_NAME).expect("the constant is a DNS name");
-        let stream = tls.connect(name, stream).await.map_err(|error| {
+        let stream = tls.connect(name, Corked::new(stream)).await.map_err(|error| {
             match error.get_ref().and_then(|inner| inner.downcast_ref()) {
                 Some(rustls::Error::InvalidCertificate(_)) => ConnectionError::FalseFleet,
                 Some(rustls::Error::AlertReceived(AlertDescription::InternalError)) => {
@@ -97,6 +98,7 @@ impl Connection {
 
     /// Sends anything at all inside TLS, to see how a box takes it.
     pub async fn send_bytes(&mut self, bytes: &[u8]) -> Result<(), ConnectionError> {
+        self.stream.get_mut().0.uncork();
         self.stream.write_all(bytes).await?;
         Ok(self.stream.flush().await?)
     }

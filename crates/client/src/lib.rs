@@ -22,6 +22,7 @@ mod client;
 mod common;
 mod connection;
 mod connector;
+mod corked;
 mod failover;
 mod outcome;
 mod plan;

@@ -6,10 +6,11 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use anyhow::Result;
-use hushvault_client::{Client, Connecting, Connection, ConnectionError, Connector, Options, Route, Stream};
+use hushvault_client::{
+    Client, Connecting, Connection, ConnectionError, Connector, Options, Route, Stream, Tcp,
+};
 use hushvault_protocol::exchange::Binding;
 use indicatif::{ProgressBar, ProgressStyle};
-use tokio::net::TcpStream;
 use tokio::runtime::{Builder, Runtime};
 use tokio::task::JoinSet;
 
@@ -85,8 +86,7 @@ pub struct Resetting;
 impl Connector for Resetting {
     fn connect<'a>(&'a self, route: Route<'a>) -> Connecting<'a> {
         Box::pin(async move {
-            let stream = TcpStream::connect(route.address).await?;
-            stream.set_nodelay(true)?;
+            let stream = Tcp::dial(route.address).await?;
             stream.set_zero_linger()?;
             Ok(Box::new(stream) as Box<dyn Stream>)
         })
