@@ -19,6 +19,9 @@ use crate::metrics::Metrics;
 
 /// How long a refused client is asked to wait, and a hostile connection is made to.
 const RETRY_AFTER: Duration = Duration::from_millis(250);
+/// How many answers a hostile connection gets before it is made to wait. Together they cost about as much as
+/// the handshakes of the connections that its sender would open meanwhile.
+const PROMPT_ANSWERS: u8 = 32;
 /// How late the runtime's timers are when it has nothing else to do.
 const TIMER_SLACK: Duration = Duration::from_millis(2);
 
@@ -40,7 +43,7 @@ impl Admission {
             Ok(()) | Err(Refusal::Overload) => self.count(Rank::Newcomer, welcome.is_ok()),
             Err(reason) => drop(self.metrics.refusals.of(refusal_name(reason)).inc()),
         }
-        welcome.map(|()| Visitor { admission: self.clone(), visit: Visit::default() })
+        welcome.map(|()| Visitor { admission: self.clone(), visit: Visit::default(), answers: 0 })
     }
 
     fn passes(&self, rank: Rank) -> bool {
@@ -91,6 +94,7 @@ async fn wait_in_line() {
 pub struct Visitor {
     admission: Arc<Admission>,
     visit: Visit,
+    answers: u8,
 }
 
 impl Visitor {
@@ -107,6 +111,7 @@ impl Visitor {
     }
 
     pub fn answered(&mut self, response: &Response) {
+        self.answers = self.answers.saturating_add(1);
         if let Some(VaultHandle { board, .. }) = self.admission.vault.get() {
             self.visit.answered(board.now(), response);
             board.report(self.visit.sightings());
@@ -116,7 +121,7 @@ impl Visitor {
     /// How long to leave the connection unread. Even refusals cost time, so a hostile one gets few. To
     /// close it would only bring its sender back with a handshake, unrecognised.
     pub fn pause(&self) -> Option<Duration> {
-        let paused = self.visit.is_hostile() && lock(&self.admission.gates).is_narrowed(Rank::Hostile);
+        let paused = self.answers >= PROMPT_ANSWERS && self.visit.is_hostile() && lock(&self.admission.gates).is_narrowed(Rank::Hostile);
         paused.then_some(RETRY_AFTER)
     }
 }
