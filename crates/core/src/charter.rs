@@ -2,6 +2,7 @@
 //! read from a config file.
 
 use aws_lc_rs::signature::{ED25519, UnparsedPublicKey};
+use curve25519_dalek::edwards::CompressedEdwardsY;
 use hushvault_protocol::fleet::Stretching;
 use hushvault_protocol::{GUESSES, public_bytes};
 use serde::{Deserialize, Serialize};
@@ -21,6 +22,11 @@ public_bytes! {
 impl PublicKey {
     pub fn signed(&self, message: &[u8], signature: &Signature) -> bool {
         UnparsedPublicKey::new(&ED25519, &self.0).verify(message, &signature.0).is_ok()
+    }
+
+    /// Anyone can sign for a key of small order, such as a placeholder of zeros.
+    fn is_anyones(&self) -> bool {
+        CompressedEdwardsY(self.0).decompress().is_some_and(|point| point.is_small_order())
     }
 }
 
@@ -67,6 +73,7 @@ impl Charter {
         rule(distinct(self.seats.iter().map(|seat| &seat.chip)), "a chip can hold only one seat")?;
         rule(self.custodians.len() <= 32, "it can name at most 32 custodians")?;
         rule(distinct(self.custodians.iter()), "a custodian is named twice")?;
+        rule(!self.custodians.iter().any(PublicKey::is_anyones), "a custodian's key is a placeholder")?;
         let signers = 1..=self.custodians.len();
         rule(signers.contains(&self.threshold.into()), "the threshold must be from 1 to all custodians")?;
         rule(self.guesses == GUESSES, "the limit must be 10 guesses")?;
@@ -93,4 +100,23 @@ impl Charter {
 fn distinct<'a>(mut keys: impl Iterator<Item = &'a PublicKey>) -> bool {
     let mut seen = std::collections::BTreeSet::new();
     keys.all(|key| seen.insert(key))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_custodian_that_anyone_can_sign_for_is_refused() {
+        let one = std::array::from_fn(|at| u8::from(at == 0));
+        let forged = Signature(std::array::from_fn(|at| u8::from(at == 0)));
+        assert!(PublicKey(one).signed(b"any order", &forged));
+
+        let mut charter = crate::fixtures::context(3).charter;
+        assert_eq!(charter.validate(), Ok(()));
+        for key in [one, [0; 32]] {
+            charter.custodians = vec![PublicKey(key)];
+            assert!(charter.validate().is_err());
+        }
+    }
 }

@@ -121,7 +121,9 @@ impl Visitor {
     /// How long to leave the connection unread. Even refusals cost time, so a hostile one gets few. To
     /// close it would only bring its sender back with a handshake, unrecognised.
     pub fn pause(&self) -> Option<Duration> {
-        let paused = self.answers >= PROMPT_ANSWERS && self.visit.is_hostile() && lock(&self.admission.gates).is_narrowed(Rank::Hostile);
+        let paused = self.answers >= PROMPT_ANSWERS
+            && self.visit.is_hostile()
+            && lock(&self.admission.gates).is_narrowed(Rank::Hostile);
         paused.then_some(RETRY_AFTER)
     }
 }
