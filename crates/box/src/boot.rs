@@ -235,7 +235,7 @@ fn load_ledgers(disk: &FileDisk, keys: &Keys) -> [Ledger; LOGS] {
 /// Clients get the file descriptors that nothing else can need, so they cannot starve peers or the disk.
 fn max_clients(peers: usize) -> Result<usize, BoxError> {
     let limit = process::raise_file_limit();
-    let spare = limit.saturating_sub(OWN_FILES + 2 * peers + peers::HANDSHAKES + server::CONNECTIONS);
+    let spare = limit.saturating_sub(OWN_FILES + 4 * peers + peers::HANDSHAKES + server::CONNECTIONS);
     if spare < MIN_CLIENTS { Err(BoxError::FileLimit(limit)) } else { Ok(spare.min(MAX_CLIENTS)) }
 }
 

@@ -10,6 +10,9 @@ use tokio::net::{TcpListener, TcpStream};
 /// The kernel cuts this to `net.core.somaxconn`.
 const BACKLOG: i32 = 65_535;
 
+pub const CUBIC: &[u8] = b"cubic";
+pub const BBR: &[u8] = b"bbr";
+
 /// A bound port, which no runtime has taken yet.
 pub struct Port(std::net::TcpListener);
 
@@ -46,7 +49,7 @@ pub async fn connect(address: &str) -> io::Result<TcpStream> {
 }
 
 fn tune(socket: &Socket) -> io::Result<()> {
-    // BBR paces small bursts, which lengthens the slowest waits. Not every kernel lets us choose.
-    let _ = socket.set_tcp_congestion(b"cubic");
+    // BBR lengthens the slowest waits. Not every kernel lets us choose.
+    let _ = socket.set_tcp_congestion(CUBIC);
     socket.set_tcp_nodelay(true)
 }

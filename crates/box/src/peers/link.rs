@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use hushvault_core::MAX_FRAME;
-use prometheus_client::metrics::counter::Counter;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::time::{Instant, sleep_until, timeout};
@@ -66,11 +65,11 @@ impl Outbox {
     }
 }
 
-/// Writes what is posted until the link fails or is replaced.
+/// Writes what is posted until the link fails or is replaced, and reports each write's bytes and time.
 pub async fn send(
     mut stream: impl AsyncWrite + Unpin,
     queue: Queue,
-    sent: Counter,
+    mut wrote: impl FnMut(usize, Duration),
 ) -> io::Result<Infallible> {
     let Queue(mut queue) = queue;
     let (mut next, mut buffer) = (None, Vec::new());
@@ -92,7 +91,7 @@ pub async fn send(
         }
         stream.write_all(&buffer).await?;
         stream.flush().await?;
-        sent.inc_by(buffer.len() as u64);
+        wrote(buffer.len(), now.elapsed());
         buffer.clear();
         buffer.shrink_to(2 * WRITE_BYTES);
     }
@@ -137,7 +136,7 @@ mod tests {
     fn link(delay: Duration) -> (Outbox, tokio::io::DuplexStream) {
         let (near, far) = tokio::io::duplex(1000);
         let (outbox, queue) = Outbox::new(delay);
-        tokio::spawn(send(near, queue, Counter::default()));
+        tokio::spawn(send(near, queue, |_, _| {}));
         (outbox, far)
     }
 

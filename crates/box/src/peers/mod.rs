@@ -2,6 +2,7 @@
 //!
 //! All of this runs on the vault's thread, so a Raft message crosses no thread.
 
+mod congestion;
 pub mod hello;
 pub mod link;
 #[cfg(test)]
@@ -22,6 +23,7 @@ pub use hello::Member;
 pub use link::Outbox;
 pub use tls::ChipTls;
 
+use self::congestion::Congestion;
 use self::hello::LinkError;
 use crate::driver::{Input, VaultHandle};
 use crate::lobby::{Guest, Lobby};
@@ -90,11 +92,17 @@ impl Peers {
         let same_site = charter.site_of(seat) == charter.site_of(self.member.seat());
         let (delay, site) = if same_site { (Duration::ZERO, "same") } else { (self.site_delay, "other") };
         let (outbox, queue) = Outbox::new(delay);
+        let mut congestion = if same_site { None } else { Congestion::of(stream.get_ref().0.get_ref()).ok() };
+        let sent = self.metrics.peer_bytes.of(site);
+        let wrote = move |bytes, took| {
+            sent.inc_by(bytes as u64);
+            congestion.iter_mut().for_each(|congestion| congestion.wrote(took));
+        };
         let (reader, writer) = tokio::io::split(stream);
         tracing::info!(seat, "linked");
         self.vault.tell(Input::LinkUp(seat, outbox)).await;
         let Err(error) = tokio::select! {
-            ended = link::send(writer, queue, self.metrics.peer_bytes.of(site)) => ended,
+            ended = link::send(writer, queue, wrote) => ended,
             ended = self.deliver(seat, reader) => ended,
         };
         tracing::info!(seat, %error, "link lost");

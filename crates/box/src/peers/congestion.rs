@@ -1,0 +1,91 @@
+//! Which congestion control a link to another site uses.
+//!
+//! CUBIC has the shorter tail, since BBR all but stops for 200 ms every ten seconds. But over 80 ms, one lost
+//! packet in a thousand holds CUBIC below what one log needs at peak. So a link that backs up changes to BBR,
+//! and tries CUBIC again ever more seldom. `journal/lossy-links.md` has the figures.
+
+use std::io;
+use std::time::Duration;
+
+use socket2::{SockRef, Socket};
+use tokio::net::TcpStream;
+use tokio::time::Instant;
+
+use crate::sockets::{BBR, CUBIC};
+
+/// With no more than this left to the kernel, a link that backs up shows in the time that a write takes.
+const UNSENT_BYTES: u32 = 16 << 10;
+const SLOW_WRITE: Duration = Duration::from_millis(30);
+/// A single burst, such as a follower's catching up, is over before BBR's first pause.
+const FIRST_SPELL: Duration = Duration::from_secs(8);
+const LONGEST_SPELL: Duration = Duration::from_secs(600);
+/// If CUBIC fails again within this time, the next spell of BBR is twice as long.
+const RELAPSE: Duration = Duration::from_secs(30);
+
+pub struct Congestion {
+    socket: Socket,
+    choice: Choice,
+}
+
+impl Congestion {
+    pub fn of(tcp: &TcpStream) -> io::Result<Self> {
+        let socket = SockRef::from(tcp).try_clone()?;
+        socket.set_tcp_notsent_lowat(UNSENT_BYTES)?;
+        Ok(Self { socket, choice: Choice::default() })
+    }
+
+    pub fn wrote(&mut self, took: Duration) {
+        if let Some(name) = self.choice.after_a_write(Instant::now(), took) {
+            // Not every kernel has both, or lets us choose.
+            let _ = self.socket.set_tcp_congestion(name);
+        }
+    }
+}
+
+#[derive(Default)]
+struct Choice {
+    on_bbr: bool,
+    /// The length and the end of the last spell of BBR.
+    spell: Option<(Duration, Instant)>,
+}
+
+impl Choice {
+    /// The algorithm to change to, if any.
+    fn after_a_write(&mut self, now: Instant, took: Duration) -> Option<&'static [u8]> {
+        if took >= SLOW_WRITE {
+            let length = match self.spell {
+                Some((length, _)) if self.on_bbr => length,
+                Some((length, end)) if now < end + RELAPSE => LONGEST_SPELL.min(2 * length),
+                _ => FIRST_SPELL,
+            };
+            self.spell = Some((length, now + length));
+        }
+        let on_bbr = self.spell.is_some_and(|(_, end)| now < end);
+        (std::mem::replace(&mut self.on_bbr, on_bbr) != on_bbr).then_some(if on_bbr { BBR } else { CUBIC })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The seconds at which a link changes, if it writes once in each and is slow in those given.
+    fn changes(slow: &[u64]) -> Vec<(u64, &'static [u8])> {
+        let (mut choice, start) = (Choice::default(), Instant::now());
+        let write = |second| {
+            let took = if slow.contains(&second) { SLOW_WRITE } else { SLOW_WRITE / 2 };
+            Some((second, choice.after_a_write(start + Duration::from_secs(second), took)?))
+        };
+        (0..200).filter_map(write).collect()
+    }
+
+    #[test]
+    fn a_burst_gets_a_short_spell_of_bbr_and_a_lossy_path_ever_longer_ones() {
+        assert_eq!(changes(&[]), []);
+        assert_eq!(changes(&[1, 2, 100]), [(1, BBR), (10, CUBIC), (100, BBR), (108, CUBIC)]);
+        assert_eq!(
+            changes(&[0, 10, 30]),
+            [(0, BBR), (8, CUBIC), (10, BBR), (26, CUBIC), (30, BBR), (62, CUBIC)]
+        );
+    }
+}
