@@ -52,9 +52,9 @@ struct Choice {
 impl Choice {
     /// The algorithm to change to, if any.
     fn after_a_write(&mut self, now: Instant, took: Duration) -> Option<&'static [u8]> {
-        if took >= SLOW_WRITE {
+        // BBR's own pauses make writes slow, so none of them may lengthen its spell.
+        if took >= SLOW_WRITE && !self.on_bbr {
             let length = match self.spell {
-                Some((length, _)) if self.on_bbr => length,
                 Some((length, end)) if now < end + RELAPSE => LONGEST_SPELL.min(2 * length),
                 _ => FIRST_SPELL,
             };
@@ -82,7 +82,7 @@ mod tests {
     #[test]
     fn a_burst_gets_a_short_spell_of_bbr_and_a_lossy_path_ever_longer_ones() {
         assert_eq!(changes(&[]), []);
-        assert_eq!(changes(&[1, 2, 100]), [(1, BBR), (10, CUBIC), (100, BBR), (108, CUBIC)]);
+        assert_eq!(changes(&[1, 2, 100]), [(1, BBR), (9, CUBIC), (100, BBR), (108, CUBIC)]);
         assert_eq!(
             changes(&[0, 10, 30]),
             [(0, BBR), (8, CUBIC), (10, BBR), (26, CUBIC), (30, BBR), (62, CUBIC)]
