@@ -172,7 +172,11 @@ impl Honest {
         let (driver, start_us, steps) = (&self.driver, now_us(), random.random_range(0..6));
         let connecting = driver.connect(random.random_range(driver.boxes_in(*site..*site + 1)));
         let patience = if steps == 0 { Duration::ZERO } else { DEADLINE };
-        let mut connection = timeout(patience, connecting).await.ok()?.ok().filter(|_| steps >= 2)?;
+        let mut connection = timeout(patience, connecting).await.ok()?.ok().filter(|_| steps >= 1)?;
+        if steps == 1 {
+            // The end of the handshake leaves only with the first request.
+            return connection.send_bytes(&[]).await.ok().and(None);
+        }
 
         let (token, binding) = (driver.tokens.token(&person.account), driver.binding(person));
         let attempt = Try::new(person.password(typed), &rand::random());
