@@ -5,7 +5,7 @@ import type { Address } from "./fleet.js";
 import type { Refusal } from "./reply.js";
 
 const FREE_SETBACKS = 4;
-const BACKOFF = { firstMs: 50, longestMs: 1000 };
+const BACKOFF = { firstMs: 50, longestMs: 500 };
 const OVERLOAD_BACKOFF = { firstMs: 400, longestMs: 3000 };
 
 export type Box = { address: Address; site: number; remote: boolean; asked: number; notBefore: number };

@@ -21,7 +21,8 @@ const MAX_PATIENCE: f32 = 8.0;
 /// Setbacks after which the call still moves on at once.
 const FREE_SETBACKS: u32 = 4;
 const FIRST_BACKOFF: Duration = Duration::from_millis(50);
-const MAX_BACKOFF: Duration = Duration::from_secs(1);
+/// While 22 boxes rebuild, every other box refuses. This leaves time to ask about 19 before the usual deadline.
+const MAX_BACKOFF: Duration = Duration::from_millis(500);
 /// Even a refusal costs an overloaded box time, and those who are refused outnumber those whom it serves.
 const FIRST_OVERLOAD_BACKOFF: Duration = Duration::from_millis(400);
 const MAX_OVERLOAD_BACKOFF: Duration = Duration::from_secs(3);

@@ -84,6 +84,16 @@ async fn a_site_that_is_cut_off_is_left_for_good_even_if_another_is_too() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_key_comes_back_past_sixteen_boxes_that_are_rebuilding() {
+    let rebuilding = Act::Say(refusal(Refusal::NoMajority, 100));
+    for _ in 0..20 {
+        let rebuilding = rebuilding.clone();
+        wait_for_key(&Fleet::new(move |_, turn| if turn < 16 { rebuilding.clone() } else { Act::Serve }))
+            .await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_stalled_attempt_can_still_win() {
     let fleet = Fleet::in_turn([Act::Slow(ms(300)), Act::Paused]);
     assert_eq!(wait_for_key(&fleet).await, ms(3 * 300) + COMMIT);
