@@ -28,6 +28,7 @@ In reading order:
 - [A box's threads and links](box-threads.md)
 - [CPU for each try](cpu-per-try.md): what helped, what did not, and the miss
 - [Sending each entry once to a site](relays.md)
+- [Wide links that lose packets](lossy-links.md)
 - [Bounding connections](connection-limits.md)
 - [Admission](admission.md)
 - [What kept the fleet down after an outage](after-an-outage.md)

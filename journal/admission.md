@@ -63,6 +63,16 @@ fewer than in earnest. A box refuses at once, but the client library says `refus
 fleet had not recovered when the run ended. With it, service was back within a second of the thaw; 0.15% of the phase with
 the freeze failed, and none of the next 15 s, whose p99 was 282 ms.
 
+**The pause, again.** Leaving a hostile connection unread makes its sender open others, and a handshake costs ten refusals. So
+a connection now gets 32 answers first. Five boxes on two cores, 0.06 of the flood, which is past their CPU; two runs each, side by side:
+
+| | hostile connections a second | p99 of 15 s | failed | p99 in the first 3 s |
+|---|---|---|---|---|
+| a pause after every answer (`45ae00b`) | 3,556 and 4,248 | 737 and 2,160 ms | 0 and 13 | 6.6 s, and over 1% failed |
+| **from the 32nd** | 2,115 and 2,404 | 465 and 509 ms | 0 | 2.3 and 6.0 s |
+
+With four cores the two did not differ.
+
 ## Wrong guesses
 
 - We measured the delay by how late a timer woke. The runtime lets a timer's task go first: it read 13 ms with 4,000 tasks
@@ -75,4 +85,5 @@ the freeze failed, and none of the next 15 s, whose p99 was 282 ms.
 - The first second or two of a flood hurt, until its tokens are known and its connections are open.
 - Handshakes all look alike. Once they alone fill the CPU, honest people are refused at random along with attackers.
 - An insider with a fresh token and a new connection for each guess looks like the account's owner.
+- A token counts only once an exchange ends, so a fresh one can begin many at once, for a handshake each.
 - A person's fifth try on one token waits behind everyone else's first, so apps should fetch a new one.

@@ -29,6 +29,10 @@ changes it is another run of the same plan, so the list is a weaker guard than a
    final code). A lagging voter was fetching the blocks for a snapshot whose leader had since died. The others held those
    entries but did not know them committed, and could not commit without that voter, which kept to its first snapshot. A
    later leader's snapshot now replaces it.
+8. **A handover crashed its heir** (seed 2591, after over 200,000 others had passed). Raft panics if it stands for election while a
+   snapshot is on its way to the disk. We had guarded the timeout, but not a handover that arrives late. It is now ignored.
+9. **A box that lagged called itself ready** (seed 60683), and left a call `unknown`. The seed passed again when the timing changed,
+   and we let it go. It was the only sign that the simulator gave of [a far worse fault](after-an-outage.md). Such a box now refuses.
 
 ## In the checks
 
@@ -43,11 +47,6 @@ changes it is another run of the same plan, so the list is a weaker guard than a
 - The ending began while a false order still waited behind a slow disk (seed 64064). It now waits for such jobs.
 
 ## Not fixed
-
-A box that hears its leaders calls itself ready however far behind it is (seed 60683, the one failure in 100,000 at `4e6bf93`).
-One took six seconds to catch up after a partition, began an exchange on a record that had since been erased, and answered
-`unknown`. Its client may then not believe `no_account`, and so ended with `unknown`. No answer was wrong. The seed passes now that
-followers catch up faster, but the cause stands: a box that lags should refuse.
 
 A chip that accepts an order which never reaches a majority has left its era for good. The others go on serving, and that
 box gets its seat back only by another reopening, which `reopen --stranded` asks for.

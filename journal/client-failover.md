@@ -45,5 +45,19 @@ second slow, a try makes 3 connections and gets its key in 3.2 s.
 
 The `overload` row is from before [admission](admission.md) lengthened that backoff.
 
+**Dead boxes all over.** With 22 gone, a client that left its site after two dead boxes often met more, at 80 ms each.
+
+| | 22 gone, settled | its own site dead |
+|---|---|---|
+| leave after two | 682 ms | 464 and 530 ms |
+| try all nine first (`4e6bf93`) | 465 | 3,640, as the knocking swamped the load machines |
+| **leave after two, and return if a distant box is dead too** | 511, on slower machines | 518 |
+
+These are worst windows on 45 machines. We first returned past boxes without a majority as well. Those refusals count toward the
+backoff, and with two sites cut off p99 went to 4.2 s.
+
+**The longest backoff** was 1 s, which left time to ask 15 boxes. While 22 rebuilt, 2 calls in 742,690 were refused to the end, which
+is about the chance of meeting only those. It is now 500 ms, for about 19 boxes, and a quarter more knocking in an outage. The tables above predate that.
+
 **What is left.** The one failure met ten hanging boxes in a row. A real box that is cut off soon refuses instead.
 Patience assumes a client close to its site: a phone on a slow link will open a second connection that it did not need.

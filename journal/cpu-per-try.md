@@ -57,6 +57,9 @@ of 45 boxes on one machine no function of ours had over 6% of its thread; the la
 - **Fewer client threads for local boxes** (e01fbcf). It saves nothing while the machine keeps up (above). Saturated, at 0.3:
   2,882, 3,036, 3,900 with 32 threads and 3,050, 2,330, 1,521 with one, which failed fewer calls in two runs of three. The host
   was overloaded then, so this is weak evidence.
+- **Ten packets a try, not fifteen** (45ae00b). On slow machines the tunnels took more CPU than the box, and a trace showed four bare
+  acknowledgements and a handshake's end sent apart from the first request. Box and client now delay acknowledgements, and the client
+  corks. Under a flood on five local boxes, packets fell from 4.11 to 3.49 million; the boxes' own CPU moved less than the noise.
 
 ## Tried and dropped
 

@@ -18,6 +18,15 @@ someone who wrote neither the tests nor the changes.
 The vault passed all the stricter checks unchanged: 25,000 seeds of 5 boxes, 1,000 with amendments and 16 of 45. None of them
 destroyed every copy of a record, so that one waiver has not been exercised since.
 
+Four later changes, each checked by someone who had not made it:
+
+| commit | change | verdict |
+|---|---|---|
+| `2cf9e5a` | A leader that hears nobody need no longer outlast a second of silence; one that hears nearly a majority must. | Right, since a review had shown the old demand to be harmful, but loose. **Tightened** to all 20 phases of the timer, the boundary, and recovery in the same term. |
+| `a6c9008` | The twins' token keys are copied once, not again for each twin. | As strict: only the set-up moved. A twin could read the file in mid-copy and never start. Under load it failed 32 runs of 390 before, and none of 300 after. |
+| `c947542` | A returning site's relay must be back by 3.5 s, where an uncommitted draft had guessed 3.0 and failed. | Looser than the draft, and justified: catching up takes 3.2 s. **Tightened** in `29dabb3` to 3.3 s, with no room for a backlog sent twice. |
+| `29dabb3` | That tightening. | Stricter in each of its three bounds. |
+
 ## The verdict that nobody sends
 
 With lanes, a right password is answered when its lane rules, so silence from then on says "wrong". The simulator counted only

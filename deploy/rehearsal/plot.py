@@ -26,7 +26,7 @@ def panel(title, files):
     for ms in (100, 200, 500, 1000, 2000):
         yield f'<path d="M{LEFT} {height_of(ms):.0f}h{PLOT_W}" stroke="#dde"/>'
         yield f'<text x="{LEFT - 5}" y="{height_of(ms) + 4:.0f}" text-anchor="end">{ms}</text>'
-    for second in range(0, seconds + 1, 20):
+    for second in range(0, seconds + 1, 20 if seconds < 200 else 60):
         yield f'<text x="{across(second):.0f}" y="{TOP + PLOT_H + 14}" text-anchor="middle">{second} s</text>'
     for at, (file, series, colour) in enumerate(zip(files, runs, COLOURS)):
         points = " ".join(f'{across(one["second"]):.0f},{height_of(one["p99_ms"]):.1f}' for one in series)
