@@ -165,7 +165,8 @@ impl InForce {
                 (charter.custodians, charter.threshold) = (custodians.clone(), *threshold);
             }
             Change::NewChip { seat, chip } => {
-                let holder = &mut charter.seats[usize::from(*seat)];
+                // A ledger's facts are believed without `allows`, and even a false one must not crash the box.
+                let Some(holder) = charter.seats.get_mut(usize::from(*seat)) else { return };
                 self.retired.push((*seat, std::mem::replace(&mut holder.chip, *chip)));
                 self.changing_hands.retain(|other| other != seat);
                 self.changing_hands.push(*seat);
