@@ -51,7 +51,7 @@ The `overload` row is from before [admission](admission.md) lengthened that back
 |---|---|---|
 | leave after two | 682 ms | 464 and 530 ms |
 | try all nine first (`4e6bf93`) | 465 | 3,640, as the knocking swamped the load machines |
-| **leave after two, and return if a distant box is dead too** | 511, on slower machines | 518 |
+| **leave after two, and return if a distant box is dead too** | 426 to 434; 511 on slower machines | 434 to 451; 518 |
 
 These are worst windows on 45 machines. We first returned past boxes without a majority as well. Those refusals count toward the
 backoff, and with two sites cut off p99 went to 4.2 s.

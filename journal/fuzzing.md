@@ -22,7 +22,11 @@ Each target's last whole run, none of which failed:
 
 ## Bugs
 
-No parser crashed. But one well-formed frame from a peer could make `raft` 0.7 panic, in six ways. Peers run our code, so
+The table predates the last changes. On a rerun of all eleven at `6758e66`, 10 million inputs each, **the ledger's target crashed**: a
+sealed block amended a seat that does not exist. The first run reached 546 edges and this one 964, so it probably predated amendments. Only
+a holder of the fleet's secrets can seal a block. `f7c0eeb` mends it, the six inputs are in the corpus, and 10 million more passed.
+
+Otherwise no parser crashed. But one well-formed frame from a peer could make `raft` 0.7 panic, in six ways. Peers run our code, so
 a lie is outside the threat model; still, one box gone wrong should not kill the other 44. `RaftFrame::is_possible` now
 turns these down. The simulator fails if it ever turns down an honest frame, so the check hides nothing there.
 
