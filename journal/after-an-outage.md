@@ -10,6 +10,7 @@ it has no bandwidth and no CPU.
 | `4e6bf93`, five changes at once | 52% | 12,577 |
 | `ca12db6`, all that follows | 3.5% | 0 |
 | `6758e66`, fewer packets too, on quicker machines | 1.5% | 0 |
+| `f7c0eeb`, one line later | 1.2% | 0 |
 
 ## The bug that we made while fixing it
 

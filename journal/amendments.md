@@ -46,4 +46,4 @@ named retired ones), 1,000 of 3 and 16 of 45. With one rule taken out at a time,
 | a leader seats only the rightful generation | **0** |
 | an older copy waits for its own order | **0** |
 
-The last two take more coincidences than it finds. Each has a test of its own in `log/tests.rs`, which fails without its rule.
+The last two take more coincidences than it finds. Each has a test of its own in `log/tests/retired.rs`, which fails without its rule.
