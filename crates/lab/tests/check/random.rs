@@ -33,10 +33,10 @@ fn shuffled_and_checked(rng: &mut StdRng, mut lines: Vec<Line>, slack_us: u64) -
     check::lines(lines)
 }
 
-#[test]
-fn histories_from_the_model_pass() {
+/// Demands that the model's history for each seed pass, and returns how many reached the limit.
+fn assert_all_pass(seeds: u64, shape: fn(&mut StdRng, u64) -> Shape) -> u64 {
     let mut locked = 0;
-    for seed in 0..20_000 {
+    for seed in 0..seeds {
         let rng = &mut StdRng::seed_from_u64(seed);
         let shape = shape(rng, 60);
         let lines = model::history(rng, "ana", shape);
@@ -44,6 +44,12 @@ fn histories_from_the_model_pass() {
         assert!(findings.violations.is_empty(), "seed {seed}: {findings}");
         locked += findings.locked_accounts;
     }
+    locked
+}
+
+#[test]
+fn histories_from_the_model_pass() {
+    let locked = assert_all_pass(20_000, shape);
     assert!(locked > 5_000, "only {locked} histories reached the limit");
 }
 
@@ -144,13 +150,7 @@ fn the_search_for_changed_accounts_is_as_strict_as_brute_force() {
 
 #[test]
 fn histories_with_changes_from_the_model_pass() {
-    for seed in 0..10_000 {
-        let rng = &mut StdRng::seed_from_u64(seed);
-        let shape = shape_with_changes(rng, 60);
-        let lines = model::history(rng, "ana", shape);
-        let findings = shuffled_and_checked(rng, lines, shape.slack);
-        assert!(findings.violations.is_empty(), "seed {seed}: {findings}");
-    }
+    assert_all_pass(10_000, shape_with_changes);
 }
 
 #[test]
