@@ -63,7 +63,7 @@ fewer than in earnest. A box refuses at once, but the client library says `refus
 fleet had not recovered when the run ended. With it, service was back within a second of the thaw; 0.15% of the phase with
 the freeze failed, and none of the next 15 s, whose p99 was 282 ms.
 
-**The pause, again.** Leaving a hostile connection unread makes its sender open others, and a handshake costs ten refusals. So
+**The pause, again.** Leaving a hostile connection unread makes its sender open others, and a handshake costs far more than a refusal. So
 a connection now gets 32 answers first. Five boxes on two cores, 0.06 of the flood, which is past their CPU; two runs each, side by side:
 
 | | hostile connections a second | p99 of 15 s | failed | p99 in the first 3 s |

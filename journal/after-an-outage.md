@@ -19,7 +19,7 @@ So `4e6bf93` lowered the number of appends on their way to a follower that lagge
 bound was too tight, and raised it.** That made the real fault worse again.
 
 Raft counts appends on their way, and writes off one with each heartbeat's answer. A follower that had been cut off had 256 on their
-way, all lost. Under a new bound of 24 it got nothing for 232 heartbeats, which is 23 s. A site that looked healed could not
+way, all lost. Under a new bound of 24 it got nothing for 232 heartbeats, which works out at 23 s. A site that looked healed could not
 vote, and the next fault stopped a log.
 
 We found it in ten minutes, by running the audit's workload on one machine at 0.12 of peak and reading p99 second by second. It
@@ -28,7 +28,7 @@ One simulator seed in 100,000 had also failed on a box that lagged, and we had l
 
 | on one machine, 0.12 of peak | `3f9a4dc` | `2cf9e5a` |
 |---|---|---|
-| recoveries that failed in seconds 44 to 60, with 23 to 27 boxes connected | about 24,000 | 0 |
+| recoveries that failed in seconds 44 to 60, with 23 to 27 boxes connected; the generator's drops included | about 24,000 | 0 |
 | p99 four seconds after a site thawed | 924 ms | 111 ms |
 | p99 with 22 wiped: the worst second, and settled | 1,880 and 662 ms | 728 and 423 ms |
 
@@ -40,10 +40,10 @@ Each has a test. They were not measured one by one on 45 machines, so we cannot 
 |---|---|---|
 | laggards (`log/pacing.rs`) | all at once, or wedged | three at a time, nearest first; a window that does not move for 500 ms is written off |
 | a box that lags | called itself ready, and kept clients waiting | counts that log as lost |
-| a box without a majority | did 268,000 handshakes a second over the fleet, to refuse inside them | does 100, and gives the rest an alert of its own. In an outage the machines had 80 idle cores, against 42 |
+| a box without a majority | did 268,000 handshakes a second over the fleet, to refuse inside them | does 100 a box, and gives the rest an alert of its own. In an outage the machines had 80 idle cores, against 42 |
 | a stalled log | showed no delay, since only commits measured one, so everyone was let in | at most 16,384 late attempts in the fleet |
 | a late batch | sent again every 0.8 s | only the newest, and those that a commit has overtaken |
-| 23 left, one of them slow for 400 ms | five elections | a leader that hears nearly a majority waits 800 ms longer |
+| 23 left, one of them slow for 400 ms | every leader could step down, by Raft's rule | a leader that hears nearly a majority waits 800 ms longer |
 | 23 left, an election | only the longest log can win, and its turn came up to 3 s later: 2.2 s in one run | it stands second: 0.6 s |
 | relays | [a storm of their own](relays.md#the-storm) | only for followers in step |
 

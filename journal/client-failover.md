@@ -56,8 +56,9 @@ The `overload` row is from before [admission](admission.md) lengthened that back
 These are worst windows on 45 machines. We first returned past boxes without a majority as well. Those refusals count toward the
 backoff, and with two sites cut off p99 went to 4.2 s.
 
-**The longest backoff** was 1 s, which left time to ask 15 boxes. While 22 rebuilt, 2 calls in 742,690 were refused to the end, which
-is about the chance of meeting only those. It is now 500 ms, for about 19 boxes, and a quarter more knocking in an outage. The tables above predate that.
+**The longest backoff** was 1 s, which by arithmetic left time to ask 15 boxes. While 22 rebuilt, 2 calls in 742,690 were refused to the end, which
+is about the chance of meeting only those; we did not trace the two. It is now 500 ms, which on paper gives about 19 boxes, and a quarter more
+knocking in an outage. None failed in that phase of the next three runs. The tables above predate that.
 
 **What is left.** The one failure met ten hanging boxes in a row. A real box that is cut off soon refuses instead.
 Patience assumes a client close to its site: a phone on a slow link will open a second connection that it did not need.

@@ -30,3 +30,10 @@ of 1,809 were dropped at only 20 a second. They now have a reserve of 1,000 more
 - A `locked` answer takes a recovery out of the waits. That would be a place to hide failures, were it not that the
   checker rejects any lock that ten wrong tries did not precede.
 - A typo that gets no answer fails its recovery. Leaving it out would hide a tenth of every outage.
+
+## One fleet for many workloads
+
+Three runs each of six workloads on 45 machines would have cost more machine time than we had. Founding a fleet, filling it and checking
+its history took about 100 s around each 60 to 100 s of load. We could have used fewer accounts, or made fewer runs. Instead
+`workloads/tour.toml` plays all six on one fleet, in about 485 s. The price is that the phases are not independent: later ones meet
+more accounts that are short of guesses, and one sick machine colours them all. We did not run both ways on the same code.
