@@ -10,7 +10,7 @@ use crate::LOGS;
 use crate::admission::Sighting;
 use crate::amendment::Article;
 use crate::keys::{AccountHash, TryId};
-use crate::ledger::rule::WrongTry;
+use crate::ledger::rule::{Pardon, WrongTry};
 use crate::log::Committed;
 use crate::order::Incarnation;
 use crate::record::{Locator, Sealed};
@@ -120,8 +120,8 @@ pub(crate) struct Attempt {
     /// Of the record that the expected proof comes from.
     pub version: Version,
     pub try_id: TryId,
-    /// The try that the lane held when the proposer looked, which the proposer has seen pardoned.
-    pub pardoned: Option<TryId>,
+    /// For the try that the lane held when the proposer looked.
+    pub pardon: Option<Pardon>,
     expected: ShortProof,
     presented: ShortProof,
 }
@@ -138,7 +138,7 @@ impl Attempt {
             account,
             version,
             try_id,
-            pardoned: None,
+            pardon: None,
             expected: shorten(expected),
             presented: shorten(presented),
         }

@@ -13,7 +13,7 @@ use crate::admission::{LogDelay, Sighting};
 use crate::command::{Batch, Command};
 use crate::context::Context;
 use crate::errands::PATIENCE_TICKS;
-use crate::ledger::rule::Ruling;
+use crate::ledger::rulings::Ruling;
 use crate::{Ticket, encode};
 
 const MAX_BATCH: usize = 1024;

@@ -18,7 +18,7 @@ use crate::command::{Attempt, Change, Command, Enrollment, Matched, Milestone, S
 use crate::context::Context;
 use crate::keys::{AccountHash, TryId};
 use crate::lanes::{can_move, is_out_of_allowance, place, settle};
-use crate::ledger::rule::Ruling;
+use crate::ledger::rulings::{Enrolling, Known, NoRecord, Ruling};
 use crate::log::{Log, Reach};
 use crate::record::{Locator, Sealed};
 use crate::{LOGS, Ticket};
@@ -85,6 +85,39 @@ pub(crate) enum Outcome {
     NoAccount,
     Refused(Refusal),
     Unknown,
+}
+
+impl From<NoRecord> for Outcome {
+    fn from(why: NoRecord) -> Self {
+        match why {
+            NoRecord::NoAccount => Self::NoAccount,
+            NoRecord::Locked => Self::Locked,
+            NoRecord::Unsettled(version) => Self::Unsettled(version),
+        }
+    }
+}
+
+impl From<Known> for Outcome {
+    fn from(known: Known) -> Self {
+        match known {
+            Known::Wrong { guesses_left } => Self::Wrong { guesses_left },
+            Known::Changed => Self::Changed,
+            Known::Superseded => Self::Refused(Refusal::Again),
+            Known::NoRecord(why) => why.into(),
+        }
+    }
+}
+
+impl From<Enrolling> for Outcome {
+    fn from(enrolling: Enrolling) -> Self {
+        match enrolling {
+            Enrolling::Enrolled => Self::Enrolled,
+            Enrolling::Taken(first) => Self::Taken(first),
+            Enrolling::Vacant(version) => Self::Vacant(version),
+            Enrolling::Barred(why) => why.into(),
+            Enrolling::Unreadable => Self::Unknown,
+        }
+    }
 }
 
 struct Errand {
@@ -157,7 +190,7 @@ impl Errands {
                     && let Stage::Right(matched) = std::mem::replace(stage, Stage::In(home))
                 {
                     let right = |guesses_left| Outcome::Right { matched, guesses_left };
-                    let outcome = logs[home].ledger.review(attempt).map_or_else(|overtaken| overtaken, right);
+                    let outcome = logs[home].ledger.review(attempt).map_or_else(Outcome::from, right);
                     self.decide(cx, logs, ticket, outcome);
                 }
             }
@@ -197,7 +230,7 @@ impl Errands {
                 self.right[account.home()].insert((logs[log].ledger.horizon()[account.home()], ticket));
                 return;
             }
-            (Ruling::Enrollment(outcome), ..) => outcome,
+            (Ruling::Enrollment(outcome), ..) => outcome.into(),
             (_, _, Want::Enroll(enrollment)) => {
                 logs[account.home()].desk.commit(cx, Some(ticket), Command::Enroll(enrollment.clone()));
                 return *stage = Stage::In(account.home());
@@ -206,14 +239,14 @@ impl Errands {
                 // Its batch may commit again after a top-up, so it cannot be called refused. A retry will be.
                 Ok(_) if is_out_of_allowance(logs, attempt) => Outcome::Unknown,
                 Ok(_) => return *stage = Stage::In(place(cx, logs, ticket, attempt)),
-                Err(settled) => settled,
+                Err(known) => known.into(),
             },
             (_, _, Want::Begin(try_id)) => {
-                ledger.admit(*account, *try_id).map_or_else(|settled| settled, Outcome::Located)
+                ledger.admit(*account, *try_id).map_or_else(Outcome::from, Outcome::Located)
             }
             _ => ledger
                 .standing(*account)
-                .map_or_else(|absent| absent, |guesses_left| Outcome::Active { guesses_left }),
+                .map_or_else(Outcome::from, |guesses_left| Outcome::Active { guesses_left }),
         };
         self.decide(cx, logs, ticket, outcome);
     }

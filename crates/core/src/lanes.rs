@@ -1,12 +1,15 @@
-//! Which lane judges a try, and how a held try reaches its tally. Nothing here matters for the limit, which
-//! `ledger/rule.rs` keeps whatever is proposed. It matters for the wait, and [`settle`] for the order of answers.
+//! Which lane judges a try, and how a held try reaches its tally.
+//!
+//! A lane compares only with a [`Pardon`] for the try that it holds, and only `ledger/rule.rs` can make one. So
+//! no choice of lane buys a guess. Two things here do bear on the promises: [`tally`] must report only what a lane
+//! really holds, since home believes it, and [`settle`] must wait for every fence and tally.
 
 use std::collections::VecDeque;
 
 use crate::command::{Attempt, Command, Milestone, Tally};
 use crate::context::Context;
 use crate::keys::{AccountHash, TryId};
-use crate::ledger::rule::{Hold, WrongTry};
+use crate::ledger::rule::{Hold, Pardon, WrongTry};
 use crate::log::{Log, Reach};
 use crate::{LOGS, Ticket};
 
@@ -23,14 +26,16 @@ pub(crate) fn place(cx: &Context, logs: &mut [Log; LOGS], ticket: Ticket, attemp
     let mut lanes: [usize; LOGS] = std::array::from_fn(|at| (home + at) % LOGS);
     lanes.sort_by_key(|&lane| logs[lane].reach(cx));
     for lane in lanes {
-        let held = logs[lane].ledger.held(account);
-        if !judged && is_free(logs, lane, account) {
+        if !judged
+            && !logs[lane].ledger.is_spent()
+            && let Ok(pardon) = pardon(logs, lane, account)
+        {
             let mut attempt = attempt.clone();
-            attempt.pardoned = held;
+            attempt.pardon = pardon;
             logs[lane].desk.commit(cx, Some(ticket), Command::Attempt(attempt));
             return lane;
         }
-        if let Some(id) = held.filter(|id| !judged || *id == attempt.try_id) {
+        if let Some(id) = logs[lane].ledger.held(account).filter(|id| !judged || *id == attempt.try_id) {
             tally(cx, logs, lane, account, id);
         }
     }
@@ -74,25 +79,26 @@ fn is_judged(logs: &[Log; LOGS], attempt @ &Attempt { account, version, try_id, 
 }
 
 fn is_free(logs: &[Log; LOGS], lane: usize, account: AccountHash) -> bool {
+    !logs[lane].ledger.is_spent() && pardon(logs, lane, account).is_ok()
+}
+
+/// What an attempt must show in this lane. A lane that holds nothing needs no pardon.
+fn pardon(logs: &[Log; LOGS], lane: usize, account: AccountHash) -> Result<Option<Pardon>, Hold> {
     let held = logs[lane].ledger.held(account);
-    !logs[lane].ledger.is_spent()
-        && held.is_none_or(|held| logs[account.home()].ledger.hold(account, lane, held) == Hold::Pardoned)
+    held.map(|held| logs[account.home()].ledger.pardon(account, lane, held)).transpose()
 }
 
 /// Whether every lane in which the account has a guess left has spent its allowance.
 pub(crate) fn is_out_of_allowance(logs: &[Log; LOGS], attempt: &Attempt) -> bool {
     let (account, spent) = (attempt.account, |lane: usize| logs[lane].ledger.is_spent());
-    let blocked = |lane: usize| {
-        let held = logs[lane].ledger.held(account);
-        held.is_some_and(|held| logs[account.home()].ledger.hold(account, lane, held) == Hold::Final)
-    };
+    let blocked = |lane: usize| pardon(logs, lane, account) == Err(Hold::Final);
     (0..LOGS).any(spent) && (0..LOGS).all(|lane| spent(lane) || blocked(lane)) && !is_judged(logs, attempt)
 }
 
 /// Proposes the tally of a held try, and says whether it needed one.
 fn tally(cx: &Context, logs: &mut [Log; LOGS], lane: usize, account: AccountHash, id: TryId) -> bool {
     let home = &mut logs[account.home()];
-    let untallied = home.ledger.hold(account, lane, id) == Hold::Untallied;
+    let untallied = home.ledger.pardon(account, lane, id) == Err(Hold::Untallied);
     if untallied {
         home.desk.commit(
             cx,

@@ -18,6 +18,9 @@ mod desk;
 mod errands;
 #[cfg(test)]
 mod fixtures;
+#[cfg(forgeries)]
+#[path = "../tests/forgeries/attempts.rs"]
+mod forgeries;
 mod frame;
 mod journal;
 mod lanes;

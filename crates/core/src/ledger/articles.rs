@@ -1,6 +1,6 @@
 //! What a ledger knows of the charter: the articles that its log has enacted, and its part of the allowance.
 
-use super::rule::Ruling;
+use super::rulings::Ruling;
 use super::{Fact, Ledger};
 use crate::LOGS;
 use crate::amendment::{Article, InForce};

@@ -9,6 +9,7 @@ pub(crate) mod blocks;
 #[cfg(feature = "fill")]
 pub mod fill;
 pub(crate) mod rule;
+pub(crate) mod rulings;
 mod versions;
 
 use std::collections::VecDeque;

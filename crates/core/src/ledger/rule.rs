@@ -10,10 +10,10 @@
 use hushvault_protocol::GUESSES;
 use serde::{Deserialize, Serialize};
 
+use super::rulings::{Known, NoRecord, Ruling};
 use super::{Fact, Ledger, Put, SlotChange};
 use crate::LOGS;
-use crate::command::{Attempt, Matched, Tally};
-use crate::errands::Outcome;
+use crate::command::{Attempt, Tally};
 use crate::keys::{AccountHash, TryId};
 use crate::log::Committed;
 use crate::record::{Locator, Sealed};
@@ -27,24 +27,16 @@ pub(crate) struct WrongTry {
     pub lane: u8,
 }
 
-/// What became of a committed command.
-pub(crate) enum Ruling {
-    Right(Matched),
-    /// The try is wrong, and its lane holds it.
-    Held,
-    /// Nothing was compared: the lane holds a try that the proposer had not seen, the record is outdated, or
-    /// the lane has spent its allowance.
-    Declined,
-    Enrollment(Outcome),
-    /// Any other command, or a barrier.
-    Passed,
-}
+/// Evidence that the home log has pardoned this try, where this lane holds it. Nothing else frees a lane.
+///
+/// Only [`Ledger::pardon`] makes one. It is decoded only from the log, which only boxes write.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Pardon(TryId, u8);
 
-/// What the home log says about a try that a lane holds.
-#[derive(PartialEq)]
+/// Why the home log gives no pardon for a try that a lane holds.
+#[derive(Debug, PartialEq)]
 pub(crate) enum Hold {
     Untallied,
-    Pardoned,
     Final,
 }
 
@@ -57,7 +49,8 @@ impl Ledger {
         if held == Some(attempt.try_id) {
             return Ruling::Held;
         }
-        if held != attempt.pardoned || attempt.version < self.fence(attempt.account) || self.is_spent() {
+        let pardoned = attempt.pardon == held.map(|held| Pardon(held, self.log));
+        if !pardoned || attempt.version < self.fence(attempt.account) || self.is_spent() {
             return Ruling::Declined;
         }
         if let Some(matched) = attempt.compare() {
@@ -72,15 +65,17 @@ impl Ledger {
         self.accounts.held(account)
     }
 
-    /// Once this is `Pardoned` or `Final` it never changes, so a box may go by a stale home ledger.
-    pub(crate) fn hold(&self, account: AccountHash, lane: usize, held: TryId) -> Hold {
+    /// A pardon or a final hold never changes, so a box may go by a stale home ledger.
+    pub(crate) fn pardon(&self, account: AccountHash, lane: usize, held: TryId) -> Result<Pardon, Hold> {
         let tallied =
             self.accounts.wrong_tries(account).iter().enumerate().find(|(_, wrong)| wrong.id == held);
         match tallied {
-            None => Hold::Untallied,
+            None => Err(Hold::Untallied),
             // A retry may have reached several lanes. It is one guess, so it blocks only one of them.
-            Some((earlier, wrong)) if earlier < PARDONS || usize::from(wrong.lane) != lane => Hold::Pardoned,
-            Some(_) => Hold::Final,
+            Some((earlier, wrong)) if earlier < PARDONS || usize::from(wrong.lane) != lane => {
+                Ok(Pardon(held, lane as u8))
+            }
+            Some(_) => Err(Hold::Final),
         }
     }
 
@@ -98,28 +93,28 @@ impl Ledger {
     }
 
     /// The record that a try may be compared with, or the answer that it gets with no comparison.
-    pub(crate) fn admit(&self, account: AccountHash, try_id: TryId) -> Result<Locator, Outcome> {
+    pub(crate) fn admit(&self, account: AccountHash, try_id: TryId) -> Result<Locator, Known> {
         match self.accounts.wrong_tries(account).iter().position(|wrong| wrong.id == try_id) {
-            Some(earlier) => Err(Outcome::Wrong { guesses_left: GUESSES - earlier as u8 - 1 }),
+            Some(earlier) => Err(Known::Wrong { guesses_left: GUESSES - earlier as u8 - 1 }),
             None if self.accounts.past(account).is_some_and(|past| past.done.contains(&try_id)) => {
-                Err(Outcome::Changed)
+                Err(Known::Changed)
             }
-            None => self.locate(account),
+            None => self.locate(account).map_err(Known::NoRecord),
         }
     }
 
     /// How many guesses an account has left, or why it has none.
-    pub(crate) fn standing(&self, account: AccountHash) -> Result<u8, Outcome> {
+    pub(crate) fn standing(&self, account: AccountHash) -> Result<u8, NoRecord> {
         self.locate(account).map(|_| self.guesses_left(account))
     }
 
     /// The record that is in force.
-    pub(super) fn locate(&self, account: AccountHash) -> Result<Locator, Outcome> {
+    pub(super) fn locate(&self, account: AccountHash) -> Result<Locator, NoRecord> {
         let record = self.accounts.slot_of(account).and_then(|slot| self.locator(slot));
         match self.accounts.past(account) {
-            _ if record.is_none() && self.guesses_left(account) == 0 => Err(Outcome::Locked),
-            Some(past) if past.unsettled.is_some() => Err(Outcome::Unsettled(past.version)),
-            _ => record.ok_or(Outcome::NoAccount),
+            _ if record.is_none() && self.guesses_left(account) == 0 => Err(NoRecord::Locked),
+            Some(past) if past.unsettled.is_some() => Err(NoRecord::Unsettled(past.version)),
+            _ => record.ok_or(NoRecord::NoAccount),
         }
     }
 

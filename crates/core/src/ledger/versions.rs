@@ -11,12 +11,10 @@
 //! comparison with the new one comes after. No step touches the count, or what a lane holds.
 
 use hushvault_protocol::Version;
-use hushvault_protocol::wire::Refusal;
 
-use super::rule::Ruling;
+use super::rulings::{Enrolling, Known, NoRecord, Ruling};
 use super::{Fact, Ledger, Put, SlotChange};
 use crate::command::{Attempt, Change, Enrollment, Milestone, Successor};
-use crate::errands::Outcome;
 use crate::keys::{AccountHash, Keys, TryId};
 use crate::log::Committed;
 use crate::record::{NO_VERSION, Record, Sealed};
@@ -35,23 +33,23 @@ pub(super) struct Past {
 impl Ledger {
     pub(crate) fn enroll(&mut self, new: Committed<Enrollment>, keys: &Keys, puts: &mut Vec<Put>) -> Ruling {
         let Some(record) = new.record.open(keys, new.account, NO_VERSION) else {
-            return Ruling::Enrollment(Outcome::Unknown);
+            return Ruling::Enrollment(Enrolling::Unreadable);
         };
         let past = self.accounts.past(new.account);
         if past.is_some_and(|past| past.done.contains(&keys.enrollment(new.account, &record.enrollment_id))) {
-            return Ruling::Enrollment(Outcome::Enrolled);
+            return Ruling::Enrollment(Enrolling::Enrolled);
         }
         let version = past.map_or(NO_VERSION, |past| past.version);
         Ruling::Enrollment(match self.locate(new.account) {
-            Ok(first) => Outcome::Taken(first),
+            Ok(first) => Enrolling::Taken(first),
             // An enrollment that lost its race long ago must not win after an erasure.
-            Err(Outcome::NoAccount) if new.version != version => Outcome::Vacant(version),
+            Err(NoRecord::NoAccount) if new.version != version => Enrolling::Vacant(version),
             // The lanes need no new fence, since no try was ever made against an erasure.
-            Err(Outcome::NoAccount) => {
+            Err(NoRecord::NoAccount) => {
                 self.store(Fact::Enrolled(new.account), &record, keys, puts);
-                Outcome::Enrolled
+                Enrolling::Enrolled
             }
-            Err(other) => other,
+            Err(other) => Enrolling::Barred(other),
         })
     }
 
@@ -85,7 +83,7 @@ impl Ledger {
 
     /// Step 3. If the last tallies locked the account, the change never takes effect.
     pub(crate) fn settle(&mut self, change: Committed<Milestone>) -> Ruling {
-        if matches!(self.locate(change.account), Err(Outcome::Unsettled(version)) if version == change.version)
+        if matches!(self.locate(change.account), Err(NoRecord::Unsettled(version)) if version == change.version)
         {
             self.learn(Fact::Settled(change.account));
         }
@@ -98,11 +96,11 @@ impl Ledger {
     }
 
     /// How many guesses are left, if the attempt's record is still in force. Otherwise, the attempt's answer.
-    pub(crate) fn review(&self, attempt: &Attempt) -> Result<u8, Outcome> {
+    pub(crate) fn review(&self, attempt: &Attempt) -> Result<u8, Known> {
         match self.admit(attempt.account, attempt.try_id) {
             Ok(record) if record.version == attempt.version => Ok(self.guesses_left(attempt.account)),
             // A later version is settled, and this try is neither tallied nor done. So it never will be.
-            Ok(_) | Err(Outcome::NoAccount) => Err(Outcome::Refused(Refusal::Again)),
+            Ok(_) | Err(Known::NoRecord(NoRecord::NoAccount)) => Err(Known::Superseded),
             Err(other) => Err(other),
         }
     }

@@ -8,7 +8,7 @@ use crate::command::{Batch, Command};
 use crate::context::{Context, Effect};
 use crate::keys::Keys;
 use crate::ledger::Put;
-use crate::ledger::rule::Ruling;
+use crate::ledger::rulings::Ruling;
 use crate::{Ledger, Notice, Seat};
 
 /// A command that a majority has synced. In a box only [`Log::apply`] makes one, through [`rule_on`].

@@ -1,0 +1,55 @@
+//! What the ledger says: of a committed command, and of a try or an account that a box asks about.
+
+use hushvault_protocol::Version;
+
+use crate::command::Matched;
+use crate::record::Locator;
+
+/// What became of a committed command.
+pub(crate) enum Ruling {
+    Right(Matched),
+    /// The try is wrong, and its lane holds it.
+    Held,
+    /// Nothing was compared: the attempt has no pardon for the try that the lane holds, the record is outdated,
+    /// or the lane has spent its allowance.
+    Declined,
+    Enrollment(Enrolling),
+    /// Any other command, or a barrier.
+    Passed,
+}
+
+/// What became of a committed enrollment.
+#[derive(Debug, PartialEq)]
+pub(crate) enum Enrolling {
+    Enrolled,
+    /// An enrollment was there first, which may be this same one.
+    Taken(Locator),
+    /// The account has no record, and is at another version than the enrollment named.
+    Vacant(Version),
+    /// The account is locked, or a change is under way.
+    Barred(NoRecord),
+    /// The proposed record did not open.
+    Unreadable,
+}
+
+/// Why an account has no record in force.
+#[derive(Debug, PartialEq)]
+pub(crate) enum NoRecord {
+    NoAccount,
+    Locked,
+    /// The change to this version is under way. Whoever meets it must finish it, and then look again.
+    Unsettled(Version),
+}
+
+/// The answer that a try gets from its home ledger alone, with no comparison.
+#[derive(Debug, PartialEq)]
+pub(crate) enum Known {
+    Wrong {
+        guesses_left: u8,
+    },
+    /// This try's change has taken effect.
+    Changed,
+    /// The record that it was made against has been replaced, and it was not counted.
+    Superseded,
+    NoRecord(NoRecord),
+}
