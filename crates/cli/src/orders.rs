@@ -4,11 +4,10 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
-use hushvault_box::admin::SignedStatement;
 use hushvault_core::amendment::Change;
 use hushvault_core::charter::PublicKey;
 use hushvault_lab::admin::Admin;
-use hushvault_lab::ceremony::{OrderFile, Words};
+use hushvault_lab::ceremony::{OrderFile, Words, vouch_for};
 use hushvault_lab::files;
 use hushvault_protocol::fleet::FleetFile;
 
@@ -92,7 +91,7 @@ pub enum StatementCommand {
         nonce: String,
         file: PathBuf,
     },
-    /// Check a statement against the fleet file, and say it in plain words. It needs no network.
+    /// Check a statement and the fleet file against each other, and say it in plain words. It needs no network.
     Verify {
         #[arg(long)]
         fleet: PathBuf,
@@ -155,11 +154,11 @@ pub async fn statement(command: StatementCommand) -> Result<ExitCode> {
             files::publish(&file, &signed)?;
         }
         StatementCommand::Verify { fleet, nonce, file } => {
-            let fleet = files::read::<FleetFile>(&fleet)?.fleet;
-            let statement = files::read::<SignedStatement>(&file)?.verify(fleet)?;
+            let statement = vouch_for(&fleet, files::read(&file)?)?;
             let fresh = nonce.is_none_or(|nonce| nonce == statement.nonce);
             ensure!(fresh, "the statement is genuine but has another nonce, so it may be old");
             print!("{}", Words(&statement));
+            println!("It vouches for all of the fleet file but its addresses, which only say where to look.");
         }
     }
     Ok(ExitCode::SUCCESS)

@@ -7,6 +7,7 @@ mod draft;
 mod found;
 mod open;
 mod papers;
+mod vouch;
 mod words;
 
 pub use custodian::{Custodian, sign};
@@ -14,4 +15,5 @@ pub use draft::{StaysClosed, draft, has_seated_majority, latest_in_force, succes
 pub use found::{charter, found};
 pub use open::{Ceremony, Opened};
 pub use papers::{OrderFile, Paper};
+pub use vouch::vouch_for;
 pub use words::Words;

@@ -4,6 +4,8 @@ use hushvault_core::charter::{Charter, PublicKey, Signature};
 use hushvault_core::hardware::Chip;
 use hushvault_core::keys::{Keys, fleet_id};
 use hushvault_protocol::FleetId;
+use hushvault_protocol::fleet::FleetFile;
+use hushvault_protocol::format::Format;
 use serde::{Deserialize, Serialize};
 
 use crate::FileChip;
@@ -33,6 +35,23 @@ pub struct SignedFleet {
 pub struct ForgedFleet;
 
 impl Fleet {
+    /// The one maker of `fleet.json`: founding writes this file, and a statement is checked against it. So a field
+    /// that the file gains is checked from the day that it is added. Only addresses may be the caller's.
+    pub fn file(&self, sites: Vec<Vec<String>>) -> FleetFile {
+        FleetFile {
+            version: Format,
+            fleet: self.id,
+            root: self.root_certificate.clone(),
+            stretching: self.charter.stretching,
+            sites,
+        }
+    }
+
+    /// Whether the id is the hash of the root key and the founding charter.
+    pub(super) fn bears_out_its_id(&self) -> bool {
+        self.id == fleet_id(&self.root_key, &self.charter)
+    }
+
     fn digest(&self) -> [u8; 32] {
         blake3::derive_key("hushvault 1 fleet description", &hushvault_core::encode(self))
     }
@@ -55,7 +74,7 @@ impl SignedFleet {
         let Self { fleet, signature, .. } = self;
         let genuine = chip.signed(&fleet.digest(), &signature)
             && fleet.charter.seat_of(chip).is_some()
-            && fleet.id == fleet_id(&fleet.root_key, &fleet.charter);
+            && fleet.bears_out_its_id();
         if genuine { Ok(fleet) } else { Err(ForgedFleet) }
     }
 }

@@ -91,7 +91,8 @@ impl Admin {
                 readiness(&self.status().await?)?;
                 self.catch_up().await?;
                 let status = self.status().await?;
-                Ok(json(&SignedStatement::new(self.keys.wait().await, nonce, status)))
+                let fleet = self.fleet.wait().await.fleet.clone();
+                Ok(json(&SignedStatement::new(self.keys.wait().await, fleet, nonce, status)))
             }
         }
     }

@@ -2,20 +2,20 @@
 
 use hushvault_core::Status;
 use hushvault_core::amendment::InForce;
-use hushvault_core::charter::{Charter, PublicKey, Signature};
-use hushvault_core::keys::{Keys, fleet_id};
+use hushvault_core::charter::Signature;
+use hushvault_core::keys::Keys;
 use hushvault_protocol::FleetId;
 use serde::{Deserialize, Serialize};
 
+use super::Fleet;
 use crate::certificates::Authority;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Statement {
     /// The caller's choice. It shows that the statement was made after they chose it.
     pub nonce: String,
-    /// The fleet's id is the hash of this and the founding charter.
-    pub root_key: PublicKey,
-    pub founding: Charter,
+    /// As at founding. All that an app trusts follows from it.
+    pub fleet: Fleet,
     pub in_force: InForce,
     /// Of the last reopening.
     pub era: u32,
@@ -43,12 +43,11 @@ impl Statement {
 }
 
 impl SignedStatement {
-    pub(crate) fn new(keys: &Keys, nonce: String, status: Status) -> Self {
+    pub(crate) fn new(keys: &Keys, fleet: Fleet, nonce: String, status: Status) -> Self {
         let root = Authority::of_fleet(keys);
         let statement = Statement {
             nonce,
-            root_key: root.public(),
-            founding: keys.founding().charter.clone(),
+            fleet,
             era: status.era,
             enrollments: status.total(|log| log.enrollments),
             wrong_guesses: status.total(|log| log.wrong_guesses),
@@ -62,8 +61,9 @@ impl SignedStatement {
     /// `fleet` is the id in `fleet.json`.
     pub fn verify(self, fleet: FleetId) -> Result<Statement, ForgedStatement> {
         let Self { statement, signature } = self;
-        let genuine = fleet == fleet_id(&statement.root_key, &statement.founding)
-            && statement.root_key.signed(&statement.digest(), &signature);
+        let genuine = statement.fleet.id == fleet
+            && statement.fleet.bears_out_its_id()
+            && statement.fleet.root_key.signed(&statement.digest(), &signature);
         if genuine { Ok(statement) } else { Err(ForgedStatement) }
     }
 }

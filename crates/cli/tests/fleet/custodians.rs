@@ -217,6 +217,42 @@ async fn a_statement_verifies_only_unaltered_with_its_nonce_and_comes_only_from_
     assert_fails(&command(&rig, &fetch), "not seated");
 }
 
+/// An app trusts its whole fleet file, and the operator who hands it over may have left only the id as it was.
+#[tokio::test]
+async fn a_statement_vouches_for_no_fleet_file_with_a_field_of_the_operators_own() {
+    let rig = Rig::five().await;
+    statement(&rig, 0);
+    let genuine = serde_json::to_value(rig.folder().fleet_file().unwrap()).unwrap();
+    let verify = |file: serde_json::Value| {
+        fs::write(path(&rig, "edited.json"), file.to_string()).unwrap();
+        command(&rig, "statement verify --fleet edited.json statement")
+    };
+    // Whatever fields the file has, or gains later. Addresses only say where to look.
+    let fields = genuine.as_object().unwrap().iter();
+    for (name, value) in fields.filter(|(name, _)| !["version", "fleet", "sites"].contains(&name.as_str())) {
+        assert_fails(&verify(with(genuine.clone(), name, altered(value))), &format!("`{name}`"));
+    }
+    assert_fails(&verify(with(genuine.clone(), "second_root", "the operator's")), "`second_root`");
+    assert_says(&stdout_of(verify(genuine)), "vouches for all of the fleet file but its addresses");
+}
+
+/// Another value of the same shape.
+fn altered(value: &serde_json::Value) -> serde_json::Value {
+    use serde_json::Value::{Array, Bool, Null, Number, Object, String};
+    match value {
+        Null => Null,
+        Bool(flag) => json!(!flag),
+        Number(number) => json!(number.as_u64().unwrap() + 1),
+        String(text) => {
+            let (at, mut text) = (text.len() / 2, text.clone());
+            text.replace_range(at..=at, if text[at..].starts_with('0') { "1" } else { "0" });
+            json!(text)
+        }
+        Array(items) => items.iter().map(altered).collect(),
+        Object(fields) => fields.iter().map(|(name, value)| (name.clone(), altered(value))).collect(),
+    }
+}
+
 /// A box whose links or clock an operator holds back believes itself ready for as long as they like.
 #[tokio::test]
 async fn a_box_that_has_not_yet_missed_its_majority_signs_no_statement() {

@@ -8,7 +8,6 @@ use hushvault_box::admin::SignedFleet;
 use hushvault_core::charter::{Charter, PublicKey, SeatHolder};
 use hushvault_protocol::GUESSES;
 use hushvault_protocol::fleet::{FleetFile, Stretching};
-use hushvault_protocol::format::Format;
 
 use crate::admin::{Admin, AdminError};
 
@@ -56,13 +55,7 @@ pub async fn found(charter: &Charter, first: &Admin, sites: Vec<Vec<String>>) ->
         fleet.charter == *charter,
         "the box belongs to a fleet with another charter; do not pin its root"
     );
-    Ok(FleetFile {
-        version: Format,
-        fleet: fleet.id,
-        root: fleet.root_certificate,
-        stretching: charter.stretching,
-        sites,
-    })
+    Ok(fleet.file(sites))
 }
 
 async fn ask(charter: &Charter, first: &Admin) -> Result<SignedFleet, AdminError> {
