@@ -63,7 +63,7 @@ class Raw:
             raise SystemExit("found the fleet with --cheap-stretching")
         self.record, self.fleet = record, bytes.fromhex(fleet["fleet"])
         self.addresses = [address.rsplit(":", 1) for site in fleet["sites"] for address in site]
-        self.token_key = json.loads((folder / "token-keys.json").read_text())[0]
+        self.issuer = exchange.Issuer(bytes.fromhex(json.loads((folder / "issuer.key").read_text())))
         self.tls = ssl.create_default_context(cadata=fleet["root"])
         self.pool = ProcessPoolExecutor(3, multiprocessing.get_context("spawn"))
 
@@ -72,9 +72,8 @@ class Raw:
             return base64.urlsafe_b64encode(data).rstrip(b"=")
 
         claims = {"sub": account, "aud": self.fleet.hex(), "exp": int(time.time()) + 300, "jti": secrets.token_hex(8)}
-        text = b".".join(part(json.dumps(each).encode()) for each in ({"alg": "HS256", "kid": self.token_key["kid"]}, claims))
-        key = secrets.token_bytes(32) if forged else bytes.fromhex(self.token_key["secret"])
-        return (text + b"." + part(exchange.mac(key, text))).decode()
+        text = b".".join(part(json.dumps(each).encode()) for each in ({"alg": "EdDSA", "kid": self.issuer.public.hex()[:16]}, claims))
+        return (text + b"." + part(self.issuer.sign(b"other words" if forged else text))).decode()
 
     async def compute(self, function, *arguments):
         return await asyncio.get_running_loop().run_in_executor(self.pool, function, self.fleet, *arguments)

@@ -3,7 +3,7 @@
 import hashlib
 import hmac
 import struct
-from functools import lru_cache
+from functools import lru_cache, reduce
 
 P = 2**255 - 19
 ORDER = 2**252 + 27742317777372353535851937790883648493
@@ -67,6 +67,32 @@ def times(scalar, point):
 G = bytes.fromhex("e2f2ae0a6abc4e71a884a961c500515f58e30b6aa582dd8db6a65945e08d2d76")
 M = bytes.fromhex("308d1f6c2ae5fe3b53833232da2172133c34d5ea7e28a372b04202923ec37b31")
 N = bytes.fromhex("dc64b11fd21411bac1efaf6b5e69d43cbcb671e12b1a5ad8bf32ab40deb0fa2d")
+
+
+class Issuer:
+    """Signs tokens with Ed25519 (RFC 8032), on the same curve."""
+
+    X = 15112221349535400772501151409588531511454012693041857206046113283949847762202
+    Y = 4 * pow(5, -1, P) % P
+
+    def __init__(self, seed):
+        digest = hashlib.sha512(seed).digest()
+        self.scalar, self.prefix = little(digest[:32]) & 2**254 - 8 | 2**254, digest[32:]
+        self.doublings = [(self.X, self.Y, 1, self.X * self.Y % P)]
+        while len(self.doublings) < ORDER.bit_length():
+            self.doublings.append(add(self.doublings[-1], self.doublings[-1]))
+        self.public = self.multiple(self.scalar % ORDER)
+
+    def multiple(self, scalar):
+        x, y, z, _ = reduce(add, (point for bit, point in enumerate(self.doublings) if scalar >> bit & 1))
+        inverse = pow(z, -1, P)
+        return (y * inverse % P | (x * inverse % P & 1) << 255).to_bytes(32, "little")
+
+    def sign(self, message):
+        nonce = little(hashlib.sha512(self.prefix + message).digest()) % ORDER
+        commitment = self.multiple(nonce)
+        challenge = little(hashlib.sha512(commitment + self.public + message).digest())
+        return commitment + ((nonce + challenge * self.scalar) % ORDER).to_bytes(32, "little")
 
 
 def long_hash(data, length):

@@ -47,6 +47,10 @@ impl Board {
         Pressure { threads, ..lock(&self.notes).pressure }
     }
 
+    pub fn is_serving(&self) -> bool {
+        lock(&self.notes).pressure.serving
+    }
+
     pub fn ask_waited(&self, wait: Duration) {
         self.longest_wait_us.fetch_max(wait.as_micros() as u64, Relaxed);
     }

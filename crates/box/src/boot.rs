@@ -18,7 +18,7 @@ use tokio::time::timeout;
 
 use crate::admin::SignedFleet;
 use crate::admin::server::{self, Admin};
-use crate::clients::{Clients, TokenFile};
+use crate::clients::Clients;
 use crate::driver::{Driver, Input};
 use crate::metrics::Metrics;
 use crate::peers::{self, ChipTls, Member, Peers};
@@ -51,8 +51,6 @@ pub enum BoxError {
     Listen(SocketAddr, io::Error),
     #[error("cannot use the disk {0}: {1}")]
     Disk(PathBuf, io::Error),
-    #[error("cannot use the token keys {0}: {1}")]
-    TokenKeys(PathBuf, String),
     #[error("the limit of {0} open files is too low; raise it with `ulimit -n`")]
     FileLimit(usize),
     #[error("the operating system refused something that a box needs")]
@@ -96,7 +94,6 @@ struct Booting {
     chip: FileChip,
     disk: FileDisk,
     tls: ChipTls,
-    tokens: TokenFile,
     client_port: Port,
     peer_port: Port,
     max_clients: usize,
@@ -121,7 +118,6 @@ impl Booting {
         let admin_port = bind(config.listen.admin)?;
         let booting = Self {
             disk: open_disk(&config.disk).map_err(|error| BoxError::Disk(config.disk.clone(), error))?,
-            tokens: TokenFile::open(&config.token_keys)?,
             client_port: bind(config.listen.clients)?,
             peer_port: bind(config.listen.peers)?,
             max_clients: max_clients(config.peers.len())?,
@@ -135,7 +131,7 @@ impl Booting {
 
     /// The vault's thread.
     fn serve(self, stopping: oneshot::Receiver<()>) -> Result<(), BoxError> {
-        let Self { config, mut chip, disk, tls, tokens, client_port, peer_port, max_clients, admin } = self;
+        let Self { config, mut chip, disk, tls, client_port, peer_port, max_clients, admin } = self;
         let runtime = one_thread_runtime()?;
         let _inside = runtime.enter();
         let listener = peer_port.listen()?;
@@ -148,7 +144,6 @@ impl Booting {
         let clients = Clients::new(
             member.keys.clone(),
             member.membership.charter.post_quantum_only,
-            tokens,
             config.disk.clone(),
             admin.vault.clone(),
             metrics.clone(),

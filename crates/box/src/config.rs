@@ -15,8 +15,6 @@ pub struct Config {
     pub chip: PathBuf,
     /// The folder for everything else that the box writes.
     pub disk: PathBuf,
-    /// The account service's keys, reloaded when the file changes.
-    pub token_keys: PathBuf,
     /// Every box's peer address as `host:port`, by seat, this box's included.
     pub peers: Vec<String>,
     pub tick_ms: Option<u64>,
@@ -53,7 +51,7 @@ impl Config {
         let wrong = |why| ConfigError::Wrong(path.into(), why);
         let mut config: Self = toml::from_str(&text).map_err(|error| wrong(error.to_string()))?;
         let folder = path.parent().unwrap_or(Path::new(""));
-        for path in [&mut config.chip, &mut config.disk, &mut config.token_keys] {
+        for path in [&mut config.chip, &mut config.disk] {
             *path = folder.join(&path);
         }
         config.validate().map_err(wrong)?;

@@ -7,6 +7,7 @@ use hushvault_core::charter::{Charter, PublicKey, SeatHolder};
 use hushvault_core::keys::{Membership, Seed};
 use hushvault_protocol::GUESSES;
 use hushvault_protocol::fleet::Stretching;
+use hushvault_protocol::token::Issuer;
 use tempfile::TempDir;
 
 use crate::{ChipError, Factory, FileChip};
@@ -35,6 +36,7 @@ pub fn membership(chips: &[&TestChip]) -> Membership {
         seats: chips.iter().map(|chip| SeatHolder { site: 0, chip: chip.identity }).collect(),
         custodians: vec![PublicKey([1; 32])],
         threshold: 1,
+        issuers: (&Issuer::from_seed([9; 32])).into(),
         guesses: GUESSES,
         allowance: Charter::ALLOWANCE,
         stretching: Stretching::CHEAP,

@@ -22,7 +22,8 @@ fn the_documented_example_loads_and_is_written_back_the_same() {
 
 #[test]
 fn a_relative_path_starts_from_the_configs_folder() {
-    assert_eq!(load(example()).unwrap().token_keys, std::env::temp_dir().join("token-keys.json"));
+    let config = load(&example().replace("/etc/hushvault/chip", "chip")).unwrap();
+    assert_eq!(config.chip, std::env::temp_dir().join("chip"));
 }
 
 #[test]

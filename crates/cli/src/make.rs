@@ -9,7 +9,7 @@ use hushvault_core::charter::PublicKey;
 use hushvault_lab::ceremony::{self, Custodian};
 use hushvault_lab::files;
 use hushvault_lab::folder::{Folder, Layout};
-use hushvault_protocol::token::TokenKeys;
+use hushvault_protocol::token::{Issuer, IssuerKey};
 
 use crate::up::Cost;
 
@@ -26,9 +26,9 @@ pub enum Thing {
     },
     /// A custodian's key. Prints its public half, for the charter.
     Custodian { file: PathBuf },
-    /// The keys that the account service shares with the boxes.
-    TokenKeys { file: PathBuf },
-    /// A charter: the seats and the custodians that founding seals in.
+    /// The account service's key, which signs tokens. Prints its public half, for the charter.
+    Issuer { file: PathBuf },
+    /// A charter: the seats, custodians and issuers that founding seals in.
     Charter(Charter),
 }
 
@@ -43,6 +43,9 @@ pub struct Charter {
     /// How many of them must sign an order.
     #[arg(long)]
     threshold: u8,
+    /// The public keys of those who issue tokens, separated by commas.
+    #[arg(long, value_name = "KEYS", required = true, value_delimiter = ',', value_parser = issuer_key)]
+    issuers: Vec<IssuerKey>,
     /// How many wrong guesses the whole fleet judges before the custodians must allow more.
     #[arg(long, value_name = "GUESSES", default_value_t = hushvault_core::charter::Charter::ALLOWANCE)]
     allowance: u64,
@@ -74,7 +77,7 @@ pub fn run(thing: Thing) -> Result<ExitCode> {
         Thing::Factory { file } => Factory::generate().save(&file)?,
         Thing::Chip { factory, file } => println!("{}", Factory::load(&factory)?.make_chip(&file)?),
         Thing::Custodian { file } => custodian(&file)?,
-        Thing::TokenKeys { file } => files::create_secret(&file, &TokenKeys::generate())?,
+        Thing::Issuer { file } => issuer(&file)?,
         Thing::Charter(args) => charter(args)?,
     }
     Ok(ExitCode::SUCCESS)
@@ -87,10 +90,18 @@ fn custodian(file: &Path) -> Result<()> {
     Ok(())
 }
 
+fn issuer(file: &Path) -> Result<()> {
+    let issuer = Issuer::generate();
+    files::create_secret(file, &issuer)?;
+    println!("{}", issuer.public_key());
+    Ok(())
+}
+
 fn charter(args: Charter) -> Result<()> {
     let chips = |site: &String| site.split(',').map(public_key).collect();
     let sites: Vec<Vec<PublicKey>> = args.sites.iter().map(chips).collect::<Result<_>>()?;
-    let mut charter = ceremony::charter(&sites, args.custodians, args.threshold, args.cost.stretching())?;
+    let (issuers, stretching) = (args.issuers.try_into()?, args.cost.stretching());
+    let mut charter = ceremony::charter(&sites, args.custodians, args.threshold, issuers, stretching)?;
     charter.allowance = args.allowance;
     charter.post_quantum_only = args.post_quantum_only;
     files::publish(&args.file, &charter)
@@ -113,6 +124,10 @@ pub fn split_sites(sites: &[String]) -> Vec<Vec<String>> {
         .iter()
         .map(|site| site.split(',').filter(|name| !name.is_empty()).map(Into::into).collect())
         .collect()
+}
+
+pub fn issuer_key(text: &str) -> Result<IssuerKey> {
+    Ok(IssuerKey(public_key(text)?.0))
 }
 
 pub fn public_key(text: &str) -> Result<PublicKey> {

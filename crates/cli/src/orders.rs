@@ -10,8 +10,9 @@ use hushvault_lab::admin::Admin;
 use hushvault_lab::ceremony::{OrderFile, Words, vouch_for};
 use hushvault_lab::files;
 use hushvault_protocol::fleet::FleetFile;
+use hushvault_protocol::token::IssuerKey;
 
-use crate::make::public_key;
+use crate::make::{issuer_key, public_key};
 use crate::operate::Boxes;
 
 #[derive(clap::Subcommand)]
@@ -71,6 +72,12 @@ pub enum Proposal {
         /// How many of them must sign an order.
         #[arg(long)]
         threshold: u8,
+    },
+    /// Replace the list of those whose tokens the boxes accept.
+    Issuers {
+        /// All of their public keys, separated by commas.
+        #[arg(long, required = true, value_delimiter = ',', value_parser = issuer_key)]
+        keys: Vec<IssuerKey>,
     },
     /// Add to the fleet's allowance of wrong guesses.
     TopUp {
@@ -132,6 +139,7 @@ async fn propose(admins: &[Admin], proposal: Proposal) -> Result<OrderFile> {
         Proposal::Reopen { after } => return OrderFile::propose_reopening(admins, read_all(&after)?).await,
         Proposal::NewChip { seat, chip } => Change::NewChip { seat, chip },
         Proposal::Custodians { keys, threshold } => Change::Custodians { custodians: keys, threshold },
+        Proposal::Issuers { keys } => Change::Issuers { issuers: keys.try_into()? },
         Proposal::TopUp { guesses } => Change::TopUp { guesses },
     };
     OrderFile::propose_amendment(admins, change).await

@@ -6,6 +6,7 @@
 use std::cmp::Ordering;
 
 use hushvault_protocol::FleetId;
+use hushvault_protocol::token::Issuers;
 use serde::{Deserialize, Serialize};
 
 use crate::Seat;
@@ -35,6 +36,10 @@ pub enum Change {
     NewChip {
         seat: Seat,
         chip: PublicKey,
+    },
+    /// Replaces the list of those whose tokens the boxes accept.
+    Issuers {
+        issuers: Issuers,
     },
 }
 
@@ -164,6 +169,7 @@ impl InForce {
             Change::Custodians { custodians, threshold } => {
                 (charter.custodians, charter.threshold) = (custodians.clone(), *threshold);
             }
+            Change::Issuers { issuers } => charter.issuers = issuers.clone(),
             Change::NewChip { seat, chip } => {
                 // A ledger's facts are believed without `allows`, and even a false one must not crash the box.
                 let Some(holder) = charter.seats.get_mut(usize::from(*seat)) else { return };
@@ -198,6 +204,7 @@ impl InForce {
 #[cfg(test)]
 mod tests {
     use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
+    use hushvault_protocol::token::Issuer;
 
     use super::*;
     use crate::charter::Signature;
@@ -215,6 +222,7 @@ mod tests {
                 .collect(),
             custodians: vec![custodian(0).0],
             threshold: 1,
+            issuers: (&Issuer::from_seed([9; 32])).into(),
             guesses: 10,
             allowance: 50,
             stretching: hushvault_protocol::fleet::Stretching::CHEAP,

@@ -4,6 +4,7 @@
 use aws_lc_rs::signature::{ED25519, UnparsedPublicKey};
 use curve25519_dalek::edwards::CompressedEdwardsY;
 use hushvault_protocol::fleet::Stretching;
+use hushvault_protocol::token::Issuers;
 use hushvault_protocol::{GUESSES, public_bytes};
 use serde::{Deserialize, Serialize};
 
@@ -37,6 +38,8 @@ pub struct Charter {
     pub custodians: Vec<PublicKey>,
     /// How many custodians must sign an order.
     pub threshold: u8,
+    /// Whose tokens the boxes accept.
+    pub issuers: Issuers,
     /// Wrong guesses for each account. A box founds no fleet with another limit than ten.
     pub guesses: u8,
     /// Wrong guesses for the whole fleet. It bounds the harm that an insider with tokens for everyone can do.

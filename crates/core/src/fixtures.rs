@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hushvault_protocol::fleet::Stretching;
+use hushvault_protocol::token::Issuer;
 
 use crate::amendment::Tenure;
 use crate::charter::{Charter, PublicKey, SeatHolder};
@@ -22,6 +23,7 @@ pub fn context(boxes: u8) -> Context {
         seats: (0..boxes).map(|site| SeatHolder { site, chip: PublicKey([site; 32]) }).collect(),
         custodians: vec![PublicKey([99; 32])],
         threshold: 1,
+        issuers: (&Issuer::from_seed([9; 32])).into(),
         guesses: 10,
         allowance: Charter::ALLOWANCE,
         stretching: Stretching::CHEAP,

@@ -1,38 +1,45 @@
 //! What a client can send.
 
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use aws_lc_rs::hmac;
+use aws_lc_rs::signature::Ed25519KeyPair;
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD as BASE64;
 use hushvault_box::{http, parsers};
 use hushvault_core::{Conversation, Request};
-use hushvault_protocol::token::{TokenKey, TokenKeys, TokenSecret};
+use hushvault_protocol::token::{Issuer, Issuers, MAX_LIFETIME};
 use hushvault_protocol::wire::{MAX_REQUEST, Response};
 use serde_json::{from_slice, json};
 
 use crate::fleet::{BODY, ENROLLED, KEYS, Reused, account};
 use crate::{RAW, SEAL, Target, http_request, raw_or, tagged};
 
-const TOKEN_SECRET: [u8; 32] = [9; 32];
+const ISSUER_SEED: [u8; 32] = [9; 32];
 
 struct AccountService {
-    keys: TokenKeys,
+    issuers: Issuers,
     token: String,
 }
 
-impl Default for AccountService {
-    fn default() -> Self {
-        let key = TokenKey { kid: "1".into(), secret: TokenSecret::new(TOKEN_SECRET) };
-        let keys = TokenKeys::try_from(vec![key]).unwrap();
-        let token = keys.mint_with_id(&KEYS.fleet(), &account(0), Duration::from_secs(1 << 40), [0; 12]);
-        Self { keys, token }
+impl AccountService {
+    fn at(now: SystemTime) -> Self {
+        let (issuer, expiry) =
+            (Issuer::from_seed(ISSUER_SEED), now.duration_since(UNIX_EPOCH).unwrap() + MAX_LIFETIME);
+        Self {
+            issuers: (&issuer).into(),
+            token: issuer.mint_with_id(&KEYS.fleet(), &account(0), expiry, [0; 12]),
+        }
     }
 }
 
 /// The bytes of a connection: HTTP, the token and the JSON body.
-#[derive(Default)]
 pub struct Requests(AccountService);
+
+impl Default for Requests {
+    fn default() -> Self {
+        Self(AccountService::at(SystemTime::now()))
+    }
+}
 
 impl Target for Requests {
     fn seeds(&self) -> Vec<Vec<u8>> {
@@ -50,7 +57,7 @@ impl Target for Requests {
                 break;
             };
             assert!(request.len <= MAX_REQUEST && input[..request.len].ends_with(request.body));
-            valid = parsers::client_call(&request, &self.0.keys, &KEYS).is_ok();
+            valid = parsers::client_call(&request, &self.0.issuers, &KEYS).is_ok();
             input = &input[request.len..];
         }
         valid
@@ -58,19 +65,25 @@ impl Target for Requests {
 }
 
 /// A token, or a header and claims on two lines that the account service then signs.
-#[derive(Default)]
 pub struct Tokens(AccountService);
+
+impl Default for Tokens {
+    fn default() -> Self {
+        Self(AccountService::at(UNIX_EPOCH))
+    }
+}
 
 impl Target for Tokens {
     fn seeds(&self) -> Vec<Vec<u8>> {
-        let claims = json!({"sub": "ana", "aud": ["other", KEYS.fleet()], "exp": 2e9, "nbf": 0.5});
-        let header = json!({"alg": "HS256", "kid": "1", "crit": null});
+        let claims = json!({"sub": "ana", "aud": ["other", KEYS.fleet()], "exp": 2e3, "nbf": 0.5});
+        let kid = &Issuer::from_seed(ISSUER_SEED).public_key().to_string()[..16];
+        let header = json!({"alg": "EdDSA", "kid": kid, "crit": null});
         vec![tagged(RAW, &self.0.token), tagged(SEAL, format!("{header}\n{claims}"))]
     }
 
     fn run(&mut self, input: &[u8]) -> bool {
         let Ok(token) = String::from_utf8(raw_or(input, sign)) else { return false };
-        let valid = self.0.keys.verify(&token, &KEYS.fleet(), UNIX_EPOCH + Duration::from_secs(9)).is_ok();
+        let valid = self.0.issuers.verify(&token, &KEYS.fleet(), UNIX_EPOCH + Duration::from_secs(9)).is_ok();
         assert!(!valid || input[0] % 2 == SEAL || token == self.0.token, "a token was forged or respelled");
         valid
     }
@@ -79,7 +92,7 @@ impl Target for Tokens {
 fn sign(lines: &[u8]) -> Vec<u8> {
     let parts: Vec<_> = lines.splitn(2, |byte| *byte == b'\n').map(|part| BASE64.encode(part)).collect();
     let signed = parts.join(".");
-    let signature = hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, &TOKEN_SECRET), signed.as_bytes());
+    let signature = Ed25519KeyPair::from_seed_unchecked(&ISSUER_SEED).unwrap().sign(signed.as_bytes());
     format!("{signed}.{}", BASE64.encode(signature)).into()
 }
 

@@ -16,6 +16,7 @@ use hushvault_core::{
 };
 use hushvault_protocol::fleet::Stretching;
 use hushvault_protocol::password::Stretched;
+use hushvault_protocol::token::Issuer;
 use hushvault_protocol::wire::Response;
 use hushvault_protocol::{AccountId, GUESSES};
 use serde_json::json;
@@ -37,6 +38,7 @@ pub static MEMBERSHIP: LazyLock<Membership> = LazyLock::new(|| {
         seats: seats.collect(),
         custodians: vec![NumberedChip::new(CUSTODIAN).public_key()],
         threshold: 1,
+        issuers: (&Issuer::from_seed([9; 32])).into(),
         guesses: GUESSES,
         allowance: Charter::ALLOWANCE,
         stretching: Stretching::CHEAP,

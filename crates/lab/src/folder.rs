@@ -4,7 +4,7 @@
 //! |---|---|
 //! | `layout.json` | each box's site and addresses |
 //! | `charter.json`, `fleet.json` | what is sealed in at founding, and what an app ships after it |
-//! | `factory.key`, `custodians/`, `token-keys.json` | keys that in earnest belong to different people |
+//! | `factory.key`, `custodians/`, `issuer.key` | keys that in earnest belong to different people |
 //! | `boxes/N/` | all that box N needs: copy it to its machine and run `hushvault box --config config.toml` |
 
 use std::fs;
@@ -17,7 +17,7 @@ use hushvault_box::{Config, Factory, Listen};
 use hushvault_client::Client;
 use hushvault_core::charter::Charter;
 use hushvault_protocol::fleet::{FleetFile, Stretching};
-use hushvault_protocol::token::TokenKeys;
+use hushvault_protocol::token::Issuer;
 use hushvault_protocol::{AccountId, FleetId};
 use serde::{Deserialize, Serialize};
 
@@ -28,7 +28,6 @@ use crate::files;
 
 const CUSTODIANS: usize = 5;
 const THRESHOLD: u8 = 3;
-const TOKEN_KEYS: &str = "token-keys.json";
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Layout {
@@ -107,7 +106,6 @@ impl Layout {
         Config {
             chip: "chip".into(),
             disk: "disk".into(),
-            token_keys: TOKEN_KEYS.into(),
             peers: self.boxes.iter().map(Place::peers).collect(),
             tick_ms: None,
             batch_ms: None,
@@ -152,14 +150,13 @@ impl Folder {
         fs::create_dir_all(self.0.join("custodians")).with_context(|| format!("cannot create {shown}"))?;
         let factory = Factory::generate();
         factory.save(&self.0.join("factory.key"))?;
-        let token_keys = TokenKeys::generate();
-        files::create_secret(&self.0.join(TOKEN_KEYS), &token_keys)?;
+        let issuer = Issuer::generate();
+        files::create_secret(&self.issuer_path(), &issuer)?;
 
         let mut chips = Vec::new();
         for number in 0..layout.boxes.len() {
             fs::create_dir_all(self.disk(number))?;
             chips.push(factory.make_chip(&self.chip(number))?);
-            files::create_secret(&self.home(number).join(TOKEN_KEYS), &token_keys)?;
             self.write_config(number, &layout.config(number))?;
         }
         let mut custodians = Vec::new();
@@ -168,7 +165,8 @@ impl Folder {
             files::create_secret(&self.custodian(number), &custodian)?;
             custodians.push(custodian.public_key());
         }
-        let charter = ceremony::charter(&layout.by_site(&chips), custodians, THRESHOLD, stretching)?;
+        let charter =
+            ceremony::charter(&layout.by_site(&chips), custodians, THRESHOLD, (&issuer).into(), stretching)?;
         files::publish(&self.0.join("charter.json"), &charter)?;
         self.write_layout(layout)
     }
@@ -200,7 +198,7 @@ impl Folder {
     }
 
     pub fn account_service(&self) -> Result<AccountService> {
-        Ok(AccountService { fleet: self.fleet_file()?.fleet, keys: self.token_keys()? })
+        Ok(AccountService { fleet: self.fleet_file()?.fleet, issuer: self.issuer()? })
     }
 
     pub fn layout(&self) -> Result<Layout> {
@@ -218,8 +216,12 @@ impl Folder {
         files::read(&self.fleet_path())
     }
 
-    pub fn token_keys(&self) -> Result<TokenKeys> {
-        files::read(&self.0.join(TOKEN_KEYS))
+    pub fn issuer(&self) -> Result<Issuer> {
+        files::read(&self.issuer_path())
+    }
+
+    pub fn issuer_path(&self) -> PathBuf {
+        self.0.join("issuer.key")
     }
 
     pub fn fleet_path(&self) -> PathBuf {
@@ -260,13 +262,13 @@ impl Folder {
 #[derive(Clone, Debug)]
 pub struct AccountService {
     fleet: FleetId,
-    keys: TokenKeys,
+    issuer: Issuer,
 }
 
 impl AccountService {
     const LIFETIME: Duration = Duration::from_secs(3600);
 
     pub fn token(&self, account: &AccountId) -> String {
-        self.keys.mint(&self.fleet, account, SystemTime::now(), Self::LIFETIME)
+        self.issuer.mint(&self.fleet, account, SystemTime::now(), Self::LIFETIME)
     }
 }

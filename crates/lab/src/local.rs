@@ -117,7 +117,7 @@ impl LocalFleet {
         &self.boxes
     }
 
-    /// It has the fleet file, the token keys and the ceremony.
+    /// It has the fleet file, the issuer's key and the ceremony.
     pub fn folder(&self) -> &Folder {
         &self.folder
     }

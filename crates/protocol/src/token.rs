@@ -1,24 +1,31 @@
-//! Account tokens: JWTs signed with HS256 by the account service.
+//! Account tokens: JWTs that the account service signs with Ed25519 (RFC 8037).
 //!
-//! They keep strangers from spending someone's guesses. Neither secrecy nor the count depends on them.
+//! They keep strangers from spending someone's guesses. Neither secrecy nor the count depends on them. A box
+//! holds only public keys, so its host can mint nothing.
 
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use aws_lc_rs::hmac;
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD as BASE64;
+use ed25519_dalek::{Signature, Signer, SigningKey, VerifyingKey};
 use serde::de::{DeserializeOwned, IgnoredAny};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use crate::{AccountId, FleetId, public_bytes, secret_bytes};
 
-/// A token that names no key is tried against them all, so this bounds what a forgery costs.
-const MAX_KEYS: usize = 8;
+const MAX_ISSUERS: usize = 8;
+/// Bounds how long a stolen token can spend its owner's guesses, and how long two issuers need overlap.
+pub const MAX_LIFETIME: Duration = Duration::from_secs(24 * 3600);
 
 secret_bytes! {
-    /// An HS256 key, which the account service shares with the boxes.
-    TokenSecret, 32
+    /// The private key of RFC 8032, from which an issuer's key pair follows.
+    IssuerSeed, 32
+}
+
+public_bytes! {
+    /// An issuer's Ed25519 public key.
+    IssuerKey, 32
 }
 
 public_bytes! {
@@ -38,9 +45,9 @@ pub struct Bearer {
 pub enum Denial {
     #[error("the token is not a JWT with sub, aud and exp; get one from the account service")]
     Malformed,
-    #[error("the token must be signed with HS256 and have no critical extensions")]
+    #[error("the token must be signed with EdDSA and have no critical extensions")]
     Algorithm,
-    #[error("the token names a key that this fleet does not have; get a new one")]
+    #[error("the token's kid names no issuer in this fleet's charter; get a new one")]
     UnknownKey,
     #[error("the token's signature is wrong; get one from the account service")]
     Forged,
@@ -50,54 +57,29 @@ pub enum Denial {
     Expired,
     #[error("the token is not valid yet; check the account service's clock")]
     Early,
+    #[error("the token expires more than 24 hours from now; issue shorter ones")]
+    LongLived,
 }
 
-/// The keys that boxes accept: `[{"kid": "1", "secret": "<64 hex digits>"}, …]` in JSON.
-///
-/// The first one signs. To rotate, add a key at the end everywhere, move it to the front, then drop the old.
+/// The account service's signing key. In a file it is its seed, as a JSON string of 64 hex digits.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-#[serde(try_from = "Vec<TokenKey>", into = "Vec<TokenKey>")]
-pub struct TokenKeys(Vec<(TokenKey, hmac::Key)>);
+#[serde(from = "IssuerSeed", into = "IssuerSeed")]
+pub struct Issuer(SigningKey);
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct TokenKey {
-    pub kid: String,
-    pub secret: TokenSecret,
-}
-
-#[derive(Debug, PartialEq, Eq, thiserror::Error)]
-#[error("there must be 1 to {MAX_KEYS} token keys")]
-pub struct BadTokenKeys;
-
-impl TryFrom<Vec<TokenKey>> for TokenKeys {
-    type Error = BadTokenKeys;
-
-    fn try_from(keys: Vec<TokenKey>) -> Result<Self, BadTokenKeys> {
-        if (1..=MAX_KEYS).contains(&keys.len()) { Ok(Self::prepare(keys)) } else { Err(BadTokenKeys) }
-    }
-}
-
-impl From<TokenKeys> for Vec<TokenKey> {
-    fn from(keys: TokenKeys) -> Self {
-        keys.0.into_iter().map(|(key, _)| key).collect()
-    }
-}
-
-impl TokenKeys {
-    /// One fresh random key.
+impl Issuer {
     pub fn generate() -> Self {
-        Self::prepare(vec![TokenKey { kid: "1".into(), secret: TokenSecret::new(rand::random()) }])
+        Self::from_seed(rand::random())
     }
 
-    fn prepare(keys: Vec<TokenKey>) -> Self {
-        let with_mac = |key: TokenKey| {
-            let mac = hmac::Key::new(hmac::HMAC_SHA256, key.secret.expose());
-            (key, mac)
-        };
-        Self(keys.into_iter().map(with_mac).collect())
+    pub fn from_seed(seed: [u8; 32]) -> Self {
+        IssuerSeed::new(seed).into()
     }
 
-    /// Does the account service's job. No two tokens are equal.
+    pub fn public_key(&self) -> IssuerKey {
+        IssuerKey(self.0.verifying_key().to_bytes())
+    }
+
+    /// No two tokens are equal.
     pub fn mint(&self, fleet: &FleetId, account: &AccountId, now: SystemTime, lifetime: Duration) -> String {
         self.mint_with_id(fleet, account, since_epoch(now).saturating_add(lifetime), rand::random())
     }
@@ -110,8 +92,7 @@ impl TokenKeys {
         expiry: Duration,
         id: [u8; 12],
     ) -> String {
-        let (key, mac) = &self.0[0];
-        let header = json!({"alg": "HS256", "typ": "JWT", "kid": key.kid});
+        let header = json!({"alg": "EdDSA", "kid": kid(&self.0.verifying_key())});
         let claims = json!({
             "sub": account.as_str(),
             "aud": hex::encode(fleet.0),
@@ -119,39 +100,101 @@ impl TokenKeys {
             "jti": BASE64.encode(id),
         });
         let signed = format!("{}.{}", BASE64.encode(header.to_string()), BASE64.encode(claims.to_string()));
-        format!("{signed}.{}", BASE64.encode(hmac::sign(mac, signed.as_bytes())))
+        format!("{signed}.{}", BASE64.encode(self.0.sign(signed.as_bytes()).to_bytes()))
+    }
+}
+
+impl From<IssuerSeed> for Issuer {
+    fn from(seed: IssuerSeed) -> Self {
+        Self(SigningKey::from_bytes(seed.expose()))
+    }
+}
+
+impl From<Issuer> for IssuerSeed {
+    fn from(issuer: Issuer) -> Self {
+        Self::new(issuer.0.to_bytes())
+    }
+}
+
+/// The issuers whose tokens a fleet accepts. Several let an old key and its successor overlap.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "Vec<IssuerKey>", into = "Vec<IssuerKey>")]
+pub struct Issuers(Vec<VerifyingKey>);
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum BadIssuers {
+    #[error("a fleet needs 1 to {MAX_ISSUERS} issuers of tokens")]
+    Count,
+    #[error("{0} is not an Ed25519 public key, or is one that anyone can sign for")]
+    Weak(IssuerKey),
+    #[error("the issuer {0} is named twice")]
+    Repeated(IssuerKey),
+}
+
+impl TryFrom<Vec<IssuerKey>> for Issuers {
+    type Error = BadIssuers;
+
+    fn try_from(keys: Vec<IssuerKey>) -> Result<Self, BadIssuers> {
+        if !(1..=MAX_ISSUERS).contains(&keys.len()) {
+            return Err(BadIssuers::Count);
+        }
+        let mut issuers = Self(Vec::new());
+        for key in keys {
+            let point = VerifyingKey::from_bytes(&key.0).ok().filter(|point| !point.is_weak());
+            let point = point.ok_or(BadIssuers::Weak(key))?;
+            if issuers.named(&kid(&point)).is_some() {
+                return Err(BadIssuers::Repeated(key));
+            }
+            issuers.0.push(point);
+        }
+        Ok(issuers)
+    }
+}
+
+impl From<Issuers> for Vec<IssuerKey> {
+    fn from(issuers: Issuers) -> Self {
+        issuers.keys().collect()
+    }
+}
+
+impl From<&Issuer> for Issuers {
+    fn from(only: &Issuer) -> Self {
+        Self(vec![only.0.verifying_key()])
+    }
+}
+
+impl Issuers {
+    pub fn keys(&self) -> impl Iterator<Item = IssuerKey> {
+        self.0.iter().map(|key| IssuerKey(key.to_bytes()))
     }
 
+    /// Costs at most one signature check, and none unless all else about the token is right.
     pub fn verify(&self, token: &str, fleet: &FleetId, now: SystemTime) -> Result<Bearer, Denial> {
         let parts = Parts::of(token)?;
-        let fingerprint = self.check_signature(&parts)?;
-        let claims: Claims = decode_json(parts.claims)?;
-        let now = since_epoch(now).as_secs_f64();
-        if !claims.aud.includes(fleet) {
-            Err(Denial::OtherFleet)
-        } else if now >= claims.exp {
-            Err(Denial::Expired)
-        } else if claims.nbf.is_some_and(|start| now < start) {
-            Err(Denial::Early)
-        } else {
-            Ok(Bearer { account: claims.account()?, fingerprint })
-        }
-    }
-
-    fn check_signature(&self, parts: &Parts) -> Result<Fingerprint, Denial> {
         let header: Header = decode_json(parts.header)?;
-        if header.alg != "HS256" || header.crit.is_some() {
+        if header.alg != "EdDSA" || header.crit.is_some() {
             return Err(Denial::Algorithm);
         }
-        let named = |key: &TokenKey| header.kid.as_ref().is_none_or(|kid| *kid == key.kid);
-        let mut candidates = self.0.iter().filter(|(key, _)| named(key)).peekable();
-        candidates.peek().ok_or(Denial::UnknownKey)?;
+        let issuer = header.kid.and_then(|kid| self.named(&kid)).ok_or(Denial::UnknownKey)?;
+        let claims: Claims = decode_json(parts.claims)?;
+        claims.check(fleet, now)?;
+        let account = claims.account()?;
+
+        // Both the decoding and the check are strict, so a signature has one spelling and one fingerprint.
         let signature = BASE64.decode(parts.signature).map_err(|_| Denial::Forged)?;
-        if !candidates.any(|(_, mac)| hmac::verify(mac, parts.signed.as_bytes(), &signature).is_ok()) {
-            return Err(Denial::Forged);
-        }
-        signature.first_chunk().copied().map(Fingerprint).ok_or(Denial::Forged)
+        let signature = Signature::from_slice(&signature).map_err(|_| Denial::Forged)?;
+        issuer.verify_strict(parts.signed.as_bytes(), &signature).map_err(|_| Denial::Forged)?;
+        Ok(Bearer { account, fingerprint: Fingerprint(std::array::from_fn(|at| signature.r_bytes()[at])) })
     }
+
+    fn named(&self, name: &str) -> Option<&VerifyingKey> {
+        self.0.iter().find(|key| kid(key) == name)
+    }
+}
+
+/// A token names its issuer by the first 16 hex digits of the public key.
+fn kid(key: &VerifyingKey) -> String {
+    hex::encode(&key.as_bytes()[..8])
 }
 
 /// The account that a token claims, unchecked. A client needs it for the salt and has no key to check with.
@@ -191,6 +234,21 @@ struct Claims {
 }
 
 impl Claims {
+    fn check(&self, fleet: &FleetId, now: SystemTime) -> Result<(), Denial> {
+        let now = since_epoch(now).as_secs_f64();
+        if !self.aud.includes(fleet) {
+            Err(Denial::OtherFleet)
+        } else if now >= self.exp {
+            Err(Denial::Expired)
+        } else if self.exp > now + MAX_LIFETIME.as_secs_f64() {
+            Err(Denial::LongLived)
+        } else if self.nbf.is_some_and(|start| now < start) {
+            Err(Denial::Early)
+        } else {
+            Ok(())
+        }
+    }
+
     fn account(self) -> Result<AccountId, Denial> {
         AccountId::new(self.sub).map_err(|_| Denial::Malformed)
     }

@@ -1,9 +1,11 @@
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use aws_lc_rs::hmac;
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD as BASE64;
-use hushvault_protocol::token::{Denial, TokenKey, TokenKeys, TokenSecret, claimed_account};
+use curve25519_dalek::Scalar;
+use curve25519_dalek::constants::EIGHT_TORSION;
+use ed25519_dalek::{Signer, SigningKey};
+use hushvault_protocol::token::{BadIssuers, Denial, Issuer, IssuerKey, Issuers, claimed_account};
 use hushvault_protocol::{AccountId, FleetId};
 use serde_json::{Value, json};
 
@@ -13,29 +15,36 @@ fn at(seconds: u64) -> SystemTime {
     UNIX_EPOCH + Duration::from_secs(seconds)
 }
 
-fn keys(numbers: &[u8]) -> TokenKeys {
-    let key = |&number: &u8| TokenKey { kid: number.to_string(), secret: TokenSecret::new([number; 32]) };
-    numbers.iter().map(key).collect::<Vec<_>>().try_into().unwrap()
+fn issuer(number: u8) -> Issuer {
+    Issuer::from_seed([number; 32])
 }
 
-fn mint(keys: &TokenKeys) -> String {
-    keys.mint(&FLEET, &AccountId::new("ana").unwrap(), at(1000), Duration::from_secs(60))
+fn issuers(numbers: &[u8]) -> Result<Issuers, BadIssuers> {
+    numbers.iter().map(|number| issuer(*number).public_key()).collect::<Vec<_>>().try_into()
+}
+
+fn mint(by: u8) -> String {
+    issuer(by).mint(&FLEET, &AccountId::new("ana").unwrap(), at(1000), Duration::from_secs(60))
+}
+
+fn kid(number: u8) -> String {
+    issuer(number).public_key().to_string()[..16].into()
 }
 
 /// Signs anything with key 1.
 fn sign(header: &Value, claims: &Value) -> String {
     let signed = format!("{}.{}", BASE64.encode(header.to_string()), BASE64.encode(claims.to_string()));
-    let mac = hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, &[1; 32]), signed.as_bytes());
-    format!("{signed}.{}", BASE64.encode(mac))
+    format!("{signed}.{}", BASE64.encode(SigningKey::from_bytes(&[1; 32]).sign(signed.as_bytes()).to_bytes()))
 }
 
+/// By a fleet with the issuers 1 and 2.
 fn denial(token: &str) -> Option<Denial> {
-    keys(&[1]).verify(token, &FLEET, at(1000)).err()
+    issuers(&[1, 2]).unwrap().verify(token, &FLEET, at(1000)).err()
 }
 
 #[test]
 fn a_token_names_its_account_to_its_fleet_until_it_expires() {
-    let (keys, token) = (keys(&[1]), mint(&keys(&[1])));
+    let (keys, token) = (issuers(&[1]).unwrap(), mint(1));
     assert_eq!(keys.verify(&token, &FLEET, at(1059)).unwrap().account.as_str(), "ana");
     assert_eq!(claimed_account(&token).unwrap().as_str(), "ana");
     assert_eq!(keys.verify(&token, &FLEET, at(1060)).err(), Some(Denial::Expired));
@@ -44,7 +53,7 @@ fn a_token_names_its_account_to_its_fleet_until_it_expires() {
 
 #[test]
 fn each_fault_in_a_token_has_its_own_reason() {
-    let header = json!({"alg": "HS256"});
+    let header = json!({"alg": "EdDSA", "kid": kid(1)});
     let claims = json!({"sub": "ana", "aud": FLEET, "exp": 2000});
     let with = |name: &str, value: Value| {
         let mut claims = claims.clone();
@@ -53,9 +62,13 @@ fn each_fault_in_a_token_has_its_own_reason() {
     };
     assert_eq!(denial(&sign(&header, &claims)), None);
     assert_eq!(denial(&sign(&json!({"alg": "none"}), &claims)), Some(Denial::Algorithm));
-    assert_eq!(denial(&sign(&json!({"alg": "HS256", "crit": ["b64"]}), &claims)), Some(Denial::Algorithm));
-    assert_eq!(denial(&mint(&keys(&[2]))), Some(Denial::UnknownKey));
-    assert_eq!(denial(&mint(&TokenKeys::generate())), Some(Denial::Forged));
+    assert_eq!(denial(&sign(&json!({"alg": "EdDSA", "crit": ["b64"]}), &claims)), Some(Denial::Algorithm));
+    assert_eq!(denial(&mint(3)), Some(Denial::UnknownKey));
+    assert_eq!(denial(&sign(&json!({"alg": "HS256", "kid": kid(1)}), &claims)), Some(Denial::Algorithm));
+    assert_eq!(denial(&sign(&json!({"alg": "EdDSA"}), &claims)), Some(Denial::UnknownKey));
+    assert_eq!(denial(&sign(&json!({"alg": "EdDSA", "kid": kid(2)}), &claims)), Some(Denial::Forged));
+    assert_eq!(denial(&with("exp", json!(1000 + 86_400))), None);
+    assert_eq!(denial(&with("exp", json!(1000 + 86_401))), Some(Denial::LongLived));
     assert_eq!(denial(&with("nbf", json!(1001))), Some(Denial::Early));
     assert_eq!(denial(&with("aud", json!([]))), Some(Denial::OtherFleet));
     assert_eq!(denial(&with("exp", Value::Null)), Some(Denial::Malformed));
@@ -65,7 +78,7 @@ fn each_fault_in_a_token_has_its_own_reason() {
 
 #[test]
 fn a_token_cannot_be_respelled_to_get_a_second_fingerprint() {
-    let token = mint(&keys(&[1]));
+    let token = mint(1);
     for position in 0..token.len() {
         assert!(denial(&token[..position]).is_some());
         for letter in ('!'..='~').map(String::from) {
@@ -78,18 +91,35 @@ fn a_token_cannot_be_respelled_to_get_a_second_fingerprint() {
 }
 
 #[test]
-fn two_tokens_for_one_account_have_different_fingerprints() {
-    let keys = keys(&[1]);
-    let fingerprint = |token: &str| keys.verify(token, &FLEET, at(1000)).unwrap().fingerprint;
-    let token = mint(&keys);
-    assert_eq!(fingerprint(&token), fingerprint(&token));
-    assert_ne!(fingerprint(&token), fingerprint(&mint(&keys)));
+fn a_signature_with_the_group_order_added_to_its_scalar_is_forged() {
+    let token = mint(1);
+    let (signed, signature) = token.rsplit_once('.').unwrap();
+    let (mut signature, mut carry) = (BASE64.decode(signature).unwrap(), 1);
+    for (byte, order_less_one) in signature[32..].iter_mut().zip((-Scalar::ONE).to_bytes()) {
+        let sum = u16::from(*byte) + u16::from(order_less_one) + carry;
+        (*byte, carry) = (sum as u8, sum >> 8);
+    }
+    assert_eq!(denial(&format!("{signed}.{}", BASE64.encode(signature))), Some(Denial::Forged));
 }
 
 #[test]
-fn during_a_rotation_tokens_of_both_keys_are_accepted() {
-    let both: TokenKeys = serde_json::from_value(json!(keys(&[2, 1]))).unwrap();
-    assert!(both.verify(&mint(&keys(&[1])), &FLEET, at(1000)).is_ok());
-    assert!(keys(&[2]).verify(&mint(&both), &FLEET, at(1000)).is_ok());
-    assert!(serde_json::from_str::<TokenKeys>("[]").is_err());
+fn two_tokens_for_one_account_have_different_fingerprints() {
+    let fingerprint =
+        |token: &str| issuers(&[1]).unwrap().verify(token, &FLEET, at(1000)).unwrap().fingerprint;
+    let token = mint(1);
+    assert_eq!(fingerprint(&token), fingerprint(&token));
+    assert_ne!(fingerprint(&token), fingerprint(&mint(1)));
+}
+
+#[test]
+fn issuers_are_one_to_eight_distinct_keys_that_nobody_else_can_sign_for() {
+    assert_eq!([1, 2].map(|by| denial(&mint(by))), [None, None]);
+    assert_eq!(issuers(&[]), Err(BadIssuers::Count));
+    assert_eq!(issuers(&[1, 2, 3, 4, 5, 6, 7, 8, 9]), Err(BadIssuers::Count));
+    assert_eq!(issuers(&[1, 2, 1]), Err(BadIssuers::Repeated(issuer(1).public_key())));
+    for point in EIGHT_TORSION {
+        let key = IssuerKey(point.compress().0);
+        assert_eq!(Issuers::try_from(vec![key]), Err(BadIssuers::Weak(key)));
+        assert!(serde_json::from_value::<Issuers>(json!([key])).is_err());
+    }
 }

@@ -7,7 +7,7 @@ use hushvault_protocol::AccountId;
 use hushvault_protocol::exchange::{Binding, BoxExchange, Try};
 use hushvault_protocol::fleet::Stretching;
 use hushvault_protocol::password::Password;
-use hushvault_protocol::token::TokenKeys;
+use hushvault_protocol::token::Issuers;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 
@@ -68,10 +68,10 @@ fn the_standard_and_cheap_costs_are_frozen() {
 #[test]
 fn tokens_from_two_ordinary_jwt_libraries_are_accepted() {
     let vector = &vectors()["tokens"];
-    let keys: TokenKeys = field(vector, "keys");
+    let issuers: Issuers = field(vector, "issuers");
     let now = UNIX_EPOCH + Duration::from_secs(field(vector, "now"));
     for token in field::<[String; 2]>(vector, "valid") {
-        let bearer = keys.verify(&token, &field(vector, "fleet"), now).unwrap();
+        let bearer = issuers.verify(&token, &field(vector, "fleet"), now).unwrap();
         assert_eq!(bearer.account.as_str(), vector["account"]);
     }
 }

@@ -5,7 +5,7 @@ use std::time::SystemTime;
 use hushvault_core::Request;
 use hushvault_core::admission::Caller;
 use hushvault_core::keys::Keys;
-use hushvault_protocol::token::TokenKeys;
+use hushvault_protocol::token::Issuers;
 use hushvault_protocol::wire::{Refusal, Response};
 use serde::de::DeserializeOwned;
 
@@ -22,12 +22,12 @@ pub struct Reply {
     pub response: Response,
 }
 
-/// Turns down bad bytes and bad tokens, which cost no curve operation and never reach the vault.
-pub fn decode(request: &http::Request, tokens: &TokenKeys, keys: &Keys) -> Result<Call, Reply> {
+/// Turns down bad bytes and bad tokens, which cost at most one signature check and never reach the vault.
+pub fn decode(request: &http::Request, issuers: &Issuers, keys: &Keys) -> Result<Call, Reply> {
     let mut caller = None;
     let mut account = || {
         let token = request.token.ok_or_else(|| denied("send a token in `Authorization: Bearer`"))?;
-        let bearer = tokens.verify(token, &keys.fleet(), SystemTime::now()).map_err(denied)?;
+        let bearer = issuers.verify(token, &keys.fleet(), SystemTime::now()).map_err(denied)?;
         caller = Some(Caller::new(bearer.fingerprint, keys.hash(&bearer.account)));
         Ok::<_, Reply>(bearer.account)
     };

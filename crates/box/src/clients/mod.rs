@@ -4,7 +4,6 @@ mod admission;
 pub mod calls;
 mod records;
 pub mod tls;
-mod tokens;
 
 use std::io;
 use std::path::PathBuf;
@@ -19,8 +18,6 @@ use tokio::runtime::{Builder, Runtime};
 use tokio::sync::{SetOnce, watch};
 use tokio::task::JoinHandle;
 use zeroize::Zeroizing;
-
-pub use self::tokens::TokenFile;
 
 use self::admission::{Admission, Visitor};
 use self::calls::{Call, Reply};
@@ -39,13 +36,13 @@ const UPKEEP: Duration = Duration::from_secs(1);
 /// Threads for reading records that are not in the page cache.
 const DISK_READERS: usize = 32;
 const JSON: &str = "application/json";
+const LOADING: Response = Response::Refused { reason: Refusal::NoMajority, retry_after_ms: 1000 };
 
 pub struct Clients {
     keys: Arc<Keys>,
     leaf: Mutex<Leaf>,
     /// Each open connection holds a receiver of this.
     open: watch::Sender<()>,
-    tokens: TokenFile,
     records: Records,
     admission: Arc<Admission>,
     vault: Arc<SetOnce<VaultHandle>>,
@@ -56,7 +53,6 @@ impl Clients {
     pub fn new(
         keys: Arc<Keys>,
         post_quantum_only: bool,
-        tokens: TokenFile,
         disk: PathBuf,
         vault: Arc<SetOnce<VaultHandle>>,
         metrics: Arc<Metrics>,
@@ -67,7 +63,6 @@ impl Clients {
             leaf,
             open: watch::Sender::new(()),
             keys,
-            tokens,
             records: Records::new(disk),
             admission,
             vault,
@@ -134,13 +129,17 @@ impl Clients {
 
     fn decode(&self, request: Result<http::Request, BadRequest>) -> Result<Call, Reply> {
         let request = request.map_err(|bad| calls::invalid(bad.status(), bad))?;
-        calls::decode(&request, &self.tokens.keys(), &self.keys)
+        let vault = self.vault.get().ok_or(LOADING)?;
+        // A box that has yet to catch up may know only retired issuers, so it judges no token either way.
+        if request.token.is_some() && !vault.board.is_serving() {
+            return Err(Response::Refused { reason: Refusal::NoMajority, retry_after_ms: 100 }.into());
+        }
+        calls::decode(&request, &vault.in_force().charter.issuers, &self.keys)
     }
 
     /// Every well-formed request passes here before it costs a curve operation or the vault's time.
     fn admit(&self, visitor: &mut Visitor, call: &Call) -> Result<&VaultHandle, Response> {
-        let loading = Response::Refused { reason: Refusal::NoMajority, retry_after_ms: 1000 };
-        let vault = self.vault.get().ok_or(loading)?;
+        let vault = self.vault.get().ok_or(LOADING)?;
         visitor.admit(&vault.board, call.caller).map(|()| vault)
     }
 
@@ -174,7 +173,6 @@ impl Clients {
     async fn keep_up(self: Arc<Self>) {
         loop {
             tokio::time::sleep(UPKEEP).await;
-            self.tokens.reload();
             self.records.close_files();
             lock(&self.leaf).renew_if_due(SystemTime::now());
         }

@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime};
 use hushvault_client::{Client, Connection, Options, Password};
 use hushvault_lab::local::{self, LocalBox, LocalFleet};
 use hushvault_protocol::FleetId;
-use hushvault_protocol::token::TokenKeys;
+use hushvault_protocol::token::Issuer;
 use serde_json::{Value, json};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -115,13 +115,14 @@ async fn a_request_that_never_reaches_the_vault_still_ends_an_exchange() {
 #[tokio::test]
 async fn forged_expired_and_other_fleets_tokens_are_denied() {
     let rig = rig_with_one_person().await;
-    let (keys, fleet) = (rig.folder().token_keys().unwrap(), rig.folder().fleet_file().unwrap().fleet);
+    let (keys, fleet) = (rig.folder().issuer().unwrap(), rig.folder().fleet_file().unwrap().fleet);
     let (victim, now) = (account(0), SystemTime::now());
     let signature_of = |token: &str| token.rsplit_once('.').unwrap().1.to_owned();
     let victims = rig.token(0);
     let tokens = [
         ("nonsense".into(), "not a JWT"),
-        (TokenKeys::generate().mint(&fleet, &victim, now, HOUR), "signature"),
+        (Issuer::generate().mint(&fleet, &victim, now, HOUR), "no issuer"),
+        (keys.mint(&fleet, &victim, now, 25 * HOUR), "24 hours"),
         (keys.mint(&fleet, &victim, now - 2 * HOUR, HOUR), "expired"),
         (keys.mint(&FleetId([1; 32]), &victim, now, HOUR), "another fleet"),
         (victims.replace(&signature_of(&victims), &signature_of(&rig.token(1))), "signature"),
@@ -231,7 +232,7 @@ async fn a_wrong_config_is_explained_and_the_right_one_still_works() {
     let wrongs = [
         ("guesses = 11\n".to_owned() + &right, "unknown field `guesses`"),
         (right.replace("\"chip\"", "\"config.toml\""), "not a chip"),
-        (right.replace("token-keys.json", "missing.json"), "token keys"),
+        ("token_keys = \"mine.json\"\n".to_owned() + &right, "unknown field `token_keys`"),
         (right.replace("peers = [", "peers = [\"127.0.0.1:1\", "), "5 seats"),
     ];
     for (wrong, words) in wrongs {

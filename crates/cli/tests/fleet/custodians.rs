@@ -3,8 +3,13 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Output;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::SystemTime;
 
+use hushvault_client::{Outcome, Password};
+use hushvault_lab::files;
 use hushvault_lab::local::LocalBox;
+use hushvault_protocol::token::Issuer;
 use serde_json::json;
 
 use crate::rig::*;
@@ -262,4 +267,56 @@ async fn a_box_that_has_not_yet_missed_its_majority_signs_no_statement() {
     let signed = one.admin.statement("today").await.is_ok();
     others.iter().for_each(LocalBox::resume);
     assert!(!signed);
+}
+
+/// Follows `docs/apps.md`. All the while, the token that the account service would give works at every box.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_issuer_is_replaced_with_no_outage_and_no_old_disk_brings_it_back() {
+    let rig = Rig::five().await;
+    rig.people().enroll(0..1);
+    let (client, image) = (rig.folder().client().unwrap(), rig.boxes()[0].image().unwrap());
+    let new_key = say(&rig, "make issuer new.key");
+    let issuers: [Issuer; 2] = ["issuer.key", "new.key"].map(|file| files::read(&path(&rig, file)).unwrap());
+    let both = format!("issuers --keys {},{new_key}", issuers[0].public_key());
+    let [old, new] = [0, 1];
+    let recover = async |issuer: usize, at| {
+        let token = issuers[issuer].mint(&client.fleet().fleet, &account(0), SystemTime::now(), 2 * PATIENCE);
+        client.recover(&token, Password::new(&password(0)), &at_box(at)).await
+    };
+    let is_served = async |issuer, at| match recover(issuer, at).await {
+        Outcome::Key { .. } => true,
+        Outcome::Denied { .. } => false,
+        other => panic!("box {at}: {other}"),
+    };
+
+    assert_fails(&order(&rig, &both, &FOUNDERS[..2]), "signatures");
+    assert!(!is_served(new, 0).await);
+    for (proposal, live, watched, served) in
+        [(both, old, new, true), (format!("issuers --keys {new_key}"), new, old, false)]
+    {
+        let done = AtomicBool::new(false);
+        std::thread::scope(|scope| {
+            let runtime = tokio::runtime::Handle::current();
+            let (done, is_served) = (&done, &is_served);
+            scope.spawn(move || {
+                for at in (0..5).cycle().take_while(|_| !done.load(Relaxed)) {
+                    assert!(runtime.block_on(is_served(live, at)), "box {at}");
+                }
+            });
+            let output = order(&rig, &proposal, &FOUNDERS);
+            done.store(true, Relaxed);
+            stdout_of(output);
+        });
+        for at in 0..5 {
+            eventually("the box has the amendment", async || is_served(watched, at).await == served).await;
+        }
+    }
+    assert_says(&statement(&rig, 0), &format!("Tokens come from these issuers:\n  {new_key}\nSeats"));
+
+    // From its first moment, a box on a disk from before the amendments gives no answer by the old list.
+    for (issuer, served) in [(old, false), (new, true)] {
+        rig.boxes()[0].restore(&image).unwrap();
+        rig.boxes()[0].restart().unwrap();
+        assert_eq!(is_served(issuer, 0).await, served);
+    }
 }

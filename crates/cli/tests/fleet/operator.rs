@@ -135,13 +135,13 @@ async fn a_fleet_is_made_founded_and_opened_from_separate_files() {
     let layout = Layout { rtt_ms: 0, boxes: places.to_vec() };
 
     must("make factory factory.key");
+    let issuer = must("make issuer issuer.key");
     let custodians = ["a", "b", "c"].map(|name| must(&format!("make custodian {name}.key"))).join(",");
     let (chips, _running): (Vec<_>, Vec<_>) = (0..3)
         .map(|number| {
             let home = dir.path().join(number.to_string());
             fs::create_dir(&home).unwrap();
             fs::write(home.join("config.toml"), layout.config(number).to_toml().unwrap()).unwrap();
-            must(&format!("make token-keys {number}/token-keys.json"));
             (
                 must(&format!("make chip --factory factory.key {number}/chip")),
                 start_box(&home.join("config.toml")),
@@ -150,7 +150,7 @@ async fn a_fleet_is_made_founded_and_opened_from_separate_files() {
         .unzip();
     let charter = |threshold, file| {
         must(&format!(
-            "make charter --site {} --custodians {custodians} --threshold {threshold} {file}",
+            "make charter --site {} --custodians {custodians} --threshold {threshold} --issuers {issuer} {file}",
             chips.join(",")
         ));
         let (admin, clients) = (places[0].admin().0, places.each_ref().map(Place::clients).join(","));

@@ -168,6 +168,10 @@ pub fn key(person: usize) -> String {
     format!("{:016x}", (person as u64 + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15)).repeat(4)
 }
 
+pub fn at_box(number: usize) -> hushvault_client::Options {
+    hushvault_client::Options { only_box: Some(number), deadline: PATIENCE, ..Default::default() }
+}
+
 pub fn key_answer(person: usize, guesses_left: u8) -> Value {
     json!({"result": "key", "key": key(person), "guesses_left": guesses_left})
 }

@@ -1,28 +1,9 @@
 //! A running box, as its operator meets it.
 
-use std::fs;
-use std::time::SystemTime;
-
-use hushvault_client::Outcome;
 use hushvault_lab::admin::AdminError;
-use hushvault_protocol::token::TokenKeys;
 use rustix::process::{Pid, Signal, kill_process};
 
 use crate::rig::*;
-
-#[tokio::test]
-async fn token_keys_rotate_without_a_restart() {
-    let rig = Rig::five().await;
-    let client = rig.folder().client().unwrap();
-    let at_box_0 = hushvault_client::Options { only_box: Some(0), ..Default::default() };
-    let keys = TokenKeys::generate();
-    fs::write(rig.folder().home(0).join("token-keys.json"), serde_json::to_vec(&keys).unwrap()).unwrap();
-
-    let token = keys.mint(&client.fleet().fleet, &account(0), SystemTime::now(), 2 * PATIENCE);
-    let accepted = async || matches!(client.status(&token, &at_box_0).await, Outcome::NoAccount);
-    eventually("the new key is accepted", accepted).await;
-    assert!(matches!(client.status(&rig.token(0), &at_box_0).await, Outcome::Denied { .. }));
-}
 
 #[tokio::test]
 async fn every_box_signs_for_the_same_root_and_none_founds_twice() {

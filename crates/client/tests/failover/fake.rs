@@ -7,7 +7,7 @@ use std::time::{Duration, SystemTime};
 use hushvault_client::*;
 use hushvault_protocol::exchange::{Binding, BoxExchange, Proof};
 use hushvault_protocol::fleet::Stretching;
-use hushvault_protocol::token::TokenKeys;
+use hushvault_protocol::token::Issuer;
 use hushvault_protocol::wire::{Begin, Finish, Response, SERVER_NAME};
 use hushvault_protocol::{AccountId, FleetId};
 use rustls::ServerConfig;
@@ -136,7 +136,7 @@ impl Connector for Fleet {
 }
 
 pub fn token() -> String {
-    TokenKeys::generate().mint(&FLEET, &account(), SystemTime::now(), Duration::from_secs(60))
+    Issuer::generate().mint(&FLEET, &account(), SystemTime::now(), Duration::from_secs(60))
 }
 
 fn account() -> AccountId {

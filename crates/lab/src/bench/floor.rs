@@ -7,6 +7,7 @@ use anyhow::{Result, ensure};
 use hushvault_core::charter::Charter;
 use hushvault_core::keys::{Keys, Membership, Seed};
 use hushvault_protocol::exchange::{Binding, BoxExchange, Try};
+use hushvault_protocol::token::{Issuer, Issuers};
 use hushvault_protocol::wire::SERVER_NAME;
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
@@ -19,7 +20,7 @@ use super::people::{People, Typed};
 
 const ROUNDS: usize = 501;
 
-/// The median microseconds of the box's side of one handshake and one exchange, in memory.
+/// The median microseconds of the box's side of one handshake, one token and one exchange, in memory.
 pub fn measure(charter: Charter) -> Result<f64> {
     // The fleet's own secrets never leave its boxes, and any others cost the same.
     let keys =
@@ -78,6 +79,10 @@ fn exchange(keys: &Keys) -> Result<Duration> {
     let (mut time, person) = (Duration::ZERO, People::newcomer("floor", 0));
     let password = person.password(Typed::Right);
     let (verifier, wrapped) = (password.verifier(), password.wrap(&person.key()));
+    let (issuer, now) = (Issuer::generate(), SystemTime::now());
+    let token = issuer.mint(&keys.fleet(), &person.account, now, Duration::from_secs(60));
+    let issuers = Issuers::from(&issuer);
+    timed(&mut time, || issuers.verify(&token, &keys.fleet(), now))?;
     let binding = Binding { fleet: keys.fleet(), account: person.account };
     let share = Try::new(password, &rand::random()).share();
     let (in_box, _) = timed(&mut time, || BoxExchange::begin(binding, &verifier, share, &rand::random()))?;

@@ -10,7 +10,7 @@ use curve25519_dalek::RistrettoPoint;
 use curve25519_dalek::constants::RISTRETTO_BASEPOINT_POINT;
 use hushvault_client::{Connection, ConnectionError, Request};
 use hushvault_protocol::exchange::{Binding, Proof, Share, Try};
-use hushvault_protocol::token::TokenKeys;
+use hushvault_protocol::token::Issuer;
 use hushvault_protocol::wire::{Finish, Response, SERVER_NAME};
 use rand::RngExt;
 use rand::distr::weighted::WeightedIndex;
@@ -37,8 +37,7 @@ pub struct Hostile {
     room: Arc<Semaphore>,
     /// For each site, and then for each box that an attack may aim at.
     idle: Vec<Mutex<VecDeque<Connection>>>,
-    stolen_keys: TokenKeys,
-    forgers_keys: TokenKeys,
+    stolen_key: Issuer,
     start_unix_ms: u64,
 }
 
@@ -70,19 +69,11 @@ impl Hostile {
         driver: Arc<Driver>,
         clock: Arc<Clock>,
         room: Arc<Semaphore>,
-        keys: TokenKeys,
+        stolen_key: Issuer,
         start_unix_ms: u64,
     ) -> Arc<Self> {
         let idle = (0..driver.sites() + driver.layout.boxes.len()).map(|_| Mutex::default()).collect();
-        Arc::new(Self {
-            driver,
-            clock,
-            room,
-            idle,
-            stolen_keys: keys,
-            forgers_keys: TokenKeys::generate(),
-            start_unix_ms,
-        })
+        Arc::new(Self { driver, clock, room, idle, stolen_key, start_unix_ms })
     }
 
     pub fn play(self: &Arc<Self>, runtime: &Handle) {
@@ -209,10 +200,11 @@ impl Hostile {
 
     /// But for an insider, the same token for an account all through the run, on every load machine.
     fn token(&self, strike: Strike, Binding { fleet, account, .. }: &Binding) -> String {
-        let keys = if strike.kind == AttackKind::Forged { &self.forgers_keys } else { &self.stolen_keys };
         let lifetime = Duration::from_secs(self.driver.workload.seconds() as u64 + 600);
         let id = if strike.insider { rand::random() } else { [0; 12] };
-        keys.mint_with_id(fleet, account, Duration::from_millis(self.start_unix_ms) + lifetime, id)
+        let expiry = Duration::from_millis(self.start_unix_ms) + lifetime;
+        let token = self.stolen_key.mint_with_id(fleet, account, expiry, id);
+        if strike.kind == AttackKind::Forged { forge(token) } else { token }
     }
 
     fn idle(&self, strike: Strike) -> MutexGuard<'_, VecDeque<Connection>> {
@@ -230,6 +222,13 @@ impl Hostile {
     fn count(&self, strike: Strike, ending: &'static str) {
         self.clock.note(strike.due, |second| second.hostile.entry(strike.kind).or_default().add(ending));
     }
+}
+
+/// Changes a letter in the middle of the signature's scalar, so that only the whole check shows the fault.
+fn forge(mut token: String) -> String {
+    let at = token.len() - 20;
+    token.replace_range(at..=at, if token[at..].starts_with('A') { "B" } else { "A" });
+    token
 }
 
 /// A share that no try has had, for the price of one addition.

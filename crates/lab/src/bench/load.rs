@@ -46,9 +46,9 @@ impl Load<'_> {
         let rooms = [honest_room, hostile_room].map(|places| Arc::new(Semaphore::new(places as usize)));
         let honest =
             Honest::new(driver.clone(), clock.clone(), conditions.name(driver.part), rooms[0].clone());
-        let keys = self.folder.token_keys()?;
+        let issuer = self.folder.issuer()?;
         let hostile =
-            Hostile::new(driver.clone(), clock.clone(), rooms[1].clone(), keys, conditions.start_unix_ms);
+            Hostile::new(driver.clone(), clock.clone(), rooms[1].clone(), issuer, conditions.start_unix_ms);
         let hostile_runtime = runtime(
             "hostile",
             machine::cores().div_ceil(if self.fleet.is_some() { 4 } else { 1 }),

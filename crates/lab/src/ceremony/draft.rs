@@ -101,6 +101,7 @@ mod tests {
     use hushvault_core::hardware::Marks;
     use hushvault_core::order::Incarnation;
     use hushvault_protocol::fleet::Stretching;
+    use hushvault_protocol::token::Issuer;
 
     use super::*;
 
@@ -111,6 +112,7 @@ mod tests {
             seats: (0..5).map(|site| SeatHolder { site, chip: PublicKey([site; 32]) }).collect(),
             custodians: vec![PublicKey([9; 32])],
             threshold: 1,
+            issuers: (&Issuer::from_seed([9; 32])).into(),
             guesses: 10,
             allowance: Charter::ALLOWANCE,
             stretching: Stretching::CHEAP,

@@ -8,6 +8,7 @@ use hushvault_box::admin::SignedFleet;
 use hushvault_core::charter::{Charter, PublicKey, SeatHolder};
 use hushvault_protocol::GUESSES;
 use hushvault_protocol::fleet::{FleetFile, Stretching};
+use hushvault_protocol::token::Issuers;
 
 use crate::admin::{Admin, AdminError};
 
@@ -18,6 +19,7 @@ pub fn charter(
     sites: &[Vec<PublicKey>],
     custodians: Vec<PublicKey>,
     threshold: u8,
+    issuers: Issuers,
     stretching: Stretching,
 ) -> Result<Charter> {
     ensure!(sites.len() <= 255, "a fleet can have at most 255 sites");
@@ -30,6 +32,7 @@ pub fn charter(
         seats,
         custodians,
         threshold,
+        issuers,
         guesses: GUESSES,
         allowance: Charter::ALLOWANCE,
         stretching,

@@ -7,6 +7,7 @@ use hushvault_box::admin::Statement;
 use hushvault_core::amendment::{Amendment, Change};
 use hushvault_core::charter::PublicKey;
 use hushvault_core::order::Reopening;
+use hushvault_protocol::token::Issuers;
 
 use super::{OrderFile, Paper};
 
@@ -35,6 +36,9 @@ fn caution(change: &Change) -> &'static str {
         Change::Custodians { .. } => {
             "Anyone not listed loses their say for good. Confirm each key with its owner."
         }
+        Change::Issuers { .. } => {
+            "Each can spend anyone's guesses. Confirm each key with the account service."
+        }
         Change::NewChip { .. } => {
             "That chip gets the fleet's secrets. Confirm its identity with the factory."
         }
@@ -53,6 +57,9 @@ impl Display for Words<'_, Amendment> {
                     "from now on, orders need {threshold} of these {all} custodians.\n{}",
                     Words(custodians)
                 )
+            }
+            Change::Issuers { issuers } => {
+                write!(f, "from now on, accept tokens from these issuers only.\n{}", Words(issuers))
             }
             Change::NewChip { seat, chip } => {
                 writeln!(f, "retire the chip in seat {seat} for good, and give the seat to\n  {chip}")
@@ -92,6 +99,7 @@ impl Display for Words<'_, Statement> {
         writeln!(f, "Allowance: {allowance_spent} of {} spent.", charter.allowance)?;
         writeln!(f, "Last reopened in era {era}.")?;
         write!(f, "Orders need {} of these custodians:\n{}", charter.threshold, Words(&charter.custodians))?;
+        write!(f, "Tokens come from these issuers:\n{}", Words(&charter.issuers))?;
         writeln!(f, "Seats:")?;
         for (seat, holder) in charter.all_seats().zip(&charter.seats) {
             let note = if in_force.changing_hands.contains(&seat) { ", not yet swapped in" } else { "" };
@@ -99,6 +107,12 @@ impl Display for Words<'_, Statement> {
         }
         writeln!(f, "Amendments carried out: {}", in_force.serial())?;
         in_force.amendments.iter().try_for_each(|signed| Words(&signed.order).fmt(f))
+    }
+}
+
+impl Display for Words<'_, Issuers> {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        self.0.keys().try_for_each(|key| writeln!(f, "  {key}"))
     }
 }
 

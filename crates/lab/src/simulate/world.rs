@@ -8,6 +8,7 @@ use hushvault_core::charter::{Charter, SeatHolder};
 use hushvault_core::keys::{Keys, Membership, Seed};
 use hushvault_protocol::GUESSES;
 use hushvault_protocol::fleet::Stretching;
+use hushvault_protocol::token::Issuer;
 
 use super::Options;
 use super::agenda::{Agenda, millis, seconds};
@@ -72,6 +73,7 @@ impl World {
             seats: machines.iter().map(holder).collect(),
             custodians: custodians.public_keys(),
             threshold: 1,
+            issuers: (&Issuer::from_seed([9; 32])).into(),
             guesses: GUESSES,
             allowance: if plan.amendments { dice.pick(&[5, 10, 25, 500]) } else { Charter::ALLOWANCE },
             stretching: Stretching::CHEAP,

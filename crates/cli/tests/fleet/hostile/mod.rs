@@ -1,7 +1,8 @@
-//! An operator who wants in. They have every disk, config and wire, the factory's key and the token keys.
+//! An operator who wants in. They have every disk, config and wire, the factory's key and the issuer's key.
 //!
 //! Each test ends by showing that the same means do work when they are honest, so none passes by being broken.
 
+mod issuers;
 mod orders;
 mod rollback;
 mod strangers;

@@ -138,11 +138,10 @@ async fn a_second_fleet_on_copied_disks_and_chips_stays_closed_to_its_own_custod
     let leases = [(); 5].map(|()| Lease::take(0).unwrap());
     let mut layout = rig.layout().clone();
     layout.boxes.iter_mut().zip(&leases).for_each(|(place, lease)| place.port = lease.port);
-    fs::copy(rig.folder().path().join("token-keys.json"), dir.path().join("token-keys.json")).unwrap();
+    fs::copy(rig.folder().issuer_path(), copy.issuer_path()).unwrap();
     let start = |number| {
         fs::copy(rig.folder().chip(number), copy.chip(number)).unwrap();
-        let config = Config { token_keys: dir.path().join("token-keys.json"), ..layout.config(number) };
-        start_box(&config, &copy.home(number))
+        start_box(&layout.config(number), &copy.home(number))
     };
     let _twins = Vec::from_iter((0..5).map(start));
     let sites = layout.boxes.iter().map(|place| vec![place.clients()]).collect();
