@@ -21,6 +21,7 @@ In reading order:
 - [A reopening names positions](reopening-by-position.md)
 - [Amendments](amendments.md), and whose chip counts
 - [The stand-in chip's file](stand-in-chip.md)
+- [No way out of a chip](no-way-out-of-a-chip.md): test fleets, and the box as a program of its own
 - [A minority must refuse](a-minority-refuses.md)
 
 **Speed, floods and size**

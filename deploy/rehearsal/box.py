@@ -65,7 +65,7 @@ class Box:
 
     def start(self):
         with self.log.open("a") as log:
-            self.process = subprocess.Popen([self.binary, "box", "--config", self.config], stderr=log)
+            self.process = subprocess.Popen([f"{self.binary}-box", "--config", self.config], stderr=log)
 
     def take_image(self, image):
         """Of a running box it is no consistent moment, and need not be: no disk is believed."""

@@ -161,7 +161,7 @@ def parse_options():
     add("--name", required=True, help="a new name for this run")
     add("--machines", required=True, type=Path, help="the list of machines, the same on all")
     add("--me", required=True, help="this machine's name in that list")
-    add("--binary", required=True, type=Path, help="the hushvault program")
+    add("--binary", required=True, type=Path, help="the hushvault program, with hushvault-box beside it")
     add("--work", required=True, type=Path, help="a folder for histories and disk images")
     add("--disk", required=True, type=Path, help="a folder for a box's disk and chip")
     add("--reports", required=True, type=Path, help="where the judge leaves the reports")

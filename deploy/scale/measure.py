@@ -68,7 +68,7 @@ class Box:
         forget(self.disk)
         began = time.time()
         with open(self.log, "w") as log:
-            self.process = subprocess.Popen([self.args.binary, "box", "--config", self.home / "config.toml"], stderr=log)
+            self.process = subprocess.Popen([f"{self.args.binary}-box", "--config", self.home / "config.toml"], stderr=log)
         wait(lambda: get(self.place, "/ready"))
         lines = self.log.read_text().splitlines()
         loaded = next(float(line.split("=")[-1]) for line in lines if "loaded the ledger" in line)

@@ -10,11 +10,12 @@ export type Fleet = { id: Uint8Array; root: string; stretching: Stretching; site
 /** Whose record, in which fleet. Both are bound into the salt and the exchange. */
 export type Owner = { fleet: Uint8Array; account: string };
 
-/** Reads the text of `fleet.json`, and throws if it cannot be used. */
-export function parseFleet(text: string): Fleet {
+/** Reads the text of `fleet.json`, and throws if it cannot be used. No app may allow test fleets. */
+export function parseFleet(text: string, { allowTestFleets = false } = {}): Fleet {
   try {
-    const { version = 1, fleet, root, stretching, sites } = JSON.parse(text);
+    const { version = 1, fleet, root, stretching, sites, test_fleet } = JSON.parse(text);
     if (version !== 1) throw new Error(`it has version ${version}, and this client knows version 1`);
+    if (test_fleet && !allowTestFleets) throw new Error("it is a test fleet's, whose secrets are public");
     if (!/^[0-9a-f]{64}$/i.test(fleet)) throw new Error("its id is not 32 bytes");
     const { memory_kib, passes, lanes } = stretching;
     if (![memory_kib, passes, lanes].every((cost) => Number.isInteger(cost) && cost > 0)) {

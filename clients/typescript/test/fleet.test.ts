@@ -135,8 +135,8 @@ test("a fleet under another root is refused, and is sent nothing", async () => {
   assert.deepEqual(await client.status(token), { result: "no_account" });
 });
 
-test("a fleet file with no root or of another version is refused", () => {
-  for (const flaw of [{ root: "" }, { version: 2 }, { sites: [[]] }]) {
+test("a fleet file with no root, of another version or of a test fleet is refused", () => {
+  for (const flaw of [{ root: "" }, { version: 2 }, { test_fleet: true }, { sites: [[]] }]) {
     assert.throws(() => parseFleet(JSON.stringify({ ...JSON.parse(cheap.file), ...flaw })), /cannot be used/);
   }
 });

@@ -16,7 +16,7 @@ function binary(): string {
   const target = resolve(WORKSPACE, process.env.CARGO_TARGET_DIR ?? "target");
   const [debug, release] = [join(target, "debug/hushvault"), join(target, "release/hushvault")];
   const built = [debug, release].find(existsSync);
-  if (!built) execFileSync("cargo", ["build", "--locked", "--bin", "hushvault"], { cwd: WORKSPACE });
+  if (!built) execFileSync("cargo", ["build", "--locked"], { cwd: WORKSPACE });
   return built ?? debug;
 }
 

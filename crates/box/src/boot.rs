@@ -194,9 +194,10 @@ async fn belong(
         None => {
             tracing::info!(chip = %tls.chip, "waiting to found a fleet, or to join one that seats this chip");
             let membership = tokio::select! {
-                // A founder chooses the charter, but never the seed.
+                // A founder chooses the charter, but never a secret seed.
                 charter = admin.founding.wait() => {
-                    Membership { seed: Seed::new(random()), charter: charter.clone(), tenure: Tenure::default() }
+                    let seed = if charter.test_fleet { Seed::public_for_tests() } else { Seed::new(random()) };
+                    Membership { seed, charter: charter.clone(), tenure: Tenure::default() }
                 }
                 membership = peers::seek_fleet(&tls, listener, &config.peers) => membership,
             };
@@ -204,6 +205,9 @@ async fn belong(
             membership
         }
     };
+    if membership.charter.test_fleet {
+        tracing::warn!("this is a test fleet: its seed is public, so it protects nothing");
+    }
     let (peers, seats) = (config.peers.len(), membership.charter.seats.len());
     if peers != seats {
         return Err(BoxError::Peers { peers, seats });

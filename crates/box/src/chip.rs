@@ -12,15 +12,19 @@ use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use hushvault_core::charter::{PublicKey, Signature};
+use hushvault_core::amendment::Tenure;
+use hushvault_core::charter::{Charter, PublicKey, Signature};
 use hushvault_core::hardware::{Chip, Marks, SealingKey};
-use hushvault_core::keys::Membership;
+use hushvault_core::keys::{FalseMark, Membership, Seed};
 use hushvault_protocol::format::{Format, UnknownFormat};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 use crate::certificates::SigningKey;
+
+/// The name in every chip's certificate. The key, not the name, identifies a chip.
+pub const CHIP_NAME: &str = "chip.hushvault.internal";
 
 /// Each slot has a block to itself, since a power cut can spoil all of the block being written.
 const SLOT: usize = 4096;
@@ -36,18 +40,18 @@ pub enum ChipError {
     Damaged(PathBuf),
     #[error("cannot use the chip {0}: {1}")]
     Format(PathBuf, UnknownFormat),
-    #[error("{0} is damaged or is not a factory's key")]
-    NotAFactory(PathBuf),
     #[error("the chip {0} already belongs to a fleet, and can never join another")]
     AlreadyMember(PathBuf),
+    #[error("cannot use the chip {0}: {1}")]
+    FalseMark(PathBuf, FalseMark),
 }
 
 /// Covers the whole file. Every later format must keep it where it is, at the start of the device.
-type OurFormat = Format<1>;
+pub type OurFormat = Format<1>;
 
 /// What the factory puts in a chip.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Device {
+pub struct Device {
     pub format: OurFormat,
     pub key: SigningKey,
     pub certificate: Vec<u8>,
@@ -74,7 +78,7 @@ pub struct FileChip {
 }
 
 impl FileChip {
-    pub(crate) fn create(path: &Path, device: &Device) -> Result<(), ChipError> {
+    pub fn create(path: &Path, device: &Device) -> Result<(), ChipError> {
         let (slot, device) = (pack(&Slot::default()), pack(device));
         let mut bytes = Zeroizing::new(vec![0; 2 * SLOT + device.len()]);
         bytes[..slot.len()].copy_from_slice(&slot);
@@ -114,7 +118,13 @@ impl FileChip {
         if let Some((format, _)) = bytes.get(2 * SLOT..).and_then(unpack::<u16>) {
             OurFormat::try_from(format).map_err(|error| ChipError::Format(path.into(), error))?;
         }
-        Self::parse(path, file, &bytes).ok_or_else(|| ChipError::Damaged(path.into()))
+        let chip = Self::parse(path, file, &bytes).ok_or_else(|| ChipError::Damaged(path.into()))?;
+        chip.membership.iter().try_for_each(|membership| chip.check(membership))?;
+        Ok(chip)
+    }
+
+    fn check(&self, membership: &Membership) -> Result<(), ChipError> {
+        membership.check_mark().map_err(|error| ChipError::FalseMark(self.path.clone(), error))
     }
 
     fn parse(path: &Path, file: File, bytes: &[u8]) -> Option<Self> {
@@ -142,14 +152,25 @@ impl FileChip {
         &self.device
     }
 
+    /// For the box that holds the chip. No command may call this: see journal/no-way-out-of-a-chip.md.
     pub fn membership(&self) -> Option<&Membership> {
         self.membership.as_ref()
+    }
+
+    /// Joins a test fleet, or checks that the chip has joined this very one.
+    /// This is all that a tool may do with a chip's membership, and it takes no seed and returns none.
+    pub fn join_test_fleet(&mut self, charter: &Charter, tenure: Tenure) -> Result<(), ChipError> {
+        match &self.membership {
+            Some(old) if old.charter.test_fleet && old.charter == *charter => Ok(()),
+            _ => self.join(Membership { seed: Seed::public_for_tests(), charter: charter.clone(), tenure }),
+        }
     }
 
     pub fn join(&mut self, membership: Membership) -> Result<(), ChipError> {
         if self.slot.member {
             return Err(ChipError::AlreadyMember(self.path.clone()));
         }
+        self.check(&membership)?;
         let joined = Slot { member: true, ..self.slot };
         // Both slots get the flag, so that damage to one cannot free the chip to join again.
         self.write(self.membership_offset, &membership)
@@ -183,12 +204,12 @@ impl Chip for FileChip {
 }
 
 /// A length, a checksum, then the value.
-pub(crate) fn pack(value: &impl Serialize) -> Zeroizing<Vec<u8>> {
+pub fn pack(value: &impl Serialize) -> Zeroizing<Vec<u8>> {
     let body = encode_secret(value);
     Zeroizing::new([&(body.len() as u32).to_le_bytes()[..], &checksum(&body), &body].concat())
 }
 
-pub(crate) fn unpack<T: DeserializeOwned>(bytes: &[u8]) -> Option<(T, &[u8])> {
+pub fn unpack<T: DeserializeOwned>(bytes: &[u8]) -> Option<(T, &[u8])> {
     let (length, rest) = bytes.split_first_chunk()?;
     let (sum, rest) = rest.split_first_chunk::<32>()?;
     let (body, rest) = rest.split_at_checked(u32::from_le_bytes(*length) as usize)?;
@@ -210,7 +231,7 @@ fn checksum(body: &[u8]) -> [u8; 32] {
 }
 
 /// A new file that only its owner can read, and that survives a power cut.
-pub(crate) fn create_private(path: &Path, bytes: &[u8]) -> Result<(), ChipError> {
+pub fn create_private(path: &Path, bytes: &[u8]) -> Result<(), ChipError> {
     let create = || {
         let mut file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(path)?;
         file.write_all(bytes)?;
@@ -225,9 +246,9 @@ mod tests {
     use std::fs;
 
     use hushvault_core::hardware::Position;
+    use hushvault_ops::factory::Factory;
 
     use super::*;
-    use crate::Factory;
     use crate::fixtures::{TestChip, membership};
 
     fn marks(era: u32, index: u64) -> Marks {
@@ -279,6 +300,24 @@ mod tests {
         assert!(matches!(chip.hold().unwrap().join(membership(&[&chip])), Err(ChipError::AlreadyMember(_))));
         assert!(Factory::generate().make_chip(&chip.path).is_err());
         assert_eq!(chip.hold().unwrap().membership().unwrap().seed.expose(), first.seed.expose());
+    }
+
+    #[test]
+    fn a_charter_whose_mark_and_seed_disagree_is_neither_joined_nor_loaded() {
+        let chip = TestChip::new(&Factory::generate());
+        let mut marked = membership(&[&chip]);
+        marked.charter.test_fleet = true;
+        let unmarked = Membership { seed: Seed::public_for_tests(), ..membership(&[&chip]) };
+        let blank = fs::read(&chip.path).unwrap();
+        for membership in [marked, unmarked] {
+            let mut held = chip.hold().unwrap();
+            assert!(matches!(held.join(membership.clone()), Err(ChipError::FalseMark(..))));
+            held.write(held.membership_offset, &membership).unwrap();
+            held.write_slot(Slot { member: true, ..held.slot }).unwrap();
+            drop(held);
+            assert!(matches!(chip.hold(), Err(ChipError::FalseMark(..))));
+            fs::write(&chip.path, &blank).unwrap();
+        }
     }
 
     #[test]

@@ -5,12 +5,13 @@ use std::time::Duration;
 
 use hushvault_core::charter::{Charter, PublicKey, SeatHolder};
 use hushvault_core::keys::{Membership, Seed};
+use hushvault_ops::factory::Factory;
 use hushvault_protocol::GUESSES;
 use hushvault_protocol::fleet::Stretching;
 use hushvault_protocol::token::Issuer;
 use tempfile::TempDir;
 
-use crate::{ChipError, Factory, FileChip};
+use crate::{ChipError, FileChip};
 
 pub struct TestChip {
     pub path: PathBuf,
@@ -42,6 +43,7 @@ pub fn membership(chips: &[&TestChip]) -> Membership {
         stretching: Stretching::CHEAP,
         post_quantum_only: false,
         block_facts: Charter::BLOCK_FACTS,
+        test_fleet: false,
     };
     Membership { seed: Seed::new(crate::random()), charter, tenure: Default::default() }
 }

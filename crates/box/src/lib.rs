@@ -10,14 +10,13 @@
 pub mod admin;
 mod board;
 mod boot;
-mod certificates;
-mod chip;
+pub mod certificates;
+pub mod chip;
 mod clients;
 mod config;
 mod disk;
 mod disk_format;
 mod driver;
-mod factory;
 #[cfg(test)]
 mod fixtures;
 pub mod http;
@@ -32,7 +31,6 @@ pub use chip::{ChipError, FileChip};
 pub use clients::tls::{client_facing_tls, fleet_root};
 pub use config::{Config, ConfigError, Listen};
 pub use disk::FileDisk;
-pub use factory::Factory;
 pub use process::Usage;
 
 /// What first touches the bytes from each port, so that it can be fuzzed without a socket.

@@ -8,7 +8,6 @@ mod many;
 mod operate;
 mod orders;
 mod person;
-mod run_box;
 mod simulate;
 mod up;
 
@@ -26,8 +25,6 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
-    /// Run one box in the foreground.
-    Box(run_box::Args),
     /// Store a backup key under a password.
     Enroll(person::EnrollArgs),
     /// Get a backup key back for its password. A wrong password costs one of ten guesses.
@@ -83,7 +80,6 @@ enum Command {
 
 fn run(command: Command) -> anyhow::Result<ExitCode> {
     match command {
-        Command::Box(args) => run_box::run(&args),
         Command::Enroll(args) => person::enroll(&args),
         Command::Recover(args) => person::recover(&args),
         Command::Status(args) => person::status(&args),

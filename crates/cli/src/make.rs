@@ -4,11 +4,11 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result};
-use hushvault_box::Factory;
 use hushvault_core::charter::PublicKey;
 use hushvault_lab::ceremony::{self, Custodian};
 use hushvault_lab::files;
 use hushvault_lab::folder::{Folder, Layout};
+use hushvault_ops::factory::Factory;
 use hushvault_protocol::token::{Issuer, IssuerKey};
 
 use crate::up::Cost;
@@ -114,7 +114,7 @@ pub fn lay_out(args: &LayOut) -> Result<ExitCode> {
     for (number, place) in layout.boxes.iter().enumerate() {
         println!("copy {} to {}", folder.home(number).display(), place.host);
     }
-    println!("run in each copy: hushvault box --config config.toml");
+    println!("run in each copy: hushvault-box --config config.toml");
     println!("then run here:    hushvault found --dir {}", args.dir.display());
     Ok(ExitCode::SUCCESS)
 }

@@ -6,7 +6,8 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use hushvault_client::{BackupKey, Client, Options, Outcome, Password};
+use hushvault_client::{BackupKey, Client, Options, Outcome, Password, Tcp};
+use hushvault_lab::folder::Folder;
 use zeroize::Zeroizing;
 
 const MAX_PASSWORD_BYTES: usize = 4096;
@@ -111,7 +112,9 @@ impl Args {
         let json =
             std::fs::read(&self.fleet).with_context(|| format!("cannot read the fleet file {path}"))?;
         let fleet = serde_json::from_slice(&json).with_context(|| format!("{path} is not a fleet.json"))?;
-        Ok(Client::new(fleet)?)
+        // A file that still lies in its lab folder, beside every key of its fleet, is no app's.
+        let in_its_folder = Folder::at(self.fleet.with_file_name(".").as_path())?.is_laid_out();
+        Ok(if in_its_folder { Client::allowing_test_fleets(fleet, Tcp) } else { Client::new(fleet) }?)
     }
 
     fn options(&self) -> Options {

@@ -103,5 +103,5 @@ async fn until_stopped(work: impl Future<Output = Result<()>>) -> Result<ExitCod
 }
 
 fn this_program() -> Result<PathBuf> {
-    std::env::current_exe().context("cannot find this program's own file, which the boxes run")
+    std::env::current_exe().context("cannot find this program's own file")
 }

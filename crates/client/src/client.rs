@@ -46,6 +46,10 @@ pub enum BadFleet {
     Root,
     #[error("the fleet file lists no boxes; get the file again")]
     NoBoxes,
+    #[error(
+        "the fleet file is a test fleet's, whose secrets are public; never give it a real password or key"
+    )]
+    TestFleet,
     #[error(transparent)]
     Stretching(#[from] BadStretching),
 }
@@ -108,6 +112,17 @@ impl Client {
     }
 
     pub fn with_connector(fleet: FleetFile, connector: impl Connector + 'static) -> Result<Self, BadFleet> {
+        if fleet.test_fleet {
+            return Err(BadFleet::TestFleet);
+        }
+        Self::allowing_test_fleets(fleet, connector)
+    }
+
+    /// For load tests, never for an app: anyone can read the keys in a test fleet.
+    pub fn allowing_test_fleets(
+        fleet: FleetFile,
+        connector: impl Connector + 'static,
+    ) -> Result<Self, BadFleet> {
         fleet.stretching.validate()?;
         let tls = pin_root(&fleet.root).ok_or(BadFleet::Root)?;
         let boxes: Vec<_> = (fleet.sites.iter().enumerate())

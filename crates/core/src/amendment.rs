@@ -228,6 +228,7 @@ mod tests {
             stretching: hushvault_protocol::fleet::Stretching::CHEAP,
             post_quantum_only: false,
             block_facts: 1,
+            test_fleet: false,
         };
         InForce::at_founding(FleetId([7; 32]), charter)
     }

@@ -50,6 +50,9 @@ pub struct Charter {
     pub post_quantum_only: bool,
     /// How many facts close a block of the ledger. Every box must cut its blocks alike.
     pub block_facts: u32,
+    /// The fleet's seed is public, so that tools can write its disks. It protects nothing.
+    #[serde(default)]
+    pub test_fleet: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -5,6 +5,7 @@ use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
 use hushvault_protocol::exchange::Share;
 use hushvault_protocol::{AccountId, EnrollmentId, FleetId, public_bytes, secret_bytes};
 use serde::{Deserialize, Serialize};
+use subtle::ConstantTimeEq;
 use zeroize::Zeroizing;
 
 use crate::LOGS;
@@ -23,6 +24,25 @@ pub struct Membership {
     /// As at founding.
     pub charter: Charter,
     pub tenure: Tenure,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("a charter must be marked as a test fleet's if its seed is the public one, and only then")]
+pub struct FalseMark;
+
+impl Seed {
+    /// Every test fleet's. A tool that needs a fleet's keys uses these, and so never takes any from a chip.
+    pub fn public_for_tests() -> Self {
+        Self::new(*b"a public seed, for testing only.")
+    }
+}
+
+impl Membership {
+    /// Without the mark, a fleet whose keys anyone knows could pass for one that apps may use.
+    pub fn check_mark(&self) -> Result<(), FalseMark> {
+        let public: bool = self.seed.expose().ct_eq(Seed::public_for_tests().expose()).into();
+        if public == self.charter.test_fleet { Ok(()) } else { Err(FalseMark) }
+    }
 }
 
 public_bytes! {

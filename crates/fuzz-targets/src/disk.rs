@@ -6,9 +6,10 @@ use std::fs;
 use std::time::Duration;
 
 use aws_lc_rs::aead::{AES_256_GCM_SIV, Aad, LessSafeKey, Nonce, UnboundKey};
-use hushvault_box::{Factory, FileChip};
+use hushvault_box::FileChip;
 use hushvault_core::hardware::{Chip, Disk, Position};
 use hushvault_core::{Conversation, Journal, LOGS, Ledger, Locator, Request, Step};
+use hushvault_ops::factory::Factory;
 use tempfile::TempDir;
 
 use crate::fleet::{BODY, Fleet, KEYS, MEMBERSHIP, account};

@@ -44,6 +44,7 @@ pub static MEMBERSHIP: LazyLock<Membership> = LazyLock::new(|| {
         stretching: Stretching::CHEAP,
         post_quantum_only: false,
         block_facts: 2,
+        test_fleet: false,
     };
     Membership { seed: Seed::new([7; 32]), charter, tenure: Tenure::default() }
 });

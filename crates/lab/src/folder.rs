@@ -5,7 +5,7 @@
 //! | `layout.json` | each box's site and addresses |
 //! | `charter.json`, `fleet.json` | what is sealed in at founding, and what an app ships after it |
 //! | `factory.key`, `custodians/`, `issuer.key` | keys that in earnest belong to different people |
-//! | `boxes/N/` | all that box N needs: copy it to its machine and run `hushvault box --config config.toml` |
+//! | `boxes/N/` | all that box N needs: copy it to its machine and run `hushvault-box --config config.toml` |
 
 use std::fs;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
@@ -13,9 +13,10 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
-use hushvault_box::{Config, Factory, Listen};
+use hushvault_box::{Config, Listen};
 use hushvault_client::Client;
 use hushvault_core::charter::Charter;
+use hushvault_ops::factory::Factory;
 use hushvault_protocol::fleet::{FleetFile, Stretching};
 use hushvault_protocol::token::Issuer;
 use hushvault_protocol::{AccountId, FleetId};
@@ -194,7 +195,7 @@ impl Folder {
 
     /// A client that is as far from other sites as the layout says.
     pub fn client(&self) -> Result<Client> {
-        Ok(Client::with_connector(self.fleet_file()?, Distance::new(self.layout()?.rtt()))?)
+        Ok(Client::allowing_test_fleets(self.fleet_file()?, Distance::new(self.layout()?.rtt()))?)
     }
 
     pub fn account_service(&self) -> Result<AccountService> {

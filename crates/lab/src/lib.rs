@@ -13,4 +13,5 @@ pub mod history;
 pub mod local;
 pub mod machine;
 pub mod operate;
+pub mod programs;
 pub mod simulate;

@@ -8,7 +8,7 @@ mod relay;
 
 use std::convert::Infallible;
 use std::fs::{self, File};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
@@ -28,6 +28,7 @@ pub use self::process::run_tethered;
 use crate::admin::{Admin, AdminError};
 use crate::ceremony::{Ceremony, Opened};
 use crate::folder::{Folder, Layout};
+use crate::programs::sibling;
 use crate::{files, machine};
 
 const GLANCE: Duration = Duration::from_millis(100);
@@ -190,16 +191,27 @@ pub struct LocalBox {
     pub site: usize,
     pub admin: Admin,
     folder: Folder,
+    /// The `hushvault` command, through which the box is started.
+    tether: PathBuf,
     command: Vec<PathBuf>,
     process: Mutex<Process>,
 }
 
 impl LocalBox {
     fn start(options: &Options, folder: &Folder, layout: &Layout, number: usize) -> Result<Self> {
-        let command = vec![options.program.clone(), "box".into(), "--config".into(), folder.config(number)];
-        let process = Mutex::new(spawn(&command, log_path(folder, number))?);
+        let tether = options.program.clone();
+        let command = vec![sibling(&tether, "hushvault-box")?, "--config".into(), folder.config(number)];
+        let process = Mutex::new(spawn(&tether, &command, log_path(folder, number))?);
         let place = &layout.boxes[number];
-        Ok(Self { number, site: place.site, admin: place.admin(), folder: folder.clone(), command, process })
+        Ok(Self {
+            number,
+            site: place.site,
+            admin: place.admin(),
+            folder: folder.clone(),
+            tether,
+            command,
+            process,
+        })
     }
 
     /// Of the latest incarnation, dead or alive.
@@ -251,7 +263,7 @@ impl LocalBox {
     pub fn restart(&self) -> Result<()> {
         let mut process = self.process();
         process.kill();
-        *process = spawn(&self.command, log_path(&self.folder, self.number))?;
+        *process = spawn(&self.tether, &self.command, log_path(&self.folder, self.number))?;
         Ok(())
     }
 
@@ -307,9 +319,9 @@ fn log_path(folder: &Folder, number: usize) -> PathBuf {
     folder.home(number).join("log")
 }
 
-fn spawn(command: &[PathBuf], log: PathBuf) -> Result<Process> {
+fn spawn(tether: &Path, command: &[PathBuf], log: PathBuf) -> Result<Process> {
     let log = File::options().create(true).append(true).open(log).context("cannot open the box's log")?;
-    let mut tethered = Command::new(&command[0]);
+    let mut tethered = Command::new(tether);
     tethered.args(["tethered", &std::process::id().to_string(), "--"]).args(command);
     tethered.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
     Process::spawn(tethered).with_context(|| format!("cannot run {}", command[0].display()))

@@ -13,6 +13,9 @@ pub struct FleetFile {
     /// The pinned root certificate, in PEM.
     pub root: String,
     pub stretching: Stretching,
+    /// The fleet's secrets are public. A client refuses it unless its caller allows test fleets.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub test_fleet: bool,
     /// For each site, its boxes as `host:port`. Boxes are numbered through all sites in this order.
     pub sites: Vec<Vec<String>>,
 }

@@ -43,6 +43,7 @@ impl Fleet {
             fleet: self.id,
             root: self.root_certificate.clone(),
             stretching: self.charter.stretching,
+            test_fleet: self.charter.test_fleet,
             sites,
         }
     }

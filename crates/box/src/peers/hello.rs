@@ -138,7 +138,8 @@ pub async fn ask_to_join(tls: &ChipTls, address: &str) -> Result<Membership, Lin
         // A new chip cannot tell a false fleet from the true one, but in a false one it would only be wasted.
         None => tenure.generation > 0 && charter.site_of(tenure.seat).is_some(),
     };
-    if charter.validate().is_ok() && seated { Ok(membership) } else { Err(LinkError::BadOffer) }
+    let sound = charter.validate().is_ok() && membership.check_mark().is_ok();
+    if sound && seated { Ok(membership) } else { Err(LinkError::BadOffer) }
 }
 
 async fn say(peer: &mut Certified, hello: &Hello) -> io::Result<()> {

@@ -2,10 +2,10 @@
 
 use hushvault_core::amendment::{Amendment, Change, InForce, Tenure};
 use hushvault_core::keys::Keys;
+use hushvault_ops::factory::Factory;
 
 use super::hello::ask_to_join;
 use super::*;
-use crate::Factory;
 use crate::fixtures::{TestChip, membership};
 
 fn chips<const N: usize>() -> [TestChip; N] {
@@ -106,7 +106,9 @@ async fn an_unfounded_box_takes_no_charter_that_is_invalid_or_leaves_out_the_sen
     let [a, b] = chips();
     let mut lenient = membership(&[&a, &b]);
     lenient.charter.guesses = 11;
-    for offer in [lenient, membership(&[&b])] {
+    let mut known_to_all = membership(&[&a, &b]);
+    known_to_all.seed = hushvault_core::keys::Seed::public_for_tests();
+    for offer in [lenient, known_to_all, membership(&[&b])] {
         let (given, _) = meet(member(&a, &offer), async |at| ask_to_join(&tls(&b), at).await).await;
         assert!(matches!(given, Err(LinkError::BadOffer)));
     }

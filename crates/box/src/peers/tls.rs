@@ -14,8 +14,7 @@ use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 use crate::certificates::{ed25519_key, forbid_resumption};
-use crate::chip::Device;
-use crate::factory::CHIP_NAME;
+use crate::chip::{CHIP_NAME, Device};
 use crate::sockets;
 
 /// Shorter than TCP's own backoff, so that a healed network is used at once.

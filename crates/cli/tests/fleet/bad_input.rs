@@ -225,7 +225,7 @@ async fn a_wrong_config_is_explained_and_the_right_one_still_works() {
     let rig = rig_with_one_person().await;
     let path = rig.folder().config(0);
     let right = fs::read_to_string(&path).unwrap();
-    let start = || run(hushvault(["box", "--config"]).arg(&path), "");
+    let start = || run(hushvault_box(["--config"]).arg(&path), "");
     assert_fails(&start(), "another process holds the chip");
 
     rig.boxes()[0].kill();

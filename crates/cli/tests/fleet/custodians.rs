@@ -14,7 +14,7 @@ use serde_json::json;
 
 use crate::rig::*;
 
-const FOUNDERS: [&str; 3] = ["0", "2", "4"];
+pub const FOUNDERS: [&str; 3] = ["0", "2", "4"];
 
 /// Runs `hushvault` in the fleet's folder.
 fn command(rig: &Rig, line: &str) -> Output {
@@ -45,7 +45,7 @@ fn submit(rig: &Rig, files: &str) -> Output {
     command(rig, &format!("order submit --dir . {files}"))
 }
 
-fn order(rig: &Rig, proposal: &str, custodians: &[&str]) -> Output {
+pub fn order(rig: &Rig, proposal: &str, custodians: &[&str]) -> Output {
     submit(rig, &signed(rig, "order", proposal, custodians))
 }
 
@@ -68,7 +68,7 @@ async fn power_cut(rig: &Rig) {
 }
 
 /// Destroys a box, and starts another in its place. Returns the new chip's identity.
-fn swap_hardware(rig: &Rig, number: usize) -> String {
+pub fn swap_hardware(rig: &Rig, number: usize) -> String {
     rig.boxes()[number].wipe().unwrap();
     fs::rename(rig.folder().chip(number), path(rig, format!("retired-{number}"))).unwrap();
     let identity = say(rig, &format!("make chip --factory factory.key boxes/{number}/chip"));

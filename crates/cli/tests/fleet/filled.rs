@@ -11,7 +11,7 @@ use tempfile::TempDir;
 
 use crate::rig::{PATIENCE, PROGRAM, assert_fails, eventually, hushvault, run, succeed, turn};
 
-const WORKLOAD: &str = "seed = 1\naccounts = 200\nphase = [{ name = 'a', seconds = 1, recoveries = 20 }]";
+pub const WORKLOAD: &str = "seed = 1\naccounts = 200\nphase = [{ name = 'a', seconds = 1, recoveries = 20 }]";
 
 fn within(dir: &TempDir, arguments: &str) -> Command {
     let mut command = hushvault(arguments.split(' '));
@@ -39,6 +39,14 @@ async fn filled_accounts_give_their_keys_and_an_opened_fleet_cannot_be_filled() 
     let report: Value =
         serde_json::from_slice(&fs::read(dir.path().join("out/report.json")).unwrap()).unwrap();
     assert_eq!((&report["violations"], &report["audit"]["sampled"]), (&json!([]), &json!(200)));
+
+    // The command serves it from its folder, but an app that was given its file refuses.
+    let token = succeed(&mut within(&dir, "token --dir fleet ana"), "");
+    let ask =
+        |file| run(&mut within(&dir, &format!("status --fleet {file} --token {token} --deadline-ms 1")), "");
+    fs::copy(dir.path().join("fleet/fleet.json"), dir.path().join("shipped.json")).unwrap();
+    assert_fails(&ask("shipped.json"), "secrets are public");
+    assert!(String::from_utf8_lossy(&ask("fleet/fleet.json").stdout).to_lowercase().contains("refused"));
 
     let again = run(&mut within(&dir, "fill workload.toml --dir fleet --accounts 20000"), "");
     assert_fails(&again, "only a new one can be filled");

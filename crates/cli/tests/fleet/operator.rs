@@ -99,13 +99,13 @@ async fn a_box_is_not_dumpable() {
     eventually("an ordinary process shows as dumpable", async || group(&ordinary) != 0).await;
 
     rig.boxes()[0].kill();
-    let started = start(hushvault(["box", "--config"]).arg(rig.folder().config(0)));
+    let started = start(hushvault_box(["--config"]).arg(rig.folder().config(0)));
     rig.all_seated().await;
     assert_eq!(group(&started), 0);
 }
 
 fn start_box(config: &Path) -> Started {
-    Started::quietly(hushvault(["box", "--config"]).arg(config))
+    Started::quietly(hushvault_box(["--config"]).arg(config))
 }
 
 #[tokio::test]

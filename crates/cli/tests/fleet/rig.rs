@@ -204,6 +204,13 @@ pub fn hushvault<'a>(arguments: impl IntoIterator<Item = &'a str>) -> Command {
     command
 }
 
+pub fn hushvault_box<'a>(arguments: impl IntoIterator<Item = &'a str>) -> Command {
+    let mut command =
+        Command::new(hushvault_lab::programs::sibling(PROGRAM.as_ref(), "hushvault-box").unwrap());
+    command.args(arguments);
+    command
+}
+
 pub fn run(command: &mut Command, input: &str) -> Output {
     let mut child =
         command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();

@@ -57,7 +57,7 @@ async fn a_stopping_box_hands_over_its_logs_before_it_goes() {
 async fn a_stopping_box_closes_its_port_and_waits_for_a_client_but_not_for_ever() {
     let rig = Rig::five().await;
     rig.boxes()[0].kill();
-    let mut command = hushvault(["box", "--log-json", "--config"]);
+    let mut command = hushvault_box(["--log-json", "--config"]);
     let mut started = Started(command.arg(rig.folder().config(0)).stderr(Stdio::piped()).spawn().unwrap());
     rig.all_seated().await;
     let client = rig.folder().client().unwrap();
@@ -122,7 +122,7 @@ async fn a_disk_or_a_fleet_file_from_a_later_release_is_refused_and_left_alone()
     fs::write(one.disk().join("version"), marker).unwrap();
     let contents = || crate::disks::files(one).iter().map(|file| fs::read(file).unwrap()).collect::<Vec<_>>();
     let before = contents();
-    assert_fails(&run(hushvault(["box", "--config"]).arg(rig.folder().config(0)), ""), "in format 2");
+    assert_fails(&run(hushvault_box(["--config"]).arg(rig.folder().config(0)), ""), "in format 2");
     assert!(contents() == before);
 
     let (token, path) = (rig.token(0), rig.folder().fleet_path());

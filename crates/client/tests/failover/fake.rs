@@ -81,6 +81,7 @@ impl Fleet {
     pub fn client(&self) -> Client {
         let sites = vec![vec![String::new(); 9]; 5];
         let file = FleetFile {
+            test_fleet: false,
             version: Default::default(),
             fleet: FLEET,
             root: self.root.clone(),

@@ -1,6 +1,6 @@
 //! Writes the state of a new test fleet in bulk. No box calls this: only the lab turns on its feature.
 //!
-//! It opens no way into a fleet. Its caller must already have the fleet's keys and a box's chip.
+//! It opens no way into a fleet. Its caller has the keys only because a test fleet's seed is public.
 
 use std::io;
 use std::sync::Arc;

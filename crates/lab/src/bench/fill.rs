@@ -1,6 +1,6 @@
 //! Fills the disks of a new test fleet with more accounts than could be enrolled in a day.
 //!
-//! It needs the stand-in chips that `lay-out` made, and refuses a fleet that has ever been opened.
+//! It needs the stand-in chips that `lay-out` made, and refuses any that belongs to another fleet.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,6 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use hushvault_box::{FileChip, FileDisk};
 use hushvault_core::amendment::Tenure;
+use hushvault_core::charter::Charter;
 use hushvault_core::fill::{Account, Fill};
 use hushvault_core::hardware::{Chip, Disk};
 use hushvault_core::keys::{AccountHash, Keys, Membership, Seed};
@@ -132,7 +133,8 @@ fn enrollment(person: &Person) -> Enroll {
     }
 }
 
-/// Makes the fleet's secrets here and puts them in every chip, unless an earlier filling has.
+/// Makes the folder's fleet a test fleet. Its keys come from the public seed, never from a chip: an operator
+/// could put a live fleet's chip in this folder, and have its secrets copied into chips of their own.
 fn found(folder: &Folder) -> Result<(Membership, Vec<FileChip>)> {
     let hold = |number| FileChip::hold(&folder.chip(number), Duration::ZERO);
     let mut chips = (0..folder.layout()?.boxes.len()).map(hold).collect::<Result<Vec<_>, _>>()?;
@@ -140,18 +142,12 @@ fn found(folder: &Folder) -> Result<(Membership, Vec<FileChip>)> {
         chips.iter().all(|chip| chip.marks().era == 0),
         "this fleet has been opened, and only a new one can be filled; lay out another"
     );
-    let membership = match chips.first().and_then(FileChip::membership) {
-        Some(earlier) => earlier.clone(),
-        None => Membership {
-            seed: Seed::new(rand::random()),
-            charter: folder.charter()?,
-            tenure: Tenure::default(),
-        },
-    };
-    for (chip, seat) in chips.iter_mut().zip(0..=u8::MAX).filter(|(chip, _)| chip.membership().is_none()) {
-        chip.join(Membership { tenure: Tenure { seat, generation: 0 }, ..membership.clone() })?;
+    let charter = Charter { test_fleet: true, ..folder.charter()? };
+    for (chip, seat) in chips.iter_mut().zip(0..=u8::MAX) {
+        chip.join_test_fleet(&charter, Tenure { seat, generation: 0 })?;
     }
-    Ok((membership, chips))
+    files::publish(&folder.path().join("charter.json"), &charter)?;
+    Ok((Membership { seed: Seed::public_for_tests(), charter, tenure: Tenure::default() }, chips))
 }
 
 fn empty_disk(folder: &Folder, number: usize) -> Result<FileDisk> {

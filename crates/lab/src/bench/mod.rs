@@ -174,8 +174,10 @@ impl Bench {
 
     fn driver(&self, folder: &Folder, part: Part, other_files: usize) -> Result<Arc<Driver>> {
         let layout = folder.layout()?;
-        let client =
-            Client::with_connector(folder.fleet_file()?, Distance { rtt: layout.rtt(), inner: Resetting })?;
+        let client = Client::allowing_test_fleets(
+            folder.fleet_file()?,
+            Distance { rtt: layout.rtt(), inner: Resetting },
+        )?;
         let sites = client.fleet().sites.len();
         self.workload.fits(sites, layout.boxes.len())?;
         ensure!(part.sites(sites).end <= sites, "--site must be from 0 to {}", sites - 1);

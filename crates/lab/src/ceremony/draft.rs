@@ -118,6 +118,7 @@ mod tests {
             stretching: Stretching::CHEAP,
             post_quantum_only: false,
             block_facts: 8,
+            test_fleet: false,
         }
     }
 

@@ -38,6 +38,7 @@ pub fn charter(
         stretching,
         post_quantum_only: false,
         block_facts: Charter::BLOCK_FACTS,
+        test_fleet: false,
     };
     charter.validate()?;
     Ok(charter)

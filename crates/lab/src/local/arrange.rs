@@ -18,7 +18,7 @@ const DYING: Duration = Duration::from_secs(5);
 /// A folder that already holds a fleet keeps its boxes and its stretching, whatever these say.
 #[derive(Clone, Debug)]
 pub struct Options {
-    /// The `hushvault` binary.
+    /// The `hushvault` command. The boxes run `hushvault-box`, which lies beside it.
     pub program: PathBuf,
     pub dir: PathBuf,
     pub sites: usize,

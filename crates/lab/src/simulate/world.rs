@@ -79,6 +79,7 @@ impl World {
             stretching: Stretching::CHEAP,
             post_quantum_only: false,
             block_facts: plan.block_facts,
+            test_fleet: false,
         };
         let membership = Membership {
             seed: Seed::new(dice.bytes()),

@@ -4,9 +4,10 @@ use std::fs;
 use std::path::Path;
 use std::time::Duration;
 
-use hushvault_box::{Config, Factory, FileChip};
+use hushvault_box::{Config, FileChip};
 use hushvault_lab::folder::{Folder, Layout, Place};
 use hushvault_lab::local::{Lease, LocalFleet, Options};
+use hushvault_ops::factory::Factory;
 use hushvault_protocol::fleet::{FleetFile, Stretching};
 use tempfile::{TempDir, tempdir};
 
@@ -15,7 +16,7 @@ use super::*;
 fn start_box(config: &Config, home: &Path) -> Started {
     let path = home.join("by-hand.toml");
     fs::write(&path, config.to_toml().unwrap()).unwrap();
-    Started::quietly(hushvault(["box", "--config"]).arg(path))
+    Started::quietly(hushvault_box(["--config"]).arg(path))
 }
 
 fn has_the_secrets(chip: &Path) -> bool {
@@ -70,7 +71,7 @@ async fn no_edit_of_a_config_or_the_charters_file_shrinks_the_quorum_or_lifts_th
     let run_with = |text: String| {
         let path = folder.home(0).join("edited.toml");
         fs::write(&path, text).unwrap();
-        run(hushvault(["box", "--config"]).arg(path), "")
+        run(hushvault_box(["--config"]).arg(path), "")
     };
     for line in ["guesses = 1000", "quorum = 1", "threshold = 0", "custodians = []"] {
         assert_fails(&run_with(format!("{line}\n{}", honest.to_toml().unwrap())), "unknown field");

@@ -1,16 +1,20 @@
 //! The stand-in for a hardware maker: it makes chips and certifies that they are genuine.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
+use hushvault_box::certificates::{Authority, SigningKey, forever};
+use hushvault_box::chip::{self, CHIP_NAME, ChipError, Device, FileChip};
 use hushvault_core::charter::PublicKey;
 use hushvault_core::hardware::SealingKey;
 use zeroize::Zeroizing;
 
-use crate::certificates::{Authority, SigningKey, forever};
-use crate::chip::{self, ChipError, Device, FileChip};
-
-/// The name in every chip's certificate. The key, not the name, identifies a chip.
-pub(crate) const CHIP_NAME: &str = "chip.hushvault.internal";
+#[derive(Debug, thiserror::Error)]
+pub enum FactoryError {
+    #[error("cannot read {0}: {1}")]
+    Unreadable(PathBuf, std::io::Error),
+    #[error("{0} is damaged or is not a factory's key")]
+    NotAFactory(PathBuf),
+}
 
 /// Whoever holds a factory's file can make chips, but a chip gets no secret without a seat.
 pub struct Factory(SigningKey);
@@ -25,9 +29,11 @@ impl Factory {
         chip::create_private(path, &chip::pack(&self.0))
     }
 
-    pub fn load(path: &Path) -> Result<Self, ChipError> {
-        let bytes = Zeroizing::new(std::fs::read(path).map_err(|error| ChipError::Io(path.into(), error))?);
-        let (key, _) = chip::unpack(&bytes).ok_or_else(|| ChipError::NotAFactory(path.into()))?;
+    pub fn load(path: &Path) -> Result<Self, FactoryError> {
+        let bytes = Zeroizing::new(
+            std::fs::read(path).map_err(|error| FactoryError::Unreadable(path.into(), error))?,
+        );
+        let (key, _) = chip::unpack(&bytes).ok_or_else(|| FactoryError::NotAFactory(path.into()))?;
         Ok(Self(key))
     }
 
@@ -39,7 +45,7 @@ impl Factory {
             format: Default::default(),
             certificate: authority.certify(&key, CHIP_NAME, forever()).to_vec(),
             factory_root: authority.certificate().der().to_vec(),
-            sealing_key: SealingKey::new(crate::random()),
+            sealing_key: SealingKey::new(rand::random()),
             key,
         };
         FileChip::create(path, &device)?;

@@ -1,0 +1,69 @@
+//! `hushvault-box`: one box, in the foreground. It is the only program that production gives a chip.
+
+use std::error::Error;
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use hushvault_box::Config;
+
+const USAGE: &str = "Usage: hushvault-box --config FILE [--log-json]
+
+  --config FILE   The box's TOML config; see docs/configuration.md
+  --log-json      Log one JSON object a line
+  --version       Print the version";
+
+enum Command {
+    Run { config: PathBuf, log_json: bool },
+    Help,
+    Version,
+}
+
+/// Too small to be worth a parser that auditors would have to read.
+fn parse() -> Option<Command> {
+    let (mut words, mut config, mut log_json) = (std::env::args_os().skip(1), None, false);
+    while let Some(word) = words.next() {
+        match word.to_str()? {
+            "--config" => config = words.next(),
+            "--log-json" => log_json = true,
+            "--help" | "-h" => return Some(Command::Help),
+            "--version" => return Some(Command::Version),
+            _ => return None,
+        }
+    }
+    Some(Command::Run { config: config?.into(), log_json })
+}
+
+fn start_logging(json: bool) {
+    // Complaining on stderr that stderr is full or closed would panic.
+    let logs =
+        tracing_subscriber::fmt().with_writer(std::io::stderr).with_target(false).log_internal_errors(false);
+    if json {
+        logs.json().flatten_event(true).init();
+    } else {
+        logs.init();
+    }
+}
+
+fn run(command: Command) -> Result<(), Box<dyn Error>> {
+    match command {
+        Command::Help => println!("{USAGE}"),
+        Command::Version => println!("hushvault-box {}", env!("CARGO_PKG_VERSION")),
+        Command::Run { config, log_json } => {
+            let config = Config::load(&config)?;
+            start_logging(log_json);
+            hushvault_box::run(config)?;
+        }
+    }
+    Ok(())
+}
+
+fn main() -> ExitCode {
+    let Some(command) = parse() else {
+        eprintln!("{USAGE}");
+        return ExitCode::from(2);
+    };
+    let Err(error) = run(command) else { return ExitCode::SUCCESS };
+    let causes = std::iter::successors(Some(&*error), |&error| error.source());
+    eprintln!("error: {}", causes.map(ToString::to_string).collect::<Vec<_>>().join(": "));
+    ExitCode::FAILURE
+}

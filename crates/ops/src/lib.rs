@@ -1,0 +1,3 @@
+//! What custodians and operators run. No box imports this crate.
+
+pub mod factory;
