@@ -4,14 +4,15 @@
 
 use std::sync::LazyLock;
 
-use aws_lc_rs::{digest, hmac};
 use curve25519_dalek::ristretto::{CompressedRistretto, RistrettoBasepointTable};
 use curve25519_dalek::{RistrettoPoint, Scalar};
+use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256, Sha512};
 use subtle::ConstantTimeEq;
 use zeroize::Zeroizing;
 
 use crate::password::Stretched;
-use crate::symmetric::{Key, Root};
+use crate::symmetric::{Key, Root, mac};
 use crate::{AccountId, FleetId, public_bytes, secret_bytes};
 
 public_bytes! {
@@ -88,50 +89,54 @@ pub struct Binding {
     pub account: AccountId,
 }
 
-/// The box's side, after it has sent its share.
+secret_bytes! {
+    /// The box's scalar `y`.
+    BoxScalar, 32
+}
+
+/// The box's side. It travels in a ticket, so any box can finish what another has opened.
+///
+/// It keeps its verifier, so one `y` meets one record. The shares of one `y` for two records would differ by
+/// `(w0 − w0′)·N`, against which pairs of passwords can be tested offline.
+#[derive(Clone, Serialize, Deserialize)]
 pub struct BoxExchange {
-    binding: Binding,
     verifier: Verifier,
-    y: Zeroizing<Scalar>,
-    client: (Share, RistrettoPoint),
+    y: BoxScalar,
     share: Share,
 }
 
 impl BoxExchange {
-    /// The box's share is uniformly random whatever the password, so sending it costs no guess. Only the
-    /// client's share, which is public, can make this fail.
-    pub fn begin(
-        binding: Binding,
-        verifier: &Verifier,
-        client: Share,
-        entropy: &[u8; 64],
-    ) -> Result<(Self, Share), BadPoint> {
-        let client = (client, client.point()?);
+    /// The entropy must be the box's own, and fresh. Were it derived from the request, a gateway could replay
+    /// that across a change of password, and get the same `y` for both records.
+    pub fn open(verifier: Verifier, entropy: &[u8; 64]) -> Self {
         let y = Zeroizing::new(Scalar::from_bytes_mod_order_wide(entropy));
-        let share = N.share(&y, &verifier.w0());
-        Ok((Self { binding, verifier: verifier.clone(), y, client, share }, share))
+        Self { share: N.share(&y, &verifier.w0()), y: BoxScalar(y.to_bytes()), verifier }
     }
 
-    /// Gives the proof that the right password would make. It cannot fail.
-    ///
-    /// It consumes the exchange, so one share of the box's meets one proof.
-    pub fn finish(self) -> (Proof, BoxReply) {
-        let w0 = self.verifier.w0();
+    /// Uniformly random whatever the password, so sending it costs no guess.
+    pub fn share(&self) -> Share {
+        self.share
+    }
+
+    /// Gives the proof that the right password would make with this share of the client's. Only that share,
+    /// which is the client's own choice, can make this fail.
+    pub fn finish(&self, binding: &Binding, client_share: &Share) -> Result<(Proof, BoxReply), BadPoint> {
+        let (w0, y) = (self.verifier.w0(), Zeroizing::new(Scalar::from_bytes_mod_order(self.y.0)));
         // A client that sends w0′·M makes this the identity exactly when its guess is right. Refusing the
         // identity, as other implementations do, would be a verdict that nobody counted.
-        let unmasked = Zeroizing::new(self.client.1 - &M.table * &*w0);
+        let unmasked = Zeroizing::new(client_share.point()? - &M.table * &*w0);
         // Enrollment validated L. Should it fail to decode all the same, nobody knows the logarithm of N.
         let l = Zeroizing::new(self.verifier.l().unwrap_or_else(|| N.table.basepoint()));
         let transcript = Transcript {
-            binding: &self.binding,
-            client_share: &self.client.0,
+            binding,
+            client_share,
             box_share: &self.share,
-            z: Zeroizing::new(*unmasked * *self.y),
-            v: Zeroizing::new(*l * *self.y),
+            z: Zeroizing::new(*unmasked * *y),
+            v: Zeroizing::new(*l * *y),
             w0: &w0,
         };
         let (expected, agreed) = transcript.conclude();
-        (expected, BoxReply(agreed))
+        Ok((expected, BoxReply(agreed)))
     }
 }
 
@@ -168,7 +173,8 @@ impl Try {
 
     /// Answers a box's share with the client's proof.
     ///
-    /// Whoever chose `box_share` can test passwords against the proof, so send it only to a box of the fleet.
+    /// Whoever chose `box_share` can test one password against the proof, and nobody would count it. So answer
+    /// only a share that came sealed from the fleet, and only a few for each try.
     pub fn prove(&self, binding: &Binding, box_share: &Share) -> Result<(ClientExchange, Proof), BadPoint> {
         let unmasked = Zeroizing::new(box_share.point()? - &N.table * &self.password.w0);
         let transcript = Transcript {
@@ -208,9 +214,7 @@ static N: LazyLock<Mask> = LazyLock::new(|| Mask::from_label(b"N SPAKE2 ristrett
 
 impl Mask {
     fn from_label(label: &[u8]) -> Self {
-        let mut hash = [0; 64];
-        hash.copy_from_slice(digest::digest(&digest::SHA512, label).as_ref());
-        let point = RistrettoPoint::from_uniform_bytes(&hash);
+        let point = RistrettoPoint::from_uniform_bytes(&Sha512::digest(label).into());
         Self { encoding: point.compress().0, table: RistrettoBasepointTable::create(&point) }
     }
 
@@ -238,13 +242,13 @@ struct Agreed {
 impl Transcript<'_> {
     /// The key schedule of RFC 9383, section 3.4. The first result is the client's proof.
     fn conclude(self) -> (Proof, Agreed) {
-        let root = Root::extract(self.hash().as_ref());
+        let root = Root::extract(&*self.hash());
         let keys = root.expand::<64>(b"ConfirmationKeys");
         let box_proof = confirm(&keys[32..], self.client_share);
         (confirm(&keys[..32], self.box_share), Agreed { box_proof, key: root.key(b"SharedKey") })
     }
 
-    fn hash(&self) -> digest::Digest {
+    fn hash(&self) -> Zeroizing<[u8; 32]> {
         let (z, v) = (Zeroizing::new(self.z.compress()), Zeroizing::new(self.v.compress()));
         let fields: [&[u8]; 10] = [
             b"hushvault v1 exchange",
@@ -258,17 +262,15 @@ impl Transcript<'_> {
             v.as_bytes(),
             self.w0.as_bytes(),
         ];
-        let mut hash = digest::Context::new(&digest::SHA256);
+        let mut hash = Sha256::new();
         for field in fields {
-            hash.update(&(field.len() as u64).to_le_bytes());
+            hash.update((field.len() as u64).to_le_bytes());
             hash.update(field);
         }
-        hash.finish()
+        Zeroizing::new(hash.finalize().into())
     }
 }
 
 fn confirm(key: &[u8], peer: &Share) -> Proof {
-    let mut proof = Proof([0; 32]);
-    proof.0.copy_from_slice(hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, key), &peer.0).as_ref());
-    proof
+    Proof(mac(key, &[&peer.0]))
 }

@@ -3,24 +3,40 @@
 use serde::{Deserialize, Serialize};
 
 use crate::FleetId;
+use crate::envelope::FleetKey;
 use crate::format::Format;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FleetFile {
-    #[serde(default)]
-    pub version: Format<1>,
+    pub version: Format<2>,
     pub fleet: FleetId,
-    /// The pinned root certificate, in PEM.
-    pub root: String,
+    /// Calls are sealed to this key, so it is what tells the fleet from an impostor.
+    pub key: FleetKey,
+    /// The cost for new records, and the one to try first for others.
     pub stretching: Stretching,
     /// The fleet's secrets are public. A client refuses it unless its caller allows test fleets.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub test_fleet: bool,
-    /// For each site, its boxes as `host:port`. Boxes are numbered through all sites in this order.
-    pub sites: Vec<Vec<String>>,
+    /// For each site, its gateways. They are not trusted: a false one can only fail to deliver.
+    pub sites: Vec<Vec<Gateway>>,
+    /// A name that DNS resolves to the nearest site, for a phone that does not know where it is.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub nearest: Option<Gateway>,
+    /// In PEM, the roots of the gateways' certificates, if they are not the web's usual ones.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub gateway_roots: Option<String>,
 }
 
-/// The Argon2id cost, fixed at founding: a change would make right passwords wrong.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Gateway {
+    /// Such as `https://eu1.vault.example`, with no path.
+    pub url: String,
+    /// As `host:port`, if it takes datagrams.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub datagrams: Option<String>,
+}
+
+/// An Argon2id cost. Each record carries its own, since any other would make its right password wrong.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stretching {
     pub memory_kib: u32,
@@ -33,4 +49,17 @@ impl Stretching {
     pub const STANDARD: Self = Self { memory_kib: 64 * 1024, passes: 3, lanes: 4 };
     /// The least that Argon2id allows, for load tests.
     pub const CHEAP: Self = Self { memory_kib: 8, passes: 1, lanes: 1 };
+
+    const MAX_MEMORY_KIB: u32 = 4 * 1024 * 1024;
+
+    pub fn validate(self) -> Result<(), BadStretching> {
+        let valid = (1..=255).contains(&self.passes)
+            && (1..=255).contains(&self.lanes)
+            && (8 * self.lanes..=Self::MAX_MEMORY_KIB).contains(&self.memory_kib);
+        valid.then_some(()).ok_or(BadStretching)
+    }
 }
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[error("stretching needs 1 to 255 passes and lanes, and from 8 KiB a lane to 4 GiB; check the fleet file")]
+pub struct BadStretching;

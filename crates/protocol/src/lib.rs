@@ -1,12 +1,25 @@
-//! What phone and box share: messages, the exchange, key wrapping and tokens.
+//! What phone, gateway and box share. It has no I/O and no C, so that phones and browsers can link it.
+//!
+//! ```text
+//!  phone ──── `packet`, by HTTPS or datagrams ────► gateway ──── `link` ────► any box
+//!        └──────────────── a call from `wire`, in an `envelope` ────────────┘
+//! ```
+//!
+//! `docs/protocol.md` is the specification.
 
 extern crate self as hushvault_protocol;
 
 pub mod bytes;
+pub mod envelope;
 pub mod exchange;
 pub mod fleet;
 pub mod format;
+mod kem;
+pub mod link;
+pub mod packet;
+pub mod pass;
 pub mod password;
+pub mod reset;
 mod symmetric;
 pub mod token;
 pub mod wire;
@@ -33,7 +46,8 @@ public_bytes! {
 }
 
 /// An account as the account service names it: 1 to 255 bytes of UTF-8.
-#[derive(Clone, PartialEq, Eq, Hash)]
+#[derive(Clone, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize)]
+#[serde(try_from = "String")]
 pub struct AccountId(String);
 
 #[derive(Debug, thiserror::Error)]
@@ -48,6 +62,14 @@ impl AccountId {
 
     pub fn as_str(&self) -> &str {
         &self.0
+    }
+}
+
+impl TryFrom<String> for AccountId {
+    type Error = BadAccountId;
+
+    fn try_from(name: String) -> Result<Self, BadAccountId> {
+        Self::new(name)
     }
 }
 

@@ -5,13 +5,13 @@
 use std::fmt;
 
 use argon2::{Algorithm, Argon2, Block, Params, Version};
-use aws_lc_rs::digest;
 use curve25519_dalek::Scalar;
+use sha2::{Digest, Sha256};
 use unicode_normalization::UnicodeNormalization;
 use zeroize::{ZeroizeOnDrop, Zeroizing};
 
 use crate::exchange::{Verifier, WrappedKey};
-use crate::fleet::Stretching;
+use crate::fleet::{BadStretching, Stretching};
 use crate::symmetric::{Key, Root};
 use crate::{AccountId, FleetId, secret_bytes};
 
@@ -43,12 +43,14 @@ impl Password {
         account: &AccountId,
         cost: Stretching,
     ) -> Result<Stretched, BadStretching> {
-        let params = cost.params()?;
+        cost.validate()?;
+        let params =
+            Params::new(cost.memory_kib, cost.passes, cost.lanes, None).map_err(|_| BadStretching)?;
         let mut memory = Zeroizing::new(vec![Block::default(); params.block_count()]);
         let mut output = Zeroizing::new([0; 32]);
         let salt = salt(fleet, account);
         Argon2::new(Algorithm::Argon2id, Version::V0x13, params)
-            .hash_password_into_with_memory(self.0.as_bytes(), salt.as_ref(), &mut *output, &mut *memory)
+            .hash_password_into_with_memory(self.0.as_bytes(), &salt, &mut *output, &mut *memory)
             .map_err(|_| BadStretching)?;
         Ok(Stretched::from_output(&output))
     }
@@ -61,30 +63,8 @@ impl fmt::Debug for Password {
 }
 
 /// The salt needs no message from a box, so the phone stretches before it connects.
-fn salt(fleet: &FleetId, account: &AccountId) -> digest::Digest {
-    digest::digest(
-        &digest::SHA256,
-        &[b"hushvault v1 salt", &fleet.0[..], account.as_str().as_bytes()].concat(),
-    )
-}
-
-#[derive(Debug, PartialEq, Eq, thiserror::Error)]
-#[error("the stretching parameters are not ones that Argon2id allows within 4 GiB; check the fleet file")]
-pub struct BadStretching;
-
-impl Stretching {
-    const MAX_MEMORY_KIB: u32 = 4 * 1024 * 1024;
-
-    pub fn validate(self) -> Result<(), BadStretching> {
-        self.params().map(drop)
-    }
-
-    fn params(self) -> Result<Params, BadStretching> {
-        if self.memory_kib > Self::MAX_MEMORY_KIB || self.lanes > Params::MAX_P_COST {
-            return Err(BadStretching);
-        }
-        Params::new(self.memory_kib, self.passes, self.lanes, None).map_err(|_| BadStretching)
-    }
+fn salt(fleet: &FleetId, account: &AccountId) -> [u8; 32] {
+    Sha256::digest([b"hushvault v1 salt", &fleet.0[..], account.as_str().as_bytes()].concat()).into()
 }
 
 /// A stretched password: as good as the password itself, for one account of one fleet.

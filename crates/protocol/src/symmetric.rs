@@ -1,31 +1,35 @@
-//! HKDF-SHA-256 and AES-256-GCM-SIV over fixed sizes, for the exchange and for key wrapping.
+//! HKDF-SHA-256, HMAC-SHA-256 and AES-256-GCM-SIV, as the rest of the protocol uses them.
 
-use aws_lc_rs::aead::{AES_256_GCM_SIV, Aad, LessSafeKey, Nonce, UnboundKey};
-use aws_lc_rs::hkdf;
+use aes_gcm_siv::{AeadInOut, Aes256GcmSiv, KeyInit, Nonce};
+use hkdf::Hkdf;
+use hmac::{Hmac, Mac};
+use sha2::Sha256;
 use zeroize::Zeroizing;
 
-const TAG: usize = 16;
+pub const TAG: usize = 16;
 
-/// A secret from which keys are derived by label: HKDF with an empty salt.
-pub struct Root(hkdf::Prk);
-
-struct Length(usize);
-
-impl hkdf::KeyType for Length {
-    fn len(&self) -> usize {
-        self.0
-    }
+/// The HMAC of the parts, joined.
+pub fn mac(key: &[u8], parts: &[&[u8]]) -> [u8; 32] {
+    let mut mac = Hmac::<Sha256>::new_from_slice(key).expect("HMAC takes a key of any length");
+    parts.iter().for_each(|part| mac.update(part));
+    mac.finalize().into_bytes().into()
 }
+
+/// A secret from which keys are derived by label.
+pub struct Root(Hkdf<Sha256>);
 
 impl Root {
     pub fn extract(secret: &[u8]) -> Self {
-        Self(hkdf::Salt::new(hkdf::HKDF_SHA256, &[]).extract(secret))
+        Self::salted(&[], secret)
+    }
+
+    pub fn salted(salt: &[u8], secret: &[u8]) -> Self {
+        Self(Hkdf::new(Some(salt), secret))
     }
 
     pub fn expand<const N: usize>(&self, label: &[u8]) -> Zeroizing<[u8; N]> {
         let mut bytes = Zeroizing::new([0; N]);
-        let filled = self.0.expand(&[label], Length(N)).and_then(|output| output.fill(&mut *bytes));
-        filled.expect("HKDF gives up to 8,160 bytes");
+        self.0.expand(label, &mut *bytes).expect("HKDF gives up to 8,160 bytes");
         bytes
     }
 
@@ -42,10 +46,8 @@ impl Key {
     pub fn seal<const PLAIN: usize, const SEALED: usize>(&self, plain: &[u8; PLAIN]) -> [u8; SEALED] {
         const { assert!(SEALED == PLAIN + TAG) };
         let mut sealed = [0; SEALED];
-        let (text, tag) = sealed.split_at_mut(PLAIN);
-        text.copy_from_slice(plain);
-        let made = self.cipher().seal_in_place_separate_tag(no_nonce(), Aad::empty(), text);
-        tag.copy_from_slice(made.expect("the text is short").as_ref());
+        sealed[..PLAIN].copy_from_slice(plain);
+        self.seal_in_place(&[], &mut sealed);
         sealed
     }
 
@@ -54,15 +56,25 @@ impl Key {
         sealed: &[u8; SEALED],
     ) -> Option<[u8; PLAIN]> {
         const { assert!(SEALED == PLAIN + TAG) };
-        let mut buffer = Zeroizing::new(*sealed);
-        self.cipher().open_in_place(no_nonce(), Aad::empty(), &mut *buffer).ok()?.try_into().ok()
+        self.open_copy(&[], sealed)?.as_slice().try_into().ok()
     }
 
-    fn cipher(&self) -> LessSafeKey {
-        LessSafeKey::new(UnboundKey::new(&AES_256_GCM_SIV, &*self.0).expect("the key has 32 bytes"))
+    /// Encrypts all but the last `TAG` bytes, and puts the tag in those.
+    pub fn seal_in_place(&self, associated: &[u8], buffer: &mut [u8]) {
+        let (text, room) = buffer.split_at_mut(buffer.len() - TAG);
+        let tag = self.cipher().encrypt_inout_detached(&Nonce::default(), associated, text.into());
+        room.copy_from_slice(&tag.expect("the text is short"));
     }
-}
 
-fn no_nonce() -> Nonce {
-    Nonce::assume_unique_for_key([0; 12])
+    pub fn open_copy(&self, associated: &[u8], sealed: &[u8]) -> Option<Zeroizing<Vec<u8>>> {
+        let (text, tag) = sealed.split_last_chunk::<TAG>()?;
+        let mut plain = Zeroizing::new(text.to_vec());
+        let buffer = plain.as_mut_slice().into();
+        self.cipher().decrypt_inout_detached(&Nonce::default(), associated, buffer, tag.into()).ok()?;
+        Some(plain)
+    }
+
+    fn cipher(&self) -> Aes256GcmSiv {
+        Aes256GcmSiv::new((&*self.0).into())
+    }
 }

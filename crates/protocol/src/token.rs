@@ -41,7 +41,7 @@ pub struct Bearer {
 }
 
 /// Why a token was turned down. The message is the `reason` of a `denied` response.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Denial {
     #[error("the token is not a JWT with sub, aud and exp; get one from the account service")]
     Malformed,

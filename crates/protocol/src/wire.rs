@@ -1,110 +1,182 @@
-//! The JSON bodies of the HTTPS calls. `docs/protocol.md` is their specification.
+//! What phone and box say to each other, inside the envelopes that no gateway can open.
+//!
+//! The encoding is postcard's, so the order of variants and fields is part of the protocol.
 
 use serde::{Deserialize, Serialize};
+use strum::IntoStaticStr;
 
-use crate::exchange::{Parcel, Proof, Share, Verifier, WrappedKey};
-use crate::{EnrollmentId, Version};
+use crate::envelope::Ticket;
+use crate::exchange::{Binding, Parcel, Proof, Share, Verifier, WrappedKey};
+use crate::fleet::Stretching;
+use crate::password::{BackupKey, Stretched};
+use crate::reset::{ResetCheck, ResetId, ResetSecret};
+use crate::token::Denial;
+use crate::{AccountId, EnrollmentId, GUESSES, Version};
 
-/// The name in every box's certificate. The pinned root, not the name, identifies the fleet.
-pub const SERVER_NAME: &str = "box.hushvault.internal";
+/// The most wrong tries that can come before a right one.
+pub const MAX_EARLIER: usize = GUESSES as usize - 1;
 
-/// The most bytes in one request, head and body together.
-pub const MAX_REQUEST: usize = 4096;
-
-/// What a box with no time for a handshake sends in its place: TLS's fatal alert `internal_error`.
-pub const OVERLOAD_ALERT: [u8; 7] = [21, 3, 3, 0, 2, 2, 80];
-
-/// What a box without a majority sends in its place, when many knock: the fatal alert `access_denied`.
-pub const NO_MAJORITY_ALERT: [u8; 7] = [21, 3, 3, 0, 2, 2, 49];
-
-/// `POST /v1/enroll`, with `Authorization: Bearer TOKEN`.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Enroll {
-    pub enrollment_id: EnrollmentId,
-    pub verifier: Verifier,
-    pub wrapped_key: WrappedKey,
-    /// Zero, or what a `vacant` answer said. The enrollment takes effect at this version only.
-    #[serde(default)]
-    pub version: Version,
+/// The first call, sealed to the fleet's key. It needs no password, and changes nothing.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Open {
+    /// As the app states it. A token for another account is denied.
+    pub account: AccountId,
+    pub token: String,
+    pub purpose: Purpose,
 }
 
-/// `POST /v1/begin`, with a token. (`POST /v1/status` has a token and no body.)
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Begin {
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Purpose {
+    /// A ticket with an exchange for the account's record, to try a password or reset it.
+    Exchange,
+    /// A ticket that only stands for the token, to enroll or delete.
+    Write,
+    /// No ticket: the count, as of a moment after this call was made.
+    Status,
+}
+
+/// The second call, sealed under a ticket. Once it has left the phone it may take effect at any later time.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Finish {
+    Try(Try),
+    Enroll(Enroll),
+    Reset(Reset),
+    /// Locks the account for good, on the word of its token.
+    Delete,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Try {
+    /// The transcript needs the name, and the ticket has only its hash.
+    pub account: AccountId,
     /// The same in every automatic retry of one typed password, so that the fleet counts them as one.
     pub share: Share,
+    pub proof: Proof,
+    pub aim: Aim,
+    /// The shares of this phone's own wrong tries, at most [`MAX_EARLIER`]. If this try is right they were
+    /// typos, and the fleet's allowance gets them back. The account does not.
+    pub earlier: Vec<Share>,
 }
 
-/// `POST /v1/finish`, the next request on the connection that began. It needs no token.
-/// `POST /v1/erase` takes its place to erase the record, with the same body.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Finish {
-    pub proof: Proof,
+/// What a try does if its password is right.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Aim {
+    Recover,
+    Change(NewRecord),
+    Erase,
 }
 
-/// `POST /v1/change`, in place of `finish`. If the proof is right, this becomes the account's record.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Change {
-    pub proof: Proof,
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Enroll {
+    pub id: EnrollmentId,
+    /// Zero, or what a `Vacant` answer said. The enrollment takes effect at this version only.
+    pub version: Version,
+    pub record: NewRecord,
+}
+
+/// Replaces the record that the ticket is for, without its password.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Reset {
+    pub id: ResetId,
+    pub secret: ResetSecret,
+    pub record: NewRecord,
+}
+
+/// What the vault keeps for an account, as the phone makes it.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct NewRecord {
     pub verifier: Verifier,
     pub wrapped_key: WrappedKey,
+    /// The cost at which the password was stretched.
+    pub cost: Stretching,
+    pub reset_check: ResetCheck,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
-#[serde(tag = "result", rename_all = "snake_case")]
-pub enum Response {
-    /// Answers `begin`. It says nothing about any password.
-    Share {
+impl NewRecord {
+    pub fn new(binding: &Binding, password: &Stretched, cost: Stretching, key: &BackupKey) -> Self {
+        let reset_check = ResetSecret::of(key, binding).check();
+        Self { verifier: password.verifier(), wrapped_key: password.wrap(key), cost, reset_check }
+    }
+}
+
+/// What a box seals to the caller. The names double as metric labels.
+#[derive(Clone, Debug, Serialize, Deserialize, IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
+pub enum Answer {
+    /// Answers an `Open` for an exchange. It may come from a box that lags, so it carries no count.
+    Exchange {
+        ticket: Box<Ticket>,
         share: Share,
-        /// Of the record that the exchange is with.
         version: Version,
+        cost: Stretching,
     },
+    /// Answers an `Open` for a write.
+    Ticket(Box<Ticket>),
     Key {
         proof: Proof,
         parcel: Parcel,
         guesses_left: u8,
     },
-    /// Answers `finish`, or the `begin` of a try that is already counted.
+    /// This try is counted, now or earlier.
     Wrong {
         guesses_left: u8,
     },
     Enrolled,
     Exists,
-    /// Answers an `enroll` that named another version. It stored nothing, and never will.
+    /// Answers an enrollment that named another version. It stored nothing, and never will.
     Vacant {
         version: Version,
     },
-    /// Answers `change` or `erase`, or the `begin` of a try whose change has already taken effect.
+    /// This change, erasure or reset has taken effect, now or earlier.
     Changed,
     Active {
         guesses_left: u8,
     },
     Locked,
     NoAccount,
-    /// This request counted and stored nothing, and never will.
-    Refused {
-        reason: Refusal,
-        retry_after_ms: u32,
-    },
-    /// The command went to the log, and the box does not know what became of it. Retry with the same share or id.
-    Unknown,
-    Denied {
-        reason: String,
-    },
-    Invalid {
-        reason: String,
-    },
+    /// The ticket is out of date. Open again, and keep the share or id.
+    Again,
+    /// The fleet has judged all the wrong guesses, or made all the deletions, that its custodians allow.
+    AllowanceSpent,
+    Denied(Denial),
+    Invalid(Objection),
 }
 
-/// Why a box refused. The names double as metric labels.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Refusal {
-    /// The box is not seated or not in touch with a majority. Another box may be.
+/// What is wrong with a call. Every box finds the same, so no copy of that call can take effect.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Objection {
+    #[error("the call does not decode; see docs/protocol.md")]
+    Malformed,
+    #[error("the ticket is for another account or purpose; open again")]
+    OtherTicket,
+    #[error("the share is not a valid ristretto255 point")]
+    Share,
+    #[error("the verifier is not a canonical scalar and a valid ristretto255 point")]
+    Verifier,
+    #[error("the record's cost is not one that Argon2id allows within 4 GiB")]
+    Cost,
+    #[error("this account has been changed too often to take another record")]
+    TooManyChanges,
+    #[error("this is not the backup key that the account holds")]
+    OtherKey,
+}
+
+/// What a box or a gateway says in the clear. Anyone on the path can forge it, so it may steer a retry and
+/// explain a failure, and no more.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
+pub enum Hint {
+    /// From a gateway: the call is on its way. To a probe: calls would be served.
+    Working,
+    /// The box, or every box that the gateway reaches, is out of touch with a majority.
     NoMajority,
     Overload,
-    /// The record changed during the exchange, or the box must first fetch it. Begin again.
-    Again,
-    /// The fleet has judged all the wrong guesses that its custodians allow, and judges no try until they allow more.
-    AllowanceSpent,
+    /// The box gave up waiting for the logs, or for a record. Another may do better.
+    GaveUp,
+    /// The call does not open: it is damaged, or sealed for another fleet.
+    Unreadable,
+    /// From a gateway: the pass has expired, or the packet's MAC does not match it.
+    BadPass,
+    /// From a gateway: it reaches no box, or not the one that the call names.
+    NoBox,
 }

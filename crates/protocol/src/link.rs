@@ -1,0 +1,95 @@
+//! Between gateway and box: frames on a standing TCP connection, as many to a write as are ready.
+//!
+//! The link is neither secret nor authenticated. All that matters on it is sealed, and a box judges a link
+//! by what it has carried.
+
+use serde::{Deserialize, Serialize, Serializer};
+
+use crate::envelope::MAX_CALL;
+use crate::packet::Reply;
+
+/// A gateway's first bytes.
+pub const GREETING: &[u8; 16] = b"hushvault link 2";
+/// A box closes a link that has been silent for this many seconds, so a gateway pings more often.
+pub const SILENCE_S: u64 = 10;
+/// The most calls that one link may have under way. A box answers further ones with `Overload`.
+pub const MAX_UNDER_WAY: usize = 8192;
+
+const MAX_FRAME: usize = MAX_CALL + 32;
+
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ToBox<'a> {
+    Call {
+        /// The gateway's own, to match the reply.
+        number: u64,
+        /// The gateway has seen much of this sender. It can only lower the call's rank.
+        suspect: bool,
+        #[serde(serialize_with = "all_at_once")]
+        call: &'a [u8],
+    },
+    /// Asks for the box's state. It is answered in turn, so the wait shows the distance and the queue.
+    Ping(u64),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ToGateway {
+    /// Each call gets exactly one, within a few seconds.
+    Reply {
+        number: u64,
+        reply: Reply,
+        /// The call was junk, or its token was bad or has been used very much. It never depends on a password.
+        suspect: bool,
+    },
+    /// Sent after the greeting, in answer to a ping, and whenever it changes.
+    State { ping: Option<u64>, state: State },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct State {
+    pub seat: u8,
+    pub site: u8,
+    pub room: Room,
+}
+
+/// Whom a box has room for, best first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Room {
+    Everyone,
+    /// Work queues, and suspects are being refused.
+    NoSuspects,
+    /// Calls with nothing against them are waiting too long, or being refused.
+    Full,
+    /// The box is about to stop. It still answers, but new calls belong elsewhere.
+    Leaving,
+    /// The box is starting, catching up, or out of touch with a majority.
+    NoMajority,
+}
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the other end sent something that is not a frame of this link")]
+pub struct BadFrame;
+
+/// Appends the frame after its length, which is 2 bytes, big-endian.
+pub fn write(frame: &impl Serialize, buffer: &mut Vec<u8>) {
+    let start = buffer.len();
+    buffer.extend([0; 2]);
+    *buffer = postcard::to_extend(frame, std::mem::take(buffer)).expect("our own types always serialize");
+    let length = u16::try_from(buffer.len() - start - 2).expect("no call or answer is that long");
+    buffer[start..start + 2].copy_from_slice(&length.to_be_bytes());
+}
+
+/// Takes the first frame off `unread`, if all of it is there.
+pub fn read<'a, T: Deserialize<'a>>(unread: &mut &'a [u8]) -> Result<Option<T>, BadFrame> {
+    let Some((length, rest)) = unread.split_first_chunk() else { return Ok(None) };
+    let length = usize::from(u16::from_be_bytes(*length));
+    if length > MAX_FRAME {
+        return Err(BadFrame);
+    }
+    let Some((frame, rest)) = rest.split_at_checked(length) else { return Ok(None) };
+    *unread = rest;
+    postcard::from_bytes(frame).map(Some).map_err(|_| BadFrame)
+}
+
+fn all_at_once<S: Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_bytes(bytes)
+}

@@ -1,0 +1,121 @@
+//! Between phone and gateway. The bytes are the same in a datagram and in the body of an HTTP message.
+//!
+//! ```text
+//! packet   2 ‖ pass ‖ call id ‖ box ‖ index ‖ count ‖ piece of the call ‖ MAC of all that
+//! reply    2 ‖ call id ‖ (0 ‖ sealed answer | 1 ‖ hint)
+//! ```
+
+use serde::{Deserialize, Serialize};
+use subtle::ConstantTimeEq;
+
+use crate::envelope::{MAX_CALL, SealedAnswer};
+use crate::format::Format;
+use crate::pass::{Credentials, Pass, PassKey};
+use crate::public_bytes;
+use crate::symmetric::mac;
+use crate::wire::Hint;
+
+/// Where a gateway takes a `POST` of one packet, and answers 200 with one reply.
+pub const PATH: &str = "/v2/call";
+/// Every path on the internet carries this much without fragments, as QUIC also assumes.
+pub const MAX_DATAGRAM: usize = 1200;
+pub const MAX_PACKET: usize = HEADER + MAX_CALL + MAC;
+pub const MAX_PIECES: u8 = MAX_CALL.div_ceil(MAX_PIECE) as u8;
+
+const VERSION: u8 = 2;
+const HEADER: usize = 28;
+const MAC: usize = 16;
+const MAX_PIECE: usize = MAX_DATAGRAM - HEADER - MAC;
+const ANY_BOX: u8 = 255;
+
+public_bytes! {
+    /// Chosen at random by the phone. With the pass, it tells a gateway which packets are copies of one call.
+    CallId, 8
+}
+
+/// What the packets of one call have in common.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Label {
+    pub pass: Pass,
+    pub id: CallId,
+    /// The seat of the one box that may take the call. This is for tests and probers.
+    pub only_box: Option<u8>,
+}
+
+/// Puts one call into packets.
+pub struct Packer<'a> {
+    pub credentials: &'a Credentials,
+    pub id: CallId,
+    pub only_box: Option<u8>,
+}
+
+impl Packer<'_> {
+    /// For HTTP. With an empty call this is a *probe*, which the gateway itself answers with a hint.
+    pub fn whole(&self, call: &[u8]) -> Vec<u8> {
+        self.pack(0, 1, call)
+    }
+
+    /// The pieces are equal, so that each is longer than a reply. A gateway sends no more than it gets.
+    pub fn datagrams(&self, call: &[u8]) -> Vec<Vec<u8>> {
+        let count = call.len().div_ceil(MAX_PIECE).max(1);
+        let piece = |index: usize| &call[call.len() * index / count..call.len() * (index + 1) / count];
+        (0..count).map(|index| self.pack(index as u8, count as u8, piece(index))).collect()
+    }
+
+    fn pack(&self, index: u8, count: u8, piece: &[u8]) -> Vec<u8> {
+        let Credentials { pass, key, .. } = self.credentials;
+        let place = [self.only_box.unwrap_or(ANY_BOX), index, count];
+        let mut packet = [&[VERSION], &pass.0[..], &self.id.0, &place, piece, &[0; MAC]].concat();
+        let (signed, room) = packet.split_at_mut(HEADER + piece.len());
+        room.copy_from_slice(&mac(key.expose(), &[signed])[..MAC]);
+        packet
+    }
+}
+
+/// A packet that has the right shape. Believe nothing in it before [`Self::is_under`].
+pub struct Packet<'a> {
+    pub label: Label,
+    /// Below `count`, which is at most [`MAX_PIECES`].
+    pub index: u8,
+    pub count: u8,
+    pub piece: &'a [u8],
+    signed: &'a [u8],
+    mac: &'a [u8; MAC],
+}
+
+impl<'a> Packet<'a> {
+    pub fn decode(bytes: &'a [u8]) -> Option<Self> {
+        let (signed, mac) = bytes.split_last_chunk().filter(|_| bytes.len() <= MAX_PACKET)?;
+        let (pass, rest) = signed.strip_prefix(&[VERSION])?.split_first_chunk()?;
+        let (id, rest) = rest.split_first_chunk()?;
+        let (&[only_box, index, count], piece) = rest.split_first_chunk()?;
+        let only_box = (only_box != ANY_BOX).then_some(only_box);
+        let label = Label { pass: Pass(*pass), id: CallId(*id), only_box };
+        (index < count && count <= MAX_PIECES).then_some(Self { label, index, count, piece, signed, mac })
+    }
+
+    pub fn is_under(&self, key: &PassKey) -> bool {
+        mac(key.expose(), &[self.signed])[..MAC].ct_eq(self.mac).into()
+    }
+}
+
+/// What comes back for a call.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reply {
+    Answer(Box<SealedAnswer>),
+    Hint(Hint),
+}
+
+impl Reply {
+    pub fn encode(&self, id: CallId) -> Vec<u8> {
+        let buffer = Vec::with_capacity(size_of::<SealedAnswer>() + 16);
+        postcard::to_extend(&(Format::<2>, id, self), buffer).expect("our own types always serialize")
+    }
+
+    pub fn decode(bytes: &[u8]) -> Option<(CallId, Self)> {
+        match postcard::take_from_bytes(bytes).ok()? {
+            ((Format::<2>, id, reply), []) => Some((id, reply)),
+            _ => None,
+        }
+    }
+}
