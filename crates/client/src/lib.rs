@@ -1,37 +1,41 @@
 //! What an app links to enroll and recover a backup key.
 //!
 //! ```no_run
-//! use hushvault_client::{Client, FleetFile, Options, Outcome, Password};
+//! use hushvault_client::{Client, Credentials, FleetFile, Options, Outcome, Password};
 //!
-//! # async fn example(fleet: FleetFile, token: &str) -> Result<(), hushvault_client::BadFleet> {
+//! # async fn example(fleet: FleetFile, credentials: Credentials) -> anyhow::Result<()> {
 //! let client = Client::new(fleet)?;
-//! match client.recover(token, Password::new("plum-tree-41"), &Options::default()).await {
+//! let mut account = client.account("ana", credentials, Options::default())?;
+//! account.prepare().await; // While the person types.
+//! match account.recover(Password::new("plum-tree-41")).await {
 //!     Outcome::Key { key, .. } => { /* decrypt the backup with key.expose() */ }
 //!     other => println!("{other}"),
 //! }
 //! # Ok(()) }
 //! ```
 //!
-//! One call is one try: it moves between boxes by itself, and costs at most one guess. Dropping its future
-//! closes its connections.
+//! One call is one try: it moves between gateways by itself, and costs at most one guess.
 //!
-//! `docs/apps.md` says what to show a person for each [`Outcome`]. `examples/` restores a backup and issues a token.
+//! Every decision is made in [`machine`], which has no I/O, clock or thread. The `driver` feature runs it on
+//! tokio. `docs/apps.md` says what to show a person for each [`Outcome`], and `examples/` restores a backup and
+//! issues credentials.
 
-mod attempt;
-mod client;
 mod common;
-mod connection;
-mod connector;
-mod corked;
-mod failover;
+#[cfg(feature = "driver")]
+mod driver;
+pub mod machine;
+mod options;
 mod outcome;
-mod plan;
+mod password;
 
-pub use hushvault_protocol::fleet::FleetFile;
-pub use hushvault_protocol::password::{BackupKey, Password, Stretched};
+pub use hushvault_protocol::fleet::{FleetFile, Gateway, Stretching};
+pub use hushvault_protocol::pass::Credentials;
+pub use hushvault_protocol::password::{BackupKey, Stretched};
 
-pub use client::{BadFleet, Client, Options, Secret, Watch};
 pub use common::is_common;
-pub use connection::{Connection, ConnectionError, Request};
-pub use connector::{Connecting, Connector, Route, Stream, Tcp};
+#[cfg(feature = "driver")]
+pub use driver::{Account, Client, Watch, transport};
+pub use machine::{BadAccount, BadFleet};
+pub use options::Options;
 pub use outcome::{Obstacle, Outcome};
+pub use password::{Password, Secret};

@@ -33,8 +33,10 @@ pub enum Outcome {
     Refused {
         reason: Obstacle,
     },
-    /// A proof or an enrollment was sent and got no answer. It may have been committed.
-    Unknown,
+    /// A proof or a write was sent and got no answer that settles it. It may take effect, even later.
+    Unknown {
+        reason: Obstacle,
+    },
     Denied {
         reason: String,
     },
@@ -43,22 +45,31 @@ pub enum Outcome {
     },
 }
 
-/// Why a call got no answer. Of several, the one listed last is reported, since it says the most.
+/// Why a call has no answer. Of several, the one listed last is reported, since it says the most.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, thiserror::Error)]
 pub enum Obstacle {
-    #[error("no box answered; check the network and try again")]
+    #[error("no gateway answered; check the network and try again")]
     Unreachable,
+    #[error("the gateway's certificate is not trusted; check the network and this device's clock")]
+    Certificate,
+    #[error("a gateway was reached, but no box answered in time; try again later")]
+    NoAnswer,
     #[error(
-        "the server's certificate is not from this fleet's root, so nothing was sent; \
-         check the fleet file and this device's clock"
+        "whoever answers cannot read calls sealed to this fleet, so it learned nothing; check the fleet file"
     )]
     FalseFleet,
+    #[error("the credentials have expired, or are not for this fleet; get new ones")]
+    Credentials,
     #[error("the vault has no live majority; try again later")]
     NoMajority,
     #[error("the vault is busy; try again later")]
     Overload,
-    #[error("the vault judges no password until its custodians allow more guesses; the key is safe")]
+    #[error(
+        "the vault has done all of this that its custodians allow, until they allow more; the key is safe"
+    )]
     AllowanceSpent,
+    #[error("the record was stretched at a cost that this app does not accept; update the app")]
+    Cost,
     #[error("another device changed the record at the same moment; try again")]
     Overtaken,
 }
@@ -77,7 +88,7 @@ impl Outcome {
             Self::Locked => "locked",
             Self::NoAccount => "no_account",
             Self::Refused { .. } => "refused",
-            Self::Unknown => "unknown",
+            Self::Unknown { .. } => "unknown",
             Self::Denied { .. } => "denied",
             Self::Invalid { .. } => "invalid",
         }
@@ -94,15 +105,10 @@ impl Outcome {
             Self::Wrong { guesses_left } | Self::Active { guesses_left } => {
                 json["guesses_left"] = (*guesses_left).into();
             }
-            Self::Refused { reason } => json["reason"] = reason.to_string().into(),
+            Self::Refused { reason } | Self::Unknown { reason } => json["reason"] = reason.to_string().into(),
             Self::Denied { reason } | Self::Invalid { reason } => json["reason"] = reason.as_str().into(),
-            Self::Enrolled
-            | Self::Exists
-            | Self::Changed
-            | Self::Erased
-            | Self::Locked
-            | Self::NoAccount
-            | Self::Unknown => {}
+            Self::Enrolled | Self::Exists | Self::Changed | Self::Erased | Self::Locked | Self::NoAccount => {
+            }
         }
         json
     }
@@ -121,15 +127,13 @@ impl fmt::Display for Outcome {
             }
             Self::Wrong { guesses_left } => write!(f, "Wrong password. Guesses left: {guesses_left}."),
             Self::Active { guesses_left } => write!(f, "Enrolled. Guesses left: {guesses_left}."),
-            Self::Locked => write!(f, "This account has spent all its guesses. The key is erased for good."),
+            Self::Locked => write!(
+                f,
+                "This account is locked: it was deleted, or spent all its guesses. The key is erased for good."
+            ),
             Self::NoAccount => write!(f, "This account is not enrolled."),
             Self::Refused { reason } => write!(f, "Refused, at no cost: {reason}."),
-            Self::Unknown => {
-                write!(
-                    f,
-                    "Sent, but not answered in time. It may have taken effect: check the account's status."
-                )
-            }
+            Self::Unknown { reason } => write!(f, "Sent, and it may have taken effect, but {reason}."),
             Self::Denied { reason } => write!(f, "Denied: {reason}."),
             Self::Invalid { reason } => write!(f, "Invalid: {reason}."),
         }

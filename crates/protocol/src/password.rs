@@ -1,70 +1,19 @@
-//! From a typed password to the secrets that enroll and recover. Only the phone runs this.
+//! From a stretched password to the secrets that enroll and recover. The client library does the stretching.
 //!
 //! Every step is frozen by `docs/vectors.json`: a change would make right passwords wrong.
 
 use std::fmt;
 
-use argon2::{Algorithm, Argon2, Block, Params, Version};
 use curve25519_dalek::Scalar;
-use sha2::{Digest, Sha256};
-use unicode_normalization::UnicodeNormalization;
-use zeroize::{ZeroizeOnDrop, Zeroizing};
+use zeroize::ZeroizeOnDrop;
 
 use crate::exchange::{Verifier, WrappedKey};
-use crate::fleet::{BadStretching, Stretching};
+use crate::secret_bytes;
 use crate::symmetric::{Key, Root};
-use crate::{AccountId, FleetId, secret_bytes};
 
 secret_bytes! {
     /// The key of a person's chat backup. No box ever sees it.
     BackupKey, 32
-}
-
-/// A typed password in NFKC, so that two keyboards that show the same text give the same bytes.
-#[derive(Clone, ZeroizeOnDrop)]
-pub struct Password(String);
-
-impl Password {
-    pub fn new(typed: &str) -> Self {
-        // A string that grew would leave copies behind.
-        let mut normal = String::with_capacity(typed.nfkc().map(char::len_utf8).sum());
-        normal.extend(typed.nfkc());
-        Self(normal)
-    }
-
-    pub fn expose(&self) -> &str {
-        &self.0
-    }
-
-    /// Runs Argon2id, which at the standard cost takes a large fraction of a second.
-    pub fn stretch(
-        &self,
-        fleet: &FleetId,
-        account: &AccountId,
-        cost: Stretching,
-    ) -> Result<Stretched, BadStretching> {
-        cost.validate()?;
-        let params =
-            Params::new(cost.memory_kib, cost.passes, cost.lanes, None).map_err(|_| BadStretching)?;
-        let mut memory = Zeroizing::new(vec![Block::default(); params.block_count()]);
-        let mut output = Zeroizing::new([0; 32]);
-        let salt = salt(fleet, account);
-        Argon2::new(Algorithm::Argon2id, Version::V0x13, params)
-            .hash_password_into_with_memory(self.0.as_bytes(), &salt, &mut *output, &mut *memory)
-            .map_err(|_| BadStretching)?;
-        Ok(Stretched::from_output(&output))
-    }
-}
-
-impl fmt::Debug for Password {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str("Password(..)")
-    }
-}
-
-/// The salt needs no message from a box, so the phone stretches before it connects.
-fn salt(fleet: &FleetId, account: &AccountId) -> [u8; 32] {
-    Sha256::digest([b"hushvault v1 salt", &fleet.0[..], account.as_str().as_bytes()].concat()).into()
 }
 
 /// A stretched password: as good as the password itself, for one account of one fleet.
@@ -81,7 +30,7 @@ pub struct Stretched {
 pub struct BadWrappedKey;
 
 impl Stretched {
-    /// Takes the output of Argon2id, for a caller that computes it some other way.
+    /// Takes the output of Argon2id.
     pub fn from_output(output: &[u8; 32]) -> Self {
         let root = Root::extract(output);
         let scalar = |label| Scalar::from_bytes_mod_order_wide(&root.expand(label));

@@ -1,0 +1,68 @@
+//! The fleet file, checked once and shared by every session.
+
+use hushvault_protocol::FleetId;
+use hushvault_protocol::envelope::{BadFleetKey, Recipient};
+use hushvault_protocol::fleet::BadStretching;
+
+use crate::{FleetFile, Gateway};
+
+pub struct Fleet {
+    file: FleetFile,
+    pub(super) recipient: Recipient,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum BadFleet {
+    #[error("the fleet file's gateway_roots are not PEM certificates; get the file again")]
+    Roots,
+    #[error("the fleet file lists no gateways; get the file again")]
+    NoGateways,
+    #[error("the fleet file's gateway {0} is not a URL such as https://vault.example; get the file again")]
+    Url(String),
+    #[error(
+        "the fleet file is a test fleet's, whose secrets are public; never give it a real password or key"
+    )]
+    TestFleet,
+    #[error(transparent)]
+    Key(#[from] BadFleetKey),
+    #[error(transparent)]
+    Stretching(#[from] BadStretching),
+}
+
+/// One gateway of the fleet file. The file's `nearest` counts as a site after the last.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct GatewayId {
+    pub site: usize,
+    pub number: usize,
+}
+
+impl Fleet {
+    pub fn new(file: FleetFile) -> Result<Self, BadFleet> {
+        if file.test_fleet { Err(BadFleet::TestFleet) } else { Self::allowing_test_fleets(file) }
+    }
+
+    /// For load tests, never for an app: anyone can read the keys in a test fleet.
+    pub fn allowing_test_fleets(file: FleetFile) -> Result<Self, BadFleet> {
+        file.stretching.validate()?;
+        if file.sites.iter().all(Vec::is_empty) && file.nearest.is_none() {
+            return Err(BadFleet::NoGateways);
+        }
+        Ok(Self { recipient: Recipient::new(file.fleet, &file.key)?, file })
+    }
+
+    pub fn file(&self) -> &FleetFile {
+        &self.file
+    }
+
+    pub fn id(&self) -> FleetId {
+        self.file.fleet
+    }
+
+    pub fn gateway(&self, id: GatewayId) -> &Gateway {
+        &self.site(id.site)[id.number]
+    }
+
+    pub(super) fn site(&self, site: usize) -> &[Gateway] {
+        self.file.sites.get(site).map_or(self.file.nearest.as_slice(), Vec::as_slice)
+    }
+}

@@ -1,0 +1,46 @@
+//! What an app may choose.
+
+use std::time::Duration;
+
+use crate::Stretching;
+
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// The site nearest to the phone. Without it the client uses the fleet file's `nearest`, or asks every site.
+    pub site: Option<usize>,
+    /// How long a call keeps trying, counted from the end of stretching.
+    pub deadline: Duration,
+    /// The least memory and passes at which the app will stretch for a record. The fleet file's cost always passes.
+    pub least_cost: Stretching,
+    /// The most, so that no record can exhaust the phone.
+    pub most_cost: Stretching,
+    /// Send no datagrams.
+    pub https_only: bool,
+    /// How often each datagram of a call is sent at first, from 1 to 4.
+    pub copies: u8,
+    /// Have this box alone take the calls. This is for tests and probers.
+    pub only_box: Option<u8>,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self {
+            site: None,
+            deadline: Duration::from_secs(10),
+            least_cost: Stretching::CHEAP,
+            most_cost: Stretching { memory_kib: 256 * 1024, passes: 12, lanes: 255 },
+            https_only: false,
+            copies: 2,
+            only_box: None,
+        }
+    }
+}
+
+impl Options {
+    pub(crate) fn accepts(&self, cost: Stretching) -> bool {
+        let (least, most) = (self.least_cost, self.most_cost);
+        cost.validate().is_ok()
+            && (least.memory_kib..=most.memory_kib).contains(&cost.memory_kib)
+            && (least.passes..=most.passes).contains(&cost.passes)
+    }
+}
