@@ -53,11 +53,11 @@ tests:
       - {expr: *firing, eval_time: 2m, exp_samples: [{labels: '{alertname="AllowanceHalfSpent"}', value: 1}]}
       - {expr: *firing, eval_time: 4m, exp_samples: []}
 
-  - name: shedding attackers raises nothing, but shedding newcomers does
+  - name: shedding attackers raises nothing, but shedding calls with nothing against them does
     interval: 1m
     input_series:
       - {series: 'hushvault_shed_total{instance="a", rank="hostile"}', values: 0+900000x30}
-      - {series: 'hushvault_shed_total{instance="a", rank="newcomer"}', values: 0x15 0+6000x14}
+      - {series: 'hushvault_shed_total{instance="a", rank="opening"}', values: 0x15 0+6000x14}
     promql_expr_test:
       - {expr: *firing, eval_time: 15m, exp_samples: []}
-      - {expr: *firing, eval_time: 25m, exp_samples: [{labels: '{alertname="ShuttingOutNewcomers"}', value: 1}]}
+      - {expr: *firing, eval_time: 25m, exp_samples: [{labels: '{alertname="ShuttingOutHonestCalls"}', value: 1}]}

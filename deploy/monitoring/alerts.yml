@@ -55,10 +55,10 @@ groups:
           summary: Half the allowance of wrong guesses is spent. When all is, every try is refused.
           runbook: docs/runbook.md#a-flood
 
-      - alert: ShuttingOutNewcomers
-        expr: sum(rate(hushvault_shed_total{rank="newcomer"}[5m])) > 1
+      - alert: ShuttingOutHonestCalls
+        expr: sum(rate(hushvault_shed_total{rank="opening"}[5m])) > 1
         for: 5m
         labels: {severity: page}
         annotations:
-          summary: Boxes are so short of time that they turn away new connections, honest ones too.
+          summary: Boxes are so short of time that they turn away calls with nothing against them.
           runbook: docs/runbook.md#a-flood

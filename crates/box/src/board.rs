@@ -1,7 +1,7 @@
 //! What the vault's thread and admission tell each other. No client can make the vault wait here.
 
 use std::sync::Mutex;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use hushvault_core::Vault;
@@ -14,6 +14,7 @@ pub struct Board {
     /// When the vault's clock read zero.
     pub epoch: Instant,
     pub recent: Recent,
+    era: AtomicU32,
     longest_wait_us: AtomicU64,
     notes: Mutex<Notes>,
 }
@@ -26,18 +27,18 @@ struct Notes {
 
 impl Board {
     pub fn new() -> Self {
-        let (recent, longest_wait_us, notes) = Default::default();
-        Self { epoch: Instant::now(), recent, longest_wait_us, notes }
+        let (recent, era, longest_wait_us, notes) = Default::default();
+        Self { epoch: Instant::now(), recent, era, longest_wait_us, notes }
     }
 
     pub fn now(&self) -> Duration {
         self.epoch.elapsed()
     }
 
-    pub fn report(&self, sightings: impl ExactSizeIterator<Item = Sighting>) {
-        if sightings.len() > 0 {
+    pub fn report(&self, sightings: Vec<Sighting>) {
+        if !sightings.is_empty() {
             let posted = &mut lock(&self.notes).sightings;
-            posted.extend(sightings.take(MAX_SIGHTINGS - posted.len()));
+            posted.extend(sightings.into_iter().take(MAX_SIGHTINGS - posted.len()));
         }
     }
 
@@ -47,8 +48,8 @@ impl Board {
         Pressure { threads, ..lock(&self.notes).pressure }
     }
 
-    pub fn is_serving(&self) -> bool {
-        lock(&self.notes).pressure.serving
+    pub fn era(&self) -> u32 {
+        self.era.load(Relaxed)
     }
 
     pub fn ask_waited(&self, wait: Duration) {
@@ -57,6 +58,7 @@ impl Board {
 
     /// For the vault's thread, which comes by so often that it can skip a turn.
     pub fn exchange(&self, now: Duration, vault: &mut Vault) {
+        self.era.store(vault.era(), Relaxed);
         if let Ok(mut notes) = self.notes.try_lock() {
             vault.spread(notes.sightings.drain(..));
             notes.pressure = vault.pressure(now);

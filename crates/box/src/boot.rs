@@ -18,7 +18,7 @@ use tokio::time::timeout;
 
 use crate::admin::SignedFleet;
 use crate::admin::server::{self, Admin};
-use crate::clients::Clients;
+use crate::calls::Calls;
 use crate::driver::{Driver, Input};
 use crate::metrics::Metrics;
 use crate::peers::{self, ChipTls, Member, Peers};
@@ -33,9 +33,9 @@ const PORT_PATIENCE: Duration = Duration::from_secs(2);
 const STOP_PATIENCE: Duration = Duration::from_secs(4);
 /// File descriptors kept for the disk and the runtimes.
 const OWN_FILES: usize = 160;
-/// Bounds the memory of idle clients where the limit on open files does not.
-const MAX_CLIENTS: usize = 32_768;
-const MIN_CLIENTS: usize = 64;
+/// Links from gateways, and from strangers. This bounds their memory where the limit on open files does not.
+const MAX_LINKS: usize = 2048;
+const MIN_LINKS: usize = 64;
 
 #[derive(Debug, thiserror::Error)]
 pub enum BoxError {
@@ -94,9 +94,9 @@ struct Booting {
     chip: FileChip,
     disk: FileDisk,
     tls: ChipTls,
-    client_port: Port,
+    gateway_port: Port,
     peer_port: Port,
-    max_clients: usize,
+    max_links: usize,
     admin: Arc<Admin>,
 }
 
@@ -118,9 +118,9 @@ impl Booting {
         let admin_port = bind(config.listen.admin)?;
         let booting = Self {
             disk: open_disk(&config.disk).map_err(|error| BoxError::Disk(config.disk.clone(), error))?,
-            client_port: bind(config.listen.clients)?,
+            gateway_port: bind(config.listen.gateways)?,
             peer_port: bind(config.listen.peers)?,
-            max_clients: max_clients(config.peers.len())?,
+            max_links: max_links(config.peers.len())?,
             admin: Arc::new(admin),
             config,
             chip,
@@ -131,7 +131,7 @@ impl Booting {
 
     /// The vault's thread.
     fn serve(self, stopping: oneshot::Receiver<()>) -> Result<(), BoxError> {
-        let Self { config, mut chip, disk, tls, client_port, peer_port, max_clients, admin } = self;
+        let Self { config, mut chip, disk, tls, gateway_port, peer_port, max_links, admin } = self;
         let runtime = one_thread_runtime()?;
         let _inside = runtime.enter();
         let listener = peer_port.listen()?;
@@ -139,16 +139,16 @@ impl Booting {
         admin.keys.set(member.keys.clone()).ok();
         admin.fleet.set(SignedFleet::new(&member.keys, &member.membership.charter, &chip)).ok();
 
-        // Clients come first, so that they are refused promptly however long the disk takes to read.
+        // Calls come first, so that they are refused promptly however long the disk takes to read.
         let metrics = admin.metrics.clone();
-        let clients = Clients::new(
+        let calls = Calls::new(
             member.keys.clone(),
-            member.membership.charter.post_quantum_only,
+            member.seat(),
             config.disk.clone(),
             admin.vault.clone(),
             metrics.clone(),
         );
-        let clients = clients.start(client_port, config.workers(), max_clients)?;
+        let calls = calls.start(gateway_port, config.workers(), max_links)?;
 
         let (driver, vault) = {
             let Member { keys, membership, .. } = &member;
@@ -169,7 +169,7 @@ impl Booting {
         Peers { member, site_delay, vault: vault.clone(), metrics }.start(listener, &config.peers);
         let leave = async {
             stopping.await.ok();
-            tokio::join!(clients.drain(), vault.call(Input::Leave));
+            tokio::join!(calls.drain(), vault.call(Input::Leave));
         };
         runtime.block_on(async {
             tokio::select! {
@@ -231,11 +231,11 @@ fn load_ledgers(disk: &FileDisk, keys: &Keys) -> [Ledger; LOGS] {
     ledgers
 }
 
-/// Clients get the file descriptors that nothing else can need, so they cannot starve peers or the disk.
-fn max_clients(peers: usize) -> Result<usize, BoxError> {
+/// Gateways get the file descriptors that nothing else can need, so they cannot starve peers or the disk.
+fn max_links(peers: usize) -> Result<usize, BoxError> {
     let limit = process::raise_file_limit();
     let spare = limit.saturating_sub(OWN_FILES + 4 * peers + peers::HANDSHAKES + server::CONNECTIONS);
-    if spare < MIN_CLIENTS { Err(BoxError::FileLimit(limit)) } else { Ok(spare.min(MAX_CLIENTS)) }
+    if spare < MIN_LINKS { Err(BoxError::FileLimit(limit)) } else { Ok(spare.min(MAX_LINKS)) }
 }
 
 fn one_thread_runtime() -> io::Result<Runtime> {

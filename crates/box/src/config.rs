@@ -19,7 +19,7 @@ pub struct Config {
     pub peers: Vec<String>,
     pub tick_ms: Option<u64>,
     pub batch_ms: Option<u64>,
-    /// Threads for clients. The default is one for each core.
+    /// Threads for calls. The default is one for each core.
     pub workers: Option<usize>,
     /// A one-way delay on frames to other sites, for rehearsals on one machine.
     #[serde(default)]
@@ -30,7 +30,7 @@ pub struct Config {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Listen {
-    pub clients: SocketAddr,
+    pub gateways: SocketAddr,
     pub peers: SocketAddr,
     pub admin: SocketAddr,
 }

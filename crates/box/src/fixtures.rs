@@ -41,7 +41,6 @@ pub fn membership(chips: &[&TestChip]) -> Membership {
         guesses: GUESSES,
         allowance: Charter::ALLOWANCE,
         stretching: Stretching::CHEAP,
-        post_quantum_only: false,
         block_facts: Charter::BLOCK_FACTS,
         test_fleet: false,
     };

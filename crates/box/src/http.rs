@@ -1,9 +1,8 @@
-//! As much HTTP/1.1 as a box needs: small requests of a stated length, one after another.
+//! As much HTTP/1.1 as the admin port needs: small requests of a stated length, one after another.
 
 use std::io::{self, Write};
 
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
-use zeroize::{Zeroize, Zeroizing};
 
 const MAX_HEADERS: usize = 32;
 
@@ -12,7 +11,6 @@ pub struct Request<'a> {
     pub method: &'a str,
     pub path: &'a str,
     /// From `Authorization: Bearer`.
-    pub token: Option<&'a str>,
     pub body: &'a [u8],
     /// The client wants the connection closed after the response.
     pub last: bool,
@@ -58,7 +56,6 @@ pub fn parse(bytes: &[u8], limit: usize) -> Result<Option<Request<'_>>, BadReque
     Ok(bytes.get(head_len..len).map(|body| Request {
         method: head.method.unwrap_or_default(),
         path: head.path.unwrap_or_default(),
-        token: values(head.headers, "authorization").find_map(bearer),
         body,
         last: close || head.version == Some(0),
         len,
@@ -79,24 +76,18 @@ fn body_len(headers: &[httparse::Header]) -> Result<usize, BadRequest> {
     str::from_utf8(digits).ok().and_then(|digits| digits.parse().ok()).ok_or(BadRequest::Length)
 }
 
-fn bearer(value: &[u8]) -> Option<&str> {
-    let (scheme, token) = str::from_utf8(value).ok()?.split_once(' ')?;
-    scheme.eq_ignore_ascii_case("bearer").then_some(token.trim())
-}
-
-/// The server's end of a connection. Its buffers hold tokens and proofs, so they are wiped.
+/// The server's end of a connection.
 pub(crate) struct Connection<S> {
     stream: S,
     limit: usize,
-    input: Zeroizing<Vec<u8>>,
-    output: Zeroizing<Vec<u8>>,
+    input: Vec<u8>,
+    output: Vec<u8>,
     last: bool,
 }
 
 impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
     pub fn new(stream: S, limit: usize) -> Self {
-        let buffer = |capacity| Zeroizing::new(Vec::with_capacity(capacity));
-        Self { stream, limit, input: buffer(limit), output: buffer(512), last: false }
+        Self { stream, limit, input: Vec::with_capacity(limit), output: Vec::new(), last: false }
     }
 
     /// Sends the pending response, then reads a request and decodes it. `None` means that it is over.
@@ -110,7 +101,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
             if let Some(request) = parse(&self.input, self.limit).transpose() {
                 break request;
             }
-            if self.stream.read_buf(&mut *self.input).await.ok()? == 0 {
+            if self.stream.read_buf(&mut self.input).await.ok()? == 0 {
                 return None;
             }
         };
@@ -131,23 +122,9 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
         self.output.extend_from_slice(body);
     }
 
-    /// If the client stopped in the middle of a request, tells it so, provided that this takes no waiting.
-    pub async fn give_up(mut self, content_type: &str, body: &[u8]) {
-        if !self.input.is_empty() && self.output.is_empty() && !self.last {
-            self.last = true;
-            self.respond("408 Request Timeout", content_type, body);
-            tokio::select! {
-                biased;
-                _ = self.send() => {}
-                () = std::future::ready(()) => {}
-            }
-        }
-    }
-
-    pub async fn send(&mut self) -> io::Result<()> {
+    async fn send(&mut self) -> io::Result<()> {
         self.stream.write_all(&self.output).await?;
         self.stream.flush().await?;
-        self.output.as_mut_slice().zeroize();
         self.output.clear();
         Ok(())
     }

@@ -1,18 +1,18 @@
-//! The box's body: TLS, disk, chip, metrics. It carries events to the core and effects away.
+//! The box's body: sockets, disk, chip, metrics. It carries events to the core and effects away.
 //!
 //! | thread | does | start reading at |
 //! |---|---|---|
 //! | main | signals, the admin API | `boot`, `admin` |
 //! | vault | the core's `Vault`, and every link to a peer | `driver`, `peers` |
 //! | journal, shelf | the core's blocking disk work | `driver`, `disk`, `chip` |
-//! | clients | TLS, tokens and curve operations, at a lower priority | `clients` |
+//! | calls | links from gateways, and the cryptography of their calls, at a lower priority | `calls` |
 
 pub mod admin;
 mod board;
 mod boot;
+mod calls;
 pub mod certificates;
 pub mod chip;
-mod clients;
 mod config;
 mod disk;
 mod disk_format;
@@ -28,7 +28,6 @@ mod sockets;
 
 pub use boot::{BoxError, run};
 pub use chip::{ChipError, FileChip};
-pub use clients::tls::{client_facing_tls, fleet_root};
 pub use config::{Config, ConfigError, Listen};
 pub use disk::FileDisk;
 pub use process::Usage;
@@ -36,7 +35,6 @@ pub use process::Usage;
 /// What first touches the bytes from each port, so that it can be fuzzed without a socket.
 pub mod parsers {
     pub use crate::admin::server::{Call as AdminCall, decode as admin_call};
-    pub use crate::clients::calls::decode as client_call;
     pub use crate::peers::hello::{Hello, hear as hello};
     pub use crate::peers::link::receive as frame;
 }

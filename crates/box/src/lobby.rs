@@ -37,12 +37,12 @@ pub struct Guest {
 }
 
 impl Lobby {
-    /// Serves each connection in a task of its own, for ever. `serve` may have dealt with it at once.
+    /// Serves each connection in a task of its own, for ever.
     pub async fn run<F>(
         listener: TcpListener,
         places: usize,
         patience: Duration,
-        serve: impl Fn(TcpStream, Guest) -> Option<F>,
+        serve: impl Fn(TcpStream, Guest) -> F,
     ) where
         F: Future<Output: Send> + Send + 'static,
     {
@@ -53,7 +53,7 @@ impl Lobby {
             // At the runtime's own 128 a turn, a crowd would queue in the kernel, where nobody can refuse it.
             for _ in 0..places.div_ceil(8) {
                 match unconstrained(listener.accept()).await {
-                    Ok((stream, _)) => drop(serve(stream, lobby.admit().await).map(tokio::spawn)),
+                    Ok((stream, _)) => drop(tokio::spawn(serve(stream, lobby.admit().await))),
                     Err(_) => sleep(PAUSE).await,
                 }
             }
@@ -114,12 +114,10 @@ mod tests {
     async fn echo_server(places: usize, patience: Duration) -> std::net::SocketAddr {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap();
-        tokio::spawn(Lobby::run(listener, places, patience, |mut stream, guest| {
-            Some(async move {
-                while let Some(Ok(byte)) = guest.wait(stream.read_u8()).await {
-                    stream.write_u8(byte).await.unwrap();
-                }
-            })
+        tokio::spawn(Lobby::run(listener, places, patience, |mut stream, guest| async move {
+            while let Some(Ok(byte)) = guest.wait(stream.read_u8()).await {
+                stream.write_u8(byte).await.unwrap();
+            }
         }));
         address
     }

@@ -2,14 +2,13 @@
 
 use hushvault_core::admission::Rank;
 use hushvault_core::{LogStatus, Status};
-use hushvault_protocol::wire::Refusal;
+use hushvault_protocol::wire::Hint;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::{Metric, Registry};
 
-use crate::clients::calls::refusal_name;
 use crate::process::Usage;
 
 /// Counters told apart by one label.
@@ -27,11 +26,10 @@ impl Counters {
 pub struct Metrics {
     registry: Registry,
     pub responses: Counters,
-    pub refusals: Counters,
     pub admitted: Counters,
     pub shed: Counters,
     pub queue_seconds: Histogram,
-    pub handshakes: Counters,
+    pub gateway_links: Gauge,
     pub notices: Counters,
     pub peer_bytes: Counters,
     pub dropped_frames: Counter,
@@ -52,12 +50,15 @@ impl Metrics {
             histogram
         };
         let metrics = Self {
-            responses: by(r, "responses", "result", "Responses to clients"),
-            refusals: by(r, "refusals", "reason", "Requests that were refused"),
-            admitted: by(r, "admitted", "rank", "Connections and doubtful requests that were let in"),
-            shed: by(r, "shed", "rank", "Connections and requests turned away for lack of time"),
-            queue_seconds: seconds(r, "queue_seconds", "How long clients' work waits for a thread"),
-            handshakes: by(r, "handshakes", "group", "TLS handshakes with clients, by key exchange"),
+            responses: by(r, "responses", "result", "Answers and hints that calls got"),
+            admitted: by(r, "admitted", "rank", "Calls that passed a gate"),
+            shed: by(r, "shed", "rank", "Calls turned away for lack of time"),
+            queue_seconds: seconds(r, "queue_seconds", "How long calls wait for a thread"),
+            gateway_links: add(
+                r,
+                "gateway_links",
+                "Links from gateways, or from strangers who greet like one",
+            ),
             notices: by(r, "notices", "kind", "Events that the vault reported"),
             peer_bytes: by(r, "peer_sent_bytes", "site", "Bytes sent to boxes in the same or another site"),
             dropped_frames: add(r, "peer_dropped_frames", "Frames dropped because a link's queue was full"),
@@ -71,8 +72,8 @@ impl Metrics {
             registry,
         };
         // A rate needs a series that began at zero, or an alert would miss the first burst.
-        metrics.shed.of(Rank::Newcomer.into());
-        metrics.refusals.of(refusal_name(Refusal::NoMajority));
+        metrics.shed.of(Rank::Opening.into());
+        metrics.responses.of(Hint::NoMajority.into());
         metrics
     }
 

@@ -15,7 +15,6 @@ fn a_request_ends_where_its_length_says() {
     let expected = Request {
         method: "POST",
         path: "/v1/begin",
-        token: Some("a.b.c"),
         body: b"{}",
         last: false,
         len: REQUEST.len(),

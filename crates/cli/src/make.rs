@@ -49,9 +49,6 @@ pub struct Charter {
     /// How many wrong guesses the whole fleet judges before the custodians must allow more.
     #[arg(long, value_name = "GUESSES", default_value_t = hushvault_core::charter::Charter::ALLOWANCE)]
     allowance: u64,
-    /// Refuse, for good, every client that lacks X25519MLKEM768.
-    #[arg(long)]
-    post_quantum_only: bool,
     #[command(flatten)]
     cost: Cost,
     file: PathBuf,
@@ -103,7 +100,6 @@ fn charter(args: Charter) -> Result<()> {
     let (issuers, stretching) = (args.issuers.try_into()?, args.cost.stretching());
     let mut charter = ceremony::charter(&sites, args.custodians, args.threshold, issuers, stretching)?;
     charter.allowance = args.allowance;
-    charter.post_quantum_only = args.post_quantum_only;
     files::publish(&args.file, &charter)
 }
 

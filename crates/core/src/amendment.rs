@@ -226,7 +226,6 @@ mod tests {
             guesses: 10,
             allowance: 50,
             stretching: hushvault_protocol::fleet::Stretching::CHEAP,
-            post_quantum_only: false,
             block_facts: 1,
             test_fleet: false,
         };

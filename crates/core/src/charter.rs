@@ -45,9 +45,6 @@ pub struct Charter {
     /// Wrong guesses for the whole fleet. It bounds the harm that an insider with tokens for everyone can do.
     pub allowance: u64,
     pub stretching: Stretching,
-    /// Boxes refuse clients that offer only plain X25519.
-    #[serde(default)]
-    pub post_quantum_only: bool,
     /// How many facts close a block of the ledger. Every box must cut its blocks alike.
     pub block_facts: u32,
     /// The fleet's seed is public, so that tools can write its disks. It protects nothing.

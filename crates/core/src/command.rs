@@ -13,7 +13,7 @@ use crate::keys::{AccountHash, TryId};
 use crate::ledger::rule::{Pardon, WrongTry};
 use crate::log::Committed;
 use crate::order::Incarnation;
-use crate::record::{Locator, Sealed};
+use crate::record::Sealed;
 
 /// One box's commands, in the order of their arrival. A log entry is any number of batches, end to end.
 ///
@@ -128,7 +128,8 @@ pub(crate) struct Attempt {
 
 impl Attempt {
     pub fn new(
-        Locator { account, version, .. }: Locator,
+        account: AccountHash,
+        version: Version,
         try_id: TryId,
         expected: &Proof,
         presented: &Proof,

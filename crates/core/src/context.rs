@@ -8,10 +8,10 @@ use bytes::Bytes;
 
 use crate::admission::Sighting;
 use crate::charter::Charter;
-use crate::errands::{Answer, Outcome};
 use crate::frame::Frame;
 use crate::keys::Keys;
 use crate::order::Incarnation;
+use crate::requests::{Answer, Outcome};
 use crate::shelf::Task;
 use crate::{JournalJob, LOGS, Notice, Seat, ShelfJob};
 

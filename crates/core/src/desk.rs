@@ -12,8 +12,8 @@ use bytes::Bytes;
 use crate::admission::{LogDelay, Sighting};
 use crate::command::{Batch, Command};
 use crate::context::Context;
-use crate::errands::PATIENCE_TICKS;
 use crate::ledger::rulings::Ruling;
+use crate::requests::PATIENCE_TICKS;
 use crate::{Ticket, encode};
 
 const MAX_BATCH: usize = 1024;
@@ -58,7 +58,7 @@ pub(crate) struct Desk {
     got_through: (Duration, u64),
     /// Attempts that should have committed by the last tick.
     pub late_attempts: usize,
-    /// For the errands to collect.
+    /// For the requests to collect.
     pub rulings: Vec<(Ticket, Ruling)>,
     pub delay: LogDelay,
 }
@@ -160,7 +160,7 @@ mod tests {
     use crate::command::{Attempt, Enrollment};
     use crate::fixtures::context;
     use crate::keys::{AccountHash, TryId};
-    use crate::record::{Locator, Sealed};
+    use crate::record::Sealed;
 
     fn send_one(desk: &mut Desk, cx: &mut Context) {
         desk.barrier(None);
@@ -199,9 +199,12 @@ mod tests {
     #[test]
     fn attempts_are_a_backlog_only_once_they_are_late() {
         let (mut desk, mut cx) = (Desk::default(), context(3));
-        let locator = Locator { account: AccountHash::unused(0), version: 1, slot: 0, log: 0 };
         let proof = Proof::new([0; _]);
-        desk.commit(&cx, None, Command::Attempt(Attempt::new(locator, TryId([0; _]), &proof, &proof)));
+        desk.commit(
+            &cx,
+            None,
+            Command::Attempt(Attempt::new(AccountHash::unused(0), 1, TryId([0; _]), &proof, &proof)),
+        );
         desk.close_if_due(&mut cx);
         let late = [LATE_TICKS, 1, PATIENCE_TICKS].map(|ticks| {
             cx.now += cx.ticks(ticks);

@@ -27,7 +27,6 @@ pub fn context(boxes: u8) -> Context {
         guesses: 10,
         allowance: Charter::ALLOWANCE,
         stretching: Stretching::CHEAP,
-        post_quantum_only: false,
         block_facts: 1,
         test_fleet: false,
     };

@@ -2,6 +2,7 @@
 
 use aws_lc_rs::aead::{AES_256_GCM_SIV, Aad, LessSafeKey, Nonce, UnboundKey};
 use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
+use hushvault_protocol::envelope::{FleetKey, Unsealer};
 use hushvault_protocol::exchange::Share;
 use hushvault_protocol::{AccountId, EnrollmentId, FleetId, public_bytes, secret_bytes};
 use serde::{Deserialize, Serialize};
@@ -62,6 +63,8 @@ pub struct Keys {
     founding: InForce,
     accounts: Zeroizing<[u8; 32]>,
     tries: Zeroizing<[u8; 32]>,
+    calls: Zeroizing<[u8; 32]>,
+    pub(crate) envelopes: Unsealer,
     pub(crate) records: Sealer,
     pub(crate) blocks: Sealer,
 }
@@ -72,8 +75,17 @@ impl Keys {
         let root =
             Ed25519KeyPair::from_seed_unchecked(&*derive(ROOT, &seed)).expect("any 32 bytes are a key");
         let root = PublicKey(root.public_key().as_ref().try_into().expect("an Ed25519 key has 32 bytes"));
+        let fleet = fleet_id(&root, &membership.charter);
+        // Test fleets share one seed, and even they must not take each other's tickets.
+        let tickets = blake3::keyed_hash(&derive("hushvault 2 tickets", &seed), &fleet.0);
         Self {
-            founding: InForce::at_founding(fleet_id(&root, &membership.charter), membership.charter.clone()),
+            founding: InForce::at_founding(fleet, membership.charter.clone()),
+            envelopes: Unsealer::new(
+                fleet,
+                &derive("hushvault 2 fleet key", &seed),
+                Zeroizing::new(tickets.into()),
+            ),
+            calls: derive("hushvault 2 call name", &seed),
             accounts: derive("hushvault 1 account hash", &seed),
             tries: derive("hushvault 1 try id", &seed),
             records: Sealer::new(&derive("hushvault 1 records", &seed)),
@@ -91,7 +103,12 @@ impl Keys {
         &self.founding
     }
 
-    /// The Ed25519 seed of the root that clients pin.
+    /// What phones seal their calls to.
+    pub fn public_key(&self) -> FleetKey {
+        self.envelopes.public_key()
+    }
+
+    /// The Ed25519 seed of the root, which signs for the whole fleet.
     pub fn root_seed(&self) -> Zeroizing<[u8; 32]> {
         derive(ROOT, &self.seed)
     }
@@ -116,6 +133,12 @@ impl Keys {
     fn name(&self, account: AccountHash, bytes: &[u8]) -> TryId {
         let hash = blake3::Hasher::new_keyed(&self.tries).update(&account.0).update(bytes).finalize();
         TryId(std::array::from_fn(|at| hash.as_bytes()[at]))
+    }
+
+    /// For admission, which must know a repeat. Nobody can aim a call at another's name.
+    pub(crate) fn call_name(&self, call: &[u8]) -> u64 {
+        let hash = blake3::keyed_hash(&self.calls, call);
+        u64::from_le_bytes(std::array::from_fn(|at| hash.as_bytes()[at]))
     }
 
     /// An account's name in the ledgers.

@@ -19,7 +19,7 @@ const ORPHAN_TICKS: usize = 75;
 /// Sends an attempt to the nearest lane that may compare it, and returns the log to wait for.
 ///
 /// Tries that block nearer lanes are tallied on the way. If no lane is free, or the try is already known to be
-/// wrong, the wait is for a barrier behind those tallies, and then the errand looks again.
+/// wrong, the wait is for a barrier behind those tallies, and then the request looks again.
 pub(crate) fn place(cx: &Context, logs: &mut [Log; LOGS], ticket: Ticket, attempt: &Attempt) -> usize {
     let (account, home) = (attempt.account, attempt.account.home());
     let judged = is_judged(logs, attempt);
@@ -71,7 +71,10 @@ pub(crate) fn settle(cx: &Context, logs: &mut [Log; LOGS], ticket: Ticket, chang
 }
 
 /// Whether no lane needs to compare it: it is known to be wrong, or its record is outdated.
-fn is_judged(logs: &[Log; LOGS], attempt @ &Attempt { account, version, try_id, .. }: &Attempt) -> bool {
+pub(crate) fn is_judged(
+    logs: &[Log; LOGS],
+    attempt @ &Attempt { account, version, try_id, .. }: &Attempt,
+) -> bool {
     logs[account.home()].ledger.review(attempt).is_err()
         || logs
             .iter()
@@ -89,10 +92,10 @@ fn pardon(logs: &[Log; LOGS], lane: usize, account: AccountHash) -> Result<Optio
 }
 
 /// Whether every lane in which the account has a guess left has spent its allowance.
-pub(crate) fn is_out_of_allowance(logs: &[Log; LOGS], attempt: &Attempt) -> bool {
-    let (account, spent) = (attempt.account, |lane: usize| logs[lane].ledger.is_spent());
+pub(crate) fn is_out_of_allowance(logs: &[Log; LOGS], account: AccountHash) -> bool {
+    let spent = |lane: usize| logs[lane].ledger.is_spent();
     let blocked = |lane: usize| pardon(logs, lane, account) == Err(Hold::Final);
-    (0..LOGS).any(spent) && (0..LOGS).all(|lane| spent(lane) || blocked(lane)) && !is_judged(logs, attempt)
+    (0..LOGS).any(spent) && (0..LOGS).all(|lane| spent(lane) || blocked(lane))
 }
 
 /// Proposes the tally of a held try, and says whether it needed one.

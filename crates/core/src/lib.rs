@@ -1,11 +1,12 @@
 //! The box's mind, with no sockets, files, clock or threads.
 //!
-//! A try travels forward only: [`Conversation`] runs the exchange, an errand picks its log, the desk batches
+//! A try travels forward only: [`calls`] runs the exchange, a request picks its log, the desk batches
 //! it, the log commits it, and the ledger judges it. **The rule "count, then compare" is `ledger/rule.rs`.**
 //! [`Vault`] ties these together: events go in and effects come out.
 
 pub mod admission;
 pub mod amendment;
+pub mod calls;
 pub mod charter;
 pub mod hardware;
 pub mod keys;
@@ -13,9 +14,7 @@ pub mod order;
 
 mod command;
 mod context;
-mod conversation;
 mod desk;
-mod errands;
 #[cfg(test)]
 mod fixtures;
 #[cfg(forgeries)]
@@ -29,14 +28,13 @@ mod log;
 mod notice;
 mod opening;
 mod record;
+mod requests;
 mod shelf;
 mod status;
 mod stock;
 mod vault;
 
 pub use context::{Effect, Pace, Ticket};
-pub use conversation::{Conversation, Request, Step};
-pub use errands::{Answer, Ask};
 pub use frame::MAX_FRAME;
 pub use journal::{Found, Journal, JournalDone, JournalJob};
 pub use ledger::Ledger;
@@ -46,6 +44,7 @@ pub use ledger::fill;
 pub use log::replay;
 pub use notice::Notice;
 pub use record::Locator;
+pub use requests::{Answer, Ask};
 pub use shelf::{Shelf, ShelfDone, ShelfJob};
 pub use status::{LogStatus, Objection, Status};
 pub use vault::{Event, Start, Vault};

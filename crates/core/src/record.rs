@@ -1,6 +1,9 @@
 //! Records: what the vault keeps for one account, sealed into a slot of a flat file.
 
 use hushvault_protocol::exchange::{Verifier, WrappedKey};
+use hushvault_protocol::fleet::Stretching;
+use hushvault_protocol::reset::ResetCheck;
+use hushvault_protocol::wire::NewRecord;
 use hushvault_protocol::{EnrollmentId, Version, public_bytes};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
@@ -19,11 +22,13 @@ pub(crate) struct Record {
     pub enrollment_id: EnrollmentId,
     pub verifier: Verifier,
     pub wrapped_key: WrappedKey,
+    pub cost: Stretching,
+    pub reset_check: ResetCheck,
 }
 
 public_bytes! {
     /// A record as it lies in its slot: the same bytes on every box.
-    Sealed, 144
+    Sealed, 168
 }
 
 impl Sealed {
@@ -41,10 +46,16 @@ impl Sealed {
 }
 
 impl Record {
+    /// The cost must be valid, or it may not fit.
+    pub fn new(enrollment_id: EnrollmentId, new: NewRecord) -> Self {
+        let NewRecord { verifier, wrapped_key, cost, reset_check } = new;
+        Self { enrollment_id, verifier, wrapped_key, cost, reset_check }
+    }
+
     /// Binding the account and the version means that a disk can withhold a record but never lie about it.
     pub fn seal(&self, keys: &Keys, account: AccountHash, version: Version) -> Sealed {
         let mut sealed = Sealed::ERASED;
-        postcard::to_slice(self, &mut sealed.0[..Locator::LEN - TAG]).expect("a record fills its slot");
+        postcard::to_slice(self, &mut sealed.0[..Locator::LEN - TAG]).expect("a record fits its slot");
         keys.records.seal(account.0, &version.to_le_bytes(), &mut sealed.0);
         sealed
     }
@@ -63,7 +74,7 @@ pub(crate) const RECORD_FILES: [&str; LOGS] =
     ["records-0", "records-1", "records-2", "records-3", "records-4"];
 
 impl Locator {
-    pub const LEN: usize = 144;
+    pub const LEN: usize = 168;
 
     pub fn file(&self) -> &'static str {
         RECORD_FILES[usize::from(self.log)]

@@ -42,7 +42,6 @@ pub static MEMBERSHIP: LazyLock<Membership> = LazyLock::new(|| {
         guesses: GUESSES,
         allowance: Charter::ALLOWANCE,
         stretching: Stretching::CHEAP,
-        post_quantum_only: false,
         block_facts: 2,
         test_fleet: false,
     };

@@ -53,6 +53,8 @@ pub enum Denial {
     Forged,
     #[error("the token is for another fleet; check the fleet file")]
     OtherFleet,
+    #[error("the token is for another account, so nothing was sent; do not change the account to match it")]
+    OtherAccount,
     #[error("the token has expired; get a new one")]
     Expired,
     #[error("the token is not valid yet; check the account service's clock")]

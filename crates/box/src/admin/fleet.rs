@@ -4,7 +4,8 @@ use hushvault_core::charter::{Charter, PublicKey, Signature};
 use hushvault_core::hardware::Chip;
 use hushvault_core::keys::{Keys, fleet_id};
 use hushvault_protocol::FleetId;
-use hushvault_protocol::fleet::FleetFile;
+use hushvault_protocol::envelope::FleetKey;
+use hushvault_protocol::fleet::{FleetFile, Gateway};
 use hushvault_protocol::format::Format;
 use serde::{Deserialize, Serialize};
 
@@ -16,13 +17,13 @@ use crate::certificates::Authority;
 pub struct Fleet {
     pub id: FleetId,
     pub root_key: PublicKey,
-    /// The certificate that clients pin, in PEM.
-    pub root_certificate: String,
+    /// What phones seal their calls to.
+    pub key: FleetKey,
     pub charter: Charter,
 }
 
 /// The admin port is plain HTTP. The chip's signature keeps whoever sits in between from passing off a
-/// root of their own.
+/// key of their own.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SignedFleet {
     pub fleet: Fleet,
@@ -31,20 +32,22 @@ pub struct SignedFleet {
 }
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
-#[error("the fleet's description did not come from the expected chip; do not pin its root")]
+#[error("the fleet's description did not come from the expected chip; do not ship its key")]
 pub struct ForgedFleet;
 
 impl Fleet {
     /// The one maker of `fleet.json`: founding writes this file, and a statement is checked against it. So a field
     /// that the file gains is checked from the day that it is added. Only addresses may be the caller's.
-    pub fn file(&self, sites: Vec<Vec<String>>) -> FleetFile {
+    pub fn file(&self, sites: Vec<Vec<Gateway>>) -> FleetFile {
         FleetFile {
             version: Format,
             fleet: self.id,
-            root: self.root_certificate.clone(),
+            key: self.key,
             stretching: self.charter.stretching,
             test_fleet: self.charter.test_fleet,
             sites,
+            nearest: None,
+            gateway_roots: None,
         }
     }
 
@@ -64,7 +67,7 @@ impl SignedFleet {
         let fleet = Fleet {
             id: keys.fleet(),
             root_key: root.public(),
-            root_certificate: root.certificate().pem(),
+            key: keys.public_key(),
             charter: charter.clone(),
         };
         Self { signature: chip.sign(&fleet.digest()), chip: chip.device().key.public(), fleet }

@@ -62,8 +62,7 @@ pub struct Problem(&'static str, String);
 
 impl Admin {
     pub async fn run(self: Arc<Self>, listener: TcpListener) {
-        Lobby::run(listener, CONNECTIONS, PATIENCE, move |tcp, guest| Some(self.clone().serve(tcp, guest)))
-            .await;
+        Lobby::run(listener, CONNECTIONS, PATIENCE, move |tcp, guest| self.clone().serve(tcp, guest)).await;
     }
 
     async fn serve(self: Arc<Self>, tcp: TcpStream, guest: Guest) {

@@ -51,9 +51,7 @@ impl Peers {
             tokio::spawn(peers.clone().keep_dialing(seat, address.clone()));
         }
         let answer = move |tcp, guest| peers.clone().answer(tcp, guest);
-        tokio::spawn(Lobby::run(listener, HANDSHAKES, HANDSHAKE_PATIENCE, move |tcp, guest| {
-            Some(answer(tcp, guest))
-        }));
+        tokio::spawn(Lobby::run(listener, HANDSHAKES, HANDSHAKE_PATIENCE, answer));
     }
 
     async fn keep_dialing(self: Arc<Self>, seat: Seat, address: String) {

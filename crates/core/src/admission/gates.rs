@@ -6,21 +6,25 @@
 
 use std::time::Duration;
 
-use hushvault_protocol::wire::Refusal;
+use hushvault_protocol::link::Room;
 use strum::{EnumCount, IntoStaticStr, VariantArray};
 
 use crate::LOGS;
 
-/// Best first. A request with nothing against it has no rank, and is never refused once it is in.
+/// Best first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, EnumCount, IntoStaticStr, VariantArray)]
 #[strum(serialize_all = "snake_case")]
 pub enum Rank {
-    /// A connection before its handshake, which could be anyone's.
-    Newcomer,
+    /// A `finish` with nothing against it. Refusing one would waste what its `open` has cost.
+    Finishing,
+    /// An `open` on a proven link, which could be anyone's.
+    Opening,
     /// A fresh token for an account that has had many comparisons: its owner, or an insider.
     BusyAccount,
-    /// A token that has had more than a few tries, or a connection that has already had a call.
+    /// A token that has had more than a few tries, or a call that this box has served before.
     Repeated,
+    /// An `open` on a link that is new, or has carried too much junk.
+    Stranger,
     Hostile,
 }
 
@@ -28,7 +32,7 @@ pub enum Rank {
 #[derive(Clone, Copy, Default)]
 pub struct Pressure {
     pub serving: bool,
-    /// How long work waits for this box's client threads or its vault's thread, whichever is slower.
+    /// How long work waits for this box's threads for calls or its vault's thread, whichever is slower.
     pub threads: Duration,
     /// How much longer than usual its batches take in each log.
     pub logs: [Duration; LOGS],
@@ -59,9 +63,9 @@ const OPEN_ROOM: f32 = 256.0;
 /// What a box admits is work for all 45. Its own spare time therefore says too little, and a quiet site would
 /// flood a busy one through the logs. So no box serves more hostile requests in a second than this.
 const HOSTILE_PER_SECOND: f32 = 1000.0;
-/// In an outage everyone retries. A box that spent its time on handshakes, only to refuse inside them, would
-/// have none for the elections that end the outage.
-const HANDSHAKES_TO_REFUSE_PER_SECOND: f32 = 100.0;
+/// When calls wait this long for a thread, another box would serve them sooner, even one in another site.
+const FULL_DELAY: Duration = Duration::from_millis(10);
+const FULL_BACKLOG: f32 = 0.8;
 /// A gate opens fully after so many rounds in which it refused nobody.
 const QUIET_ROUNDS: u32 = 200;
 
@@ -79,11 +83,16 @@ impl Rank {
         };
         let honest = Rules { grace: 4.0, burst: 64.0, growth: 0.05, least: 1.0, ..suspect(50.0, 400.0, 1.0) };
         match self {
-            Self::Newcomer => honest,
+            Self::Finishing => {
+                Rules { threads_ms: 200.0, log_ms: 1000.0, backlog: 2.0, burst: OPEN_ROOM, ..honest }
+            }
+            Self::Opening => honest,
             // Its owner must get through by retrying, even if an insider's flood looks just the same.
             Self::BusyAccount => Rules { threads_ms: 30.0, log_ms: 300.0, least_share: 0.25, ..honest },
             // A leader's move to another site adds 80 ms, and must not shut out someone's fifth try.
             Self::Repeated => suspect(10.0, 120.0, 0.8),
+            // A gateway that has just started must be able to prove itself, even in a flood.
+            Self::Stranger => Rules { least: 1.0, ..suspect(5.0, 120.0, 0.8) },
             Self::Hostile => suspect(3.0, 30.0, 0.5),
         }
     }
@@ -103,8 +112,8 @@ impl Rank {
 pub struct Gates {
     gates: [Gate; Rank::COUNT],
     pressure: Pressure,
-    /// Handshakes that were done only to refuse, and have not yet been forgiven by time.
-    wasted: f32,
+    /// The delay of the threads, averaged over the last few rounds.
+    delay: Duration,
 }
 
 struct Gate {
@@ -126,15 +135,16 @@ impl Default for Gate {
 }
 
 impl Gates {
-    /// Whether a new connection gets its handshake.
-    pub fn welcome(&mut self) -> Result<(), Refusal> {
-        if self.pressure.serving {
-            self.admit(Rank::Newcomer).then_some(()).ok_or(Refusal::Overload)
-        } else if self.wasted < HANDSHAKES_TO_REFUSE_PER_SECOND {
-            self.wasted += 1.0;
-            Ok(())
+    /// What to tell the gateways, so that they send elsewhere before this box has to refuse.
+    pub fn room(&self) -> Room {
+        if !self.pressure.serving {
+            Room::NoMajority
+        } else if self.delay > FULL_DELAY || self.pressure.backlog >= FULL_BACKLOG {
+            Room::Full
+        } else if self.is_narrowed(Rank::Hostile) {
+            Room::NoSuspects
         } else {
-            Err(Refusal::NoMajority)
+            Room::Everyone
         }
     }
 
@@ -153,7 +163,7 @@ impl Gates {
         passes
     }
 
-    pub fn is_narrowed(&self, rank: Rank) -> bool {
+    fn is_narrowed(&self, rank: Rank) -> bool {
         self.gates[rank as usize].width.is_some() || self.is_backed_up(rank)
     }
 
@@ -165,13 +175,13 @@ impl Gates {
     /// with the clients' work, as it should: a round then admits no more than fits in the delay.
     pub fn next_round(&mut self, pressure: Pressure) -> Duration {
         self.pressure = pressure;
+        self.delay = (self.delay * 3 + pressure.threads) / 4;
         for (gate, rank) in self.gates.iter_mut().zip(Rank::VARIANTS) {
             gate.next_round(rank.strain(&pressure), &rank.rules());
         }
         let busy = Rank::VARIANTS.iter().any(|rank| self.is_narrowed(*rank));
         let round = if busy { BUSY_ROUND } else { CALM_ROUND };
         self.gates[Rank::Hostile as usize].limit(HOSTILE_PER_SECOND, round);
-        self.wasted = (self.wasted - HANDSHAKES_TO_REFUSE_PER_SECOND * round.as_secs_f32()).max(0.0);
         round
     }
 }
@@ -213,7 +223,7 @@ impl Gate {
 
 #[cfg(test)]
 mod tests {
-    use super::Rank::{BusyAccount, Hostile, Newcomer, Repeated};
+    use super::Rank::{BusyAccount, Hostile, Opening, Repeated};
     use super::*;
 
     /// A box that serves 2,000 requests a second from one queue, in virtual time.
@@ -252,16 +262,16 @@ mod tests {
 
     #[test]
     fn with_time_to_spare_nobody_is_refused() {
-        assert_eq!(Model::default().offer([(Newcomer, 900.0), (Hostile, 900.0)]), [1.0, 1.0]);
+        assert_eq!(Model::default().offer([(Opening, 900.0), (Hostile, 900.0)]), [1.0, 1.0]);
     }
 
     #[test]
     fn the_worst_rank_is_refused_first_and_the_others_not_at_all() {
         let mut model = Model::default();
-        let flood = [(Newcomer, 600.0), (BusyAccount, 300.0), (Repeated, 300.0), (Hostile, 20_000.0)];
+        let flood = [(Opening, 600.0), (BusyAccount, 300.0), (Repeated, 300.0), (Hostile, 20_000.0)];
         model.offer(flood);
-        let [newcomers, owners, repeated, hostile] = model.offer(flood);
-        assert_eq!([newcomers, owners, repeated], [1.0; 3]);
+        let [openings, owners, repeated, hostile] = model.offer(flood);
+        assert_eq!([openings, owners, repeated], [1.0; 3]);
         assert!((0.02..0.05).contains(&hostile), "{hostile}");
         assert!(model.queue < Duration::from_millis(10));
     }
@@ -270,8 +280,8 @@ mod tests {
     fn too_many_honest_people_keep_the_box_busy_and_its_queue_short() {
         for rate in [4000.0, 40_000.0] {
             let mut model = Model::default();
-            model.offer([(Newcomer, rate)]);
-            let [share] = model.offer([(Newcomer, rate)]);
+            model.offer([(Opening, rate)]);
+            let [share] = model.offer([(Opening, rate)]);
             assert!(share * rate > 1900.0, "{share}");
             assert!(model.queue < Duration::from_millis(100));
         }
@@ -279,7 +289,7 @@ mod tests {
 
     #[test]
     fn owners_of_busy_accounts_are_never_shut_out() {
-        let [_, owners] = Model::default().offer([(Newcomer, 9000.0), (BusyAccount, 4000.0)]);
+        let [_, owners] = Model::default().offer([(Opening, 9000.0), (BusyAccount, 4000.0)]);
         assert!((0.25..0.5).contains(&owners), "{owners}");
     }
 
@@ -287,8 +297,8 @@ mod tests {
     fn one_slow_log_shuts_out_suspects_only() {
         let mut model = Model::default();
         model.logs[2] = Duration::from_secs(1);
-        let [newcomers, hostile] = model.offer([(Newcomer, 500.0), (Hostile, 500.0)]);
-        assert!(newcomers == 1.0 && hostile < 0.05, "{newcomers} {hostile}");
+        let [openings, hostile] = model.offer([(Opening, 500.0), (Hostile, 500.0)]);
+        assert!(openings == 1.0 && hostile < 0.05, "{openings} {hostile}");
     }
 
     #[test]
@@ -296,29 +306,28 @@ mod tests {
         let mut model = Model::default();
         let shares = [0.6, 0.9, 1.0, 0.1].map(|backlog| {
             model.backlog = backlog;
-            model.offer([(Newcomer, 500.0), (Repeated, 100.0), (Hostile, 100.0)])
+            model.offer([(Opening, 500.0), (Repeated, 100.0), (Hostile, 100.0)])
         });
         assert_eq!(shares, [[1.0, 1.0, 0.0], [1.0, 0.0, 0.0], [0.0; 3], [1.0; 3]]);
     }
 
     #[test]
-    fn a_box_that_does_not_serve_does_few_handshakes_and_never_calls_it_overload() {
-        let mut gates = Gates::default();
-        let mut knock = |serving| {
-            gates.next_round(Pressure { serving, ..Pressure::default() });
-            std::array::from_fn::<_, 200, _>(|_| gates.welcome())
-        };
-        let a_second: Vec<_> = (0..50).flat_map(|_| knock(false)).collect();
-        assert!((190..=200).contains(&a_second.iter().filter(|welcome| welcome.is_ok()).count()));
-        assert!(!a_second.contains(&Err(Refusal::Overload)));
-        assert_eq!(knock(true), [Ok(()); 200]);
+    fn gateways_hear_of_a_queue_before_any_honest_call_is_refused() {
+        let mut model = Model::default();
+        assert_eq!(model.gates.room(), Room::NoMajority);
+        let rooms =
+            [(500.0, 0.1), (500.0, 20_000.0), (2005.0, 0.1), (500.0, 0.1)].map(|(honest, hostile)| {
+                assert!(model.offer([(Opening, honest), (Hostile, hostile)])[0] > 0.99);
+                model.gates.room()
+            });
+        assert_eq!(rooms, [Room::Everyone, Room::NoSuspects, Room::Full, Room::Everyone]);
     }
 
     #[test]
     fn every_gate_opens_again_after_a_flood() {
         let mut model = Model::default();
-        model.offer([(Newcomer, 40_000.0), (Repeated, 40_000.0), (Hostile, 40_000.0)]);
-        model.offer([(Newcomer, 500.0), (Repeated, 100.0), (Hostile, 100.0)]);
+        model.offer([(Opening, 40_000.0), (Repeated, 40_000.0), (Hostile, 40_000.0)]);
+        model.offer([(Opening, 500.0), (Repeated, 100.0), (Hostile, 100.0)]);
         assert!(!Rank::VARIANTS.iter().any(|rank| model.gates.is_narrowed(*rank)));
     }
 }

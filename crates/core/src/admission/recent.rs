@@ -1,116 +1,144 @@
-//! How much each token and account has been used lately, anywhere in the fleet.
+//! How many different calls each token and account has had lately, anywhere in the fleet.
 //!
-//! A table of fixed size, in which each name has the time at which it will have cooled off. When it is
-//! full it forgets the coolest. So a flood of new names cannot make an honest one look hot, as it would in
-//! a count-min sketch, and cannot push out the hot ones either.
+//! A name keeps a set of 32 bits, of which each call sets the one that its hash picks. So hearing of a call
+//! twice changes nothing, and a call may go uncounted but is never counted twice.
+//!
+//! The table has a fixed size, and when it is full it forgets the least used. So a flood of new names cannot
+//! make an honest one look used, as it would in a count-min sketch, and cannot push out the much used either.
 
-use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-/// Four million names, in 16 MiB.
-const BUCKETS: usize = 1 << 20;
+/// Two million names, in 16 MiB.
+const BUCKETS: usize = 1 << 19;
 const WAYS: usize = 4;
-/// More uses than this are not remembered, so everything is forgiven within minutes.
-pub(super) const MOST_USES: u16 = 10;
-/// One use is forgotten in so many seconds. A token is one person's for minutes, but an account is for life.
-const TOKEN_COOLING: u16 = 60;
-const ACCOUNT_COOLING: u16 = 15;
+/// How many calls are remembered by their bytes: at least the last 20 seconds of a busy box.
+const CALLS: usize = 1 << 19;
+/// A name is forgotten so many seconds after its last new call. A token is one person's for minutes, but an
+/// account is for life.
+const TOKEN_MEMORY: u16 = 300;
+const ACCOUNT_MEMORY: u16 = 45;
 
-/// The start of a keyed hash, so nobody can aim at someone else's place in the table.
+/// The start of a hash that only its owner knows, so nobody can aim at someone else's place in the table.
 pub(super) type Name = [u8; 5];
 
-/// What one box tells the others.
+/// What one box tells the others. `call` is a byte of a keyed hash of the call.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Sighting {
-    /// A request with this token was served, or its exchange abandoned.
-    Token(Name),
-    /// This token came on a connection that had shown itself hostile.
-    HostileToken(Name),
-    /// A try on this account reached its verdict.
-    Comparison(Name),
+    Token {
+        name: Name,
+        call: u8,
+    },
+    /// Only a `finish` counts against an account, since an `open` costs it nothing.
+    Account {
+        name: Name,
+        call: u8,
+    },
 }
 
-/// One thread writes, and any number read without a lock.
+/// Any thread reads and writes it without a lock. A race can only lose a sighting.
 pub struct Recent {
-    slots: Box<[AtomicU32]>,
+    names: Box<[AtomicU64]>,
+    /// For the calls that this box has served: 30 bits of the hash, and in 2 bits how often.
+    served: Box<[AtomicU32]>,
 }
 
-/// Times are in seconds, and wrap around.
 #[derive(Clone, Copy)]
 struct Slot {
     tag: u16,
-    cool_at: u16,
+    /// In seconds, which wrap around.
+    forget_at: u16,
+    calls: u32,
 }
 
 impl Default for Recent {
     fn default() -> Self {
-        Self { slots: (0..BUCKETS * WAYS).map(|_| AtomicU32::new(0)).collect() }
+        Self {
+            names: (0..BUCKETS * WAYS).map(|_| AtomicU64::new(0)).collect(),
+            served: (0..CALLS).map(|_| AtomicU32::new(0)).collect(),
+        }
     }
 }
 
 impl Recent {
     /// Nearly every bucket is a cache miss. Touching them all first lets the processor wait for many at once.
     pub fn note_all(&self, now: Duration, sightings: &[Sighting]) {
-        for Sighting::Token(name) | Sighting::HostileToken(name) | Sighting::Comparison(name) in sightings {
+        for Sighting::Token { name, .. } | Sighting::Account { name, .. } in sightings {
             std::hint::black_box(self.bucket(*name).0[0].load(Relaxed));
         }
-        sightings.iter().for_each(|sighting| self.note(now, *sighting));
+        sightings.iter().for_each(|sighting| _ = self.note(now, *sighting));
     }
 
-    pub(super) fn note(&self, now: Duration, sighting: Sighting) {
-        let (name, cooling, uses) = match sighting {
-            Sighting::Token(name) => (name, TOKEN_COOLING, 1),
-            Sighting::HostileToken(name) => (name, TOKEN_COOLING, MOST_USES),
-            Sighting::Comparison(name) => (name, ACCOUNT_COOLING, 1),
+    /// Says whether the sighting was news.
+    pub(super) fn note(&self, now: Duration, sighting: Sighting) -> bool {
+        let (name, call, memory) = match sighting {
+            Sighting::Token { name, call } => (name, call, TOKEN_MEMORY),
+            Sighting::Account { name, call } => (name, call, ACCOUNT_MEMORY),
         };
         let (bucket, tag) = self.bucket(name);
-        let own_or_coolest = bucket.iter().min_by_key(|cell| {
-            let slot = Slot::read(cell);
-            (slot.tag != tag, slot.heat(now))
-        });
-        let heat = (self.heat(now, name) + cooling * uses).min(cooling * MOST_USES);
-        if let Some(cell) = own_or_coolest {
-            Slot { tag, cool_at: seconds(now).wrapping_add(heat) }.write(cell);
+        let slots = bucket.iter().map(|cell| (cell, Slot::read(cell, now)));
+        let worth = |slot: &Slot| (slot.tag != tag, slot.calls.count_ones(), slot.seconds_left(now));
+        let (cell, slot) = slots.min_by_key(|(_, slot)| worth(slot)).expect("a bucket has slots");
+        let known = if slot.tag == tag { slot.calls } else { 0 };
+        let calls = known | 1 << (call % 32);
+        if calls != known {
+            Slot { tag, forget_at: seconds(now).wrapping_add(memory), calls }.write(cell);
         }
+        calls != known
     }
 
-    pub(super) fn uses(&self, now: Duration, token: Name) -> u16 {
-        self.heat(now, token).div_ceil(TOKEN_COOLING)
-    }
-
-    pub(super) fn comparisons(&self, now: Duration, account: Name) -> u16 {
-        self.heat(now, account).div_ceil(ACCOUNT_COOLING)
-    }
-
-    fn heat(&self, now: Duration, name: Name) -> u16 {
+    pub(super) fn calls(&self, now: Duration, name: Name) -> u32 {
         let (bucket, tag) = self.bucket(name);
-        bucket.iter().map(Slot::read).find(|slot| slot.tag == tag).map_or(0, |slot| slot.heat(now))
+        let own = bucket.iter().map(|cell| Slot::read(cell, now)).find(|slot| slot.tag == tag);
+        own.map_or(0, |slot| slot.calls.count_ones())
     }
 
-    /// No name has the tag 0 of an empty slot.
-    fn bucket(&self, [a, b, c, d, e]: Name) -> (&[AtomicU32], u16) {
+    /// Counts a delivery of these very bytes, and says how many came before, up to three.
+    pub(super) fn repeat(&self, call: u64) -> u32 {
+        self.recount(call, |count| (count + 1).min(3))
+    }
+
+    /// Takes back one [`Self::repeat`]. A count that has reached its ceiling stays there.
+    pub(super) fn unrepeat(&self, call: u64) {
+        self.recount(call, |count| if count < 3 { count.saturating_sub(1) } else { count });
+    }
+
+    fn recount(&self, call: u64, change: impl Fn(u32) -> u32) -> u32 {
+        let tag = (call >> 32) as u32 & !3;
+        let count = |bits: u32| if bits & !3 == tag { bits & 3 } else { 0 };
+        count(self.served[call as usize % CALLS].update(Relaxed, Relaxed, |bits| tag | change(count(bits))))
+    }
+
+    fn bucket(&self, [a, b, c, d, e]: Name) -> (&[AtomicU64], u16) {
         let bucket = u32::from_le_bytes([a, b, c, 0]) as usize % BUCKETS;
-        (&self.slots[bucket * WAYS..][..WAYS], u16::from_le_bytes([d, e]).max(1))
+        (&self.names[bucket * WAYS..][..WAYS], u16::from_le_bytes([d, e]))
     }
 }
 
 impl Slot {
-    fn read(cell: &AtomicU32) -> Self {
+    fn read(cell: &AtomicU64, now: Duration) -> Self {
         let bits = cell.load(Relaxed);
-        Self { tag: (bits >> 16) as u16, cool_at: bits as u16 }
+        let slot = Self { tag: (bits >> 48) as u16, forget_at: (bits >> 32) as u16, calls: bits as u32 };
+        // A time that has passed looks further ahead than any that is written.
+        if (1..=TOKEN_MEMORY + 1).contains(&slot.seconds_left(now)) {
+            slot
+        } else {
+            Self { calls: 0, ..slot }
+        }
     }
 
-    fn write(self, cell: &AtomicU32) {
-        cell.store(u32::from(self.tag) << 16 | u32::from(self.cool_at), Relaxed);
+    fn write(self, cell: &AtomicU64) {
+        cell.store(
+            u64::from(self.tag) << 48 | u64::from(self.forget_at) << 32 | u64::from(self.calls),
+            Relaxed,
+        );
     }
 
-    /// The seconds until it is cool. A time that has passed looks further ahead than any that is written.
-    fn heat(self, now: Duration) -> u16 {
-        let ahead = self.cool_at.wrapping_sub(seconds(now));
-        if self.tag != 0 && ahead <= TOKEN_COOLING * MOST_USES { ahead } else { 0 }
+    fn seconds_left(self, now: Duration) -> u16 {
+        self.forget_at.wrapping_sub(seconds(now))
     }
 }
 
@@ -125,26 +153,26 @@ mod tests {
     const NAME: Name = [1, 2, 3, 4, 5];
 
     #[test]
-    fn uses_add_up_and_are_forgotten_one_a_minute_even_as_the_clock_wraps() {
+    fn different_calls_add_up_and_are_forgotten_even_as_the_clock_wraps() {
         for start in [0, 65_500] {
             let (recent, at) = (Recent::default(), |seconds: u64| Duration::from_secs(start + seconds));
-            (0..3).for_each(|_| recent.note(at(0), Sighting::Token(NAME)));
-            assert_eq!([0, 60, 179, 180, 9999].map(|then| recent.uses(at(then), NAME)), [3, 2, 1, 0, 0]);
+            recent.note_all(at(0), &[0, 1, 1, 2, 0].map(|call| Sighting::Token { name: NAME, call }));
+            assert_eq!([0, 299, 300, 9999].map(|then| recent.calls(at(then), NAME)), [3, 3, 0, 0]);
         }
     }
 
     #[test]
     fn an_account_is_forgiven_soon_after_the_worst_flood() {
         let recent = Recent::default();
-        (0..100_000).for_each(|_| recent.note(Duration::ZERO, Sighting::Comparison(NAME)));
-        assert_eq!([0, 150].map(|then| recent.comparisons(Duration::from_secs(then), NAME)), [MOST_USES, 0]);
+        (0..=255).for_each(|call| _ = recent.note(Duration::ZERO, Sighting::Account { name: NAME, call }));
+        assert_eq!([0, 45].map(|then| recent.calls(Duration::from_secs(then), NAME)), [32, 0]);
     }
 
     #[test]
-    fn a_flood_of_names_neither_hides_a_hot_one_nor_heats_a_stranger() {
+    fn a_flood_of_names_neither_hides_a_used_one_nor_uses_a_strangers() {
         let (recent, now) = (Recent::default(), Duration::ZERO);
-        recent.note(now, Sighting::HostileToken(NAME));
-        (0..=255).for_each(|neighbour| recent.note(now, Sighting::Token([1, 2, 3, neighbour, 9])));
-        assert_eq!([NAME, [1, 2, 3, 7, 7]].map(|name| recent.uses(now, name)), [MOST_USES, 0]);
+        (0..10).for_each(|call| _ = recent.note(now, Sighting::Token { name: NAME, call }));
+        (0..=255).for_each(|call| _ = recent.note(now, Sighting::Token { name: [1, 2, 3, call, 9], call }));
+        assert_eq!([NAME, [1, 2, 3, 7, 7]].map(|name| recent.calls(now, name)), [10, 0]);
     }
 }

@@ -49,8 +49,7 @@ impl<D: Disk> Fill<D> {
             self.ledger.begin_entry(self.ledger.through() + 1);
             if let Some((SlotChange::Filled(at), body)) = self.ledger.learn(Fact::Enrolled(hash)).zip(record)
             {
-                let Enroll { enrollment_id, verifier, wrapped_key, .. } = body.clone();
-                let record = Record { enrollment_id, verifier, wrapped_key };
+                let record = Record::new(body.id, body.record.clone());
                 puts.push((at.slot, record.seal(&self.keys, at.account, at.version)));
             }
             if mistyped {

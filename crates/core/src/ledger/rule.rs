@@ -109,7 +109,7 @@ impl Ledger {
     }
 
     /// The record that is in force.
-    pub(super) fn locate(&self, account: AccountHash) -> Result<Locator, NoRecord> {
+    pub(crate) fn locate(&self, account: AccountHash) -> Result<Locator, NoRecord> {
         let record = self.accounts.slot_of(account).and_then(|slot| self.locator(slot));
         match self.accounts.past(account) {
             _ if record.is_none() && self.guesses_left(account) == 0 => Err(NoRecord::Locked),

@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use super::{REPLY_TICKS, Source};
 use crate::context::Context;
-use crate::errands::Outcome;
 use crate::frame::{Frame, LogFrame, Records};
 use crate::ledger::{Put, SlotChange};
 use crate::record::{Locator, Sealed, Slot};
+use crate::requests::Outcome;
 use crate::shelf::Task;
 use crate::{Ledger, Notice, Ticket};
 

@@ -7,19 +7,19 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use hushvault_protocol::wire::Refusal;
+use hushvault_protocol::wire::Hint;
 
 use self::journaling::Journaling;
 use crate::admission::{MAX_SIGHTINGS, Pressure, SIGHTINGS_FOR_A_BATCH, Sighting};
 use crate::amendment::Tenure;
 use crate::context::Context;
-use crate::errands::{Errands, Outcome};
 use crate::frame::{Frame, Join, LogFrame};
 use crate::keys::Keys;
 use crate::lanes::Orphans;
 use crate::log::{ELECTION_TICKS, Joiners, Log, Reach};
 use crate::opening::Opening;
 use crate::order::{Incarnation, OrderError, SignedOrder};
+use crate::requests::{Outcome, Requests};
 use crate::{Ask, Effect, Found, JournalDone, LOGS, Ledger, Notice, Pace, Seat, ShelfDone, Status, Ticket};
 
 /// A box that has had no leader in some log for this long is not ready, and asks to join again.
@@ -65,7 +65,7 @@ pub struct Vault {
     cx: Context,
     era: u32,
     logs: [Log; LOGS],
-    errands: Errands,
+    requests: Requests,
     orphans: Orphans,
     joiners: Joiners,
     /// What this box last asked of the leaders.
@@ -93,7 +93,7 @@ impl Vault {
             logs: ledgers.map(|ledger| Log::new(&mut cx, numbers.next().unwrap_or_default(), era, ledger)),
             cx,
             era,
-            errands: Errands::default(),
+            requests: Requests::default(),
             orphans: Orphans::default(),
             joiners: Joiners::default(),
             last_join: None,
@@ -111,9 +111,9 @@ impl Vault {
         self.cx.now = now;
         match event {
             Event::Ask { ticket, ask } if self.serves() => {
-                self.errands.ask(&mut self.cx, &mut self.logs, ticket, ask)
+                self.requests.ask(&mut self.cx, &mut self.logs, ticket, ask)
             }
-            Event::Ask { ticket, .. } => self.cx.answer(ticket, Outcome::Refused(Refusal::NoMajority)),
+            Event::Ask { ticket, .. } => self.cx.answer(ticket, Outcome::Hint(Hint::NoMajority)),
             _ if self.halted.is_some() => {}
             Event::Leave => self.cx.leaving = true,
             Event::Linked(seat) => {
@@ -154,7 +154,7 @@ impl Vault {
                 self.tick();
             }
             self.logs.iter_mut().for_each(|log| log.poll(&mut self.cx));
-            self.errands.poll(&mut self.cx, &mut self.logs);
+            self.requests.poll(&mut self.cx, &mut self.logs);
             self.start_journal_job();
         }
         std::mem::take(&mut self.cx.effects)
@@ -169,6 +169,10 @@ impl Vault {
         {
             log.desk.barrier(None);
         }
+    }
+
+    pub fn era(&self) -> u32 {
+        self.era
     }
 
     /// For admission. The delay of the box's threads is for the caller to add.
@@ -251,9 +255,9 @@ impl Vault {
         self.logs.iter_mut().for_each(|log| log.give_up(&mut self.cx, serving));
         if serving {
             self.orphans.tick(&self.cx, &mut self.logs);
-            self.errands.tick(&mut self.cx, &mut self.logs);
+            self.requests.tick(&mut self.cx, &mut self.logs);
         } else {
-            self.errands.dismiss(&mut self.cx);
+            self.requests.dismiss(&mut self.cx);
         }
     }
 

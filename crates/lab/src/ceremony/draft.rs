@@ -116,7 +116,6 @@ mod tests {
             guesses: 10,
             allowance: Charter::ALLOWANCE,
             stretching: Stretching::CHEAP,
-            post_quantum_only: false,
             block_facts: 8,
             test_fleet: false,
         }

@@ -36,7 +36,6 @@ pub fn charter(
         guesses: GUESSES,
         allowance: Charter::ALLOWANCE,
         stretching,
-        post_quantum_only: false,
         block_facts: Charter::BLOCK_FACTS,
         test_fleet: false,
     };

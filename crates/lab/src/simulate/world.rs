@@ -77,7 +77,6 @@ impl World {
             guesses: GUESSES,
             allowance: if plan.amendments { dice.pick(&[5, 10, 25, 500]) } else { Charter::ALLOWANCE },
             stretching: Stretching::CHEAP,
-            post_quantum_only: false,
             block_facts: plan.block_facts,
             test_fleet: false,
         };

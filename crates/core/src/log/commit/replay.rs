@@ -14,7 +14,6 @@ use crate::frame::{Frame, LogFrame};
 use crate::hardware::Position;
 use crate::keys::Keys;
 use crate::ledger::rulings::Ruling;
-use crate::record::Locator;
 use crate::{LOGS, Ledger, encode};
 
 pub struct Replay {
@@ -122,7 +121,7 @@ fn apply(ledger: &mut Ledger, keys: &Keys, entry: &Entry) -> Applied {
 /// Asks the real rule about the same attempt with a right password, which must leave the ledger as it is.
 fn would_match(ledger: &mut Ledger, &Attempt { account, version, try_id, pardon, .. }: &Attempt) -> bool {
     let proof = Proof::new([0; _]);
-    let mut right = Attempt::new(Locator { log: 0, slot: 0, account, version }, try_id, &proof, &proof);
+    let mut right = Attempt::new(account, version, try_id, &proof, &proof);
     right.pardon = pardon;
     matches!(ledger.judge(Committed(right)), Ruling::Right(_))
 }

@@ -1,0 +1,191 @@
+//! One link from a gateway, or from anyone who claims to be one.
+
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use hushvault_core::admission::{Rank, Standing};
+use hushvault_core::calls::Ending;
+use hushvault_protocol::envelope::Envelope;
+use hushvault_protocol::link::{self, GREETING, MAX_UNDER_WAY, Room, SILENCE_S, ToBox, ToGateway};
+use hushvault_protocol::wire::Hint;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::net::tcp::{ReadHalf, WriteHalf};
+use tokio::sync::Notify;
+use tokio::time::{sleep, timeout};
+
+use super::Calls;
+use crate::lobby::Guest;
+use crate::lock;
+
+/// Calls that one thread takes together: about a millisecond's work. A longer batch is spread over threads.
+const BATCH: usize = 8;
+/// On all links together. It bounds the memory that calls can hold.
+const MAX_UNDER_WAY_IN_ALL: usize = 4 * MAX_UNDER_WAY;
+const READ_BYTES: usize = 32 << 10;
+/// While this much waits to be written, nothing is read, so a sender that never reads piles nothing up.
+const MAX_UNSENT_BYTES: usize = 64 << 10;
+/// How long a stranger's link is left unread after a call of its own was refused. Even refusals cost time, and
+/// to close the link would only bring its sender back with another.
+const STRANGERS_PAUSE: Duration = Duration::from_millis(20);
+
+struct Link {
+    calls: Arc<Calls>,
+    standing: Standing,
+    under_way: AtomicUsize,
+    unsent: Mutex<Vec<u8>>,
+    posted: Notify,
+    written: Notify,
+}
+
+/// One call, from its arrival until it has been given its reply.
+pub struct Delivery {
+    link: Arc<Link>,
+    number: u64,
+    bytes: Vec<u8>,
+    /// The gateway's word when it arrives, and then also this box's.
+    suspect: bool,
+}
+
+pub async fn serve(calls: Arc<Calls>, mut tcp: TcpStream, guest: Guest) -> Option<()> {
+    let mut greeting = [0; GREETING.len()];
+    guest.wait(tcp.read_exact(&mut greeting)).await?.ok().filter(|_| greeting == *GREETING)?;
+    let (standing, under_way, unsent, posted, written) = Default::default();
+    let link = Arc::new(Link { calls, standing, under_way, unsent, posted, written });
+    let (reader, writer) = tcp.split();
+    let links = &link.calls.metrics.gateway_links;
+    links.inc();
+    let ended = tokio::select! {
+        biased;
+        ended = link.write(writer) => ended,
+        ended = link.read(reader, &guest) => ended,
+    };
+    links.dec();
+    ended
+}
+
+impl Link {
+    async fn read(self: &Arc<Self>, mut reader: ReadHalf<'_>, guest: &Guest) -> Option<()> {
+        let mut buffer = Vec::with_capacity(READ_BYTES);
+        loop {
+            let more = async {
+                while lock(&self.unsent).len() > MAX_UNSENT_BYTES {
+                    self.written.notified().await;
+                }
+                reader.read_buf(&mut buffer).await.ok().filter(|read| *read > 0)
+            };
+            // No crowd of new connections can turn out a link that has proven itself.
+            if self.standing.is_proven() {
+                timeout(Duration::from_secs(SILENCE_S), more).await.ok()??
+            } else {
+                guest.wait(more).await??
+            };
+            let mut unread = &buffer[..];
+            let all_welcome = self.take_frames(&mut unread).ok()?;
+            buffer.drain(..buffer.len() - unread.len());
+            if !all_welcome && !self.standing.is_proven() {
+                sleep(STRANGERS_PAUSE).await;
+            }
+        }
+    }
+
+    /// Says whether every call was let in.
+    fn take_frames(self: &Arc<Self>, unread: &mut &[u8]) -> Result<bool, link::BadFrame> {
+        let (room, mut admitted, mut all_welcome) = (*self.calls.admission.room().borrow(), Vec::new(), true);
+        while let Some(frame) = link::read(unread)? {
+            match frame {
+                ToBox::Ping(ping) => {
+                    self.post(&ToGateway::State { ping: Some(ping), state: self.calls.state(room) });
+                }
+                ToBox::Call { number, suspect, call } => match self.welcome(room, call, suspect) {
+                    Ok(()) => admitted.push(Delivery::new(self, number, call, suspect)),
+                    Err(hint) => {
+                        all_welcome &= hint == Hint::NoMajority;
+                        self.reply(number, hint.into(), hint == Hint::Unreadable);
+                    }
+                },
+            }
+        }
+        while let Some(vault) = self.calls.vault.get().filter(|_| !admitted.is_empty()) {
+            let batch = admitted.drain(..admitted.len().min(BATCH)).collect();
+            tokio::spawn(self.calls.clone().serve(vault.clone(), batch));
+        }
+        Ok(all_welcome)
+    }
+
+    /// Every call passes here before it costs any cryptography.
+    fn welcome(&self, room: Room, call: &[u8], suspect: bool) -> Result<(), Hint> {
+        let Some(envelope) = Envelope::of(call) else {
+            self.standing.carried(false);
+            return Err(Hint::Unreadable);
+        };
+        // A box that has yet to catch up may know only retired issuers, so it judges no token either way.
+        if room == Room::NoMajority || !self.calls.vault.initialized() {
+            return Err(Hint::NoMajority);
+        }
+        let has_room = self.under_way.load(Relaxed) < MAX_UNDER_WAY
+            && self.calls.under_way.load(Relaxed) < MAX_UNDER_WAY_IN_ALL;
+        let passes = has_room && self.calls.admission.passes(self.standing.rank(&envelope, suspect));
+        passes.then_some(()).ok_or(Hint::Overload)
+    }
+
+    async fn write(&self, mut writer: WriteHalf<'_>) -> Option<()> {
+        let mut room = self.calls.admission.room().subscribe();
+        room.mark_changed();
+        loop {
+            tokio::select! {
+                Ok(()) = room.changed() => {
+                    self.post(&ToGateway::State { ping: None, state: self.calls.state(*room.borrow()) });
+                }
+                () = self.posted.notified() => {}
+            }
+            let frames = std::mem::take(&mut *lock(&self.unsent));
+            writer.write_all(&frames).await.ok()?;
+            self.written.notify_one();
+        }
+    }
+
+    fn reply(&self, number: u64, Ending { reply, name }: Ending, suspect: bool) {
+        self.calls.metrics.responses.of(name).inc();
+        self.post(&ToGateway::Reply { number, reply, suspect });
+    }
+
+    fn post(&self, frame: &ToGateway) {
+        link::write(frame, &mut lock(&self.unsent));
+        self.posted.notify_one();
+    }
+}
+
+impl Delivery {
+    fn new(link: &Arc<Link>, number: u64, bytes: &[u8], suspect: bool) -> Self {
+        link.under_way.fetch_add(1, Relaxed);
+        link.calls.under_way.fetch_add(1, Relaxed);
+        Self { link: link.clone(), number, bytes: bytes.into(), suspect }
+    }
+
+    pub fn take_bytes(&mut self) -> Vec<u8> {
+        std::mem::take(&mut self.bytes)
+    }
+
+    /// Credits or blames the link for a call of this rank. A gateway that gave warning is not blamed.
+    ///
+    /// The reply will say whether the fault is the sender's, so that the gateway can hold it against their pass.
+    pub fn judge(&mut self, rank: Option<Rank>, senders_fault: bool) {
+        if !self.suspect {
+            self.link.standing.carried(rank.is_none_or(|rank| rank < Rank::Repeated));
+        }
+        self.suspect = senders_fault;
+    }
+
+    pub fn end(self, ending: Ending) {
+        self.link.reply(self.number, ending, self.suspect);
+    }
+}
+
+impl Drop for Delivery {
+    fn drop(&mut self) {
+        self.link.under_way.fetch_sub(1, Relaxed);
+        self.link.calls.under_way.fetch_sub(1, Relaxed);
+    }
+}

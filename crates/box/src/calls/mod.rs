@@ -1,0 +1,163 @@
+//! Serves the sealed calls that gateways deliver. The core's `calls` decides; this gives it threads and a disk.
+
+mod admission;
+mod link;
+mod records;
+
+use std::io;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::{Duration, SystemTime};
+
+use futures_util::future::join_all;
+use hushvault_core::admission::{Caller, Rank};
+use hushvault_core::calls::{Call, Circumstances, Ending, Step};
+use hushvault_core::keys::Keys;
+use hushvault_protocol::link::{Room, SILENCE_S, State};
+use hushvault_protocol::packet::Reply;
+use hushvault_protocol::wire::Hint;
+use tokio::runtime::{Builder, Runtime};
+use tokio::sync::SetOnce;
+use tokio::task::JoinHandle;
+use tokio::time::sleep;
+
+use self::admission::Admission;
+use self::link::Delivery;
+use self::records::Records;
+use crate::driver::VaultHandle;
+use crate::lobby::Lobby;
+use crate::metrics::Metrics;
+use crate::process;
+use crate::sockets::Port;
+
+/// Threads for reading records that are not in the page cache.
+const DISK_READERS: usize = 32;
+const REOPEN_FILES: Duration = Duration::from_secs(1);
+/// How long calls may go on arriving after the gateways have been told that this box is leaving.
+const LAST_ARRIVALS: Duration = Duration::from_millis(200);
+const DRAIN_POLL: Duration = Duration::from_millis(10);
+
+pub struct Calls {
+    keys: Arc<Keys>,
+    seat: u8,
+    records: Records,
+    admission: Admission,
+    /// On all links together.
+    under_way: AtomicUsize,
+    vault: Arc<SetOnce<VaultHandle>>,
+    metrics: Arc<Metrics>,
+}
+
+impl Calls {
+    pub fn new(
+        keys: Arc<Keys>,
+        seat: u8,
+        disk: PathBuf,
+        vault: Arc<SetOnce<VaultHandle>>,
+        metrics: Arc<Metrics>,
+    ) -> Self {
+        let (records, admission) = (Records::new(disk), Admission::new(metrics.clone()));
+        Self { keys, seat, records, admission, under_way: AtomicUsize::new(0), vault, metrics }
+    }
+
+    pub fn start(self, port: Port, workers: usize, links: usize) -> io::Result<Serving> {
+        let runtime = Builder::new_multi_thread()
+            .thread_name("calls")
+            .worker_threads(workers)
+            .max_blocking_threads(DISK_READERS)
+            .on_thread_start(process::lower_thread_priority)
+            .enable_all()
+            .build()?;
+        let listener = {
+            let _inside = runtime.enter();
+            port.listen()?
+        };
+        let calls = Arc::new(self);
+        let [upkeep, measuring, serving] = [(); 3].map(|()| calls.clone());
+        runtime.spawn(async move {
+            loop {
+                sleep(REOPEN_FILES).await;
+                upkeep.records.close_files();
+            }
+        });
+        runtime.spawn(async move { measuring.admission.measure(&measuring.vault).await });
+        let accepting =
+            runtime.spawn(Lobby::run(listener, links, Duration::from_secs(SILENCE_S), move |tcp, guest| {
+                link::serve(serving.clone(), tcp, guest)
+            }));
+        Ok(Serving { _runtime: runtime, accepting, calls })
+    }
+
+    fn state(&self, room: Room) -> State {
+        State { seat: self.seat, site: self.keys.founding().charter.site_of(self.seat).unwrap_or(0), room }
+    }
+
+    /// Does the cryptography of the whole batch first, so that the vault's thread is woken once for all of it.
+    async fn serve(self: Arc<Self>, vault: VaultHandle, batch: Vec<Delivery>) {
+        let (in_force, mut news) = (vault.in_force(), Vec::new());
+        let issuers = &in_force.charter.issuers;
+        let circumstances = Circumstances { now: SystemTime::now(), era: vault.board.era(), issuers };
+        let (now, recent) = (vault.board.now(), &vault.board.recent);
+        let mut started = Vec::with_capacity(batch.len());
+        for mut delivery in batch {
+            let unsealed = Call::unseal(&self.keys, circumstances, &delivery.take_bytes(), crate::random());
+            let call = match unsealed {
+                Ok(call) => call,
+                Err(ending) => {
+                    delivery.judge(Some(Rank::Hostile), true);
+                    delivery.end(ending);
+                    continue;
+                }
+            };
+            let caller = call.caller;
+            let rank = caller.arrive(now, recent, &mut news);
+            delivery.judge(rank, caller.has_hostile_token(now, recent));
+            let step =
+                if self.admission.passes(rank) { call.start() } else { Step::End(Hint::Overload.into()) };
+            started.push(self.complete(&vault, delivery, caller, step));
+        }
+        vault.board.report(news);
+        join_all(started).await;
+    }
+
+    async fn complete(&self, vault: &VaultHandle, delivery: Delivery, caller: Caller, mut step: Step) {
+        let ending = loop {
+            step = match step {
+                Step::End(ending) => break ending,
+                Step::Ask(ask, asking) => match vault.ask(ask).await {
+                    Some(answer) => asking.answered(answer),
+                    None => break Ending::from(Hint::GaveUp),
+                },
+                Step::Read(at, reading) => {
+                    reading.read(self.records.read(&at).await.as_ref().map_or(&[], |bytes| bytes))
+                }
+            };
+        };
+        if matches!(ending.reply, Reply::Hint(_)) {
+            caller.unserved(&vault.board.recent);
+        }
+        delivery.end(ending);
+    }
+}
+
+/// Calls are served for as long as this is kept.
+pub struct Serving {
+    _runtime: Runtime,
+    accepting: JoinHandle<()>,
+    calls: Arc<Calls>,
+}
+
+impl Serving {
+    /// Tells the gateways to send elsewhere, and waits until the calls that are here have been answered.
+    pub async fn drain(&self) {
+        self.accepting.abort();
+        self.calls.admission.leave();
+        sleep(LAST_ARRIVALS).await;
+        while self.calls.under_way.load(Relaxed) > 0 {
+            sleep(DRAIN_POLL).await;
+        }
+        // The last answers have yet to be written.
+        sleep(DRAIN_POLL).await;
+    }
+}

@@ -1,0 +1,58 @@
+//! What a box thinks of one link. Anyone may connect and call itself a gateway, so a link earns its place.
+
+use std::sync::atomic::AtomicI32;
+use std::sync::atomic::Ordering::Relaxed;
+
+use hushvault_protocol::envelope::Envelope;
+
+use super::Rank;
+
+/// So many more good calls than bad ones show a link to be worth the cost of opening its calls.
+const PROVEN: i32 = 32;
+/// A gateway may deliver a long run of junk before it has learnt who sends it.
+const MOST_CREDIT: i32 = 1024;
+
+#[derive(Default)]
+pub struct Standing {
+    credit: AtomicI32,
+}
+
+impl Standing {
+    pub fn is_proven(&self) -> bool {
+        self.credit.load(Relaxed) >= PROVEN
+    }
+
+    /// The rank of a call that has cost nothing yet. A `finish` opens almost for free, so it needs none.
+    ///
+    /// `suspect` is the gateway's word. It sinks only this delivery, so a false gateway can brand no token.
+    pub fn rank(&self, envelope: &Envelope, suspect: bool) -> Option<Rank> {
+        match envelope {
+            _ if suspect => Some(Rank::Hostile),
+            Envelope::Finish(_) => None,
+            Envelope::Open(_) if self.is_proven() => Some(Rank::Opening),
+            Envelope::Open(_) => Some(Rank::Stranger),
+        }
+    }
+
+    /// Call for each call that the link delivered as unsuspected, once it has opened or failed to.
+    pub fn carried(&self, good: bool) {
+        let step = if good { 1 } else { -1 };
+        self.credit.update(Relaxed, Relaxed, |credit| (credit + step).clamp(0, MOST_CREDIT));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_link_is_proven_by_good_calls_and_only_while_they_outnumber_the_bad() {
+        let link = Standing::default();
+        (0..10_000).for_each(|call| link.carried(call % 2 == 0));
+        assert!(!link.is_proven());
+        (0..10_000).for_each(|call| link.carried(call % 3 != 0));
+        assert!(link.is_proven());
+        (0..MOST_CREDIT).for_each(|_| link.carried(false));
+        assert!(!link.is_proven());
+    }
+}

@@ -1,0 +1,91 @@
+//! The second call: a try, or a write. Each becomes a command that is harmless to repeat.
+
+use hushvault_protocol::exchange::{Binding, BoxReply, WrappedKey};
+use hushvault_protocol::wire::{Aim, Answer, Enroll, Finish, MAX_EARLIER, NewRecord, Objection, Try};
+use hushvault_protocol::{EnrollmentId, MAX_VERSION, Version};
+
+use super::ticket::{Opened, Ticket};
+use super::{Line, Reader, Step, Waiting};
+use crate::command::{Attempt, Enrollment, Matched, Successor};
+use crate::keys::{AccountHash, Keys};
+use crate::record::{NO_VERSION, Record, Sealed};
+use crate::requests::{Operation, Read, Trying};
+
+pub(super) fn start(line: Line, ticket: Ticket, finish: Finish, current: bool) -> Step {
+    let (keys, account) = (&*line.keys, ticket.account);
+    let request = match finish {
+        // Its try may have been counted while the ticket was current, and the person must hear of that.
+        Finish::Try(typed) if !current => {
+            Ok((Operation::Read(Read::Recall(keys.try_id(account, &typed.share))), Waiting::Answer))
+        }
+        _ if !current => return line.answer(Answer::Again),
+        Finish::Try(typed) => judge(keys, ticket, typed),
+        Finish::Enroll(enroll) => enrollment(keys, account, enroll),
+        Finish::Reset(_) | Finish::Delete => Err(Objection::Malformed),
+    };
+    match request {
+        Ok((operation, waiting)) => line.ask(account, operation, waiting),
+        Err(objection) => line.answer(Answer::Invalid(objection)),
+    }
+}
+
+/// From here to the commit nothing depends on the password. No objection does either.
+fn judge(keys: &Keys, ticket: Ticket, typed: Try) -> Result<(Operation, Waiting), Objection> {
+    let account = ticket.account;
+    let opened = ticket.record.filter(|_| keys.hash(&typed.account) == account);
+    let Opened { version, exchange, enrollment_id, wrapped_key, .. } =
+        *opened.ok_or(Objection::OtherTicket)?;
+    if typed.earlier.len() > MAX_EARLIER {
+        return Err(Objection::Malformed);
+    }
+    let successor = match typed.aim {
+        Aim::Recover => None,
+        Aim::Change(new) => Some(Successor::Record(seal(keys, account, version, enrollment_id, new)?)),
+        Aim::Erase => Some(Successor::Nothing { enrollment: keys.enrollment(account, &enrollment_id) }),
+    };
+    let binding = Binding { fleet: keys.fleet(), account: typed.account };
+    let (expected, reply) = exchange.finish(&binding, &typed.share).map_err(|_| Objection::Share)?;
+    // The id leaves out the ticket, or a retry under a new one would be another guess.
+    let try_id = keys.try_id(account, &typed.share);
+    let attempt = Attempt::new(account, version, try_id, &expected, &typed.proof);
+    let waiting = match successor {
+        None => Waiting::Verdict(Unjudged { reply, wrapped_key }),
+        Some(_) => Waiting::Answer,
+    };
+    Ok((Operation::Try(Trying { attempt, successor }), waiting))
+}
+
+/// The answer to a right password, held while the attempt is in the log.
+pub(super) struct Unjudged {
+    reply: BoxReply,
+    wrapped_key: WrappedKey,
+}
+
+impl Unjudged {
+    pub fn release(self, _: Matched, guesses_left: u8) -> Answer {
+        let (proof, parcel) = self.reply.release(&self.wrapped_key);
+        Answer::Key { proof, parcel, guesses_left }
+    }
+}
+
+fn enrollment(keys: &Keys, account: AccountHash, enroll: Enroll) -> Result<(Operation, Waiting), Objection> {
+    let Enroll { id, version, record } = enroll;
+    let record = seal(keys, account, version, id, record)?;
+    Ok((Operation::Enroll(Enrollment { account, version, record }), Waiting::Locator(Reader::Enrollment(id))))
+}
+
+/// Checks and seals a record that is to follow this version. The last version is kept for an erasure.
+fn seal(
+    keys: &Keys,
+    account: AccountHash,
+    follows: Version,
+    id: EnrollmentId,
+    new: NewRecord,
+) -> Result<Box<Sealed>, Objection> {
+    new.verifier.validate().map_err(|_| Objection::Verifier)?;
+    new.cost.validate().map_err(|_| Objection::Cost)?;
+    if follows >= MAX_VERSION - 1 {
+        return Err(Objection::TooManyChanges);
+    }
+    Ok(Record::new(id, new).seal(keys, account, NO_VERSION).into())
+}

@@ -1,0 +1,231 @@
+//! Sealed calls: from the bytes that a gateway delivers to the bytes that go back.
+//!
+//! A box keeps nothing between two calls. What an exchange needs travels in its [`ticket`], so any box can
+//! finish what another has opened, and a gateway may deliver any call anywhere, any number of times.
+//!
+//! This is where the curve operations are, so a box runs it away from the vault's thread.
+
+mod finish;
+mod open;
+#[cfg(test)]
+mod tests;
+mod ticket;
+
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use hushvault_protocol::envelope::{AnswerKey, Envelope, Unsealed};
+use hushvault_protocol::packet::Reply;
+use hushvault_protocol::token::{Denial, Issuers};
+use hushvault_protocol::wire::{Answer, Finish, Hint, Objection, Open, Purpose};
+use zeroize::Zeroizing;
+
+use self::finish::Unjudged;
+use self::ticket::Ticket;
+use crate::admission::Caller;
+use crate::keys::{AccountHash, Keys};
+use crate::record::{Locator, Record, Sealed};
+use crate::requests::{Ask, Operation, Outcome};
+
+/// What a call is checked against. None of it matters for the count, so it may be slightly out of date.
+#[derive(Clone, Copy)]
+pub struct Circumstances<'a> {
+    pub now: SystemTime,
+    pub era: u32,
+    pub issuers: &'a Issuers,
+}
+
+/// How a call ends.
+pub struct Ending {
+    pub reply: Reply,
+    /// The name of the answer or hint, for the metrics.
+    pub name: &'static str,
+}
+
+impl From<Hint> for Ending {
+    fn from(hint: Hint) -> Self {
+        Self { reply: Reply::Hint(hint), name: hint.into() }
+    }
+}
+
+/// What to do next for a call. Each step takes the call along, so none can be taken twice.
+pub enum Step {
+    End(Ending),
+    /// Give this to the vault, and its answer to [`Asking::answered`].
+    Ask(Ask, Asking),
+    /// Read `Locator::LEN` bytes there, and give whatever comes, even nothing, to [`Reading::read`].
+    Read(Locator, Reading),
+}
+
+/// A call that has opened, and has a valid token or a ticket. Admission decides whether it goes on.
+pub struct Call {
+    pub caller: Caller,
+    line: Line,
+    request: Request,
+}
+
+enum Request {
+    Open(Ticket, Purpose),
+    Finish { ticket: Ticket, finish: Box<Finish>, current: bool },
+}
+
+/// The way back to one caller.
+struct Line {
+    keys: Arc<Keys>,
+    answers: AnswerKey,
+    entropy: Zeroizing<[u8; 32]>,
+}
+
+impl Call {
+    /// `entropy` must be fresh for every delivery, even of the same bytes.
+    pub fn unseal(
+        keys: &Arc<Keys>,
+        circumstances: Circumstances,
+        bytes: &[u8],
+        entropy: [u8; 32],
+    ) -> Result<Self, Ending> {
+        let line = |answers| Line { keys: keys.clone(), answers, entropy: Zeroizing::new(entropy) };
+        let (line, request) = match Envelope::of(bytes).ok_or(Hint::Unreadable)? {
+            Envelope::Open(envelope) => {
+                let Unsealed { message, answers } = keys.envelopes.open(envelope).ok_or(Hint::Unreadable)?;
+                (line(answers), message.map(|open| check_token(keys, circumstances, &open)))
+            }
+            Envelope::Finish(envelope) => {
+                let (ticket, Unsealed { message, answers }) =
+                    keys.envelopes.finish::<Ticket>(envelope).ok_or(Hint::Unreadable)?;
+                let current = ticket.is_current(circumstances);
+                let finish = |finish| Ok(Request::Finish { ticket, finish: Box::new(finish), current });
+                (line(answers), message.map(finish))
+            }
+        };
+        match request {
+            None => Err(line.ending(Answer::Invalid(Objection::Malformed))),
+            Some(Err(denial)) => Err(line.ending(Answer::Denied(denial))),
+            Some(Ok(request)) => Ok(Self { caller: request.caller(keys, bytes), line, request }),
+        }
+    }
+
+    pub fn start(self) -> Step {
+        match self.request {
+            Request::Open(ticket, purpose) => open::start(self.line, ticket, purpose),
+            Request::Finish { ticket, finish, current } => finish::start(self.line, ticket, *finish, current),
+        }
+    }
+}
+
+fn check_token(keys: &Keys, circumstances: Circumstances, open: &Open) -> Result<Request, Denial> {
+    let bearer = circumstances.issuers.verify(&open.token, &keys.fleet(), circumstances.now)?;
+    // The name is the app's. Whoever could choose it by choosing the token would get ten guesses for each.
+    if bearer.account != open.account {
+        return Err(Denial::OtherAccount);
+    }
+    let ticket = Ticket::new(circumstances, keys.hash(&open.account), bearer.fingerprint);
+    Ok(Request::Open(ticket, open.purpose))
+}
+
+impl Request {
+    fn caller(&self, keys: &Keys, bytes: &[u8]) -> Caller {
+        let (Self::Open(ticket, _) | Self::Finish { ticket, .. }) = self;
+        let finishing = matches!(self, Self::Finish { .. });
+        Caller::new(ticket.token, ticket.account, keys.call_name(bytes), finishing)
+    }
+}
+
+impl Line {
+    fn random<const N: usize>(&self, purpose: &str) -> Zeroizing<[u8; N]> {
+        let mut bytes = Zeroizing::new([0; N]);
+        blake3::Hasher::new_keyed(&self.entropy).update(purpose.as_bytes()).finalize_xof().fill(&mut *bytes);
+        bytes
+    }
+
+    fn ending(self, answer: Answer) -> Ending {
+        let sealed = self.answers.seal(&answer, *self.random("answer's salt"));
+        Ending { reply: Reply::Answer(sealed.into()), name: answer.into() }
+    }
+
+    fn answer(self, answer: Answer) -> Step {
+        Step::End(self.ending(answer))
+    }
+
+    fn ask(self, account: AccountHash, operation: Operation, waiting: Waiting) -> Step {
+        Step::Ask(Ask { account, operation }, Asking(Box::new((self, waiting))))
+    }
+
+    /// Passes on what the vault has decided.
+    fn relay(self, outcome: Outcome) -> Step {
+        match outcome {
+            Outcome::Answer(answer) => self.answer(answer),
+            Outcome::Hint(hint) => Step::End(hint.into()),
+            // Each of these is for a kind of call that did not ask.
+            Outcome::Located(_) | Outcome::Fetched(_) | Outcome::Right { .. } => {
+                Step::End(Hint::GaveUp.into())
+            }
+        }
+    }
+}
+
+/// A call that waits for the vault.
+pub struct Asking(Box<(Line, Waiting)>);
+
+enum Waiting {
+    /// For an answer that it only has to pass on.
+    Answer,
+    Verdict(Unjudged),
+    /// For an answer, or else for where the account's record is.
+    Locator(Reader),
+    /// For a record that this box's own disk did not have.
+    Record(Locator, Reader),
+}
+
+/// Why a call needs a record.
+enum Reader {
+    Open(Ticket),
+    Enrollment(hushvault_protocol::EnrollmentId),
+}
+
+impl Asking {
+    pub fn answered(self, crate::Answer(outcome): crate::Answer) -> Step {
+        let (line, waiting) = *self.0;
+        match (waiting, outcome) {
+            (Waiting::Verdict(unjudged), Outcome::Right { matched, guesses_left }) => {
+                line.answer(unjudged.release(matched, guesses_left))
+            }
+            (Waiting::Locator(reader), Outcome::Located(at)) => Step::Read(at, Reading { line, at, reader }),
+            (Waiting::Record(at, reader), Outcome::Fetched(sealed)) => {
+                match sealed.and_then(|sealed| at.open(&line.keys, &sealed)) {
+                    Some(record) => reader.has(line, at, record),
+                    None => Step::End(Hint::GaveUp.into()),
+                }
+            }
+            (_, outcome) => line.relay(outcome),
+        }
+    }
+}
+
+/// A call that waits for the disk.
+pub struct Reading {
+    line: Line,
+    at: Locator,
+    reader: Reader,
+}
+
+impl Reading {
+    pub fn read(self, bytes: &[u8]) -> Step {
+        let Self { line, at, reader } = self;
+        match at.open(&line.keys, &Sealed::from_slice(bytes)) {
+            Some(record) => reader.has(line, at, record),
+            None => line.ask(at.account, Operation::Fetch(at), Waiting::Record(at, reader)),
+        }
+    }
+}
+
+impl Reader {
+    fn has(self, line: Line, at: Locator, record: Record) -> Step {
+        match self {
+            Self::Open(ticket) => open::exchange(line, ticket, at.version, record),
+            // Comparing verifiers instead of ids would be a guess that nobody counts.
+            Self::Enrollment(id) if id == record.enrollment_id => line.answer(Answer::Enrolled),
+            Self::Enrollment(_) => line.answer(Answer::Exists),
+        }
+    }
+}

@@ -1,0 +1,38 @@
+//! The first call. It involves no password and changes nothing, so a replay of it gains nothing.
+
+use hushvault_protocol::Version;
+use hushvault_protocol::envelope::{self, TicketKey};
+use hushvault_protocol::exchange::BoxExchange;
+use hushvault_protocol::wire::{Answer, Purpose};
+
+use super::ticket::{Opened, Ticket};
+use super::{Line, Reader, Step, Waiting};
+use crate::record::Record;
+use crate::requests::{Operation, Read};
+
+pub(super) fn start(line: Line, ticket: Ticket, purpose: Purpose) -> Step {
+    match purpose {
+        Purpose::Exchange => {
+            line.ask(ticket.account, Operation::Read(Read::Locate), Waiting::Locator(Reader::Open(ticket)))
+        }
+        Purpose::Status => line.ask(ticket.account, Operation::Read(Read::Status), Waiting::Answer),
+        Purpose::Write => {
+            let ticket = issue(&line, &ticket);
+            line.answer(Answer::Ticket(ticket))
+        }
+    }
+}
+
+pub(super) fn exchange(line: Line, mut ticket: Ticket, version: Version, record: Record) -> Step {
+    let Record { enrollment_id, verifier, wrapped_key, cost, reset_check } = record;
+    let exchange = BoxExchange::open(verifier, &line.random("y"));
+    let share = exchange.share();
+    ticket.record = Some(Opened { version, exchange, enrollment_id, wrapped_key, reset_check }.into());
+    let ticket = issue(&line, &ticket);
+    line.answer(Answer::Exchange { ticket, share, version, cost })
+}
+
+fn issue(line: &Line, ticket: &Ticket) -> Box<envelope::Ticket> {
+    let key = TicketKey::new(*line.random("ticket's key"));
+    line.keys.envelopes.issue(ticket, key, *line.random("ticket's salt")).into()
+}

@@ -1,0 +1,56 @@
+//! What a box puts into a ticket, in place of remembering it.
+
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use hushvault_protocol::exchange::{BoxExchange, WrappedKey};
+use hushvault_protocol::reset::ResetCheck;
+use hushvault_protocol::token::Fingerprint;
+use hushvault_protocol::{EnrollmentId, Version};
+use serde::{Deserialize, Serialize};
+
+use super::Circumstances;
+use crate::keys::AccountHash;
+
+/// Time enough to type ten passwords. Expiry is only hygiene: the lanes judge every try, however old its ticket.
+const LIFETIME: Duration = Duration::from_secs(600);
+
+/// Sealed under a key of this fleet alone.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Ticket {
+    era: u32,
+    /// In seconds since the Unix epoch.
+    expiry: u64,
+    pub account: AccountHash,
+    /// Admission ranks a `finish` by this token's use, so saved-up tickets gain nothing.
+    pub token: Fingerprint,
+    pub record: Option<Box<Opened>>,
+}
+
+/// One version of the record, with the box's half of an exchange for it. The box that finishes reads no disk.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Opened {
+    /// The attempt names this version, so a lane that has been fenced since does not compare it.
+    pub version: Version,
+    pub exchange: BoxExchange,
+    pub enrollment_id: EnrollmentId,
+    pub wrapped_key: WrappedKey,
+    pub reset_check: ResetCheck,
+}
+
+impl Ticket {
+    pub fn new(
+        Circumstances { now, era, .. }: Circumstances,
+        account: AccountHash,
+        token: Fingerprint,
+    ) -> Self {
+        Self { era, expiry: seconds(now + LIFETIME), account, token, record: None }
+    }
+
+    pub fn is_current(&self, Circumstances { now, era, .. }: Circumstances) -> bool {
+        self.era == era && seconds(now) < self.expiry
+    }
+}
+
+fn seconds(time: SystemTime) -> u64 {
+    time.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs()
+}

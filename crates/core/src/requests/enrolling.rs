@@ -1,0 +1,29 @@
+//! An enrollment: one command in the account's home log.
+
+use hushvault_protocol::wire::{Answer, Hint};
+
+use super::{Next, Outcome, Scene};
+use crate::command::{Command, Enrollment};
+use crate::ledger::rulings::{Enrolling, Ruling};
+
+pub(super) fn begin(enrollment: &Enrollment, scene: &mut Scene) -> Next {
+    if scene.logs[scene.account.home()].desk.is_full_of_enrollments() {
+        return Next::Reply(Outcome::Hint(Hint::Overload));
+    }
+    scene.propose_at_home(Command::Enroll(enrollment.clone()))
+}
+
+pub(super) fn ruled(enrollment: &Enrollment, scene: &mut Scene, ruling: Ruling) -> Next {
+    let Ruling::Enrollment(enrolling) = ruling else {
+        // It has helped to settle a change that was in its way.
+        return scene.propose_at_home(Command::Enroll(enrollment.clone()));
+    };
+    match enrolling {
+        Enrolling::Enrolled => Answer::Enrolled.into(),
+        // Only the record says whether that was this same enrollment.
+        Enrolling::Taken(first) => Next::Decide(Outcome::Located(first)),
+        Enrolling::Vacant(version) => Answer::Vacant { version }.into(),
+        Enrolling::Barred(why) => why.into(),
+        Enrolling::Unreadable => Next::Reply(Outcome::Hint(Hint::GaveUp)),
+    }
+}

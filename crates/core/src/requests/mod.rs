@@ -1,0 +1,289 @@
+//! Requests: what this box's own callers have asked, on its way through the logs.
+//!
+//! Each kind has its own file, and says there what it does next. This file does the waiting.
+//!
+//! A right try needs one commit, in the lane that is led in this site: one wide-area round trip. A wrong try
+//! goes on to be tallied in the account's home log.
+//!
+//! A right try must still report every wrong one that anybody has been told of, without asking the home log.
+//! So each batch says how far its box had applied all five logs, and the most that a log has heard is its
+//! *horizon*. No answer shows a tally until every lane's horizon has passed it, and a right try reads the count
+//! only once this box has reached its lane's horizon. The waiting thus falls on wrong tries.
+
+mod enrolling;
+mod reading;
+mod trying;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use hushvault_protocol::Version;
+use hushvault_protocol::wire::{self, Hint};
+
+pub(crate) use self::reading::Read;
+pub(crate) use self::trying::Trying;
+use crate::command::{Enrollment, Matched, Milestone};
+use crate::context::Context;
+use crate::keys::AccountHash;
+use crate::lanes::settle;
+use crate::ledger::rulings::{Known, NoRecord, Ruling};
+use crate::log::{Log, Reach};
+use crate::record::{Locator, Sealed};
+use crate::{LOGS, Ledger, Ticket};
+
+const MAX_REQUESTS: usize = 50_000;
+pub(crate) const PATIENCE_TICKS: u32 = 140;
+
+/// From a call to the vault.
+pub struct Ask {
+    pub(crate) account: AccountHash,
+    pub(crate) operation: Operation,
+}
+
+impl Ask {
+    /// One for each log: the status of an account that nobody has.
+    pub fn barriers() -> [Self; LOGS] {
+        let operation = || Operation::Read(Read::Status);
+        std::array::from_fn(|log| Self { account: AccountHash::unused(log), operation: operation() })
+    }
+}
+
+pub(crate) enum Operation {
+    Read(Read),
+    Enroll(Enrollment),
+    Try(Trying),
+    /// The slot on this disk did not open.
+    Fetch(Locator),
+}
+
+/// From the vault to a call.
+pub struct Answer(pub(crate) Outcome);
+
+impl Answer {
+    /// For one of [`Ask::barriers`]: this box has applied all that the log had committed when it was asked.
+    pub fn passed_barrier(&self) -> bool {
+        matches!(self.0, Outcome::Answer(wire::Answer::NoAccount))
+    }
+}
+
+pub(crate) enum Outcome {
+    Answer(wire::Answer),
+    Hint(Hint),
+    /// Where the record in force is.
+    Located(Locator),
+    Fetched(Option<Box<Sealed>>),
+    Right {
+        matched: Matched,
+        guesses_left: u8,
+    },
+}
+
+/// What a request does next.
+enum Next {
+    /// Wait for the command or barrier that it has just proposed in this log.
+    Await(usize),
+    /// The password is right. Wait until this box has reached that lane's horizon.
+    CatchUp { lane: usize, matched: Matched },
+    /// The change to this version is under way. Help to finish it, and then look again.
+    Settle(Version),
+    /// Answer, once every lane has heard of all the tallies that the answer may show.
+    Decide(Outcome),
+    /// Answer now. This is only for what shows nothing of the count.
+    Reply(Outcome),
+}
+
+impl From<wire::Answer> for Next {
+    fn from(answer: wire::Answer) -> Self {
+        Self::Decide(Outcome::Answer(answer))
+    }
+}
+
+impl From<NoRecord> for Next {
+    fn from(why: NoRecord) -> Self {
+        match why {
+            NoRecord::NoAccount => wire::Answer::NoAccount.into(),
+            NoRecord::Locked => wire::Answer::Locked.into(),
+            NoRecord::Unsettled(version) => Self::Settle(version),
+        }
+    }
+}
+
+impl From<Known> for Next {
+    fn from(known: Known) -> Self {
+        match known {
+            Known::Wrong { guesses_left } => wire::Answer::Wrong { guesses_left }.into(),
+            Known::Changed => wire::Answer::Changed.into(),
+            Known::Superseded => wire::Answer::Again.into(),
+            Known::NoRecord(why) => why.into(),
+        }
+    }
+}
+
+/// One request's view of the box.
+struct Scene<'a> {
+    cx: &'a mut Context,
+    logs: &'a mut [Log; LOGS],
+    ticket: Ticket,
+    account: AccountHash,
+}
+
+impl Scene<'_> {
+    fn home(&self) -> &Ledger {
+        &self.logs[self.account.home()].ledger
+    }
+
+    fn propose_at_home(&mut self, command: crate::command::Command) -> Next {
+        self.logs[self.account.home()].desk.commit(self.cx, Some(self.ticket), command);
+        Next::Await(self.account.home())
+    }
+}
+
+struct Request {
+    ask: Ask,
+    since: Duration,
+    stage: Stage,
+}
+
+/// What a request waits for. Each follows from the [`Next`] of the same name.
+enum Stage {
+    Awaiting(usize),
+    CatchingUp(Matched),
+    Decided(Outcome),
+}
+
+/// For each home log, requests by the index of that log which they wait for.
+type Queues = [BTreeSet<(u64, Ticket)>; LOGS];
+
+#[derive(Default)]
+pub(crate) struct Requests {
+    open: BTreeMap<Ticket, Request>,
+    catching_up: Queues,
+    decided: Queues,
+}
+
+impl Requests {
+    pub fn ask(&mut self, cx: &mut Context, logs: &mut [Log; LOGS], ticket: Ticket, ask: Ask) {
+        let (since, scene) = (cx.now, &mut Scene { cx, logs, ticket, account: ask.account });
+        let next = match &ask.operation {
+            Operation::Fetch(at) => {
+                return scene.logs[ask.account.home()].fetch_record(scene.cx, ticket, *at);
+            }
+            _ if self.open.len() >= MAX_REQUESTS => Next::Reply(Outcome::Hint(Hint::Overload)),
+            Operation::Read(read) => read.begin(scene),
+            Operation::Enroll(enrollment) => enrolling::begin(enrollment, scene),
+            Operation::Try(trying) => trying.begin(scene),
+        };
+        self.go_on(scene, ask, since, next);
+    }
+
+    /// Moves on every request that the logs have let through.
+    pub fn poll(&mut self, cx: &mut Context, logs: &mut [Log; LOGS]) {
+        for log in 0..LOGS {
+            for (ticket, ruling) in std::mem::take(&mut logs[log].desk.rulings) {
+                self.ruled(cx, logs, log, ticket, ruling);
+            }
+        }
+        for home in 0..LOGS {
+            while let Some(ticket) = pop_through(&mut self.catching_up[home], logs[home].ledger.through()) {
+                if let Some(Request { ask, since, stage: Stage::CatchingUp(matched) }) =
+                    self.open.remove(&ticket)
+                    && let Operation::Try(trying) = &ask.operation
+                {
+                    let scene = &mut Scene { cx, logs, ticket, account: ask.account };
+                    let next = trying.caught_up(scene, matched);
+                    self.go_on(scene, ask, since, next);
+                }
+            }
+            let lanes = (0..LOGS).filter(|lane| *lane != home);
+            let passed = lanes.map(|lane| logs[lane].ledger.horizon()[home]).min().unwrap_or(u64::MAX);
+            while let Some(ticket) = pop_through(&mut self.decided[home], passed) {
+                if let Some(Request { stage: Stage::Decided(outcome), .. }) = self.open.remove(&ticket) {
+                    cx.answer(ticket, outcome);
+                }
+            }
+        }
+    }
+
+    fn ruled(
+        &mut self,
+        cx: &mut Context,
+        logs: &mut [Log; LOGS],
+        log: usize,
+        ticket: Ticket,
+        ruling: Ruling,
+    ) {
+        // An attempt may be in two lanes at once. Only a verdict matters from the one that it has left.
+        let is_verdict = matches!(ruling, Ruling::Right(_) | Ruling::Held);
+        let awaited = |_: &Ticket, request: &mut Request| matches!(request.stage, Stage::Awaiting(awaited) if awaited == log || is_verdict);
+        let Some((_, Request { ask, since, .. })) = self.open.extract_if(ticket..=ticket, awaited).next()
+        else {
+            return;
+        };
+        let scene = &mut Scene { cx, logs, ticket, account: ask.account };
+        let next = match &ask.operation {
+            Operation::Read(read) => read.passed_barrier(scene),
+            Operation::Enroll(enrollment) => enrolling::ruled(enrollment, scene, ruling),
+            Operation::Try(trying) => trying.ruled(scene, log, ruling),
+            Operation::Fetch(_) => unreachable!("a fetch waits in the store, never here"),
+        };
+        self.go_on(scene, ask, since, next);
+    }
+
+    fn go_on(&mut self, scene: &mut Scene, ask: Ask, since: Duration, next: Next) {
+        let (ticket, account, home) = (scene.ticket, ask.account, ask.account.home());
+        let stage = match next {
+            Next::Await(log) => Stage::Awaiting(log),
+            Next::Settle(version) => {
+                Stage::Awaiting(settle(scene.cx, scene.logs, ticket, Milestone { account, version }))
+            }
+            Next::CatchUp { lane, matched } => {
+                self.catching_up[home].insert((scene.logs[lane].ledger.horizon()[home], ticket));
+                Stage::CatchingUp(matched)
+            }
+            Next::Decide(outcome) => {
+                self.decided[home].insert((scene.home().last_tally(account), ticket));
+                Stage::Decided(outcome)
+            }
+            Next::Reply(outcome) => return scene.cx.answer(ticket, outcome),
+        };
+        self.open.insert(ticket, Request { ask, since, stage });
+    }
+
+    pub fn tick(&mut self, cx: &mut Context, logs: &mut [Log; LOGS]) {
+        self.give_up(cx, Hint::GaveUp, |cx, request| !cx.within(PATIENCE_TICKS, request.since));
+        let lost = logs.each_ref().map(|log| log.reach(cx) == Reach::Lost);
+        for (&ticket, Request { ask, stage, .. }) in self.open.iter_mut().filter(|_| lost.contains(&true)) {
+            if let (Stage::Awaiting(lane), Operation::Try(trying)) = (stage, &ask.operation)
+                && lost[*lane]
+                && let Some(other) = trying.move_on(&mut Scene { cx, logs, ticket, account: ask.account })
+            {
+                *lane = other;
+            }
+        }
+        // Any batch widens a horizon, so only a lane that this box is not using needs an empty one.
+        for (lane, log) in logs.iter_mut().enumerate().filter(|(_, log)| log.desk.is_idle()) {
+            let awaited = |home: usize| self.decided[home].last().map_or(0, |(index, _)| *index);
+            if (0..LOGS).any(|home| home != lane && log.ledger.horizon()[home] < awaited(home)) {
+                log.desk.barrier(None);
+            }
+        }
+    }
+
+    /// The box has stopped serving, and its callers should go elsewhere.
+    pub fn dismiss(&mut self, cx: &mut Context) {
+        self.give_up(cx, Hint::NoMajority, |_, _| true);
+        (self.catching_up, self.decided) = Default::default();
+    }
+
+    /// A command that has left this box may still commit. A hint promises nothing else.
+    fn give_up(&mut self, cx: &mut Context, why: Hint, over: impl Fn(&Context, &Request) -> bool) {
+        for (ticket, _) in self.open.extract_if(.., |_, request| over(cx, request)).collect::<Vec<_>>() {
+            cx.answer(ticket, Outcome::Hint(why));
+        }
+    }
+}
+
+fn pop_through(queue: &mut BTreeSet<(u64, Ticket)>, index: u64) -> Option<Ticket> {
+    queue.first().filter(|(awaited, _)| *awaited <= index)?;
+    queue.pop_first().map(|(_, ticket)| ticket)
+}

@@ -1,0 +1,46 @@
+//! Requests that change nothing. Each answers from the home ledger, after a barrier has shown it to be current.
+
+use hushvault_protocol::wire::Answer;
+
+use super::{Next, Outcome, Scene};
+use crate::keys::TryId;
+use crate::lanes::is_out_of_allowance;
+
+pub(crate) enum Read {
+    /// Where the record is, to open an exchange.
+    Locate,
+    Status,
+    /// What became of a try whose ticket is out of date.
+    Recall(TryId),
+}
+
+impl Read {
+    pub(super) fn begin(&self, scene: &mut Scene) -> Next {
+        // An exchange may start from a stale ledger: it tells the caller nothing, and a lane judges its end.
+        if let (Self::Locate, Ok(record)) = (self, scene.home().locate(scene.account)) {
+            let spent = is_out_of_allowance(scene.logs, scene.account);
+            return Next::Reply(if spent {
+                Outcome::Answer(Answer::AllowanceSpent)
+            } else {
+                Outcome::Located(record)
+            });
+        }
+        scene.logs[scene.account.home()].desk.barrier(Some(scene.ticket));
+        Next::Await(scene.account.home())
+    }
+
+    pub(super) fn passed_barrier(&self, scene: &Scene) -> Next {
+        let (home, account) = (scene.home(), scene.account);
+        match self {
+            Self::Locate => {
+                home.locate(account).map_or_else(Next::from, |at| Next::Reply(Outcome::Located(at)))
+            }
+            Self::Status => home
+                .standing(account)
+                .map_or_else(Next::from, |guesses_left| Answer::Active { guesses_left }.into()),
+            Self::Recall(try_id) => {
+                home.admit(account, *try_id).map_or_else(Next::from, |_| Answer::Again.into())
+            }
+        }
+    }
+}

@@ -1,0 +1,49 @@
+//! A try: an attempt in some lane, and then a tally if it is wrong, or a change if it is right and asks for one.
+
+use hushvault_protocol::wire::Answer;
+
+use super::{Next, Outcome, Scene};
+use crate::command::{Attempt, Change, Command, Matched, Successor};
+use crate::lanes::{can_move, is_judged, is_out_of_allowance, place};
+use crate::ledger::rulings::Ruling;
+
+pub(crate) struct Trying {
+    pub attempt: Attempt,
+    /// What to put in the record's place. A recovery has none.
+    pub successor: Option<Successor>,
+}
+
+impl Trying {
+    /// The ticket may come from a box that was ahead of this one. `place` then waits for a barrier.
+    pub(super) fn begin(&self, scene: &mut Scene) -> Next {
+        if is_out_of_allowance(scene.logs, scene.account) && !is_judged(scene.logs, &self.attempt) {
+            return Next::Reply(Outcome::Answer(Answer::AllowanceSpent));
+        }
+        Next::Await(place(scene.cx, scene.logs, scene.ticket, &self.attempt))
+    }
+
+    pub(super) fn ruled(&self, scene: &mut Scene, log: usize, ruling: Ruling) -> Next {
+        match (ruling, &self.successor) {
+            (Ruling::Right(matched), None) => Next::CatchUp { lane: log, matched },
+            (Ruling::Right(matched), Some(successor)) => {
+                scene.propose_at_home(Command::Change(Change::new(&self.attempt, matched, successor.clone())))
+            }
+            // Nothing but the home ledger says `wrong` or `changed`. Until it does, the try goes round again.
+            (Ruling::Held | Ruling::Declined | Ruling::Passed | Ruling::Enrollment(_), _) => {
+                scene.home().review(&self.attempt).map_or_else(Next::from, |_| self.begin(scene))
+            }
+        }
+    }
+
+    /// The password was right, and the home ledger now shows every tally that anybody had heard of by then.
+    pub(super) fn caught_up(&self, scene: &Scene, matched: Matched) -> Next {
+        let right = |guesses_left| Next::Decide(Outcome::Right { matched, guesses_left });
+        scene.home().review(&self.attempt).map_or_else(Next::from, right)
+    }
+
+    /// Its lane has lost its leader, which holds up nobody who can be judged elsewhere.
+    pub(super) fn move_on(&self, scene: &mut Scene) -> Option<usize> {
+        can_move(scene.cx, scene.logs, &self.attempt)
+            .then(|| place(scene.cx, scene.logs, scene.ticket, &self.attempt))
+    }
+}
