@@ -3,11 +3,20 @@
 import { dial } from "./connection.js";
 import * as errands from "./errands.js";
 import { Exchange } from "./exchange.js";
-import { accountOf, type Fleet, type Owner } from "./fleet.js";
+import { isTokenFor, type Fleet, type Owner } from "./fleet.js";
 import type { Active, Changed, Enrolled, Erased, Exists, Failure, Key, Wrong } from "./outcome.js";
 import { Secrets, flawIn, flawInNew } from "./password.js";
 import { retry, type Plan } from "./retry.js";
 import { Route } from "./route.js";
+
+export type SignIn = {
+  /**
+   * What the app itself knows and remembers, never something that came with the token. Whoever can change
+   * the name under which an app enrolls gets ten more guesses at its password.
+   */
+  account: string;
+  token: string;
+};
 
 export type Options = {
   /** The nearest site. The default is 0. */
@@ -35,16 +44,16 @@ export class Client {
   }
 
   /** Stores a 32-byte key under a password. */
-  enroll(token: string, password: string, key: Uint8Array): Promise<Enrolled | Exists | Failure> {
-    return this.#checked(token, flawInNew(password) ?? flawInKey(key), async (owner) => {
+  enroll(who: SignIn, password: string, key: Uint8Array): Promise<Enrolled | Exists | Failure> {
+    return this.#checked(who, flawInNew(password) ?? flawInKey(key), async (owner, token) => {
       const record = (await this.#stretch(password, owner)).record(key);
       return retry(this.#plan(), errands.enroll(token, record));
     });
   }
 
   /** Gets the key back. A wrong password costs one guess, here and in the calls that change or erase. */
-  recover(token: string, password: string): Promise<Key | Wrong | Failure> {
-    return this.#checked<Key | Wrong>(token, flawIn(password), async (owner) => {
+  recover(who: SignIn, password: string): Promise<Key | Wrong | Failure> {
+    return this.#checked<Key | Wrong>(who, flawIn(password), async (owner, token) => {
       const exchange = new Exchange(await this.#stretch(password, owner), owner);
       const outcome = await retry(this.#plan(), errands.recover(token, exchange));
       if (outcome.result !== "key") return outcome;
@@ -53,18 +62,18 @@ export class Client {
   }
 
   /** Says how many guesses are left. */
-  status(token: string): Promise<Active | Failure> {
-    return this.#checked(token, undefined, () =>
+  status(who: SignIn): Promise<Active | Failure> {
+    return this.#checked(who, undefined, (_, token) =>
       retry<Active>(this.#plan(), (attempt) => attempt.ask("status", undefined, token)),
     );
   }
 
   /** Puts the same key under a new password. */
-  changePassword(token: string, password: string, newPassword: string): Promise<Changed | Wrong | Failure> {
+  changePassword(who: SignIn, password: string, newPassword: string): Promise<Changed | Wrong | Failure> {
     return this.#checked<Changed | Wrong>(
-      token,
+      who,
       flawIn(password) ?? flawInNew(newPassword),
-      async (owner) => {
+      async (owner, token) => {
         const current = await this.#stretch(password, owner);
         const next = await this.#stretch(newPassword, owner);
         const plan = this.#plan();
@@ -83,8 +92,8 @@ export class Client {
   }
 
   /** Puts a new 32-byte key under the same password. */
-  replaceKey(token: string, password: string, key: Uint8Array): Promise<Changed | Wrong | Failure> {
-    return this.#checked(token, flawIn(password) ?? flawInKey(key), async (owner) => {
+  replaceKey(who: SignIn, password: string, key: Uint8Array): Promise<Changed | Wrong | Failure> {
+    return this.#checked(who, flawIn(password) ?? flawInKey(key), async (owner, token) => {
       const secrets = await this.#stretch(password, owner);
       const errand = errands.change(token, new Exchange(secrets, owner), secrets.record(key));
       return reported(await retry(this.#plan(), errand));
@@ -92,25 +101,24 @@ export class Client {
   }
 
   /** Erases the record. The account keeps its count of wrong guesses. */
-  erase(token: string, password: string): Promise<Erased | Wrong | Failure> {
-    return this.#checked<Erased | Wrong>(token, flawIn(password), async (owner) => {
+  erase(who: SignIn, password: string): Promise<Erased | Wrong | Failure> {
+    return this.#checked<Erased | Wrong>(who, flawIn(password), async (owner, token) => {
       const exchange = new Exchange(await this.#stretch(password, owner), owner);
       const outcome = await retry(this.#plan(), errands.erase(token, exchange));
       return outcome.result === "changed" ? { result: "erased" } : outcome;
     });
   }
 
-  /** Runs `call` unless the arguments have a `flaw` or the token names nobody. */
+  /** Runs `call` unless the arguments have a `flaw` or the token is not for the account. */
   async #checked<T>(
-    token: string,
+    { account, token }: SignIn,
     flaw: string | undefined,
-    call: (owner: Owner) => Promise<T | Failure>,
+    call: (owner: Owner, token: string) => Promise<T | Failure>,
   ): Promise<T | Failure> {
     if (flaw) return { result: "invalid", reason: flaw };
-    const account = accountOf(token);
-    if (!account)
-      return { result: "denied", reason: "the token names no account; get one from the account service" };
-    return call({ fleet: this.#fleet.id, account });
+    if (!isTokenFor(token, account))
+      return { result: "denied", reason: "the token is not for this account, so nothing was sent" };
+    return call({ fleet: this.#fleet.id, account }, token);
   }
 
   #stretch(password: string, owner: Owner): Promise<Secrets> {

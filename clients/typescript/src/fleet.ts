@@ -40,13 +40,13 @@ function parseAddress(text: string): Address {
   return { host, port: Number(port) };
 }
 
-/** The account that a token names. Only a box can tell whether the token is genuine. */
-export function accountOf(token: string): string | undefined {
+/** Whether a token claims to be for this account. Only a box can tell whether it is genuine. */
+export function isTokenFor(token: string, account: string): boolean {
   const [, claims = ""] = /^[\w-]+\.([\w-]+)\.[\w-]+$/.exec(token) ?? [];
   try {
     const { sub } = JSON.parse(Buffer.from(claims, "base64url").toString());
-    return typeof sub === "string" && sub !== "" ? sub : undefined;
+    return typeof sub === "string" && sub === account;
   } catch {
-    return undefined;
+    return false;
   }
 }

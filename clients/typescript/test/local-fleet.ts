@@ -52,8 +52,8 @@ export class LocalFleet {
     return parseFleet(this.file);
   }
 
-  token(account: string): string {
-    return this.#run(["token", account]).trim();
+  signIn(account: string): { account: string; token: string } {
+    return { account, token: this.#run(["token", account]).trim() };
   }
 
   /** The Rust client's answer to one request of `hushvault batch`. */

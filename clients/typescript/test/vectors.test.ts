@@ -3,7 +3,7 @@ import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { bytesToHex as hex, hexToBytes as bytes } from "@noble/hashes/utils.js";
 import { Exchange, M, N } from "../src/exchange.js";
-import { accountOf } from "../src/fleet.js";
+import { isTokenFor } from "../src/fleet.js";
 import { Secrets } from "../src/password.js";
 import { scalarBytes } from "../src/primitives.js";
 import { WORKSPACE } from "./local-fleet.js";
@@ -37,5 +37,5 @@ for (const [index, vector] of vectors.exchanges.entries()) {
 }
 
 test("the published tokens name their account", () => {
-  for (const token of vectors.tokens.valid) assert.equal(accountOf(token), vectors.tokens.account);
+  for (const token of vectors.tokens.valid) assert.ok(isTokenFor(token, vectors.tokens.account));
 });

@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use hushvault_client::{BackupKey, Client, Options, Outcome, Password, Tcp};
+use hushvault_client::{AccountId, BackupKey, Client, Options, Outcome, Password, SignIn, Tcp};
 use hushvault_lab::folder::Folder;
 use zeroize::Zeroizing;
 
@@ -39,6 +39,9 @@ pub struct Args {
     /// The fleet's fleet.json.
     #[arg(long, value_name = "FILE")]
     fleet: PathBuf,
+    /// The account's name. A token for any other is denied, and nothing is sent.
+    #[arg(long, value_name = "NAME", value_parser = |name: &str| AccountId::new(name))]
+    account: AccountId,
     /// A token from the account service, or from `hushvault token`.
     #[arg(long)]
     token: String,
@@ -67,32 +70,34 @@ pub struct EnrollArgs {
 
 pub fn enroll(args @ EnrollArgs { person, .. }: &EnrollArgs) -> Result<ExitCode> {
     let (client, key, password) = (person.client()?, args.key()?, person.chosen_password("Password")?);
-    args.report(&wait_for(client.enroll(&person.token, password, &key, &person.options()))?, &key)
+    args.report(&wait_for(client.enroll(&person.sign_in(), password, &key, &person.options()))?, &key)
 }
 
 pub fn replace_key(args @ EnrollArgs { person, .. }: &EnrollArgs) -> Result<ExitCode> {
     let (client, key, password) = (person.client()?, args.key()?, person.password()?);
-    args.report(&wait_for(client.replace_key(&person.token, password, &key, &person.options()))?, &key)
+    args.report(&wait_for(client.replace_key(&person.sign_in(), password, &key, &person.options()))?, &key)
 }
 
 pub fn change_password(person: &Args) -> Result<ExitCode> {
     let (client, current, new) =
         (person.client()?, person.password()?, person.chosen_password("New password")?);
-    person.report(&wait_for(client.change_password(&person.token, current, new, &person.options()))?, None)
+    person
+        .report(&wait_for(client.change_password(&person.sign_in(), current, new, &person.options()))?, None)
 }
 
 pub fn erase(person: &Args) -> Result<ExitCode> {
-    let outcome = wait_for(person.client()?.erase(&person.token, person.password()?, &person.options()))?;
+    let outcome = wait_for(person.client()?.erase(&person.sign_in(), person.password()?, &person.options()))?;
     person.report(&outcome, None)
 }
 
 pub fn recover(person: &Args) -> Result<ExitCode> {
-    let outcome = wait_for(person.client()?.recover(&person.token, person.password()?, &person.options()))?;
+    let outcome =
+        wait_for(person.client()?.recover(&person.sign_in(), person.password()?, &person.options()))?;
     person.report(&outcome, if let Outcome::Key { key, .. } = &outcome { Some(key) } else { None })
 }
 
 pub fn status(person: &Args) -> Result<ExitCode> {
-    person.report(&wait_for(person.client()?.status(&person.token, &person.options()))?, None)
+    person.report(&wait_for(person.client()?.status(&person.sign_in(), &person.options()))?, None)
 }
 
 impl EnrollArgs {
@@ -107,6 +112,10 @@ impl EnrollArgs {
 }
 
 impl Args {
+    fn sign_in(&self) -> SignIn {
+        SignIn::new(self.account.clone(), &self.token)
+    }
+
     fn client(&self) -> Result<Client> {
         let path = self.fleet.display();
         let json =

@@ -2,35 +2,36 @@
 //!
 //! ```sh
 //! hushvault up --dir fleet --boxes-per-site 1 &     # wait for "ready"
-//! cargo run -p hushvault-client --example backup -- fleet/fleet.json "$(hushvault token --dir fleet ana)"
+//! cargo run -p hushvault-client --example backup -- fleet/fleet.json ana "$(hushvault token --dir fleet ana)"
 //! ```
 
 use anyhow::{Context, Result, anyhow, bail};
 use aws_lc_rs::aead::{AES_256_GCM, Aad, NONCE_LEN, Nonce, RandomizedNonceKey};
-use hushvault_client::{BackupKey, Client, Options, Outcome, Password};
+use hushvault_client::{AccountId, BackupKey, Client, Options, Outcome, Password, SignIn};
 
 const CHATS: &str = "Ben: Lunch at one?\nAna: Under the plum tree.";
 
 #[tokio::main(flavor = "current_thread")]
 async fn main() -> Result<()> {
-    let [_, fleet, token] = &std::env::args().collect::<Vec<_>>()[..] else {
-        bail!("usage: backup FLEET.json TOKEN");
+    let [_, fleet, account, token] = &std::env::args().collect::<Vec<_>>()[..] else {
+        bail!("usage: backup FLEET.json ACCOUNT TOKEN");
     };
     let fleet = std::fs::read(fleet).context("cannot read the fleet file")?;
     let phone = || anyhow::Ok(Client::new(serde_json::from_slice(&fleet)?)?);
+    let who = &SignIn::new(AccountId::new(account)?, token);
 
-    let upload = back_up(&phone()?, token, "plum-tree-41", CHATS.as_bytes()).await?;
+    let upload = back_up(&phone()?, who, "plum-tree-41", CHATS.as_bytes()).await?;
     println!("The old phone uploads {} encrypted bytes, and is lost.", upload.len());
-    let chats = restore(&phone()?, token, ["plum-tree-14", "plum-tree-41"], &upload).await?;
+    let chats = restore(&phone()?, who, ["plum-tree-14", "plum-tree-41"], &upload).await?;
     println!("The new phone has the chats back:\n{}", String::from_utf8(chats)?);
     Ok(())
 }
 
 /// Returns what to upload. The vault keeps only the key, and any storage may keep the rest.
-pub async fn back_up(phone: &Client, token: &str, password: &str, chats: &[u8]) -> Result<Vec<u8>> {
+pub async fn back_up(phone: &Client, who: &SignIn, password: &str, chats: &[u8]) -> Result<Vec<u8>> {
     // A real app saves this in the phone's key store first, since `Unknown` may have enrolled it.
     let key = BackupKey::new(rand::random());
-    match phone.enroll(token, Password::new(password), &key, &Options::default()).await {
+    match phone.enroll(who, Password::new(password), &key, &Options::default()).await {
         Outcome::Enrolled => {}
         other => bail!("{other}"),
     }
@@ -42,13 +43,13 @@ pub async fn back_up(phone: &Client, token: &str, password: &str, chats: &[u8]) 
 /// `typed` stands for what the person types, one password after another. Never retry a password for them.
 pub async fn restore(
     phone: &Client,
-    token: &str,
+    who: &SignIn,
     typed: impl IntoIterator<Item = &str>,
     download: &[u8],
 ) -> Result<Vec<u8>> {
     let (nonce, sealed) = download.split_first_chunk::<NONCE_LEN>().context("the backup is cut short")?;
     for password in typed {
-        match phone.recover(token, Password::new(password), &Options::default()).await {
+        match phone.recover(who, Password::new(password), &Options::default()).await {
             Outcome::Key { key, .. } => {
                 let mut sealed = sealed.to_vec();
                 let chats = cipher(&key)?.open_in_place(Nonce::from(nonce), Aad::empty(), &mut sealed);

@@ -6,19 +6,18 @@ use std::time::Duration;
 
 use hushvault_protocol::exchange::{Binding, Try};
 use hushvault_protocol::password::BadStretching;
-use hushvault_protocol::token::{Denial, claimed_account};
 use hushvault_protocol::wire::Enroll;
 use hushvault_protocol::{AccountId, EnrollmentId, Version};
 use tokio::sync::Semaphore;
 use tokio_rustls::TlsConnector;
 
 use crate::attempt::{Aim, Call};
-use crate::connection::{fits_a_header, pin_root};
+use crate::connection::pin_root;
 use crate::failover::Failover;
 use crate::plan::Plan;
 use crate::{
-    BackupKey, Connection, ConnectionError, Connector, FleetFile, Outcome, Password, Route, Stretched, Tcp,
-    is_common,
+    BackupKey, Connection, ConnectionError, Connector, FleetFile, Outcome, Password, Route, SignIn,
+    Stretched, Tcp, is_common,
 };
 
 /// Stretching this many KiB, over all passes, takes less time than moving to another thread and back.
@@ -140,16 +139,16 @@ impl Client {
         &self.0.fleet
     }
 
-    /// Stores `key` under `password`, for the account that the token names.
+    /// Stores `key` under `password`.
     pub async fn enroll(
         &self,
-        token: &str,
+        who: &SignIn,
         password: impl Into<Secret>,
         key: &BackupKey,
         options: &Options,
     ) -> Outcome {
-        let password = match self.chosen(token, password.into()).await {
-            Ok(password) => password,
+        let (token, password) = match self.chosen(who, password.into()).await {
+            Ok(checked) => checked,
             Err(outcome) => return outcome,
         };
         let body = Enroll {
@@ -162,8 +161,8 @@ impl Client {
     }
 
     /// Makes one try. A wrong password costs one guess, however many boxes hear it, and a right one none.
-    pub async fn recover(&self, token: &str, password: impl Into<Secret>, options: &Options) -> Outcome {
-        self.try_once(token, password.into(), |_| Aim::Recover, options).await
+    pub async fn recover(&self, who: &SignIn, password: impl Into<Secret>, options: &Options) -> Outcome {
+        self.try_once(who, password.into(), |_| Aim::Recover, options).await
     }
 
     /// Puts the same key under a new password. Like [`Self::recover`], it costs one guess if `current` is wrong.
@@ -171,15 +170,15 @@ impl Client {
     /// No box can wrap the key anew, so this recovers it first. Each half has the whole deadline.
     pub async fn change_password(
         &self,
-        token: &str,
+        who: &SignIn,
         current: impl Into<Secret>,
         new: impl Into<Secret>,
         options: &Options,
     ) -> Outcome {
         let changing = async {
-            let new = self.chosen(token, new.into()).await?;
-            let (binding, current) = self.typed(token, current.into()).await?;
-            let call = |aim| a_try(token, binding.clone(), current.clone(), aim);
+            let (_, new) = self.chosen(who, new.into()).await?;
+            let (token, current) = self.typed(who, current.into()).await?;
+            let call = |aim| a_try(token, self.binding(who), current.clone(), aim);
             let (key, version) = match self.run(call(Aim::Recover), options).await {
                 (Outcome::Key { key, .. }, version) => (key, version),
                 (other, _) => return Err(other),
@@ -192,24 +191,24 @@ impl Client {
     /// Puts a new key under the same password. It costs one guess if `password` is wrong.
     pub async fn replace_key(
         &self,
-        token: &str,
+        who: &SignIn,
         password: impl Into<Secret>,
         key: &BackupKey,
         options: &Options,
     ) -> Outcome {
-        self.try_once(token, password.into(), |password| change_to(password, key, None), options).await
+        self.try_once(who, password.into(), |password| change_to(password, key, None), options).await
     }
 
     /// Erases the record, and keeps the count of wrong guesses. It costs one guess if `password` is wrong.
-    pub async fn erase(&self, token: &str, password: impl Into<Secret>, options: &Options) -> Outcome {
-        self.try_once(token, password.into(), |_| Aim::Erase, options).await
+    pub async fn erase(&self, who: &SignIn, password: impl Into<Secret>, options: &Options) -> Outcome {
+        self.try_once(who, password.into(), |_| Aim::Erase, options).await
     }
 
-    pub async fn status(&self, token: &str, options: &Options) -> Outcome {
-        if account_of(token).is_none() {
-            return malformed_token();
+    pub async fn status(&self, who: &SignIn, options: &Options) -> Outcome {
+        match who.token() {
+            Ok(token) => self.run(Call::Status { token }, options).await.0,
+            Err(denied) => denied,
         }
-        self.run(Call::Status { token }, options).await.0
     }
 
     /// Runs Argon2id at the fleet's cost, without holding up the async threads.
@@ -238,40 +237,44 @@ impl Client {
 
     async fn try_once(
         &self,
-        token: &str,
+        who: &SignIn,
         password: Secret,
         aim: impl FnOnce(&Stretched) -> Aim,
         options: &Options,
     ) -> Outcome {
-        match self.typed(token, password).await {
-            Ok((binding, password)) => {
+        match self.typed(who, password).await {
+            Ok((token, password)) => {
                 let aim = aim(&password);
-                self.run(a_try(token, binding, password, aim), options).await.0
+                self.run(a_try(token, self.binding(who), password, aim), options).await.0
             }
             Err(outcome) => outcome,
         }
     }
 
     /// Stretches a password that is to protect a key.
-    async fn chosen(&self, token: &str, password: Secret) -> Result<Stretched, Outcome> {
+    async fn chosen<'a>(&self, who: &'a SignIn, password: Secret) -> Result<(&'a str, Stretched), Outcome> {
         if matches!(&password, Secret::Typed(typed) if is_common(typed)) {
             return Err(Outcome::Invalid { reason: "that password is too common; choose another".into() });
         }
-        Ok(self.typed(token, password).await?.1)
+        self.typed(who, password).await
     }
 
-    /// Stretches a password that is to be tried.
-    async fn typed(&self, token: &str, password: Secret) -> Result<(Binding, Stretched), Outcome> {
+    /// Checks the token, and stretches a password that is to be tried.
+    async fn typed<'a>(&self, who: &'a SignIn, password: Secret) -> Result<(&'a str, Stretched), Outcome> {
         if matches!(&password, Secret::Typed(typed) if typed.expose().is_empty()) {
             let reason = "the password is empty, so no guess was spent on it".into();
             return Err(Outcome::Invalid { reason });
         }
-        let account = account_of(token).ok_or_else(malformed_token)?;
+        let token = who.token()?;
         let password = match password {
-            Secret::Typed(password) => self.stretch(&account, password).await,
+            Secret::Typed(password) => self.stretch(who.account(), password).await,
             Secret::Stretched(password) => password,
         };
-        Ok((Binding { fleet: self.0.fleet.fleet, account }, password))
+        Ok((token, password))
+    }
+
+    fn binding(&self, who: &SignIn) -> Binding {
+        Binding { fleet: self.0.fleet.fleet, account: who.account().clone() }
     }
 
     /// The outcome, and the version of the record that a key came from.
@@ -311,12 +314,4 @@ fn a_try(token: &str, binding: Binding, password: Stretched, aim: Aim) -> Call<'
 
 fn change_to(password: &Stretched, key: &BackupKey, only_from: Option<Version>) -> Aim {
     Aim::Change { verifier: password.verifier(), wrapped_key: password.wrap(key), only_from }
-}
-
-fn account_of(token: &str) -> Option<AccountId> {
-    claimed_account(token).ok().filter(|_| fits_a_header(token))
-}
-
-fn malformed_token() -> Outcome {
-    Outcome::Denied { reason: Denial::Malformed.to_string() }
 }

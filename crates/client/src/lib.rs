@@ -1,11 +1,12 @@
 //! What an app links to enroll and recover a backup key.
 //!
 //! ```no_run
-//! use hushvault_client::{Client, FleetFile, Options, Outcome, Password};
+//! use hushvault_client::{AccountId, Client, FleetFile, Options, Outcome, Password, SignIn};
 //!
-//! # async fn example(fleet: FleetFile, token: &str) -> Result<(), hushvault_client::BadFleet> {
+//! # async fn example(fleet: FleetFile, account: AccountId, token: &str) -> Result<(), hushvault_client::BadFleet> {
 //! let client = Client::new(fleet)?;
-//! match client.recover(token, Password::new("plum-tree-41"), &Options::default()).await {
+//! let who = SignIn::new(account, token);
+//! match client.recover(&who, Password::new("plum-tree-41"), &Options::default()).await {
 //!     Outcome::Key { key, .. } => { /* decrypt the backup with key.expose() */ }
 //!     other => println!("{other}"),
 //! }
@@ -26,7 +27,9 @@ mod corked;
 mod failover;
 mod outcome;
 mod plan;
+mod sign_in;
 
+pub use hushvault_protocol::AccountId;
 pub use hushvault_protocol::fleet::FleetFile;
 pub use hushvault_protocol::password::{BackupKey, Password, Stretched};
 
@@ -35,3 +38,4 @@ pub use common::is_common;
 pub use connection::{Connection, ConnectionError, Request};
 pub use connector::{Connecting, Connector, Route, Stream, Tcp};
 pub use outcome::{Obstacle, Outcome};
+pub use sign_in::SignIn;

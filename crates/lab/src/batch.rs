@@ -100,7 +100,7 @@ impl Batch {
     }
 
     async fn call(&self, request: Request) -> Result<Outcome> {
-        let token = self.accounts.token(&AccountId::new(request.account)?);
+        let who = self.accounts.sign_in(&AccountId::new(request.account)?);
         let usual = Options::default();
         let options = Options {
             site: request.site.unwrap_or(usual.site),
@@ -113,15 +113,15 @@ impl Batch {
             || typed.as_ref().map(|typed| Password::new(typed)).context("this op needs a `password`");
         let key = || request.key.as_ref().context("this op needs a `key` of 64 hex digits");
         Ok(match request.op {
-            Op::Enroll => self.client.enroll(&token, password()?, key()?, &options).await,
+            Op::Enroll => self.client.enroll(&who, password()?, key()?, &options).await,
             Op::ChangePassword => {
                 let new = Zeroizing::new(request.new_password.context("this op needs a `new_password`")?);
-                self.client.change_password(&token, password()?, Password::new(&new), &options).await
+                self.client.change_password(&who, password()?, Password::new(&new), &options).await
             }
-            Op::ReplaceKey => self.client.replace_key(&token, password()?, key()?, &options).await,
-            Op::Erase => self.client.erase(&token, password()?, &options).await,
-            Op::Recover => self.client.recover(&token, password()?, &options).await,
-            Op::Status => self.client.status(&token, &options).await,
+            Op::ReplaceKey => self.client.replace_key(&who, password()?, key()?, &options).await,
+            Op::Erase => self.client.erase(&who, password()?, &options).await,
+            Op::Recover => self.client.recover(&who, password()?, &options).await,
+            Op::Status => self.client.status(&who, &options).await,
         })
     }
 }

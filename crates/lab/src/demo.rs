@@ -4,7 +4,7 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use hushvault_client::{BackupKey, Client, Options, Outcome, Password};
+use hushvault_client::{BackupKey, Client, Options, Outcome, Password, SignIn};
 use hushvault_protocol::{AccountId, GUESSES};
 
 use crate::local::{self, Image, LocalBox, LocalFleet};
@@ -111,20 +111,20 @@ enum Expect {
 
 struct Ana {
     client: Client,
-    token: String,
+    who: SignIn,
     key: BackupKey,
 }
 
 impl Ana {
     fn new(fleet: &LocalFleet) -> Result<Self> {
-        let token = fleet.folder().account_service()?.token(&AccountId::new("ana")?);
-        Ok(Self { client: fleet.folder().client()?, token, key: BackupKey::new(rand::random()) })
+        let who = fleet.folder().account_service()?.sign_in(&AccountId::new("ana")?);
+        Ok(Self { client: fleet.folder().client()?, who, key: BackupKey::new(rand::random()) })
     }
 
     async fn enrolls(&self) -> Result<()> {
         let began = Instant::now();
         let outcome =
-            self.client.enroll(&self.token, Password::new(PASSWORD), &self.key, &Options::default()).await;
+            self.client.enroll(&self.who, Password::new(PASSWORD), &self.key, &Options::default()).await;
         ensure!(matches!(outcome, Outcome::Enrolled), "the enrollment failed: {outcome}");
         tell(
             &format!("Before that, she enrolled with {PASSWORD}"),
@@ -137,7 +137,7 @@ impl Ana {
     async fn types(&self, who: &str, password: &str, expected: Expect, options: Options) -> Result<()> {
         let began = Instant::now();
         let options = Options { deadline: PATIENCE, ..options };
-        let (got, words) = match self.client.recover(&self.token, Password::new(password), &options).await {
+        let (got, words) = match self.client.recover(&self.who, Password::new(password), &options).await {
             Outcome::Key { key, guesses_left } if key.expose() == self.key.expose() => {
                 (Expect::Key(guesses_left), format!("key {}, {guesses_left} guesses left", glimpse(&key)))
             }

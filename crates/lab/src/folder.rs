@@ -14,7 +14,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use hushvault_box::{Config, Listen};
-use hushvault_client::Client;
+use hushvault_client::{Client, SignIn};
 use hushvault_core::charter::Charter;
 use hushvault_ops::factory::Factory;
 use hushvault_protocol::fleet::{FleetFile, Stretching};
@@ -268,6 +268,10 @@ pub struct AccountService {
 
 impl AccountService {
     const LIFETIME: Duration = Duration::from_secs(3600);
+
+    pub fn sign_in(&self, account: &AccountId) -> SignIn {
+        SignIn::new(account.clone(), self.token(account))
+    }
 
     pub fn token(&self, account: &AccountId) -> String {
         self.issuer.mint(&self.fleet, account, SystemTime::now(), Self::LIFETIME)

@@ -53,6 +53,8 @@ pub enum Denial {
     Forged,
     #[error("the token is for another fleet; check the fleet file")]
     OtherFleet,
+    #[error("the token is for another account, so nothing was sent; do not change the account to match it")]
+    OtherAccount,
     #[error("the token has expired; get a new one")]
     Expired,
     #[error("the token is not valid yet; check the account service's clock")]
@@ -197,9 +199,13 @@ fn kid(key: &VerifyingKey) -> String {
     hex::encode(&key.as_bytes()[..8])
 }
 
-/// The account that a token claims, unchecked. A client needs it for the salt and has no key to check with.
-pub fn claimed_account(token: &str) -> Result<AccountId, Denial> {
-    decode_json::<Claims>(Parts::of(token)?.claims)?.account()
+/// Whether a token claims to be for this account. A client has no key to check the signature with.
+///
+/// Nothing gives a client the name in a token: ten guesses belong to a name, so an account service that could
+/// choose the name would get ten more for each.
+pub fn check_account(token: &str, account: &AccountId) -> Result<(), Denial> {
+    let claimed = decode_json::<Claims>(Parts::of(token)?.claims)?.account()?;
+    if claimed == *account { Ok(()) } else { Err(Denial::OtherAccount) }
 }
 
 struct Parts<'a> {

@@ -215,7 +215,7 @@ async fn a_false_fleet_is_sent_nothing() {
     };
     let client = Client::new(file).unwrap();
     let options = Options { deadline: PATIENCE, ..Default::default() };
-    let outcome = client.recover(&rig.token(0), Password::new("a guess"), &options).await;
+    let outcome = client.recover(&rig.sign_in(0), Password::new("a guess"), &options).await;
     assert_result(&outcome.to_json(), "refused", "certificate");
     assert_unharmed(&rig);
 }

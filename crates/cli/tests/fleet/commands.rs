@@ -13,6 +13,7 @@ use crate::rig::*;
 
 struct Phone {
     fleet: PathBuf,
+    account: String,
     token: String,
     deadline_ms: u64,
 }
@@ -21,13 +22,15 @@ impl Phone {
     fn of(rig: &Rig, person: usize) -> Self {
         let token =
             succeed(hushvault(["token", account(person).as_str(), "--dir"]).arg(rig.folder().path()), "");
-        Self { fleet: rig.folder().fleet_path(), token, deadline_ms: PATIENCE.as_millis() as u64 }
+        let account = account(person).as_str().into();
+        Self { fleet: rig.folder().fleet_path(), account, token, deadline_ms: PATIENCE.as_millis() as u64 }
     }
 
     /// Checks the result and the exit code, and returns the whole answer.
     #[track_caller]
     fn expect(&self, arguments: &[&str], password: &str, result: &str, code: i32) -> Value {
         let mut command = hushvault(arguments.iter().copied());
+        command.args(["--account", &self.account]);
         command.args(["--json", "--password-stdin", "--token", &self.token, "--fleet"]).arg(&self.fleet);
         let output = run(command.args(["--deadline-ms", &self.deadline_ms.to_string()]), password);
         let answer: Value = serde_json::from_slice(&output.stdout).unwrap_or_default();
@@ -47,6 +50,8 @@ async fn every_result_has_its_exit_code() {
     phone.expect(&["status"], "", "no_account", 13);
     phone.expect(&["recover"], &right, "no_account", 13);
     phone.expect(&["enroll"], "123456", "invalid", 17);
+    Phone { account: phone.account.clone(), ..Phone::of(&rig, 1) }.expect(&["enroll"], &right, "denied", 16);
+    Phone::of(&rig, 1).expect(&["status"], "", "no_account", 13);
     let made = phone.expect(&["enroll"], &right, "enrolled", 0)["key"].take();
     phone.expect(&["enroll"], &right, "exists", 10);
     assert_eq!(phone.expect(&["recover"], "plum-tree", "wrong", 11)["guesses_left"], 9);
@@ -83,7 +88,7 @@ async fn a_key_file_comes_back_alone_on_standard_output() {
     fs::write(&file, key(0)).unwrap();
     phone.expect(&["enroll", "--key-file", file.to_str().unwrap()], &password(0), "enrolled", 0);
     let mut recover = hushvault(["recover", "--password-stdin", "--token", &phone.token, "--fleet"]);
-    assert_eq!(succeed(recover.arg(&phone.fleet), &password(0)), key(0));
+    assert_eq!(succeed(recover.arg(&phone.fleet).args(["--account", &phone.account]), &password(0)), key(0));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]

@@ -6,6 +6,7 @@ use std::path::Path;
 use std::process::{Command, Output, Stdio};
 use std::time::{Duration, Instant};
 
+use hushvault_client::SignIn;
 use hushvault_core::charter::Charter;
 use hushvault_lab::folder::{Folder, Layout, Place};
 use hushvault_lab::local::{LocalFleet, Options};
@@ -74,6 +75,10 @@ impl Rig {
 
     pub fn token(&self, person: usize) -> String {
         self.folder().account_service().unwrap().token(&account(person))
+    }
+
+    pub fn sign_in(&self, person: usize) -> SignIn {
+        SignIn::new(account(person), self.token(person))
     }
 
     pub async fn all_seated(&self) {

@@ -29,11 +29,11 @@ async fn a_fresh_enrollment_is_recoverable_at_once_at_every_site() {
     // Each client sits beside its box, so the recovery races the commit's own way there.
     let at = |site| Options { site, only_box: Some(site), deadline: PATIENCE, ..Options::default() };
     for person in 0..20 {
-        let (token, typed) = (rig.token(person), Password::new(&password(person)));
+        let (who, typed) = (rig.sign_in(person), Password::new(&password(person)));
         let enrolled =
-            client.enroll(&token, typed.clone(), &BackupKey::new([person as u8; 32]), &at(person % 5)).await;
+            client.enroll(&who, typed.clone(), &BackupKey::new([person as u8; 32]), &at(person % 5)).await;
         assert!(matches!(enrolled, Outcome::Enrolled), "{enrolled}");
-        let recover = async |site| client.recover(&token, typed.clone(), &at(site)).await;
+        let recover = async |site| client.recover(&who, typed.clone(), &at(site)).await;
         for outcome in futures_util::future::join_all((0..5).map(recover)).await {
             let right = matches!(&outcome, Outcome::Key { key, guesses_left: 10 } if *key.expose() == [person as u8; 32]);
             assert!(right, "{outcome}");

@@ -127,7 +127,10 @@ async fn a_disk_or_a_fleet_file_from_a_later_release_is_refused_and_left_alone()
 
     let (token, path) = (rig.token(0), rig.folder().fleet_path());
     files::publish(&path, &with(files::read(&path).unwrap(), "version", 2)).unwrap();
-    assert_fails(&run(hushvault(["status", "--token", &token, "--fleet"]).arg(path), ""), "in format 2");
+    assert_fails(
+        &run(hushvault(["status", "--account", "person-0", "--token", &token, "--fleet"]).arg(path), ""),
+        "in format 2",
+    );
 }
 
 fn shakes_hands(folder: &Folder, offer: &'static dyn SupportedKxGroup) -> bool {

@@ -136,11 +136,15 @@ impl Connector for Fleet {
     }
 }
 
+pub fn sign_in() -> SignIn {
+    SignIn::new(account(), token())
+}
+
 pub fn token() -> String {
     Issuer::generate().mint(&FLEET, &account(), SystemTime::now(), Duration::from_secs(60))
 }
 
-fn account() -> AccountId {
+pub fn account() -> AccountId {
     AccountId::new("ana").unwrap()
 }
 

@@ -6,8 +6,8 @@ mod fake;
 use std::collections::HashSet;
 use std::time::Duration;
 
-use fake::{Act, COMMIT, Fleet, KEY, PASSWORD, token};
-use hushvault_client::{BackupKey, Obstacle, Options, Outcome, Password, Watch};
+use fake::{Act, COMMIT, Fleet, KEY, PASSWORD, account, sign_in, token};
+use hushvault_client::{AccountId, BackupKey, Obstacle, Options, Outcome, Password, SignIn, Watch};
 use hushvault_protocol::wire::{Refusal, Response};
 use rand::seq::SliceRandom;
 use tokio::time::{Instant, timeout};
@@ -21,7 +21,7 @@ fn refusal(reason: Refusal, retry_after_ms: u32) -> Response {
 }
 
 async fn recover_with(fleet: &Fleet, options: &Options) -> Outcome {
-    fleet.client().recover(&token(), Password::new(PASSWORD), options).await
+    fleet.client().recover(&sign_in(), Password::new(PASSWORD), options).await
 }
 
 async fn recover(fleet: &Fleet) -> Outcome {
@@ -29,7 +29,10 @@ async fn recover(fleet: &Fleet) -> Outcome {
 }
 
 async fn enroll(fleet: &Fleet, password: &str) -> Outcome {
-    fleet.client().enroll(&token(), Password::new(password), &BackupKey::new(KEY), &Options::default()).await
+    fleet
+        .client()
+        .enroll(&sign_in(), Password::new(password), &BackupKey::new(KEY), &Options::default())
+        .await
 }
 
 async fn wait_for_key(fleet: &Fleet) -> Duration {
@@ -50,8 +53,8 @@ async fn a_healthy_fleet_answers_each_call_on_one_connection_in_the_clients_site
     for _ in 0..20 {
         assert_eq!(recover_with(&fleet, &options).await.name(), "key");
     }
-    assert_eq!(client.recover(&token(), Password::new("typo"), &options).await.name(), "wrong");
-    assert_eq!(client.status(&token(), &options).await.name(), "active");
+    assert_eq!(client.recover(&sign_in(), Password::new("typo"), &options).await.name(), "wrong");
+    assert_eq!(client.status(&sign_in(), &options).await.name(), "active");
     let boxes: Vec<_> = fleet.seen().connections.iter().map(|connection| connection.0).collect();
     assert_eq!(boxes.len(), 22);
     assert!(boxes.iter().all(|number| number / 9 == 3) && boxes.iter().any(|number| *number != boxes[0]));
@@ -230,8 +233,9 @@ async fn a_key_without_the_boxs_proof_is_not_accepted() {
 async fn bad_input_is_turned_down_before_any_connection() {
     let (fleet, options) = (Fleet::in_turn([Act::Serve]), Options::default());
     assert_eq!(enroll(&fleet, "123456").await.name(), "invalid");
-    assert_eq!(fleet.client().recover(&token(), Password::new(""), &options).await.name(), "invalid");
-    assert_eq!(fleet.client().status(&format!("{}\r\nX: y", token()), &options).await.name(), "denied");
+    assert_eq!(fleet.client().recover(&sign_in(), Password::new(""), &options).await.name(), "invalid");
+    let two_lines = SignIn::new(account(), format!("{}\r\nX: y", token()));
+    assert_eq!(fleet.client().status(&two_lines, &options).await.name(), "denied");
     assert_eq!(recover_with(&fleet, &Options { site: 5, ..Options::default() }).await.name(), "invalid");
     assert_eq!(recover_with(&fleet, &Options { only_box: Some(45), ..options }).await.name(), "invalid");
     assert!(fleet.seen().connections.is_empty());
@@ -243,7 +247,7 @@ async fn an_enrollment_that_every_box_refuses_is_refused_wherever_the_deadline_f
     for deadline in (100..2000).step_by(20).map(ms) {
         let options = Options { deadline, ..Options::default() };
         let outcome =
-            fleet.client().enroll(&token(), Password::new(PASSWORD), &BackupKey::new(KEY), &options).await;
+            fleet.client().enroll(&sign_in(), Password::new(PASSWORD), &BackupKey::new(KEY), &options).await;
         assert_eq!(outcome.name(), "refused", "at {deadline:?}");
     }
 }
@@ -260,7 +264,26 @@ async fn a_key_from_an_old_record_is_ignored_once_the_password_is_put_to_a_newer
 async fn a_change_of_password_stops_if_the_record_moves_on_after_its_key_was_read() {
     let fleet = Fleet::in_turn([Act::Serve, Act::At(2, Act::Serve.into())]);
     let (current, new) = (Password::new(PASSWORD), Password::new("quince-hedge-7"));
-    let outcome = fleet.client().change_password(&token(), current, new, &Options::default()).await;
+    let outcome = fleet.client().change_password(&sign_in(), current, new, &Options::default()).await;
     assert!(matches!(outcome, Outcome::Refused { reason: Obstacle::Overtaken }), "{outcome:?}");
     assert!(fleet.seen().requests.iter().all(|(path, _)| path != "/v1/change"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_call_sends_anything_with_a_token_for_another_name() {
+    let (fleet, options) = (Fleet::in_turn([Act::Serve]), &Options::default());
+    let (client, who) = (fleet.client(), &SignIn::new(AccountId::new("someone else").unwrap(), token()));
+    let (typed, key) = (|| Password::new(PASSWORD), &BackupKey::new(KEY));
+    for outcome in [
+        client.enroll(who, typed(), key, options).await,
+        client.enroll(who, client.stretch(who.account(), typed()).await, key, options).await,
+        client.recover(who, typed(), options).await,
+        client.change_password(who, typed(), typed(), options).await,
+        client.replace_key(who, typed(), key, options).await,
+        client.erase(who, typed(), options).await,
+        client.status(who, options).await,
+    ] {
+        assert_eq!(outcome.name(), "denied");
+    }
+    assert!(fleet.seen().connections.is_empty());
 }

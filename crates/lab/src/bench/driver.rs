@@ -59,16 +59,16 @@ impl Driver {
 
     /// One try as a phone makes it: a fresh token, a new connection, and the client library's retries.
     pub async fn try_password(&self, person: &Person, typed: Typed, site: usize) -> Answer {
-        let (token, start_us) = (self.tokens.token(&person.account), now_us());
-        let answer = self.client.recover(&token, person.password(typed), &from(site)).await.into();
+        let (who, start_us) = (self.tokens.sign_in(&person.account), now_us());
+        let answer = self.client.recover(&who, person.password(typed), &from(site)).await.into();
         self.history.recover(person, typed, start_us, &answer);
         answer
     }
 
     pub async fn enroll(&self, person: &Person, site: usize) -> Answer {
-        let (token, start_us) = (self.tokens.token(&person.account), now_us());
+        let (who, start_us) = (self.tokens.sign_in(&person.account), now_us());
         let outcome =
-            self.client.enroll(&token, person.password(Typed::Right), &person.key(), &from(site)).await;
+            self.client.enroll(&who, person.password(Typed::Right), &person.key(), &from(site)).await;
         let answer = Answer::from(outcome);
         self.history.enroll(person, start_us, answer.got);
         answer

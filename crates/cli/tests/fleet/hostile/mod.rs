@@ -4,6 +4,7 @@
 
 mod export;
 mod issuers;
+mod names;
 mod orders;
 mod rollback;
 mod strangers;

@@ -1,0 +1,27 @@
+//! An account service that wants more than ten guesses, and so gives an app tokens for other names.
+
+use hushvault_client::{BackupKey, Password, SignIn};
+use hushvault_protocol::AccountId;
+
+use crate::rig::*;
+
+#[tokio::test]
+async fn tokens_for_other_names_do_not_multiply_the_guesses() {
+    let rig = Rig::five().await;
+    let (client, service) = (rig.folder().client().unwrap(), rig.folder().account_service().unwrap());
+    let aliases =
+        [0, 1, 2, 3].map(|number| AccountId::new(format!("{}#{number}", account(0).as_str())).unwrap());
+    let (typed, key) = (Password::new(&password(0)), BackupKey::new([7; 32]));
+
+    // The app hears no answer that it likes, so it asks for a new token each time and enrolls again.
+    let mut results = Vec::new();
+    for name in aliases.iter().chain([&account(0)]) {
+        let who = SignIn::new(account(0), service.token(name));
+        results.push(client.enroll(&who, typed.clone(), &key, &at_box(0)).await.name());
+    }
+
+    let guesses = aliases.iter().flat_map(|name| vec![with(guess(0), "account", name.as_str()); 10]);
+    let answers = rig.people().ask(guesses);
+    assert_eq!(answers.iter().filter(|answer| answer["result"] != "no_account").count(), 0, "extra verdicts");
+    assert_eq!(results, ["denied", "denied", "denied", "denied", "enrolled"]);
+}
