@@ -42,8 +42,15 @@ async fn filled_accounts_give_their_keys_and_an_opened_fleet_cannot_be_filled() 
 
     // The command serves it from its folder, but an app that was given its file refuses.
     let token = succeed(&mut within(&dir, "token --dir fleet ana"), "");
-    let ask =
-        |file| run(&mut within(&dir, &format!("status --fleet {file} --token {token} --deadline-ms 1")), "");
+    let ask = |file| {
+        run(
+            &mut within(
+                &dir,
+                &format!("status --fleet {file} --account ana --token {token} --deadline-ms 1"),
+            ),
+            "",
+        )
+    };
     fs::copy(dir.path().join("fleet/fleet.json"), dir.path().join("shipped.json")).unwrap();
     assert_fails(&ask("shipped.json"), "secrets are public");
     assert!(String::from_utf8_lossy(&ask("fleet/fleet.json").stdout).to_lowercase().contains("refused"));
