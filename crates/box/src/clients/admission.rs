@@ -43,7 +43,12 @@ impl Admission {
             Ok(()) | Err(Refusal::Overload) => self.count(Rank::Newcomer, welcome.is_ok()),
             Err(reason) => drop(self.metrics.refusals.of(refusal_name(reason)).inc()),
         }
-        welcome.map(|()| Visitor { admission: self.clone(), visit: Visit::default(), answers: 0 })
+        welcome.map(|()| Visitor {
+            admission: self.clone(),
+            visit: Visit::default(),
+            answers: 0,
+            over_limit: false,
+        })
     }
 
     fn passes(&self, rank: Rank) -> bool {
@@ -95,6 +100,8 @@ pub struct Visitor {
     admission: Arc<Admission>,
     visit: Visit,
     answers: u8,
+    /// Its last request had no rank, and found no room at the hostile gate.
+    over_limit: bool,
 }
 
 impl Visitor {
@@ -112,6 +119,10 @@ impl Visitor {
 
     pub fn answered(&mut self, response: &Response) {
         self.answers = self.answers.saturating_add(1);
+        // A request with no good token is turned down before any gate. Unless it is charged to one here, a
+        // flood of them narrows none, and is never made to wait.
+        self.over_limit =
+            self.answers >= PROMPT_ANSWERS && self.visit.is_idle() && !self.admission.passes(Rank::Hostile);
         if let Some(VaultHandle { board, .. }) = self.admission.vault.get() {
             self.visit.answered(board.now(), response);
             board.report(self.visit.sightings());
@@ -124,7 +135,7 @@ impl Visitor {
         let paused = self.answers >= PROMPT_ANSWERS
             && self.visit.is_hostile()
             && lock(&self.admission.gates).is_narrowed(Rank::Hostile);
-        paused.then_some(RETRY_AFTER)
+        (paused || self.over_limit).then_some(RETRY_AFTER)
     }
 }
 
@@ -134,5 +145,36 @@ impl Drop for Visitor {
             self.visit.abandon();
             board.report(self.visit.sightings());
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// How many of so many pipelined requests are answered before the first pause, in one round of the gates.
+    fn prompt_answers(admission: &Arc<Admission>, requests: usize, threads: Duration) -> usize {
+        lock(&admission.gates).next_round(Pressure { serving: true, threads, ..Pressure::default() });
+        let mut visitor = admission.welcome().unwrap();
+        let invalid = Response::Invalid { reason: String::new() };
+        // With no vault to report to, the visit would not hear of it.
+        visitor.visit.answered(Duration::ZERO, &invalid);
+        let is_prompt = |_: &usize| {
+            visitor.answered(&invalid);
+            visitor.pause().is_none()
+        };
+        (0..requests).take_while(is_prompt).count()
+    }
+
+    #[test]
+    fn a_flood_that_bears_no_token_narrows_the_gate_and_is_made_to_wait() {
+        let admission = Admission::new(Arc::default(), Arc::new(Metrics::new(5)));
+        assert_eq!(prompt_answers(&admission, 40, Duration::ZERO), 40);
+        for _ in 0..20 {
+            let answers = prompt_answers(&admission, 100_000, Duration::from_millis(20));
+            assert!(answers < 2 * usize::from(PROMPT_ANSWERS), "{answers} answers with no pause");
+        }
+        assert!(lock(&admission.gates).is_narrowed(Rank::Hostile));
+        assert_eq!(prompt_answers(&admission, 5, Duration::from_millis(20)), 5);
     }
 }

@@ -120,7 +120,12 @@ impl Visit {
 
     /// Whether the connection has shown itself hostile, and has no exchange to finish.
     pub fn is_hostile(&self) -> bool {
-        self.strikes >= HOSTILE_STRIKES && matches!(self.state, State::Idle)
+        self.strikes >= HOSTILE_STRIKES && self.is_idle()
+    }
+
+    /// Whether no request with a good token, and no exchange, is under way.
+    pub fn is_idle(&self) -> bool {
+        matches!(self.state, State::Idle)
     }
 
     pub fn sightings(&mut self) -> impl ExactSizeIterator<Item = Sighting> {

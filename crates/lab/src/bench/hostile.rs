@@ -29,6 +29,8 @@ use crate::history::{Call, Got, Line};
 
 /// The most connections that wait for their next request, in each site.
 pub const IDLE: usize = 200;
+/// How many requests a `tokenless` attacker sends before it reads an answer.
+const PIPELINE: usize = 1000;
 
 pub struct Hostile {
     driver: Arc<Driver>,
@@ -130,7 +132,8 @@ impl Hostile {
             && (answer.is_answered() || answer.got == Got::Unknown)
         {
             let typed = if strike.kind == AttackKind::Own { Typed::Right } else { Typed::wrong() };
-            let forged = matches!(strike.kind, AttackKind::Forged | AttackKind::Garbage);
+            let forged =
+                matches!(strike.kind, AttackKind::Forged | AttackKind::Garbage | AttackKind::Tokenless);
             self.driver
                 .history
                 .write(Line::Recover(Call { forged, ..answer.call(&person, typed, start_us) }));
@@ -178,6 +181,8 @@ impl Hostile {
         let response = if strike.kind == AttackKind::Garbage {
             connection.send_bytes(&garbage(strike.hang_up)).await?;
             connection.receive().await?
+        } else if strike.kind == AttackKind::Tokenless {
+            pipeline(connection).await?
         } else {
             let share = own.as_ref().map_or_else(new_point, Try::share);
             by_hand::begin(connection, &self.token(strike, &binding), share).await?
@@ -242,6 +247,15 @@ fn new_point() -> Share {
 async fn guess(connection: &mut Connection) -> Result<Answer, ConnectionError> {
     let body = &Finish { proof: Proof::new(rand::random()) };
     Ok(connection.call(Request::Finish { body }).await?.into())
+}
+
+/// The shortest request that a box answers, many times over. Returns the last answer.
+async fn pipeline(connection: &mut Connection) -> Result<Response, ConnectionError> {
+    connection.send_bytes(&b"GET / HTTP/1.1\r\n\r\n".repeat(PIPELINE)).await?;
+    for _ in 1..PIPELINE {
+        connection.receive().await?;
+    }
+    connection.receive().await
 }
 
 /// Bare random bytes end a connection, so before its last request they go as the body of a request.

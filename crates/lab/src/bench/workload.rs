@@ -75,6 +75,8 @@ pub enum AttackKind {
     Abandon,
     Forged,
     Garbage,
+    /// Each of its requests is a whole pipeline of them, sent at once.
+    Tokenless,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
