@@ -20,6 +20,7 @@ In reading order:
 - [The ledger is a list of facts](ledger-as-facts.md)
 - [A reopening names positions](reopening-by-position.md)
 - [Amendments](amendments.md), and whose chip counts
+- [Hosts that lie to the ceremonies](lying-hosts.md): eras one at a time, signed reports, and the fleet file
 - [The stand-in chip's file](stand-in-chip.md)
 - [No way out of a chip](no-way-out-of-a-chip.md): test fleets, and the box as a program of its own
 - [A minority must refuse](a-minority-refuses.md)

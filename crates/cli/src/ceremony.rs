@@ -8,9 +8,9 @@ use hushvault_lab::admin::Admin;
 use hushvault_lab::ceremony::{self, Ceremony, Opened};
 use hushvault_lab::files;
 use hushvault_lab::folder::Folder;
-use hushvault_protocol::fleet::FleetFile;
 
 use crate::make::split_sites;
+use crate::operate::admins;
 
 #[derive(clap::Args)]
 pub struct Found {
@@ -46,6 +46,9 @@ pub struct Reopen {
     /// Bring back boxes that `fleet status` calls stranded, though that interrupts a vault that serves.
     #[arg(long)]
     stranded: bool,
+    /// Name none of these seats, such as those that show the freshest copy and never open it.
+    #[arg(long, value_name = "SEATS", value_delimiter = ',')]
+    without: Vec<u8>,
     #[command(flatten)]
     parts: Option<ReopenParts>,
 }
@@ -88,16 +91,17 @@ pub async fn found(args: Found) -> Result<ExitCode> {
 
 #[tokio::main(flavor = "current_thread")]
 pub async fn reopen(args: Reopen) -> Result<ExitCode> {
-    let ceremony = match (args.dir, args.parts) {
+    let mut ceremony = match (args.dir, args.parts) {
         (Some(dir), _) => Folder::at(&dir)?.ceremony()?,
         (_, Some(parts)) => Ceremony {
-            fleet: files::read::<FleetFile>(&parts.fleet)?.fleet,
             charter: files::read(&parts.charter)?,
-            admins: parts.admins.into_iter().map(Admin).collect(),
+            admins: admins(&parts.fleet, &parts.admins)?,
+            without: Default::default(),
             custodians: parts.custodians.iter().map(|file| files::read(file)).collect::<Result<_>>()?,
         },
         _ => bail!("give --dir, or --fleet, --charter, --admins and --custodians"),
     };
+    ceremony.without.extend(args.without);
     Ok(report(if args.stranded {
         ceremony.rejoin_stranded(Ceremony::PATIENCE).await?
     } else {

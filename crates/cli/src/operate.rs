@@ -1,14 +1,16 @@
 //! `hushvault fleet`: what an operator does with a running fleet.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{self, ExitCode, Stdio};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use hushvault_lab::admin::Admin;
+use hushvault_lab::admin::{Admin, Admins};
+use hushvault_lab::files;
 use hushvault_lab::folder::Folder;
 use hushvault_lab::local;
 use hushvault_lab::operate::{Operator, Restart};
+use hushvault_protocol::fleet::FleetFile;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -24,14 +26,16 @@ pub enum Command {
 }
 
 #[derive(clap::Args)]
-#[group(required = true, multiple = false)]
 pub struct Boxes {
     /// The fleet's folder.
-    #[arg(long)]
+    #[arg(long, conflicts_with_all = ["admins", "fleet"], required_unless_present = "admins")]
     dir: Option<PathBuf>,
     /// Every box's admin address, by seat, separated by commas.
     #[arg(long, value_name = "ADDRESSES", value_delimiter = ',')]
     admins: Vec<String>,
+    /// Your own copy of the fleet file. Only what that fleet has signed is believed.
+    #[arg(long, default_value = "fleet.json")]
+    fleet: PathBuf,
 }
 
 #[derive(clap::Args)]
@@ -64,37 +68,42 @@ pub async fn run(command: Command) -> Result<ExitCode> {
 }
 
 async fn status(boxes: &Boxes, json: bool) -> Result<ExitCode> {
-    let standing = boxes.meet().await?.look().await?;
+    let standing = boxes.meet().await?.look().await;
     println!("{}", if json { serde_json::to_string(&standing)? } else { standing.to_string() });
     Ok(if standing.spare >= 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
 async fn restart(args: &RestartArgs) -> Result<ExitCode> {
     let operator = args.boxes.meet().await?;
-    let size = operator.admins.len();
+    let size = operator.admins.ports.len();
     ensure!(args.only.iter().chain(&args.skip).all(|seat| *seat < size), "the seats are 0 to {}", size - 1);
     let (margin, patience) = (args.margin.unwrap_or((size - 1) / 4), Duration::from_secs(args.patience));
     let restart = Restart { operator: &operator, margin, patience };
     let seats = if args.only.is_empty() { (0..size).collect() } else { args.only.clone() };
     for seat in seats.into_iter().filter(|seat| !args.skip.contains(seat)) {
         let started = Instant::now();
-        restart.one(seat, || args.restart_box(seat, &operator.admins[seat])).await?;
+        restart.one(seat, || args.restart_box(seat, &operator.admins.ports[seat])).await?;
         println!("box {seat} is back after {:.1} s", started.elapsed().as_secs_f32());
     }
     Ok(ExitCode::SUCCESS)
 }
 
 impl Boxes {
-    pub fn admins(&self) -> Result<Vec<Admin>> {
-        Ok(match &self.dir {
-            Some(dir) => Folder::at(dir)?.layout()?.admins(),
-            None => self.admins.iter().cloned().map(Admin).collect(),
-        })
+    pub fn admins(&self) -> Result<Admins> {
+        match &self.dir {
+            Some(dir) => Folder::at(dir)?.admins(),
+            None => admins(&self.fleet, &self.admins),
+        }
     }
 
     async fn meet(&self) -> Result<Operator> {
         Operator::meet(self.admins()?).await
     }
+}
+
+pub fn admins(fleet_file: &Path, addresses: &[String]) -> Result<Admins> {
+    let file: FleetFile = files::read(fleet_file).context("give the fleet's file with --fleet")?;
+    Ok(Admins { fleet: file.fleet, ports: addresses.iter().cloned().map(Admin).collect() })
 }
 
 impl RestartArgs {

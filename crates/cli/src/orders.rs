@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use anyhow::{Context, Result, ensure};
 use hushvault_core::amendment::Change;
 use hushvault_core::charter::PublicKey;
-use hushvault_lab::admin::Admin;
+use hushvault_lab::admin::{Admin, Admins};
 use hushvault_lab::ceremony::{OrderFile, Words, vouch_for};
 use hushvault_lab::files;
 use hushvault_protocol::fleet::FleetFile;
@@ -55,6 +55,9 @@ pub enum Proposal {
         /// A signed change of custodians that the boxes have lost sight of. Give each signed copy.
         #[arg(long, value_name = "FILE")]
         after: Vec<PathBuf>,
+        /// Name none of these seats, such as those that show the freshest copy and never open it.
+        #[arg(long, value_name = "SEATS", value_delimiter = ',')]
+        without: Vec<u8>,
     },
     /// Retire a seat's chip, and give the seat to a new one.
     NewChip {
@@ -134,9 +137,12 @@ pub async fn order(command: OrderCommand) -> Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-async fn propose(admins: &[Admin], proposal: Proposal) -> Result<OrderFile> {
+async fn propose(admins: &Admins, proposal: Proposal) -> Result<OrderFile> {
     let change = match proposal {
-        Proposal::Reopen { after } => return OrderFile::propose_reopening(admins, read_all(&after)?).await,
+        Proposal::Reopen { after, without } => {
+            return OrderFile::propose_reopening(admins, read_all(&after)?, &without.into_iter().collect())
+                .await;
+        }
         Proposal::NewChip { seat, chip } => Change::NewChip { seat, chip },
         Proposal::Custodians { keys, threshold } => Change::Custodians { custodians: keys, threshold },
         Proposal::Issuers { keys } => Change::Issuers { issuers: keys.try_into()? },

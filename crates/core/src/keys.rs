@@ -11,6 +11,7 @@ use zeroize::Zeroizing;
 use crate::LOGS;
 use crate::amendment::{InForce, Tenure};
 use crate::charter::{Charter, PublicKey};
+use crate::order::EraProof;
 
 secret_bytes! {
     /// The root of all the fleet's secrets.
@@ -101,6 +102,11 @@ impl Keys {
     pub fn link_proof(&self, channel: &[u8; 32], chip: &PublicKey) -> blake3::Hash {
         let key = derive("hushvault 1 link proof", &self.seed);
         blake3::Hasher::new_keyed(&key).update(channel).update(&chip.0).finalize()
+    }
+
+    /// A box must give out none for an era that it has not reached.
+    pub fn era_proof(&self, era: u32) -> EraProof {
+        EraProof(blake3::keyed_hash(&derive("hushvault 1 era proof", &self.seed), &era.to_be_bytes()).into())
     }
 
     /// The key matters: whoever could search offline for two shares with one id would have a free guess.

@@ -7,6 +7,7 @@ use crate::LOGS;
 use crate::amendment::{Amendment, InForce, Tenure};
 use crate::charter::{BadCharter, Charter, PublicKey, Signature};
 use crate::hardware::Position;
+use crate::keys::Keys;
 
 public_bytes! {
     /// One start of one box. The last two bytes are its chip's tenure and the rest is random. It is also its Raft id.
@@ -16,6 +17,11 @@ public_bytes! {
 public_bytes! {
     /// The start of a reopening order's digest.
     OrderId, 16
+}
+
+public_bytes! {
+    /// Shows that some chip of the fleet has reached an era. Only a box that is in the era gives it out.
+    EraProof, 32
 }
 
 impl Incarnation {
@@ -52,8 +58,10 @@ impl Incarnation {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Reopening {
     pub fleet: FleetId,
-    /// Higher than any chip's.
+    /// One higher than the highest that any chip has reached.
     pub era: u32,
+    /// For the era before it, so that chips which have missed eras can catch up, and none is ever skipped.
+    pub previous: EraProof,
     /// The incarnations that may accept, at most one for each seat. They are the new era's first voters.
     pub incarnations: Vec<Incarnation>,
     /// For each log, the freshest copy that any of them has.
@@ -94,6 +102,8 @@ pub enum OrderError {
     NotNamed,
     #[error("this box has already reached era {0}; draft an order for a higher one")]
     OldEra(u32),
+    #[error("the order skips eras: it must follow one that a chip has reached; draft a new one")]
+    SkipsEras,
     #[error("this chip has acknowledged more of log {0} than the order's copy holds; find a fresher disk")]
     MarkAhead(usize),
     #[error("the order counts on chips that are retired, or not yet swapped in; draft a new one")]
@@ -122,6 +132,14 @@ impl Reopening {
     pub(crate) fn id(&self) -> OrderId {
         let digest = self.digest();
         OrderId(std::array::from_fn(|at| digest[at]))
+    }
+
+    /// A chip's era never goes down, so one leap to the last would close the vault for good at the next power
+    /// cut. Signatures cannot prevent that: custodians sign what they are handed, and a box with an old disk still
+    /// obeys retired ones.
+    pub(crate) fn skips_eras(&self, keys: &Keys) -> bool {
+        // Hashes compare in constant time.
+        self.era.checked_sub(1).is_none_or(|era| blake3::Hash::from(keys.era_proof(era).0) != self.previous.0)
     }
 
     /// What a chip signs when it accepts.

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::amendment::{InForce, Tenure};
 use crate::hardware::{Marks, Position};
-use crate::order::Incarnation;
+use crate::order::{EraProof, Incarnation};
 use crate::{LOGS, Seat};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -16,8 +16,10 @@ pub struct Status {
     pub ready: bool,
     /// Why the box has stopped, if it has.
     pub halted: Option<String>,
-    /// The era that this incarnation is in: 0 before the first opening.
+    /// The era that this incarnation is in: 0 before the first opening. Its chip's is never higher.
     pub era: u32,
+    /// An order for the next era must carry this.
+    pub era_proof: EraProof,
     pub marks: Marks,
     /// Why the last well-signed order was not accepted.
     pub refused_order: Option<String>,

@@ -112,6 +112,7 @@ impl Default for Fleet {
             successions: Vec::new(),
             fleet: KEYS.fleet(),
             era: ERA,
+            previous: KEYS.era_proof(ERA - 1),
             incarnations: incarnations.collect(),
             copies: [Position::GENESIS; LOGS],
         });

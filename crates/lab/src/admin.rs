@@ -1,13 +1,17 @@
-//! A client for a box's admin port.
+//! A client for a box's admin port. Whoever owns the host can answer in the box's stead, so every answer is
+//! bounded in size and time, and a decision may rest only on one that is signed.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::time::Duration;
 
-use hushvault_box::admin::{SignedFleet, SignedStatement};
-use hushvault_core::Status;
+use futures_util::future::join_all;
+use hushvault_box::admin::{SignedFleet, SignedReport, SignedStatement};
 use hushvault_core::amendment::Amendment;
 use hushvault_core::charter::Charter;
 use hushvault_core::order::{Signed, SignedOrder};
+use hushvault_core::{Seat, Status};
+use hushvault_protocol::FleetId;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -15,6 +19,8 @@ use tokio::net::TcpStream;
 
 const PATIENCE: Duration = Duration::from_secs(2);
 const MAX_ANSWER: u64 = 1 << 20;
+/// How many characters of a refusal are shown to a person.
+const MAX_REASON: usize = 200;
 
 /// One box's admin address, as `host:port`.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -32,6 +38,40 @@ pub enum AdminError {
     Refused(String),
     #[error("its answer is not a box's; check the admin address")]
     Garbled,
+    #[error("its answer is altered, old or another fleet's; check the fleet file, then distrust that host")]
+    Forged,
+    #[error("it answers as box {0}; list the admin addresses by seat")]
+    OtherSeat(Seat),
+}
+
+/// The admin ports of one fleet's boxes.
+#[derive(Clone, Debug)]
+pub struct Admins {
+    /// From the caller's own fleet file, and never from a host.
+    pub fleet: FleetId,
+    pub ports: Vec<Admin>,
+}
+
+impl Admins {
+    /// Asks all the boxes at once. The answers are in the order of the ports.
+    pub async fn reports(&self) -> Vec<Result<Status, AdminError>> {
+        join_all(self.ports.iter().map(|admin| admin.report(self.fleet))).await
+    }
+}
+
+/// A host can pass on another box's report, or keep a retired chip running. Each seat's latest chip counts once.
+pub fn one_for_each_seat(reports: impl IntoIterator<Item = Status>) -> Vec<Status> {
+    let mut reports = Vec::from_iter(reports);
+    reports.sort_by_key(|status| status.incarnation.tenure().generation);
+    let by_seat = BTreeMap::from_iter(reports.into_iter().map(|status| (status.incarnation.seat(), status)));
+    by_seat.into_values().collect()
+}
+
+/// Refusals are not signed, so the one to show is the one that most hosts give.
+pub fn commonest_refusal(answers: &[Result<(), AdminError>]) -> String {
+    let refusals: Vec<_> = answers.iter().filter_map(|it| Some(it.as_ref().err()?.to_string())).collect();
+    let count = |refusal: &&String| refusals.iter().filter(|other| other == refusal).count();
+    refusals.iter().max_by_key(count).cloned().unwrap_or_default()
 }
 
 impl Admin {
@@ -43,8 +83,22 @@ impl Admin {
         self.call("GET /metrics", "").await
     }
 
+    /// Not signed, and so only for a lab that watches its own processes.
     pub async fn status(&self) -> Result<Status, AdminError> {
         self.get("/status").await
+    }
+
+    /// The status, as a box of `fleet` signed it during this call. No error repeats the host's own words.
+    pub async fn report(&self, fleet: FleetId) -> Result<Status, AdminError> {
+        let nonce = hex::encode(rand::random::<[u8; 16]>());
+        match self.ask::<SignedReport>("/report", &nonce).await {
+            Ok(signed) => signed.verify(fleet, &nonce).ok_or(AdminError::Forged),
+            Err(AdminError::Starting(why)) => Err(AdminError::Starting(
+                if why.starts_with("unfounded") { "unfounded" } else { "loading" }.into(),
+            )),
+            Err(AdminError::Refused(_)) => Err(AdminError::Garbled),
+            Err(error) => Err(error),
+        }
     }
 
     pub async fn fleet(&self) -> Result<SignedFleet, AdminError> {
@@ -64,7 +118,11 @@ impl Admin {
     }
 
     pub async fn statement(&self, nonce: &str) -> Result<SignedStatement, AdminError> {
-        let answer = self.call("POST /statement", &serde_json::Value::from(nonce).to_string()).await?;
+        self.ask("/statement", nonce).await
+    }
+
+    async fn ask<T: DeserializeOwned>(&self, path: &str, nonce: &str) -> Result<T, AdminError> {
+        let answer = self.call(&format!("POST {path}"), &serde_json::Value::from(nonce).to_string()).await?;
         serde_json::from_str(&answer).map_err(|_| AdminError::Garbled)
     }
 
@@ -85,8 +143,8 @@ impl Admin {
         let answer = tokio::time::timeout(PATIENCE, self.exchange(&request)).await;
         match split(&answer.map_err(|_| AdminError::Silent)??).ok_or(AdminError::Garbled)? {
             (200, body) => Ok(body),
-            (503, why) => Err(AdminError::Starting(why.trim().into())),
-            (_, why) => Err(AdminError::Refused(why.trim().into())),
+            (503, why) => Err(AdminError::Starting(printable(&why))),
+            (_, why) => Err(AdminError::Refused(printable(&why))),
         }
     }
 
@@ -101,6 +159,11 @@ impl Admin {
     }
 }
 
+/// A host must not get to draw on the operator's terminal.
+fn printable(reason: &str) -> String {
+    reason.trim().chars().filter(|it| matches!(it, ' '..='~')).take(MAX_REASON).collect()
+}
+
 fn split(answer: &[u8]) -> Option<(u16, String)> {
     let mut headers = [httparse::EMPTY_HEADER; 16];
     let mut head = httparse::Response::new(&mut headers);
@@ -108,7 +171,7 @@ fn split(answer: &[u8]) -> Option<(u16, String)> {
     Some((head.code?, String::from_utf8_lossy(&answer[body..]).into()))
 }
 
-/// Asks all the boxes at once. The answers are in the order of `admins`.
+/// Every box's [`Admin::status`], in the order of `admins`.
 pub async fn survey(admins: &[Admin]) -> Vec<Result<Status, AdminError>> {
-    futures_util::future::join_all(admins.iter().map(Admin::status)).await
+    join_all(admins.iter().map(Admin::status)).await
 }

@@ -22,7 +22,7 @@ use hushvault_protocol::token::Issuer;
 use hushvault_protocol::{AccountId, FleetId};
 use serde::{Deserialize, Serialize};
 
-use crate::admin::Admin;
+use crate::admin::{Admin, Admins};
 use crate::ceremony::{self, Ceremony, Custodian};
 use crate::distance::Distance;
 use crate::files;
@@ -182,12 +182,16 @@ impl Folder {
         Ok(fleet)
     }
 
+    pub fn admins(&self) -> Result<Admins> {
+        Ok(Admins { ports: self.layout()?.admins(), fleet: self.fleet_file()?.fleet })
+    }
+
     /// The ceremony, with the custodians whose keys are in the folder.
     pub fn ceremony(&self) -> Result<Ceremony> {
         let keys = (0..CUSTODIANS).map(|number| self.custodian(number)).filter(|path| path.exists());
         Ok(Ceremony {
-            admins: self.layout()?.admins(),
-            fleet: self.fleet_file()?.fleet,
+            admins: self.admins()?,
+            without: Default::default(),
             charter: self.charter()?,
             custodians: keys.map(|path| files::read(&path)).collect::<Result<_>>()?,
         })

@@ -48,8 +48,12 @@ impl Fleet {
         }
     }
 
-    /// Whether the id is the hash of the root key and the founding charter.
-    pub(super) fn bears_out_its_id(&self) -> bool {
+    /// Whether this is the fleet with that `id`, and its root made the signature.
+    pub(super) fn signed(&self, id: FleetId, digest: &[u8; 32], signature: &Signature) -> bool {
+        self.id == id && self.bears_out_its_id() && self.root_key.signed(digest, signature)
+    }
+
+    fn bears_out_its_id(&self) -> bool {
         self.id == fleet_id(&self.root_key, &self.charter)
     }
 

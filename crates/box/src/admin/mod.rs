@@ -5,6 +5,7 @@
 //! | `GET /ready` | | 200 while the box is seated and in touch with a majority, else 503 |
 //! | `GET /metrics` | | Prometheus text |
 //! | `GET /status` | | the core's `Status`; 503 while the box is unfounded or loading |
+//! | `POST /report` | a nonce, as a string | the same as a [`SignedReport`], which a host cannot alter |
 //! | `POST /found` | a `Charter` | a [`SignedFleet`] if the box now belongs to a fleet with that charter, else 400 or 409 |
 //! | `GET /fleet` | | a [`SignedFleet`]; 503 while the box is unfounded |
 //! | `POST /order` | a `SignedOrder` | 200 if the vault took it, 400 if not, 503 while unfounded or loading |
@@ -14,8 +15,10 @@
 //! Bodies are JSON. Every answer other than a 200 is one line of plain text that says why.
 
 mod fleet;
+mod report;
 pub(crate) mod server;
 mod statement;
 
 pub use fleet::{Fleet, ForgedFleet, SignedFleet};
+pub use report::SignedReport;
 pub use statement::{ForgedStatement, SignedStatement, Statement};

@@ -14,7 +14,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{SetOnce, oneshot};
 use tokio::task::JoinSet;
 
-use super::{SignedFleet, SignedStatement};
+use super::{SignedFleet, SignedReport, SignedStatement};
 use crate::driver::{Input, VaultHandle};
 use crate::http::{BadRequest, Connection, Request};
 use crate::lobby::{Guest, Lobby};
@@ -47,6 +47,7 @@ pub enum Call {
     Ready,
     Metrics,
     Status,
+    Report(String),
     Found(Charter),
     Fleet,
     Order(Box<SignedOrder>),
@@ -83,6 +84,10 @@ impl Admin {
                 Ok(("text/plain; version=0.0.4", self.metrics.render(self.status().await.ok().as_ref())))
             }
             Call::Status => Ok(json(&self.status().await?)),
+            Call::Report(nonce) => {
+                let (status, fleet) = (self.status().await?, self.fleet.wait().await.fleet.clone());
+                Ok(json(&SignedReport::new(self.keys.wait().await, fleet, nonce, status)))
+            }
             Call::Found(charter) => self.found(charter).await,
             Call::Fleet => self.fleet.get().map(json).ok_or_else(|| self.not_running()),
             Call::Order(order) => self.submit(|reply| Input::Order(order, reply)).await,
@@ -172,6 +177,7 @@ pub fn decode(request: Result<Request, BadRequest>) -> Result<Call, Problem> {
         ("GET", "/ready") => Ok(Call::Ready),
         ("GET", "/metrics") => Ok(Call::Metrics),
         ("GET", "/status") => Ok(Call::Status),
+        ("POST", "/report") => body(&request).map(Call::Report),
         ("POST", "/found") => body(&request).map(Call::Found),
         ("GET", "/fleet") => Ok(Call::Fleet),
         ("POST", "/amendment") => body(&request).map(Call::Amendment),
@@ -179,7 +185,7 @@ pub fn decode(request: Result<Request, BadRequest>) -> Result<Call, Problem> {
         ("POST", "/order") => body(&request).map(Call::Order),
         _ => Err(Problem(
             "404 Not Found",
-            "try GET /ready, /metrics, /status, /fleet or POST /found, /order, /amendment, /statement".into(),
+            "try GET /ready, /metrics, /status, /fleet or POST /report, /found, /order, /amendment, /statement".into(),
         )),
     }
 }

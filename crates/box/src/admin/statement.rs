@@ -61,9 +61,7 @@ impl SignedStatement {
     /// `fleet` is the id in `fleet.json`.
     pub fn verify(self, fleet: FleetId) -> Result<Statement, ForgedStatement> {
         let Self { statement, signature } = self;
-        let genuine = statement.fleet.id == fleet
-            && statement.fleet.bears_out_its_id()
-            && statement.fleet.root_key.signed(&statement.digest(), &signature);
+        let genuine = statement.fleet.signed(fleet, &statement.digest(), &signature);
         if genuine { Ok(statement) } else { Err(ForgedStatement) }
     }
 }

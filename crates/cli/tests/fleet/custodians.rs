@@ -17,11 +17,11 @@ use crate::rig::*;
 pub const FOUNDERS: [&str; 3] = ["0", "2", "4"];
 
 /// Runs `hushvault` in the fleet's folder.
-fn command(rig: &Rig, line: &str) -> Output {
+pub fn command(rig: &Rig, line: &str) -> Output {
     run(hushvault(line.split(' ')).current_dir(rig.folder().path()), "")
 }
 
-fn say(rig: &Rig, line: &str) -> String {
+pub fn say(rig: &Rig, line: &str) -> String {
     stdout_of(command(rig, line))
 }
 
@@ -59,7 +59,7 @@ fn assert_says(text: &str, words: &str) {
     assert!(text.contains(words), "{words:?} is not in {text}");
 }
 
-async fn power_cut(rig: &Rig) {
+pub async fn power_cut(rig: &Rig) {
     rig.boxes().iter().for_each(LocalBox::kill);
     for one in rig.boxes() {
         one.restart().unwrap();

@@ -39,7 +39,10 @@ async fn status_counts_down_the_boxes_that_may_be_lost_and_fails_without_a_major
     assert!(table.matches("it is down").count() == 3 && table.contains("does not serve"), "{table}");
 
     let twice = [3, 3, 3, 4, 4].map(|number| rig.boxes()[number].admin.0.clone()).join(",");
-    assert_fails(&run(&mut hushvault(["fleet", "status", "--admins", &twice]), ""), "by seat");
+    let muddled =
+        run(hushvault(["fleet", "status", "--admins", &twice]).current_dir(rig.folder().path()), "");
+    let table = String::from_utf8_lossy(&muddled.stdout);
+    assert!(muddled.status.code() == Some(1) && table.matches("by seat").count() == 4, "{muddled:?}");
 }
 
 #[tokio::test]

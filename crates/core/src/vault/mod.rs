@@ -203,6 +203,7 @@ impl Vault {
             ready: self.serves() && !self.cx.leaving && self.logs.iter().all(in_touch),
             halted: self.halted.clone(),
             era: self.era,
+            era_proof: self.cx.keys.era_proof(self.era),
             marks: self.journal.found.marks,
             refused_order: self.refused_order.map(|error| error.to_string()),
             in_force: self.in_force().clone(),

@@ -17,6 +17,9 @@ impl Vault {
         if !signed.order.incarnations.contains(&self.cx.me) {
             return Err(OrderError::NotNamed);
         }
+        if signed.order.skips_eras(&self.cx.keys) {
+            return Err(OrderError::SkipsEras);
+        }
         if signed.order.era <= self.era {
             // Another log's leader can bring this box into the era before the order reaches it.
             self.follow(signed);

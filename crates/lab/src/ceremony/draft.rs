@@ -1,6 +1,6 @@
 //! From what the boxes report to the order that the custodians are asked to sign.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use hushvault_core::amendment::{Amendment, Change, InForce};
 use hushvault_core::charter::Charter;
@@ -8,6 +8,10 @@ use hushvault_core::hardware::Position;
 use hushvault_core::order::{Reopening, Signed};
 use hushvault_core::{LOGS, Seat, Status};
 use hushvault_protocol::FleetId;
+
+/// How far the fleet follows a minority that is ahead of it. Retired custodians can walk a chip up one era at a
+/// time, on a host that hides their removal from it, and that must not use up everyone's eras.
+const FOLLOWED_ERAS: u32 = 1 << 24;
 
 /// Why no order could open the vault now.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -19,13 +23,15 @@ pub enum StaysClosed {
          boxes that can accept where it takes {needed}; bring back a box with the latest disk"
     )]
     LatestStateMissing { ahead: Vec<Seat>, able: usize, needed: usize },
-    #[error("a box reports the last possible era, so no order can name a higher one")]
+    #[error("the boxes are in the last possible era, so no order can name a higher one")]
     ErasSpent,
 }
 
 /// Drafts the order for the boxes that answered. Of two incarnations of one seat it names the later given.
 pub fn draft(fleet: FleetId, charter: &Charter, statuses: &[Status]) -> Result<Reopening, StaysClosed> {
     let mut named = sound_boxes(charter, statuses);
+    let followed = era_to_follow(charter.majority(), statuses);
+    named.retain(|_, status| status.era <= followed);
     let all = draft_for(fleet, charter, statuses, &named);
     // An earlier order may have shown that some chips have no say. They take their seats afterwards.
     for log in 0..LOGS {
@@ -35,6 +41,34 @@ pub fn draft(fleet: FleetId, charter: &Charter, statuses: &[Status]) -> Result<R
         }
     }
     draft_for(fleet, charter, statuses, &named).or(all)
+}
+
+/// The highest era of any box, but for those that are absurdly far ahead of the era that a `majority` has reached.
+pub fn era_to_follow<'a>(majority: usize, statuses: impl IntoIterator<Item = &'a Status>) -> u32 {
+    let mut eras: Vec<u32> = statuses.into_iter().map(|status| status.era).collect();
+    eras.sort();
+    let reached = eras.get(eras.len().saturating_sub(majority)).copied().unwrap_or_default();
+    eras.into_iter().rfind(|era| *era <= reached.saturating_add(FOLLOWED_ERAS)).unwrap_or_default()
+}
+
+/// The seats that had the `order`'s copy of some log `before` it was given, and have `since` neither opened that log
+/// nor objected. A host can show the freshest copy and then cut its box off, so the next order should do without them.
+pub fn failed_openers(
+    order: &Reopening,
+    majority: usize,
+    before: &[Status],
+    since: &[Status],
+) -> BTreeSet<Seat> {
+    let is_settled = |log: usize| {
+        let logs = || since.iter().filter(|status| status.era == order.era).map(|status| &status.logs[log]);
+        logs().filter(|log| log.leader.is_some()).count() >= majority
+            || logs().any(|log| log.objection.as_ref().is_some_and(|it| it.era == order.era))
+    };
+    let failed = |status: &&Status| {
+        (0..LOGS).any(|log| status.logs[log].copy >= order.copies[log] && !is_settled(log))
+    };
+    let named = before.iter().filter(|status| order.incarnations.contains(&status.incarnation));
+    named.filter(failed).map(|status| status.incarnation.seat()).collect()
 }
 
 /// The latest that any box knows to be committed.
@@ -62,11 +96,12 @@ fn draft_for(
     if able < needed {
         return Err(StaysClosed::LatestStateMissing { ahead, able, needed });
     }
-    let highest = statuses.iter().map(|status| status.era.max(status.marks.era)).max().unwrap_or(0);
-    let era = highest.checked_add(1).ok_or(StaysClosed::ErasSpent)?;
+    let followed = era_to_follow(needed, statuses);
+    let furthest = statuses.iter().find(|status| status.era == followed).expect("it is some box's era");
+    let (era, previous) = (followed.checked_add(1).ok_or(StaysClosed::ErasSpent)?, furthest.era_proof);
     let incarnations = named.values().map(|status| status.incarnation).collect();
     let successions = latest_in_force(statuses).map(successions).unwrap_or_default();
-    Ok(Reopening { fleet, era, incarnations, copies, successions })
+    Ok(Reopening { fleet, era, previous, incarnations, copies, successions })
 }
 
 /// The amendments that changed the custodians.
@@ -99,7 +134,7 @@ mod tests {
     use hushvault_core::LogStatus;
     use hushvault_core::charter::{PublicKey, SeatHolder};
     use hushvault_core::hardware::Marks;
-    use hushvault_core::order::Incarnation;
+    use hushvault_core::order::{EraProof, Incarnation};
     use hushvault_protocol::fleet::Stretching;
     use hushvault_protocol::token::Issuer;
 
@@ -131,7 +166,8 @@ mod tests {
             incarnation: Incarnation([1, 1, 1, 1, 1, 1, 1, seat]),
             ready: false,
             halted: None,
-            era: 0,
+            era: 1,
+            era_proof: EraProof([seat; 32]),
             marks: Marks { era: 1, logs: [at(mark); LOGS] },
             refused_order: None,
             in_force: InForce::at_founding(FLEET, five_seats()),
@@ -140,7 +176,7 @@ mod tests {
     }
 
     fn seated(seat: Seat) -> Status {
-        let mut status = Status { era: 1, ..waiting(seat, 9, 9) };
+        let mut status = waiting(seat, 9, 9);
         status.logs.iter_mut().for_each(|log| log.seated = true);
         status
     }
@@ -148,9 +184,20 @@ mod tests {
     #[test]
     fn an_order_names_the_freshest_copy_and_an_era_above_every_chips() {
         let mut statuses = [waiting(0, 5, 5), waiting(1, 9, 9), waiting(2, 0, 9)];
-        statuses[2].marks.era = 4;
+        statuses[2].era = 4;
         let order = draft(FLEET, &five_seats(), &statuses).unwrap();
         assert_eq!((order.era, order.copies[0].index, order.incarnations.len()), (5, 9, 3));
+        assert_eq!(order.previous, statuses[2].era_proof);
+    }
+
+    #[test]
+    fn a_minority_that_was_walked_far_ahead_is_not_followed() {
+        let mut statuses = [0, 1, 2, 3, 4].map(|seat| waiting(seat, 9, 9));
+        (statuses[0].era, statuses[1].era) = (u32::MAX, 2 + FOLLOWED_ERAS);
+        let order = draft(FLEET, &five_seats(), &statuses).unwrap();
+        assert_eq!((order.era, order.incarnations.len()), (2, 3));
+        let too_few = StaysClosed::TooFewBoxes { up: 2, needed: 3 };
+        assert_eq!(draft(FLEET, &five_seats(), &statuses[..4]), Err(too_few));
     }
 
     #[test]

@@ -1,16 +1,18 @@
 //! Opening a vault: watch the boxes, and give an order only once it is plain that they need one.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use futures_util::future::join_all;
 use hushvault_core::charter::Charter;
 use hushvault_core::order::Reopening;
-use hushvault_core::{LOGS, Status};
-use hushvault_protocol::FleetId;
+use hushvault_core::{LOGS, Seat, Status};
 
-use super::{Custodian, draft, has_seated_majority, latest_in_force, sign};
-use crate::admin::{self, Admin, AdminError};
+use super::{
+    Custodian, StaysClosed, draft, era_to_follow, failed_openers, has_seated_majority, latest_in_force, sign,
+};
+use crate::admin::{AdminError, Admins, one_for_each_seat};
 
 const GLANCE: Duration = Duration::from_millis(100);
 /// A refused connection may be a box that is being started at this moment.
@@ -25,9 +27,10 @@ const WAIT_FOR_LEADERS: Duration = Duration::from_secs(30);
 const WAIT_FOR_FIRST_ORDER: Duration = Duration::from_secs(10);
 
 pub struct Ceremony {
-    pub fleet: FleetId,
     pub charter: Charter,
-    pub admins: Vec<Admin>,
+    pub admins: Admins,
+    /// Seats that no order is to name.
+    pub without: BTreeSet<Seat>,
     /// Those who are present. They sign whatever is drafted.
     pub custodians: Vec<Custodian>,
 }
@@ -53,17 +56,19 @@ impl Ceremony {
     /// A chip that accepted an order which never carried has left the fleet's era for good. Only a later
     /// era brings it back, so this interrupts a vault that serves.
     pub async fn rejoin_stranded(&self, patience: Duration) -> Result<Opened> {
-        let highest = admin::survey(&self.admins).await.iter().flatten().map(|status| status.era).max();
-        self.open_era(highest.unwrap_or_default(), patience).await
+        let scene = Scene::of(self.admins.reports().await);
+        self.open_era(era_to_follow(self.charter.majority(), &scene.up), patience).await
     }
 
     /// Boxes in an era before `least` count as neither ready nor seated.
     async fn open_era(&self, least: u32, patience: Duration) -> Result<Opened> {
         let deadline = Instant::now() + patience;
         let mut opened = Opened::WithoutOrder;
-        let mut pacing = Pacing::new();
+        let mut pacing = Pacing::new(Instant::now());
+        let mut without = self.without.clone();
+        let mut last_order: Option<(Reopening, Vec<Status>)> = None;
         loop {
-            let mut scene = Scene::of(admin::survey(&self.admins).await);
+            let mut scene = Scene::of(self.admins.reports().await);
             for status in scene.up.iter_mut().filter(|status| status.era < least) {
                 status.ready = false;
                 status.logs.iter_mut().for_each(|log| log.seated = false);
@@ -71,27 +76,45 @@ impl Ceremony {
             if scene.up.iter().filter(|status| status.ready).count() >= self.charter.majority() {
                 return Ok(opened);
             }
-            let due = pacing.order_is_due(&scene, &self.charter);
+            let due = pacing.order_is_due(Instant::now(), scene.up.len(), scene.wait(&self.charter));
             let late = Instant::now() >= deadline;
-            match draft(self.fleet, &self.charter, &scene.up) {
+            if let Some((order, before)) = last_order.take_if(|_| due || late) {
+                without.extend(failed_openers(&order, self.charter.majority(), &before, &scene.up));
+            }
+            match self.draft_without(&mut without, &scene.up) {
                 // With every box heard from, waiting can change nothing.
                 Err(why) if late || (due && scene.absent.is_empty()) => {
                     bail!("the vault stays closed: {why}; {}", scene.trouble())
                 }
                 Ok(_) if late => bail!(
-                    "the vault did not open within {patience:?}: check that the boxes reach each other; {}",
-                    scene.trouble()
+                    "the vault did not open within {patience:?}: check that the boxes reach each other; {}{}",
+                    scene.trouble(),
+                    advice_to_go_without(&without)
                 ),
                 Ok(order) if due => {
                     self.check_custodians(
                         latest_in_force(&scene.up).map_or(&self.charter, |it| &it.charter),
                     )?;
                     opened = Opened::ByOrder { era: order.era };
-                    pacing.ordered(self.deliver(order).await);
+                    pacing.ordered(self.deliver(order.clone()).await);
+                    last_order = Some((order, scene.up));
                 }
                 _ => tokio::time::sleep(GLANCE).await,
             }
         }
+    }
+
+    /// If no order can do without all of those seats, some were blamed wrongly, and they get another chance.
+    fn draft_without(
+        &self,
+        without: &mut BTreeSet<Seat>,
+        statuses: &[Status],
+    ) -> Result<Reopening, StaysClosed> {
+        let draft = |without: &_| draft(self.admins.fleet, &self.charter, &all_but(without, statuses));
+        draft(without).or_else(|_| {
+            without.clone_from(&self.without);
+            draft(without)
+        })
     }
 
     fn check_custodians(&self, charter: &Charter) -> Result<()> {
@@ -108,9 +131,21 @@ impl Ceremony {
     /// Whether a majority took the order. Boxes that it does not name turn it down.
     async fn deliver(&self, order: Reopening) -> bool {
         let signed = sign(order, &self.custodians);
-        let answers = join_all(self.admins.iter().map(|admin| admin.order(&signed))).await;
+        let answers = join_all(self.admins.ports.iter().map(|admin| admin.order(&signed))).await;
         answers.iter().flatten().count() >= self.charter.majority()
     }
+}
+
+pub(super) fn all_but(seats: &BTreeSet<Seat>, statuses: &[Status]) -> Vec<Status> {
+    statuses.iter().filter(|status| !seats.contains(&status.incarnation.seat())).cloned().collect()
+}
+
+pub(super) fn advice_to_go_without(seats: &BTreeSet<Seat>) -> String {
+    let seats = seats.iter().map(Seat::to_string).collect::<Vec<_>>().join(",");
+    if seats.is_empty() {
+        return seats;
+    }
+    format!("; if boxes {seats} go on failing to open their copies, draft anew with `--without {seats}`")
 }
 
 /// What one round of questions showed.
@@ -128,13 +163,15 @@ impl Scene {
                 Err(error) => scene.absent.push(error),
             }
         }
-        scene
+        Self { up: one_for_each_seat(scene.up), ..scene }
     }
 
     /// How long this scene must last before an order is the right thing. `None` is for ever.
     fn wait(&self, charter: &Charter) -> Option<Duration> {
         if has_seated_majority(charter, &self.up) {
-            let is_led = |log: usize| self.up.iter().any(|status| status.logs[log].leader.is_some());
+            // One box whose clock is held back would go on seeing its leader for ever.
+            let followers = |log: usize| self.up.iter().filter(move |it| it.logs[log].leader.is_some());
+            let is_led = |log| followers(log).count() >= charter.majority();
             return (!(0..LOGS).all(is_led)).then_some(WAIT_FOR_LEADERS);
         }
         let waits = self.absent.iter().map(|error| match error {
@@ -163,23 +200,31 @@ struct Pacing {
     most_up: usize,
     /// Since then no further box has come up, and the vault has not been seen to work.
     stuck_since: Instant,
+    /// Hosts could otherwise put off the order for ever, by letting their boxes come up one at a time.
+    at_the_latest: Instant,
     next_order: Instant,
     order_wait: Duration,
 }
 
 impl Pacing {
-    fn new() -> Self {
-        let now = Instant::now();
-        Self { most_up: 0, stuck_since: now, next_order: now, order_wait: WAIT_FOR_FIRST_ORDER }
+    fn new(now: Instant) -> Self {
+        Self {
+            most_up: 0,
+            stuck_since: now,
+            at_the_latest: now + WAIT_FOR_STARTING,
+            next_order: now,
+            order_wait: WAIT_FOR_FIRST_ORDER,
+        }
     }
 
-    fn order_is_due(&mut self, scene: &Scene, charter: &Charter) -> bool {
-        let (now, wait) = (Instant::now(), scene.wait(charter));
-        if wait.is_none() || scene.up.len() > self.most_up {
-            self.most_up = scene.up.len();
-            self.stuck_since = now;
+    fn order_is_due(&mut self, now: Instant, up: usize, wait: Option<Duration>) -> bool {
+        if wait.is_none() || up > self.most_up {
+            (self.most_up, self.stuck_since) = (up, now);
         }
-        wait.is_some_and(|wait| now >= self.next_order.max(self.stuck_since + wait))
+        if wait.is_none() {
+            self.at_the_latest = now + WAIT_FOR_STARTING;
+        }
+        wait.is_some_and(|wait| now >= self.next_order.max(self.at_the_latest.min(self.stuck_since + wait)))
     }
 
     fn ordered(&mut self, taken: bool) {
@@ -187,5 +232,20 @@ impl Pacing {
         if taken {
             self.order_wait *= 2;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn boxes_that_come_up_one_at_a_time_do_not_put_off_the_order() {
+        let start = Instant::now();
+        let mut pacing = Pacing::new(start);
+        let mut due = |seconds, up| {
+            pacing.order_is_due(start + Duration::from_secs(seconds), up, Some(WAIT_FOR_STARTING))
+        };
+        assert_eq!([due(0, 23), due(59, 24), due(60, 24)], [false, false, true]);
     }
 }

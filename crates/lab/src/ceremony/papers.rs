@@ -1,19 +1,21 @@
 //! Orders as files, for custodians whose keys are on separate machines: propose, sign, gather and submit.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::join_all;
-use hushvault_core::Status;
 use hushvault_core::amendment::{Amendment, Change, InForce};
 use hushvault_core::charter::{PublicKey, Signature};
 use hushvault_core::order::{Order, Signed, SignedOrder};
+use hushvault_core::{Seat, Status};
 use hushvault_protocol::FleetId;
 use hushvault_protocol::format::Format;
 use serde::{Deserialize, Serialize};
 
-use super::{Custodian, draft, latest_in_force};
-use crate::admin::{self, Admin};
+use super::open::{advice_to_go_without, all_but};
+use super::{Custodian, draft, failed_openers, latest_in_force};
+use crate::admin::{Admins, commonest_refusal, one_for_each_seat};
 
 const GLANCE: Duration = Duration::from_millis(100);
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -34,7 +36,7 @@ pub enum Paper {
 }
 
 impl OrderFile {
-    pub async fn propose_amendment(admins: &[Admin], change: Change) -> Result<Self> {
+    pub async fn propose_amendment(admins: &Admins, change: Change) -> Result<Self> {
         let (_, in_force) = look(admins).await?;
         let order = Amendment { fleet: in_force.fleet, serial: in_force.serial() + 1, change };
         in_force.preview(&order)?;
@@ -42,11 +44,15 @@ impl OrderFile {
     }
 
     /// `after` are signed changes of custodians that the boxes may have lost sight of.
-    pub async fn propose_reopening(admins: &[Admin], after: Vec<Self>) -> Result<Self> {
+    pub async fn propose_reopening(
+        admins: &Admins,
+        after: Vec<Self>,
+        without: &BTreeSet<Seat>,
+    ) -> Result<Self> {
         let (statuses, in_force) = look(admins).await?;
         let ready = statuses.iter().filter(|status| status.ready).count();
         ensure!(ready < in_force.charter.majority(), "the vault serves, and needs no order");
-        let mut order = draft(in_force.fleet, &in_force.charter, &statuses)?;
+        let mut order = draft(in_force.fleet, &in_force.charter, &all_but(without, &statuses))?;
         for file in after {
             let Paper::Amendment(signed) = file.paper else { bail!("an order can only follow amendments") };
             match order.successions.iter_mut().find(|known| known.order == signed.order) {
@@ -107,7 +113,7 @@ impl OrderFile {
     }
 
     /// Returns once the boxes say that the order is carried out.
-    pub async fn submit(&self, admins: &[Admin]) -> Result<()> {
+    pub async fn submit(&self, admins: &Admins) -> Result<()> {
         match &self.paper {
             Paper::Reopening(signed) => reopen(admins, signed).await,
             Paper::Amendment(signed) => amend(admins, signed).await,
@@ -115,13 +121,11 @@ impl OrderFile {
     }
 }
 
-async fn reopen(admins: &[Admin], signed: &SignedOrder) -> Result<()> {
-    let answers = join_all(admins.iter().map(|admin| admin.order(signed))).await;
-    let (taken, refusal) =
-        (answers.iter().flatten().count(), answers.iter().find_map(|it| it.as_ref().err()));
-    if let Some(refusal) = refusal.filter(|_| taken == 0) {
-        bail!("no box took the order; of the first, {refusal}");
-    }
+async fn reopen(admins: &Admins, signed: &SignedOrder) -> Result<()> {
+    let (before, _) = look(admins).await?;
+    let answers = join_all(admins.ports.iter().map(|admin| admin.order(signed))).await;
+    let taken = answers.iter().flatten().count();
+    ensure!(taken > 0, "no box took the order; for example, {}", commonest_refusal(&answers));
     let deadline = Instant::now() + PATIENCE;
     loop {
         let (statuses, in_force) = look(admins).await?;
@@ -137,15 +141,21 @@ async fn reopen(admins: &[Admin], signed: &SignedOrder) -> Result<()> {
         let why = statuses.iter().find_map(|status| status.refused_order.as_deref());
         ensure!(
             Instant::now() < deadline,
-            "{taken} boxes took the order, but the vault is not open yet: {}",
-            why.unwrap_or("boxes may still be fetching; watch `hushvault fleet status`")
+            "{taken} boxes took the order, but the vault is not open yet: {}{}",
+            why.unwrap_or("boxes may still be fetching; watch `hushvault fleet status`"),
+            advice_to_go_without(&failed_openers(
+                &signed.order,
+                in_force.charter.majority(),
+                &before,
+                &statuses
+            ))
         );
         tokio::time::sleep(GLANCE).await;
     }
 }
 
 /// A box may die with the amendment, so it is offered again until it or a rival is committed.
-async fn amend(admins: &[Admin], signed: &Signed<Amendment>) -> Result<()> {
+async fn amend(admins: &Admins, signed: &Signed<Amendment>) -> Result<()> {
     let (serial, deadline) = (signed.order.serial, Instant::now() + PATIENCE);
     loop {
         let (statuses, in_force) = look(admins).await?;
@@ -158,15 +168,10 @@ async fn amend(admins: &[Admin], signed: &Signed<Amendment>) -> Result<()> {
             }
             Some(_) => {}
             None => {
-                let answers = join_all(admins.iter().map(|admin| admin.amendment(signed))).await;
+                let answers = join_all(admins.ports.iter().map(|admin| admin.amendment(signed))).await;
                 // Boxes also turn it down once they have carried it out.
-                if let Some(Err(refusal)) = answers.first().filter(|_| answers.iter().all(Result::is_err))
-                    && look(admins).await?.1.serial() == in_force.serial()
-                {
-                    let ready = statuses.iter().find(|status| status.ready);
-                    let theirs =
-                        ready.and_then(|it| answers.get(usize::from(it.incarnation.seat()))?.as_ref().err());
-                    bail!("no box took the amendment; for example, {}", theirs.unwrap_or(refusal));
+                if answers.iter().all(Result::is_err) && look(admins).await?.1.serial() == in_force.serial() {
+                    bail!("no box took the amendment; for example, {}", commonest_refusal(&answers));
                 }
             }
         }
@@ -175,8 +180,10 @@ async fn amend(admins: &[Admin], signed: &Signed<Amendment>) -> Result<()> {
     }
 }
 
-async fn look(admins: &[Admin]) -> Result<(Vec<Status>, InForce)> {
-    let statuses: Vec<_> = admin::survey(admins).await.into_iter().flatten().collect();
-    let in_force = latest_in_force(&statuses).context("no box answers; check the admin addresses")?.clone();
+async fn look(admins: &Admins) -> Result<(Vec<Status>, InForce)> {
+    let statuses = one_for_each_seat(admins.reports().await.into_iter().flatten());
+    let in_force = latest_in_force(&statuses)
+        .context("no box of this fleet answers; check the admin addresses and the fleet file")?
+        .clone();
     Ok((statuses, in_force))
 }

@@ -34,7 +34,7 @@ impl Restart<'_> {
     async fn until(&self, otherwise: &str, holds: impl Fn(&Standing) -> bool) -> Result<Standing> {
         let (started, mut reminded) = (Instant::now(), Instant::now());
         loop {
-            let standing = self.operator.look().await?;
+            let standing = self.operator.look().await;
             if holds(&standing) {
                 return Ok(standing);
             }
@@ -51,10 +51,11 @@ impl Restart<'_> {
 }
 
 impl Standing {
-    /// A box that is not ready may still hold a vote, so it too goes only if the others suffice.
+    /// A box that is not ready may still hold a vote, so it too goes only if the others suffice. At an address
+    /// where another box answers, the command might stop one of those others.
     fn can_do_without(&self, seat: usize, margin: usize) -> bool {
         let others = self.ready - usize::from(self.boxes[seat].ready);
-        others >= self.majority.saturating_add(margin) && !self.swapping
+        others >= self.majority.saturating_add(margin) && !self.swapping && !self.boxes[seat].misplaced
     }
 }
 
@@ -76,6 +77,13 @@ mod tests {
         assert!(five(4).can_do_without(0, 0) && !five(4).can_do_without(0, 1));
         assert!(five(3).can_do_without(4, 0) && !five(3).can_do_without(0, 0));
         assert!(!five(2).can_do_without(4, 0));
+    }
+
+    #[test]
+    fn nothing_is_restarted_where_another_box_answers() {
+        let mut standing = five(4);
+        standing.boxes[4].misplaced = true;
+        assert!(!standing.can_do_without(4, 0));
     }
 
     #[test]

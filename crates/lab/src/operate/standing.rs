@@ -1,18 +1,20 @@
 //! How a fleet stands, and how many more boxes it can lose.
 
 use std::fmt;
+use std::ops::RangeInclusive;
 
 use anyhow::{Context, Result, ensure};
 use futures_util::future::select_ok;
 use hushvault_core::{LOGS, Status};
 use serde::Serialize;
 
-use crate::admin::{self, Admin, AdminError};
+use crate::admin::{AdminError, Admins};
+use crate::ceremony::era_to_follow;
 
 /// Someone who reaches every box's admin port.
 pub struct Operator {
     /// By seat, as are the sites.
-    pub admins: Vec<Admin>,
+    pub admins: Admins,
     sites: Vec<u8>,
 }
 
@@ -34,6 +36,8 @@ pub struct BoxStanding {
     pub site: u8,
     pub admin: String,
     pub ready: bool,
+    /// Another box answers at this address.
+    pub misplaced: bool,
     /// `ready`, or why it is not.
     pub state: String,
     pub incarnation: Option<String>,
@@ -46,66 +50,73 @@ pub struct BoxStanding {
 
 impl Operator {
     /// Learns the sites from whichever box answers first.
-    pub async fn meet(admins: Vec<Admin>) -> Result<Self> {
-        ensure!(!admins.is_empty(), "give every box's admin address");
-        let first = select_ok(admins.iter().map(|admin| Box::pin(admin.fleet()))).await;
-        let seats = first.context("no box answers; the last one asked")?.0.fleet.charter.seats;
-        let (given, wanted) = (admins.len(), seats.len());
+    pub async fn meet(admins: Admins) -> Result<Self> {
+        ensure!(!admins.ports.is_empty(), "give every box's admin address");
+        let first = select_ok(admins.ports.iter().map(|admin| Box::pin(admin.report(admins.fleet)))).await;
+        let seats = first.context("no box answers; the last one asked")?.0.in_force.charter.seats;
+        let (given, wanted) = (admins.ports.len(), seats.len());
         ensure!(given == wanted, "the fleet has {wanted} seats; give an admin address for each, not {given}");
         Ok(Self { admins, sites: seats.iter().map(|seat| seat.site).collect() })
     }
 
-    pub async fn look(&self) -> Result<Standing> {
-        self.judge(admin::survey(&self.admins).await)
-    }
-
-    fn judge(&self, answers: Vec<Result<Status, AdminError>>) -> Result<Standing> {
-        let statuses = || answers.iter().flatten();
-        let era = statuses().map(|status| (status.ready, status.era)).max().map_or(0, |(_, era)| era);
+    pub async fn look(&self) -> Standing {
+        let answers: Vec<_> = self.admins.reports().await.into_iter().enumerate().map(in_its_seat).collect();
+        let (statuses, majority) = (|| answers.iter().flatten(), answers.len() / 2 + 1);
+        // The era of most boxes, since a few may have been left in any.
+        let company = |one: &Status| statuses().filter(|other| other.era == one.era).count();
+        let era = statuses().max_by_key(|one| (company(one), one.ready, one.era)).map_or(0, |one| one.era);
+        let eras = era..=era_to_follow(majority, statuses());
         let ends = std::array::from_fn(|log| statuses().map(|status| status.logs[log].committed).max());
         let mut boxes = Vec::new();
         for (seat, answer) in answers.iter().enumerate() {
-            let admin = self.admins[seat].0.clone();
+            let admin = self.admins.ports[seat].0.clone();
             let place = BoxStanding { seat, site: self.sites[seat], admin, ..BoxStanding::default() };
             boxes.push(match answer {
-                Ok(status) => place.with(status, era, ends)?,
-                Err(error) => BoxStanding { state: error.to_string(), ..place },
+                Ok(status) => place.with(status, &eras, ends),
+                Err(why) => BoxStanding {
+                    state: why.to_string(),
+                    misplaced: matches!(why, AdminError::OtherSeat(_)),
+                    ..place
+                },
             });
         }
-        let (ready, majority) = (boxes.iter().filter(|one| one.ready).count(), boxes.len() / 2 + 1);
+        let ready = boxes.iter().filter(|one| one.ready).count();
         let swapping = statuses().any(|status| status.ready && status.logs.iter().any(|log| log.swapping));
-        Ok(Standing { majority, ready, spare: ready as isize - majority as isize, swapping, era, boxes })
+        Standing { majority, ready, spare: ready as isize - majority as isize, swapping, era, boxes }
     }
 }
 
+/// Otherwise one box could be counted twice, or the wrong one be stopped. It is no reason to give up on the
+/// others, since one host could cause it.
+fn in_its_seat((seat, answer): (usize, Result<Status, AdminError>)) -> Result<Status, AdminError> {
+    let status = answer?;
+    let theirs = status.incarnation.seat();
+    if usize::from(theirs) == seat { Ok(status) } else { Err(AdminError::OtherSeat(theirs)) }
+}
+
 impl BoxStanding {
-    fn with(self, status: &Status, era: u32, ends: [Option<u64>; LOGS]) -> Result<Self> {
-        let seat = status.incarnation.seat();
-        // Otherwise one box could be counted twice, or the wrong one be stopped.
-        ensure!(
-            usize::from(seat) == self.seat,
-            "{} is box {seat}, not box {}; list the admin addresses by seat",
-            self.admin,
-            self.seat
-        );
-        let ready = status.ready && status.era == era;
+    /// `eras` runs from the fleet's to the highest that an order would follow.
+    fn with(self, status: &Status, eras: &RangeInclusive<u32>, ends: [Option<u64>; LOGS]) -> Self {
+        let (seat, ready) = (status.incarnation.seat(), status.ready && status.era == *eras.start());
         let behind = |log: usize| ends[log].unwrap_or_default().saturating_sub(status.logs[log].applied);
-        Ok(Self {
+        Self {
             ready,
-            state: if ready { "ready".into() } else { why_not_ready(status, era) },
+            state: if ready { "ready".into() } else { why_not_ready(status, eras) },
             incarnation: Some(status.incarnation.to_string()),
             release: Some(status.release.clone()),
             lag: (0..LOGS).map(behind).max(),
             leads: (0..LOGS).filter(|&log| status.logs[log].leader == Some(seat)).collect(),
             ..self
-        })
+        }
     }
 }
 
-fn why_not_ready(status: &Status, era: u32) -> String {
-    let logs = || status.logs.iter();
+fn why_not_ready(status: &Status, eras: &RangeInclusive<u32>) -> String {
+    let (era, logs) = (*eras.start(), || status.logs.iter());
     if let Some(why) = &status.halted {
         format!("halted: {why}")
+    } else if status.era > *eras.end() {
+        format!("driven to era {}, too far for the fleet to follow; give its seat a new chip", status.era)
     } else if status.era > era {
         format!("stranded in era {}, whose order never carried; see `reopen --stranded`", status.era)
     } else if status.era < era {

@@ -5,6 +5,7 @@
 use std::collections::BTreeSet;
 
 use hushvault_core::amendment::{Amendment, Change, InForce};
+use hushvault_core::hardware::Chip;
 use hushvault_core::order::{Reopening, Signed};
 use hushvault_core::{Seat, Status};
 
@@ -197,7 +198,8 @@ impl World {
         self.note("an order named retired chips");
         self.partition(Fault::Partition, &side);
         self.relink();
-        let era = order.era.max(self.custodians.highest_era() + self.dice.pick(&[0, 1]));
+        let reached = self.machines.iter().map(|machine| machine.hardware.marks().era).max().unwrap_or(0);
+        let era = order.era.max((self.custodians.highest_era() + self.dice.pick(&[0, 1])).min(reached + 1));
         self.sign_and_submit(Reopening { era, ..order }, self.running());
         Ok(())
     }

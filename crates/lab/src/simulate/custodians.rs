@@ -73,6 +73,7 @@ impl World {
     pub fn sign_false_order(&mut self) {
         let statuses = self.statuses();
         let Some(mut order) = self.draft_blindly(&statuses) else { return };
+        self.leap(&order);
         let witness = &statuses[self.dice.below(statuses.len())];
         let lies = self.dice.pick(&[0, 1, 1, LOGS]);
         for log in self.dice.sample(0..LOGS, lies) {
@@ -91,6 +92,17 @@ impl World {
         let some = if self.dice.chance(0.7) { usize::MAX } else { some };
         let receivers = self.dice.sample(self.running(), some);
         self.sign_and_submit(order, receivers);
+    }
+
+    /// An order for the last era there is. It is not kept among those signed, since no chip may accept it.
+    fn leap(&mut self, order: &Reopening) {
+        let successions = ceremony::successions(&self.amendments.latest);
+        let signed =
+            ceremony::sign(Reopening { era: u32::MAX, successions, ..order.clone() }, &self.custodians.keys);
+        self.note("an order skipped eras");
+        for process in self.machines.iter_mut().filter_map(|machine| machine.process.as_mut()) {
+            process.vault.submit(signed.clone()).ok();
+        }
     }
 
     /// Two orders for one era, each drafted from a bare majority, race to all boxes.
@@ -126,6 +138,8 @@ impl World {
     pub fn sign_and_submit(&mut self, mut order: Reopening, receivers: Vec<Address>) {
         // Custodians keep the amendments that put them in office, whatever the disks have lost.
         order.successions = ceremony::successions(&self.amendments.latest);
+        // They name only an era that follows one which a chip has reached, and so have seen its proof.
+        order.previous = self.keys.era_proof(order.era - 1);
         self.amendments.usurped_eras.remove(&order.era);
         self.trace(format_args!("the custodians sign {order:x?}"));
         self.end_outage();

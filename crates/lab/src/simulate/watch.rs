@@ -288,6 +288,9 @@ impl World {
         for index in 0..self.machines.len() {
             let Some(status) = self.status(index) else { continue };
             self.follow_commits(&status)?;
+            if status.marks.era > self.custodians.highest_era() {
+                return Err(broken(5, "a chip has leapt to an era that no later order can follow"));
+            }
             self.check_agreement(&status).map_err(|what| format!("{what}, at box {index}"))?;
             self.check_amendments(&status).map_err(|what| format!("box {index} {what}"))?;
             let machine = &mut self.machines[index];

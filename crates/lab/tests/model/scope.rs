@@ -14,7 +14,8 @@ pub struct Scope {
     pub rounds: u8,
     pub restarts: u8,
     pub swaps: u8,
-    /// Also the highest era. Orders choose their eras freely, so two may name the same one.
+    /// Also the highest era. Orders choose their eras freely, so two may name the same one. They may even
+    /// skip one, which real chips refuse: that rule saves eras, and nothing checked here may depend on it.
     pub orders: u8,
     pub flaw: Option<Flaw>,
 }

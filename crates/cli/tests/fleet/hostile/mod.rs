@@ -4,6 +4,7 @@
 
 mod export;
 mod issuers;
+mod liars;
 mod names;
 mod orders;
 mod rollback;
@@ -56,10 +57,12 @@ async fn metric(admin: &Admin, name: &str) -> u64 {
 /// An order for the freshest copies that these boxes have, whatever their chips remember.
 fn reckless_order(rig: &Rig, statuses: &[Status]) -> Reopening {
     let freshest = |log: usize| statuses.iter().map(|status| status.logs[log].copy).max().unwrap();
+    let furthest = statuses.iter().max_by_key(|status| status.era).unwrap();
     Reopening {
         successions: Vec::new(),
         fleet: rig.folder().fleet_file().unwrap().fleet,
-        era: statuses.iter().map(|status| status.era.max(status.marks.era)).max().unwrap() + 1,
+        era: furthest.era + 1,
+        previous: furthest.era_proof,
         incarnations: statuses.iter().map(|status| status.incarnation).collect(),
         copies: std::array::from_fn::<_, LOGS, _>(freshest),
     }

@@ -41,7 +41,8 @@ fn a_leader_seats_only_the_chip_that_its_log_gives_the_seat_to() {
 
 fn opening(cx: &Context, incarnations: Vec<Incarnation>) -> Opening {
     let copies = [Position { term: 1, index: 9 }; LOGS];
-    let order = Reopening { fleet: cx.keys.fleet(), era: 1, incarnations, copies, successions: Vec::new() };
+    let (fleet, previous) = (cx.keys.fleet(), cx.keys.era_proof(0));
+    let order = Reopening { fleet, era: 1, previous, incarnations, copies, successions: Vec::new() };
     Opening::new(Signed { order, signatures: Vec::new() }, None)
 }
 
