@@ -4,10 +4,10 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Result, bail};
-use hushvault_lab::admin::Admin;
-use hushvault_lab::ceremony::{self, Ceremony, Opened};
-use hushvault_lab::files;
 use hushvault_lab::folder::Folder;
+use hushvault_ops::admin::Admin;
+use hushvault_ops::ceremony::{self, Ceremony, Opened};
+use hushvault_ops::files;
 
 use crate::make::split_sites;
 use crate::operate::admins;

@@ -4,7 +4,7 @@ use std::io::Write;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use hushvault_lab::check;
+use hushvault_check as check;
 
 #[derive(clap::Args)]
 pub struct Args {

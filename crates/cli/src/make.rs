@@ -5,10 +5,10 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result};
 use hushvault_core::charter::PublicKey;
-use hushvault_lab::ceremony::{self, Custodian};
-use hushvault_lab::files;
 use hushvault_lab::folder::{Folder, Layout};
+use hushvault_ops::ceremony::{self, Custodian};
 use hushvault_ops::factory::Factory;
+use hushvault_ops::files;
 use hushvault_protocol::token::{Issuer, IssuerKey};
 
 use crate::up::Cost;

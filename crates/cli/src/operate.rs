@@ -5,11 +5,11 @@ use std::process::{self, ExitCode, Stdio};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use hushvault_lab::admin::{Admin, Admins};
-use hushvault_lab::files;
 use hushvault_lab::folder::Folder;
 use hushvault_lab::local;
-use hushvault_lab::operate::{Operator, Restart};
+use hushvault_ops::admin::{Admin, Admins};
+use hushvault_ops::files;
+use hushvault_ops::operate::{Operator, Restart};
 use hushvault_protocol::fleet::FleetFile;
 
 #[derive(clap::Subcommand)]

@@ -6,9 +6,9 @@ use std::process::ExitCode;
 use anyhow::{Context, Result, ensure};
 use hushvault_core::amendment::Change;
 use hushvault_core::charter::PublicKey;
-use hushvault_lab::admin::{Admin, Admins};
-use hushvault_lab::ceremony::{OrderFile, Words, vouch_for};
-use hushvault_lab::files;
+use hushvault_ops::admin::{Admin, Admins};
+use hushvault_ops::ceremony::{OrderFile, Words, vouch_for};
+use hushvault_ops::files;
 use hushvault_protocol::fleet::FleetFile;
 use hushvault_protocol::token::IssuerKey;
 

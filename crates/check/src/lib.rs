@@ -1,6 +1,6 @@
 //! Holds a history against the promises. `docs/history.md` gives the format, the rules and the argument.
 //!
-//! This module is written from the promises and the interface alone. It shares no code with the vault, not
+//! This crate is written from the promises and the interface alone. It shares no code with the vault, not
 //! even the number ten, so that a mistake there cannot excuse itself here.
 
 mod account;
@@ -8,6 +8,7 @@ mod changes;
 mod conditions;
 mod entry;
 mod findings;
+pub mod history;
 mod linearize;
 mod owner;
 mod read;

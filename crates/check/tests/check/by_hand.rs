@@ -1,7 +1,7 @@
 //! For each rule, a history that breaks it, beside the nearest one that does not.
 
-use hushvault_lab::check::{self, Rule};
-use hushvault_lab::history::{Call, Got, Line};
+use hushvault_check::history::{Call, Got, Line};
+use hushvault_check::{self as check, Rule};
 
 use crate::model::call_mut;
 

@@ -1,7 +1,7 @@
 //! Histories on disk.
 
-use hushvault_lab::check::{self, Findings, Rule};
-use hushvault_lab::history::{Call, Got, Line};
+use hushvault_check::history::{Call, Got, Line};
+use hushvault_check::{self as check, Findings, Rule};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;

@@ -1,7 +1,7 @@
 //! Histories with changes and erasures, made by hand.
 
-use hushvault_lab::check::{self, Rule};
-use hushvault_lab::history::{Call, Got, Line};
+use hushvault_check::history::{Call, Got, Line};
+use hushvault_check::{self as check, Rule};
 
 use crate::by_hand::{RIGHT, TYPO, after_wrong, breaks, call, enroll, passes, recover, status, with};
 

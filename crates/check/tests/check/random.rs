@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use hushvault_lab::check::{self, Findings, Rule};
-use hushvault_lab::history::{Call, Got, Line};
+use hushvault_check::history::{Call, Got, Line};
+use hushvault_check::{self as check, Findings, Rule};
 use rand::rngs::StdRng;
 use rand::seq::{IndexedMutRandom, IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};

@@ -3,7 +3,7 @@
 
 use std::collections::HashSet;
 
-use hushvault_lab::history::{Call, Got, Line};
+use hushvault_check::history::{Call, Got, Line};
 use rand::RngExt;
 use rand::rngs::StdRng;
 
