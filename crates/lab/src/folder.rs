@@ -14,7 +14,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use hushvault_box::{Config, Listen};
-use hushvault_client::Client;
+use hushvault_client::{Client, SignIn};
 use hushvault_core::charter::Charter;
 use hushvault_ops::factory::Factory;
 use hushvault_protocol::fleet::{FleetFile, Stretching};
@@ -22,7 +22,7 @@ use hushvault_protocol::token::Issuer;
 use hushvault_protocol::{AccountId, FleetId};
 use serde::{Deserialize, Serialize};
 
-use crate::admin::Admin;
+use crate::admin::{Admin, Admins};
 use crate::ceremony::{self, Ceremony, Custodian};
 use crate::distance::Distance;
 use crate::files;
@@ -182,12 +182,16 @@ impl Folder {
         Ok(fleet)
     }
 
+    pub fn admins(&self) -> Result<Admins> {
+        Ok(Admins { ports: self.layout()?.admins(), fleet: self.fleet_file()?.fleet })
+    }
+
     /// The ceremony, with the custodians whose keys are in the folder.
     pub fn ceremony(&self) -> Result<Ceremony> {
         let keys = (0..CUSTODIANS).map(|number| self.custodian(number)).filter(|path| path.exists());
         Ok(Ceremony {
-            admins: self.layout()?.admins(),
-            fleet: self.fleet_file()?.fleet,
+            admins: self.admins()?,
+            without: Default::default(),
             charter: self.charter()?,
             custodians: keys.map(|path| files::read(&path)).collect::<Result<_>>()?,
         })
@@ -268,6 +272,10 @@ pub struct AccountService {
 
 impl AccountService {
     const LIFETIME: Duration = Duration::from_secs(3600);
+
+    pub fn sign_in(&self, account: &AccountId) -> SignIn {
+        SignIn::new(account.clone(), self.token(account))
+    }
 
     pub fn token(&self, account: &AccountId) -> String {
         self.issuer.mint(&self.fleet, account, SystemTime::now(), Self::LIFETIME)
