@@ -18,7 +18,7 @@ pub struct Config {
     /// A one-way delay, in both directions, on links to boxes of other sites: for rehearsals on one machine.
     #[serde(default)]
     pub site_delay_ms: u64,
-    /// Threads for phones. The default is one for each core.
+    /// Threads for phones. The default is one for each core, up to 8.
     pub workers: Option<usize>,
     pub listen: Listen,
     pub tls: Option<Tls>,
@@ -69,6 +69,10 @@ impl Config {
 
     pub fn to_toml(&self) -> Result<String, toml::ser::Error> {
         toml::to_string(self)
+    }
+
+    pub(crate) fn workers(&self) -> usize {
+        self.workers.unwrap_or_else(|| std::thread::available_parallelism().map_or(1, usize::from).min(8))
     }
 
     fn validate(&self) -> Result<(), String> {

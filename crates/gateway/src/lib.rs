@@ -1,5 +1,119 @@
-//! The untrusted way in. It holds no secret of the vault and nothing durable.
+//! The untrusted way in. It holds no secret of the vault and nothing durable: see `docs/gateway.md`.
+//!
+//! ```text
+//!  `web` ────────┐                                  ┌── `links` ── box
+//!                ├── `passes` ── `policy` ── `pump` ┼── `links` ── box
+//!  `datagrams` ──┘                                  └── ...
+//! ```
 
+mod admin;
 mod config;
+mod datagrams;
+mod hub;
+mod links;
+pub mod passes;
+pub mod policy;
+mod pump;
+mod reload;
+mod web;
 
-pub use config::{Config, ConfigError, Listen, Tls};
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::Context;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::watch;
+
+use self::admin::Admin;
+pub use self::config::{Config, ConfigError, Listen, Tls};
+use self::datagrams::Ports;
+use self::hub::Hub;
+use self::passes::Passes;
+use self::policy::Policy;
+use self::pump::Pump;
+use self::reload::Reloaded;
+use self::web::{Connections, Door};
+
+/// Each connection may hold some tens of kilobytes, however many files the system allows.
+const MAX_CONNECTIONS: usize = 100_000;
+
+/// Serves until SIGTERM or SIGINT. Then it fails `/ready`, serves on for `notice` so that a balancer can
+/// see that, sends new calls away, and returns once the calls under way have their replies.
+pub fn run(config: &Config, notice: Duration) -> anyhow::Result<()> {
+    let mut runtime = tokio::runtime::Builder::new_multi_thread();
+    let runtime = runtime.worker_threads(config.workers()).thread_name("web").enable_all().build()?;
+    let result = runtime.block_on(serve(config, notice));
+    // A look-up of a box's name may hang.
+    runtime.shutdown_background();
+    result
+}
+
+async fn serve(config: &Config, notice: Duration) -> anyhow::Result<()> {
+    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    let connections = Connections::new(connection_limit(config));
+    let tls =
+        config.tls.clone().map(|tls| Reloaded::watch([tls.certificate, tls.key], web::tls::server_config));
+    let tls = tls.transpose()?;
+    let hub = start_pump(config)?;
+
+    let (leaving, stopping) = (watch::Sender::new(false), watch::Sender::new(false));
+    let listen = |address| web::listen(address).with_context(|| cannot_listen(address));
+    for (address, tls) in [(config.listen.https, tls.clone()), (config.listen.http, None)] {
+        let Some(address) = address else { continue };
+        let door =
+            Door { hub: hub.clone(), connections: connections.clone(), tls, stopping: stopping.subscribe() };
+        tokio::spawn(door.serve(listen(address)?));
+    }
+    let admin = Admin { hub: hub.clone(), connections, tls, leaving: leaving.subscribe() };
+    tokio::spawn(admin.serve(listen(config.listen.admin)?));
+    tracing::info!(site = config.site, listen = ?config.listen, "serving");
+
+    tokio::select! {
+        _ = terminate.recv() => {}
+        _ = interrupt.recv() => {}
+    }
+    tracing::info!("stopping");
+    leaving.send_replace(true);
+    tokio::time::sleep(notice).await;
+    hub.policy().0.stop();
+    stopping.send_replace(true);
+    let drained = async {
+        stopping.closed().await;
+        while hub.policy().0.has_calls_under_way() {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    let _ = tokio::time::timeout(web::CLOSE_WITHIN, drained).await;
+    // The last replies are on their way from the policy to a socket.
+    tokio::time::sleep(Duration::from_millis(50)).await;
+    Ok(())
+}
+
+fn start_pump(config: &Config) -> anyhow::Result<Arc<Hub>> {
+    let passes = Reloaded::watch([config.pass_secrets.clone()], |[json]| Passes::from_json(json))?;
+    let bind = |address| Ports::bind(address, config.workers()).with_context(|| cannot_listen(address));
+    let ports = config.listen.datagrams.map(bind).transpose()?.unwrap_or_default();
+    let policy = Policy::new(config.site, config.boxes.len(), rand::random(), Instant::now());
+    let poll = mio::Poll::new()?;
+    let hub = Arc::new(Hub::new(policy, passes, ports, mio::Waker::new(poll.registry(), pump::WAKER)?));
+    let pump = Pump::start(config, hub.clone(), poll)?;
+    for (address, seat) in config.boxes.iter().zip(0..) {
+        tokio::spawn(links::dial(seat, address.clone(), hub.clone(), pump.clone()));
+    }
+    Ok(hub)
+}
+
+fn cannot_listen(address: SocketAddr) -> String {
+    format!("cannot listen on {address}; check `[listen]`, and that no other program has the port")
+}
+
+/// Takes all the files that the system allows, and keeps some back for links and the admin port.
+fn connection_limit(config: &Config) -> usize {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+    let files = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |files| files as usize);
+    let kept_back = config.boxes.len() + config.workers() + admin::MAX_CONNECTIONS + 256;
+    files.saturating_sub(kept_back).clamp(16, MAX_CONNECTIONS)
+}

@@ -1,0 +1,143 @@
+//! The admin port: `/ready` and `/metrics`. It changes nothing, and no label comes from a request.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use hushvault_protocol::link::Room;
+use hushvault_protocol::wire::Hint;
+use hyper::StatusCode;
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
+use hyper_util::rt::TokioIo;
+use prometheus_client::metrics::counter::{ConstCounter, Counter};
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
+use prometheus_client::registry::Registry;
+use rustix::time::{ClockId, clock_gettime};
+use rustls::ServerConfig;
+use tokio::net::TcpListener;
+use tokio::sync::watch;
+
+use crate::hub::Hub;
+use crate::reload::Reloaded;
+use crate::web::{Connections, Response, accept, text};
+
+pub const MAX_CONNECTIONS: usize = 64;
+const REQUEST_WITHIN: Duration = Duration::from_secs(5);
+
+const ROOMS: [(&str, Option<Room>); 6] = [
+    ("everyone", Some(Room::Everyone)),
+    ("no_suspects", Some(Room::NoSuspects)),
+    ("full", Some(Room::Full)),
+    ("leaving", Some(Room::Leaving)),
+    ("no_majority", Some(Room::NoMajority)),
+    ("unreachable", None),
+];
+
+pub struct Admin {
+    pub hub: Arc<Hub>,
+    pub connections: Arc<Connections>,
+    pub tls: Option<Arc<Reloaded<ServerConfig>>>,
+    pub leaving: watch::Receiver<bool>,
+}
+
+impl Admin {
+    pub async fn serve(self, listener: TcpListener) {
+        let (admin, own_connections) = (Arc::new(self), Connections::new(MAX_CONNECTIONS));
+        loop {
+            let stream = TokioIo::new(accept(&listener).await);
+            let (admin, slot) = (admin.clone(), own_connections.admit());
+            tokio::spawn(async move {
+                let service = service_fn(|request| {
+                    std::future::ready(Ok::<_, Infallible>(admin.respond(request.uri().path())))
+                });
+                let mut builder = http1::Builder::new();
+                let connection =
+                    builder.keep_alive(false).max_buf_size(8192).serve_connection(stream, service);
+                tokio::select! {
+                    _ = tokio::time::timeout(REQUEST_WITHIN, connection) => {}
+                    () = slot.evicted() => {}
+                }
+            });
+        }
+    }
+
+    fn respond(&self, path: &str) -> Response {
+        match path {
+            "/ready" => match self.why_not_ready() {
+                None => text(StatusCode::OK, "ready\n"),
+                Some(why) => text(StatusCode::SERVICE_UNAVAILABLE, why),
+            },
+            "/metrics" => text(StatusCode::OK, self.metrics()),
+            _ => text(StatusCode::NOT_FOUND, "this port has /ready and /metrics\n"),
+        }
+    }
+
+    /// An overloaded gateway is ready: taking it out of a balancer would only overload the next.
+    fn why_not_ready(&self) -> Option<&'static str> {
+        let (mut policy, now) = self.hub.policy();
+        match policy.outlook(None, now) {
+            _ if *self.leaving.borrow() => Some("stopping\n"),
+            Hint::NoBox => Some("no box answers\n"),
+            Hint::NoMajority => Some("no box that answers is in touch with a majority\n"),
+            _ => None,
+        }
+    }
+
+    fn metrics(&self) -> String {
+        let snapshot = self.hub.policy().0.snapshot();
+        let (open, accepted, evicted) = self.connections.counts();
+        let stale = self.hub.passes.is_stale() || self.tls.as_ref().is_some_and(|tls| tls.is_stale());
+        let mut all = Registry::default();
+        add_process(all.sub_registry_with_prefix("process"));
+        let registry = all.sub_registry_with_prefix("hushvault_gateway");
+
+        let events = Family::<[(&str, &str); 1], Counter>::default();
+        for (event, count) in snapshot.counts.all() {
+            events.get_or_create(&[("event", event.into())]).inc_by(count);
+        }
+        registry.register("events", "What has become of packets, calls and links", events);
+        let boxes = Family::<[(&str, &str); 1], Gauge>::default();
+        for (name, room) in ROOMS {
+            let count = snapshot.rooms.iter().filter(|seen| **seen == room).count();
+            boxes.get_or_create(&[("room", name)]).set(count as i64);
+        }
+        registry.register("boxes", "Boxes, by whom they have room for", boxes);
+        registry.register("connections_accepted", "Connections from phones", ConstCounter::new(accepted));
+        registry.register(
+            "connections_evicted",
+            "Connections closed to make room",
+            ConstCounter::new(evicted),
+        );
+        for (name, help, value) in [
+            ("ready", "Whether /ready says so", self.why_not_ready().is_none().into()),
+            (
+                "reload_failed",
+                "Whether the certificate or the pass secrets on disk are unusable",
+                stale.into(),
+            ),
+            ("connections", "Open connections from phones", open),
+            ("calls_incomplete", "Calls that lack a piece", snapshot.incomplete),
+            ("calls_under_way", "Calls that wait for a box", snapshot.under_way),
+            ("answers_kept", "Answers kept for further copies of their calls", snapshot.answers_kept),
+            ("suspect_budget", "Calls a second that suspects may make", snapshot.suspects_per_s as usize),
+        ] {
+            registry.register(name, help, ConstGauge::new(value as i64));
+        }
+        let mut page = String::new();
+        prometheus_client::encoding::prometheus_text::encode(&mut page, &all)
+            .expect("a string takes any text");
+        page
+    }
+}
+
+fn add_process(registry: &mut Registry) {
+    let cpu = Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default();
+    registry.register("cpu_seconds", "User and system CPU time", ConstCounter::new(cpu.as_secs_f64()));
+    let statm = std::fs::read_to_string("/proc/self/statm").unwrap_or_default();
+    if let Some(pages) = statm.split(' ').nth(1).and_then(|pages| pages.parse::<i64>().ok()) {
+        let bytes = pages * rustix::param::page_size() as i64;
+        registry.register("resident_memory_bytes", "Resident memory", ConstGauge::new(bytes));
+    }
+}

@@ -1,0 +1,86 @@
+//! The datagram port: several sockets on one address, read in batches.
+
+use std::io::{self, IoSliceMut};
+use std::net::{IpAddr, SocketAddr, UdpSocket};
+
+use quinn_udp::{BATCH_SIZE, RecvMeta, Transmit, UdpSocketState};
+use socket2::{Domain, Socket, Type};
+
+use crate::hub::{Hub, Way, unix_s};
+use crate::policy::{Caller, Source};
+
+/// For each socket and direction. The kernel cuts it to `net.core.rmem_max` and `wmem_max`.
+const KERNEL_BUFFER: usize = 16 << 20;
+/// The kernel may join the datagrams of one sender, up to this size.
+const JOINED: usize = 1 << 16;
+
+#[derive(Clone, Copy)]
+pub struct ReturnPath {
+    socket: usize,
+    phone: SocketAddr,
+    /// A NAT lets a reply in only from the address that was asked, and a host may have several.
+    asked: Option<IpAddr>,
+}
+
+/// Empty if the gateway takes no datagrams.
+#[derive(Default)]
+pub struct Ports(Vec<(UdpSocket, UdpSocketState)>);
+
+impl Ports {
+    pub fn bind(mut address: SocketAddr, count: usize) -> io::Result<Self> {
+        // Sharing would hide that another gateway has the port, so first see that it is free.
+        address = UdpSocket::bind(address)?.local_addr()?;
+        let bind = |_| {
+            let socket = Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
+            socket.set_reuse_port(true)?;
+            socket.set_recv_buffer_size(KERNEL_BUFFER)?;
+            socket.set_send_buffer_size(KERNEL_BUFFER)?;
+            let state = UdpSocketState::new((&socket).into())?;
+            socket.bind(&address.into())?;
+            Ok((socket.into(), state))
+        };
+        (0..count).map(bind).collect::<io::Result<_>>().map(Self)
+    }
+
+    pub fn sockets(&self) -> impl Iterator<Item = &UdpSocket> {
+        self.0.iter().map(|(socket, _)| socket)
+    }
+
+    /// A reply that cannot be sent is lost like any other, and the phone asks again.
+    pub fn send(&self, path: ReturnPath, contents: &[u8]) {
+        let (socket, state) = &self.0[path.socket];
+        let transmit =
+            Transmit { destination: path.phone, ecn: None, contents, segment_size: None, src_ip: path.asked };
+        let _ = state.try_send(socket.into(), &transmit);
+    }
+}
+
+/// One thread's room for a batch.
+pub struct Reader(Vec<u8>);
+
+impl Reader {
+    pub fn new() -> Self {
+        Self(vec![0; BATCH_SIZE * JOINED])
+    }
+
+    /// Hands one batch to the policy, and says whether more may be waiting.
+    pub fn read(&mut self, hub: &Hub, index: usize) -> bool {
+        let (socket, state) = &hub.ports.0[index];
+        let mut rooms = self.0.chunks_mut(JOINED);
+        let mut buffers: [_; BATCH_SIZE] =
+            std::array::from_fn(|_| IoSliceMut::new(rooms.next().unwrap_or_default()));
+        let mut metas = [RecvMeta::default(); BATCH_SIZE];
+        let Ok(count) = state.recv(socket.into(), &mut buffers, &mut metas) else { return false };
+        let (passes, unix_s) = (hub.passes.get(), unix_s());
+        let mut packets = Vec::with_capacity(count);
+        for (meta, buffer) in metas[..count].iter().zip(&buffers) {
+            let path = ReturnPath { socket: index, phone: meta.addr, asked: meta.dst_ip };
+            for datagram in buffer[..meta.len.min(JOINED)].chunks(meta.stride.max(1)) {
+                let caller = Caller { source: Source::Datagram(meta.addr), way: Way::Datagram(path) };
+                packets.push((passes.check_datagram(datagram, unix_s), caller));
+            }
+        }
+        hub.receive(packets);
+        count == BATCH_SIZE
+    }
+}

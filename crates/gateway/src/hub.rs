@@ -1,0 +1,70 @@
+//! What all threads share: the policy behind one lock, and the ways back to phones.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::{Instant, SystemTime};
+
+use tokio::sync::oneshot;
+
+use crate::datagrams::{Ports, ReturnPath};
+use crate::passes::{Checked, Passes};
+use crate::policy::{Caller, Delivery, Policy};
+use crate::reload::Reloaded;
+
+pub enum Way {
+    Datagram(ReturnPath),
+    Request(oneshot::Sender<Vec<u8>>),
+}
+
+pub struct Hub {
+    pub passes: Arc<Reloaded<Passes>>,
+    pub ports: Ports,
+    policy: Mutex<Policy<Way>>,
+    waker: mio::Waker,
+    /// The pump has been woken and has not yet begun its round, so waking it again would be a wasted call.
+    woken: AtomicBool,
+}
+
+impl Hub {
+    pub fn new(policy: Policy<Way>, passes: Arc<Reloaded<Passes>>, ports: Ports, waker: mio::Waker) -> Self {
+        Self { passes, ports, policy: Mutex::new(policy), waker, woken: AtomicBool::new(false) }
+    }
+
+    /// Hold it for no system call and no cryptography. The time is read under the lock, so it never runs back.
+    pub fn policy(&self) -> (MutexGuard<'_, Policy<Way>>, Instant) {
+        (self.policy.lock().expect("a panic ends the process"), Instant::now())
+    }
+
+    /// Hands packets to the policy, and sends the replies that are due at once.
+    pub fn receive<'a>(&self, packets: impl IntoIterator<Item = (Checked<'a>, Caller<Way>)>) {
+        let (mut policy, now) = self.policy();
+        packets.into_iter().for_each(|(checked, caller)| policy.receive(checked, caller, now));
+        let deliveries = policy.take_deliveries();
+        drop(policy);
+        self.deliver(deliveries);
+    }
+
+    pub fn deliver(&self, deliveries: Vec<Delivery<Way>>) {
+        for Delivery { way, id, reply } in deliveries {
+            match way {
+                Way::Datagram(path) => self.ports.send(path, &reply.encode(id)),
+                // The phone may have gone.
+                Way::Request(request) => drop(request.send(reply.encode(id))),
+            }
+        }
+    }
+
+    pub fn wake_pump(&self) {
+        if !self.woken.swap(true, Ordering::SeqCst) {
+            self.waker.wake().expect("an eventfd can always be written");
+        }
+    }
+
+    pub fn begin_round(&self) {
+        self.woken.store(false, Ordering::SeqCst);
+    }
+}
+
+pub fn unix_s() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_secs())
+}

@@ -1,0 +1,132 @@
+//! The standing connections to boxes.
+
+use std::collections::VecDeque;
+use std::io::{self, ErrorKind, Read, Write};
+use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
+
+use hushvault_protocol::link::{self, ToGateway};
+use mio::net::TcpStream;
+use tokio::sync::oneshot;
+use tokio::time::{sleep, timeout};
+
+use crate::hub::Hub;
+use crate::policy::Seat;
+
+/// A fresh attempt notices a healed cut sooner than TCP's own retries do.
+const CONNECT_WITHIN: Duration = Duration::from_millis(1000);
+const REDIAL_AFTER: Duration = Duration::from_millis(200);
+/// The most reads of one link in one round, so that no box can keep the pump to itself.
+const MAX_READS: usize = 16;
+
+/// Keeps one box connected: hands each new link to the pump, and waits until the pump drops it.
+pub async fn dial(seat: Seat, address: String, hub: Arc<Hub>, pump: mpsc::Sender<(Seat, Link)>) {
+    loop {
+        if let Ok(Ok(stream)) = timeout(CONNECT_WITHIN, connect(&address)).await {
+            let (alive, dropped) = oneshot::channel();
+            if pump.send((seat, Link::new(stream, alive))).is_err() {
+                return;
+            }
+            hub.wake_pump();
+            let _ = dropped.await;
+        }
+        sleep(REDIAL_AFTER).await;
+    }
+}
+
+async fn connect(address: &str) -> io::Result<TcpStream> {
+    let stream = tokio::net::TcpStream::connect(address).await?;
+    stream.set_nodelay(true)?;
+    // BBR's pacing lengthens the slowest waits. Not every kernel lets us choose.
+    let _ = socket2::SockRef::from(&stream).set_tcp_congestion(b"cubic");
+    Ok(TcpStream::from_std(stream.into_std()?))
+}
+
+pub struct Link {
+    pub stream: TcpStream,
+    pub readable: bool,
+    /// The box's site, once it has said so.
+    pub site: Option<u8>,
+    /// Simulated distance, each way.
+    pub delay: Duration,
+    unread: Vec<u8>,
+    arriving: VecDeque<(Instant, ToGateway)>,
+    leaving: VecDeque<(Instant, Vec<u8>)>,
+    /// The policy bounds this, by bounding the calls under way on a link.
+    unwritten: Vec<u8>,
+    _alive: oneshot::Sender<()>,
+}
+
+impl Link {
+    fn new(stream: TcpStream, alive: oneshot::Sender<()>) -> Self {
+        Self {
+            stream,
+            readable: false,
+            site: None,
+            delay: Duration::ZERO,
+            unread: Vec::new(),
+            arriving: VecDeque::new(),
+            leaving: VecDeque::new(),
+            unwritten: Vec::new(),
+            _alive: alive,
+        }
+    }
+
+    /// `to_the_end` is for a link that has closed, where a short read does not mean that all was read.
+    pub fn read(&mut self, scratch: &mut [u8], to_the_end: bool, now: Instant) -> io::Result<()> {
+        for _ in 0..MAX_READS {
+            let count = match self.stream.read(scratch) {
+                Ok(0) => return Err(ErrorKind::UnexpectedEof.into()),
+                Err(error) if error.kind() == ErrorKind::WouldBlock => 0,
+                result => result?,
+            };
+            self.unread.extend(&scratch[..count]);
+            let mut rest = &self.unread[..];
+            while let Some(frame) = link::read(&mut rest).map_err(io::Error::other)? {
+                if let ToGateway::State { state, .. } = frame {
+                    self.site = Some(state.site);
+                }
+                self.arriving.push_back((now + self.delay, frame));
+            }
+            self.unread.drain(..self.unread.len() - rest.len());
+            if count == 0 || (count < scratch.len() && !to_the_end) {
+                self.readable = false;
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    pub fn next_frame(&mut self, now: Instant) -> Option<ToGateway> {
+        self.arriving.pop_front_if(|(due, _)| *due <= now).map(|(_, frame)| frame)
+    }
+
+    /// Takes the bytes out of `frames`.
+    pub fn queue(&mut self, frames: &mut Vec<u8>, now: Instant) {
+        if self.delay.is_zero() {
+            self.unwritten.append(frames);
+        } else if !frames.is_empty() {
+            self.leaving.push_back((now + self.delay, std::mem::take(frames)));
+        }
+    }
+
+    pub fn write(&mut self, now: Instant) -> io::Result<()> {
+        while let Some((_, frames)) = self.leaving.pop_front_if(|(due, _)| *due <= now) {
+            self.unwritten.extend(frames);
+        }
+        if !self.unwritten.is_empty() {
+            match self.stream.write(&self.unwritten) {
+                Err(error) if error.kind() == ErrorKind::WouldBlock => {}
+                result => drop(self.unwritten.drain(..result?)),
+            }
+        }
+        Ok(())
+    }
+
+    /// When the link next needs a round, even if its socket reports nothing.
+    pub fn next_due(&self, now: Instant) -> Option<Instant> {
+        let arriving = self.arriving.front().map(|(due, _)| *due);
+        let leaving = self.leaving.front().map(|(due, _)| *due);
+        [arriving, leaving, self.readable.then_some(now)].into_iter().flatten().min()
+    }
+}

@@ -1,0 +1,37 @@
+//! `hushvault-gateway`: one gateway, in the foreground.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use clap::Parser;
+use hushvault_gateway::Config;
+
+/// Takes sealed calls from phones, and hands each to the nearest box that has room
+#[derive(Parser)]
+#[command(name = "hushvault-gateway", version)]
+struct Arguments {
+    /// The gateway's TOML config; see docs/configuration.md
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    /// When told to stop, fail /ready but serve on for this long, so that a load balancer notices first
+    #[arg(long, value_name = "MS", default_value_t = 0)]
+    notice_ms: u64,
+    /// Log one JSON object a line
+    #[arg(long)]
+    log_json: bool,
+}
+
+fn main() -> anyhow::Result<()> {
+    let arguments = Arguments::parse();
+    // A gateway that has lost a thread must not look alive. Phones turn to the next one.
+    std::panic::set_hook(Box::new(|panic| {
+        tracing::error!("{panic}");
+        std::process::abort();
+    }));
+    let logs = tracing_subscriber::fmt().with_target(false).with_writer(std::io::stderr);
+    match logs.log_internal_errors(false) {
+        logs if arguments.log_json => logs.json().flatten_event(true).init(),
+        logs => logs.init(),
+    }
+    hushvault_gateway::run(&Config::load(&arguments.config)?, Duration::from_millis(arguments.notice_ms))
+}

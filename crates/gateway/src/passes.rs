@@ -1,0 +1,61 @@
+//! The first look at a packet: its shape, its pass and its MAC. It needs no state, so any thread can take it.
+
+use hushvault_protocol::envelope::SealedAnswer;
+use hushvault_protocol::packet::{CallId, Label, MAX_DATAGRAM, Packet};
+use hushvault_protocol::pass::PassSecret;
+
+/// The length of a reply that carries an answer: version, call id, kind, answer.
+const LONGEST_REPLY: usize = 1 + size_of::<CallId>() + 1 + size_of::<SealedAnswer>();
+/// A packet with a bad MAC is tried under each secret.
+const MAX_SECRETS: usize = 4;
+
+pub enum Checked<'a> {
+    Junk,
+    BadPass(CallId),
+    Probe(Label),
+    /// All of a call, or a part. It is not empty, and its MAC is right.
+    Piece(Packet<'a>),
+}
+
+pub struct Passes(Vec<PassSecret>);
+
+impl Passes {
+    pub fn from_json(json: &[u8]) -> anyhow::Result<Self> {
+        // The parser's own message might quote a secret.
+        let secrets: Vec<_> = serde_json::from_slice(json).unwrap_or_default();
+        anyhow::ensure!(
+            (1..=MAX_SECRETS).contains(&secrets.len()),
+            "it must be a JSON list of 1 to {MAX_SECRETS} secrets, each of 64 hex digits"
+        );
+        Ok(Self(secrets))
+    }
+
+    /// Its source may be forged, to aim our reply at a victim. So one that could earn an answer must be at
+    /// least as long as that answer. A hint is shorter than any packet.
+    pub fn check_datagram<'a>(&self, bytes: &'a [u8], unix_s: u64) -> Checked<'a> {
+        let fits = |packet: &Packet| {
+            packet.piece.is_empty() || (LONGEST_REPLY..=MAX_DATAGRAM).contains(&bytes.len())
+        };
+        self.check(Packet::decode(bytes).filter(fits), unix_s)
+    }
+
+    /// A request carries a whole call.
+    pub fn check_body<'a>(&self, bytes: &'a [u8], unix_s: u64) -> Checked<'a> {
+        self.check(Packet::decode(bytes).filter(|packet| packet.count == 1), unix_s)
+    }
+
+    fn check<'a>(&self, packet: Option<Packet<'a>>, unix_s: u64) -> Checked<'a> {
+        let Some(packet) = packet else { return Checked::Junk };
+        let Label { pass, id, .. } = packet.label;
+        if pass.expiry_unix_s() < unix_s
+            || !self.0.iter().any(|secret| packet.is_under(&secret.key_of(&pass)))
+        {
+            return Checked::BadPass(id);
+        }
+        match (packet.piece, packet.count) {
+            ([], 1) => Checked::Probe(packet.label),
+            ([], _) => Checked::Junk,
+            _ => Checked::Piece(packet),
+        }
+    }
+}

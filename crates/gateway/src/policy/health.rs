@@ -1,0 +1,138 @@
+//! What one link shows of its box: whether it is alive, how far it is, and how busy.
+
+use std::time::{Duration, Instant};
+
+use hushvault_protocol::link::{self, MAX_UNDER_WAY, Room, State, ToBox};
+
+use super::tuning::*;
+
+pub struct Health {
+    /// Frames that are still to be written.
+    pub unsent: Vec<u8>,
+    pub state: Option<State>,
+    pub under_way: usize,
+    pub silent: bool,
+    heard: Instant,
+    /// Pings are numbered, and only one is out at a time.
+    pings: u64,
+    pinged: Instant,
+    awaits_pong: bool,
+    /// The round trip with no queue, and what the last ping took beyond it.
+    distance: Option<Duration>,
+    queue: Duration,
+    probation_ends: Instant,
+    /// The calls of about the last [`LOAD_WINDOW`], as of the last one.
+    load: (f64, Instant),
+}
+
+impl Health {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            unsent: link::GREETING.to_vec(),
+            state: None,
+            under_way: 0,
+            silent: false,
+            heard: now,
+            pings: 0,
+            pinged: now,
+            awaits_pong: false,
+            distance: None,
+            queue: Duration::ZERO,
+            probation_ends: now,
+            load: (0.0, now),
+        }
+    }
+
+    /// `None` unless the box has been measured and still answers.
+    pub fn room(&self) -> Option<Room> {
+        let room = self.state.filter(|_| self.distance.is_some() && !self.silent)?.room;
+        Some(if self.under_way >= MAX_UNDER_WAY { room.max(Room::Full) } else { room })
+    }
+
+    pub fn takes_calls(&self) -> bool {
+        self.under_way < MAX_UNDER_WAY && self.room().is_some_and(|room| room != Room::NoMajority)
+    }
+
+    pub fn site(&self) -> Option<u8> {
+        self.state.map(|state| state.site)
+    }
+
+    pub fn send(&mut self, call: &ToBox, now: Instant) {
+        link::write(call, &mut self.unsent);
+        self.under_way += 1;
+        self.load = (self.load(now) + 1.0, now);
+    }
+
+    pub fn hear(&mut self, now: Instant) {
+        self.heard = now;
+        if std::mem::take(&mut self.silent) {
+            self.probation_ends = now + PROBATION;
+        }
+    }
+
+    pub fn hear_state(&mut self, ping: Option<u64>, state: State, now: Instant) {
+        match self.state.replace(state) {
+            None => self.ping(now),
+            Some(State { room: Room::NoMajority, .. }) => self.probation_ends = now + PROBATION,
+            Some(_) => {}
+        }
+        if self.awaits_pong && ping == Some(self.pings) {
+            let took = now - self.pinged;
+            let distance = match self.distance {
+                Some(known) if known < took && self.under_way > 0 => known,
+                // Routes change. The step is limited, so that one pause does not look like distance.
+                Some(known) if known < took => known + ((took - known) / 4).min(DISTANCE_STEP / 4),
+                _ => took,
+            };
+            (self.distance, self.queue, self.awaits_pong) = (Some(distance), took - distance, false);
+        }
+    }
+
+    /// Pings if it is time to: often while somebody needs to know, and otherwise just to keep the link.
+    pub fn watch(&mut self, doubted: bool, now: Instant) {
+        let matters = doubted || self.under_way > 0 || self.queue > PING_NOISE;
+        let due = now - self.pinged >= if matters { BUSY_PING } else { IDLE_PING };
+        if due && !self.awaits_pong && self.state.is_some() {
+            self.ping(now);
+        }
+    }
+
+    /// For how long the box has said nothing, beyond its round trip, although it owes us a word.
+    pub fn lateness(&self, now: Instant) -> Duration {
+        if self.state.is_some() && !self.awaits_pong {
+            return Duration::ZERO;
+        }
+        (now - self.heard.max(self.pinged)).saturating_sub(self.distance.unwrap_or(HANG_UP / 2))
+    }
+
+    /// What a call would lose by going to this box.
+    pub fn price(&self, near: bool, now: Instant) -> Duration {
+        let distance = self.distance.unwrap_or_default();
+        let steps = (distance.div_duration_f64(DISTANCE_STEP).round() as u32).max(1);
+        let overdue =
+            if self.awaits_pong { (now - self.pinged).saturating_sub(distance) } else { Duration::ZERO };
+        let fill = FILL_PER_S * LOAD_WINDOW.as_secs_f64() * if near { 1.0 } else { 0.5 };
+        let for_room = match self.room() {
+            Some(Room::Everyone) => Duration::ZERO,
+            Some(Room::NoSuspects) => PRICE_OF_NO_SUSPECTS,
+            Some(Room::Leaving) => PRICE_OF_LEAVING,
+            _ => PRICE_OF_FULL,
+        };
+        DISTANCE_STEP * if near { 0 } else { steps }
+            // A queue counts twice: it is seen late, and has grown since.
+            + 2 * self.queue.max(overdue).saturating_sub(PING_NOISE)
+            + PRICE_OF_EXCESS * (self.load(now) - fill).max(0.0) as u32
+            + PRICE_OF_PROBATION * u32::from(now < self.probation_ends)
+            + for_room
+    }
+
+    fn load(&self, now: Instant) -> f64 {
+        let (load, at) = self.load;
+        load * (-(now - at).div_duration_f64(LOAD_WINDOW)).exp()
+    }
+
+    fn ping(&mut self, now: Instant) {
+        (self.pings, self.pinged, self.awaits_pong) = (self.pings + 1, now, true);
+        link::write(&ToBox::Ping(self.pings), &mut self.unsent);
+    }
+}

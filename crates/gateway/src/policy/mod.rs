@@ -1,0 +1,283 @@
+//! All that a gateway decides, with no sockets, clock or threads: packets and frames in, replies and frames out.
+//!
+//! This file follows a call from the phone to a box. `replies` follows it back.
+
+mod budget;
+mod counts;
+mod health;
+mod replies;
+mod routing;
+mod suspects;
+mod tables;
+pub mod tuning;
+
+use std::collections::HashMap;
+use std::net::SocketAddr;
+use std::time::Instant;
+
+use hushvault_protocol::envelope::{Envelope, SealedAnswer};
+use hushvault_protocol::link::{Room, ToBox};
+use hushvault_protocol::packet::{CallId, Label, MAX_PIECES, Packet, Reply};
+use hushvault_protocol::wire::Hint;
+use tinyvec::ArrayVec;
+
+use self::budget::Budget;
+pub use self::counts::{Counts, Event, Snapshot};
+use self::routing::Boxes;
+pub use self::routing::Seat;
+use self::suspects::{Standing, Suspects};
+use self::tables::Expiring;
+use self::tuning::*;
+use crate::passes::Checked;
+
+/// Where a packet came from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Source {
+    /// Anyone can forge this.
+    Datagram(SocketAddr),
+    Connection(u64),
+    /// A proxy shares its connections among phones, so they say nothing.
+    Proxy,
+}
+
+/// The right to one reply, which one copy of a call has paid for. `W` is the way back.
+pub struct Caller<W> {
+    pub source: Source,
+    pub way: W,
+}
+
+pub struct Delivery<W> {
+    pub way: W,
+    pub id: CallId,
+    pub reply: Reply,
+}
+
+/// A call whose pieces are still coming.
+struct Incomplete<W> {
+    pieces: [Vec<u8>; MAX_PIECES as usize],
+    count: u8,
+    standing: Standing,
+    callers: Vec<Caller<W>>,
+}
+
+/// A call that a box has.
+struct UnderWay<W> {
+    number: u64,
+    bytes: Vec<u8>,
+    standing: Standing,
+    callers: Vec<Caller<W>>,
+    since: Instant,
+    /// We wait for the last of these, but take an answer from any.
+    tried: ArrayVec<[Seat; MAX_BOXES_TRIED]>,
+}
+
+pub struct Policy<W> {
+    boxes: Boxes,
+    suspects: Suspects,
+    incomplete: Expiring<Label, Incomplete<W>>,
+    under_way: HashMap<Label, UnderWay<W>>,
+    labels: HashMap<u64, Label>,
+    answers: Expiring<Label, Box<SealedAnswer>>,
+    next_number: u64,
+    retries: Budget,
+    refusals_told: Budget,
+    ticked: Instant,
+    swept: Instant,
+    stopping: bool,
+    deliveries: Vec<Delivery<W>>,
+    counts: Counts,
+}
+
+impl<W> Policy<W> {
+    /// `seed` must be secret and random.
+    pub fn new(site: u8, boxes: usize, seed: u64, now: Instant) -> Self {
+        Self {
+            boxes: Boxes::new(site, boxes),
+            suspects: Suspects::new(seed, now),
+            incomplete: Expiring::new(PIECES_KEPT, MAX_INCOMPLETE),
+            under_way: HashMap::new(),
+            labels: HashMap::new(),
+            answers: Expiring::new(ANSWER_KEPT, MAX_ANSWERS),
+            next_number: 0,
+            retries: Budget::new(RETRIES_PER_S, RETRIES_SAVED, now),
+            refusals_told: Budget::new(REFUSALS_TOLD_PER_S, REFUSALS_TOLD_PER_S, now),
+            ticked: now,
+            swept: now,
+            stopping: false,
+            deliveries: Vec::new(),
+            counts: Counts::default(),
+        }
+    }
+
+    /// Takes one datagram, or the body of one request. A packet earns at most one delivery.
+    pub fn receive(&mut self, checked: Checked, caller: Caller<W>, now: Instant) {
+        match checked {
+            Checked::Junk => self.counts.add(Event::Junk),
+            Checked::BadPass(id) => {
+                self.counts.add(Event::BadPass);
+                self.refuse_cheaply(Some(caller), id, Hint::BadPass, now);
+            }
+            Checked::Probe(label) => {
+                self.counts.add(Event::Probe);
+                let hint = self.outlook(label.only_box, now);
+                self.deliver([caller], label.id, &Reply::Hint(hint));
+            }
+            Checked::Piece(packet) => self.receive_piece(&packet, caller, now),
+        }
+    }
+
+    /// What a new call would hear: `Working` if it would be served.
+    pub fn outlook(&mut self, only_box: Option<Seat>, now: Instant) -> Hint {
+        self.choose(only_box, now).err().unwrap_or(Hint::Working)
+    }
+
+    /// From now on new calls are sent away at once, and those under way are seen through.
+    pub fn stop(&mut self) {
+        self.stopping = true;
+    }
+
+    pub fn has_calls_under_way(&self) -> bool {
+        !self.under_way.is_empty()
+    }
+
+    pub fn take_deliveries(&mut self) -> Vec<Delivery<W>> {
+        std::mem::take(&mut self.deliveries)
+    }
+
+    /// The bytes that are due on a link. The caller takes them out.
+    pub fn unsent(&mut self, seat: Seat) -> Option<&mut Vec<u8>> {
+        self.boxes.get_mut(seat).map(|health| &mut health.unsent)
+    }
+
+    pub fn snapshot(&self) -> Snapshot {
+        Snapshot {
+            counts: self.counts.clone(),
+            rooms: self.boxes.seats().map(|seat| self.boxes.room(seat)).collect(),
+            incomplete: self.incomplete.len(),
+            under_way: self.under_way.len(),
+            answers_kept: self.answers.len(),
+            suspects_per_s: self.suspects.budget_per_s(),
+        }
+    }
+
+    fn receive_piece(&mut self, packet: &Packet, caller: Caller<W>, now: Instant) {
+        let (label, source) = (packet.label, caller.source);
+        // The last piece stands for its copy, so a copy earns one reply however many pieces it has.
+        let caller = (packet.index + 1 == packet.count).then_some(caller);
+        if let Some(call) = self.under_way.get_mut(&label) {
+            self.counts.add(Event::Copy);
+            let is_retry = matches!(source, Source::Datagram(_))
+                && now - call.since >= LATE_COPY
+                && call.callers.iter().any(|earlier| earlier.source == source);
+            if is_retry || call.callers.len() >= MAX_COPIES {
+                return self.deliver(caller, label.id, &Reply::Hint(Hint::Working));
+            }
+            return call.callers.extend(caller);
+        }
+        if let Some(answer) = self.answers.get_mut(&label) {
+            self.counts.add(Event::Copy);
+            let reply = Reply::Answer(answer.clone());
+            return self.deliver(caller, label.id, &reply);
+        }
+        if let Some(call) = self.incomplete.get_mut(&label) {
+            // A whole packet always completes the call, so a request is never left without a reply.
+            call.callers.truncate(MAX_COPIES - 1);
+            call.callers.extend(caller);
+            if call.add(packet) {
+                let call = self.incomplete.remove(&label).expect("it was just there");
+                self.forward(label, call, now);
+            }
+            return;
+        }
+        // Before the pass is charged, so that retrying through an outage costs nothing.
+        let has_room = match self.choose(label.only_box, now) {
+            Ok(seat) => self.boxes.room(seat) == Some(Room::Everyone),
+            Err(hint) => return self.end_with_hint(caller, label.id, hint),
+        };
+        let Some(standing) = self.suspects.admit(&label, source, has_room, now) else {
+            self.counts.add(Event::SuspectRefused);
+            return self.refuse_cheaply(caller, label.id, Hint::Overload, now);
+        };
+        let callers = Vec::from_iter(caller);
+        let mut call = Incomplete { pieces: Default::default(), count: packet.count, standing, callers };
+        if call.add(packet) {
+            self.forward(label, call, now)
+        } else {
+            self.incomplete.insert(label, call, now)
+        }
+    }
+
+    fn forward(&mut self, label: Label, call: Incomplete<W>, now: Instant) {
+        let Incomplete { pieces, standing, callers, .. } = call;
+        let bytes = pieces.concat();
+        let Some(envelope) = Envelope::of(&bytes) else {
+            self.suspects.mark(label.pass, now);
+            return self.end_with_hint(callers, label.id, Hint::Unreadable);
+        };
+        let seat = match self.choose(label.only_box, now) {
+            Ok(seat) => seat,
+            Err(hint) => return self.end_with_hint(callers, label.id, hint),
+        };
+        // Even the best box is full. Refusing a `finish` would waste the work that its `open` took.
+        if self.boxes.room(seat) == Some(Room::Full) && matches!(envelope, Envelope::Open(_)) {
+            return self.end_with_hint(callers, label.id, Hint::Overload);
+        }
+        self.counts.add(if standing.suspect { Event::ForwardedSuspect } else { Event::Forwarded });
+        self.retries.earn(RETRY_SHARE);
+        self.boxes.count_call();
+        self.next_number += 1;
+        let (number, tried) = (self.next_number, ArrayVec::new());
+        self.labels.insert(number, label);
+        self.under_way.insert(label, UnderWay { number, bytes, standing, callers, since: now, tried });
+        self.send(&label, seat, now);
+    }
+
+    fn choose(&mut self, only_box: Option<Seat>, now: Instant) -> Result<Seat, Hint> {
+        if self.stopping {
+            return Err(Hint::NoBox);
+        }
+        if self.under_way.len() >= MAX_UNDER_WAY {
+            return Err(Hint::Overload);
+        }
+        self.boxes.choose(only_box, now)
+    }
+
+    fn send(&mut self, label: &Label, seat: Seat, now: Instant) {
+        if !self.boxes.is_near(seat) {
+            self.counts.add(Event::ForwardedFar);
+        }
+        let call = self.under_way.get_mut(label).expect("only calls under way are sent");
+        let health = self.boxes.get_mut(seat).expect("only boxes with a link are chosen");
+        call.tried.push(seat);
+        health.send(
+            &ToBox::Call { number: call.number, suspect: call.standing.suspect, call: &call.bytes },
+            now,
+        );
+    }
+
+    /// Sending a datagram costs more than all else that we do for a refused one, so a flood hears little.
+    fn refuse_cheaply(&mut self, caller: Option<Caller<W>>, id: CallId, hint: Hint, now: Instant) {
+        let told = caller.filter(|caller| match caller.source {
+            Source::Datagram(_) => self.refusals_told.spend(now),
+            Source::Connection(_) | Source::Proxy => true,
+        });
+        self.deliver(told, id, &Reply::Hint(hint));
+    }
+
+    fn deliver(&mut self, callers: impl IntoIterator<Item = Caller<W>>, id: CallId, reply: &Reply) {
+        let deliveries =
+            callers.into_iter().map(|Caller { way, .. }| Delivery { way, id, reply: reply.clone() });
+        self.deliveries.extend(deliveries);
+    }
+}
+
+impl<W> Incomplete<W> {
+    /// Says whether the call is now complete.
+    fn add(&mut self, packet: &Packet) -> bool {
+        if packet.count != self.count {
+            (self.pieces, self.count) = (Default::default(), packet.count);
+        }
+        packet.piece.clone_into(&mut self.pieces[usize::from(packet.index)]);
+        self.pieces[..usize::from(self.count)].iter().all(|piece| !piece.is_empty())
+    }
+}

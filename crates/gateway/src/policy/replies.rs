@@ -1,0 +1,157 @@
+//! The way back: what a box says, and what happens to its calls when it says nothing.
+//!
+//! Any call may be sent any number of times to any box, so sending one again is never a matter of safety.
+
+use std::time::{Duration, Instant};
+
+use hushvault_protocol::link::{Room, ToGateway};
+use hushvault_protocol::packet::{CallId, Label, Reply};
+use hushvault_protocol::wire::Hint;
+
+use super::health::Health;
+use super::tuning::*;
+use super::{Caller, Event, Policy, Seat};
+
+impl<W> Policy<W> {
+    pub fn link_up(&mut self, seat: Seat, now: Instant) {
+        self.boxes.set(seat, Some(Health::new(now)));
+    }
+
+    pub fn link_down(&mut self, seat: Seat, now: Instant) {
+        self.counts.add(Event::LinkLost);
+        self.boxes.set(seat, None);
+        for label in self.waiting_on(seat) {
+            if let Err(hint) = self.resend(&label, now) {
+                self.end(&label, Reply::Hint(hint), now);
+            }
+        }
+    }
+
+    pub fn hear(&mut self, seat: Seat, frame: ToGateway, now: Instant) {
+        let Some(health) = self.boxes.get_mut(seat) else { return };
+        health.hear(now);
+        match frame {
+            ToGateway::Reply { number, reply, suspect } => {
+                health.under_way = health.under_way.saturating_sub(1);
+                self.hear_reply(seat, number, reply, suspect, now);
+            }
+            ToGateway::State { ping, state } => {
+                let is_news = health.state.is_none_or(|before| before.room != state.room);
+                health.hear_state(ping, state, now);
+                match state.room {
+                    Room::NoSuspects | Room::Full if health.under_way > 0 => self.suspects.press(),
+                    Room::NoMajority if is_news => self.move_calls(seat, now),
+                    _ => {}
+                }
+            }
+        }
+    }
+
+    pub fn next_tick(&self) -> Instant {
+        self.ticked + if self.has_calls_under_way() { BUSY_TICK } else { IDLE_TICK }
+    }
+
+    /// Call it only once all that the boxes have sent is heard, or our own delays would be taken for their
+    /// silence. Gives the links to hang up, for each of which [`Self::link_down`] is then due.
+    pub fn tick(&mut self, now: Instant) -> Vec<Seat> {
+        self.ticked = now;
+        self.suspects.tick(now);
+        self.incomplete.expire(now);
+        self.answers.expire(now);
+        for seat in self.boxes.tick(now) {
+            self.counts.add(Event::BoxFellSilent);
+            self.move_calls(seat, now);
+        }
+        if now - self.swept >= Duration::from_millis(500) {
+            self.swept = now;
+            let overdue = self.under_way.iter().filter(|(_, call)| now - call.since >= GIVE_UP);
+            for label in Vec::from_iter(overdue.map(|(label, _)| *label)) {
+                self.end(&label, Reply::Hint(Hint::GaveUp), now);
+            }
+        }
+        let is_dead =
+            |seat: &Seat| self.boxes.get(*seat).is_some_and(|health| health.lateness(now) >= HANG_UP);
+        self.boxes.seats().filter(is_dead).collect()
+    }
+
+    fn hear_reply(&mut self, seat: Seat, number: u64, reply: Reply, flagged: bool, now: Instant) {
+        let Some(&label) = self.labels.get(&number) else { return };
+        let call = &self.under_way[&label];
+        if flagged && call.standing.fresh {
+            self.suspects.mark(label.pass, now);
+        }
+        let is_final = match reply {
+            Reply::Answer(_) | Reply::Hint(Hint::Unreadable) => true,
+            // The call has already moved on from this box.
+            Reply::Hint(_) if call.tried.last() != Some(&seat) => false,
+            Reply::Hint(Hint::Overload) if call.standing.suspect || flagged => {
+                self.suspects.refuse(&label, now);
+                true
+            }
+            Reply::Hint(_) => self.resend(&label, now).is_err(),
+        };
+        if is_final {
+            self.end(&label, reply, now);
+        }
+    }
+
+    /// A call that no other box can take stays, since this box may yet answer it.
+    fn move_calls(&mut self, seat: Seat, now: Instant) {
+        for label in self.waiting_on(seat) {
+            let _ = self.resend(&label, now);
+        }
+    }
+
+    fn waiting_on(&self, seat: Seat) -> Vec<Label> {
+        let waiting = self.under_way.iter().filter(|(_, call)| call.tried.last() == Some(&seat));
+        waiting.map(|(label, _)| *label).collect()
+    }
+
+    fn resend(&mut self, label: &Label, now: Instant) -> Result<(), Hint> {
+        let tried = self.under_way[label].tried;
+        if label.only_box.is_some() || tried.len() == MAX_BOXES_TRIED {
+            return Err(Hint::NoBox);
+        }
+        let seat = self.boxes.cheapest(&tried, now)?;
+        if self.boxes.room(seat) == Some(Room::Full) {
+            return Err(Hint::Overload);
+        }
+        if !self.retries.spend(now) {
+            self.counts.add(Event::RetryBudgetSpent);
+            return Err(Hint::Overload);
+        }
+        self.counts.add(Event::Resent);
+        self.send(label, seat, now);
+        Ok(())
+    }
+
+    fn end(&mut self, label: &Label, reply: Reply, now: Instant) {
+        let Some(call) = self.under_way.remove(label) else { return };
+        self.labels.remove(&call.number);
+        match reply {
+            // A hint is not kept: the next copy of the call may fare better.
+            Reply::Hint(hint) => self.end_with_hint(call.callers, label.id, hint),
+            Reply::Answer(ref answer) => {
+                self.counts.add(Event::Answered);
+                self.answers.insert(*label, answer.clone(), now);
+                self.deliver(call.callers, label.id, &reply);
+            }
+        }
+    }
+
+    pub(super) fn end_with_hint(
+        &mut self,
+        callers: impl IntoIterator<Item = Caller<W>>,
+        id: CallId,
+        hint: Hint,
+    ) {
+        self.counts.add(match hint {
+            Hint::NoMajority => Event::NoMajority,
+            Hint::NoBox => Event::NoBox,
+            Hint::Overload => Event::Overload,
+            Hint::Unreadable => Event::Unreadable,
+            Hint::GaveUp | Hint::Working | Hint::BadPass => Event::GaveUp,
+        });
+        self.deliver(callers, id, &Reply::Hint(hint));
+    }
+}

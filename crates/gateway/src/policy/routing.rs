@@ -1,0 +1,110 @@
+//! Which box gets a call.
+
+use std::time::Instant;
+
+use hushvault_protocol::link::Room;
+use hushvault_protocol::wire::Hint;
+
+use super::health::Health;
+use super::tuning::*;
+
+/// A box's place in the config.
+pub type Seat = u8;
+
+pub struct Boxes {
+    site: u8,
+    /// `None` while there is no link.
+    links: Vec<Option<Health>>,
+    /// The last choice, and how many more calls it stands for.
+    run: (Seat, u8),
+}
+
+impl Boxes {
+    pub fn new(site: u8, count: usize) -> Self {
+        Self { site, links: (0..count).map(|_| None).collect(), run: (0, 0) }
+    }
+
+    pub fn set(&mut self, seat: Seat, health: Option<Health>) {
+        self.links[usize::from(seat)] = health;
+    }
+
+    pub fn get(&self, seat: Seat) -> Option<&Health> {
+        self.links.get(usize::from(seat))?.as_ref()
+    }
+
+    pub fn get_mut(&mut self, seat: Seat) -> Option<&mut Health> {
+        self.links.get_mut(usize::from(seat))?.as_mut()
+    }
+
+    pub fn room(&self, seat: Seat) -> Option<Room> {
+        self.get(seat)?.room()
+    }
+
+    pub fn seats(&self) -> impl Iterator<Item = Seat> + use<> {
+        0..self.links.len() as Seat
+    }
+
+    pub fn is_near(&self, seat: Seat) -> bool {
+        self.get(seat).and_then(Health::site) == Some(self.site)
+    }
+
+    /// The box for a new call. It stays the same until [`Self::count_call`] has ended its run.
+    pub fn choose(&mut self, only: Option<Seat>, now: Instant) -> Result<Seat, Hint> {
+        if let Some(seat) = only {
+            let takes_calls = self.get(seat).is_some_and(Health::takes_calls);
+            return if takes_calls { Ok(seat) } else { Err(why_not(self.room(seat))) };
+        }
+        let (seat, left) = self.run;
+        if left == 0 || self.room(seat).is_none_or(|room| room > Room::NoSuspects) {
+            self.run = (self.cheapest(&[], now)?, RUN);
+        }
+        Ok(self.run.0)
+    }
+
+    pub fn count_call(&mut self) {
+        self.run.1 = self.run.1.saturating_sub(1);
+    }
+
+    pub fn cheapest(&self, except: &[Seat], now: Instant) -> Result<Seat, Hint> {
+        let others = || self.seats().filter(|seat| !except.contains(seat));
+        let priced = others().filter_map(|seat| {
+            let health = self.get(seat).filter(|health| health.takes_calls())?;
+            Some((health.price(self.is_near(seat), now), self.turn(seat), seat))
+        });
+        let best_room = || others().filter_map(|seat| self.room(seat)).min();
+        priced.min().map(|(.., seat)| seat).ok_or_else(|| why_not(best_room()))
+    }
+
+    /// Breaks ties, the same way at all gateways of a site, so that light traffic meets at few boxes and is
+    /// batched there. Elsewhere we go backwards, from a start of our own, to stay out of others' way.
+    fn turn(&self, seat: Seat) -> usize {
+        let (count, place) = (self.links.len(), usize::from(seat));
+        if self.is_near(seat) { place } else { (usize::from(self.site) * 19 + count - 1 - place) % count }
+    }
+
+    /// Sends the pings that are due. Gives the boxes that have just fallen silent.
+    pub fn tick(&mut self, now: Instant) -> Vec<Seat> {
+        self.run.1 = 0;
+        // Sites fail whole. Finding that out one box after another would take nine times as long.
+        let in_doubt = |health: &&Health| !health.silent && health.lateness(now) >= DOUBT;
+        let doubted: Vec<_> = self.links.iter().flatten().filter(in_doubt).map(Health::site).collect();
+        let mut fallen = Vec::new();
+        for seat in self.seats() {
+            let Some(health) = self.get_mut(seat) else { continue };
+            health.watch(doubted.contains(&health.site()), now);
+            if !health.silent && health.lateness(now) >= SILENCE {
+                health.silent = true;
+                fallen.push(seat);
+            }
+        }
+        fallen
+    }
+}
+
+fn why_not(best: Option<Room>) -> Hint {
+    match best {
+        None => Hint::NoBox,
+        Some(Room::NoMajority) => Hint::NoMajority,
+        Some(_) => Hint::Overload,
+    }
+}

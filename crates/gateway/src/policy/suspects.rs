@@ -1,0 +1,142 @@
+//! Who is a suspect, and how many suspects get through.
+//!
+//! A flood over a million valid passes uses each so seldom that no limit on a pass would notice. What gives
+//! it away is that one connection carries many passes, where a phone has its own. Suspicion is cheap and
+//! sometimes wrong, so it only ever lowers a call's rank, and a caller who comes again has another way in.
+
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::time::Instant;
+
+use hushvault_protocol::packet::Label;
+use hushvault_protocol::pass::Pass;
+
+use super::Source;
+use super::budget::Budget;
+use super::tables::{Forgetful, fingerprint};
+use super::tuning::*;
+
+/// How a call that was let in stands.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Standing {
+    pub suspect: bool,
+    /// The pass had not made this call before. A repeat may be an eavesdropper's, so it is never charged.
+    pub fresh: bool,
+}
+
+pub struct Suspects {
+    /// Keys every hash, so that nobody can aim at a place in a table or at a bit of a pass.
+    seed: u64,
+    /// The first passes of each source, then whether it has carried more.
+    sources: Forgetful<{ PASSES_OF_A_PHONE + 1 }>,
+    /// For each pass, 64 bits of which each call sets one, so that a repeat adds nothing; then a mark.
+    passes: Forgetful<3>,
+    refused: Forgetful<0>,
+    budget: Budget,
+    patient: Budget,
+    revised: Instant,
+    /// What has happened since then.
+    pressed: bool,
+    others: u32,
+    others_per_s: f64,
+}
+
+impl Suspects {
+    pub fn new(seed: u64, now: Instant) -> Self {
+        let (_, most) = SUSPECTS_PER_S;
+        Self {
+            seed,
+            sources: Forgetful::new(1 << 18, SOURCE_KEPT, now),
+            passes: Forgetful::new(1 << 21, PASS_KEPT, now),
+            refused: Forgetful::new(1 << 20, REFUSAL_KEPT, now),
+            budget: Budget::new(most, most * BUDGET_SAVED.as_secs_f64(), now),
+            patient: Budget::new(PATIENT_PER_S, PATIENT_PER_S, now),
+            revised: now,
+            pressed: false,
+            others: 0,
+            others_per_s: 0.0,
+        }
+    }
+
+    /// `None` if the call is refused. `has_room` is whether the box that would get it takes suspects.
+    pub fn admit(&mut self, label: &Label, source: Source, has_room: bool, now: Instant) -> Option<Standing> {
+        let (pass, call) = (self.hash(label.pass), self.hash(label));
+        let crowded = self.is_crowded(source, pass, now);
+        let standing = self.passes.update(pass, now, |[low, high, marked]| {
+            let (word, bit) = (if call & 32 == 0 { &mut *low } else { &mut *high }, 1 << (call % 32));
+            let fresh = *word & bit == 0;
+            *word |= bit;
+            *marked |= u32::from(crowded && fresh);
+            let used_much = low.count_ones() + high.count_ones() > BITS_OF_A_PHONE;
+            Standing { suspect: crowded || used_much || *marked != 0, fresh }
+        });
+        if !standing.suspect {
+            self.others += 1;
+            return Some(standing);
+        }
+        match self.refused.get(call, now) {
+            // The other pieces and copies of a refused call would only waste the budget.
+            Some((_, age)) if age < PATIENCE => return None,
+            Some(_) if self.patient.spend(now) => return Some(Standing { suspect: false, ..standing }),
+            _ if has_room && self.budget.spend(now) => return Some(standing),
+            _ => self.refuse(label, now),
+        }
+        None
+    }
+
+    /// Notes the refusal of a suspect, here or by a box, so that its retry counts as patient.
+    pub fn refuse(&mut self, label: &Label, now: Instant) {
+        self.refused.put(self.hash(label), [], now);
+    }
+
+    /// The pass has made a call that no honest phone makes.
+    pub fn mark(&mut self, pass: Pass, now: Instant) {
+        self.passes.update(self.hash(pass), now, |[.., marked]| *marked = 1);
+    }
+
+    /// A box that we use is short of time.
+    pub fn press(&mut self) {
+        self.pressed = true;
+    }
+
+    pub fn budget_per_s(&self) -> f64 {
+        self.budget.per_s
+    }
+
+    /// Every admitted guess is work for all boxes, and one box's `Room` shows that late. So suspects get
+    /// much only while few others call.
+    pub fn tick(&mut self, now: Instant) {
+        let passed = now - self.revised;
+        if passed < BUDGET_PERIOD {
+            return;
+        }
+        self.others_per_s = self.others_per_s.midpoint(f64::from(self.others) / passed.as_secs_f64());
+        let (least, most) = SUSPECTS_PER_S;
+        let ceiling = most / (1.0 + self.others_per_s / OTHERS_THAT_HALVE);
+        let wanted = self.budget.per_s * if self.pressed { 0.6 } else { 1.25 };
+        self.budget.per_s = wanted.min(ceiling).max(least);
+        self.budget.most = self.budget.per_s * BUDGET_SAVED.as_secs_f64();
+        (self.revised, self.pressed, self.others) = (now, false, 0);
+    }
+
+    fn is_crowded(&mut self, source: Source, pass: u64, now: Instant) -> bool {
+        if source == Source::Proxy {
+            return false;
+        }
+        let (source, pass) = (self.hash(source), fingerprint(pass));
+        let mut seen = self.sources.get(source, now).map(|(seen, _)| *seen).unwrap_or_default();
+        let [passes @ .., crowded] = &mut seen;
+        match passes.iter_mut().find(|place| [0, pass].contains(place)) {
+            Some(place) => *place = pass,
+            None => *crowded = 1,
+        }
+        let crowded = *crowded != 0;
+        self.sources.put(source, seen, now);
+        crowded
+    }
+
+    fn hash(&self, key: impl Hash) -> u64 {
+        let mut hasher = DefaultHasher::new();
+        (self.seed, key).hash(&mut hasher);
+        hasher.finish()
+    }
+}

@@ -1,0 +1,103 @@
+//! Two kinds of memory that cannot grow without bound.
+
+use std::collections::{HashMap, VecDeque};
+use std::hash::Hash;
+use std::time::{Duration, Instant};
+
+/// A map whose entries leave in the order in which they came: when they are old, or to make room.
+pub struct Expiring<K, V> {
+    entries: HashMap<K, (Instant, V)>,
+    order: VecDeque<(Instant, K)>,
+    life: Duration,
+    most: usize,
+}
+
+impl<K: Copy + Eq + Hash, V> Expiring<K, V> {
+    pub fn new(life: Duration, most: usize) -> Self {
+        Self { entries: HashMap::new(), order: VecDeque::new(), life, most }
+    }
+
+    pub fn len(&self) -> usize {
+        self.entries.len()
+    }
+
+    pub fn get_mut(&mut self, key: &K) -> Option<&mut V> {
+        self.entries.get_mut(key).map(|(_, value)| value)
+    }
+
+    pub fn remove(&mut self, key: &K) -> Option<V> {
+        self.entries.remove(key).map(|(_, value)| value)
+    }
+
+    pub fn insert(&mut self, key: K, value: V, now: Instant) {
+        if self.order.len() >= self.most {
+            self.drop_oldest();
+        }
+        self.order.push_back((now, key));
+        self.entries.insert(key, (now, value));
+    }
+
+    pub fn expire(&mut self, now: Instant) {
+        while self.order.front().is_some_and(|(since, _)| now - *since >= self.life) {
+            self.drop_oldest();
+        }
+    }
+
+    fn drop_oldest(&mut self) {
+        let Some((since, key)) = self.order.pop_front() else { return };
+        // The key may have been removed and inserted again since.
+        if self.entries.get(&key).is_some_and(|(inserted, _)| *inserted == since) {
+            self.entries.remove(&key);
+        }
+    }
+}
+
+/// A table of fixed size with one place for each hash. A newcomer takes the place, so a collision makes the
+/// table forget, and never makes it blame one key for another.
+pub struct Forgetful<const WORDS: usize> {
+    /// Plain integers, so that the pages stay untouched until they are used.
+    places: Vec<(u32, u32, [u32; WORDS])>,
+    life: Duration,
+    start: Instant,
+}
+
+impl<const WORDS: usize> Forgetful<WORDS> {
+    pub fn new(places: usize, life: Duration, now: Instant) -> Self {
+        Self { places: vec![(0, 0, [0; WORDS]); places], life, start: now }
+    }
+
+    /// The entry and its age, unless it is too old.
+    pub fn get(&mut self, hash: u64, now: Instant) -> Option<(&mut [u32; WORDS], Duration)> {
+        let (clock, life) = (self.clock(now), self.life);
+        let (owner, since, words) = self.place(hash);
+        let age = Duration::from_millis(clock.wrapping_sub(*since).into());
+        (*owner == fingerprint(hash) && age < life).then_some((words, age))
+    }
+
+    pub fn put(&mut self, hash: u64, words: [u32; WORDS], now: Instant) {
+        *self.place(hash) = (fingerprint(hash), self.clock(now), words);
+    }
+
+    /// Changes the entry, which starts as zeros. That does not make it any younger.
+    pub fn update<T>(&mut self, hash: u64, now: Instant, change: impl FnOnce(&mut [u32; WORDS]) -> T) -> T {
+        if self.get(hash, now).is_none() {
+            self.put(hash, [0; WORDS], now);
+        }
+        change(&mut self.place(hash).2)
+    }
+
+    fn place(&mut self, hash: u64) -> &mut (u32, u32, [u32; WORDS]) {
+        let index = hash as u32 as usize % self.places.len();
+        &mut self.places[index]
+    }
+
+    /// Milliseconds, which wrap after 49 days.
+    fn clock(&self, now: Instant) -> u32 {
+        (now - self.start).as_millis() as u32
+    }
+}
+
+/// Never zero, which marks an empty place.
+pub fn fingerprint(hash: u64) -> u32 {
+    ((hash >> 32) as u32).max(1)
+}

@@ -1,0 +1,98 @@
+//! Every number of the policy. `docs/gateway.md` explains how they work together.
+
+use std::time::Duration;
+
+const fn ms(count: u64) -> Duration {
+    Duration::from_millis(count)
+}
+
+// Copies of a call.
+
+/// How long the pieces of a call wait for each other, and how many calls may be waiting so.
+pub const PIECES_KEPT: Duration = ms(2000);
+pub const MAX_INCOMPLETE: usize = 32_768;
+/// How long an answer is kept for further copies of its call, and how many are kept.
+pub const ANSWER_KEPT: Duration = ms(2000);
+pub const MAX_ANSWERS: usize = 200_000;
+/// A datagram that comes this long after the first is a retry, and not one of a pair.
+pub const LATE_COPY: Duration = ms(60);
+/// The most copies of one call that wait for its answer.
+pub const MAX_COPIES: usize = 8;
+pub const MAX_UNDER_WAY: usize = 65_536;
+/// A box replies within a few seconds. This is for one that does not, and yet answers pings.
+pub const GIVE_UP: Duration = ms(6000);
+
+// Watching the boxes.
+
+pub const BUSY_TICK: Duration = ms(5);
+pub const IDLE_TICK: Duration = ms(100);
+pub const BUSY_PING: Duration = ms(25);
+pub const IDLE_PING: Duration = ms(1000);
+/// When a box is this late, beyond its round trip, the rest of its site is pinged too.
+pub const DOUBT: Duration = ms(20);
+/// When it is this late, its calls go elsewhere.
+pub const SILENCE: Duration = ms(75);
+/// When it is this late, the link is made anew, since TCP would take long to notice that a cut has healed.
+pub const HANG_UP: Duration = ms(2000);
+/// A box that was silent or had no majority is avoided for this long afterwards, in case it flaps.
+pub const PROBATION: Duration = ms(1000);
+
+// Choosing a box. Everything is priced as a wait, and the cheapest box gets the call.
+
+/// Sites whose round trips round to the same multiple of this are equally near.
+pub const DISTANCE_STEP: Duration = ms(20);
+/// A ping may take this much longer than the quickest without showing a queue.
+pub const PING_NOISE: Duration = ms(4);
+/// What one gateway sends a box each second before it turns to the next. A box of 4 cores takes about
+/// 20,000 calls a second from all gateways together. Boxes of other sites get half of this.
+pub const FILL_PER_S: f64 = 4000.0;
+/// The time over which that rate is averaged, and the price of each call beyond it.
+pub const LOAD_WINDOW: Duration = ms(16);
+pub const PRICE_OF_EXCESS: Duration = Duration::from_micros(400);
+pub const PRICE_OF_NO_SUSPECTS: Duration = ms(15);
+pub const PRICE_OF_PROBATION: Duration = ms(150);
+pub const PRICE_OF_LEAVING: Duration = ms(1000);
+pub const PRICE_OF_FULL: Duration = ms(2000);
+/// This many calls in a row go to one box, so that they share a write.
+pub const RUN: u8 = 8;
+
+// Sending a call again.
+
+pub const MAX_BOXES_TRIED: usize = 6;
+/// Each new call earns this much of a retry, so retries cannot multiply the load on a fleet in trouble.
+pub const RETRY_SHARE: f64 = 0.2;
+pub const RETRIES_PER_S: f64 = 100.0;
+/// Enough to move all that waits on a site's boxes when they die at once.
+pub const RETRIES_SAVED: f64 = 16_384.0;
+
+// Suspects.
+
+/// A phone has one pass, or two if it has just renewed its credentials.
+pub const PASSES_OF_A_PHONE: usize = 2;
+/// After this much quiet, an address and port may belong to another phone behind the same NAT.
+pub const SOURCE_KEPT: Duration = ms(1000);
+pub const PASS_KEPT: Duration = ms(300_000);
+/// Each call sets one of a pass's 64 bits. It takes about 63 calls to set this many; ten tries take 20.
+pub const BITS_OF_A_PHONE: u32 = 40;
+/// Calls a second from suspects: the least, and the most when nobody else calls.
+pub const SUSPECTS_PER_S: (f64, f64) = (300.0, 40_000.0);
+/// That most is halved by this many other calls a second, cut to a third by twice as many, and so on.
+pub const OTHERS_THAT_HALVE: f64 = 250.0;
+/// How often the suspects' budget is revised, and for how long it can be saved up.
+pub const BUDGET_PERIOD: Duration = ms(100);
+pub const BUDGET_SAVED: Duration = ms(250);
+/// A refused suspect that comes again after this long is a patient one. Those have a budget of their own.
+pub const PATIENCE: Duration = ms(30);
+pub const REFUSAL_KEPT: Duration = ms(10_000);
+pub const PATIENT_PER_S: f64 = 500.0;
+/// Datagrams a second that tell a suspect or a bad pass of its refusal. The rest hear nothing.
+pub const REFUSALS_TOLD_PER_S: f64 = 1000.0;
+
+const _: () = {
+    assert!(IDLE_PING.as_secs() < hushvault_protocol::link::SILENCE_S);
+    // By the time a box counts as silent, its silent neighbours must cost more than a site 80 ms away.
+    assert!(
+        2 * (SILENCE.as_millis() - DOUBT.as_millis() - BUSY_TICK.as_millis() - PING_NOISE.as_millis()) > 80
+    );
+    assert!(HANG_UP.as_millis() < GIVE_UP.as_millis());
+};

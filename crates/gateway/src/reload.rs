@@ -1,0 +1,63 @@
+//! Files that are read again when they change.
+
+use std::path::PathBuf;
+use std::sync::{Arc, RwLock};
+use std::time::Duration;
+
+use anyhow::Context;
+
+const LOOK_EVERY: Duration = Duration::from_secs(1);
+
+/// The last good value that some files gave.
+pub struct Reloaded<T>(RwLock<(Arc<T>, bool)>);
+
+impl<T: Send + Sync + 'static> Reloaded<T> {
+    /// Fails if the files are bad now. If they go bad later, the old value stays.
+    pub fn watch<const N: usize>(
+        paths: [PathBuf; N],
+        parse: fn(&[Vec<u8>; N]) -> anyhow::Result<T>,
+    ) -> anyhow::Result<Arc<Self>> {
+        let names = paths.each_ref().map(|path| path.display().to_string()).join(" and ");
+        let mut seen = read(&paths).with_context(|| format!("cannot read {names}"))?;
+        let first = parse(&seen).with_context(|| format!("cannot use {names}"))?;
+        let this = Arc::new(Self(RwLock::new((Arc::new(first), false))));
+        let shared = this.clone();
+        std::thread::Builder::new().name("reload".into()).spawn(move || {
+            loop {
+                std::thread::sleep(LOOK_EVERY);
+                let contents = read(&paths);
+                let was_stale = shared.is_stale();
+                if !was_stale && contents.as_ref().is_ok_and(|contents| *contents == seen) {
+                    continue;
+                }
+                match contents.and_then(|contents| Ok((parse(&contents)?, contents))) {
+                    Ok((value, contents)) => {
+                        tracing::info!(files = names, "reloaded");
+                        *shared.0.write().expect("a panic ends the process") = (Arc::new(value), false);
+                        seen = contents;
+                    }
+                    Err(_) if was_stale => {}
+                    Err(error) => {
+                        tracing::warn!(files = names, %error, "cannot reload; the old contents stay in use");
+                        shared.0.write().expect("a panic ends the process").1 = true;
+                    }
+                }
+            }
+        })?;
+        Ok(this)
+    }
+
+    pub fn get(&self) -> Arc<T> {
+        self.0.read().expect("a panic ends the process").0.clone()
+    }
+
+    /// Whether the files now hold something that cannot be used.
+    pub fn is_stale(&self) -> bool {
+        self.0.read().expect("a panic ends the process").1
+    }
+}
+
+fn read<const N: usize>(paths: &[PathBuf; N]) -> anyhow::Result<[Vec<u8>; N]> {
+    let contents = paths.iter().map(std::fs::read).collect::<Result<Vec<_>, _>>()?;
+    Ok(contents.try_into().expect("there is one for each path"))
+}

@@ -1,0 +1,113 @@
+//! The limit on connections, and which one gives way when it is reached.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use tokio::sync::Notify;
+use tokio::time::Instant;
+
+/// How long a connection may last before it has shown a pass. It bounds slow handshakes and slow headers.
+const STRANGER_KEPT: Duration = Duration::from_secs(10);
+/// How long it may then go without a call. An app connects while the person is still typing.
+const IDLE_KEPT: Duration = Duration::from_secs(90);
+
+/// Whether the connection has shown a pass, when it ends, and its number.
+type Place = (bool, Instant, u64);
+
+pub struct Connections {
+    most: usize,
+    table: Mutex<Table>,
+}
+
+#[derive(Default)]
+struct Table {
+    /// Strangers, then those that have shown a pass; each by when it ends and by its number.
+    open: [BTreeMap<(Instant, u64), Arc<Notify>>; 2],
+    accepted: u64,
+    evicted: u64,
+}
+
+/// One connection's entry. Dropping it frees the place.
+pub struct Slot {
+    connections: Arc<Connections>,
+    place: Mutex<Place>,
+    eviction: Arc<Notify>,
+}
+
+impl Connections {
+    pub fn new(most: usize) -> Arc<Self> {
+        Arc::new(Self { most, table: Mutex::default() })
+    }
+
+    /// A newcomer always gets in, or whoever filled the table first would own it.
+    pub fn admit(self: &Arc<Self>) -> Slot {
+        let mut table = lock(&self.table);
+        let [strangers, known] = &mut table.open;
+        if strangers.len() + known.len() >= self.most {
+            // Strangers may keep a quarter of the places: enough to finish a handshake during a flood, and
+            // too few to push out all who have a pass.
+            let gives_way = if strangers.len() * 4 > self.most { strangers } else { known };
+            if let Some((_, eviction)) = gives_way.pop_first() {
+                eviction.notify_one();
+                table.evicted += 1;
+            }
+        }
+        table.accepted += 1;
+        let (place, eviction) = ((false, Instant::now() + STRANGER_KEPT, table.accepted), Arc::default());
+        table.insert(place, Arc::clone(&eviction));
+        Slot { connections: self.clone(), place: Mutex::new(place), eviction }
+    }
+
+    /// How many are open, have been accepted, and have been closed to make room.
+    pub fn counts(&self) -> (usize, u64, u64) {
+        let table = lock(&self.table);
+        (table.open.iter().map(BTreeMap::len).sum(), table.accepted, table.evicted)
+    }
+}
+
+impl Table {
+    fn insert(&mut self, (known, end, number): Place, eviction: Arc<Notify>) {
+        self.open[usize::from(known)].insert((end, number), eviction);
+    }
+
+    fn remove(&mut self, &(known, end, number): &Place) -> Option<Arc<Notify>> {
+        self.open[usize::from(known)].remove(&(end, number))
+    }
+}
+
+impl Slot {
+    pub fn number(&self) -> u64 {
+        lock(&self.place).2
+    }
+
+    /// The connection has carried a packet with a good pass.
+    pub fn renew(&self) {
+        let (mut place, mut table) = (lock(&self.place), lock(&self.connections.table));
+        if let Some(eviction) = table.remove(&place) {
+            *place = (true, Instant::now() + IDLE_KEPT, place.2);
+            table.insert(*place, eviction);
+        }
+    }
+
+    pub async fn evicted(&self) {
+        self.eviction.notified().await;
+    }
+
+    pub async fn expired(&self) {
+        let end = || lock(&self.place).1;
+        while end() > Instant::now() {
+            tokio::time::sleep_until(end()).await;
+        }
+    }
+}
+
+impl Drop for Slot {
+    fn drop(&mut self) {
+        lock(&self.connections.table).remove(&lock(&self.place));
+    }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("a panic ends the process")
+}

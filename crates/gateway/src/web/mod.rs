@@ -1,0 +1,122 @@
+//! HTTP/1.1 and HTTP/2, with TLS or behind a proxy.
+
+mod connections;
+mod requests;
+pub mod tls;
+
+use std::convert::Infallible;
+use std::io;
+use std::net::SocketAddr;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use hyper::service::service_fn;
+use hyper_util::rt::{TokioExecutor, TokioIo};
+use hyper_util::server::conn::auto::Builder;
+use rustls::ServerConfig;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::sync::watch;
+use tokio_rustls::TlsAcceptor;
+
+pub use self::connections::Connections;
+use self::requests::Visitor;
+pub use self::requests::{Response, text};
+use crate::hub::Hub;
+use crate::policy::Source;
+use crate::policy::tuning::GIVE_UP;
+use crate::reload::Reloaded;
+
+/// The most bytes of a request's headers.
+const MAX_HEAD: usize = 16 * 1024;
+/// Requests at a time on one HTTP/2 connection of a phone, and of a proxy.
+const MAX_STREAMS: (u32, u32) = (16, 256);
+/// A connection that is told to close has this long to finish its requests.
+pub const CLOSE_WITHIN: Duration = GIVE_UP.saturating_add(Duration::from_secs(1));
+
+pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    // Accepted connections inherit this.
+    socket.set_nodelay(true)?;
+    socket.bind(address)?;
+    socket.listen(65_535)
+}
+
+pub async fn accept(listener: &TcpListener) -> TcpStream {
+    loop {
+        match listener.accept().await {
+            Ok((stream, _)) => return stream,
+            // Most likely we are out of files, and evicted connections are about to close.
+            Err(_) => tokio::time::sleep(Duration::from_millis(5)).await,
+        }
+    }
+}
+
+/// One listener for phones. Each of its connections holds a copy, and so a receiver of `stopping`.
+#[derive(Clone)]
+pub struct Door {
+    pub hub: Arc<Hub>,
+    pub connections: Arc<Connections>,
+    /// `None` behind a proxy.
+    pub tls: Option<Arc<Reloaded<ServerConfig>>>,
+    pub stopping: watch::Receiver<bool>,
+}
+
+impl Door {
+    pub async fn serve(mut self, listener: TcpListener) {
+        loop {
+            let stream = tokio::select! {
+                stream = accept(&listener) => stream,
+                _ = self.stopping.changed() => return,
+            };
+            let slot = self.connections.admit();
+            let source = if self.tls.is_some() { Source::Connection(slot.number()) } else { Source::Proxy };
+            let visitor = Arc::new(Visitor { hub: self.hub.clone(), slot, source, mistakes: 0.into() });
+            let door = self.clone();
+            tokio::spawn(async move {
+                tokio::select! {
+                    () = door.shake_hands(stream, &visitor) => {}
+                    () = visitor.slot.evicted() => {}
+                }
+            });
+        }
+    }
+
+    async fn shake_hands(self, stream: TcpStream, visitor: &Arc<Visitor>) {
+        let Some(tls) = &self.tls else { return self.converse(stream, visitor).await };
+        let handshake = TlsAcceptor::from(tls.get()).accept(stream);
+        tokio::select! {
+            secured = handshake => if let Ok(stream) = secured { self.converse(stream, visitor).await },
+            () = visitor.slot.expired() => {}
+        }
+    }
+
+    async fn converse(
+        mut self,
+        stream: impl AsyncRead + AsyncWrite + Unpin + 'static,
+        visitor: &Arc<Visitor>,
+    ) {
+        let service = service_fn(|request| {
+            let visitor = visitor.clone();
+            async move { Ok::<_, Infallible>(visitor.respond(request).await) }
+        });
+        let mut builder = Builder::new(TokioExecutor::new());
+        builder.http1().max_buf_size(MAX_HEAD);
+        builder
+            .http2()
+            .max_concurrent_streams(if self.tls.is_some() { MAX_STREAMS.0 } else { MAX_STREAMS.1 })
+            .max_header_list_size(MAX_HEAD as u32)
+            .initial_stream_window_size(65_535)
+            .initial_connection_window_size(if self.tls.is_some() { 65_535 } else { 1 << 20 });
+        let mut connection = pin!(builder.serve_connection(TokioIo::new(stream), service));
+        tokio::select! {
+            _ = &mut connection => return,
+            () = visitor.slot.expired() => {}
+            _ = self.stopping.changed() => {}
+        }
+        connection.as_mut().graceful_shutdown();
+        let _ = tokio::time::timeout(CLOSE_WITHIN, connection).await;
+    }
+}
