@@ -12,13 +12,8 @@ fn with_headers(headers: &str) -> Result<Option<bool>, BadRequest> {
 
 #[test]
 fn a_request_ends_where_its_length_says() {
-    let expected = Request {
-        method: "POST",
-        path: "/v1/begin",
-        body: b"{}",
-        last: false,
-        len: REQUEST.len(),
-    };
+    let expected =
+        Request { method: "POST", path: "/v1/begin", body: b"{}", last: false, len: REQUEST.len() };
     assert_eq!(parse(&[REQUEST, REQUEST].concat(), 200), Ok(Some(expected)));
 }
 

@@ -3,10 +3,11 @@
 use curve25519_dalek::ristretto::CompressedRistretto;
 use curve25519_dalek::{RistrettoPoint, Scalar};
 use hushvault_protocol::exchange::*;
-use hushvault_protocol::fleet::Stretching;
-use hushvault_protocol::password::{BackupKey, BadStretching, Password, Stretched};
+use hushvault_protocol::fleet::{BadStretching, Stretching};
+use hushvault_protocol::password::{BackupKey, Stretched};
 use hushvault_protocol::{AccountId, FleetId};
 use pakery_spake2plus::{Spake2PlusCiphersuite, Spake2PlusError};
+use sha2::{Digest, Sha256, Sha512};
 
 struct Suite;
 
@@ -26,7 +27,7 @@ fn binding() -> Binding {
 }
 
 fn stretch(text: &str) -> Stretched {
-    Password::new(text).stretch(&binding().fleet, &binding().account, Stretching::CHEAP).unwrap()
+    Stretched::from_output(&Sha256::digest(text).into())
 }
 
 fn w0(password: &Stretched) -> Scalar {
@@ -37,14 +38,18 @@ fn typed(password: &Stretched) -> Try {
     Try::new(password.clone(), &rand::random())
 }
 
-fn begin(password: &Stretched, client: Share) -> Result<(BoxExchange, Share), BadPoint> {
-    BoxExchange::begin(binding(), &password.verifier(), client, &rand::random())
+fn open(password: &Stretched) -> BoxExchange {
+    BoxExchange::open(password.verifier(), &rand::random())
+}
+
+fn expected(at_box: &BoxExchange, client: Share) -> Proof {
+    at_box.finish(&binding(), &client).unwrap().0
 }
 
 /// Whether a client that believes `believed`, sends `share` and proves as `typed` makes the expected proof.
 fn proofs_match(believed: &Binding, enrolled: &Stretched, share: Share, typed: &Try) -> bool {
-    let (at_box, box_share) = begin(enrolled, share).unwrap();
-    at_box.finish().0.expose() == typed.prove(believed, &box_share).unwrap().1.expose()
+    let at_box = open(enrolled);
+    expected(&at_box, share).expose() == typed.prove(believed, &at_box.share()).unwrap().1.expose()
 }
 
 /// The other implementation's box: its share, its proof, and the state that checks the client's proof.
@@ -71,10 +76,10 @@ fn both_sides_agree_with_pakery_spake2plus() {
         let (password, entropy) = (stretch(&format!("pw-{round}")), rand::random());
         let typed = typed(&password);
         let share = typed.share();
-        let (at_box, box_share) =
-            BoxExchange::begin(binding(), &password.verifier(), share, &entropy).unwrap();
+        let at_box = BoxExchange::open(password.verifier(), &entropy);
+        let box_share = at_box.share();
         let (_, proof) = typed.prove(&binding(), &box_share).unwrap();
-        let (expected, reply) = at_box.finish();
+        let (expected, reply) = at_box.finish(&binding(), &share).unwrap();
 
         let (their_share, their_proof, theirs) = their_box(&password, &share, &entropy).unwrap();
         assert_eq!(their_share, box_share.0);
@@ -111,7 +116,7 @@ fn a_share_that_cancels_the_mask_gets_no_free_verdict() {
         let probe = Share((m * w0(&stretch(guess))).compress().0);
         // The probe is real: a box that refuses the identity gives the password away.
         assert_eq!(their_box(&enrolled, &probe, &rand::random()).is_err(), guess == "8351");
-        begin(&enrolled, probe).unwrap().0.finish();
+        expected(&open(&enrolled), probe);
     }
 }
 
@@ -122,7 +127,7 @@ fn whether_a_share_is_refused_depends_on_the_share_alone() {
     for share in [[0; 32], [0xff; 32]].into_iter().chain(random).map(Share) {
         let is_sound = CompressedRistretto(share.0).decompress().is_some() && share.0 != [0; 32];
         for password in &passwords {
-            assert_eq!(begin(password, share).is_ok(), is_sound);
+            assert_eq!(open(password).finish(&binding(), &share).is_ok(), is_sound);
         }
     }
 }
@@ -132,8 +137,7 @@ fn m_and_n_come_from_hashing() {
     for (label, point) in
         [("M SPAKE2 ristretto255", Suite::M_BYTES), ("N SPAKE2 ristretto255", Suite::N_BYTES)]
     {
-        let hash = aws_lc_rs::digest::digest(&aws_lc_rs::digest::SHA512, label.as_bytes());
-        let hashed = RistrettoPoint::from_uniform_bytes(hash.as_ref().try_into().unwrap());
+        let hashed = RistrettoPoint::from_uniform_bytes(&Sha512::digest(label).into());
         assert_eq!(hashed.compress().0, point);
     }
 }
@@ -142,8 +146,8 @@ fn m_and_n_come_from_hashing() {
 fn a_replayed_finish_does_not_match_another_share_of_the_box() {
     let password = stretch("plum-tree-41");
     let typed = typed(&password);
-    let (_, proof) = typed.prove(&binding(), &begin(&password, typed.share()).unwrap().1).unwrap();
-    assert_ne!(begin(&password, typed.share()).unwrap().0.finish().0.expose(), proof.expose());
+    let (_, proof) = typed.prove(&binding(), &open(&password).share()).unwrap();
+    assert_ne!(expected(&open(&password), typed.share()).expose(), proof.expose());
 }
 
 #[test]
@@ -151,9 +155,10 @@ fn the_client_takes_no_key_without_the_boxs_proof_and_an_intact_parcel() {
     let password = stretch("plum-tree-41");
     for (spoil_proof, spoil_parcel) in [(0, 0), (1, 0), (0, 1)] {
         let typed = typed(&password);
-        let (at_box, box_share) = begin(&password, typed.share()).unwrap();
-        let (client, _) = typed.prove(&binding(), &box_share).unwrap();
-        let (proof, parcel) = at_box.finish().1.release(&WrappedKey::new([4; 48]));
+        let at_box = open(&password);
+        let (client, _) = typed.prove(&binding(), &at_box.share()).unwrap();
+        let (proof, parcel) =
+            at_box.finish(&binding(), &typed.share()).unwrap().1.release(&WrappedKey::new([4; 48]));
         let proof = Proof::new(proof.expose().map(|byte| byte ^ spoil_proof));
         let parcel = Parcel::new(parcel.expose().map(|byte| byte ^ spoil_parcel));
         assert_eq!(client.open(&proof, &parcel).is_ok(), spoil_proof + spoil_parcel == 0);

@@ -1,1 +1,268 @@
+//! One box against a gateway that replays, splices and lies. The tests play the vault's part by hand.
 
+use std::time::{Duration, UNIX_EPOCH};
+
+use hushvault_protocol::envelope::{self, MAX_CALL, Recipient, SealedCall};
+use hushvault_protocol::exchange::{self, Binding, Share};
+use hushvault_protocol::fleet::Stretching;
+use hushvault_protocol::pass::MAX_TOKEN;
+use hushvault_protocol::password::{BackupKey, Stretched};
+use hushvault_protocol::token::Issuer;
+use hushvault_protocol::wire::{Aim, Enroll, NewRecord, Try};
+use hushvault_protocol::{AccountId, EnrollmentId, MAX_VERSION, Version};
+
+use super::*;
+use crate::fixtures::context;
+use crate::requests::{Read, Trying};
+
+const RIGHT: u8 = 1;
+const WRONG: u8 = 2;
+/// The longest that a cost can be when it is encoded.
+const COST: Stretching = Stretching { memory_kib: 4 << 20, passes: 255, lanes: 255 };
+
+struct Scene {
+    keys: Arc<Keys>,
+    now: SystemTime,
+    era: u32,
+}
+
+/// What a phone has from one `open`.
+struct Opened {
+    ticket: Box<envelope::Ticket>,
+    share: Share,
+}
+
+fn ana() -> AccountId {
+    AccountId::new("ana").unwrap()
+}
+
+fn password(number: u8) -> Stretched {
+    Stretched::from_output(&[number; 32])
+}
+
+fn typed(number: u8) -> exchange::Try {
+    exchange::Try::new(password(number), &rand::random())
+}
+
+fn answer(call: &SealedCall, step: Step) -> Answer {
+    match step {
+        Step::End(Ending { reply: Reply::Answer(sealed), .. }) => call.answers.open(&sealed).unwrap(),
+        _ => panic!("the call was not answered"),
+    }
+}
+
+fn is_unreadable(step: &Step) -> bool {
+    matches!(step, Step::End(Ending { reply: Reply::Hint(Hint::Unreadable), .. }))
+}
+
+fn operation(step: Step) -> Operation {
+    let Step::Ask(ask, _) = step else { panic!("the call did not reach the vault") };
+    ask.operation
+}
+
+fn trying(step: Step) -> Trying {
+    let Operation::Try(trying) = operation(step) else { panic!("the call is not a try") };
+    trying
+}
+
+impl Scene {
+    /// The numbers are large, so that tickets and answers are as long as they can be.
+    fn new() -> Self {
+        Self { keys: context(3).keys, now: UNIX_EPOCH + Duration::from_secs(1 << 40), era: u32::MAX - 1 }
+    }
+
+    fn binding(&self) -> Binding {
+        Binding { fleet: self.keys.fleet(), account: ana() }
+    }
+
+    fn record(&self, number: u8) -> NewRecord {
+        NewRecord::new(&self.binding(), &password(number), COST, &BackupKey::new([5; 32]))
+    }
+
+    fn seal(&self, account: AccountId, token: String, purpose: Purpose) -> SealedCall {
+        let fleet = Recipient::new(self.keys.fleet(), &self.keys.public_key()).unwrap();
+        fleet.seal(&Open { account, token, purpose }, &mut rand::rng())
+    }
+
+    fn opening(&self, purpose: Purpose) -> SealedCall {
+        let token =
+            Issuer::from_seed([9; 32]).mint(&self.keys.fleet(), &ana(), self.now, Duration::from_secs(60));
+        self.seal(ana(), token, purpose)
+    }
+
+    fn deliver(&self, bytes: &[u8]) -> Step {
+        let issuers = &self.keys.founding().charter.issuers;
+        let circumstances = Circumstances { now: self.now, era: self.era, issuers };
+        Call::unseal(&self.keys, circumstances, bytes, rand::random()).map_or_else(Step::End, Call::start)
+    }
+
+    /// Delivers an `open` while the account has this password at this version.
+    fn open(&self, call: &SealedCall, number: u8, version: Version) -> Opened {
+        let Step::Ask(ask, asking) = self.deliver(&call.bytes) else { panic!("the box did not look") };
+        let at = Locator { log: 0, slot: 0, account: ask.account, version };
+        let Step::Read(_, reading) = asking.answered(crate::Answer(Outcome::Located(at))) else { panic!() };
+        let record = Record::new(EnrollmentId([1; 16]), self.record(number));
+        match answer(call, reading.read(&record.seal(&self.keys, at.account, version).0)) {
+            Answer::Exchange { ticket, share, version: told, cost: COST } if told == version => {
+                Opened { ticket, share }
+            }
+            other => panic!("{other:?}"),
+        }
+    }
+
+    fn opened(&self) -> Opened {
+        self.open(&self.opening(Purpose::Exchange), RIGHT, MAX_VERSION - 2)
+    }
+
+    fn message(&self, opened: &Opened, typed: &exchange::Try) -> Try {
+        let (_, proof) = typed.prove(&self.binding(), &opened.share).unwrap();
+        Try { account: ana(), share: typed.share(), proof, aim: Aim::Recover, earlier: Vec::new() }
+    }
+
+    fn finishing(&self, opened: &Opened, typed: &exchange::Try) -> SealedCall {
+        opened.ticket.seal(&Finish::Try(self.message(opened, typed)), rand::random())
+    }
+}
+
+#[test]
+fn the_ticket_from_a_replayed_open_cannot_be_spliced_into_a_finish() {
+    let scene = Scene::new();
+    let open = scene.opening(Purpose::Exchange);
+    let (first, second) = (scene.open(&open, RIGHT, 1), scene.open(&open, RIGHT, 1));
+    let mut finish = scene.finishing(&first, &typed(RIGHT)).bytes;
+    trying(scene.deliver(&finish));
+    finish[1..][..size_of_val(&second.ticket.sealed)].copy_from_slice(&second.ticket.sealed.0);
+    assert!(is_unreadable(&scene.deliver(&finish)));
+    assert_ne!(first.ticket.key.expose(), second.ticket.key.expose());
+}
+
+#[test]
+fn an_open_that_is_replayed_gets_a_new_y_and_an_answer_under_a_new_key() {
+    let scene = Scene::new();
+    let open = scene.opening(Purpose::Exchange);
+    assert_ne!(scene.open(&open, RIGHT, 1).share, scene.open(&open, RIGHT, 1).share);
+
+    let denied = scene.seal(ana(), "junk".into(), Purpose::Status);
+    let [one, two] = [(); 2].map(|()| match scene.deliver(&denied.bytes) {
+        Step::End(Ending { reply: Reply::Answer(sealed), .. }) => sealed,
+        _ => panic!(),
+    });
+    assert!(one.0.iter().zip(two.0).filter(|(a, b)| *a == b).count() < 20);
+}
+
+#[test]
+fn no_bit_of_a_call_can_be_changed() {
+    let scene = Scene::new();
+    for call in [scene.opening(Purpose::Write), scene.finishing(&scene.opened(), &typed(RIGHT))] {
+        for at in 0..call.bytes.len() {
+            let mut changed = call.bytes.clone();
+            changed[at] ^= 1 << (at % 8);
+            assert!(
+                is_unreadable(&scene.deliver(&changed)) && is_unreadable(&scene.deliver(&call.bytes[..at]))
+            );
+        }
+    }
+}
+
+#[test]
+fn an_answer_opens_only_for_its_own_call_even_under_the_same_ticket() {
+    let (scene, open) = (Scene::new(), Scene::new().opened());
+    let [first, second] = [WRONG, RIGHT].map(|number| scene.finishing(&open, &typed(number)));
+    let Step::Ask(_, asking) = scene.deliver(&first.bytes) else { panic!() };
+    let wrong = crate::Answer(Outcome::Answer(Answer::Wrong { guesses_left: 9 }));
+    let Step::End(Ending { reply: Reply::Answer(sealed), .. }) = asking.answered(wrong) else { panic!() };
+    assert!(first.answers.open(&sealed).is_some() && second.answers.open(&sealed).is_none());
+}
+
+#[test]
+fn right_and_wrong_passwords_and_every_aim_look_alike_until_the_commit() {
+    let scene = Scene::new();
+    let opened = scene.opened();
+    let mut sizes = Vec::new();
+    for (number, aim) in [(RIGHT, Aim::Recover), (WRONG, Aim::Erase), (WRONG, Aim::Change(scene.record(3)))] {
+        let call =
+            opened.ticket.seal(&Finish::Try(Try { aim, ..scene.message(&opened, &typed(number)) }), [0; 16]);
+        sizes.push((call.bytes.len(), crate::encode(&trying(scene.deliver(&call.bytes)).attempt).len()));
+    }
+    assert!(sizes.iter().all(|size| *size == sizes[0]), "{sizes:?}");
+}
+
+#[test]
+fn a_try_keeps_its_id_under_any_ticket_and_names_the_version_of_that_ticket() {
+    let (scene, retried) = (Scene::new(), typed(WRONG));
+    let attempt = |version, typed: &exchange::Try| {
+        let opened = scene.open(&scene.opening(Purpose::Exchange), RIGHT, version);
+        trying(scene.deliver(&scene.finishing(&opened, typed).bytes)).attempt
+    };
+    let (first, second, other) = (attempt(1, &retried), attempt(2, &retried), attempt(2, &typed(WRONG)));
+    assert_eq!((first.try_id, first.version, second.version), (second.try_id, 1, 2));
+    assert_ne!(first.try_id, other.try_id);
+}
+
+#[test]
+fn a_ticket_from_another_era_or_long_ago_compares_nothing_but_still_asks_what_became_of_its_try() {
+    let scene = Scene::new();
+    let opened = scene.opened();
+    let finish = scene.finishing(&opened, &typed(WRONG));
+    let try_id = trying(scene.deliver(&finish.bytes)).attempt.try_id;
+    let enroll = Finish::Enroll(Enroll { id: EnrollmentId([1; 16]), version: 0, record: scene.record(3) });
+    let enroll = opened.ticket.seal(&enroll, rand::random());
+    for later in [
+        Scene { era: scene.era + 1, ..Scene::new() },
+        Scene { now: scene.now + Duration::from_secs(600), ..Scene::new() },
+    ] {
+        assert!(
+            matches!(operation(later.deliver(&finish.bytes)), Operation::Read(Read::Recall(id)) if id == try_id)
+        );
+        assert!(matches!(answer(&enroll, later.deliver(&enroll.bytes)), Answer::Again));
+    }
+}
+
+#[test]
+fn a_call_for_another_fleet_does_not_open_even_if_both_have_one_seed() {
+    let (scene, other) = (Scene::new(), Scene { keys: context(5).keys, ..Scene::new() });
+    assert!(is_unreadable(&other.deliver(&scene.opening(Purpose::Write).bytes)));
+    assert!(is_unreadable(&other.deliver(&scene.finishing(&scene.opened(), &typed(RIGHT)).bytes)));
+}
+
+#[test]
+fn a_token_or_a_ticket_serves_only_its_own_account() {
+    let (scene, bo) = (Scene::new(), AccountId::new("bo").unwrap());
+    let token = Issuer::from_seed([9; 32]).mint(&scene.keys.fleet(), &bo, scene.now, Duration::from_secs(60));
+    let open = scene.seal(ana(), token, Purpose::Exchange);
+    assert!(matches!(answer(&open, scene.deliver(&open.bytes)), Answer::Denied(Denial::OtherAccount)));
+
+    let opened = scene.opened();
+    let finish = opened
+        .ticket
+        .seal(&Finish::Try(Try { account: bo, ..scene.message(&opened, &typed(RIGHT)) }), [0; 16]);
+    assert!(matches!(answer(&finish, scene.deliver(&finish.bytes)), Answer::Invalid(Objection::OtherTicket)));
+}
+
+#[test]
+fn a_bad_share_or_record_is_invalid_and_never_reaches_the_vault() {
+    let scene = Scene::new();
+    let opened = scene.opened();
+    let good = scene.message(&opened, &typed(RIGHT));
+    let change = |record| Try { aim: Aim::Change(record), ..good.clone() };
+    for (bad, objection) in [
+        (Try { share: Share([0; 32]), ..good.clone() }, Objection::Share),
+        (Try { earlier: vec![good.share; 10], ..good.clone() }, Objection::Malformed),
+        (change(NewRecord { cost: Stretching { passes: 256, ..COST }, ..scene.record(3) }), Objection::Cost),
+        (
+            change(NewRecord { verifier: exchange::Verifier::new([255; 64]), ..scene.record(3) }),
+            Objection::Verifier,
+        ),
+    ] {
+        let call = opened.ticket.seal(&Finish::Try(bad), rand::random());
+        assert!(
+            matches!(answer(&call, scene.deliver(&call.bytes)), Answer::Invalid(found) if found == objection)
+        );
+    }
+}
+
+#[test]
+fn the_longest_name_and_token_fit_into_a_call() {
+    let name = AccountId::new("n".repeat(255)).unwrap();
+    assert!(Scene::new().seal(name, "t".repeat(MAX_TOKEN), Purpose::Status).bytes.len() <= MAX_CALL);
+}

@@ -86,7 +86,7 @@ impl Fleet {
         let mut replicas: Vec<_> = (0..shape.boxes).map(|seat| Replica::new(shape, seat)).collect();
         let Replica { cx, log } = &mut replicas[0];
         log.node.raw.campaign().unwrap();
-        let filler = Sighting::Token([0; _]);
+        let filler = Sighting::Token { name: [0; _], call: 0 };
         let sightings = vec![filler; shape.entry_bytes / encode(&filler).len()];
         let entry = encode(&Batch { origin: cx.me, number: 0, seen: cx.seen, commands: vec![], sightings });
         let (links, proposed) = Default::default();
