@@ -54,5 +54,6 @@ In reading order:
 - [A model of lanes](model-of-lanes.md)
 - [Fuzzing](fuzzing.md)
 - [A hostile operator](hostile-operator.md)
+- [Tokens, names, and a flood with neither](tokens-and-names.md): three holes that a review found
 - [A second client](typescript-client.md), from the document alone
 - [Changed fault tests, reviewed](test-changes-reviewed.md)
