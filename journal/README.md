@@ -41,6 +41,7 @@ In reading order:
 **Running a fleet**
 
 - [Stopping and restarting boxes](graceful-stop.md)
+- [Moving a box to another address](moving-a-box.md)
 - [Versions of formats](versions.md)
 - [Checking what operators use](operations-checks.md)
 

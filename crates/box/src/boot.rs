@@ -21,7 +21,7 @@ use crate::admin::server::{self, Admin};
 use crate::clients::Clients;
 use crate::driver::{Driver, Input};
 use crate::metrics::Metrics;
-use crate::peers::{self, ChipTls, Member, Peers};
+use crate::peers::{self, Addresses, ChipTls, Member, Peers};
 use crate::sockets::Port;
 use crate::{ChipError, Config, FileChip, FileDisk, disk_format, process, random};
 
@@ -61,7 +61,7 @@ pub enum BoxError {
 /// process, which must exit when this returns.
 ///
 /// There is nothing to flush on the way out: whatever a box has acknowledged is already synced.
-pub fn run(config: Config) -> Result<(), BoxError> {
+pub fn run(config: Config, config_file: PathBuf) -> Result<(), BoxError> {
     process::harden()?;
     let (booting, admin_port) = Booting::new(config)?;
     let admin = booting.admin.clone();
@@ -71,7 +71,9 @@ pub fn run(config: Config) -> Result<(), BoxError> {
         // Handled, a limit on file size fails the write like a full disk. Unhandled, it kills without a word.
         let _too_large = signal(SignalKind::from_raw(rustix::process::Signal::XFSZ.as_raw()))?;
         let ((stop, stopping), (end, mut ended)) = (oneshot::channel(), oneshot::channel());
-        thread::Builder::new().name("vault".into()).spawn(move || end.send(booting.serve(stopping)))?;
+        thread::Builder::new()
+            .name("vault".into())
+            .spawn(move || end.send(booting.serve(config_file, stopping)))?;
         tokio::spawn(admin.clone().run(admin_port.listen()?));
         tokio::select! {
             Ok(Err(error)) = &mut ended => return Err(error),
@@ -130,7 +132,7 @@ impl Booting {
     }
 
     /// The vault's thread.
-    fn serve(self, stopping: oneshot::Receiver<()>) -> Result<(), BoxError> {
+    fn serve(self, config_file: PathBuf, stopping: oneshot::Receiver<()>) -> Result<(), BoxError> {
         let Self { config, mut chip, disk, tls, client_port, peer_port, max_clients, admin } = self;
         let runtime = one_thread_runtime()?;
         let _inside = runtime.enter();
@@ -166,7 +168,8 @@ impl Booting {
         tracing::info!(seat = member.seat(), fleet = %member.keys.fleet(), "started");
         admin.vault.set(vault.clone()).ok();
         let site_delay = Duration::from_millis(config.site_delay_ms);
-        Peers { member, site_delay, vault: vault.clone(), metrics }.start(listener, &config.peers);
+        let addresses = Addresses::follow(config_file, config.peers)?;
+        Peers { member, addresses, site_delay, vault: vault.clone(), metrics }.start(listener);
         let leave = async {
             stopping.await.ok();
             tokio::join!(clients.drain(), vault.call(Input::Leave));

@@ -32,6 +32,7 @@ pub enum Input {
     Event(Event),
     LinkUp(Seat, Outbox),
     LinkDown(Seat),
+    Links(oneshot::Sender<Vec<Seat>>),
     Status(oneshot::Sender<Status>),
     /// Answered once this box leads no log.
     Leave(oneshot::Sender<()>),
@@ -212,6 +213,7 @@ impl Driver {
                 self.leaving = Some(reply);
                 self.vault.handle(now, Event::Leave);
             }
+            Input::Links(reply) => drop(reply.send(self.links.keys().copied().collect())),
             Input::Status(reply) => drop(reply.send(self.vault.status(now))),
             Input::Amendment(signed, reply) => drop(reply.send(self.vault.amend(*signed))),
             Input::Order(order, reply) => drop(reply.send(self.vault.submit(*order))),

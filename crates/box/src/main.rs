@@ -48,10 +48,10 @@ fn run(command: Command) -> Result<(), Box<dyn Error>> {
     match command {
         Command::Help => println!("{USAGE}"),
         Command::Version => println!("hushvault-box {}", env!("CARGO_PKG_VERSION")),
-        Command::Run { config, log_json } => {
-            let config = Config::load(&config)?;
+        Command::Run { config: file, log_json } => {
+            let config = Config::load(&file)?;
             start_logging(log_json);
-            hushvault_box::run(config)?;
+            hushvault_box::run(config, file)?;
         }
     }
     Ok(())

@@ -15,8 +15,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::join_all;
+use hushvault_box::{ChipError, FileChip};
 use hushvault_core::Status;
-use rustix::process::Signal;
+use rustix::process::{Pid, Signal, test_kill_process};
 use serde::{Deserialize, Serialize};
 
 use self::arrange::Arrangement;
@@ -308,6 +309,13 @@ impl LocalBox {
 pub fn ask_restart(folder: &Folder, number: usize) -> Result<()> {
     let shown = folder.path().display();
     ensure!(lock(folder).is_err(), "no `hushvault up` runs the fleet in {shown}; give --command");
+    let listings: Vec<Listing> = files::read(&folder.path().join("boxes.json"))?;
+    let pid = listings.get(number).and_then(|listing| Pid::from_raw(listing.pid.try_into().ok()?));
+    let is_ours = pid.is_some_and(|pid| test_kill_process(pid).is_ok());
+    ensure!(
+        is_ours || !matches!(FileChip::hold(&folder.chip(number), Duration::ZERO), Err(ChipError::Held(_))),
+        "box {number} was started by hand, so `hushvault up` cannot stop it; stop it yourself, or give --command"
+    );
     fs::write(restart_path(folder, number), "").with_context(|| format!("cannot write in {shown}"))
 }
 

@@ -2,6 +2,7 @@
 //!
 //! All of this runs on the vault's thread, so a Raft message crosses no thread.
 
+mod addresses;
 mod congestion;
 pub mod hello;
 pub mod link;
@@ -19,6 +20,7 @@ use hushvault_core::{Event, Seat};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{sleep, timeout};
 
+pub use addresses::Addresses;
 pub use hello::Member;
 pub use link::Outbox;
 pub use tls::ChipTls;
@@ -37,41 +39,61 @@ const LONGEST_BACKOFF: Duration = Duration::from_millis(400);
 
 pub struct Peers {
     pub member: Member,
+    pub addresses: Addresses,
     pub site_delay: Duration,
     pub vault: VaultHandle,
     pub metrics: Arc<Metrics>,
 }
 
 impl Peers {
-    /// `addresses` only says where to look. Who is there is settled by their chip.
-    pub fn start(self, listener: TcpListener, addresses: &[String]) {
+    pub fn start(self, listener: TcpListener) {
         let peers = Arc::new(self);
-        let seats = peers.member.membership.charter.all_seats().zip(addresses);
-        for (seat, address) in seats.filter(|(seat, _)| *seat > peers.member.seat()) {
-            tokio::spawn(peers.clone().keep_dialing(seat, address.clone()));
+        let seats = peers.member.membership.charter.all_seats();
+        for seat in seats.filter(|seat| *seat > peers.member.seat()) {
+            tokio::spawn(peers.clone().keep_dialing(seat));
         }
+        tokio::spawn(peers.clone().miss_callers());
         let answer = move |tcp, guest| peers.clone().answer(tcp, guest);
         tokio::spawn(Lobby::run(listener, HANDSHAKES, HANDSHAKE_PATIENCE, move |tcp, guest| {
             Some(answer(tcp, guest))
         }));
     }
 
-    async fn keep_dialing(self: Arc<Self>, seat: Seat, address: String) {
+    async fn keep_dialing(self: Arc<Self>, seat: Seat) {
         let (mut backoff, mut last_complaint) = (FIRST_BACKOFF, String::new());
         loop {
+            let address = self.addresses.of(seat);
             match promptly(self.member.dial(&address, seat, &self.vault.in_force())).await {
                 Ok(stream) => {
                     self.carry(seat, stream).await;
                     (backoff, last_complaint) = (FIRST_BACKOFF, String::new());
                 }
-                Err(error) if error.to_string() != last_complaint => {
+                Err(error) if format!("{address} {error}") != last_complaint => {
                     tracing::info!(seat, address, %error, "no link yet; still dialing");
-                    last_complaint = error.to_string();
+                    last_complaint = format!("{address} {error}");
                 }
                 Err(_) => {}
             }
             sleep(backoff).await;
             backoff = LONGEST_BACKOFF.min(2 * backoff);
+        }
+    }
+
+    /// A dialer logs why it has no link. A box that nobody dials would otherwise go unseated without a word.
+    async fn miss_callers(self: Arc<Self>) -> Option<Infallible> {
+        let mut missed_before = Vec::new();
+        loop {
+            sleep(HANDSHAKE_PATIENCE).await;
+            let linked = self.vault.call(Input::Links).await?;
+            let seats: Vec<Seat> = (0..self.member.seat()).filter(|seat| !linked.contains(seat)).collect();
+            if !seats.is_empty() && seats != missed_before {
+                tracing::warn!(
+                    ?seats,
+                    "no link from these boxes, which should dial this one; if they are up, check this box's \
+                     address in their `peers`, and look for `no link yet` in their logs"
+                );
+            }
+            missed_before = seats;
         }
     }
 

@@ -106,12 +106,48 @@ async fn a_restart_goes_no_further_if_a_box_is_not_back_or_the_majority_is_at_st
     let restart =
         |more: &[&str]| fleet(&rig, &[&["restart", "--patience", "3", "--command", &command], more].concat());
 
-    assert_fails(&restart(&["--skip", "0"]), "box 1 has not come back");
+    assert_fails(&restart(&["--skip", "0"]), "box 1 was not restarted");
     rig.boxes()[4].kill();
     assert_fails(&restart(&[]), "not safe to restart box 0");
     rig.boxes()[3].pause();
     assert_fails(&restart(&["--margin", "0"]), "not safe to restart box 0");
     assert_eq!(fs::read_to_string(asked).unwrap(), "1 127.0.0.1\n");
+}
+
+#[tokio::test]
+async fn a_restart_says_at_once_that_a_box_was_started_by_hand() {
+    let rig = Rig::five().await;
+    rig.boxes()[0].kill();
+    let _by_hand = Started::quietly(hushvault_box(["--config"]).arg(rig.folder().config(0)));
+    rig.all_seated().await;
+    assert_fails(&fleet(&rig, &["restart", "--only", "0", "--patience", "30"]), "box 0 was started by hand");
+}
+
+#[tokio::test]
+async fn a_box_at_a_new_address_logs_why_it_has_no_seat_and_gets_one_with_no_other_restart() {
+    let rig = Rig::five().await;
+    let (moved, others) = rig.boxes().split_last().unwrap();
+    rig.people().enroll(0..1);
+    let lease = Lease::take(0).unwrap();
+    let address = std::net::SocketAddr::from(([127, 0, 0, 1], lease.port));
+    let tell = |number| {
+        let path = rig.folder().config(number);
+        let mut config = Config::load(&path).unwrap();
+        config.peers[moved.number] = address.to_string();
+        if number == moved.number {
+            config.listen.peers = address;
+        }
+        fs::write(path, config.to_toml().unwrap()).unwrap();
+    };
+    moved.kill();
+    let earlier = moved.log().len();
+    tell(moved.number);
+    moved.restart().unwrap();
+    eventually("it says why", async || moved.log()[earlier..].contains("seats=[0, 1, 2, 3]")).await;
+
+    others.iter().for_each(|one| tell(one.number));
+    rig.all_seated().await;
+    rig.people().recover(0..1, 10, Some(moved.number));
 }
 
 #[tokio::test]

@@ -22,22 +22,37 @@ impl Restart<'_> {
     /// Runs `restart` once it is safe, and returns when a new incarnation holds the seat in every log.
     pub async fn one(&self, seat: usize, restart: impl FnOnce() -> Result<()>) -> Result<()> {
         let safe = |standing: &Standing| standing.can_do_without(seat, self.margin);
-        let before = self.until(&format!("it is not safe to restart box {seat}"), safe).await?;
+        let before = self.until(|_| format!("it is not safe to restart box {seat}"), safe).await?;
         restart()?;
         let back = |standing: &Standing| {
             let (old, new) = (&before.boxes[seat], &standing.boxes[seat]);
             new.ready && new.incarnation != old.incarnation && !standing.swapping
         };
-        self.until(&format!("box {seat} has not come back as a new incarnation"), back).await.map(drop)
+        let otherwise = |standing: &Standing| {
+            let (old, new) = (&before.boxes[seat], &standing.boxes[seat]);
+            if new.incarnation.is_some() && new.incarnation == old.incarnation {
+                format!("box {seat} was not restarted by the command: the same process still answers")
+            } else if new.ready {
+                format!("box {seat} is back, but the seats are still changing")
+            } else {
+                format!("box {seat} has not come back")
+            }
+        };
+        self.until(otherwise, back).await.map(drop)
     }
 
-    async fn until(&self, otherwise: &str, holds: impl Fn(&Standing) -> bool) -> Result<Standing> {
+    async fn until(
+        &self,
+        otherwise: impl Fn(&Standing) -> String,
+        holds: impl Fn(&Standing) -> bool,
+    ) -> Result<Standing> {
         let (started, mut reminded) = (Instant::now(), Instant::now());
         loop {
             let standing = self.operator.look().await;
             if holds(&standing) {
                 return Ok(standing);
             }
+            let otherwise = otherwise(&standing);
             if started.elapsed() >= self.patience {
                 bail!("{otherwise} after {:?}, so nothing more is restarted\n\n{standing}", self.patience);
             }

@@ -213,6 +213,9 @@ async fn a_host_that_shows_the_freshest_copy_and_never_opens_it_is_left_out_of_t
     .await;
 
     rig.cut(hoarder).unwrap();
+    let on_paper = say(&rig, &format!("order propose --dir . --out order reopen --without {hoarder}"));
+    let others = Vec::from_iter((0..5).filter(|seat| *seat != hoarder));
+    assert!(on_paper.contains(&format!("in seats {others:?}")), "{on_paper}");
     stdout_of(rig.run_reopen());
     rig.people().recover(0..1, 10, None);
 }
