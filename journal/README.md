@@ -41,6 +41,7 @@ In reading order:
 **Running a fleet**
 
 - [Stopping and restarting boxes](graceful-stop.md)
+- [Moving a box to another address](moving-a-box.md)
 - [Versions of formats](versions.md)
 - [Checking what operators use](operations-checks.md)
 
@@ -54,5 +55,6 @@ In reading order:
 - [A model of lanes](model-of-lanes.md)
 - [Fuzzing](fuzzing.md)
 - [A hostile operator](hostile-operator.md)
+- [Tokens, names, and a flood with neither](tokens-and-names.md): three holes that a review found
 - [A second client](typescript-client.md), from the document alone
 - [Changed fault tests, reviewed](test-changes-reviewed.md)
