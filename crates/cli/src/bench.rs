@@ -41,7 +41,7 @@ pub struct Args {
 #[command(next_help_heading = "A fleet that runs elsewhere")]
 struct Elsewhere {
     /// Drive the running fleet of this folder. Its faults are yours to apply.
-    #[arg(long, value_name = "DIR", conflicts_with_all = ["dir", "sites", "boxes_per_site", "rtt_ms"])]
+    #[arg(long, value_name = "DIR", conflicts_with_all = ["dir", "sites", "boxes_per_site", "gateways_per_site", "rtt_ms"])]
     remote: Option<PathBuf>,
     /// The site that this machine is in. Without it, it plays the clients of every site.
     #[arg(long, requires = "remote")]
@@ -55,6 +55,9 @@ struct Elsewhere {
     /// When the first phase starts, in Unix seconds. All machines of a run need the same.
     #[arg(long, value_name = "TIME", requires = "remote")]
     start_at: Option<u32>,
+    /// Split the history by account into history-0.jsonl and so on, for N machines to check.
+    #[arg(long, value_name = "N", requires = "remote", value_parser = clap::value_parser!(u16).range(1..=1000))]
+    shards: Option<u16>,
 }
 
 #[derive(clap::Args)]
@@ -71,6 +74,9 @@ pub struct Merge {
     /// Merge the figures and check nothing, where the histories are too large to move.
     #[arg(long, conflicts_with = "clock_slack_ms")]
     timing_only: bool,
+    /// Each folder holds a findings.json, from `check --json` on one shard of all the histories.
+    #[arg(long, conflicts_with_all = ["clock_slack_ms", "timing_only"])]
+    checked_apart: bool,
 }
 
 #[derive(clap::Args)]
@@ -101,7 +107,7 @@ pub fn run(args: &Args) -> Result<ExitCode> {
     let workload = Workload::read(&args.workload)?.scaled(args.rate_scale, args.account_scale)?;
     let bench = Bench { workload, out: args.out.clone(), first_account: args.first_account };
     std::fs::create_dir_all(&args.out).with_context(|| format!("cannot create {}", args.out.display()))?;
-    let Elsewhere { remote, site, part, steps, start_at } = &args.elsewhere;
+    let Elsewhere { remote, site, part, steps, start_at, shards } = &args.elsewhere;
     let report = match remote {
         None => Some(run_local(&bench, args)?),
         Some(dir) => bench.run_remote(&Remote {
@@ -109,6 +115,7 @@ pub fn run(args: &Args) -> Result<ExitCode> {
             part: Part::parse(part, *site)?,
             steps: steps.clone(),
             start_unix_ms: start_at.map(|seconds| u64::from(seconds) * 1000),
+            shards: *shards,
         })?,
     };
     let Some(report) = report else {
@@ -127,7 +134,13 @@ fn run_local(bench: &Bench, args: &Args) -> Result<Report> {
 
 pub fn merge(args: &Merge) -> Result<ExitCode> {
     let slack_us = u64::from(args.clock_slack_ms) * 1000;
-    let histories = if args.timing_only { Histories::Skip } else { Histories::Check { slack_us } };
+    let histories = if args.timing_only {
+        Histories::Skip
+    } else if args.checked_apart {
+        Histories::CheckedApart
+    } else {
+        Histories::Check { slack_us }
+    };
     Ok(show(&bench::merge(&args.parts, &args.out, histories)?))
 }
 

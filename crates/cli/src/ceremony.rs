@@ -3,11 +3,12 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use hushvault_lab::folder::Folder;
 use hushvault_ops::admin::Admin;
 use hushvault_ops::ceremony::{self, Ceremony, Opened};
 use hushvault_ops::files;
+use hushvault_protocol::fleet::{FleetFile, Gateway};
 
 use crate::make::split_sites;
 use crate::operate::admins;
@@ -30,9 +31,18 @@ struct FoundParts {
     /// The admin address of the charter's first box.
     #[arg(long, required = false)]
     admin: String,
-    /// The client addresses of one site's boxes, separated by commas. Give it once for each site.
-    #[arg(long = "site", value_name = "ADDRESSES")]
+    /// The URLs of one site's gateways, separated by commas. Give it once for each site.
+    #[arg(long = "site", value_name = "URLS")]
     sites: Vec<String>,
+    /// A URL whose name DNS resolves to the nearest site.
+    #[arg(long, value_name = "URL")]
+    nearest: Option<String>,
+    /// Every gateway also takes datagrams, on this UDP port.
+    #[arg(long, value_name = "PORT")]
+    datagram_port: Option<u16>,
+    /// A PEM file with the roots of the gateways' certificates, if they are not the web's usual ones.
+    #[arg(long, value_name = "FILE")]
+    gateway_roots: Option<PathBuf>,
     /// Where to write the fleet file.
     #[arg(long, required = false)]
     out: PathBuf,
@@ -79,13 +89,36 @@ pub async fn found(args: Found) -> Result<ExitCode> {
             println!("founded fleet {fleet}; clients need {}", folder.fleet_path().display());
             Ok(report(folder.ceremony()?.open(Ceremony::PATIENCE).await?))
         }
-        (_, Some(FoundParts { charter, admin, sites, out })) => {
-            let file = ceremony::found(&files::read(&charter)?, &Admin(admin), split_sites(&sites)).await?;
-            files::publish(&out, &file)?;
+        (_, Some(parts)) => {
+            let file = parts.found().await?;
+            files::publish(&parts.out, &file)?;
             println!("founded fleet {}; the custodians now open it with `hushvault reopen`", file.fleet);
             Ok(ExitCode::SUCCESS)
         }
         _ => bail!("give --dir, or --charter, --admin, --site and --out"),
+    }
+}
+
+impl FoundParts {
+    async fn found(&self) -> Result<FleetFile> {
+        let gateways = |urls: Vec<String>| urls.iter().map(|url| self.gateway(url)).collect();
+        let sites = split_sites(&self.sites).into_iter().map(gateways).collect::<Result<_>>()?;
+        let nearest = self.nearest.as_deref().map(|url| self.gateway(url)).transpose()?;
+        let roots = self.gateway_roots.as_ref().map(std::fs::read_to_string).transpose();
+        let gateway_roots = roots.context("cannot read --gateway-roots")?;
+        let file = ceremony::found(&files::read(&self.charter)?, &Admin(self.admin.clone()), sites).await?;
+        Ok(FleetFile { nearest, gateway_roots, ..file })
+    }
+
+    fn gateway(&self, url: &str) -> Result<Gateway> {
+        let address = url.strip_prefix("https://").or(url.strip_prefix("http://")).unwrap_or_default();
+        ensure!(
+            !address.is_empty() && !address.contains('/'),
+            "`{url}` is no gateway's URL; write one such as https://eu1.vault.example, with no path"
+        );
+        let with_port = address.rsplit_once(':').filter(|(_, port)| port.parse::<u16>().is_ok());
+        let host = with_port.map_or(address, |(host, _)| host);
+        Ok(Gateway { url: url.into(), datagrams: self.datagram_port.map(|port| format!("{host}:{port}")) })
     }
 }
 

@@ -39,9 +39,9 @@ enum Command {
     Erase(person::Args),
     /// Start a fleet on this machine and tell the story of one account.
     Demo,
-    /// Run a fleet on this machine, one process for each box.
+    /// Run a fleet on this machine, one process for each box and gateway.
     Up(up::Args),
-    /// Print a token, standing in for the account service.
+    /// Print an app's credentials, standing in for the account service.
     Token(many::Token),
     /// Run JSON requests from standard input, one a line, concurrently.
     Batch(many::Args),

@@ -62,7 +62,10 @@ pub struct LayOut {
     /// The hosts of one site's boxes, separated by commas. Give it once for each site.
     #[arg(long = "site", value_name = "HOSTS", required = true)]
     sites: Vec<String>,
-    /// Clients use this port, boxes the next and the operator the third. A repeated host takes the next three.
+    /// The hosts of one site's gateways, likewise. Without it, the first host of each site runs one.
+    #[arg(long, value_name = "HOSTS")]
+    gateways: Vec<String>,
+    /// Calls come in on this port, boxes use the next and the operator the third. A repeated host takes the next three.
     #[arg(long, default_value_t = 7000)]
     port: u16,
     #[command(flatten)]
@@ -104,13 +107,17 @@ fn charter(args: Charter) -> Result<()> {
 }
 
 pub fn lay_out(args: &LayOut) -> Result<ExitCode> {
-    let layout = Layout::of_hosts(&split_sites(&args.sites), args.port)?;
+    let (boxes, mut gateways) = (split_sites(&args.sites), split_sites(&args.gateways));
+    if gateways.is_empty() {
+        gateways = boxes.iter().map(|hosts| hosts.iter().take(1).cloned().collect()).collect();
+    }
+    let layout = Layout::of_hosts(&boxes, &gateways, args.port)?;
     let folder = Folder::at(&args.dir)?;
     folder.lay_out(&layout, args.cost.stretching())?;
-    for (number, place) in layout.boxes.iter().enumerate() {
-        println!("copy {} to {}", folder.home(number).display(), place.host);
+    for member in layout.members() {
+        println!("copy {} to {}", folder.home_of(member).display(), layout.place(member).host);
     }
-    println!("run in each copy: hushvault-box --config config.toml");
+    println!("run in each copy: hushvault-box --config config.toml, or hushvault-gateway likewise");
     println!("then run here:    hushvault found --dir {}", args.dir.display());
     Ok(ExitCode::SUCCESS)
 }

@@ -27,7 +27,7 @@ pub struct Args {
 
 pub fn token(args: Token) -> Result<ExitCode> {
     let accounts = Folder::at(&args.dir)?.account_service()?;
-    println!("{}", accounts.token(&AccountId::new(args.account)?));
+    println!("{}", accounts.credentials(&AccountId::new(args.account)?));
     Ok(ExitCode::SUCCESS)
 }
 

@@ -27,6 +27,9 @@ pub struct Shape {
     /// How many boxes each of them has.
     #[arg(long, default_value_t = 9)]
     boxes_per_site: usize,
+    /// How many gateways each of them has.
+    #[arg(long, default_value_t = 1)]
+    gateways_per_site: usize,
     /// The round trip to add between sites. A fleet that is started again keeps its own unless told.
     #[arg(long)]
     rtt_ms: Option<u64>,
@@ -39,6 +42,7 @@ impl Shape {
         Ok(local::Options {
             sites: self.sites,
             boxes_per_site: self.boxes_per_site,
+            gateways_per_site: self.gateways_per_site,
             rtt_ms: self.rtt_ms,
             stretching: self.cost.stretching(),
             ..local::Options::new(this_program()?, dir)
@@ -71,8 +75,11 @@ pub async fn run(args: &Args) -> Result<ExitCode> {
     let options = args.shape.options(&args.dir)?;
     until_stopped(async {
         let fleet = LocalFleet::start(&options).await?;
-        let (boxes, file) = (fleet.boxes().len(), fleet.folder().fleet_path());
-        println!("ready: {boxes} boxes are seated. Clients need {}. Ctrl-C stops the fleet.", file.display());
+        let (boxes, gateways) = (fleet.boxes().len(), fleet.gateways().len());
+        println!(
+            "ready: {boxes} boxes are seated behind {gateways} gateways. Clients need {}. Ctrl-C stops the fleet.",
+            fleet.folder().fleet_path().display()
+        );
         match fleet.restart_on_request().await? {}
     })
     .await

@@ -4,10 +4,11 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use hushvault_client::{BackupKey, Client, Options, Outcome, Password, SignIn};
+use hushvault_client::{Account, BackupKey, Client, Options, Outcome, Password};
 use hushvault_protocol::{AccountId, GUESSES};
 
-use crate::local::{self, Image, LocalBox, LocalFleet};
+use crate::folder::AccountService;
+use crate::local::{self, Image, LocalBox, LocalFleet, Server};
 use crate::machine;
 
 const SITES: usize = 5;
@@ -21,7 +22,8 @@ pub async fn run(program: &Path) -> Result<()> {
     let dir = tempfile::TempDir::with_prefix("hushvault-demo-")?;
     let fleet = found(program, dir.path()).await?;
     let ana = Ana::new(&fleet)?;
-    let home: Vec<&LocalBox> = fleet.boxes().iter().filter(|one| one.site == 0).collect();
+    // Box 0 comes first.
+    let home: Vec<&Server> = fleet.servers().filter(|one| one.site == 0).collect();
 
     let old_disk = enroll_and_recover(&ana, home[0]).await?;
     lose_a_site(&ana, &home).await?;
@@ -48,7 +50,7 @@ async fn found(program: &Path, dir: &Path) -> Result<LocalFleet> {
         ..local::Options::new(program, dir)
     };
     let fleet = LocalFleet::start(&options).await?;
-    tell("Each box is a process. They found the fleet", "custodians sign, and it opens", began);
+    tell("Each box and gateway is a process. They start", "custodians sign, and it opens", began);
     Ok(fleet)
 }
 
@@ -62,10 +64,10 @@ async fn enroll_and_recover(ana: &Ana, copied: &LocalBox) -> Result<Image> {
     Ok(old_disk)
 }
 
-async fn lose_a_site(ana: &Ana, home: &[&LocalBox]) -> Result<()> {
+async fn lose_a_site(ana: &Ana, home: &[&Server]) -> Result<()> {
     chapter("Her whole site dies");
     home.iter().for_each(|one| one.kill());
-    println!("  Every box of site 0 is killed. Her phone turns to the other sites.");
+    println!("  Site 0's boxes and its gateway are killed. Her phone turns to the other sites.");
     ana.types("She types", PASSWORD, Expect::Key(9), Options::default()).await?;
     ana.types("She mistypes", "plum-three-41", Expect::Wrong(8), Options::default()).await
 }
@@ -73,7 +75,7 @@ async fn lose_a_site(ana: &Ana, home: &[&LocalBox]) -> Result<()> {
 async fn return_from_an_old_disk(
     ana: &Ana,
     fleet: &LocalFleet,
-    home: &[&LocalBox],
+    home: &[&Server],
     old_disk: &Image,
 ) -> Result<()> {
     chapter("The operator wants those two guesses back");
@@ -82,7 +84,7 @@ async fn return_from_an_old_disk(
     home.iter().try_for_each(|one| one.restart())?;
     fleet.wait_until_ready(PATIENCE).await?;
     tell("Site 0 returns, box 0 on the copied disk", "it catches up before it votes", began);
-    let only_box = Options { only_box: Some(home[0].number), ..Options::default() };
+    let only_box = Options { only_box: Some(home[0].number.try_into()?), ..Options::default() };
     ana.types("He asks box 0 alone about", "peach-tree-41", Expect::Wrong(7), only_box).await
 }
 
@@ -95,7 +97,7 @@ async fn guess_until_locked(ana: &Ana) -> Result<()> {
             &format!("From site {site}:"),
             guess,
             Expect::Wrong(left),
-            Options { site, ..Options::default() },
+            Options { site: Some(site), ..Options::default() },
         )
         .await?;
     }
@@ -111,20 +113,25 @@ enum Expect {
 
 struct Ana {
     client: Client,
-    who: SignIn,
+    accounts: AccountService,
     key: BackupKey,
 }
 
 impl Ana {
     fn new(fleet: &LocalFleet) -> Result<Self> {
-        let who = fleet.folder().account_service()?.sign_in(&AccountId::new("ana")?);
-        Ok(Self { client: fleet.folder().client()?, who, key: BackupKey::new(rand::random()) })
+        let (client, accounts) = (fleet.folder().client()?, fleet.folder().account_service()?);
+        Ok(Self { client, accounts, key: BackupKey::new(rand::random()) })
+    }
+
+    /// Each step is on a phone that knows nothing but its site.
+    fn new_phone(&self, options: Options) -> Result<Account> {
+        let options = Options { site: options.site.or(Some(0)), deadline: PATIENCE, ..options };
+        Ok(self.client.account("ana", self.accounts.credentials(&AccountId::new("ana")?), options)?)
     }
 
     async fn enrolls(&self) -> Result<()> {
         let began = Instant::now();
-        let outcome =
-            self.client.enroll(&self.who, Password::new(PASSWORD), &self.key, &Options::default()).await;
+        let outcome = self.new_phone(Options::default())?.enroll(Password::new(PASSWORD), &self.key).await;
         ensure!(matches!(outcome, Outcome::Enrolled), "the enrollment failed: {outcome}");
         tell(
             &format!("Before that, she enrolled with {PASSWORD}"),
@@ -136,8 +143,7 @@ impl Ana {
 
     async fn types(&self, who: &str, password: &str, expected: Expect, options: Options) -> Result<()> {
         let began = Instant::now();
-        let options = Options { deadline: PATIENCE, ..options };
-        let (got, words) = match self.client.recover(&self.who, Password::new(password), &options).await {
+        let (got, words) = match self.new_phone(options)?.recover(Password::new(password)).await {
             Outcome::Key { key, guesses_left } if key.expose() == self.key.expose() => {
                 (Expect::Key(guesses_left), format!("key {}, {guesses_left} guesses left", glimpse(&key)))
             }

@@ -1,7 +1,7 @@
-//! Puts a client a round trip away from the boxes of other sites.
+//! Puts a client a round trip away from the gateways of other sites, and behind a slow link to all of them.
 //!
 //! The whole round trip is added to what the client receives. Its waits are then those of a real network,
-//! however it splits its writes, while the box hears each request half a round trip early.
+//! however it splits its writes, while the gateway hears each request half a round trip early.
 
 use std::collections::VecDeque;
 use std::io;
@@ -10,7 +10,7 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use bytes::Bytes;
-use hushvault_client::{Connecting, Connector, Route, Stream, Tcp};
+use hushvault_client::transport::{Connection, Datagrams, Pending, Route, Stream, System, Transport};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::{Instant, Sleep, sleep};
 
@@ -18,27 +18,50 @@ const CHUNK: usize = 4096;
 /// Plays the part of TCP's window.
 const MOST_CHUNKS_UNDER_WAY: usize = 64;
 
-/// Connects through `inner`, and delays whatever crosses between sites.
-pub struct Distance<C = Tcp> {
+/// Goes through `inner`, and adds delay.
+pub struct Distance<T = System> {
+    /// Between sites.
     pub rtt: Duration,
-    pub inner: C,
+    /// The round trip of the phone's own link.
+    pub link: Duration,
+    pub inner: T,
 }
 
 impl Distance {
     pub fn new(rtt: Duration) -> Self {
-        Self { rtt, inner: Tcp }
+        Self { rtt, link: Duration::ZERO, inner: System }
     }
 }
 
-impl<C: Connector> Connector for Distance<C> {
-    fn connect<'a>(&'a self, route: Route<'a>) -> Connecting<'a> {
-        if self.rtt.is_zero() || route.from_site == route.to_site {
-            return self.inner.connect(route);
+impl<T> Distance<T> {
+    /// A phone that names no site is in site 0, and a gateway in no known site is the nearest.
+    fn of(&self, route: Route) -> Duration {
+        let far = route.to_site.is_some_and(|site| site != route.from_site.unwrap_or(0));
+        self.link + if far { self.rtt } else { Duration::ZERO }
+    }
+}
+
+impl<T: Transport> Transport for Distance<T> {
+    fn datagrams(&self, route: Route) -> Pending<Box<dyn Datagrams>> {
+        let (rtt, opening) = (self.of(route), self.inner.datagrams(route));
+        if rtt.is_zero() {
+            return opening;
+        }
+        Box::pin(async move { Ok(Box::new(Far::new(opening.await?, rtt)) as Box<dyn Datagrams>) })
+    }
+
+    fn connect(&self, route: Route) -> Pending<Connection> {
+        let (rtt, connecting) = (self.of(route), self.inner.connect(route));
+        if rtt.is_zero() {
+            return connecting;
         }
         Box::pin(async move {
             // TCP's own handshake, or the news that nobody listens.
-            sleep(self.rtt).await;
-            Ok(Box::new(Far::new(self.inner.connect(route).await?, self.rtt)) as Box<dyn Stream>)
+            sleep(rtt).await;
+            match connecting.await? {
+                Connection::Stream(stream) => Ok(Connection::Stream(Box::new(Far::new(stream, rtt)))),
+                Connection::Stack(_) => Err(io::Error::other("another's HTTP stack cannot be delayed")),
+            }
         })
     }
 }
@@ -46,17 +69,51 @@ impl<C: Connector> Connector for Distance<C> {
 struct Far<S> {
     stream: S,
     rtt: Duration,
-    /// What has been read, and when it is due. An empty chunk is the end of the stream.
+    /// What has been read, and when it is due. An empty chunk is the end of a stream.
     under_way: VecDeque<(Instant, io::Result<Bytes>)>,
     ended: bool,
     timer: Pin<Box<Sleep>>,
 }
 
-impl<S: Stream> Far<S> {
+impl<S> Far<S> {
     fn new(stream: S, rtt: Duration) -> Self {
         Self { stream, rtt, under_way: VecDeque::new(), ended: false, timer: Box::pin(sleep(rtt)) }
     }
 
+    fn poll_due(&mut self, context: &mut Context<'_>) -> Poll<(Instant, io::Result<Bytes>)> {
+        let Some(&(due, _)) = self.under_way.front() else { return Poll::Pending };
+        if Instant::now() < due {
+            self.timer.as_mut().reset(due);
+            ready!(self.timer.as_mut().poll(context));
+        }
+        self.under_way.pop_front().map_or(Poll::Pending, Poll::Ready)
+    }
+}
+
+impl Datagrams for Far<Box<dyn Datagrams>> {
+    /// The news that nobody listens comes late too, as a failure to receive.
+    fn send(&mut self, datagram: &[u8]) -> io::Result<()> {
+        if let Err(error) = self.stream.send(datagram) {
+            self.under_way.push_back((Instant::now() + self.rtt, Err(error)));
+        }
+        Ok(())
+    }
+
+    fn poll_receive(&mut self, context: &mut Context, buffer: &mut [u8]) -> Poll<io::Result<usize>> {
+        while self.under_way.len() < MOST_CHUNKS_UNDER_WAY
+            && let Poll::Ready(read) = self.stream.poll_receive(context, buffer)
+        {
+            let datagram = read.map(|length| Bytes::copy_from_slice(&buffer[..length]));
+            self.under_way.push_back((Instant::now() + self.rtt, datagram));
+        }
+        let datagram = ready!(self.poll_due(context)).1?;
+        let length = datagram.len().min(buffer.len());
+        buffer[..length].copy_from_slice(&datagram[..length]);
+        Poll::Ready(Ok(length))
+    }
+}
+
+impl<S: Stream> Far<S> {
     /// Reads on while earlier bytes wait, so that each is stamped when it came and delays do not add up.
     fn stamp_arrivals(&mut self, context: &mut Context<'_>) {
         let mut room = [std::mem::MaybeUninit::uninit(); CHUNK];
@@ -80,19 +137,14 @@ impl<S: Stream> AsyncRead for Far<S> {
     ) -> Poll<io::Result<()>> {
         let far = self.get_mut();
         far.stamp_arrivals(context);
-        let Some(&(due, _)) = far.under_way.front() else {
-            return if far.ended { Poll::Ready(Ok(())) } else { Poll::Pending };
-        };
-        if Instant::now() < due {
-            far.timer.as_mut().reset(due);
-            ready!(far.timer.as_mut().poll(context));
+        if far.ended && far.under_way.is_empty() {
+            return Poll::Ready(Ok(()));
         }
-        if let Some((_, chunk)) = far.under_way.pop_front() {
-            let mut chunk = chunk?;
-            buffer.put_slice(&chunk.split_to(chunk.len().min(buffer.remaining())));
-            if !chunk.is_empty() {
-                far.under_way.push_front((due, Ok(chunk)));
-            }
+        let (due, chunk) = ready!(far.poll_due(context));
+        let mut chunk = chunk?;
+        buffer.put_slice(&chunk.split_to(chunk.len().min(buffer.remaining())));
+        if !chunk.is_empty() {
+            far.under_way.push_front((due, Ok(chunk)));
         }
         Poll::Ready(Ok(()))
     }

@@ -2,127 +2,37 @@
 //!
 //! | path | holds |
 //! |---|---|
-//! | `layout.json` | each box's site and addresses |
+//! | `layout.json` | the site and addresses of each box and gateway |
 //! | `charter.json`, `fleet.json` | what is sealed in at founding, and what an app ships after it |
-//! | `factory.key`, `custodians/`, `issuer.key` | keys that in earnest belong to different people |
+//! | `factory.key`, `custodians/`, `issuer.key`, `passes.json` | keys that in earnest belong to different people |
 //! | `boxes/N/` | all that box N needs: copy it to its machine and run `hushvault-box --config config.toml` |
+//! | `gateways/N/` | the same for gateway N and `hushvault-gateway` |
+//! | `gateway-roots.pem` | the root of the gateways' certificates |
+
+mod gateways;
+mod layout;
 
 use std::fs;
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::{Path, PathBuf};
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
-use hushvault_box::{Config, Listen};
-use hushvault_client::{Client, SignIn};
+use hushvault_client::Client;
 use hushvault_core::charter::Charter;
 use hushvault_ops::factory::Factory;
 use hushvault_protocol::fleet::{FleetFile, Stretching};
+use hushvault_protocol::pass::{Credentials, Pass, PassSecret};
 use hushvault_protocol::token::Issuer;
 use hushvault_protocol::{AccountId, FleetId};
-use serde::{Deserialize, Serialize};
 
-use crate::admin::{Admin, Admins};
+pub use self::layout::{Layout, Member, Place};
+use crate::admin::Admins;
 use crate::ceremony::{self, Ceremony, Custodian};
 use crate::distance::Distance;
 use crate::files;
 
 const CUSTODIANS: usize = 5;
 const THRESHOLD: u8 = 3;
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Layout {
-    /// The round trip that the lab adds between sites. It is 0 where the distance is real.
-    pub rtt_ms: u64,
-    /// By seat, and sorted by site.
-    pub boxes: Vec<Place>,
-}
-
-/// Where a box listens: for clients on `port`, for its peers on the next, and for its operator on the third.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Place {
-    pub site: usize,
-    pub host: String,
-    pub port: u16,
-}
-
-impl Place {
-    pub const PORTS: u16 = 3;
-
-    pub fn clients(&self) -> String {
-        format!("{}:{}", self.host, self.port)
-    }
-
-    pub fn peers(&self) -> String {
-        format!("{}:{}", self.host, self.port + 1)
-    }
-
-    pub fn admin(&self) -> Admin {
-        Admin(format!("{}:{}", self.host, self.port + 2))
-    }
-
-    pub fn is_local(&self) -> bool {
-        self.host.parse::<Ipv4Addr>().is_ok_and(|ip| ip.is_loopback())
-    }
-
-    fn listen(&self) -> Listen {
-        let ip: IpAddr = match self.host.parse() {
-            Ok(loopback) if self.is_local() => loopback,
-            _ if self.host.starts_with('[') => Ipv6Addr::UNSPECIFIED.into(),
-            _ => Ipv4Addr::UNSPECIFIED.into(),
-        };
-        let at = |offset| SocketAddr::new(ip, self.port + offset);
-        Listen { clients: at(0), peers: at(1), admin: at(2) }
-    }
-}
-
-impl Layout {
-    /// One box for each host of each site. A host that is named again gets the next ports.
-    pub fn of_hosts(sites: &[Vec<String>], first_port: u16) -> Result<Self> {
-        let mut boxes: Vec<Place> = Vec::new();
-        for (site, host) in
-            sites.iter().enumerate().flat_map(|(site, hosts)| hosts.iter().map(move |host| (site, host)))
-        {
-            let earlier = boxes.iter().rfind(|place| place.host == *host);
-            let port = earlier.map_or(first_port, |place| place.port + Place::PORTS);
-            ensure!(
-                port > 0 && port.checked_add(Place::PORTS).is_some(),
-                "{host} needs more ports than there are from {first_port}"
-            );
-            boxes.push(Place { site, host: host.clone(), port });
-        }
-        Ok(Self { rtt_ms: 0, boxes })
-    }
-
-    pub fn rtt(&self) -> Duration {
-        Duration::from_millis(self.rtt_ms)
-    }
-
-    pub fn admins(&self) -> Vec<Admin> {
-        self.boxes.iter().map(Place::admin).collect()
-    }
-
-    /// The config of one box, with paths that start from its own folder.
-    pub fn config(&self, number: usize) -> Config {
-        Config {
-            chip: "chip".into(),
-            disk: "disk".into(),
-            peers: self.boxes.iter().map(Place::peers).collect(),
-            tick_ms: None,
-            batch_ms: None,
-            workers: None,
-            site_delay_ms: self.rtt_ms.div_ceil(2),
-            listen: self.boxes[number].listen(),
-        }
-    }
-
-    /// Groups one value for each box by site.
-    fn by_site<T: Clone>(&self, values: &[T]) -> Vec<Vec<T>> {
-        let mut values = values.iter().cloned();
-        let sites = self.boxes.chunk_by(|one, next| one.site == next.site);
-        sites.map(|site| values.by_ref().take(site.len()).collect()).collect()
-    }
-}
 
 #[derive(Clone, Debug)]
 pub struct Folder(PathBuf);
@@ -158,16 +68,18 @@ impl Folder {
         for number in 0..layout.boxes.len() {
             fs::create_dir_all(self.disk(number))?;
             chips.push(factory.make_chip(&self.chip(number))?);
-            self.write_config(number, &layout.config(number))?;
+            self.write_config(Member::Box(number), layout.config(number).to_toml()?)?;
         }
+        self.lay_out_gateways(layout)?;
         let mut custodians = Vec::new();
         for number in 0..CUSTODIANS {
             let custodian = Custodian::generate();
             files::create_secret(&self.custodian(number), &custodian)?;
             custodians.push(custodian.public_key());
         }
-        let charter =
-            ceremony::charter(&layout.by_site(&chips), custodians, THRESHOLD, (&issuer).into(), stretching)?;
+        let chips: Vec<_> =
+            (0..layout.sites()).map(|site| chips[layout.boxes_in(site..site + 1)].to_vec()).collect();
+        let charter = ceremony::charter(&chips, custodians, THRESHOLD, (&issuer).into(), stretching)?;
         files::publish(&self.0.join("charter.json"), &charter)?;
         self.write_layout(layout)
     }
@@ -176,8 +88,10 @@ impl Folder {
     pub async fn found(&self) -> Result<FleetFile> {
         let layout = self.layout()?;
         let first = layout.boxes.first().context("the layout names no box")?.admin();
-        let clients: Vec<String> = layout.boxes.iter().map(Place::clients).collect();
-        let fleet = ceremony::found(&self.charter()?, &first, layout.by_site(&clients)).await?;
+        let roots =
+            fs::read_to_string(self.gateway_roots_path()).context("cannot read the gateways' root")?;
+        let fleet = ceremony::found(&self.charter()?, &first, layout.gateways_by_site()).await?;
+        let fleet = FleetFile { gateway_roots: Some(roots), ..fleet };
         files::publish(&self.fleet_path(), &fleet)?;
         Ok(fleet)
     }
@@ -203,7 +117,11 @@ impl Folder {
     }
 
     pub fn account_service(&self) -> Result<AccountService> {
-        Ok(AccountService { fleet: self.fleet_file()?.fleet, issuer: self.issuer()? })
+        Ok(AccountService {
+            fleet: self.fleet_file()?.fleet,
+            issuer: self.issuer()?,
+            passes: self.pass_secret()?,
+        })
     }
 
     pub fn layout(&self) -> Result<Layout> {
@@ -233,12 +151,21 @@ impl Folder {
         self.0.join("fleet.json")
     }
 
+    pub fn home_of(&self, member: Member) -> PathBuf {
+        self.0.join(if member.is_box() { "boxes" } else { "gateways" }).join(member.number().to_string())
+    }
+
+    pub fn config_of(&self, member: Member) -> PathBuf {
+        self.home_of(member).join("config.toml")
+    }
+
+    /// Of a box, as are the next three.
     pub fn home(&self, number: usize) -> PathBuf {
-        self.0.join("boxes").join(number.to_string())
+        self.home_of(Member::Box(number))
     }
 
     pub fn config(&self, number: usize) -> PathBuf {
-        self.home(number).join("config.toml")
+        self.config_of(Member::Box(number))
     }
 
     pub fn chip(&self, number: usize) -> PathBuf {
@@ -257,9 +184,9 @@ impl Folder {
         files::publish(&self.0.join("layout.json"), layout)
     }
 
-    pub(crate) fn write_config(&self, number: usize, config: &Config) -> Result<()> {
-        let path = self.config(number);
-        fs::write(&path, config.to_toml()?).with_context(|| format!("cannot write {}", path.display()))
+    pub(crate) fn write_config(&self, member: Member, toml: String) -> Result<()> {
+        let path = self.config_of(member);
+        fs::write(&path, toml).with_context(|| format!("cannot write {}", path.display()))
     }
 }
 
@@ -268,16 +195,24 @@ impl Folder {
 pub struct AccountService {
     fleet: FleetId,
     issuer: Issuer,
+    passes: PassSecret,
 }
 
 impl AccountService {
     const LIFETIME: Duration = Duration::from_secs(3600);
 
-    pub fn sign_in(&self, account: &AccountId) -> SignIn {
-        SignIn::new(account.clone(), self.token(account))
+    /// A new token, with a pass of its own.
+    pub fn credentials(&self, account: &AccountId) -> Credentials {
+        let expiry = UNIX_EPOCH.elapsed().unwrap_or_default() + Self::LIFETIME;
+        self.credentials_with_id(account, expiry, rand::random())
     }
 
-    pub fn token(&self, account: &AccountId) -> String {
-        self.issuer.mint(&self.fleet, account, SystemTime::now(), Self::LIFETIME)
+    /// The same arguments give the same token and pass. `expiry` counts from the Unix epoch.
+    pub fn credentials_with_id(&self, account: &AccountId, expiry: Duration, id: [u8; 12]) -> Credentials {
+        let token = self.issuer.mint_with_id(&self.fleet, account, expiry, id);
+        // A pass travels in the clear, and must not give the token's id away.
+        let hash = blake3::hash(token.as_bytes());
+        let pass = Pass::new(expiry.as_secs(), std::array::from_fn(|at| hash.as_bytes()[at]));
+        self.passes.credentials(pass, token)
     }
 }

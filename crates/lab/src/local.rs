@@ -1,68 +1,51 @@
-//! A fleet on one machine: one real process for each box, and the means to mistreat them.
+//! A fleet on one machine: one real process for each box and gateway, and the means to mistreat them.
 
 mod arrange;
 mod image;
 mod ports;
 mod process;
 mod relay;
+mod server;
 
 use std::convert::Infallible;
 use std::fs::{self, File};
-use std::path::{Path, PathBuf};
-use std::process::{Command, Stdio};
-use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::join_all;
 use hushvault_box::{ChipError, FileChip};
-use hushvault_core::Status;
-use rustix::process::{Pid, Signal, test_kill_process};
-use serde::{Deserialize, Serialize};
+use rustix::process::{Pid, test_kill_process};
 
 use self::arrange::Arrangement;
 pub use self::arrange::Options;
 pub use self::image::Image;
 pub use self::ports::Lease;
-use self::process::Process;
 pub use self::process::run_tethered;
-use crate::admin::{Admin, AdminError};
+pub use self::relay::Cut;
+pub use self::server::{GatewayListing, Listing, LocalBox, Server};
 use crate::ceremony::{Ceremony, Opened};
-use crate::folder::{Folder, Layout};
-use crate::programs::sibling;
+use crate::folder::{Folder, Layout, Member};
 use crate::{files, machine};
 
 const GLANCE: Duration = Duration::from_millis(100);
-const STOP_PATIENCE: Duration = Duration::from_secs(10);
 
-/// One entry of `boxes.json`.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Listing {
-    #[serde(rename = "box")]
-    pub number: usize,
-    pub site: usize,
-    pub pid: u32,
-    pub disk: PathBuf,
-    pub chip: PathBuf,
-    pub admin: String,
-    pub command: Vec<PathBuf>,
-}
-
-/// Dropping it kills every box. Its methods take `&self`, so that faults can overlap.
+/// Dropping it kills every box and gateway. Its methods take `&self`, so that faults can overlap.
 pub struct LocalFleet {
     boxes: Vec<LocalBox>,
+    gateways: Vec<Server>,
     folder: Folder,
     arrangement: Arrangement,
     _lock: File,
 }
 
 impl LocalFleet {
-    /// Founds a fleet, or starts the folder's again and reopens it. Returns once every box is seated.
+    /// Founds a fleet, or starts the folder's again and reopens it. Returns once every box and gateway is ready.
     pub async fn start(options: &Options) -> Result<Self> {
         let fleet = Self::launch(options)?;
         tokio::select! {
             opened = fleet.open() => opened?,
-            dead = fleet.first_death() => bail!("box {} stopped while starting: {}", dead.number, dead.last_words()),
+            dead = fleet.first_death() => bail!("{} stopped while starting: {}", dead.member, dead.last_words()),
         }
         Ok(fleet)
     }
@@ -72,17 +55,20 @@ impl LocalFleet {
         let folder = Folder::at(&options.dir)?;
         let lock = lock(&folder)?;
         let arrangement = Arrangement::make(&folder, options)?;
-        let boxes = (0..arrangement.layout.boxes.len())
-            .map(|number| LocalBox::start(options, &folder, &arrangement.layout, number))
-            .collect::<Result<Vec<_>>>()?;
-        let fleet = Self { boxes, folder, arrangement, _lock: lock };
+        let layout = &arrangement.layout;
+        let start = |member| Server::start(&options.program, &folder, member, layout.place(member));
+        let mut boxes = layout.members().map(start).collect::<Result<Vec<_>>>()?;
+        let gateways = boxes.split_off(layout.boxes.len());
+        let fleet = Self { boxes, gateways, folder, arrangement, _lock: lock };
         fleet.publish_listings()?;
         Ok(fleet)
     }
 
     fn publish_listings(&self) -> Result<()> {
-        let listings: Vec<Listing> = self.boxes.iter().map(LocalBox::listing).collect();
-        files::publish(&self.folder.path().join("boxes.json"), &listings)
+        let (boxes, gateways) = (self.boxes.iter(), self.gateways.iter());
+        let path = |name| self.folder.path().join(name);
+        files::publish(&path("boxes.json"), &Vec::from_iter(boxes.map(Server::listing)))?;
+        files::publish(&path("gateways.json"), &Vec::from_iter(gateways.map(Server::gateway_listing)))
     }
 
     /// Stands in for a service manager: gracefully restarts each box for which [`ask_restart`] is called.
@@ -105,9 +91,9 @@ impl LocalFleet {
         self.wait_until_ready(Ceremony::PATIENCE).await
     }
 
-    async fn first_death(&self) -> &LocalBox {
+    async fn first_death(&self) -> &Server {
         loop {
-            if let Some(dead) = self.boxes.iter().find(|one| !one.is_alive()) {
+            if let Some(dead) = self.servers().find(|one| !one.is_alive()) {
                 return dead;
             }
             tokio::time::sleep(GLANCE).await;
@@ -117,6 +103,20 @@ impl LocalFleet {
     /// By number, which is also the seat.
     pub fn boxes(&self) -> &[LocalBox] {
         &self.boxes
+    }
+
+    /// By number, and so sorted by site.
+    pub fn gateways(&self) -> &[Server] {
+        &self.gateways
+    }
+
+    /// The boxes, and then the gateways.
+    pub fn servers(&self) -> impl Iterator<Item = &Server> {
+        self.boxes.iter().chain(&self.gateways)
+    }
+
+    pub fn server(&self, member: Member) -> &Server {
+        if member.is_box() { &self.boxes[member.number()] } else { &self.gateways[member.number()] }
     }
 
     /// It has the fleet file, the issuer's key and the ceremony.
@@ -133,19 +133,27 @@ impl LocalFleet {
         self.folder.ceremony()?.open(Ceremony::PATIENCE).await
     }
 
-    /// Waits until every box is seated and in touch with a majority.
+    /// Waits until every box is seated and in touch with a majority, and every gateway reaches such a box.
     pub async fn wait_until_ready(&self, patience: Duration) -> Result<()> {
-        wait_until_ready(&self.boxes, patience).await
+        wait_until_ready(self.servers(), patience).await
     }
 
-    /// Silences all links between this box and the others. Clients still reach it.
+    /// Silences all links between this box and the other boxes. Gateways still reach it.
     pub fn cut(&self, number: usize) -> Result<()> {
-        self.relay().map(|relay| relay.cut(number))
+        self.begin_cut(Cut::FromPeers(number))
     }
 
     /// Undoes one `cut`.
     pub fn heal(&self, number: usize) -> Result<()> {
-        self.relay().map(|relay| relay.heal(number))
+        self.end_cut(&Cut::FromPeers(number))
+    }
+
+    pub fn begin_cut(&self, cut: Cut) -> Result<()> {
+        self.relay().map(|relay| relay.cut(cut))
+    }
+
+    pub fn end_cut(&self, cut: &Cut) -> Result<()> {
+        self.relay().map(|relay| relay.heal(cut))
     }
 
     fn relay(&self) -> Result<&relay::Relay> {
@@ -153,24 +161,21 @@ impl LocalFleet {
     }
 }
 
-/// Waits until each of `boxes` is seated and in touch with a majority.
+/// Waits until each of `servers` answers its `/ready`.
 pub async fn wait_until_ready<'a>(
-    boxes: impl IntoIterator<Item = &'a LocalBox>,
+    servers: impl IntoIterator<Item = &'a Server>,
     patience: Duration,
 ) -> Result<()> {
-    let boxes: Vec<&LocalBox> = boxes.into_iter().collect();
+    let servers: Vec<&Server> = servers.into_iter().collect();
     let deadline = Instant::now() + patience;
     loop {
-        let ready = join_all(boxes.iter().map(|one| one.admin.is_ready())).await;
+        let ready = join_all(servers.iter().map(|one| one.admin.is_ready())).await;
         let waiting: Vec<_> =
-            boxes.iter().zip(ready).filter(|(_, ready)| !ready).map(|(one, _)| *one).collect();
+            servers.iter().zip(ready).filter(|(_, ready)| !ready).map(|(one, _)| *one).collect();
         let Some(first) = waiting.first() else { return Ok(()) };
         if Instant::now() >= deadline {
-            let numbers: Vec<usize> = waiting.iter().map(|one| one.number).collect();
-            bail!(
-                "boxes {numbers:?} are not ready after {patience:?}; the first last said: {}",
-                first.last_words()
-            );
+            let names = Vec::from_iter(waiting.iter().map(|one| one.member.to_string())).join(", ");
+            bail!("not ready after {patience:?}: {names}; the first last said: {}", first.last_words());
         }
         tokio::time::sleep(GLANCE).await;
     }
@@ -185,124 +190,6 @@ fn lock(folder: &Folder) -> Result<File> {
         .ok()
         .with_context(|| format!("the fleet in {shown} is already running; stop it first"))?;
     Ok(file)
-}
-
-pub struct LocalBox {
-    pub number: usize,
-    pub site: usize,
-    pub admin: Admin,
-    folder: Folder,
-    /// The `hushvault` command, through which the box is started.
-    tether: PathBuf,
-    command: Vec<PathBuf>,
-    process: Mutex<Process>,
-}
-
-impl LocalBox {
-    fn start(options: &Options, folder: &Folder, layout: &Layout, number: usize) -> Result<Self> {
-        let tether = options.program.clone();
-        let command = vec![sibling(&tether, "hushvault-box")?, "--config".into(), folder.config(number)];
-        let process = Mutex::new(spawn(&tether, &command, log_path(folder, number))?);
-        let place = &layout.boxes[number];
-        Ok(Self {
-            number,
-            site: place.site,
-            admin: place.admin(),
-            folder: folder.clone(),
-            tether,
-            command,
-            process,
-        })
-    }
-
-    /// Of the latest incarnation, dead or alive.
-    pub fn pid(&self) -> u32 {
-        self.process().pid()
-    }
-
-    pub fn is_alive(&self) -> bool {
-        self.process().is_alive()
-    }
-
-    pub fn disk(&self) -> PathBuf {
-        self.folder.disk(self.number)
-    }
-
-    pub async fn status(&self) -> Result<Status, AdminError> {
-        self.admin.status().await
-    }
-
-    /// All that its incarnations have printed.
-    pub fn log(&self) -> String {
-        String::from_utf8_lossy(&fs::read(log_path(&self.folder, self.number)).unwrap_or_default()).into()
-    }
-
-    /// With SIGKILL. The process is gone when this returns.
-    pub fn kill(&self) {
-        self.process().kill();
-    }
-
-    /// With SIGTERM, and with SIGKILL if that takes too long.
-    pub async fn stop(&self) {
-        let deadline = Instant::now() + STOP_PATIENCE;
-        self.process().signal(Signal::TERM);
-        while self.is_alive() && Instant::now() < deadline {
-            tokio::time::sleep(GLANCE).await;
-        }
-        self.kill();
-    }
-
-    pub fn pause(&self) {
-        self.process().signal(Signal::STOP);
-    }
-
-    pub fn resume(&self) {
-        self.process().signal(Signal::CONT);
-    }
-
-    /// Starts a new incarnation on whatever disk is there, after killing the old one if it lives.
-    pub fn restart(&self) -> Result<()> {
-        let mut process = self.process();
-        process.kill();
-        *process = spawn(&self.tether, &self.command, log_path(&self.folder, self.number))?;
-        Ok(())
-    }
-
-    /// Kills the box and empties its disk.
-    pub fn wipe(&self) -> Result<()> {
-        self.kill();
-        image::empty(&self.disk()).context("cannot empty the disk")
-    }
-
-    pub fn image(&self) -> Result<Image> {
-        Image::take(&self.disk(), &self.folder.home(self.number)).context("cannot copy the disk")
-    }
-
-    /// Kills the box and gives it an old disk, which may be another box's.
-    pub fn restore(&self, image: &Image) -> Result<()> {
-        self.kill();
-        image.write_to(&self.disk()).context("cannot restore the disk")
-    }
-
-    fn listing(&self) -> Listing {
-        Listing {
-            number: self.number,
-            site: self.site,
-            pid: self.pid(),
-            disk: self.disk(),
-            chip: self.folder.chip(self.number),
-            admin: self.admin.0.clone(),
-            command: self.command.clone(),
-        }
-    }
-
-    fn last_words(&self) -> String {
-        self.log().lines().next_back().unwrap_or("nothing").into()
-    }
-
-    fn process(&self) -> MutexGuard<'_, Process> {
-        self.process.lock().unwrap_or_else(PoisonError::into_inner)
-    }
 }
 
 /// Asks the `hushvault up` that runs this folder's fleet to restart a box, dead or alive.
@@ -321,16 +208,4 @@ pub fn ask_restart(folder: &Folder, number: usize) -> Result<()> {
 
 fn restart_path(folder: &Folder, number: usize) -> PathBuf {
     folder.home(number).join("restart")
-}
-
-fn log_path(folder: &Folder, number: usize) -> PathBuf {
-    folder.home(number).join("log")
-}
-
-fn spawn(tether: &Path, command: &[PathBuf], log: PathBuf) -> Result<Process> {
-    let log = File::options().create(true).append(true).open(log).context("cannot open the box's log")?;
-    let mut tethered = Command::new(tether);
-    tethered.args(["tethered", &std::process::id().to_string(), "--"]).args(command);
-    tethered.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
-    Process::spawn(tethered).with_context(|| format!("cannot run {}", command[0].display()))
 }

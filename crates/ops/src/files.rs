@@ -27,8 +27,11 @@ pub fn publish(path: &Path, value: &impl Serialize) -> Result<()> {
 
 /// Makes a file that only its owner can read. It never overwrites, since a lost key cannot be made again.
 pub fn create_secret(path: &Path, value: &impl Serialize) -> Result<()> {
-    let bytes = Zeroizing::new(serde_json::to_vec(value)?);
+    create_private(path, &Zeroizing::new(serde_json::to_vec(value)?))
+}
+
+pub fn create_private(path: &Path, bytes: &[u8]) -> Result<()> {
     let file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(path);
-    file.and_then(|mut file| file.write_all(&bytes).and_then(|()| file.sync_all()))
+    file.and_then(|mut file| file.write_all(bytes).and_then(|()| file.sync_all()))
         .with_context(|| format!("cannot create {}", path.display()))
 }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use anyhow::Result;
+use hushvault_client::Options;
 use hushvault_protocol::GUESSES;
 use serde::{Deserialize, Serialize};
 
@@ -53,7 +54,7 @@ pub async fn run(driver: &Arc<Driver>, timing: &Timing) -> Result<Audit> {
         unanswered: 0.into(),
     });
     let visits = audit.enrolled_during_run + audit.sampled + audit.guessed_until_locked;
-    let boxes = driver.boxes_in(driver.part.sites(sites)).len();
+    let boxes = driver.layout.boxes_in(driver.part.sites(sites)).len();
     let workers = (boxes * driver.part.calls_per_box(CALLS_PER_BOX)).min(driver.sockets / 2);
     Queue::work("auditing", 0..visits, workers, |_, queue| auditor.clone().work(queue)).await?;
     audit.unanswered = auditor.unanswered.load(Ordering::Relaxed);
@@ -107,7 +108,8 @@ impl Auditor {
     async fn ask(&self, person: &Person, typed: Typed) -> Option<Got> {
         for _ in 0..ATTEMPTS {
             let site = rand::random_range(self.driver.part.sites(self.driver.sites()));
-            let answer = self.driver.try_password(person, typed, site).await;
+            let mut phone = self.driver.phone(person, 0, Options { site: Some(site), ..Options::default() });
+            let answer = self.driver.try_password(&mut phone, person, typed).await;
             if answer.is_answered() {
                 return Some(answer.got);
             }

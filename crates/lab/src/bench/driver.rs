@@ -1,15 +1,12 @@
 //! What every step of a run needs: the fleet to call, the people who call it, and the history.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
 
 use anyhow::Result;
-use hushvault_client::{
-    Client, Connecting, Connection, ConnectionError, Connector, Options, Route, Stream, Tcp,
-};
-use hushvault_protocol::exchange::Binding;
+use hushvault_client::{Account, Client, FleetFile, Options};
 use indicatif::{ProgressBar, ProgressStyle};
 use tokio::runtime::{Builder, Runtime};
 use tokio::task::JoinSet;
@@ -20,9 +17,6 @@ use super::recorder::{Answer, Recorder, now_us};
 use super::workload::Workload;
 use crate::folder::{AccountService, Layout};
 
-/// How long anyone waits for an answer: the client library's default.
-pub const DEADLINE: Duration = Duration::from_secs(10);
-
 pub struct Driver {
     pub workload: Workload,
     pub part: Part,
@@ -30,7 +24,8 @@ pub struct Driver {
     /// The workload's accounts were on the disks before the fleet first opened.
     pub filled: bool,
     pub layout: Layout,
-    pub client: Client,
+    /// By the round trip that is added to the phone's link, in ms. There is always one for 0.
+    pub clients: BTreeMap<u64, Client>,
     pub tokens: AccountService,
     pub history: Recorder,
     /// How many sockets the generator may hold.
@@ -38,58 +33,34 @@ pub struct Driver {
 }
 
 impl Driver {
+    pub fn fleet(&self) -> &FleetFile {
+        self.clients[&0].fleet()
+    }
+
     pub fn sites(&self) -> usize {
-        self.client.fleet().sites.len()
+        self.layout.sites()
     }
 
-    /// The boxes nearest to the clients of these sites.
-    pub fn boxes_in(&self, sites: Range<usize>) -> Range<usize> {
-        let first_of = |site| self.layout.boxes.partition_point(|place| place.site < site);
-        first_of(sites.start)..first_of(sites.end)
+    /// A new phone: fresh credentials, no socket, and nothing learned about the fleet.
+    pub fn phone(&self, person: &Person, link_rtt_ms: u64, options: Options) -> Account {
+        let credentials = self.tokens.credentials(&person.account);
+        let phone = self.clients[&link_rtt_ms].account(person.account.as_str(), credentials, options);
+        phone.expect("the token is this account's, and the options were validated")
     }
 
-    /// Connects to a box from within its site.
-    pub async fn connect(&self, number: usize) -> Result<Connection, ConnectionError> {
-        self.client.connect(self.layout.boxes[number].site, number).await
-    }
-
-    pub fn binding(&self, person: &Person) -> Binding {
-        Binding { fleet: self.client.fleet().fleet, account: person.account.clone() }
-    }
-
-    /// One try as a phone makes it: a fresh token, a new connection, and the client library's retries.
-    pub async fn try_password(&self, person: &Person, typed: Typed, site: usize) -> Answer {
-        let (who, start_us) = (self.tokens.sign_in(&person.account), now_us());
-        let answer = self.client.recover(&who, person.password(typed), &from(site)).await.into();
+    /// One try, with the client library's retries.
+    pub async fn try_password(&self, phone: &mut Account, person: &Person, typed: Typed) -> Answer {
+        let start_us = now_us();
+        let answer = phone.recover(person.password(typed)).await.into();
         self.history.recover(person, typed, start_us, &answer);
         answer
     }
 
-    pub async fn enroll(&self, person: &Person, site: usize) -> Answer {
-        let (who, start_us) = (self.tokens.sign_in(&person.account), now_us());
-        let outcome =
-            self.client.enroll(&who, person.password(Typed::Right), &person.key(), &from(site)).await;
-        let answer = Answer::from(outcome);
+    pub async fn enroll(&self, phone: &mut Account, person: &Person) -> Answer {
+        let start_us = now_us();
+        let answer = Answer::from(phone.enroll(person.password(Typed::Right), &person.key()).await);
         self.history.enroll(person, start_us, answer.got);
         answer
-    }
-}
-
-fn from(site: usize) -> Options {
-    Options { site, deadline: DEADLINE, ..Options::default() }
-}
-
-/// TCP that closes with a reset. One machine plays millions of phones, and their closed connections would
-/// otherwise hold all its ports for a minute each.
-pub struct Resetting;
-
-impl Connector for Resetting {
-    fn connect<'a>(&'a self, route: Route<'a>) -> Connecting<'a> {
-        Box::pin(async move {
-            let stream = Tcp::dial(route.address).await?;
-            stream.set_zero_linger()?;
-            Ok(Box::new(stream) as Box<dyn Stream>)
-        })
     }
 }
 

@@ -1,31 +1,33 @@
 //! Applies a workload's faults to a local fleet, and asks for a reopening if they close the vault.
 
 use std::collections::BTreeMap;
-use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::sync::Mutex;
 
 use anyhow::Result;
-use rand::seq::index::sample;
 use tokio::runtime::Handle;
 
 use super::driver::Driver;
+use super::lock;
 use super::people::stream;
 use super::recorder::now_us;
 use super::schedule::Clock;
+use super::target::{Target, in_turn};
 use super::timing::{FaultMark, Reopening};
 use super::usage::Meter;
-use super::workload::{Fault, FaultKind, Target, Workload};
+use super::workload::{Fault, FaultKind, Workload};
 use crate::admin;
 use crate::ceremony::Opened;
+use crate::folder::Member;
 use crate::history::Line;
-use crate::local::{Image, LocalBox, LocalFleet};
+use crate::local::{Cut, Image, LocalFleet, Server};
 
 /// A signal or a cut takes a moment to bite, so an outage is claimed only from this much later.
 const MARGIN_US: u64 = 100_000;
 
-/// The faults, with their boxes where those are known beforehand, and the disk images that they need.
+/// The faults, with their targets where those are known beforehand, and the disk images that they need.
 pub struct Script {
-    faults: Vec<(Fault, Option<Vec<usize>>)>,
-    images: BTreeMap<usize, Image>,
+    faults: Vec<(Fault, Option<Vec<Member>>)>,
+    images: BTreeMap<Member, Image>,
 }
 
 /// What the faults came to.
@@ -33,11 +35,11 @@ pub struct Script {
 pub struct Aftermath {
     pub faults: Vec<FaultMark>,
     pub reopenings: Vec<Reopening>,
-    /// Boxes that died without being killed.
+    /// Boxes and gateways that died without being killed.
     pub crashes: Vec<String>,
 }
 
-/// Faults overlap, so a box returns only when the last one that holds it ends.
+/// Faults overlap, so a server returns only when the last one that holds it ends.
 #[derive(Default)]
 struct Holds {
     dead: u32,
@@ -59,36 +61,26 @@ pub struct Conductor<'a> {
     clock: &'a Clock,
     meter: &'a Meter<'a>,
     runtime: &'a Handle,
-    holds: Vec<Mutex<Holds>>,
+    holds: BTreeMap<Member, Mutex<Holds>>,
     outage: Mutex<Outage>,
     ceremony: Mutex<()>,
     aftermath: Mutex<Aftermath>,
 }
 
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().unwrap_or_else(PoisonError::into_inner)
-}
-
 impl Script {
     pub fn prepare(workload: &Workload, fleet: &LocalFleet) -> Result<Self> {
-        let (all, mut random) = (fleet.boxes(), stream(workload.seed, "faults"));
+        let mut random = stream(workload.seed, "faults");
         let mut script = Self { faults: Vec::new(), images: BTreeMap::new() };
         for fault in workload.faults() {
-            let boxes = match fault.target {
-                Target::Site(site) => {
-                    Some(all.iter().filter(|one| one.site == site).map(|one| one.number).collect())
-                }
-                Target::Box(number) => Some(vec![number]),
-                Target::Random(count) => Some(sample(&mut random, all.len(), count).into_vec()),
-                Target::Leaders(_) => None,
-            };
-            for one in all.iter().filter(|one| boxes.as_ref().is_none_or(|boxes| boxes.contains(&one.number)))
-            {
-                if fault.kind == FaultKind::Restore && !script.images.contains_key(&one.number) {
-                    script.images.insert(one.number, one.image()?);
+            let members = fault.target.members(fleet.layout(), &mut random);
+            let may_be_hit =
+                |one: &&Server| members.as_ref().is_none_or(|members| members.contains(&one.member));
+            for one in fleet.boxes().iter().filter(may_be_hit) {
+                if fault.kind == FaultKind::Restore && !script.images.contains_key(&one.member) {
+                    script.images.insert(one.member, one.image()?);
                 }
             }
-            script.faults.push((fault, boxes));
+            script.faults.push((fault, members));
         }
         Ok(script)
     }
@@ -104,7 +96,7 @@ impl<'a> Conductor<'a> {
         runtime: &'a Handle,
     ) -> Self {
         let boxes = fleet.boxes().len();
-        let holds = (0..boxes).map(|_| Mutex::default()).collect();
+        let holds = fleet.layout().members().map(|member| (member, Mutex::default())).collect();
         let outage = Mutex::new(Outage { faults: vec![0; boxes], since_us: None, restarted: false });
         let (ceremony, aftermath) = Default::default();
         Self { script, fleet, driver, clock, meter, runtime, holds, outage, ceremony, aftermath }
@@ -113,40 +105,82 @@ impl<'a> Conductor<'a> {
     /// Returns once the run's time is up, every fault has ended and any reopening has its answer.
     pub fn play(self) -> Result<Aftermath> {
         std::thread::scope(|scope| {
-            let spawn = |(fault, boxes): &'a (Fault, Option<Vec<usize>>)| {
-                scope.spawn(|| self.play_one(fault, boxes.clone()))
+            let spawn = |(fault, members): &'a (Fault, Option<Vec<Member>>)| {
+                scope.spawn(|| self.play_one(fault, members.clone()))
             };
             let playing: Vec<_> = self.script.faults.iter().map(spawn).collect();
             playing.into_iter().try_for_each(|fault| fault.join().expect("a fault does not panic"))
         })?;
         self.clock.sleep_until(self.driver.workload.seconds() as f64);
-        self.fleet.boxes().iter().for_each(|one| self.notice_crash(one));
+        self.fleet.servers().for_each(|one| self.notice_crash(one));
         let mut aftermath = std::mem::take(&mut *lock(&self.aftermath));
         aftermath.faults.sort_by(|one, other| one.start_s.total_cmp(&other.start_s));
         Ok(aftermath)
     }
 
-    fn play_one(&self, fault: &Fault, boxes: Option<Vec<usize>>) -> Result<()> {
-        let Fault { at, kind, target, seconds } = *fault;
+    fn play_one(&self, fault: &Fault, members: Option<Vec<Member>>) -> Result<()> {
+        let Fault { at, kind, target, .. } = *fault;
         self.clock.sleep_until(at);
-        let mut numbers = boxes.unwrap_or_else(|| self.leaders(target));
-        numbers.sort_unstable();
-        let boxes: Vec<_> = numbers.iter().map(|number| &self.fleet.boxes()[*number]).collect();
-
+        let mut members =
+            members.unwrap_or_else(|| self.leaders(target).into_iter().map(Member::Box).collect());
+        members.sort_unstable();
         let start_s = self.clock.now();
-        self.begin(kind, &boxes)?;
-        // A fleet of one box is its own majority, even when cut off.
-        let silenced = if kind == FaultKind::Cut && self.holds.len() == 1 { &[] } else { &numbers[..] };
-        self.count_outage(silenced, 1);
-        boxes.iter().try_for_each(|one| self.change_disk(kind, one))?;
-
-        self.clock.sleep_until(at + seconds);
-        self.count_outage(silenced, -1);
-        let end_s = self.clock.now();
-        boxes.iter().try_for_each(|one| self.end(kind, one))?;
-        lock(&self.aftermath).faults.push(FaultMark { kind, target, boxes: Some(numbers), start_s, end_s });
+        let end_s = match kind {
+            FaultKind::Cut => self.cut(fault, &members)?,
+            FaultKind::Restart => self.restart_in_turn(fault, &members)?,
+            FaultKind::Kill | FaultKind::Pause | FaultKind::Restore | FaultKind::Wipe => {
+                self.hold(fault, &members)?
+            }
+        };
+        lock(&self.aftermath).faults.push(FaultMark { kind, target, members: Some(members), start_s, end_s });
         self.reopen_if_closed();
         Ok(())
+    }
+
+    /// This and the next two return the time at which the fault ended.
+    fn cut(&self, fault: &Fault, members: &[Member]) -> Result<f64> {
+        let islands = fault.target.islands(members);
+        islands.iter().try_for_each(|island| self.fleet.begin_cut(Cut::Island(island.clone())))?;
+        // An island that holds a majority is not silenced.
+        let is_minority = |island: &&Vec<Member>| boxes_of(island).count() <= self.fleet.boxes().len() / 2;
+        let silenced: Vec<_> = islands.iter().filter(is_minority).flatten().copied().collect();
+        self.count_outage(&silenced, 1);
+        self.clock.sleep_until(fault.at + fault.seconds);
+        self.count_outage(&silenced, -1);
+        let end_s = self.clock.now();
+        islands.into_iter().try_for_each(|island| self.fleet.end_cut(&Cut::Island(island))).map(|()| end_s)
+    }
+
+    fn hold(&self, fault: &Fault, members: &[Member]) -> Result<f64> {
+        let servers: Vec<_> = members.iter().map(|member| self.fleet.server(*member)).collect();
+        self.begin(fault.kind, &servers);
+        self.count_outage(members, 1);
+        servers
+            .iter()
+            .filter(|one| one.member.is_box())
+            .try_for_each(|one| self.change_disk(fault.kind, one))?;
+        self.clock.sleep_until(fault.at + fault.seconds);
+        self.count_outage(members, -1);
+        let end_s = self.clock.now();
+        servers.iter().try_for_each(|one| self.end(fault.kind, one)).map(|()| end_s)
+    }
+
+    /// The turns are spread evenly over the fault's time, whether or not the last server is back.
+    fn restart_in_turn(&self, fault: &Fault, members: &[Member]) -> Result<f64> {
+        let restart = |turn: usize, one: &Server| {
+            self.clock.sleep_until(fault.at + fault.seconds * turn as f64 / members.len() as f64);
+            self.doom(one, &mut lock(&self.holds[&one.member]));
+            self.runtime.block_on(one.stop());
+            self.end(FaultKind::Restart, one)
+        };
+        std::thread::scope(|scope| {
+            let turns = in_turn(members, self.fleet.layout()).into_iter().enumerate();
+            let spawn = |(turn, member)| scope.spawn(move || restart(turn, self.fleet.server(member)));
+            let restarting: Vec<_> = turns.map(spawn).collect();
+            restarting.into_iter().try_for_each(|one| one.join().expect("a restart does not panic"))
+        })?;
+        self.clock.sleep_until(fault.at + fault.seconds);
+        Ok(self.clock.now())
     }
 
     /// The leaders of the first logs, as the boxes that are in action see them. There may be fewer than asked.
@@ -167,48 +201,48 @@ impl<'a> Conductor<'a> {
         leaders
     }
 
-    fn begin(&self, kind: FaultKind, boxes: &[&LocalBox]) -> Result<()> {
-        if kind == FaultKind::Cut {
-            return boxes.iter().try_for_each(|one| self.fleet.cut(one.number));
-        }
+    fn begin(&self, kind: FaultKind, servers: &[&Server]) {
         // Killing takes time, so all are frozen first. They then fail at one moment.
-        for one in boxes {
-            let mut holds = lock(&self.holds[one.number]);
+        for one in servers {
+            let mut holds = lock(&self.holds[&one.member]);
             holds.paused += 1;
             one.pause();
         }
-        for one in boxes.iter().filter(|_| kind != FaultKind::Pause) {
-            let mut holds = lock(&self.holds[one.number]);
-            if holds.dead == 0 {
-                self.notice_crash(one);
-            }
-            (holds.paused, holds.dead) = (holds.paused - 1, holds.dead + 1);
-            self.meter.read_process(one.pid(), self.clock.now());
+        for one in servers.iter().filter(|_| kind != FaultKind::Pause) {
+            let mut holds = lock(&self.holds[&one.member]);
+            holds.paused -= 1;
+            self.doom(one, &mut holds);
             one.kill();
         }
-        Ok(())
     }
 
-    fn change_disk(&self, kind: FaultKind, one: &LocalBox) -> Result<()> {
-        let _holds = lock(&self.holds[one.number]);
+    /// Call it before a server is killed or stopped.
+    fn doom(&self, one: &Server, holds: &mut Holds) {
+        if holds.dead == 0 {
+            self.notice_crash(one);
+        }
+        holds.dead += 1;
+        self.meter.read_process(one, self.clock.now());
+    }
+
+    fn change_disk(&self, kind: FaultKind, one: &Server) -> Result<()> {
+        let _holds = lock(&self.holds[&one.member]);
         match kind {
-            FaultKind::Restore => one.restore(&self.script.images[&one.number]),
+            FaultKind::Restore => one.restore(&self.script.images[&one.member]),
             FaultKind::Wipe => one.wipe(),
-            FaultKind::Kill | FaultKind::Pause | FaultKind::Cut => Ok(()),
+            _ => Ok(()),
         }
     }
 
-    fn end(&self, kind: FaultKind, one: &LocalBox) -> Result<()> {
-        let mut holds = lock(&self.holds[one.number]);
-        match kind {
-            FaultKind::Cut => return self.fleet.heal(one.number),
-            FaultKind::Pause => holds.paused -= 1,
-            FaultKind::Kill | FaultKind::Restore | FaultKind::Wipe => {
-                holds.dead -= 1;
-                if holds.dead == 0 {
-                    one.restart()?;
-                    lock(&self.outage).restarted = true;
-                }
+    fn end(&self, kind: FaultKind, one: &Server) -> Result<()> {
+        let mut holds = lock(&self.holds[&one.member]);
+        if kind == FaultKind::Pause {
+            holds.paused -= 1;
+        } else {
+            holds.dead -= 1;
+            if holds.dead == 0 {
+                one.restart()?;
+                lock(&self.outage).restarted |= one.member.is_box();
             }
         }
         if holds.paused > 0 {
@@ -220,11 +254,10 @@ impl<'a> Conductor<'a> {
     }
 
     /// Call it after a fault has begun and before it ends, so that the spans in the history are certain.
-    fn count_outage(&self, boxes: &[usize], change: i32) {
+    fn count_outage(&self, members: &[Member], change: i32) {
         let mut outage = lock(&self.outage);
-        boxes
-            .iter()
-            .for_each(|number| outage.faults[*number] = outage.faults[*number].saturating_add_signed(change));
+        boxes_of(members)
+            .for_each(|number| outage.faults[number] = outage.faults[number].saturating_add_signed(change));
         let in_action = outage.faults.iter().filter(|faults| **faults == 0).count();
         if in_action <= outage.faults.len() / 2 {
             outage.since_us.get_or_insert(now_us() + MARGIN_US);
@@ -252,9 +285,13 @@ impl<'a> Conductor<'a> {
         lock(&self.aftermath).reopenings.push(reopening);
     }
 
-    fn notice_crash(&self, one: &LocalBox) {
+    fn notice_crash(&self, one: &Server) {
         if !one.is_alive() {
-            lock(&self.aftermath).crashes.push(format!("box {} died unprovoked; see its log", one.number));
+            lock(&self.aftermath).crashes.push(format!("{} died unprovoked; see its log", one.member));
         }
     }
+}
+
+fn boxes_of(members: &[Member]) -> impl Iterator<Item = usize> {
+    members.iter().filter(|member| member.is_box()).map(|member| member.number())
 }

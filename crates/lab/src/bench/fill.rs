@@ -14,13 +14,14 @@ use hushvault_core::hardware::{Chip, Disk};
 use hushvault_core::keys::{AccountHash, Keys, Membership, Seed};
 use hushvault_core::{Journal, LOGS};
 use hushvault_protocol::EnrollmentId;
+use hushvault_protocol::fleet::Stretching;
 use hushvault_protocol::wire::Enroll;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use super::Workload;
 use super::driver::progress_bar;
-use super::people::{People, Person, Typed};
+use super::people::{People, Person};
 use crate::files;
 use crate::folder::Folder;
 
@@ -84,7 +85,7 @@ impl Filling {
         let block_facts = membership.charter.block_facts;
         let mut logs: Vec<_> =
             (0..LOGS).map(|log| Fill::new(keys.clone(), block_facts, log, views())).collect();
-        self.write(&keys, &mut logs).context("cannot write the accounts")?;
+        self.write(&keys, membership.charter.stretching, &mut logs).context("cannot write the accounts")?;
         for (disk, chip) in boxes {
             let (mut journal, _) = Journal::open(disk, chip, &keys, rand::random());
             logs.iter().try_for_each(|log| log.finish(&mut journal)).context("cannot write the journal")?;
@@ -92,12 +93,13 @@ impl Filling {
         Ok(())
     }
 
-    fn write(&self, keys: &Keys, logs: &mut [Fill<FileDisk>]) -> std::io::Result<()> {
-        let (people, shared) = (People::new(&self.workload, 0), enrollment(&People::filler(0)));
+    fn write(&self, keys: &Keys, cost: Stretching, logs: &mut [Fill<FileDisk>]) -> std::io::Result<()> {
+        let (people, shared) = (People::new(&self.workload, 0), enrollment(&People::filler(0), cost));
         let bar = progress_bar("filling", self.accounts);
         for start in (0..self.accounts).step_by(BATCH as usize) {
             let positions = start..self.accounts.min(start + BATCH);
-            let batch: Vec<_> = positions.into_par_iter().map(|at| self.place(keys, &people, at)).collect();
+            let batch: Vec<_> =
+                positions.into_par_iter().map(|at| self.place(keys, cost, &people, at)).collect();
             logs.par_iter_mut().enumerate().try_for_each(|(log, fill)| {
                 fill.add(batch.iter().filter(|one| one.log == log).map(|one| self.account(one, &shared)))
             })?;
@@ -106,12 +108,12 @@ impl Filling {
         Ok(())
     }
 
-    fn place(&self, keys: &Keys, people: &People, position: u64) -> Placed {
+    fn place(&self, keys: &Keys, cost: Stretching, people: &People, position: u64) -> Placed {
         let stride = self.accounts / self.workload.accounts;
         let own = position.is_multiple_of(stride) && position / stride < self.workload.accounts;
         let person = if own { people.enrolled(position / stride) } else { People::filler(position) };
         let hash = keys.hash(&person.account);
-        Placed { position, log: hash.home(), hash, own: own.then(|| Box::new(enrollment(&person))) }
+        Placed { position, log: hash.home(), hash, own: own.then(|| Box::new(enrollment(&person, cost))) }
     }
 
     fn account<'a>(&self, placed: &'a Placed, shared: &'a Enroll) -> Account<'a> {
@@ -123,14 +125,8 @@ impl Filling {
     }
 }
 
-fn enrollment(person: &Person) -> Enroll {
-    let password = person.password(Typed::Right);
-    Enroll {
-        enrollment_id: EnrollmentId([0; _]),
-        verifier: password.verifier(),
-        wrapped_key: password.wrap(&person.key()),
-        version: 0,
-    }
+fn enrollment(person: &Person, cost: Stretching) -> Enroll {
+    Enroll { id: EnrollmentId([0; _]), version: 0, record: person.record(cost) }
 }
 
 /// Makes the folder's fleet a test fleet. Its keys come from the public seed, never from a chip: an operator

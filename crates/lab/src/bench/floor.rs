@@ -1,94 +1,84 @@
 //! What a try costs a box in cryptography alone: the yardstick for its CPU time on this machine.
 
-use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
-use anyhow::{Result, ensure};
-use hushvault_core::charter::Charter;
-use hushvault_core::keys::{Keys, Membership, Seed};
-use hushvault_protocol::exchange::{Binding, BoxExchange, Try};
+use anyhow::{Context, Result, bail};
+use hushvault_protocol::FleetId;
+use hushvault_protocol::envelope::{Envelope, Recipient, Ticket, TicketKey, Unsealer};
+use hushvault_protocol::exchange::{Binding, BoxExchange, Share, Try};
+use hushvault_protocol::fleet::Stretching;
 use hushvault_protocol::token::{Issuer, Issuers};
-use hushvault_protocol::wire::SERVER_NAME;
-use rustls::pki_types::CertificateDer;
-use rustls::pki_types::pem::PemObject;
-use rustls::{
-    ClientConfig, ClientConnection, ConnectionCommon, NamedGroup, RootCertStore, ServerConfig,
-    ServerConnection,
-};
+use hushvault_protocol::wire::{self, Aim, Answer, Finish, Open, Purpose};
 
-use super::people::{People, Typed};
+use super::people::{People, Person, Typed};
 
 const ROUNDS: usize = 501;
 
-/// The median microseconds of the box's side of one handshake, one token and one exchange, in memory.
-pub fn measure(charter: Charter) -> Result<f64> {
-    // The fleet's own secrets never leave its boxes, and any others cost the same.
-    let keys =
-        Keys::new(&Membership { seed: Seed::new(rand::random()), charter, tenure: Default::default() });
-    let server = hushvault_box::client_facing_tls(&keys, true, SystemTime::now());
-    let mut roots = RootCertStore::empty();
-    roots.add(CertificateDer::from_pem_slice(hushvault_box::fleet_root(&keys).as_bytes())?)?;
-    let client = ClientConfig::builder_with_provider(server.crypto_provider().clone());
-    let client = Arc::new(
-        client.with_safe_default_protocol_versions()?.with_root_certificates(roots).with_no_client_auth(),
-    );
+/// A fleet's secrets never leave its boxes, and any others cost the same.
+struct Bench {
+    binding: Binding,
+    person: Person,
+    issuer: Issuer,
+    unsealer: Unsealer,
+    recipient: Recipient,
+}
 
-    let round = |_| Ok(handshake(&client, &server)? + exchange(&keys)?);
+/// The median microseconds of a box's side of one `Open` and one `Finish`, in memory.
+pub fn measure() -> Result<f64> {
+    let (fleet, person) = (FleetId(rand::random()), People::newcomer("floor", 0));
+    let unsealer = Unsealer::new(fleet, &rand::random(), rand::random::<[u8; 32]>().into());
+    let recipient = Recipient::new(fleet, &unsealer.public_key())?;
+    let binding = Binding { fleet, account: person.account.clone() };
+    let bench = Bench { binding, person, issuer: Issuer::generate(), unsealer, recipient };
+    let round = |_| {
+        let (opening, ticket, share) = bench.open()?;
+        Ok(opening + bench.finish(&ticket, &share)?)
+    };
     let mut times = (0..ROUNDS).map(round).collect::<Result<Vec<_>>>()?;
     times.sort();
     Ok(times[ROUNDS / 2].as_micros() as f64)
 }
 
-fn timed<T>(total: &mut Duration, work: impl FnOnce() -> T) -> T {
-    let start = Instant::now();
-    let result = std::hint::black_box(work());
-    *total += start.elapsed();
-    result
-}
+impl Bench {
+    /// HPKE, the token's signature, the box's share, the ticket and the sealed answer.
+    fn open(&self) -> Result<(Duration, Ticket, Share)> {
+        let (Binding { fleet, account }, now) = (&self.binding, SystemTime::now());
+        let token = self.issuer.mint(fleet, account, now, Duration::from_secs(60));
+        let open = Open { account: account.clone(), token, purpose: Purpose::Exchange };
+        let call = self.recipient.seal(&open, &mut rand::rng());
+        let (issuers, verifier) =
+            (Issuers::from(&self.issuer), self.person.password(Typed::Right).verifier());
+        let Some(Envelope::Open(envelope)) = Envelope::of(&call.bytes) else { bail!("this is no `Open`") };
 
-fn handshake(client: &Arc<ClientConfig>, server: &Arc<ServerConfig>) -> Result<Duration> {
-    let mut time = Duration::ZERO;
-    let mut client = ClientConnection::new(client.clone(), SERVER_NAME.try_into()?)?;
-    let mut server = timed(&mut time, || ServerConnection::new(server.clone()))?;
-    let mut flight = Vec::new();
-    while server.is_handshaking() {
-        flight = answer(&mut client, &flight)?;
-        flight = timed(&mut time, || answer(&mut server, &flight))?;
+        let start = Instant::now();
+        let opened = self.unsealer.open(envelope).context("the `Open` does not open")?;
+        issuers.verify(&opened.message.context("the `Open` does not decode")?.token, fleet, now)?;
+        let exchange = BoxExchange::open(verifier, &rand::random());
+        let ticket = self.unsealer.issue(&exchange, TicketKey::new(rand::random()), rand::random());
+        let (share, cost) = (exchange.share(), Stretching::CHEAP);
+        let answer = Answer::Exchange { ticket: ticket.clone().into(), share, version: 1, cost };
+        std::hint::black_box(opened.answers.seal(&answer, rand::random()));
+        Ok((start.elapsed(), ticket, share))
     }
-    let group = server.negotiated_key_exchange_group().map(|group| group.name());
-    ensure!(
-        group == Some(NamedGroup::X25519MLKEM768),
-        "the timed handshake used {group:?}, unlike a phone's"
-    );
-    Ok(time)
-}
 
-fn answer<Side>(end: &mut ConnectionCommon<Side>, mut flight: &[u8]) -> Result<Vec<u8>> {
-    while !flight.is_empty() {
-        end.read_tls(&mut flight)?;
-        end.process_new_packets()?;
-    }
-    let mut reply = Vec::new();
-    while end.wants_write() {
-        end.write_tls(&mut reply)?;
-    }
-    Ok(reply)
-}
+    /// The ticket, the call, the expected proof, the parcel and the sealed answer.
+    fn finish(&self, ticket: &Ticket, box_share: &Share) -> Result<Duration> {
+        let typed = Try::new(self.person.password(Typed::Right), &rand::random());
+        let (share, wrapped) = (typed.share(), typed.password().wrap(&self.person.key()));
+        let (account, (_, proof)) = (self.person.account.clone(), typed.prove(&self.binding, box_share)?);
+        let finish = Finish::Try(wire::Try { account, share, proof, aim: Aim::Recover, earlier: Vec::new() });
+        let call = ticket.seal(&finish, rand::random());
+        let Some(Envelope::Finish(envelope)) = Envelope::of(&call.bytes) else {
+            bail!("this is no `Finish`")
+        };
 
-fn exchange(keys: &Keys) -> Result<Duration> {
-    let (mut time, person) = (Duration::ZERO, People::newcomer("floor", 0));
-    let password = person.password(Typed::Right);
-    let (verifier, wrapped) = (password.verifier(), password.wrap(&person.key()));
-    let (issuer, now) = (Issuer::generate(), SystemTime::now());
-    let token = issuer.mint(&keys.fleet(), &person.account, now, Duration::from_secs(60));
-    let issuers = Issuers::from(&issuer);
-    timed(&mut time, || issuers.verify(&token, &keys.fleet(), now))?;
-    let binding = Binding { fleet: keys.fleet(), account: person.account };
-    let share = Try::new(password, &rand::random()).share();
-    let (in_box, _) = timed(&mut time, || BoxExchange::begin(binding, &verifier, share, &rand::random()))?;
-    timed(&mut time, || {
-        let (expected, reply) = in_box.finish();
-        (expected, reply.release(&wrapped))
-    });
-    Ok(time)
+        let start = Instant::now();
+        let (exchange, opened) =
+            self.unsealer.finish::<BoxExchange>(envelope).context("the ticket is bad")?;
+        let (expected, reply) = exchange.finish(&self.binding, &share)?;
+        let (proof, parcel) = reply.release(&wrapped);
+        let answer = Answer::Key { proof, parcel, guesses_left: 10 };
+        std::hint::black_box((expected, opened.answers.seal(&answer, rand::random())));
+        Ok(start.elapsed())
+    }
 }

@@ -2,30 +2,30 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
+use hushvault_client::{Account, Obstacle, Options};
 use hushvault_protocol::GUESSES;
-use hushvault_protocol::exchange::Try;
-use hushvault_protocol::wire::Response;
 use rand::distr::weighted::WeightedIndex;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
-use super::by_hand;
-use super::driver::{DEADLINE, Driver};
+use super::driver::Driver;
+use super::lock;
 use super::people::{People, Person, Typed, stream};
 use super::recorder::{Answer, now_us};
-use super::schedule::{Clock, arrivals};
+use super::schedule::{Clock, PREPARE_S, arrivals};
 use super::timing::{DROPPED, Second};
-use super::workload::{AttackKind, Phase};
+use super::workload::{AttackKind, Phase, Way};
 use crate::history::Got;
 
-/// A client that vanishes after its proof does so within this time, which spans a commit.
-const VANISH_WITHIN_S: f64 = 0.2;
+/// Half of those who vanish do so around their `Open`, and half within a time that spans a commit.
+const VANISH_WITHIN_S: [f64; 2] = [0.003, 0.2];
 
 pub struct Honest {
     driver: Arc<Driver>,
@@ -33,14 +33,25 @@ pub struct Honest {
     run: String,
     /// Bounds the people who are being served at once.
     room: Arc<Semaphore>,
+    newcomers: AtomicU64,
     /// When each of the last second's newcomers was acknowledged, and their number.
     fresh: Mutex<VecDeque<(f64, u64)>>,
+}
+
+/// Where a person is, and what their phone's link is like.
+#[derive(Clone, Copy)]
+struct Setting {
+    site: usize,
+    link_rtt_ms: u64,
+    way: Way,
+    copies: Option<u8>,
 }
 
 struct Recovery {
     person: Person,
     attacked: bool,
-    site: usize,
+    setting: Setting,
+    prepared: bool,
     due: f64,
     /// A try that follows a typo counts no later than this, so that it stays in its phase.
     phase_end: f64,
@@ -51,49 +62,62 @@ struct Recovery {
 
 impl Honest {
     pub fn new(driver: Arc<Driver>, clock: Arc<Clock>, run: String, room: Arc<Semaphore>) -> Arc<Self> {
-        Arc::new(Self { driver, clock, run, room, fresh: Mutex::default() })
+        Arc::new(Self { driver, clock, run, room, newcomers: 0.into(), fresh: Mutex::default() })
     }
 
     /// Starts everyone at their time, however the fleet is doing. Returns how many newcomers there were.
     pub fn play(self: &Arc<Self>, runtime: &Handle) -> u64 {
-        let mut newcomers = 0;
-        for (span, phase) in self.driver.workload.timeline() {
-            self.play_phase(&span, phase, &mut newcomers, runtime);
-        }
-        newcomers
+        // A prepared phase's apps start while the phase before it still runs, and its enrollments later than its apps.
+        std::thread::scope(|scope| {
+            for (span, phase) in self.driver.workload.timeline() {
+                let enrolling = span.clone();
+                scope.spawn(move || self.play_recoveries(&span, phase, runtime));
+                scope.spawn(move || self.play_enrollments(&enrolling, phase, runtime));
+            }
+        });
+        self.newcomers.load(Ordering::Relaxed)
     }
 
-    fn play_phase(
-        self: &Arc<Self>,
+    /// When each person is due, where they are, and the source of their own choices.
+    fn arrivals(
+        &self,
+        name: &str,
         span: &Range<usize>,
         phase: &Phase,
-        newcomers: &mut u64,
-        runtime: &Handle,
-    ) {
+        rate: f64,
+    ) -> impl Iterator<Item = (f64, Setting, SmallRng)> + use<> {
         let Driver { workload, part, .. } = &*self.driver;
         let shares = part.shares(&phase.shares(self.driver.sites()));
-        let Ok(sites) = WeightedIndex::new(&shares) else { return };
-        let everyone = phase.recoveries + phase.enrollments;
-        let stream = |name| stream(workload.seed, &format!("honest {name} {part} {}", span.start));
-        let mut choices = stream("choices");
-        for due in arrivals(stream("times"), span, everyone * shares.iter().sum::<f64>()) {
+        let sites = WeightedIndex::new(&shares).ok();
+        let stream = |what| stream(workload.seed, &format!("honest {name} {what} {part} {}", span.start));
+        let (mut choices, &Phase { link_rtt_ms, way, copies, .. }) = (stream("choices"), phase);
+        arrivals(stream("times"), span, rate * shares.iter().sum::<f64>()).map_while(move |due| {
+            let setting = Setting { site: choices.sample(sites.as_ref()?), link_rtt_ms, way, copies };
+            Some((due, setting, SmallRng::from_rng(&mut choices)))
+        })
+    }
+
+    fn play_enrollments(self: &Arc<Self>, span: &Range<usize>, phase: &Phase, runtime: &Handle) {
+        for (due, setting, _) in self.arrivals("enrollments", span, phase, phase.enrollments) {
             self.clock.sleep_until(due);
-            let (this, site) = (self.clone(), choices.sample(&sites));
-            let mut random = SmallRng::from_rng(&mut choices);
-            let place = self.room.clone().try_acquire_owned();
-            if random.random_bool(phase.enrollments / everyone) {
-                let Ok(place) = place else {
-                    self.note_drop(due, |second| second.enrollments.add(None));
-                    continue;
-                };
-                let number = std::mem::replace(newcomers, *newcomers + 1);
-                runtime.spawn(async move { (this.enroll(number, site, due).await, place) });
-            } else {
-                let recovery = self.recovery(phase, span, site, due, random);
-                match place {
-                    Ok(place) => drop(runtime.spawn(async move { (this.recover(recovery).await, place) })),
-                    Err(_) => self.note_drop(due, |second| recovery.count(second, None)),
+            match (self.room.clone().try_acquire_owned(), self.clone()) {
+                (Ok(place), this) => {
+                    drop(runtime.spawn(async move { (this.enroll(setting, due).await, place) }))
                 }
+                (Err(_), _) => self.note_drop(due, |second| second.enrollments.add(None)),
+            }
+        }
+    }
+
+    fn play_recoveries(self: &Arc<Self>, span: &Range<usize>, phase: &Phase, runtime: &Handle) {
+        for (due, setting, random) in self.arrivals("recoveries", span, phase, phase.recoveries) {
+            self.clock.sleep_until(if phase.prepared { due - PREPARE_S } else { due });
+            let recovery = self.recovery(phase, span, setting, due, random);
+            match (self.room.clone().try_acquire_owned(), self.clone()) {
+                (Ok(place), this) => {
+                    drop(runtime.spawn(async move { (this.recover(recovery).await, place) }))
+                }
+                (Err(_), _) => self.note_drop(due, |second| recovery.count(second, None)),
             }
         }
     }
@@ -102,7 +126,7 @@ impl Honest {
         &self,
         phase: &Phase,
         span: &Range<usize>,
-        site: usize,
+        setting: Setting,
         due: f64,
         mut random: SmallRng,
     ) -> Recovery {
@@ -111,12 +135,22 @@ impl Honest {
         let fresh = random.random_bool(phase.fresh).then(|| self.pick_fresh()).flatten();
         let attacked = fresh.is_none() && number < phase.aimed_at(&AttackKind::ON_OTHERS, workload.accounts);
         let person = fresh.unwrap_or_else(|| people.enrolled(number));
-        let Phase { typo, vanish, .. } = *phase;
-        Recovery { person, attacked, site, due, phase_end: span.end as f64 - 0.001, typo, vanish, random }
+        let Phase { typo, vanish, prepared, .. } = *phase;
+        Recovery {
+            person,
+            attacked,
+            setting,
+            prepared,
+            due,
+            phase_end: span.end as f64 - 0.001,
+            typo,
+            vanish,
+            random,
+        }
     }
 
     fn fresh(&self) -> MutexGuard<'_, VecDeque<(f64, u64)>> {
-        let mut fresh = self.fresh.lock().unwrap_or_else(PoisonError::into_inner);
+        let mut fresh = lock(&self.fresh);
         let too_old = self.clock.now() - 1.0;
         while fresh.pop_front_if(|(time, _)| *time < too_old).is_some() {}
         fresh
@@ -128,9 +162,17 @@ impl Honest {
         Some(People::newcomer(&self.run, *number))
     }
 
-    async fn enroll(&self, number: u64, site: usize, due: f64) {
+    fn phone(&self, person: &Person, Setting { site, link_rtt_ms, way, copies }: Setting) -> Account {
+        let usual = Options::default();
+        let (https_only, copies) = (way == Way::Https, copies.unwrap_or(usual.copies));
+        self.driver.phone(person, link_rtt_ms, Options { site: Some(site), https_only, copies, ..usual })
+    }
+
+    async fn enroll(&self, setting: Setting, due: f64) {
         self.note_lag(due);
-        let answer = self.driver.enroll(&People::newcomer(&self.run, number), site).await;
+        let number = self.newcomers.fetch_add(1, Ordering::Relaxed);
+        let person = People::newcomer(&self.run, number);
+        let answer = self.driver.enroll(&mut self.phone(&person, setting), &person).await;
         let wait = (answer.got == Got::Enrolled).then(|| self.clock.since(due));
         if wait.is_some() {
             self.fresh().push_back((self.clock.now(), number));
@@ -140,16 +182,23 @@ impl Honest {
     }
 
     async fn recover(&self, mut recovery: Recovery) {
+        let mut phone = self.phone(&recovery.person, recovery.setting);
+        self.listen_for_no_majority(&mut phone, recovery.due);
+        if recovery.prepared {
+            // The person does not wait for an app that is still preparing.
+            let _ = timeout(self.clock.until(recovery.due), phone.prepare()).await;
+            sleep(self.clock.until(recovery.due)).await;
+        }
         self.note_lag(recovery.due);
         for tries in 1.. {
             let typed =
                 if recovery.random.random_bool(recovery.typo) { Typed::wrong() } else { Typed::Right };
             let counts_at = recovery.due.min(recovery.phase_end);
             if recovery.random.random_bool(recovery.vanish) {
-                self.vanish(&mut recovery, typed).await;
+                self.vanish(phone, &mut recovery, typed).await;
                 return self.clock.note(counts_at, |second| second.honest.add("vanished"));
             }
-            let answer = self.driver.try_password(&recovery.person, typed, recovery.site).await;
+            let answer = self.driver.try_password(&mut phone, &recovery.person, typed).await;
             let wait = self.clock.since(recovery.due);
             self.note_answer(counts_at, &answer);
             match (typed, answer.got, answer.guesses_left) {
@@ -166,33 +215,28 @@ impl Honest {
         }
     }
 
-    /// Drops the connection in the handshake, after it, after the box's share, or after the proof.
-    async fn vanish(&self, recovery: &mut Recovery, typed: Typed) -> Option<()> {
-        let Recovery { person, site, random, .. } = recovery;
-        let (driver, start_us, steps) = (&self.driver, now_us(), random.random_range(0..6));
-        let connecting = driver.connect(random.random_range(driver.boxes_in(*site..*site + 1)));
-        let patience = if steps == 0 { Duration::ZERO } else { DEADLINE };
-        let mut connection = timeout(patience, connecting).await.ok()?.ok().filter(|_| steps >= 1)?;
-        if steps == 1 {
-            // The end of the handshake leaves only with the first request.
-            return connection.send_bytes(&[]).await.ok().and(None);
-        }
-
-        let (token, binding) = (driver.tokens.token(&person.account), driver.binding(person));
-        let attempt = Try::new(person.password(typed), &rand::random());
-        let begun = timeout(DEADLINE, by_hand::begin(&mut connection, &token, attempt.share())).await;
-        let answer = match begun.ok()?.ok()? {
-            Response::Share { .. } if steps == 2 => return None,
-            Response::Share { share, .. } => {
-                let stay = random.random_range(0.0..VANISH_WITHIN_S);
-                let finishing = by_hand::finish(&mut connection, &binding, &attempt, &share);
-                let heard = timeout(Duration::from_secs_f64(stay), finishing).await;
-                heard.ok().and_then(Result::ok).unwrap_or(Got::Unknown.into())
-            }
-            other => Some(Answer::from(other)).filter(Answer::is_answered)?,
+    /// The app dies at a random moment of a try.
+    async fn vanish(&self, mut phone: Account, recovery: &mut Recovery, typed: Typed) {
+        let Recovery { person, setting, random, .. } = recovery;
+        let within_s = VANISH_WITHIN_S[random.random_range(0..2)] + 2.0 * setting.link_rtt_ms as f64 / 1000.0;
+        let stay = Duration::from_secs_f64(random.random_range(0.0..within_s));
+        let (watch, start_us) = (phone.watch(), now_us());
+        let answer = match timeout(stay, phone.recover(person.password(typed))).await {
+            Ok(outcome) => outcome.into(),
+            Err(_) if watch.may_be_committed() => Got::Unknown.into(),
+            // The checker holds the vault to this having had no effect.
+            Err(_) => return,
         };
-        driver.history.recover(person, typed, start_us, &answer);
-        Some(())
+        self.driver.history.recover(person, typed, start_us, &answer);
+    }
+
+    fn listen_for_no_majority(&self, phone: &mut Account, due: f64) {
+        let mut clock = Some(self.clock.clone());
+        phone.on_obstacle(move |obstacle| {
+            if let Some(clock) = clock.take_if(|_| obstacle == Obstacle::NoMajority) {
+                clock.note(due, |second| second.told_no_majority.add(Some(clock.since(due))));
+            }
+        });
     }
 
     fn note_lag(&self, due: f64) {
@@ -215,7 +259,7 @@ impl Honest {
 
 impl Recovery {
     fn count(&self, second: &mut Second, wait: Option<Duration>) {
-        second.recoveries.entry(self.site).or_default().add(wait);
+        second.recoveries.entry(self.setting.site).or_default().add(wait);
         if self.attacked {
             second.attacked.add(wait);
         }

@@ -10,13 +10,12 @@ use super::driver::{Driver, progress_bar, runtime};
 use super::faults::{Aftermath, Conductor, Script};
 use super::floor;
 use super::honest::Honest;
-use super::hostile::{self, Hostile};
+use super::hostile::Hostile;
 use super::recorder::now_us;
-use super::schedule::{Clock, WARM_UP_S};
+use super::schedule::{Clock, PREPARE_S, WARM_UP_S};
 use super::timing::{Conditions, FaultMark, Timing};
 use super::usage::Meter;
 use super::workload::Fault;
-use crate::folder::Folder;
 use crate::local::LocalFleet;
 use crate::machine;
 
@@ -27,7 +26,6 @@ pub struct Load<'a> {
     pub driver: &'a Arc<Driver>,
     /// `None` if the fleet runs elsewhere.
     pub fleet: Option<&'a LocalFleet>,
-    pub folder: &'a Folder,
     pub runtime: &'a Handle,
     pub first_account: u64,
     /// `None` is as soon as possible.
@@ -37,7 +35,7 @@ pub struct Load<'a> {
 impl Load<'_> {
     pub fn run(&self) -> Result<Timing> {
         let (driver, workload) = (self.driver, &self.driver.workload);
-        let crypto_floor_us = floor::measure(self.folder.charter()?)?;
+        let crypto_floor_us = floor::measure()?;
         let script = self.fleet.map(|fleet| Script::prepare(workload, fleet)).transpose()?;
         let conditions = self.conditions()?;
         let clock = Arc::new(Clock::new(conditions.start_unix_ms, workload.seconds()));
@@ -46,9 +44,8 @@ impl Load<'_> {
         let rooms = [honest_room, hostile_room].map(|places| Arc::new(Semaphore::new(places as usize)));
         let honest =
             Honest::new(driver.clone(), clock.clone(), conditions.name(driver.part), rooms[0].clone());
-        let issuer = self.folder.issuer()?;
         let hostile =
-            Hostile::new(driver.clone(), clock.clone(), rooms[1].clone(), issuer, conditions.start_unix_ms);
+            Hostile::new(driver.clone(), clock.clone(), rooms[1].clone(), conditions.start_unix_ms)?;
         let hostile_runtime = runtime(
             "hostile",
             machine::cores().div_ceil(if self.fleet.is_some() { 4 } else { 1 }),
@@ -90,17 +87,20 @@ impl Load<'_> {
     }
 
     fn conditions(&self) -> Result<Conditions> {
-        let earliest = now_us() / 1000 + (WARM_UP_S * 1000.0) as u64 + 100;
+        let prepared = self.driver.workload.phases.iter().any(|phase| phase.prepared);
+        let lead_s = WARM_UP_S + if prepared { PREPARE_S } else { 0.0 };
+        let earliest = now_us() / 1000 + (lead_s * 1000.0) as u64 + 100;
         let start_unix_ms = self.start_unix_ms.unwrap_or(earliest);
         ensure!(
             start_unix_ms >= earliest,
-            "the start time leaves no {WARM_UP_S} s to warm up; give a later --start-at"
+            "the start time leaves no {lead_s} s to warm up; give a later --start-at"
         );
         Ok(Conditions {
             start_unix_ms,
             first_account: self.first_account,
             sites: self.driver.sites(),
             boxes: self.driver.layout.boxes.len(),
+            gateways: self.driver.layout.gateways.len(),
             rtt_ms: self.fleet.map(|fleet| fleet.layout().rtt_ms),
         })
     }
@@ -113,17 +113,16 @@ impl Load<'_> {
             phase.attacks.iter().map(|attack| attack.rate).sum::<f64>()
                 * part.shares(&phase.shares(sites)).iter().sum::<f64>()
         });
-        let free = sockets.saturating_sub(hostile::IDLE * part.sites(sites).len()).max(64);
-        // Two seconds' worth, and a reserve for requests that hang on a frozen box.
-        let hostile = ((rates.fold(0.0, f64::max) * 2.0) as usize + 1000).min(free / 2);
-        [(free - hostile) / 2, hostile].map(|places| places as u32)
+        // Two seconds' worth, which is as long as an attacker waits. Most of its requests share a socket.
+        let hostile = ((rates.fold(0.0, f64::max) * 2.0) as usize + 1000).min(*sockets);
+        [sockets.saturating_sub(hostile / 2).max(64) / 2, hostile].map(|places| places as u32)
     }
 
     /// Reads the meters at the end of each second, and moves the progress bar.
     fn watch(&self, clock: &Clock, meter: &Meter) {
         let Driver { workload, part, layout, .. } = &**self.driver;
-        let mine = part.slice(layout.boxes.len() as u64, self.driver.sites());
-        let admins = &layout.admins()[mine.start as usize..mine.end as usize];
+        let mine = part.slice(layout.members().count() as u64, self.driver.sites());
+        let members = &Vec::from_iter(layout.members())[mine.start as usize..mine.end as usize];
         let bar = progress_bar("seconds", workload.seconds() as u64);
         std::thread::scope(|scope| {
             for end in 0..=workload.seconds() {
@@ -131,9 +130,11 @@ impl Load<'_> {
                 let time = end as f64 - 0.5;
                 meter.read_generator(time);
                 match self.fleet {
-                    Some(fleet) => fleet.boxes().iter().for_each(|one| meter.read_process(one.pid(), time)),
+                    Some(fleet) => fleet.servers().for_each(|one| meter.read_process(one, time)),
                     // A silent box must not hold up the next reading of the others.
-                    None => drop(scope.spawn(move || self.runtime.block_on(meter.read_remote(admins, time)))),
+                    None => drop(
+                        scope.spawn(move || self.runtime.block_on(meter.read_remote(layout, members, time))),
+                    ),
                 }
                 bar.set_position(end as u64);
                 clock.note(time, |second| bar.set_message(format!("{} served a second", second.served)));
@@ -143,5 +144,5 @@ impl Load<'_> {
 }
 
 fn left_to_operator(Fault { at, kind, target, seconds }: Fault) -> FaultMark {
-    FaultMark { kind, target, boxes: None, start_s: at, end_s: at + seconds }
+    FaultMark { kind, target, members: None, start_s: at, end_s: at + seconds }
 }

@@ -10,9 +10,9 @@ use super::audit::Audit;
 use super::page::Page;
 use super::part::Part;
 use super::recorder::write_line;
-use super::report::Report;
+use super::report::{Checked, Report};
 use super::timing::Timing;
-use super::{AUDIT, HISTORY, TIMING};
+use super::{AUDIT, FINDINGS, HISTORY, TIMING};
 use crate::history::Line;
 use crate::{check, files};
 
@@ -23,6 +23,8 @@ pub enum Histories {
     Check {
         slack_us: u64,
     },
+    /// Each part has checked one shard of every part's history, and holds what `check --json` found.
+    CheckedApart,
     Skip,
 }
 
@@ -45,18 +47,54 @@ pub fn merge(folders: &[PathBuf], out: &Path, histories: Histories) -> Result<Re
             })?;
         }
     }
-    conclude(
-        out,
-        timing,
-        audits.into_iter().reduce(Audit::plus),
-        matches!(histories, Histories::Check { .. }),
-    )
+    let checked = match histories {
+        Histories::Check { .. } => Some(check(out)?),
+        Histories::CheckedApart => Some(add_findings(folders)?),
+        Histories::Skip => None,
+    };
+    conclude(out, timing, audits.into_iter().reduce(Audit::plus), checked)
 }
 
-/// Checks the history in `out`, if asked to, and writes the reports beside it.
-pub fn conclude(out: &Path, timing: Timing, audit: Option<Audit>, check: bool) -> Result<Report> {
-    let findings = check.then(|| check::file(&out.join(HISTORY))).transpose()?;
-    let report = Report::new(timing, audit, findings);
+/// Checks the history in `out`.
+pub fn check(out: &Path) -> Result<Checked> {
+    let check::Findings { violations, calls, accounts, locked_accounts, .. } =
+        check::file(&out.join(HISTORY))?;
+    Ok(Checked {
+        violations: violations.iter().map(ToString::to_string).collect(),
+        calls,
+        accounts,
+        locked_accounts,
+    })
+}
+
+/// A part without findings is an error, so that a lost shard cannot pass for a clean one.
+fn add_findings(folders: &[PathBuf]) -> Result<Checked> {
+    #[derive(serde::Deserialize)]
+    struct Findings {
+        violations: Vec<serde_json::Value>,
+        calls: u64,
+        accounts: u64,
+        locked_accounts: u64,
+    }
+    let mut all = Checked::default();
+    for folder in folders {
+        let found: Findings = files::read(&folder.join(FINDINGS))?;
+        all.violations.extend(found.violations.iter().map(|one| format!("in {}: {one}", folder.display())));
+        all.calls += found.calls;
+        all.accounts += found.accounts;
+        all.locked_accounts += found.locked_accounts;
+    }
+    Ok(all)
+}
+
+/// Writes the reports into `out`.
+pub fn conclude(
+    out: &Path,
+    timing: Timing,
+    audit: Option<Audit>,
+    checked: Option<Checked>,
+) -> Result<Report> {
+    let report = Report::new(timing, audit, checked);
     files::publish(&out.join("report.json"), &report)?;
     fs::write(out.join("report.html"), Page(&report).to_string()).context("cannot write report.html")?;
     Ok(report)

@@ -3,7 +3,6 @@
 //! A run has three steps: [`enroll`], [`load`] and [`audit`]. `docs/benchmarking.md` is the manual.
 
 mod audit;
-mod by_hand;
 mod chart;
 mod driver;
 mod enroll;
@@ -20,6 +19,9 @@ mod people;
 mod recorder;
 mod report;
 mod schedule;
+mod sockets;
+mod summary;
+mod target;
 mod timing;
 mod usage;
 mod waits;
@@ -27,14 +29,15 @@ mod workload;
 
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use hushvault_client::Client;
 use tokio::runtime::Runtime;
 
 use self::audit::Audit;
-use self::driver::{Driver, Resetting, runtime};
+use self::driver::{Driver, runtime};
 use self::fill::Filled;
 pub use self::fill::Filling;
 use self::load::Load;
@@ -43,6 +46,7 @@ pub use self::part::Part;
 use self::people::People;
 use self::recorder::Recorder;
 pub use self::report::Report;
+use self::sockets::ManyPhones;
 use self::timing::Timing;
 use self::workload::FaultKind;
 pub use self::workload::Workload;
@@ -54,6 +58,7 @@ use crate::{files, machine};
 const HISTORY: &str = "history.jsonl";
 const TIMING: &str = "timing.json";
 const AUDIT: &str = "audit.json";
+const FINDINGS: &str = "findings.json";
 
 /// Beyond this, the calls that hold the sockets would take too much memory.
 const MOST_SOCKETS: u64 = 100_000;
@@ -72,6 +77,8 @@ pub struct Remote {
     pub part: Part,
     pub steps: Vec<Step>,
     pub start_unix_ms: Option<u64>,
+    /// Splits the history by account into this many files, so that as many machines can check it.
+    pub shards: Option<u16>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::EnumString)]
@@ -85,9 +92,7 @@ pub enum Step {
 impl Bench {
     /// Starts a fleet on this machine, runs the whole workload with its faults, and stops the fleet.
     pub fn run_local(&self, options: local::Options) -> Result<Report> {
-        if !Folder::at(&options.dir)?.is_laid_out() {
-            self.workload.fits(options.sites, options.sites.saturating_mul(options.boxes_per_site))?;
-        }
+        self.workload.fits(&options.layout()?)?;
         let cuttable = self.workload.faults().any(|fault| fault.kind == FaultKind::Cut);
         // Half the cores at most, so that the generator cannot starve the boxes.
         let runtime = runtime("honest", machine::cores().div_ceil(2), 0)?;
@@ -96,17 +101,19 @@ impl Bench {
             .with_context(|| format!("cannot create {}", self.out.display()))?;
         fs::write(self.out.join(HISTORY), "")?;
 
-        // The relay that cuts links has three sockets for each pair of boxes.
-        let relayed = if cuttable { fleet.boxes().len().pow(2) * 3 / 2 } else { 0 };
-        let driver = self.driver(fleet.folder(), Part::WHOLE, relayed)?;
+        // The relay that cuts links has three sockets for each link to a box.
+        let (boxes, gateways) = (fleet.boxes().len(), fleet.gateways().len());
+        let relayed = if cuttable { 3 * boxes * (boxes / 2 + 4 * gateways) } else { 0 };
+        let driver = self.driver(fleet.folder(), Part::WHOLE, None, relayed)?;
         let ran = self.local_steps(&driver, &fleet, &runtime);
         driver.history.finish()?;
-        for one in fleet.boxes() {
-            fs::write(self.out.join(format!("logs/{}.log", one.number)), one.log())?;
+        for one in fleet.servers() {
+            let prefix = if one.member.is_box() { "" } else { "gateway-" };
+            fs::write(self.out.join(format!("logs/{prefix}{}.log", one.number)), one.log())?;
         }
         drop(fleet);
         let (timing, audit) = ran?;
-        merge::conclude(&self.out, timing, audit, true)
+        merge::conclude(&self.out, timing, audit, Some(merge::check(&self.out)?))
     }
 
     fn local_steps(
@@ -116,7 +123,7 @@ impl Bench {
         runtime: &Runtime,
     ) -> Result<(Timing, Option<Audit>)> {
         runtime.block_on(enroll::run(driver))?;
-        let timing = self.load(driver, fleet.folder(), Some(fleet), None, runtime)?;
+        let timing = self.load(driver, Some(fleet), None, runtime)?;
         let closed = timing.reopenings.last().is_some_and(|reopening| !reopening.granted);
         let audit = (!closed).then(|| runtime.block_on(audit::run(driver, &timing))).transpose()?;
         Ok((timing, audit))
@@ -127,16 +134,16 @@ impl Bench {
         let alone = remote.part == Part::WHOLE;
         let timed = alone || remote.start_unix_ms.is_some() || !remote.steps.contains(&Step::Load);
         ensure!(timed, "the machines of one run need a common --start-at for the load step");
-        let driver = self.driver(&remote.folder, remote.part, 0)?;
+        let driver = self.driver(&remote.folder, remote.part, remote.shards, 0)?;
         let ran = self.remote_steps(&driver, remote);
         driver.history.finish()?;
         ran?;
         let whole = [Step::Enroll, Step::Load, Step::Audit].iter().all(|step| remote.steps.contains(step));
-        if !(whole && alone) {
+        if !(whole && alone && remote.shards.is_none()) {
             return Ok(None);
         }
         let (timing, audit) = (files::read(&self.out.join(TIMING))?, files::read(&self.out.join(AUDIT))?);
-        merge::conclude(&self.out, timing, Some(audit), true).map(Some)
+        merge::conclude(&self.out, timing, Some(audit), Some(merge::check(&self.out)?)).map(Some)
     }
 
     fn remote_steps(&self, driver: &Arc<Driver>, remote: &Remote) -> Result<()> {
@@ -146,7 +153,7 @@ impl Bench {
         }
         if remote.steps.contains(&Step::Load) {
             remove_stale(&self.out.join(AUDIT))?;
-            let timing = self.load(driver, &remote.folder, None, remote.start_unix_ms, &runtime)?;
+            let timing = self.load(driver, None, remote.start_unix_ms, &runtime)?;
             fs::write(self.out.join(TIMING), serde_json::to_vec(&timing)?)?;
         }
         if remote.steps.contains(&Step::Audit) {
@@ -163,37 +170,55 @@ impl Bench {
     fn load(
         &self,
         driver: &Arc<Driver>,
-        folder: &Folder,
         fleet: Option<&LocalFleet>,
         start_unix_ms: Option<u64>,
         runtime: &Runtime,
     ) -> Result<Timing> {
         let first_account = self.first_account;
-        Load { driver, fleet, runtime: runtime.handle(), folder, first_account, start_unix_ms }.run()
+        Load { driver, fleet, runtime: runtime.handle(), first_account, start_unix_ms }.run()
     }
 
-    fn driver(&self, folder: &Folder, part: Part, other_files: usize) -> Result<Arc<Driver>> {
+    fn driver(
+        &self,
+        folder: &Folder,
+        part: Part,
+        shards: Option<u16>,
+        other_files: usize,
+    ) -> Result<Arc<Driver>> {
         let layout = folder.layout()?;
-        let client = Client::allowing_test_fleets(
-            folder.fleet_file()?,
-            Distance { rtt: layout.rtt(), inner: Resetting },
-        )?;
-        let sites = client.fleet().sites.len();
-        self.workload.fits(sites, layout.boxes.len())?;
+        let client = |link_rtt_ms| {
+            let distance =
+                Distance { rtt: layout.rtt(), link: Duration::from_millis(link_rtt_ms), inner: ManyPhones };
+            Ok((link_rtt_ms, Client::allowing_test_fleets(folder.fleet_file()?, distance)?))
+        };
+        let links = self.workload.phases.iter().map(|phase| phase.link_rtt_ms).chain([0]);
+        let clients = links.map(client).collect::<Result<_>>()?;
+        let histories = match shards {
+            None => vec![self.out.join(HISTORY)],
+            Some(count) => {
+                (0..count.max(1)).map(|shard| self.out.join(format!("history-{shard}.jsonl"))).collect()
+            }
+        };
+        let sites = layout.sites();
+        self.workload.fits(&layout)?;
         ensure!(part.sites(sites).end <= sites, "--site must be from 0 to {}", sites - 1);
         let files = machine::most_open_files().min(MOST_SOCKETS) as usize;
         Ok(Arc::new(Driver {
             workload: self.workload.clone(),
             part,
             people: People::new(&self.workload, self.first_account),
-            sockets: files.saturating_sub(other_files + 100 + 4 * layout.boxes.len()),
+            sockets: files.saturating_sub(other_files + histories.len() + 100 + 4 * layout.members().count()),
             filled: Filled::covers(folder, &self.workload, self.first_account),
             layout,
-            client,
+            clients,
             tokens: folder.account_service()?,
-            history: Recorder::append_to(&self.out.join(HISTORY))?,
+            history: Recorder::append_to(&histories)?,
         }))
     }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
 fn remove_stale(path: &Path) -> Result<()> {

@@ -35,12 +35,16 @@ impl Page<'_> {
         ];
         let hostile =
             vec![count("offered", |p| p.hostile_offered), count("achieved", |p| p.hostile_achieved)];
+        let cores = vec![
+            self.line("all boxes", |point| Some(point.box_cores)),
+            self.line("all gateways", |point| Some(point.gateway_cores)),
+        ];
         let mut charts = vec![
             waits("Wait, ms", overall),
             linear("Honest tries and enrollments a second", honest),
             waits("Recovery p99 by the client's site, ms", (0..report.conditions.sites).map(site).collect()),
             linear("Hostile requests a second", hostile),
-            linear("CPU, cores", vec![self.line("all boxes", |point| Some(point.box_cores))]),
+            linear("CPU, cores", cores),
             linear("The generator's own lag, ms", vec![self.line("p99", |point| point.lag_p99_ms)]),
         ];
         charts.retain(|chart| {
@@ -51,10 +55,13 @@ impl Page<'_> {
 
     fn heading(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Report { violations, workload, crypto_floor_us, .. } = self.0;
-        let Conditions { sites, boxes, rtt_ms, .. } = self.0.conditions;
+        let Conditions { sites, boxes, gateways, rtt_ms, .. } = self.0.conditions;
         let delay =
             rtt_ms.map_or("driven over the network".into(), |ms| format!("on one machine, {ms} ms apart"));
-        write!(f, "<h1>Hushvault benchmark</h1><p>{boxes} boxes in {sites} sites, {delay}. ")?;
+        write!(
+            f,
+            "<h1>Hushvault benchmark</h1><p>{boxes} boxes and {gateways} gateways in {sites} sites, {delay}. "
+        )?;
         write!(f, "{} accounts, seed {}. ", workload.accounts, workload.seed)?;
         writeln!(f, "Cryptography alone costs a box {crypto_floor_us} µs a try.")?;
         let class = if violations.as_ref().is_some_and(Vec::is_empty) { "good" } else { "bad" };
@@ -62,7 +69,7 @@ impl Page<'_> {
         violations.iter().flatten().take(100).try_for_each(|found| writeln!(f, "<li>{}", escape(found)))?;
         self.0.reopenings.iter().try_for_each(|reopening| writeln!(f, "<li>{}", escape(reopening)))?;
         self.0.audit.iter().try_for_each(|audit| writeln!(f, "<li>{audit}"))?;
-        if self.0.faults.iter().any(|fault| fault.boxes.is_none()) {
+        if self.0.faults.iter().any(|fault| fault.members.is_none()) {
             writeln!(
                 f,
                 "<li>Faults are marked at the workload's times. Applying them was left to the operator."

@@ -1,12 +1,20 @@
 //! The accounts of a run. All about them derives from the seed and a number, so nothing is stored.
 
-use hushvault_client::{BackupKey, Stretched};
+use std::sync::LazyLock;
+
+use hushvault_client::{BackupKey, Stretched, Stretching};
 use hushvault_protocol::AccountId;
+use hushvault_protocol::exchange::Verifier;
+use hushvault_protocol::reset::ResetCheck;
+use hushvault_protocol::wire::NewRecord;
 use rand::rngs::StdRng;
 use rand::{Rng, RngExt, SeedableRng};
 use rand_distr::Zipf;
 
 use super::workload::{AttackKind, Workload};
+
+/// Accounts share this many stretched passwords, so that filling a fleet takes no curve arithmetic for each.
+const PASSWORDS: usize = 4096;
 
 /// The lowest numbers are attacked and the highest belong to the attackers. Which accounts those are
 /// depends on the seed, through their names, and so does their popularity with honest people.
@@ -98,9 +106,29 @@ impl Person {
 
     /// A hash stands in for Argon2id, which the wait excludes. No box can tell.
     pub fn password(&self, typed: Typed) -> Stretched {
-        let text = format!("{} {}", self.account.as_str(), typed.label());
-        Stretched::from_output(&blake3::derive_key("hushvault bench password", text.as_bytes()))
+        stretched(self.password_number(), typed)
     }
+
+    /// The record of the right password. No key resets it.
+    pub fn record(&self, cost: Stretching) -> NewRecord {
+        static KNOWN: LazyLock<Vec<(Verifier, Stretched)>> = LazyLock::new(|| {
+            let passwords = (0..PASSWORDS).map(|number| stretched(number, Typed::Right));
+            passwords.map(|password| (password.verifier(), password)).collect()
+        });
+        let (verifier, password) = &KNOWN[self.password_number()];
+        let (wrapped_key, reset_check) = (password.wrap(&self.key()), ResetCheck::new([0; _]));
+        NewRecord { verifier: verifier.clone(), wrapped_key, cost, reset_check }
+    }
+
+    fn password_number(&self) -> usize {
+        let hash = blake3::hash(self.account.as_str().as_bytes());
+        usize::from(u16::from_le_bytes([hash.as_bytes()[2], hash.as_bytes()[3]])) % PASSWORDS
+    }
+}
+
+fn stretched(number: usize, typed: Typed) -> Stretched {
+    let text = format!("{number} {}", typed.label());
+    Stretched::from_output(&blake3::derive_key("hushvault bench password", text.as_bytes()))
 }
 
 impl Typed {

@@ -2,16 +2,17 @@
 
 use std::fs::File;
 use std::io::{self, BufWriter, Write};
-use std::path::Path;
+use std::path::PathBuf;
 use std::sync::mpsc::{SyncSender, sync_channel};
-use std::sync::{Mutex, OnceLock, PoisonError};
+use std::sync::{Mutex, OnceLock};
 use std::thread::JoinHandle;
 use std::time::{Instant, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result};
 use hushvault_client::{BackupKey, Outcome};
-use hushvault_protocol::wire::Response;
+use hushvault_protocol::wire;
 
+use super::lock;
 use super::people::{Person, Typed};
 use crate::history::{Call, Got, Line};
 
@@ -39,16 +40,20 @@ pub struct Recorder {
 }
 
 impl Recorder {
-    pub fn append_to(path: &Path) -> Result<Self> {
-        let file = File::options().create(true).append(true).open(path);
-        let mut file = BufWriter::with_capacity(
-            1 << 20,
-            file.with_context(|| format!("cannot write {}", path.display()))?,
-        );
+    /// Each account's calls all go to one of the files, the same on every machine.
+    pub fn append_to(paths: &[PathBuf]) -> Result<Self> {
+        let open = |path: &PathBuf| {
+            let file = File::options().create(true).append(true).open(path);
+            Ok(BufWriter::with_capacity(
+                1 << 18,
+                file.with_context(|| format!("cannot write {}", path.display()))?,
+            ))
+        };
+        let mut files = paths.iter().map(open).collect::<Result<Vec<_>>>()?;
         let (lines, queue) = sync_channel(BACKLOG);
         let writer = std::thread::spawn(move || {
-            queue.iter().map_while(|line| line).try_for_each(|line| write_line(&mut file, &line))?;
-            file.flush()
+            queue.iter().map_while(|line| line).try_for_each(|line| deal(&mut files, &line))?;
+            files.iter_mut().try_for_each(Write::flush)
         });
         Ok(Self { lines, writer: Mutex::new(Some(writer)) })
     }
@@ -70,10 +75,19 @@ impl Recorder {
 
     pub fn finish(&self) -> Result<()> {
         let _ = self.lines.send(None);
-        let writer = self.writer.lock().unwrap_or_else(PoisonError::into_inner).take();
+        let writer = lock(&self.writer).take();
         let written = writer.map_or(Ok(()), |writer| writer.join().expect("the writer does not panic"));
         written.context("the history is incomplete, so the run cannot be checked")
     }
+}
+
+fn deal(files: &mut [impl Write], line: &Line) -> io::Result<()> {
+    let (Line::Enroll(call) | Line::Recover(call)) = line else {
+        return files.iter_mut().try_for_each(|file| write_line(file, line));
+    };
+    let hash = blake3::hash(call.account.as_bytes());
+    let shard = usize::from(u16::from_be_bytes([hash.as_bytes()[0], hash.as_bytes()[1]])) % files.len();
+    write_line(&mut files[shard], line)
 }
 
 pub fn write_line(to: &mut impl Write, line: &Line) -> io::Result<()> {
@@ -99,6 +113,25 @@ impl Answer {
     /// Whether the vault said something about the account.
     pub fn is_answered(&self) -> bool {
         !matches!(self.got, Got::Refused | Got::Unknown | Got::Denied | Got::Invalid)
+    }
+
+    /// `None` if the answer settles nothing. A key is left sealed, and a `key` that holds none fails the check.
+    pub fn of_box(answer: &wire::Answer) -> Option<Self> {
+        use wire::Answer as Sealed;
+        Some(match *answer {
+            Sealed::Key { guesses_left, .. } => Self::counted(Got::Key, guesses_left),
+            Sealed::Wrong { guesses_left } => Self::counted(Got::Wrong, guesses_left),
+            Sealed::Active { guesses_left } => Self::counted(Got::Active, guesses_left),
+            Sealed::Enrolled => Got::Enrolled.into(),
+            Sealed::Exists => Got::Exists.into(),
+            Sealed::Changed => Got::Changed.into(),
+            Sealed::Locked => Got::Locked.into(),
+            Sealed::NoAccount => Got::NoAccount.into(),
+            Sealed::Denied(_) => Got::Denied.into(),
+            Sealed::Invalid(_) => Got::Invalid.into(),
+            Sealed::Exchange { .. } | Sealed::Ticket(_) | Sealed::Vacant { .. } => return None,
+            Sealed::Again | Sealed::AllowanceSpent => return None,
+        })
     }
 
     fn counted(got: Got, guesses_left: u8) -> Self {
@@ -127,29 +160,9 @@ impl From<Outcome> for Answer {
             Outcome::Locked => Got::Locked.into(),
             Outcome::NoAccount => Got::NoAccount.into(),
             Outcome::Refused { .. } => Got::Refused.into(),
-            Outcome::Unknown => Got::Unknown.into(),
+            Outcome::Unknown { .. } => Got::Unknown.into(),
             Outcome::Denied { .. } => Got::Denied.into(),
             Outcome::Invalid { .. } => Got::Invalid.into(),
-        }
-    }
-}
-
-/// A key is left sealed here, and a `key` answer that holds none fails the check.
-impl From<Response> for Answer {
-    fn from(response: Response) -> Self {
-        match response {
-            Response::Key { guesses_left, .. } => Self::counted(Got::Key, guesses_left),
-            Response::Wrong { guesses_left } => Self::counted(Got::Wrong, guesses_left),
-            Response::Active { guesses_left } => Self::counted(Got::Active, guesses_left),
-            Response::Enrolled => Got::Enrolled.into(),
-            Response::Exists => Got::Exists.into(),
-            Response::Changed => Got::Changed.into(),
-            Response::Locked => Got::Locked.into(),
-            Response::NoAccount => Got::NoAccount.into(),
-            Response::Refused { .. } | Response::Vacant { .. } => Got::Refused.into(),
-            Response::Unknown | Response::Share { .. } => Got::Unknown.into(),
-            Response::Denied { .. } => Got::Denied.into(),
-            Response::Invalid { .. } => Got::Invalid.into(),
         }
     }
 }

@@ -6,10 +6,10 @@ use std::fmt;
 use serde::Serialize;
 
 use super::audit::Audit;
+use super::summary::Summary;
 use super::timing::{Conditions, Counts, DROPPED, FaultMark, Reopening, Second, Timing};
 use super::waits::{Waits, worst_window_p99_ms};
 use super::workload::{AttackKind, Phase, Workload};
-use crate::check::Findings;
 
 #[derive(Debug, Serialize)]
 pub struct Report {
@@ -26,8 +26,11 @@ pub struct Report {
     pub series: Vec<Point>,
 }
 
-#[derive(Debug, Serialize)]
+#[derive(Debug, Default, Serialize)]
 pub struct Checked {
+    /// The report lists these with its own.
+    #[serde(skip)]
+    pub violations: Vec<String>,
     pub calls: u64,
     pub accounts: u64,
     pub locked_accounts: u64,
@@ -46,11 +49,15 @@ pub struct PhaseReport {
     pub box_cpu_us_per_try: Option<f64>,
     pub box_cores: f64,
     pub peak_box_memory_bytes: u64,
+    pub gateway_cpu_us_per_try: Option<f64>,
+    pub gateway_cores: f64,
+    pub peak_gateway_memory_bytes: u64,
     pub spent: u64,
     pub results: Counts,
     pub enrollments: Figures,
     pub sites: Vec<Figures>,
     pub attacked_owners: Figures,
+    pub told_no_majority: Figures,
     pub hostile: Hostile,
     pub generator: Generator,
 }
@@ -70,6 +77,7 @@ pub struct Figures {
 pub struct Hostile {
     pub offered_per_s: f64,
     pub achieved_per_s: f64,
+    pub fresh_opens_per_s: f64,
     pub connections_per_s: f64,
     pub results: BTreeMap<AttackKind, Counts>,
 }
@@ -77,7 +85,9 @@ pub struct Hostile {
 #[derive(Debug, Serialize)]
 pub struct Generator {
     pub lag_p99_ms: Option<f64>,
+    pub worst_second_lag_p99_ms: Option<f64>,
     pub lag_max_ms: Option<f64>,
+    pub hostile_lag_p99_ms: Option<f64>,
     pub dropped_honest: u64,
     pub dropped_hostile: u64,
     pub cores: f64,
@@ -98,22 +108,18 @@ pub struct Point {
     pub hostile_offered: u64,
     pub hostile_achieved: u64,
     pub box_cores: f64,
+    pub gateway_cores: f64,
     pub lag_p99_ms: Option<f64>,
 }
 
 impl Report {
-    pub fn new(timing: Timing, audit: Option<Audit>, findings: Option<Findings>) -> Self {
+    pub fn new(timing: Timing, audit: Option<Audit>, checked: Option<Checked>) -> Self {
         let Timing { workload, conditions, crypto_floor_us, seconds, faults, reopenings, crashes, .. } =
             timing;
         let unanswered = audit.iter().filter(|audit| audit.unanswered > 0);
         let unanswered =
             unanswered.map(|audit| format!("the audit got no answer on {} accounts", audit.unanswered));
-        let checked = findings.as_ref().map(|findings| Checked {
-            calls: findings.calls,
-            accounts: findings.accounts,
-            locked_accounts: findings.locked_accounts,
-        });
-        let in_history = findings.iter().flat_map(|findings| &findings.violations).map(ToString::to_string);
+        let in_history = checked.iter().flat_map(|checked| &checked.violations).cloned();
         let violations: Vec<_> = in_history.chain(crashes).chain(unanswered).collect();
         let violations = (checked.is_some() || !violations.is_empty()).then_some(violations);
         let sites = conditions.sites;
@@ -144,7 +150,7 @@ impl Report {
         match &self.checked {
             _ if self.found_violations() => "Violations were found. The figures do not count.".into(),
             None => "The answers were not checked: only the timing was merged.".into(),
-            Some(Checked { calls, accounts, locked_accounts }) => {
+            Some(Checked { calls, accounts, locked_accounts, .. }) => {
                 format!(
                     "No violation in {calls} calls on {accounts} accounts, of which {locked_accounts} locked."
                 )
@@ -159,6 +165,9 @@ impl PhaseReport {
         let rate = |count: u64| count as f64 / seconds.len() as f64;
         let figures =
             |waits: &dyn Fn(&Second) -> Waits| Figures::new(&Vec::from_iter(seconds.iter().map(waits)));
+        let per_try =
+            |cpu_us: u64| (all.served > 0 && cpu_us > 0).then(|| (cpu_us as f64 / all.served as f64).round());
+        let lags = seconds.iter().filter_map(|second| second.lag.percentile_ms(990));
         let enrollments = figures(&|second| second.enrollments.clone());
         Self {
             name: phase.name.clone(),
@@ -168,16 +177,21 @@ impl PhaseReport {
             served_per_s: rate(all.served),
             recoveries: figures(&Second::all_recoveries),
             enroll_p99_ms: enrollments.p99_ms,
-            box_cpu_us_per_try: (all.served > 0 && all.box_cpu_us > 0)
-                .then(|| (all.box_cpu_us as f64 / all.served as f64).round()),
+            box_cpu_us_per_try: per_try(all.box_cpu_us),
             box_cores: rate(all.box_cpu_us) / 1e6,
             peak_box_memory_bytes: all.box_memory,
+            gateway_cpu_us_per_try: per_try(all.gateway_cpu_us),
+            gateway_cores: rate(all.gateway_cpu_us) / 1e6,
+            peak_gateway_memory_bytes: all.gateway_memory,
             spent: all.spent,
             enrollments,
             sites: (0..sites).map(|site| figures(&|second| second.recoveries_from(site))).collect(),
             attacked_owners: figures(&|second| second.attacked.clone()),
+            told_no_majority: figures(&|second| second.told_no_majority.clone()),
             generator: Generator {
                 lag_p99_ms: all.lag.percentile_ms(990),
+                worst_second_lag_p99_ms: lags.reduce(f64::max),
+                hostile_lag_p99_ms: all.hostile_lag.percentile_ms(990),
                 lag_max_ms: all.lag.percentile_ms(1000),
                 dropped_honest: all.honest.get(DROPPED),
                 dropped_hostile: all.hostile.values().map(|counts| counts.get(DROPPED)).sum(),
@@ -186,6 +200,7 @@ impl PhaseReport {
             hostile: Hostile {
                 offered_per_s: rate(all.hostile.values().map(Counts::total).sum()),
                 achieved_per_s: rate(all.hostile_achieved),
+                fresh_opens_per_s: rate(all.hostile_opens),
                 connections_per_s: rate(all.hostile_connections),
                 results: all.hostile,
             },
@@ -232,6 +247,7 @@ impl Point {
             hostile_offered: second.hostile.values().map(Counts::total).sum(),
             hostile_achieved: second.hostile_achieved,
             box_cores: second.box_cpu_us as f64 / 1e6,
+            gateway_cores: second.gateway_cpu_us as f64 / 1e6,
             lag_p99_ms: second.lag.percentile_ms(990),
         }
     }
@@ -240,15 +256,21 @@ impl Point {
 impl PhaseReport {
     /// What is not a wait, as labelled lines for the terminal and the page.
     pub fn remarks(&self) -> Vec<(String, String)> {
-        let Self { offered_per_s, served_per_s, spent, results, box_cores, hostile, generator, .. } = self;
-        let cpu = self.box_cpu_us_per_try.map_or(String::new(), |us| format!("{us} µs of CPU a try, "));
-        let memory = self.peak_box_memory_bytes >> 20;
+        let Self { offered_per_s, served_per_s, spent, results, hostile, generator, .. } = self;
+        let usage = |us: Option<f64>, cores: f64, bytes: u64| {
+            let cpu = us.map_or(String::new(), |us| format!("{us} µs of CPU a try, "));
+            format!("{cpu}{cores:.1} cores, {} MiB in the largest", bytes >> 20)
+        };
         let Generator { dropped_honest, dropped_hostile, cores, .. } = generator;
         let [lag, most] = [generator.lag_p99_ms, generator.lag_max_ms].map(|ms| ms.unwrap_or(0.0));
         let mut remarks = vec![
             ("honest".into(), format!("{offered_per_s:.0}/s offered, {served_per_s:.0}/s served: {results}")),
             ("left out".into(), format!("{spent} recoveries on spent accounts")),
-            ("boxes".into(), format!("{cpu}{box_cores:.1} cores, {memory} MiB in the largest")),
+            ("boxes".into(), usage(self.box_cpu_us_per_try, self.box_cores, self.peak_box_memory_bytes)),
+            (
+                "gateways".into(),
+                usage(self.gateway_cpu_us_per_try, self.gateway_cores, self.peak_gateway_memory_bytes),
+            ),
             (
                 "generator".into(),
                 format!(
@@ -257,11 +279,14 @@ impl PhaseReport {
                 ),
             ),
         ];
+        if let Figures { count, p99_ms: Some(ms), .. } = self.told_no_majority {
+            remarks.push(("no majority".into(), format!("{count} apps were told so, 99% within {ms} ms")));
+        }
         if !hostile.results.is_empty() {
-            let Hostile { offered_per_s, achieved_per_s, .. } = hostile;
+            let Hostile { offered_per_s, achieved_per_s, fresh_opens_per_s, .. } = hostile;
             remarks.push((
                 "hostile".into(),
-                format!("{offered_per_s:.0}/s offered, {achieved_per_s:.0}/s achieved"),
+                format!("{offered_per_s:.0}/s offered, {achieved_per_s:.0}/s sent, {fresh_opens_per_s:.0}/s of them fresh opens"),
             ));
             remarks
                 .extend(hostile.results.iter().map(|(kind, counts)| (kind.to_string(), counts.to_string())));
@@ -297,6 +322,7 @@ impl fmt::Display for Report {
             }
             phase.remarks().iter().try_for_each(|(label, remark)| writeln!(f, "  {label:12}{remark}"))?;
         }
+        writeln!(f, "\n{}\n", Summary(&self.phases))?;
         writeln!(f, "Cryptography alone: {} µs a try.", self.crypto_floor_us)?;
         self.reopenings.iter().try_for_each(|reopening| writeln!(f, "{reopening}"))?;
         self.audit.iter().try_for_each(|audit| writeln!(f, "{audit}"))?;

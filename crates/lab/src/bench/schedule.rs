@@ -1,17 +1,20 @@
 //! The run's clock, open-loop arrivals, and the figures of each second.
 
 use std::ops::Range;
-use std::sync::{Mutex, PoisonError};
+use std::sync::Mutex;
 use std::time::Duration;
 
 use rand::{Rng, RngExt};
 use rand_distr::Exp1;
 
+use super::lock;
 use super::recorder::now_us;
 use super::timing::Second;
 
 /// The first phase's traffic starts this early, unmeasured, so that second 0 finds a steady state.
 pub const WARM_UP_S: f64 = 2.0;
+/// How long a prepared app has before its try's scheduled start.
+pub const PREPARE_S: f64 = 3.0;
 
 /// Times are seconds from the start of the first phase.
 pub struct Clock {
@@ -32,28 +35,33 @@ impl Clock {
         Duration::from_secs_f64((self.now() - time).max(0.0))
     }
 
+    pub fn until(&self, time: f64) -> Duration {
+        Duration::from_secs_f64((time - self.now()).max(0.0))
+    }
+
     /// It blocks the thread, whose timer is much finer than the async runtime's.
     pub fn sleep_until(&self, time: f64) {
-        std::thread::sleep(Duration::from_secs_f64((time - self.now()).max(0.0)));
+        std::thread::sleep(self.until(time));
     }
 
     /// Changes the figures of the second that holds `time`, if the run has one.
     pub fn note(&self, time: f64, change: impl FnOnce(&mut Second)) {
         if let Some(second) = self.seconds.get(time as usize).filter(|_| time >= 0.0) {
-            change(&mut second.lock().unwrap_or_else(PoisonError::into_inner));
+            change(&mut lock(second));
         }
     }
 
     pub fn figures(&self) -> Vec<Second> {
-        self.seconds
-            .iter()
-            .map(|second| second.lock().unwrap_or_else(PoisonError::into_inner).clone())
-            .collect()
+        self.seconds.iter().map(|second| lock(second).clone()).collect()
     }
 }
 
 /// The times of a Poisson process over a phase, the warm-up included if it is the first.
-pub fn arrivals(mut random: impl Rng, phase: &Range<usize>, rate: f64) -> impl Iterator<Item = f64> {
+pub fn arrivals<R: Rng>(
+    mut random: R,
+    phase: &Range<usize>,
+    rate: f64,
+) -> impl Iterator<Item = f64> + use<R> {
     let (mut time, end) = (if phase.start == 0 { -WARM_UP_S } else { phase.start as f64 }, phase.end as f64);
     std::iter::from_fn(move || {
         time += random.sample::<f64, _>(Exp1) / rate;

@@ -8,8 +8,10 @@ use std::ops::AddAssign;
 use serde::{Deserialize, Serialize};
 
 use super::part::Part;
+use super::target::Target;
 use super::waits::Waits;
-use super::workload::{AttackKind, FaultKind, Target, Workload};
+use super::workload::{AttackKind, FaultKind, Workload};
+use crate::folder::Member;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Timing {
@@ -33,6 +35,7 @@ pub struct Conditions {
     pub first_account: u64,
     pub sites: usize,
     pub boxes: usize,
+    pub gateways: usize,
     /// The delay that the lab added. A fleet elsewhere has its own.
     pub rtt_ms: Option<u64>,
 }
@@ -52,6 +55,8 @@ pub struct Second {
     /// Those of them whose account was under attack.
     pub attacked: Waits,
     pub enrollments: Waits,
+    /// How soon a try's app was told that there is no majority, if it was.
+    pub told_no_majority: Waits,
     /// How late the generator began each honest call. The waits include this.
     pub lag: Waits,
     /// How each honest try and enrollment ended.
@@ -60,13 +65,18 @@ pub struct Second {
     pub spent: u64,
     pub hostile: BTreeMap<AttackKind, Counts>,
     pub hostile_connections: u64,
+    pub hostile_lag: Waits,
     /// Honest tries and enrollments answered in this second.
     pub served: u64,
-    /// Hostile requests that reached a box and ended in this second.
+    /// Hostile requests that were sent, and ended in this second.
     pub hostile_achieved: u64,
+    /// Those of them that began with a freshly sealed `Open`.
+    pub hostile_opens: u64,
     pub box_cpu_us: u64,
     /// The resident memory of the largest box.
     pub box_memory: u64,
+    pub gateway_cpu_us: u64,
+    pub gateway_memory: u64,
     pub generator_cpu_us: u64,
 }
 
@@ -75,7 +85,7 @@ pub struct FaultMark {
     pub kind: FaultKind,
     pub target: Target,
     /// `None` if the fault was to be applied from outside; its times are then the workload's.
-    pub boxes: Option<Vec<usize>>,
+    pub members: Option<Vec<Member>>,
     pub start_s: f64,
     pub end_s: f64,
 }
@@ -131,12 +141,17 @@ impl AddAssign<&Second> for Second {
         other.hostile.iter().for_each(|(kind, counts)| *self.hostile.entry(*kind).or_default() += counts);
         self.attacked += &other.attacked;
         self.enrollments += &other.enrollments;
+        self.told_no_majority += &other.told_no_majority;
         self.lag += &other.lag;
+        self.hostile_lag += &other.hostile_lag;
         self.honest += &other.honest;
         self.spent += other.spent;
         self.hostile_connections += other.hostile_connections;
         self.served += other.served;
         self.hostile_achieved += other.hostile_achieved;
+        self.hostile_opens += other.hostile_opens;
+        self.gateway_cpu_us += other.gateway_cpu_us;
+        self.gateway_memory = self.gateway_memory.max(other.gateway_memory);
         self.box_cpu_us += other.box_cpu_us;
         self.box_memory = self.box_memory.max(other.box_memory);
         self.generator_cpu_us += other.generator_cpu_us;

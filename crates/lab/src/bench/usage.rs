@@ -1,20 +1,22 @@
-//! The CPU time and memory of the boxes, and the generator's own CPU time, as the operating system counts.
+//! The CPU time and memory of boxes and gateways, and the generator's own CPU time, as the operating system counts.
 
 use std::collections::HashMap;
-use std::sync::{Mutex, PoisonError};
+use std::sync::Mutex;
 use std::time::Duration;
 
 use futures_util::future::join_all;
 use hushvault_box::Usage;
 
+use super::lock;
 use super::schedule::Clock;
-use crate::admin::Admin;
+use crate::folder::{Layout, Member};
+use crate::local::Server;
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum Source {
     Generator,
-    Process(u32),
-    Remote(usize),
+    /// With its process id, if it runs on this machine.
+    Server(Member, Option<u32>),
 }
 
 /// Turns running totals into each second's share, so that a box that dies keeps what it used.
@@ -32,31 +34,35 @@ impl<'a> Meter<'a> {
         self.note(Source::Generator, Usage::of(std::process::id()), time);
     }
 
-    pub fn read_process(&self, pid: u32, time: f64) {
-        self.note(Source::Process(pid), Usage::of(pid), time);
+    pub fn read_process(&self, server: &Server, time: f64) {
+        let pid = server.pid();
+        self.note(Source::Server(server.member, Some(pid)), Usage::of(pid), time);
     }
 
-    pub async fn read_remote(&self, admins: &[Admin], time: f64) {
-        let read = async |(number, admin): (usize, &Admin)| {
-            let usage = admin.metrics().await.ok().and_then(|text| from_metrics(&text));
-            self.note(Source::Remote(number), usage, time);
+    pub async fn read_remote(&self, layout: &Layout, members: &[Member], time: f64) {
+        let read = async |member: &Member| {
+            let metrics = layout.place(*member).admin().metrics().await;
+            self.note(Source::Server(*member, None), metrics.ok().and_then(|text| from_metrics(&text)), time);
         };
-        join_all(admins.iter().enumerate().map(read)).await;
+        join_all(members.iter().map(read)).await;
     }
 
     fn note(&self, source: Source, usage: Option<Usage>, time: f64) {
         let Some(Usage { cpu, resident_bytes }) = usage else { return };
         let cpu_us = cpu.as_micros() as u64;
-        let before = self.totals.lock().unwrap_or_else(PoisonError::into_inner).insert(source, cpu_us);
+        let before = lock(&self.totals).insert(source, cpu_us);
         // A total that has gone down is a new process's.
         let used = cpu_us.checked_sub(before.unwrap_or(0)).unwrap_or(cpu_us);
         self.clock.note(time, |second| {
-            if source == Source::Generator {
-                second.generator_cpu_us += used;
-            } else {
-                second.box_cpu_us += used;
-                second.box_memory = second.box_memory.max(resident_bytes);
-            }
+            let (total, memory) = match source {
+                Source::Generator => return second.generator_cpu_us += used,
+                Source::Server(Member::Box(_), _) => (&mut second.box_cpu_us, &mut second.box_memory),
+                Source::Server(Member::Gateway(_), _) => {
+                    (&mut second.gateway_cpu_us, &mut second.gateway_memory)
+                }
+            };
+            *total += used;
+            *memory = resident_bytes.max(*memory);
         });
     }
 }
@@ -79,7 +85,7 @@ mod tests {
         let meter = Meter::new(&clock);
         for (time, total) in [(-0.5, "10"), (0.5, "10.5"), (1.5, "down"), (2.5, "0.25")] {
             let text = format!("process_cpu_seconds_total {total}\nprocess_resident_memory_bytes 4096\n");
-            meter.note(Source::Remote(0), from_metrics(&text), time);
+            meter.note(Source::Server(Member::Box(0), None), from_metrics(&text), time);
         }
         assert_eq!(
             Vec::from_iter(clock.figures().iter().map(|second| second.box_cpu_us)),

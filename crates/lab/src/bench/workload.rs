@@ -1,11 +1,13 @@
 //! A workload file, as `docs/interface.md` describes it.
 
-use std::fmt;
 use std::ops::Range;
 use std::path::Path;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
+
+use super::target::Target;
+use crate::folder::Layout;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -37,10 +39,41 @@ pub struct Phase {
     pub fresh: f64,
     #[serde(default)]
     pub zipf: f64,
+    /// Added to each round trip of an honest phone.
+    #[serde(default)]
+    pub link_rtt_ms: u64,
+    /// Each app gets some seconds before its try, without the password.
+    #[serde(default)]
+    pub prepared: bool,
+    #[serde(default)]
+    pub way: Way,
+    /// How often a phone sends each datagram. The client library's choice if absent.
+    pub copies: Option<u8>,
     #[serde(default, rename = "attack")]
     pub attacks: Vec<Attack>,
     #[serde(default, rename = "fault")]
     pub faults: Vec<Fault>,
+}
+
+/// How honest phones reach a gateway.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Way {
+    #[default]
+    Any,
+    Https,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum AttackWay {
+    /// Through gateways: mostly by datagram, and some by HTTPS.
+    #[default]
+    Mixed,
+    Datagrams,
+    Https,
+    /// Around the gateways, on links of the attacker's own to the boxes.
+    Direct,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -54,12 +87,21 @@ pub struct Attack {
     /// Every request goes to this box, from its own site.
     #[serde(rename = "box")]
     pub only_box: Option<usize>,
-    /// The attacker mints a fresh token for every request.
+    /// The attacker mints a fresh token and pass for every `Open`.
     #[serde(default)]
     pub insider: bool,
-    /// The chance that a request is the last on its connection.
+    /// The chance that a request is the last on its port or connection.
     #[serde(default = "one_in_ten")]
     pub hang_up: f64,
+    #[serde(default)]
+    pub way: AttackWay,
+    /// The chance that a request's ticket, or its sealed `Open`, serves one more request.
+    #[serde(default = "half")]
+    pub reuse: f64,
+}
+
+fn half() -> f64 {
+    0.5
 }
 
 fn one_in_ten() -> f64 {
@@ -98,15 +140,8 @@ pub enum FaultKind {
     Cut,
     Restore,
     Wipe,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(try_from = "String", into = "String")]
-pub enum Target {
-    Site(usize),
-    Box(usize),
-    Random(usize),
-    Leaders(usize),
+    /// Each of its targets in turn is stopped gracefully, and started again at once.
+    Restart,
 }
 
 impl Workload {
@@ -139,8 +174,9 @@ impl Workload {
         Ok(self)
     }
 
-    /// Checks that every fault and attack has its boxes in a fleet of this size.
-    pub fn fits(&self, sites: usize, boxes: usize) -> Result<()> {
+    /// Checks that every fault and attack has its targets in this fleet.
+    pub fn fits(&self, layout: &Layout) -> Result<()> {
+        let (sites, boxes, gateways) = (layout.sites(), layout.boxes.len(), layout.gateways.len());
         for number in self.phases.iter().flat_map(|phase| &phase.attacks).filter_map(|attack| attack.only_box)
         {
             ensure!(
@@ -149,14 +185,10 @@ impl Workload {
             );
         }
         for Fault { target, .. } in self.faults() {
-            let fits = match target {
-                Target::Site(site) => site < sites,
-                Target::Box(number) => number < boxes,
-                Target::Random(count) | Target::Leaders(count) => count <= boxes,
-            };
             ensure!(
-                fits,
-                "a fault aims at {target}, but the fleet has {boxes} boxes in {sites} sites, numbered from 0"
+                target.fits(layout),
+                "a fault aims at {target}, but the fleet has {boxes} boxes and {gateways} gateways in {sites} \
+                 sites, numbered from 0"
             );
         }
         Ok(())
@@ -226,12 +258,15 @@ impl Phase {
         for (name, chance) in [("typo", self.typo), ("vanish", self.vanish), ("fresh", self.fresh)] {
             ensure!((0.0..=1.0).contains(&chance), "`{name}` is {chance}; it must be from 0 to 1");
         }
+        ensure!(self.link_rtt_ms <= 2000, "`link_rtt_ms` can be at most 2000");
+        ensure!(self.copies.is_none_or(|copies| (1..=4).contains(&copies)), "`copies` must be from 1 to 4");
         self.sites.iter().try_for_each(|share| not_negative("sites", *share))?;
         ensure!(self.sites.is_empty() || self.sites.iter().any(|share| *share > 0.0), "`sites` are all 0");
         for attack in &self.attacks {
             not_negative("rate", attack.rate)?;
             not_negative("zipf", attack.zipf)?;
             ensure!((0.0..=1.0).contains(&attack.hang_up), "`hang_up` must be from 0 to 1");
+            ensure!((0.0..=1.0).contains(&attack.reuse), "`reuse` must be from 0 to 1");
             let (kind, accounts) = (attack.kind, attack.accounts(enrolled));
             ensure!(
                 (1..=enrolled).contains(&accounts),
@@ -267,37 +302,6 @@ impl Attack {
     }
 }
 
-impl TryFrom<String> for Target {
-    type Error = anyhow::Error;
-
-    fn try_from(text: String) -> Result<Self> {
-        Ok(match text.split_once(':').map(|(kind, number)| (kind, number.parse())) {
-            Some(("site", Ok(site))) => Self::Site(site),
-            Some(("box", Ok(number))) => Self::Box(number),
-            Some(("random", Ok(count @ 1..))) => Self::Random(count),
-            Some(("leaders", Ok(count @ 1..))) => Self::Leaders(count),
-            _ => bail!("\"{text}\" is no target; write site:N, box:N, random:COUNT or leaders:COUNT"),
-        })
-    }
-}
-
-impl From<Target> for String {
-    fn from(target: Target) -> Self {
-        target.to_string()
-    }
-}
-
-impl fmt::Display for Target {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Self::Site(site) => write!(f, "site:{site}"),
-            Self::Box(number) => write!(f, "box:{number}"),
-            Self::Random(count) => write!(f, "random:{count}"),
-            Self::Leaders(count) => write!(f, "leaders:{count}"),
-        }
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -311,7 +315,10 @@ mod tests {
     #[test]
     fn every_shipped_workload_parses_and_fits_45_boxes() {
         for entry in std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads")).unwrap() {
-            Workload::read(&entry.unwrap().path()).unwrap().fits(5, 45).unwrap();
+            Workload::read(&entry.unwrap().path())
+                .unwrap()
+                .fits(&Layout::on_loopback(5, 9, 1).unwrap())
+                .unwrap();
         }
     }
 
@@ -322,6 +329,8 @@ mod tests {
             ("typo = 1.5", "in phase \"calm\": `typo` is 1.5"),
             ("enrollments = -1", "`enrollments` is -1"),
             ("recoveries = inf", "`recoveries` is inf"),
+            ("copies = 0", "`copies` must be from 1 to 4"),
+            ("way = 'pigeon'", "expected `any` or `https`"),
             ("sites = [0, 0]", "`sites` are all 0"),
             ("attack = [{ kind = 'shout', rate = 1 }]", "expected one of `guess`"),
             ("attack = [{ kind = 'guess', rate = 1, accounts = 101 }]", "aims at 101 accounts"),
@@ -350,7 +359,7 @@ mod tests {
         let workload = with(&format!("{late}{fault}")).unwrap();
         let faults: Vec<_> = workload.faults().map(|fault| (fault.at, fault.seconds)).collect();
         assert_eq!(faults, [(12.0, 3.0)]);
-        assert!(workload.fits(4, 45).is_err());
+        assert!(workload.fits(&Layout::on_loopback(4, 9, 1).unwrap()).is_err());
     }
 
     #[test]

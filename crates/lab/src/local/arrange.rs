@@ -9,24 +9,25 @@ use hushvault_protocol::fleet::Stretching;
 
 use super::ports::Lease;
 use super::relay::Relay;
-use crate::folder::{Folder, Layout, Place};
+use crate::folder::{Folder, Layout, Member, Place};
 use crate::machine;
 
 /// How long the boxes of an earlier run may take to die.
 const DYING: Duration = Duration::from_secs(5);
 
-/// A folder that already holds a fleet keeps its boxes and its stretching, whatever these say.
+/// A folder that already holds a fleet keeps its boxes, its gateways and its stretching, whatever these say.
 #[derive(Clone, Debug)]
 pub struct Options {
-    /// The `hushvault` command. The boxes run `hushvault-box`, which lies beside it.
+    /// The `hushvault` command. `hushvault-box` and `hushvault-gateway` lie beside it.
     pub program: PathBuf,
     pub dir: PathBuf,
     pub sites: usize,
     pub boxes_per_site: usize,
+    pub gateways_per_site: usize,
     /// The round trip between sites. `None` keeps the folder's, which starts at 0.
     pub rtt_ms: Option<u64>,
     pub stretching: Stretching,
-    /// Sends the traffic between boxes through a relay, so that `cut` works. It costs CPU.
+    /// Sends every link to a box through a relay, so that `cut` works. It costs CPU.
     pub cuttable: bool,
 }
 
@@ -38,17 +39,20 @@ impl Options {
             dir: dir.as_ref().into(),
             sites: 5,
             boxes_per_site: 9,
+            gateways_per_site: 1,
             rtt_ms: None,
             stretching: Stretching::STANDARD,
             cuttable: false,
         }
     }
 
-    fn fresh_layout(&self) -> Result<Layout> {
-        let boxes = self.sites.saturating_mul(self.boxes_per_site);
-        ensure!((1..=255).contains(&boxes), "a fleet needs 1 to 255 boxes, not {boxes}");
-        let place = |number| Place { site: number / self.boxes_per_site, host: "127.0.0.1".into(), port: 0 };
-        Ok(Layout { rtt_ms: 0, boxes: (0..boxes).map(place).collect() })
+    /// The folder's layout, or that of a new fleet.
+    pub fn layout(&self) -> Result<Layout> {
+        let folder = Folder::at(&self.dir)?;
+        if folder.is_laid_out() {
+            return folder.layout();
+        }
+        Layout::on_loopback(self.sites, self.boxes_per_site, self.gateways_per_site)
     }
 }
 
@@ -60,9 +64,9 @@ pub struct Arrangement {
 
 impl Arrangement {
     pub fn make(folder: &Folder, options: &Options) -> Result<Self> {
-        let mut layout = if folder.is_laid_out() { folder.layout()? } else { options.fresh_layout()? };
+        let mut layout = options.layout()?;
         ensure!(
-            layout.boxes.iter().all(Place::is_local),
+            layout.boxes.iter().chain(&layout.gateways).all(Place::is_local),
             "this folder's boxes belong on other machines; start them there"
         );
         layout.rtt_ms = options.rtt_ms.unwrap_or(layout.rtt_ms);
@@ -72,31 +76,47 @@ impl Arrangement {
             let is_free = |number| FileChip::hold(&folder.chip(number), DYING).map(drop);
             (0..layout.boxes.len()).try_for_each(is_free)?;
         }
-        let leases = layout.boxes.iter().map(|place| Lease::take(place.port)).collect::<Result<Vec<_>>>()?;
-        layout.boxes.iter_mut().zip(&leases).for_each(|(place, lease)| place.port = lease.port);
+        let mut leases = Vec::new();
+        for place in layout.boxes.iter_mut().chain(&mut layout.gateways) {
+            let lease = Lease::take(place.port)?;
+            place.port = lease.port;
+            leases.push(lease);
+        }
         if !folder.is_laid_out() {
             folder.lay_out(&layout, options.stretching)?;
         }
         folder.write_layout(&layout)?;
 
-        let boxes = layout.boxes.len();
-        let relay =
-            options.cuttable.then(|| Relay::start(boxes, machine::cores().div_ceil(8))).transpose()?;
-        for number in 0..boxes {
-            let mut config = share_cores(layout.config(number), boxes, machine::cores());
-            if let Some(relay) = &relay {
-                // Of two boxes, the one in the lower seat dials.
-                for (peer, address) in config.peers.iter_mut().enumerate().skip(number + 1) {
-                    *address = relay.link([number, peer], address.clone())?.to_string();
-                }
-            }
-            folder.write_config(number, &config)?;
-        }
+        let relay = options.cuttable.then(|| Relay::start(machine::cores().div_ceil(8))).transpose()?;
+        write_configs(folder, &layout, relay.as_ref())?;
         Ok(Self { layout, relay, _leases: leases })
     }
 }
 
-/// CPU follows wake-ups and packets. So a box gets no more client threads than twice its share of the cores,
+fn write_configs(folder: &Folder, layout: &Layout, relay: Option<&Relay>) -> Result<()> {
+    let reroute = |from: Member, addresses: &mut [String], first: usize| -> Result<()> {
+        let Some(relay) = relay else { return Ok(()) };
+        for (to, address) in addresses.iter_mut().enumerate().skip(first) {
+            *address = relay.link([from, Member::Box(to)], address.clone())?.to_string();
+        }
+        Ok(())
+    };
+    for number in 0..layout.boxes.len() {
+        let mut config = share_cores(layout.config(number), layout.boxes.len(), machine::cores());
+        // Of two boxes, the one in the lower seat dials.
+        reroute(Member::Box(number), &mut config.peers, number + 1)?;
+        folder.write_config(Member::Box(number), config.to_toml()?)?;
+    }
+    for number in 0..layout.gateways.len() {
+        let mut config = layout.gateway_config(number);
+        config.workers = Some((machine::cores() / 2 / layout.gateways.len()).clamp(1, 4));
+        reroute(Member::Gateway(number), &mut config.boxes, 0)?;
+        folder.write_config(Member::Gateway(number), config.to_toml()?)?;
+    }
+    Ok(())
+}
+
+/// CPU follows wake-ups and packets. So a box gets no more workers than twice its share of the cores,
 /// and boxes that crowd a core send fewer and fuller packets.
 fn share_cores(config: Config, boxes: usize, cores: usize) -> Config {
     let config = Config { workers: Some((2 * cores / boxes).clamp(1, cores.min(256))), ..config };

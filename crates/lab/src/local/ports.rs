@@ -1,9 +1,9 @@
-//! Loopback ports that stay a box's own even while it is dead.
+//! Loopback ports that stay a box's or a gateway's own even while it is dead.
 //!
-//! They lie below the range that the system hands to outgoing connections. Each box's ports are followed
+//! They lie below the range that the system hands to outgoing connections. Each one's ports are followed
 //! by one more, which the lab keeps bound: another fleet, of any user, sees that and looks elsewhere.
 
-use std::net::{Ipv4Addr, TcpListener};
+use std::net::{Ipv4Addr, TcpListener, UdpSocket};
 use std::ops::Range;
 
 use anyhow::{Context, Result};
@@ -33,6 +33,7 @@ impl Lease {
     fn try_at(port: u16) -> Option<Self> {
         let bind = |offset| TcpListener::bind((Ipv4Addr::LOCALHOST, port.checked_add(offset)?)).ok();
         let guard = bind(Place::PORTS)?;
+        UdpSocket::bind((Ipv4Addr::LOCALHOST, port)).ok()?;
         (0..Place::PORTS).all(|offset| bind(offset).is_some()).then_some(Self { port, _guard: guard })
     }
 }

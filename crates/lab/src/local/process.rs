@@ -1,4 +1,4 @@
-//! One box's process, which does not outlive the lab and leaves no zombie.
+//! One box's or gateway's process, which does not outlive the lab and leaves no zombie.
 
 use std::io;
 use std::os::unix::process::CommandExt;
@@ -77,6 +77,6 @@ pub fn run_tethered(parent: u32, mut command: Command) -> Result<std::convert::I
     #[cfg(target_os = "linux")]
     rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?;
     let still_there = getppid().is_some_and(|pid| pid.as_raw_pid().unsigned_abs() == parent);
-    ensure!(still_there, "process {parent}, which started this box, is gone");
-    Err(command.exec()).context("cannot start the box")
+    ensure!(still_there, "process {parent}, which started this one, is gone");
+    Err(command.exec()).context("cannot start the program")
 }

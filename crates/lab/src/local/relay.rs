@@ -1,7 +1,8 @@
-//! A relay on every link between boxes, which can swallow a box's traffic without a word.
+//! A relay on every link to a box, which can swallow its traffic without a word.
 //!
 //! As on a real network, a cut closes nothing: bytes wait in the sockets and may arrive after the healing.
 
+use std::collections::VecDeque;
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
 
@@ -10,19 +11,41 @@ use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::{oneshot, watch};
+use tokio::task::AbortHandle;
+
+use crate::folder::Member;
 
 const CHUNK: usize = 32 << 10;
+/// A gateway may have a link to each box from each of its workers.
+const LINKS_OF_A_GATEWAY: usize = 16;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Cut {
+    /// One box from the other boxes. Gateways still reach it.
+    FromPeers(usize),
+    /// These from all other boxes and gateways. They still reach one another.
+    Island(Vec<Member>),
+}
+
+impl Cut {
+    fn parts(&self, [from, to]: [Member; 2]) -> bool {
+        match self {
+            Self::FromPeers(number) => from.is_box() && [from, to].contains(&Member::Box(*number)),
+            Self::Island(inside) => inside.contains(&from) != inside.contains(&to),
+        }
+    }
+}
 
 pub struct Relay {
-    /// How many cuts each box is under. Faults may overlap.
-    cuts: watch::Sender<Vec<u32>>,
+    /// Faults may overlap, so the same cut may be here twice.
+    cuts: watch::Sender<Vec<Cut>>,
     runtime: Handle,
     _stop: oneshot::Sender<()>,
 }
 
 impl Relay {
     /// It has threads of its own, so that a busy load generator does not delay replication.
-    pub fn start(boxes: usize, threads: usize) -> io::Result<Self> {
+    pub fn start(threads: usize) -> io::Result<Self> {
         let (stop, stopped) = oneshot::channel();
         let (started, start) = std::sync::mpsc::channel();
         std::thread::Builder::new().spawn(move || {
@@ -40,11 +63,11 @@ impl Relay {
             }
         })?;
         let runtime = start.recv().map_err(io::Error::other)??;
-        Ok(Self { cuts: watch::Sender::new(vec![0; boxes]), runtime, _stop: stop })
+        Ok(Self { cuts: watch::Sender::default(), runtime, _stop: stop })
     }
 
     /// The address that the first of `ends` must dial to reach the second, which listens at `target`.
-    pub fn link(&self, ends: [usize; 2], target: String) -> io::Result<SocketAddr> {
+    pub fn link(&self, ends: [Member; 2], target: String) -> io::Result<SocketAddr> {
         let listener = std::net::TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?;
         listener.set_nonblocking(true)?;
         let address = listener.local_addr()?;
@@ -54,32 +77,34 @@ impl Relay {
         Ok(address)
     }
 
-    pub fn cut(&self, number: usize) {
-        self.cuts.send_modify(|cuts| cuts[number] += 1);
+    pub fn cut(&self, cut: Cut) {
+        self.cuts.send_modify(|cuts| cuts.push(cut));
     }
 
-    pub fn heal(&self, number: usize) {
-        self.cuts.send_modify(|cuts| cuts[number] = cuts[number].saturating_sub(1));
+    pub fn heal(&self, cut: &Cut) {
+        self.cuts.send_modify(|cuts| drop(cuts.iter().position(|one| one == cut).map(|at| cuts.remove(at))));
     }
 }
 
 #[derive(Clone)]
 struct Wire {
-    ends: [usize; 2],
-    cuts: watch::Receiver<Vec<u32>>,
+    ends: [Member; 2],
+    cuts: watch::Receiver<Vec<Cut>>,
 }
 
 impl Wire {
     async fn serve(self, listener: TcpListener, target: String) {
-        let mut current = tokio::task::JoinSet::new();
+        let most = if self.ends[0].is_box() { 1 } else { LINKS_OF_A_GATEWAY };
+        let mut links = VecDeque::<AbortHandle>::new();
         loop {
             let Ok((near, _)) = listener.accept().await else {
                 tokio::time::sleep(std::time::Duration::from_millis(100)).await;
                 continue;
             };
-            // A box redials all through a cut. Only its latest attempt would have got through.
-            current.shutdown().await;
-            current.spawn(self.clone().carry(near, target.clone()));
+            // Both kinds redial all through a cut. Only the latest attempts would have got through.
+            links.retain(|link| !link.is_finished());
+            links.drain(..(links.len() + 1).saturating_sub(most)).for_each(|link| link.abort());
+            links.push_back(tokio::spawn(self.clone().carry(near, target.clone())).abort_handle());
         }
     }
 
@@ -110,7 +135,7 @@ impl Wire {
     }
 
     async fn whole(&mut self) -> io::Result<()> {
-        let healed = self.cuts.wait_for(|cuts| self.ends.iter().all(|end| cuts[*end] == 0)).await;
+        let healed = self.cuts.wait_for(|cuts| !cuts.iter().any(|cut| cut.parts(self.ends))).await;
         healed.map(drop).map_err(io::Error::other)
     }
 }

@@ -1,4 +1,4 @@
-//! Founding: the first box makes the fleet's secrets, and the founder learns which root to pin.
+//! Founding: the first box makes the fleet's secrets, and the founder learns the key that calls are sealed to.
 
 use std::time::{Duration, Instant};
 
@@ -7,7 +7,7 @@ use futures_util::TryFutureExt;
 use hushvault_box::admin::SignedFleet;
 use hushvault_core::charter::{Charter, PublicKey, SeatHolder};
 use hushvault_protocol::GUESSES;
-use hushvault_protocol::fleet::{FleetFile, Stretching};
+use hushvault_protocol::fleet::{FleetFile, Gateway, Stretching};
 use hushvault_protocol::token::Issuers;
 
 use crate::admin::{Admin, AdminError};
@@ -44,19 +44,18 @@ pub fn charter(
 }
 
 /// Founds the fleet in the box of seat 0, from which the others fetch their membership. Repeating it is
-/// harmless. `sites` are the addresses that clients will use.
-pub async fn found(charter: &Charter, first: &Admin, sites: Vec<Vec<String>>) -> Result<FleetFile> {
+/// harmless. `sites` are the gateways that clients will use.
+pub async fn found(charter: &Charter, first: &Admin, sites: Vec<Vec<Gateway>>) -> Result<FleetFile> {
     charter.validate()?;
-    let listed = sites.iter().enumerate().flat_map(|(site, boxes)| boxes.iter().map(move |_| site));
-    let seated = charter.seats.iter().map(|seat| usize::from(seat.site));
-    ensure!(listed.eq(seated), "give one client address for each seat of the charter, site by site");
+    let count = charter.seats.iter().map(|seat| usize::from(seat.site) + 1).max().unwrap_or(0);
+    ensure!(sites.len() == count, "give the gateways of each of the charter's {count} sites");
 
     let signed =
         ask(charter, first).await.with_context(|| format!("the box at {} founded no fleet", first.0))?;
     let fleet = signed.verify(&charter.seats[0].chip)?;
     ensure!(
         fleet.charter == *charter,
-        "the box belongs to a fleet with another charter; do not pin its root"
+        "the box belongs to a fleet with another charter; do not ship its key"
     );
     Ok(fleet.file(sites))
 }

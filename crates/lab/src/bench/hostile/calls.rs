@@ -1,0 +1,225 @@
+//! What each kind of attacker sends, and what of it goes into the history.
+
+use std::cell::Cell;
+use std::io;
+use std::sync::OnceLock;
+
+use curve25519_dalek::RistrettoPoint;
+use curve25519_dalek::constants::RISTRETTO_BASEPOINT_POINT;
+use hushvault_protocol::envelope::{SealedCall, Ticket};
+use hushvault_protocol::exchange::{Binding, Proof, Share, Try};
+use hushvault_protocol::packet::{CallId, Packer, Reply};
+use hushvault_protocol::pass::Credentials;
+use hushvault_protocol::wire::{self, Aim, Finish, Open, Purpose};
+
+use super::Hostile;
+use super::lines::Line;
+use crate::bench::people::{Person, Typed};
+use crate::bench::recorder::{Answer, now_us};
+use crate::bench::workload::{Attack, AttackKind};
+use crate::history::{self, Call, Got};
+
+/// What one request can leave for another: an `Open` to replay or, better, the ticket that it earned.
+pub struct Loot {
+    person: Person,
+    credentials: Credentials,
+    open: Option<SealedCall>,
+    exchange: Option<(Box<Ticket>, Share)>,
+}
+
+/// One request. It may be dropped at any point, so it holds all that is known so far.
+pub struct Attempt<'a> {
+    hostile: &'a Hostile,
+    attack: &'a Attack,
+    account: u64,
+    loot: Option<Loot>,
+    start_us: u64,
+    /// `unknown` from the moment that a proof is sent, until a box says what became of it.
+    answer: Option<Answer>,
+    pub has_left: bool,
+    pub sealed_an_open: bool,
+}
+
+/// A sealed answer, or the name of whatever came in its place.
+type Heard = Result<wire::Answer, &'static str>;
+
+impl<'a> Attempt<'a> {
+    pub fn new(hostile: &'a Hostile, attack: &'a Attack, account: u64, loot: Option<Loot>) -> Self {
+        let start_us = now_us();
+        Self {
+            hostile,
+            attack,
+            account,
+            loot,
+            start_us,
+            answer: None,
+            has_left: false,
+            sealed_an_open: false,
+        }
+    }
+
+    /// Returns how it ended.
+    pub async fn make(&mut self, line: &mut Line) -> io::Result<&'static str> {
+        self.has_left = true;
+        match self.attack.kind {
+            AttackKind::Tokenless => line.pipeline().await,
+            AttackKind::Garbage if rand::random() => line.noise(&noise(rand::random_range(1..=512))).await,
+            AttackKind::Garbage => {
+                let Loot { credentials, .. } = self.fresh_loot();
+                let reply = line.call(&self.packer(&credentials), &self.false_open()).await?;
+                Ok(if let Some(Reply::Hint(hint)) = reply { hint.into() } else { "invalid" })
+            }
+            _ => self.converse(line).await,
+        }
+    }
+
+    async fn converse(&mut self, line: &mut Line) -> io::Result<&'static str> {
+        let mut loot = self.loot.take().unwrap_or_else(|| self.fresh_loot());
+        if loot.exchange.is_none() {
+            loot.open.get_or_insert_with(|| self.seal_open(&loot.person, &loot.credentials));
+        }
+        let (credentials, open) = (loot.credentials.clone(), loot.open.take());
+        let mut exchange = loot.exchange.take();
+        let binding =
+            Binding { fleet: self.hostile.driver.fleet().fleet, account: loot.person.account.clone() };
+        self.loot = Some(loot);
+
+        if let Some(open) = open {
+            let heard = self.ask(line, &credentials, &open).await?;
+            // Guessers want a ticket, and come back with a fresh `Open` if they got none.
+            if matches!(self.attack.kind, AttackKind::Abandon | AttackKind::Forged) {
+                self.loot.iter_mut().for_each(|loot| loot.open = Some(open.clone()));
+            }
+            match heard {
+                Ok(wire::Answer::Exchange { .. }) if self.attack.kind == AttackKind::Abandon => {
+                    return Ok("abandoned");
+                }
+                Ok(wire::Answer::Exchange { ticket, share, .. }) => exchange = Some((ticket, share)),
+                other => return Ok(self.hear(other)),
+            }
+        }
+        let Some((ticket, box_share)) = exchange else { return Ok("invalid") };
+        let ending = self.finish(line, &credentials, &binding, (&ticket, &box_share)).await?;
+        if self.answer.as_ref().is_some_and(|answer| answer.guesses_left > Some(0)) {
+            self.loot.iter_mut().for_each(|loot| loot.exchange = Some((ticket.clone(), box_share)));
+        }
+        Ok(ending)
+    }
+
+    async fn finish(
+        &mut self,
+        line: &mut Line,
+        credentials: &Credentials,
+        binding: &Binding,
+        (ticket, box_share): (&Ticket, &Share),
+    ) -> io::Result<&'static str> {
+        let own = (self.attack.kind == AttackKind::Own).then(|| {
+            Try::new(Person { account: binding.account.clone() }.password(Typed::Right), &rand::random())
+        });
+        let proved =
+            own.as_ref().map(|own| own.prove(binding, box_share)).transpose().map_err(io::Error::other)?;
+        // Any new share with a random proof is a wrong password to the box, and is counted as one.
+        let (exchange, proof) = proved.unzip();
+        let (share, proof) =
+            (own.as_ref().map_or_else(new_point, Try::share), proof.unwrap_or(Proof::new(rand::random())));
+        let account = binding.account.clone();
+        let call = Finish::Try(wire::Try { account, share, proof, aim: Aim::Recover, earlier: Vec::new() });
+
+        self.answer = Some(Got::Unknown.into());
+        let heard = self.ask(line, credentials, &ticket.seal(&call, rand::random())).await?;
+        let key = match (&heard, exchange.zip(own)) {
+            (Ok(wire::Answer::Key { proof, parcel, .. }), Some((exchange, own))) => {
+                exchange.open(proof, parcel).ok().and_then(|wrapped| own.password().unwrap(&wrapped).ok())
+            }
+            _ => None,
+        };
+        let ending = self.hear(heard);
+        self.answer.iter_mut().for_each(|answer| answer.key = key.clone());
+        Ok(ending)
+    }
+
+    async fn ask(&self, line: &mut Line, credentials: &Credentials, call: &SealedCall) -> io::Result<Heard> {
+        Ok(match line.call(&self.packer(credentials), &call.bytes).await? {
+            Some(Reply::Answer(sealed)) => call.answers.open(&sealed).ok_or("garbled"),
+            Some(Reply::Hint(hint)) => Err(hint.into()),
+            None => Err("invalid"),
+        })
+    }
+
+    /// A refusal settles nothing, since a gateway may have given the call to another box as well.
+    fn hear(&mut self, heard: Heard) -> &'static str {
+        if let Some(answer) = heard.as_ref().ok().and_then(Answer::of_box) {
+            self.answer = Some(answer);
+        }
+        heard.map_or_else(|name| name, Into::into)
+    }
+
+    /// Writes the history's line, and gives what is worth keeping.
+    ///
+    /// What was turned away is left out. The checker then holds the vault to its having had no effect.
+    pub fn conclude(self) -> Option<Loot> {
+        let (loot, kind) = (self.loot?, self.attack.kind);
+        if let Some(answer) = self.answer.filter(|answer| answer.is_answered() || answer.got == Got::Unknown)
+        {
+            let typed = if kind == AttackKind::Own { Typed::Right } else { Typed::wrong() };
+            let call = Call {
+                forged: kind == AttackKind::Forged,
+                ..answer.call(&loot.person, typed, self.start_us)
+            };
+            self.hostile.driver.history.write(history::Line::Recover(call));
+        }
+        (loot.open.is_some() || loot.exchange.is_some()).then_some(loot)
+    }
+
+    /// But for an insider, the same token and pass for an account all through the run, on every load machine.
+    fn fresh_loot(&self) -> Loot {
+        let Hostile { driver, expiry, .. } = self.hostile;
+        let person = driver.people.enrolled(self.account);
+        let id = if self.attack.insider { rand::random() } else { [0; 12] };
+        let mut credentials = driver.tokens.credentials_with_id(&person.account, *expiry, id);
+        if self.attack.kind == AttackKind::Forged {
+            forge(&mut credentials.token);
+        }
+        Loot { person, credentials, open: None, exchange: None }
+    }
+
+    fn seal_open(&mut self, person: &Person, credentials: &Credentials) -> SealedCall {
+        self.sealed_an_open = true;
+        let (account, token) = (person.account.clone(), credentials.token.clone());
+        self.hostile.recipient.seal(&Open { account, token, purpose: Purpose::Exchange }, &mut rand::rng())
+    }
+
+    /// Random bytes in the shape of an `Open`, which a box can tell from one only by trying its key.
+    fn false_open(&mut self) -> Vec<u8> {
+        static MODEL: OnceLock<Vec<u8>> = OnceLock::new();
+        let model = MODEL.get_or_init(|| {
+            let Loot { person, credentials, .. } = self.fresh_loot();
+            self.seal_open(&person, &credentials).bytes
+        });
+        [&model[..1], &noise(model.len() - 1)].concat()
+    }
+
+    fn packer<'c>(&self, credentials: &'c Credentials) -> Packer<'c> {
+        let only_box = self.attack.only_box.and_then(|number| number.try_into().ok());
+        Packer { credentials, id: CallId(rand::random()), only_box }
+    }
+}
+
+/// Changes a letter in the middle of the signature's scalar, so that only the whole check shows the fault.
+fn forge(token: &mut String) {
+    let at = token.len() - 20;
+    token.replace_range(at..=at, if token[at..].starts_with('A') { "B" } else { "A" });
+}
+
+/// A share that no try has had, for the price of one addition.
+fn new_point() -> Share {
+    thread_local!(static LAST: Cell<RistrettoPoint> = RistrettoPoint::from_uniform_bytes(&rand::random()).into());
+    LAST.set(LAST.get() + RISTRETTO_BASEPOINT_POINT);
+    Share(LAST.get().compress().0)
+}
+
+fn noise(length: usize) -> Vec<u8> {
+    let mut noise = vec![0; length];
+    rand::fill(&mut noise[..]);
+    noise
+}

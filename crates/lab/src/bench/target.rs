@@ -1,0 +1,133 @@
+//! Whom a fault hits.
+
+use std::fmt;
+
+use anyhow::{Result, bail};
+use rand::Rng;
+use rand::seq::index::sample;
+use serde::{Deserialize, Serialize};
+
+use crate::folder::{Layout, Member};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub enum Target {
+    /// With its gateways.
+    Site(usize),
+    /// Of one site.
+    Boxes(usize),
+    Box(usize),
+    Gateway(usize),
+    Random(usize),
+    Leaders(usize),
+    /// Every box and gateway.
+    All,
+}
+
+impl Target {
+    pub fn fits(self, layout: &Layout) -> bool {
+        match self {
+            Self::Site(site) | Self::Boxes(site) => site < layout.sites(),
+            Self::Box(number) => number < layout.boxes.len(),
+            Self::Gateway(number) => number < layout.gateways.len(),
+            Self::Random(count) | Self::Leaders(count) => count <= layout.boxes.len(),
+            Self::All => true,
+        }
+    }
+
+    /// `None` for leaders, who are known only when the time comes.
+    pub fn members(self, layout: &Layout, random: &mut impl Rng) -> Option<Vec<Member>> {
+        Some(match self {
+            Self::Site(site) => {
+                layout.members().filter(|member| layout.place(*member).site == site).collect()
+            }
+            Self::Boxes(site) => layout.boxes_in(site..site + 1).map(Member::Box).collect(),
+            Self::Box(number) => vec![Member::Box(number)],
+            Self::Gateway(number) => vec![Member::Gateway(number)],
+            Self::Random(count) => {
+                sample(random, layout.boxes.len(), count).iter().map(Member::Box).collect()
+            }
+            Self::Leaders(_) => return None,
+            Self::All => layout.members().collect(),
+        })
+    }
+
+    /// The groups whose members still reach one another in a cut. Boxes that were picked one by one do not.
+    pub fn islands(self, members: &[Member]) -> Vec<Vec<Member>> {
+        match self {
+            Self::Site(_) | Self::Boxes(_) => vec![members.into()],
+            _ => members.iter().map(|member| vec![*member]).collect(),
+        }
+    }
+}
+
+/// An order for planned restarts, in which a site's boxes, and its gateways, are as far apart as they can be.
+pub fn in_turn(members: &[Member], layout: &Layout) -> Vec<Member> {
+    let progress = |member: &Member| {
+        let site = layout.place(*member).site;
+        let like = if member.is_box() { layout.boxes_in(site..site + 1) } else { layout.gateways_in(site) };
+        (2 * (member.number() - like.start) + 1) * 1000 / like.len()
+    };
+    let mut members = members.to_vec();
+    members.sort_by_key(|member| (progress(member), *member));
+    members
+}
+
+impl TryFrom<String> for Target {
+    type Error = anyhow::Error;
+
+    fn try_from(text: String) -> Result<Self> {
+        Ok(match text.split_once(':').map(|(kind, number)| (kind, number.parse())) {
+            Some(("site", Ok(site))) => Self::Site(site),
+            Some(("boxes", Ok(site))) => Self::Boxes(site),
+            Some(("box", Ok(number))) => Self::Box(number),
+            Some(("gateway", Ok(number))) => Self::Gateway(number),
+            Some(("random", Ok(count @ 1..))) => Self::Random(count),
+            Some(("leaders", Ok(count @ 1..))) => Self::Leaders(count),
+            None if text == "all" => Self::All,
+            _ => bail!(
+                "\"{text}\" is no target; write site:N, boxes:N, box:N, gateway:N, random:COUNT, leaders:COUNT or all"
+            ),
+        })
+    }
+}
+
+impl From<Target> for String {
+    fn from(target: Target) -> Self {
+        target.to_string()
+    }
+}
+
+impl fmt::Display for Target {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Site(site) => write!(f, "site:{site}"),
+            Self::Boxes(site) => write!(f, "boxes:{site}"),
+            Self::Box(number) => write!(f, "box:{number}"),
+            Self::Gateway(number) => write!(f, "gateway:{number}"),
+            Self::Random(count) => write!(f, "random:{count}"),
+            Self::Leaders(count) => write!(f, "leaders:{count}"),
+            Self::All => f.write_str("all"),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_site_has_its_gateways_and_its_boxes_do_not() {
+        let layout = Layout::on_loopback(3, 2, 1).unwrap();
+        let members = |target: Target| target.members(&layout, &mut rand::rng()).unwrap();
+        assert_eq!(members(Target::Site(1)), [Member::Box(2), Member::Box(3), Member::Gateway(1)]);
+        assert_eq!(members(Target::Boxes(1)), [Member::Box(2), Member::Box(3)]);
+    }
+
+    #[test]
+    fn planned_restarts_take_the_sites_in_turn() {
+        let layout = Layout::on_loopback(5, 9, 3).unwrap();
+        let order = in_turn(&Vec::from_iter(layout.members()), &layout);
+        assert!(order.iter().zip((0..5).cycle()).all(|(member, site)| layout.place(*member).site == site));
+    }
+}

@@ -1,0 +1,198 @@
+//! Where a fleet's boxes and gateways listen, and the configs that follow from it.
+
+use std::fmt;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::ops::Range;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use hushvault_protocol::fleet::Gateway;
+use serde::{Deserialize, Serialize};
+
+use super::gateways::{CERTIFICATE, KEY, PASS_SECRETS};
+use crate::admin::Admin;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Layout {
+    /// The round trip that the lab adds between sites. It is 0 where the distance is real.
+    pub rtt_ms: u64,
+    /// By seat, and sorted by site.
+    pub boxes: Vec<Place>,
+    /// Sorted by site.
+    pub gateways: Vec<Place>,
+}
+
+/// One of a fleet's processes, by its number in the layout.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Member {
+    Box(usize),
+    Gateway(usize),
+}
+
+/// Three ports in a row. Calls come in on `port`, a box's peers use the next, and the operator the third.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Place {
+    pub site: usize,
+    pub host: String,
+    pub port: u16,
+}
+
+impl Place {
+    pub const PORTS: u16 = 3;
+
+    /// At a box, for gateways' links. At a gateway, for HTTPS and datagrams.
+    pub fn calls(&self) -> String {
+        format!("{}:{}", self.host, self.port)
+    }
+
+    pub fn peers(&self) -> String {
+        format!("{}:{}", self.host, self.port + 1)
+    }
+
+    pub fn admin(&self) -> Admin {
+        Admin(format!("{}:{}", self.host, self.port + 2))
+    }
+
+    /// What `fleet.json` says of a gateway in this place.
+    pub fn gateway(&self) -> Gateway {
+        Gateway { url: format!("https://{}", self.calls()), datagrams: Some(self.calls()) }
+    }
+
+    pub fn is_local(&self) -> bool {
+        self.host.parse::<Ipv4Addr>().is_ok_and(|ip| ip.is_loopback())
+    }
+
+    fn listen(&self, offset: u16) -> SocketAddr {
+        let ip: IpAddr = match self.host.parse() {
+            Ok(loopback) if self.is_local() => loopback,
+            _ if self.host.starts_with('[') => Ipv6Addr::UNSPECIFIED.into(),
+            _ => Ipv4Addr::UNSPECIFIED.into(),
+        };
+        SocketAddr::new(ip, self.port + offset)
+    }
+}
+
+impl Layout {
+    /// One process for each host of each site. A host that is named again gets the next ports.
+    pub fn of_hosts(boxes: &[Vec<String>], gateways: &[Vec<String>], first_port: u16) -> Result<Self> {
+        ensure!(boxes.len() == gateways.len(), "name the gateways of each of the {} sites", boxes.len());
+        let mut places: Vec<Place> = Vec::new();
+        for (site, hosts) in boxes.iter().enumerate().chain(gateways.iter().enumerate()) {
+            for host in hosts {
+                let earlier = places.iter().rfind(|place| place.host == *host);
+                let port = earlier.map_or(first_port, |place| place.port + Place::PORTS);
+                ensure!(
+                    port > 0 && port.checked_add(Place::PORTS).is_some(),
+                    "{host} needs more ports than there are from {first_port}"
+                );
+                places.push(Place { site, host: host.clone(), port });
+            }
+        }
+        let gateways = places.split_off(boxes.iter().map(Vec::len).sum());
+        Ok(Self { rtt_ms: 0, boxes: places, gateways })
+    }
+
+    /// It has no ports yet. A local fleet takes free ones each time that it starts.
+    pub fn on_loopback(sites: usize, boxes_per_site: usize, gateways_per_site: usize) -> Result<Self> {
+        let places = |name: &str, per_site: usize| {
+            let count = sites.saturating_mul(per_site);
+            ensure!((1..=255).contains(&count), "a fleet needs 1 to 255 {name}, not {count}");
+            let place = |number| Place { site: number / per_site, host: "127.0.0.1".into(), port: 0 };
+            Ok((0..count).map(place).collect())
+        };
+        let boxes = places("boxes", boxes_per_site)?;
+        Ok(Self { rtt_ms: 0, boxes, gateways: places("gateways", gateways_per_site)? })
+    }
+
+    pub fn rtt(&self) -> Duration {
+        Duration::from_millis(self.rtt_ms)
+    }
+
+    pub fn sites(&self) -> usize {
+        self.boxes.last().map_or(0, |place| place.site + 1)
+    }
+
+    /// The boxes, and then the gateways.
+    pub fn members(&self) -> impl Iterator<Item = Member> + use<> {
+        (0..self.boxes.len()).map(Member::Box).chain((0..self.gateways.len()).map(Member::Gateway))
+    }
+
+    pub fn place(&self, member: Member) -> &Place {
+        match member {
+            Member::Box(number) => &self.boxes[number],
+            Member::Gateway(number) => &self.gateways[number],
+        }
+    }
+
+    pub fn boxes_in(&self, sites: Range<usize>) -> Range<usize> {
+        numbers_in(&self.boxes, sites)
+    }
+
+    pub fn gateways_in(&self, site: usize) -> Range<usize> {
+        numbers_in(&self.gateways, site..site + 1)
+    }
+
+    /// Of the boxes.
+    pub fn admins(&self) -> Vec<Admin> {
+        self.boxes.iter().map(Place::admin).collect()
+    }
+
+    /// The config of one box, with paths that start from its own folder.
+    pub fn config(&self, number: usize) -> hushvault_box::Config {
+        let at = |offset| self.boxes[number].listen(offset);
+        hushvault_box::Config {
+            chip: "chip".into(),
+            disk: "disk".into(),
+            peers: self.boxes.iter().map(Place::peers).collect(),
+            tick_ms: None,
+            batch_ms: None,
+            workers: None,
+            site_delay_ms: self.rtt_ms.div_ceil(2),
+            listen: hushvault_box::Listen { gateways: at(0), peers: at(1), admin: at(2) },
+        }
+    }
+
+    /// The config of one gateway, likewise.
+    pub fn gateway_config(&self, number: usize) -> hushvault_gateway::Config {
+        let place = &self.gateways[number];
+        let (calls, admin) = (Some(place.listen(0)), place.listen(2));
+        hushvault_gateway::Config {
+            site: u8::try_from(place.site).unwrap_or(u8::MAX),
+            boxes: self.boxes.iter().map(Place::calls).collect(),
+            pass_secrets: PASS_SECRETS.into(),
+            site_delay_ms: self.rtt_ms.div_ceil(2),
+            workers: None,
+            listen: hushvault_gateway::Listen { https: calls, http: None, datagrams: calls, admin },
+            tls: Some(hushvault_gateway::Tls { certificate: CERTIFICATE.into(), key: KEY.into() }),
+        }
+    }
+
+    /// The gateways by site, as `fleet.json` lists them.
+    pub fn gateways_by_site(&self) -> Vec<Vec<Gateway>> {
+        let of_site = |site| self.gateways[self.gateways_in(site)].iter().map(Place::gateway).collect();
+        (0..self.sites()).map(of_site).collect()
+    }
+}
+
+fn numbers_in(places: &[Place], sites: Range<usize>) -> Range<usize> {
+    let first_of = |site| places.partition_point(|place| place.site < site);
+    first_of(sites.start)..first_of(sites.end)
+}
+
+impl Member {
+    pub fn is_box(self) -> bool {
+        matches!(self, Self::Box(_))
+    }
+
+    pub fn number(self) -> usize {
+        let (Self::Box(number) | Self::Gateway(number)) = self;
+        number
+    }
+}
+
+impl fmt::Display for Member {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} {}", if self.is_box() { "box" } else { "gateway" }, self.number())
+    }
+}

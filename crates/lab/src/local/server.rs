@@ -1,0 +1,186 @@
+//! One box or gateway of a local fleet, through all its restarts.
+
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use hushvault_core::Status;
+use rustix::process::Signal;
+use serde::{Deserialize, Serialize};
+
+use super::GLANCE;
+use super::image::{self, Image};
+use super::process::Process;
+use crate::admin::{Admin, AdminError};
+use crate::folder::{Folder, Member, Place};
+use crate::programs::sibling;
+
+const STOP_PATIENCE: Duration = Duration::from_secs(10);
+
+/// One entry of `boxes.json`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Listing {
+    #[serde(rename = "box")]
+    pub number: usize,
+    pub site: usize,
+    pub pid: u32,
+    pub disk: PathBuf,
+    pub chip: PathBuf,
+    pub admin: String,
+    pub command: Vec<PathBuf>,
+}
+
+/// One entry of `gateways.json`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GatewayListing {
+    #[serde(rename = "gateway")]
+    pub number: usize,
+    pub site: usize,
+    pub pid: u32,
+    pub url: String,
+    pub admin: String,
+    pub command: Vec<PathBuf>,
+}
+
+/// A server that has a disk and a status.
+pub type LocalBox = Server;
+
+pub struct Server {
+    pub member: Member,
+    /// Among the boxes, or among the gateways.
+    pub number: usize,
+    pub site: usize,
+    pub admin: Admin,
+    place: Place,
+    folder: Folder,
+    /// The `hushvault` command, through which the server is started.
+    tether: PathBuf,
+    command: Vec<PathBuf>,
+    process: Mutex<Process>,
+}
+
+impl Server {
+    pub(super) fn start(tether: &Path, folder: &Folder, member: Member, place: &Place) -> Result<Self> {
+        let program = sibling(tether, if member.is_box() { "hushvault-box" } else { "hushvault-gateway" })?;
+        let command = vec![program, "--config".into(), folder.config_of(member)];
+        let process = Mutex::new(spawn(tether, &command, &log_path(folder, member))?);
+        Ok(Self {
+            member,
+            number: member.number(),
+            site: place.site,
+            admin: place.admin(),
+            place: place.clone(),
+            folder: folder.clone(),
+            tether: tether.into(),
+            command,
+            process,
+        })
+    }
+
+    /// Of the latest incarnation, dead or alive.
+    pub fn pid(&self) -> u32 {
+        self.process().pid()
+    }
+
+    pub fn is_alive(&self) -> bool {
+        self.process().is_alive()
+    }
+
+    pub fn disk(&self) -> PathBuf {
+        self.folder.home_of(self.member).join("disk")
+    }
+
+    pub async fn status(&self) -> Result<Status, AdminError> {
+        self.admin.status().await
+    }
+
+    /// All that its incarnations have printed.
+    pub fn log(&self) -> String {
+        String::from_utf8_lossy(&fs::read(log_path(&self.folder, self.member)).unwrap_or_default()).into()
+    }
+
+    /// With SIGKILL. The process is gone when this returns.
+    pub fn kill(&self) {
+        self.process().kill();
+    }
+
+    /// With SIGTERM, and with SIGKILL if that takes too long.
+    pub async fn stop(&self) {
+        let deadline = Instant::now() + STOP_PATIENCE;
+        self.process().signal(Signal::TERM);
+        while self.is_alive() && Instant::now() < deadline {
+            tokio::time::sleep(GLANCE).await;
+        }
+        self.kill();
+    }
+
+    pub fn pause(&self) {
+        self.process().signal(Signal::STOP);
+    }
+
+    pub fn resume(&self) {
+        self.process().signal(Signal::CONT);
+    }
+
+    /// Starts a new incarnation on whatever disk is there, after killing the old one if it lives.
+    pub fn restart(&self) -> Result<()> {
+        let mut process = self.process();
+        process.kill();
+        *process = spawn(&self.tether, &self.command, &log_path(&self.folder, self.member))?;
+        Ok(())
+    }
+
+    /// Kills the box and empties its disk.
+    pub fn wipe(&self) -> Result<()> {
+        self.kill();
+        image::empty(&self.disk()).context("cannot empty the disk")
+    }
+
+    pub fn image(&self) -> Result<Image> {
+        Image::take(&self.disk(), &self.folder.home_of(self.member)).context("cannot copy the disk")
+    }
+
+    /// Kills the box and gives it an old disk, which may be another box's.
+    pub fn restore(&self, image: &Image) -> Result<()> {
+        self.kill();
+        image.write_to(&self.disk()).context("cannot restore the disk")
+    }
+
+    pub(super) fn listing(&self) -> Listing {
+        let Self { number, site, .. } = *self;
+        let (admin, command, chip) = (self.admin.0.clone(), self.command.clone(), self.folder.chip(number));
+        Listing { number, site, pid: self.pid(), disk: self.disk(), chip, admin, command }
+    }
+
+    pub(super) fn gateway_listing(&self) -> GatewayListing {
+        let Listing { number, site, pid, admin, command, .. } = self.listing();
+        GatewayListing { number, site, pid, url: self.place.gateway().url, admin, command }
+    }
+
+    pub(super) fn last_words(&self) -> String {
+        self.log().lines().next_back().unwrap_or("nothing").into()
+    }
+
+    fn process(&self) -> MutexGuard<'_, Process> {
+        self.process.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+fn log_path(folder: &Folder, member: Member) -> PathBuf {
+    folder.home_of(member).join("log")
+}
+
+fn spawn(tether: &Path, command: &[PathBuf], log: &Path) -> Result<Process> {
+    let log = File::options()
+        .create(true)
+        .append(true)
+        .open(log)
+        .with_context(|| format!("cannot open {}", log.display()))?;
+    let mut tethered = Command::new(tether);
+    tethered.args(["tethered", &std::process::id().to_string(), "--"]).args(command);
+    tethered.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
+    Process::spawn(tethered).with_context(|| format!("cannot run {}", command[0].display()))
+}
