@@ -8,6 +8,7 @@ mod many;
 mod operate;
 mod orders;
 mod person;
+#[cfg(false)] // Until it speaks sealed calls.
 mod simulate;
 mod up;
 
@@ -75,6 +76,7 @@ enum Command {
     /// Check a recorded history against the promises.
     Check(check::Args),
     /// Run the real core under faults in virtual time, replayable by seed.
+    #[cfg(false)]
     Simulate(simulate::Args),
 }
 
@@ -102,6 +104,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Merge(args) => bench::merge(&args),
         Command::Fill(args) => bench::fill(args),
         Command::Check(args) => check::run(&args),
+        #[cfg(false)]
         Command::Simulate(args) => Ok(simulate::run(&args)),
     }
 }

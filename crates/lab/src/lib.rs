@@ -8,6 +8,7 @@ pub mod folder;
 pub mod local;
 pub mod machine;
 pub mod programs;
+#[cfg(false)] // Until it speaks sealed calls.
 pub mod simulate;
 
 // A lab's fleets are founded, watched and judged with these, so they are part of its interface.
