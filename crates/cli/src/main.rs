@@ -38,6 +38,10 @@ enum Command {
     ReplaceKey(person::EnrollArgs),
     /// Erase the key, given its password. The account keeps its count of wrong guesses.
     Erase(person::Args),
+    /// Replace a forgotten password, given the backup key. No guess comes back.
+    ResetPassword(person::ResetArgs),
+    /// Erase the key and lock the account's name for good. This needs no password.
+    Delete(person::Args),
     /// Start a fleet on this machine and tell the story of one account.
     Demo,
     /// Run a fleet on this machine, one process for each box and gateway.
@@ -88,6 +92,8 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::ChangePassword(args) => person::change_password(&args),
         Command::ReplaceKey(args) => person::replace_key(&args),
         Command::Erase(args) => person::erase(&args),
+        Command::ResetPassword(args) => person::reset_password(&args),
+        Command::Delete(args) => person::delete(&args),
         Command::Demo => up::demo(),
         Command::Up(args) => up::run(&args),
         Command::Token(args) => many::token(args),

@@ -6,14 +6,17 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use hushvault_client::{AccountId, BackupKey, Client, Options, Outcome, Password, SignIn, Tcp};
+use hushvault_client::transport::System;
+use hushvault_client::{Account, AccountId, BackupKey, BadAccount, Client, Options, Outcome, Password};
 use hushvault_lab::folder::Folder;
 use zeroize::Zeroizing;
 
 const MAX_PASSWORD_BYTES: usize = 4096;
 
+const NO_SECOND_LINE: &str = "standard input has no second line; put the new password there";
+
 const EXIT_CODES: &str = "Exit codes: 0 enrolled, key, active, changed or erased; 1 error; 2 usage; 10 exists; 11 wrong; \
-    12 locked; 13 no_account; 14 refused; 15 unknown; 16 denied; 17 invalid.";
+    12 locked, which is also what a deletion gives; 13 no_account; 14 refused; 15 unknown; 16 denied; 17 invalid.";
 
 fn exit_code(outcome: &Outcome) -> u8 {
     match outcome {
@@ -27,7 +30,7 @@ fn exit_code(outcome: &Outcome) -> u8 {
         Outcome::Locked => 12,
         Outcome::NoAccount => 13,
         Outcome::Refused { .. } => 14,
-        Outcome::Unknown => 15,
+        Outcome::Unknown { .. } => 15,
         Outcome::Denied { .. } => 16,
         Outcome::Invalid { .. } => 17,
     }
@@ -42,8 +45,8 @@ pub struct Args {
     /// The account's name. A token for any other is denied, and nothing is sent.
     #[arg(long, value_name = "NAME", value_parser = |name: &str| AccountId::new(name))]
     account: AccountId,
-    /// A token from the account service, or from `hushvault token`.
-    #[arg(long)]
+    /// The credentials from the account service, or from `hushvault token`.
+    #[arg(long, allow_hyphen_values = true)]
     token: String,
     /// Take the password from the first line of standard input, not from the terminal.
     #[arg(long)]
@@ -51,9 +54,12 @@ pub struct Args {
     /// Print the result as one line of JSON.
     #[arg(long)]
     json: bool,
-    /// The site nearest to you.
-    #[arg(long, default_value_t = 0)]
-    site: usize,
+    /// The site nearest to you. Without this, it is found.
+    #[arg(long)]
+    site: Option<usize>,
+    /// Send no datagrams.
+    #[arg(long)]
+    https_only: bool,
     /// How long to keep trying.
     #[arg(long, default_value_t = 10_000)]
     deadline_ms: u64,
@@ -68,36 +74,64 @@ pub struct EnrollArgs {
     key_file: Option<PathBuf>,
 }
 
+#[derive(clap::Args)]
+pub struct ResetArgs {
+    #[command(flatten)]
+    person: Args,
+    /// The backup key that the account holds, as 64 hex digits or 32 bytes.
+    #[arg(long, value_name = "FILE")]
+    key_file: PathBuf,
+}
+
 pub fn enroll(args @ EnrollArgs { person, .. }: &EnrollArgs) -> Result<ExitCode> {
-    let (client, key, password) = (person.client()?, args.key()?, person.chosen_password("Password")?);
-    args.report(&wait_for(client.enroll(&person.sign_in(), password, &key, &person.options()))?, &key)
+    let key = args.key()?;
+    let enroll = async |account: &mut Account| Ok(account.enroll(person.chosen("Password")?, &key).await);
+    args.report(&person.call(enroll)?, &key)
 }
 
 pub fn replace_key(args @ EnrollArgs { person, .. }: &EnrollArgs) -> Result<ExitCode> {
-    let (client, key, password) = (person.client()?, args.key()?, person.password()?);
-    args.report(&wait_for(client.replace_key(&person.sign_in(), password, &key, &person.options()))?, &key)
+    let key = args.key()?;
+    args.report(&person.call(async |account| Ok(account.replace_key(person.password()?, &key).await))?, &key)
 }
 
 pub fn change_password(person: &Args) -> Result<ExitCode> {
-    let (client, current, new) =
-        (person.client()?, person.password()?, person.chosen_password("New password")?);
-    person
-        .report(&wait_for(client.change_password(&person.sign_in(), current, new, &person.options()))?, None)
+    let change = async |account: &mut Account| {
+        let current = person.password()?;
+        let new = if person.password_stdin {
+            let Some(new) = next_line(std::io::stdin().lock())? else {
+                return Ok(Outcome::Invalid { reason: NO_SECOND_LINE.into() });
+            };
+            new
+        } else {
+            person.chosen("New password")?
+        };
+        Ok(account.change_password(current, new).await)
+    };
+    person.report(&person.call(change)?, None)
+}
+
+pub fn reset_password(ResetArgs { person, key_file }: &ResetArgs) -> Result<ExitCode> {
+    let key = read_key(key_file)?;
+    let reset =
+        async |account: &mut Account| Ok(account.reset_password(&key, person.chosen("New password")?).await);
+    person.report(&person.call(reset)?, None)
 }
 
 pub fn erase(person: &Args) -> Result<ExitCode> {
-    let outcome = wait_for(person.client()?.erase(&person.sign_in(), person.password()?, &person.options()))?;
-    person.report(&outcome, None)
+    person.report(&person.call(async |account| Ok(account.erase(person.password()?).await))?, None)
+}
+
+pub fn delete(person: &Args) -> Result<ExitCode> {
+    person.report(&person.call(async |account| Ok(account.delete().await))?, None)
 }
 
 pub fn recover(person: &Args) -> Result<ExitCode> {
-    let outcome =
-        wait_for(person.client()?.recover(&person.sign_in(), person.password()?, &person.options()))?;
+    let outcome = person.call(async |account| Ok(account.recover(person.password()?).await))?;
     person.report(&outcome, if let Outcome::Key { key, .. } = &outcome { Some(key) } else { None })
 }
 
 pub fn status(person: &Args) -> Result<ExitCode> {
-    person.report(&wait_for(person.client()?.status(&person.sign_in(), &person.options()))?, None)
+    person.report(&person.call(async |account| Ok(account.status().await))?, None)
 }
 
 impl EnrollArgs {
@@ -106,14 +140,28 @@ impl EnrollArgs {
     }
 
     fn report(&self, outcome: &Outcome, key: &BackupKey) -> Result<ExitCode> {
-        let may_be_stored = matches!(outcome, Outcome::Enrolled | Outcome::Changed | Outcome::Unknown);
+        let may_be_stored = matches!(outcome, Outcome::Enrolled | Outcome::Changed | Outcome::Unknown { .. });
         self.person.report(outcome, (self.key_file.is_none() && may_be_stored).then_some(key))
     }
 }
 
 impl Args {
-    fn sign_in(&self) -> SignIn {
-        SignIn::new(self.account.clone(), &self.token)
+    /// Credentials that are no good end the command before it asks for a password.
+    fn call(&self, call: impl AsyncFnOnce(&mut Account) -> Result<Outcome>) -> Result<Outcome> {
+        let (client, credentials) = (self.client()?, self.token.parse().map_err(BadAccount::Token));
+        let mut account =
+            match credentials.and_then(|it| client.account(self.account.as_str(), it, self.options())) {
+                Ok(account) => account,
+                Err(bad) => return Ok(bad.into()),
+            };
+        if !self.json {
+            account.on_obstacle(|obstacle| eprintln!("Still trying, though {obstacle}."));
+        }
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let outcome = runtime.block_on(call(&mut account));
+        // A name lookup that hangs must not outlast the deadline.
+        runtime.shutdown_background();
+        outcome
     }
 
     fn client(&self) -> Result<Client> {
@@ -123,19 +171,23 @@ impl Args {
         let fleet = serde_json::from_slice(&json).with_context(|| format!("{path} is not a fleet.json"))?;
         // A file that still lies in its lab folder, beside every key of its fleet, is no app's.
         let in_its_folder = Folder::at(self.fleet.with_file_name(".").as_path())?.is_laid_out();
-        Ok(if in_its_folder { Client::allowing_test_fleets(fleet, Tcp) } else { Client::new(fleet) }?)
+        Ok(if in_its_folder { Client::allowing_test_fleets(fleet, System) } else { Client::new(fleet) }?)
     }
 
     fn options(&self) -> Options {
-        Options { site: self.site, deadline: Duration::from_millis(self.deadline_ms), ..Options::default() }
+        let deadline = Duration::from_millis(self.deadline_ms);
+        Options { site: self.site, deadline, https_only: self.https_only, ..Options::default() }
     }
 
     fn password(&self) -> Result<Password> {
-        if self.password_stdin { first_line(std::io::stdin().lock()) } else { prompt("Password: ") }
+        if !self.password_stdin {
+            return prompt("Password: ");
+        }
+        Ok(next_line(std::io::stdin().lock())?.unwrap_or_else(|| Password::new("")))
     }
 
     /// Asks twice, since a slip of the finger here would lose the key.
-    fn chosen_password(&self, name: &str) -> Result<Password> {
+    fn chosen(&self, name: &str) -> Result<Password> {
         if self.password_stdin {
             return self.password();
         }
@@ -171,14 +223,14 @@ fn prompt(question: &str) -> Result<Password> {
 }
 
 /// Only the line ending is dropped: spaces are part of a password.
-fn first_line(input: impl BufRead) -> Result<Password> {
+fn next_line(input: impl BufRead) -> Result<Option<Password>> {
     let mut line = Zeroizing::new(String::with_capacity(MAX_PASSWORD_BYTES));
     input
         .take(MAX_PASSWORD_BYTES as u64)
         .read_line(&mut line)
         .context("cannot read the password as UTF-8")?;
     ensure!(line.len() < MAX_PASSWORD_BYTES, "the password must be shorter than {MAX_PASSWORD_BYTES} bytes");
-    Ok(Password::new(line.trim_end_matches(['\r', '\n'])))
+    Ok((!line.is_empty()).then(|| Password::new(line.trim_end_matches(['\r', '\n']))))
 }
 
 fn read_key(path: &Path) -> Result<BackupKey> {
@@ -195,14 +247,6 @@ fn parse_key(bytes: &[u8]) -> Option<BackupKey> {
     if is_hex { hex::FromHex::from_hex(text).ok() } else { bytes.try_into().ok() }.map(BackupKey::new)
 }
 
-fn wait_for(call: impl Future<Output = Outcome>) -> Result<Outcome> {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let outcome = runtime.block_on(call);
-    // A name lookup that hangs must not outlast the deadline.
-    runtime.shutdown_background();
-    Ok(outcome)
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -210,9 +254,10 @@ mod tests {
     #[test]
     fn a_piped_password_loses_its_line_ending_and_nothing_else() {
         for input in [" plum tree ", " plum tree \n", " plum tree \r\nnext line"] {
-            assert_eq!(first_line(input.as_bytes()).unwrap().expose(), " plum tree ");
+            assert_eq!(next_line(input.as_bytes()).unwrap().unwrap().expose(), " plum tree ");
         }
-        assert!(first_line("x".repeat(5000).as_bytes()).is_err());
+        assert!(next_line(&b""[..]).unwrap().is_none());
+        assert!(next_line("x".repeat(5000).as_bytes()).is_err());
     }
 
     #[test]

@@ -20,22 +20,23 @@
 //! tokio. `docs/apps.md` says what to show a person for each [`Outcome`], and `examples/` restores a backup and
 //! issues credentials.
 
-mod common;
 #[cfg(feature = "driver")]
 mod driver;
 pub mod machine;
 mod options;
 mod outcome;
 mod password;
+mod strength;
 
+pub use hushvault_protocol::AccountId;
 pub use hushvault_protocol::fleet::{FleetFile, Gateway, Stretching};
 pub use hushvault_protocol::pass::Credentials;
 pub use hushvault_protocol::password::{BackupKey, Stretched};
 
-pub use common::is_common;
 #[cfg(feature = "driver")]
 pub use driver::{Account, Client, Watch, transport};
 pub use machine::{BadAccount, BadFleet};
 pub use options::Options;
 pub use outcome::{Obstacle, Outcome};
 pub use password::{Password, Secret};
+pub use strength::{Strength, Weakness};

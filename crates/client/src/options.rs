@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::Stretching;
+use crate::{Strength, Stretching};
 
 #[derive(Clone, Debug)]
 pub struct Options {
@@ -10,6 +10,8 @@ pub struct Options {
     pub site: Option<usize>,
     /// How long a call keeps trying, counted from the end of stretching.
     pub deadline: Duration,
+    /// What a new password must have. No existing password is ever refused.
+    pub least_strength: Strength,
     /// The least memory and passes at which the app will stretch for a record. The fleet file's cost always passes.
     pub least_cost: Stretching,
     /// The most, so that no record can exhaust the phone.
@@ -27,6 +29,7 @@ impl Default for Options {
         Self {
             site: None,
             deadline: Duration::from_secs(10),
+            least_strength: Strength::default(),
             least_cost: Stretching::CHEAP,
             most_cost: Stretching { memory_kib: 256 * 1024, passes: 12, lanes: 255 },
             https_only: false,

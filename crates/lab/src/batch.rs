@@ -4,7 +4,7 @@ use std::io::{self, BufRead, Read, Write};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use hushvault_client::{BackupKey, Client, Options, Outcome, Password};
 use hushvault_protocol::AccountId;
 use serde::Deserialize;
@@ -20,8 +20,8 @@ use crate::machine;
 const MOST_CALLS: u64 = 4096;
 /// More than the boxes beside it can serve in good time would only spend their deadlines in queues.
 const CALLS_PER_CORE: u64 = 256;
-/// A call that fails over has this many connections open.
-const FILES_PER_CALL: u64 = 4;
+/// A call that fails over has this many sockets open.
+const FILES_PER_CALL: u64 = 6;
 const LONGEST_LINE: u64 = 64 << 10;
 
 #[derive(Deserialize)]
@@ -33,7 +33,7 @@ struct Request {
     key: Option<BackupKey>,
     site: Option<usize>,
     #[serde(rename = "box")]
-    only_box: Option<usize>,
+    only_box: Option<u8>,
     deadline_ms: Option<u64>,
 }
 
@@ -46,6 +46,8 @@ enum Op {
     ChangePassword,
     ReplaceKey,
     Erase,
+    ResetPassword,
+    Delete,
 }
 
 /// An answer keeps its call's turn until it is printed, so a slow reader slows the intake.
@@ -54,11 +56,13 @@ type Answer = (Value, OwnedSemaphorePermit);
 pub struct Batch {
     client: Client,
     accounts: AccountService,
+    boxes: usize,
 }
 
 impl Batch {
     pub fn new(folder: &Folder) -> Result<Self> {
-        Ok(Self { client: folder.client()?, accounts: folder.account_service()? })
+        let boxes = folder.layout()?.boxes.len();
+        Ok(Self { client: folder.client()?, accounts: folder.account_service()?, boxes })
     }
 
     /// Blocks until the input has ended and every line has its answer. The calls run on `runtime`.
@@ -100,28 +104,34 @@ impl Batch {
     }
 
     async fn call(&self, request: Request) -> Result<Outcome> {
-        let who = self.accounts.sign_in(&AccountId::new(request.account)?);
+        let credentials = self.accounts.credentials(&AccountId::new(&request.account)?);
+        if let Some(seat) = request.only_box {
+            ensure!(usize::from(seat) < self.boxes, "the box must be below {}", self.boxes);
+        }
         let usual = Options::default();
         let options = Options {
-            site: request.site.unwrap_or(usual.site),
+            site: request.site.or(Some(0)),
             only_box: request.only_box,
             deadline: request.deadline_ms.map_or(usual.deadline, Duration::from_millis),
             ..usual
         };
-        let typed = request.password.map(Zeroizing::new);
-        let password =
-            || typed.as_ref().map(|typed| Password::new(typed)).context("this op needs a `password`");
+        let mut account = self.client.account(&request.account, credentials, options)?;
+        let typed = |field: Option<String>, name: &str| {
+            let typed = Zeroizing::new(field.with_context(|| format!("this op needs a `{name}`"))?);
+            anyhow::Ok(Password::new(&typed))
+        };
+        let password = || typed(request.password, "password");
+        let new = || typed(request.new_password, "new_password");
         let key = || request.key.as_ref().context("this op needs a `key` of 64 hex digits");
         Ok(match request.op {
-            Op::Enroll => self.client.enroll(&who, password()?, key()?, &options).await,
-            Op::ChangePassword => {
-                let new = Zeroizing::new(request.new_password.context("this op needs a `new_password`")?);
-                self.client.change_password(&who, password()?, Password::new(&new), &options).await
-            }
-            Op::ReplaceKey => self.client.replace_key(&who, password()?, key()?, &options).await,
-            Op::Erase => self.client.erase(&who, password()?, &options).await,
-            Op::Recover => self.client.recover(&who, password()?, &options).await,
-            Op::Status => self.client.status(&who, &options).await,
+            Op::Enroll => account.enroll(password()?, key()?).await,
+            Op::Recover => account.recover(password()?).await,
+            Op::Status => account.status().await,
+            Op::ChangePassword => account.change_password(password()?, new()?).await,
+            Op::ReplaceKey => account.replace_key(password()?, key()?).await,
+            Op::Erase => account.erase(password()?).await,
+            Op::ResetPassword => account.reset_password(key()?, new()?).await,
+            Op::Delete => account.delete().await,
         })
     }
 }

@@ -199,13 +199,16 @@ fn kid(key: &VerifyingKey) -> String {
     hex::encode(&key.as_bytes()[..8])
 }
 
-/// Whether a token claims to be for this account. A client has no key to check the signature with.
+/// Whether a token claims to be for this account of this fleet. A client has no key to check the signature with.
 ///
 /// Nothing gives a client the name in a token: ten guesses belong to a name, so an account service that could
 /// choose the name would get ten more for each.
-pub fn check_account(token: &str, account: &AccountId) -> Result<(), Denial> {
-    let claimed = decode_json::<Claims>(Parts::of(token)?.claims)?.account()?;
-    if claimed == *account { Ok(()) } else { Err(Denial::OtherAccount) }
+pub fn check_claims(token: &str, fleet: &FleetId, account: &AccountId) -> Result<(), Denial> {
+    let claims: Claims = decode_json(Parts::of(token)?.claims)?;
+    if !claims.aud.includes(fleet) {
+        return Err(Denial::OtherFleet);
+    }
+    if claims.account()? == *account { Ok(()) } else { Err(Denial::OtherAccount) }
 }
 
 struct Parts<'a> {

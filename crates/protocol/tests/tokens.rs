@@ -5,7 +5,7 @@ use base64::engine::general_purpose::URL_SAFE_NO_PAD as BASE64;
 use curve25519_dalek::Scalar;
 use curve25519_dalek::constants::EIGHT_TORSION;
 use ed25519_dalek::{Signer, SigningKey};
-use hushvault_protocol::token::{BadIssuers, Denial, Issuer, IssuerKey, Issuers, check_account};
+use hushvault_protocol::token::{BadIssuers, Denial, Issuer, IssuerKey, Issuers, check_claims};
 use hushvault_protocol::{AccountId, FleetId};
 use serde_json::{Value, json};
 
@@ -46,7 +46,7 @@ fn denial(token: &str) -> Option<Denial> {
 fn a_token_names_its_account_to_its_fleet_until_it_expires() {
     let (keys, token) = (issuers(&[1]).unwrap(), mint(1));
     assert_eq!(keys.verify(&token, &FLEET, at(1059)).unwrap().account.as_str(), "ana");
-    let claims = |name: &str| check_account(&token, &AccountId::new(name).unwrap());
+    let claims = |name: &str| check_claims(&token, &FLEET, &AccountId::new(name).unwrap());
     assert_eq!(claims("ana"), Ok(()));
     assert_eq!(["ana#0", "Ana", "an", "ana "].map(claims), [Err(Denial::OtherAccount); 4]);
     assert_eq!(keys.verify(&token, &FLEET, at(1060)).err(), Some(Denial::Expired));

@@ -1,0 +1,196 @@
+//! The calls that an app makes.
+
+use std::future::poll_fn;
+use std::pin::{Pin, pin};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use tokio::time::{Instant, Sleep, sleep};
+
+use super::Client;
+use super::wires::Wires;
+use crate::machine::{Effect, Event, Request, Session, StretchResult};
+use crate::{BackupKey, BadAccount, Credentials, Obstacle, Outcome, Secret};
+
+/// A flood of datagrams must not keep the timers, or other tasks, from their turn.
+const EVENTS_AT_ONCE: usize = 32;
+/// Tokio cannot set a timer for every deadline that an app might name.
+const LONGEST_SLEEP: Duration = Duration::from_secs(3600);
+
+/// One account on one phone.
+///
+/// Keep it for as long as the password screen is shown: it holds the ticket and the connections that make the
+/// next try quick, and recognises a password that is typed again after [`Outcome::Unknown`]. Then drop it.
+///
+/// It starts no task. Dropping a call's future stops the call, though not what has already been sent.
+pub struct Account {
+    session: Session,
+    wires: Wires,
+    epoch: Instant,
+    watch: Option<Watch>,
+    tell: Option<Box<dyn FnMut(Obstacle) + Send>>,
+}
+
+/// Tells whoever drops a call midway whether it was `refused` or `unknown`.
+#[derive(Clone, Debug, Default)]
+pub struct Watch(Arc<AtomicBool>);
+
+impl Watch {
+    /// Whether the account's latest call has sent a proof or a write that no answer has settled.
+    pub fn may_be_committed(&self) -> bool {
+        self.0.load(Ordering::Acquire)
+    }
+}
+
+type Stretching = Pin<Box<dyn Future<Output = StretchResult> + Send>>;
+
+impl Account {
+    pub(super) fn new(client: Client, session: Session, site: Option<usize>) -> Self {
+        Self { session, wires: Wires::new(client, site), epoch: Instant::now(), watch: None, tell: None }
+    }
+
+    pub fn watch(&mut self) -> Watch {
+        self.watch.get_or_insert_default().clone()
+    }
+
+    /// `tell` hears within two seconds why a call is still waiting, and again if a better reason is found.
+    pub fn on_obstacle(&mut self, tell: impl FnMut(Obstacle) + Send + 'static) {
+        self.tell = Some(Box::new(tell));
+    }
+
+    /// Takes newer credentials for the same account, and keeps what is known of tries in doubt.
+    pub fn renew(&mut self, credentials: Credentials) -> Result<(), BadAccount> {
+        self.session.renew(credentials)
+    }
+
+    /// Does all that needs no password, so that the next call waits for one round trip and one commit.
+    ///
+    /// Call it when the password screen appears. If the person is quicker, drop its future: the next call
+    /// carries on from there. A failure here is left for that call to report.
+    pub async fn prepare(&mut self) {
+        self.run(Request::Prepare).await;
+    }
+
+    /// Stores `key` under `password`.
+    pub async fn enroll(&mut self, password: impl Into<Secret>, key: &BackupKey) -> Outcome {
+        self.call(Request::Enroll { password: password.into(), key: key.clone() }).await
+    }
+
+    /// Makes one try. A wrong password costs one guess, however many boxes hear it, and a right one none.
+    pub async fn recover(&mut self, password: impl Into<Secret>) -> Outcome {
+        self.call(Request::Recover { password: password.into() }).await
+    }
+
+    /// Puts the same key under a new password. It costs one guess if `current` is wrong.
+    ///
+    /// No box can wrap the key anew, so this recovers it first. Each half has the whole deadline.
+    pub async fn change_password(&mut self, current: impl Into<Secret>, new: impl Into<Secret>) -> Outcome {
+        self.call(Request::ChangePassword { current: current.into(), new: new.into() }).await
+    }
+
+    /// Puts a new key under the same password. It costs one guess if `password` is wrong.
+    pub async fn replace_key(&mut self, password: impl Into<Secret>, key: &BackupKey) -> Outcome {
+        self.call(Request::ReplaceKey { password: password.into(), key: key.clone() }).await
+    }
+
+    /// Erases the record, and keeps the count of wrong guesses. It costs one guess if `password` is wrong.
+    pub async fn erase(&mut self, password: impl Into<Secret>) -> Outcome {
+        self.call(Request::Erase { password: password.into() }).await
+    }
+
+    /// Replaces a forgotten password, for a phone that still holds the key. It costs no guess and returns none.
+    pub async fn reset_password(&mut self, key: &BackupKey, new: impl Into<Secret>) -> Outcome {
+        self.call(Request::ResetPassword { key: key.clone(), new: new.into() }).await
+    }
+
+    /// Erases the key and locks the name for good, without a password. Success is [`Outcome::Locked`].
+    pub async fn delete(&mut self) -> Outcome {
+        self.call(Request::Delete).await
+    }
+
+    pub async fn status(&mut self) -> Outcome {
+        self.call(Request::Status).await
+    }
+
+    async fn call(&mut self, request: Request) -> Outcome {
+        self.run(request).await.expect("only preparing ends without an outcome")
+    }
+
+    async fn run(&mut self, request: Request) -> Option<Outcome> {
+        let (mut request, mut stretching) = (Some(request), None);
+        let mut timer = pin!(sleep(LONGEST_SLEEP));
+        poll_fn(|context| {
+            if let Some(request) = request.take() {
+                self.handle(Event::Start(request));
+            }
+            self.poll(context, &mut stretching, timer.as_mut())
+        })
+        .await
+    }
+
+    fn poll(
+        &mut self,
+        context: &mut Context,
+        stretching: &mut Option<Stretching>,
+        mut timer: Pin<&mut Sleep>,
+    ) -> Poll<Option<Outcome>> {
+        let mut buffer = Vec::new();
+        for _ in 0..EVENTS_AT_ONCE {
+            if let Poll::Ready(ending) = self.carry_out(stretching) {
+                return Poll::Ready(ending);
+            }
+            if let Some(Poll::Ready(result)) = stretching.as_mut().map(|work| work.as_mut().poll(context)) {
+                *stretching = None;
+                self.handle(Event::Stretched(result));
+            } else if let Poll::Ready(event) = self.wires.poll(context, &mut buffer) {
+                self.handle(event);
+            } else {
+                let Some(wake_at) = self.session.wake_at() else { return Poll::Pending };
+                let wake_at = self.epoch + wake_at.min(self.epoch.elapsed() + LONGEST_SLEEP);
+                if timer.deadline() != wake_at {
+                    timer.as_mut().reset(wake_at);
+                }
+                std::task::ready!(timer.as_mut().poll(context));
+                self.handle(Event::Timer);
+            }
+        }
+        context.waker().wake_by_ref();
+        self.carry_out(stretching)
+    }
+
+    fn handle(&mut self, event: Event) {
+        self.session.handle(self.epoch.elapsed(), event, &mut rand::rng());
+    }
+
+    /// Leaves no effect waiting, since the future may be dropped as soon as this returns.
+    fn carry_out(&mut self, stretching: &mut Option<Stretching>) -> Poll<Option<Outcome>> {
+        self.set_watch(self.session.is_in_doubt());
+        let mut ending = Poll::Pending;
+        while let Some(effect) = self.session.next_effect() {
+            match effect {
+                Effect::Stretch(stretch) => {
+                    let client = self.wires.client.clone();
+                    *stretching = Some(Box::pin(client.off_thread(stretch.cost(), || stretch.run())));
+                }
+                Effect::Datagram { gateway, bytes } => self.wires.send(gateway, bytes),
+                Effect::CloseSocket(gateway) => self.wires.close_socket(gateway),
+                Effect::Connect { connection, gateway } => self.wires.connect(connection, gateway),
+                Effect::Post { connection, bytes } => self.wires.post(connection, bytes),
+                Effect::Disconnect(connection) => self.wires.disconnect(connection),
+                Effect::Obstacle(obstacle) => self.tell.iter_mut().for_each(|tell| tell(obstacle)),
+                Effect::Prepared => ending = Poll::Ready(None),
+                Effect::Done(outcome) => {
+                    self.set_watch(matches!(outcome, Outcome::Unknown { .. }));
+                    ending = Poll::Ready(Some(outcome));
+                }
+            }
+        }
+        ending
+    }
+
+    fn set_watch(&self, may_be_committed: bool) {
+        self.watch.iter().for_each(|watch| watch.0.store(may_be_committed, Ordering::Release));
+    }
+}

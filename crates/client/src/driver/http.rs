@@ -1,0 +1,170 @@
+//! HTTP/1.1 and TLS to a gateway, on a connection that the transport has made.
+//!
+//! No secret rests on this TLS: calls are sealed. It is there to pass proxies, and to hide the pass.
+
+use std::future::poll_fn;
+use std::io;
+use std::pin::{Pin, pin};
+use std::sync::Arc;
+use std::task::Poll;
+
+use bytes::Bytes;
+use http_body_util::{BodyExt, Full, Limited};
+use hushvault_protocol::packet::{MAX_DATAGRAM, PATH};
+use hyper::client::conn::http1;
+use hyper::header::{CONTENT_TYPE, HOST};
+use hyper::{Request, StatusCode, Uri};
+use hyper_util::rt::TokioIo;
+use rustls::client::Resumption;
+use rustls::crypto::{CryptoProvider, aws_lc_rs};
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, ServerName};
+use rustls::{ClientConfig, RootCertStore};
+use tokio_rustls::TlsConnector;
+
+use super::transport::{Connection, Post, Stream};
+use crate::machine::GatewayId;
+use crate::{BadFleet, FleetFile};
+
+pub struct Http {
+    tls: TlsConnector,
+    /// By site, with the file's `nearest` last.
+    origins: Vec<Vec<Origin>>,
+}
+
+struct Origin {
+    url: String,
+    authority: String,
+    address: String,
+    /// An `http` URL has none.
+    tls_name: Option<ServerName<'static>>,
+}
+
+/// A connection between posts.
+pub enum Line {
+    New(Connection),
+    Used(Box<Exchanger>),
+}
+
+type Http1 = http1::Connection<TokioIo<Box<dyn Stream>>, Full<Bytes>>;
+
+pub struct Exchanger {
+    sender: http1::SendRequest<Full<Bytes>>,
+    /// Polled beside each request, so that it needs no task. It is `None` once the gateway has closed it.
+    connection: Option<Http1>,
+}
+
+impl Http {
+    pub fn new(fleet: &FleetFile) -> Result<Self, BadFleet> {
+        let origin = |gateway: &crate::Gateway| {
+            Origin::parse(&gateway.url).ok_or_else(|| BadFleet::Url(gateway.url.clone()))
+        };
+        let origins = (fleet.sites.iter().map(Vec::as_slice).chain([fleet.nearest.as_slice()]))
+            .map(|site| site.iter().map(origin).collect())
+            .collect::<Result<_, _>>()?;
+        Ok(Self { tls: connector(roots(fleet.gateway_roots.as_deref()).ok_or(BadFleet::Roots)?), origins })
+    }
+
+    pub fn address(&self, gateway: GatewayId) -> &str {
+        &self.origins[gateway.site][gateway.number].address
+    }
+
+    pub async fn post(&self, line: Line, to: GatewayId, body: Vec<u8>) -> io::Result<(Line, Vec<u8>)> {
+        let origin = &self.origins[to.site][to.number];
+        let mut exchanger = match line {
+            Line::New(Connection::Stack(stack)) => return by_stack(stack, &origin.url, body).await,
+            Line::New(Connection::Stream(stream)) => self.handshake(stream, origin).await?,
+            Line::Used(exchanger) => exchanger,
+        };
+        let request = Request::post(PATH)
+            .header(HOST, &origin.authority)
+            .header(CONTENT_TYPE, "application/octet-stream")
+            .body(Full::new(body.into()))
+            .map_err(io::Error::other)?;
+        let reply = exchanger.exchange(request).await?;
+        Ok((Line::Used(exchanger), reply))
+    }
+
+    async fn handshake(&self, stream: Box<dyn Stream>, origin: &Origin) -> io::Result<Box<Exchanger>> {
+        let stream: Box<dyn Stream> = match &origin.tls_name {
+            Some(name) => Box::new(self.tls.connect(name.clone(), stream).await?),
+            None => stream,
+        };
+        // Head and body leave in one write, and so in one packet.
+        let handshake = http1::Builder::new().writev(false).handshake(TokioIo::new(stream));
+        let (sender, connection) = handshake.await.map_err(io::Error::other)?;
+        Ok(Box::new(Exchanger { sender, connection: Some(connection) }))
+    }
+}
+
+async fn by_stack(mut stack: Box<dyn Post>, url: &str, body: Vec<u8>) -> io::Result<(Line, Vec<u8>)> {
+    let reply = stack.post(url, body).await?;
+    Ok((Line::New(Connection::Stack(stack)), reply))
+}
+
+impl Exchanger {
+    async fn exchange(&mut self, request: Request<Full<Bytes>>) -> io::Result<Vec<u8>> {
+        let Self { sender, connection } = self;
+        let mut exchange = pin!(async {
+            sender.ready().await.map_err(io::Error::other)?;
+            let response = sender.send_request(request).await.map_err(io::Error::other)?;
+            if response.status() != StatusCode::OK {
+                return Err(io::Error::other("the gateway did not answer 200"));
+            }
+            let body = Limited::new(response.into_body(), MAX_DATAGRAM).collect().await;
+            Ok(body.map_err(io::Error::other)?.to_bytes().into())
+        });
+        poll_fn(|context| {
+            if let Poll::Ready(reply) = exchange.as_mut().poll(context) {
+                return Poll::Ready(reply);
+            }
+            // Dropping a connection that has ended fails whatever still waits on it.
+            connection.take_if(|connection| Pin::new(connection).poll(context).is_ready());
+            exchange.as_mut().poll(context)
+        })
+        .await
+    }
+}
+
+impl Origin {
+    fn parse(url: &str) -> Option<Self> {
+        let uri: Uri = url.parse().ok().filter(|uri: &Uri| uri.path() == "/" && uri.query().is_none())?;
+        let (scheme, host, authority) = (uri.scheme_str()?, uri.host()?, uri.authority()?.to_string());
+        let (port, tls_name) = match scheme {
+            "https" => (443, Some(ServerName::try_from(host.trim_matches(['[', ']']).to_owned()).ok()?)),
+            "http" => (80, None),
+            _ => return None,
+        };
+        let address = format!("{host}:{}", uri.port_u16().unwrap_or(port));
+        Some(Self { url: format!("{scheme}://{authority}{PATH}"), authority, address, tls_name })
+    }
+}
+
+fn roots(pem: Option<&str>) -> Option<RootCertStore> {
+    let Some(pem) = pem else { return Some(webpki_roots::TLS_SERVER_ROOTS.iter().cloned().collect()) };
+    let mut roots = RootCertStore::empty();
+    for certificate in CertificateDer::pem_slice_iter(pem.as_bytes()) {
+        roots.add(certificate.ok()?).ok()?;
+    }
+    (!roots.is_empty()).then_some(roots)
+}
+
+fn connector(roots: RootCertStore) -> TlsConnector {
+    // The seal is post-quantum already. A hybrid key share here would only add a packet to lose.
+    let kx_groups = vec![aws_lc_rs::kx_group::X25519, aws_lc_rs::kx_group::SECP256R1];
+    let provider = CryptoProvider { kx_groups, ..aws_lc_rs::default_provider() };
+    let mut config = ClientConfig::builder_with_provider(Arc::new(provider))
+        .with_safe_default_protocol_versions()
+        .expect("the provider has TLS 1.3")
+        .with_root_certificates(roots)
+        .with_no_client_auth();
+    config.alpn_protocols = vec![b"http/1.1".to_vec()];
+    // It would save no round trip, and would let a gateway link the accounts of one client.
+    config.resumption = Resumption::disabled();
+    TlsConnector::from(Arc::new(config))
+}
+
+pub fn is_bad_certificate(error: &io::Error) -> bool {
+    let cause = error.get_ref().and_then(|cause| cause.downcast_ref());
+    matches!(cause, Some(rustls::Error::InvalidCertificate(_)))
+}

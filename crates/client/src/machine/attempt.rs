@@ -1,0 +1,63 @@
+//! One attempt: what stays the same in every `Finish` that it sends, so that the fleet acts on it once.
+
+use hushvault_protocol::Version;
+use hushvault_protocol::exchange::{Binding, ClientExchange, Share, Try};
+use hushvault_protocol::wire::{self, Aim, Enroll, Finish, Reset};
+
+use crate::Stretching;
+
+/// A false box gets one uncounted guess for each share that it has answered, so a call answers no more.
+pub const MOST_FINISHES: u8 = 4;
+
+pub struct Attempt {
+    pub deed: Deed,
+    /// The `Finish` calls that have left and are not settled. A gateway may deliver any of them at any time.
+    pub unsettled: u8,
+}
+
+pub enum Deed {
+    Try {
+        typed: Box<Try>,
+        cost: Stretching,
+        aim: Aim,
+        /// The key in `aim` was read from this version of the record, and must not overwrite a later one.
+        only_from: Option<Version>,
+    },
+    Enroll(Enroll),
+    Reset(Reset),
+    Delete,
+}
+
+/// What a box said about the record when it gave out a ticket for an exchange.
+#[derive(Clone, Copy)]
+pub struct Record {
+    pub share: Share,
+    pub version: Version,
+    pub cost: Stretching,
+}
+
+impl Attempt {
+    pub fn new(deed: Deed) -> Self {
+        Self { deed, unsettled: 0 }
+    }
+
+    /// `None` if the box's share is no valid point, or a try has no record.
+    pub fn finish(
+        &self,
+        binding: &Binding,
+        record: Option<Record>,
+        earlier: &[Share],
+    ) -> Option<(Finish, Option<ClientExchange>)> {
+        Some(match &self.deed {
+            Deed::Try { typed, aim, .. } => {
+                let (exchange, proof) = typed.prove(binding, &record?.share).ok()?;
+                let (account, share) = (binding.account.clone(), typed.share());
+                let body = wire::Try { account, share, proof, aim: aim.clone(), earlier: earlier.to_vec() };
+                (Finish::Try(body), Some(exchange))
+            }
+            Deed::Enroll(enroll) => (Finish::Enroll(enroll.clone()), None),
+            Deed::Reset(reset) => (Finish::Reset(reset.clone()), None),
+            Deed::Delete => (Finish::Delete, None),
+        })
+    }
+}

@@ -1,0 +1,229 @@
+//! Gets one sealed call to a box and its answer back, by racing datagrams against HTTPS.
+//!
+//! Everything here acts on what gateways say in the clear, which anyone can forge. So it may choose where and
+//! when to send the same bytes again, and give a reason for a failure. It can conclude nothing.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use hushvault_protocol::envelope::SealedCall;
+use hushvault_protocol::packet::{CallId, Packer, Reply};
+use hushvault_protocol::wire::{Answer, Hint};
+
+use super::datagrams::Datagrams;
+use super::https::Https;
+use super::tour::{Setback, Tour};
+use super::{Event, Fleet, GatewayId, Turn, earliest};
+use crate::{Credentials, Obstacle, Options};
+
+/// One site may be misconfigured or hostile. When this many agree that a call is no good, waiting will not help.
+const SITES_TO_GIVE_UP: usize = 3;
+
+/// A call on its way. Every copy of it has the same bytes, so a gateway does its work once.
+pub struct Call {
+    sealed: SealedCall,
+    credentials: Arc<Credentials>,
+    only_box: Option<u8>,
+    id: CallId,
+    probe_id: CallId,
+    /// What a box should take over it.
+    pub work: Duration,
+    pub sent_at: Duration,
+}
+
+/// A reply, as far as it matters to the choice of gateway.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Heard {
+    Answer,
+    /// The gateway has the call.
+    Working,
+    /// A probe has found that the gateway would serve the call.
+    Ready,
+    Setback(Setback),
+}
+
+impl Call {
+    pub fn datagrams(&self) -> Vec<Vec<u8>> {
+        self.packer(self.id).datagrams(&self.sealed.bytes)
+    }
+
+    pub fn whole(&self) -> Vec<u8> {
+        self.packer(self.id).whole(&self.sealed.bytes)
+    }
+
+    pub fn probe(&self) -> Vec<u8> {
+        self.packer(self.probe_id).whole(&[])
+    }
+
+    /// An answer that has waited for a commit says little about the round trip.
+    pub fn times_the_link(&self, heard: Heard) -> bool {
+        heard != Heard::Answer || self.work.is_zero()
+    }
+
+    fn packer(&self, id: CallId) -> Packer<'_> {
+        Packer { credentials: &self.credentials, id, only_box: self.only_box }
+    }
+}
+
+pub struct Courier {
+    datagrams: Option<Datagrams>,
+    https: Https,
+    /// Whether HTTPS has a part in this call at present.
+    by_https: bool,
+    only_box: Option<u8>,
+    call: Option<Call>,
+    obstacle: Obstacle,
+    /// The sites that have found the pass or the seal bad.
+    rejected_by: Vec<usize>,
+    sites_to_give_up: usize,
+}
+
+impl Courier {
+    pub fn new(fleet: &Fleet, options: &Options, turn: &mut Turn) -> Self {
+        let file = fleet.file();
+        let sites: Vec<_> = (0..file.sites.len()).filter(|site| !fleet.site(*site).is_empty()).collect();
+        let named = options.site.filter(|site| sites.contains(site));
+        let known = named.or(file.nearest.as_ref().map(|_| file.sites.len()));
+        let home = known.unwrap_or_else(|| sites[turn.below(sites.len())]);
+        let datagrams = (!options.https_only)
+            .then(|| Tour::new(fleet, home, |gateway| gateway.datagrams.is_some(), turn))
+            .flatten();
+        let https = Tour::new(fleet, home, |_| true, turn).expect("the home site has a gateway");
+        Self {
+            datagrams: datagrams
+                .map(|tour| Datagrams::new(tour, options.copies.clamp(1, 4), known.is_none())),
+            https: Https::new(https, known.is_none()),
+            by_https: false,
+            only_box: options.only_box,
+            call: None,
+            obstacle: Obstacle::Unreachable,
+            rejected_by: Vec::new(),
+            sites_to_give_up: sites.len().clamp(1, SITES_TO_GIVE_UP),
+        }
+    }
+
+    /// Takes the place of any earlier call.
+    pub fn send(
+        &mut self,
+        sealed: SealedCall,
+        work: Duration,
+        credentials: Arc<Credentials>,
+        turn: &mut Turn,
+    ) {
+        let (id, probe_id) = (CallId(turn.bytes()), CallId(turn.bytes()));
+        let call =
+            Call { sealed, credentials, only_box: self.only_box, id, probe_id, work, sent_at: turn.now };
+        if let Some(datagrams) = &mut self.datagrams {
+            datagrams.begin(&call, turn);
+        }
+        (self.call, self.by_https, self.obstacle) = (Some(call), false, Obstacle::Unreachable);
+        self.rejected_by.clear();
+        self.advance(turn);
+    }
+
+    pub fn stop(&mut self) {
+        self.call = None;
+    }
+
+    /// Sends the next call to another site.
+    pub fn move_on(&mut self) {
+        self.datagrams.iter_mut().for_each(Datagrams::move_on);
+        self.https.move_on();
+    }
+
+    pub fn call(&self) -> Option<&Call> {
+        self.call.as_ref()
+    }
+
+    /// The best reason so far why the last call has no answer.
+    pub fn obstacle(&self) -> Obstacle {
+        self.obstacle
+    }
+
+    pub fn is_hopeless(&self) -> bool {
+        self.call.is_some() && self.rejected_by.len() >= self.sites_to_give_up
+    }
+
+    pub fn wake_at(&self) -> Option<Duration> {
+        let call = self.call.as_ref()?;
+        let datagrams = self.datagrams.as_ref().and_then(|datagrams| datagrams.wake_at(call));
+        earliest([datagrams, self.https.wake_at(call).filter(|_| self.by_https)])
+    }
+
+    /// Gives the call's answer, once. Whatever else the event sets off waits for [`Self::advance`].
+    pub fn handle(&mut self, event: Event, turn: &mut Turn) -> Option<Answer> {
+        let mut answer = None;
+        match event {
+            Event::Datagram { gateway, bytes } => {
+                let heard = self.read(gateway, bytes, &mut answer)?;
+                self.datagrams.as_mut()?.heard(gateway, heard, self.call.as_ref()?, turn);
+            }
+            Event::SocketFailed(gateway) => self.datagrams.as_mut()?.failed(gateway, turn),
+            Event::Connected { connection, timed } => self.https.connected(connection, timed, turn),
+            Event::Response { connection, bytes } => {
+                let (gateway, took) = self.https.responded(connection, turn.now)?;
+                // What is no reply at all comes from something that is no gateway, such as a captive portal.
+                let heard = match Reply::decode(bytes) {
+                    Some(_) => self.read(gateway, bytes, &mut answer)?,
+                    None => Heard::Setback(Setback::Dead),
+                };
+                let call = self.call.as_ref()?;
+                self.https.heard(gateway, heard, took.filter(|_| call.times_the_link(heard)), turn);
+            }
+            Event::ConnectionFailed { connection, bad_certificate } => {
+                if bad_certificate {
+                    self.obstacle = self.obstacle.max(Obstacle::Certificate);
+                }
+                self.https.failed(connection, bad_certificate, turn);
+            }
+            Event::Start(_) | Event::Timer | Event::Stretched(_) => {}
+        }
+        answer.inspect(|_| self.stop())
+    }
+
+    pub fn advance(&mut self, turn: &mut Turn) {
+        if let Some((datagrams, call)) = self.datagrams.as_mut().zip(self.call.as_ref()) {
+            datagrams.advance(call, turn);
+        }
+        if self.datagrams.as_ref().is_some_and(Datagrams::suffice) {
+            self.by_https = false;
+            self.https.disconnect(turn);
+        } else if let Some(call) = &self.call {
+            if !std::mem::replace(&mut self.by_https, true) {
+                self.https.begin(self.datagrams.is_some(), turn);
+            }
+            self.https.advance(call, turn);
+        }
+    }
+
+    /// `None` for a reply to anything but the present call or its probes.
+    fn read(&mut self, from: GatewayId, bytes: &[u8], answer: &mut Option<Answer>) -> Option<Heard> {
+        let (call, (id, reply)) = (self.call.as_ref()?, Reply::decode(bytes)?);
+        let hint = match reply {
+            Reply::Answer(sealed) if id == call.id => {
+                *answer = call.sealed.answers.open(&sealed);
+                if answer.is_some() {
+                    return Some(Heard::Answer);
+                }
+                Hint::Unreadable
+            }
+            Reply::Hint(hint) if id == call.id || id == call.probe_id => hint,
+            Reply::Answer(_) | Reply::Hint(_) => return None,
+        };
+        let refused = Heard::Setback(Setback::Refused);
+        let (obstacle, heard) = match hint {
+            Hint::Working if id == call.id => (Obstacle::NoAnswer, Heard::Working),
+            Hint::Working => (Obstacle::NoAnswer, Heard::Ready),
+            Hint::GaveUp | Hint::NoBox => (Obstacle::NoAnswer, refused),
+            Hint::NoMajority => (Obstacle::NoMajority, refused),
+            Hint::Overload => (Obstacle::Overload, Heard::Setback(Setback::Overloaded)),
+            Hint::Unreadable => (Obstacle::FalseFleet, refused),
+            Hint::BadPass => (Obstacle::Credentials, refused),
+        };
+        self.obstacle = self.obstacle.max(obstacle);
+        if matches!(hint, Hint::Unreadable | Hint::BadPass) && !self.rejected_by.contains(&from.site) {
+            self.rejected_by.push(from.site);
+        }
+        Some(heard)
+    }
+}

@@ -1,0 +1,216 @@
+//! Carries a call by datagram: sends copies, repeats what seems lost, and leaves a gateway that is silent.
+
+use std::time::Duration;
+
+use super::courier::{Call, Heard};
+use super::timing::{COPY_SPACING, FIRST_PROBE, FIRST_SCOUT, UNMEASURED, doubled, patience, stall};
+use super::tour::{Setback, Tour};
+use super::{Effect, GatewayId, Turn, earliest};
+
+/// Hints may pass where calls do not, as on a path that drops large datagrams. HTTPS joins in after this many stalls.
+const STALLS_ON_HINTS_ALONE: u32 = 2;
+
+pub struct Datagrams {
+    tour: Tour,
+    copies: u8,
+    /// No site was named, so the first call probes them all.
+    must_locate: bool,
+    sockets: Vec<Socket>,
+    /// A reply has come, and no gateway has been silent since.
+    replies_pass: bool,
+    answers_pass: bool,
+    visit: Visit,
+}
+
+struct Socket {
+    gateway: GatewayId,
+    /// When this call first sent something here. A reply timed from a later send might seem too quick.
+    asked_at: Option<Duration>,
+}
+
+/// One call's stay at the current gateway.
+#[derive(Default)]
+struct Visit {
+    /// It may be in the future, during a rest.
+    begins: Duration,
+    probing: bool,
+    /// Copies do not count.
+    sends: u32,
+    sent_at: Duration,
+    copies_left: u8,
+    heard_at: Option<Duration>,
+    has_probed: bool,
+    scouts: usize,
+}
+
+impl Datagrams {
+    pub fn new(tour: Tour, copies: u8, must_locate: bool) -> Self {
+        let (sockets, visit) = (Vec::new(), Visit::default());
+        Self { tour, copies, must_locate, sockets, replies_pass: false, answers_pass: false, visit }
+    }
+
+    /// Whether there is no need for HTTPS.
+    pub fn suffice(&self) -> bool {
+        self.replies_pass && (self.answers_pass || self.tour.stalls() < STALLS_ON_HINTS_ALONE)
+    }
+
+    pub fn move_on(&mut self) {
+        self.tour.move_on();
+    }
+
+    pub fn begin(&mut self, call: &Call, turn: &mut Turn) {
+        let current = self.tour.current();
+        for socket in self.sockets.extract_if(.., |socket| socket.gateway != current) {
+            turn.emit(Effect::CloseSocket(socket.gateway));
+        }
+        self.sockets.iter_mut().for_each(|socket| socket.asked_at = None);
+        self.tour.begin_call();
+        self.visit = Visit { begins: turn.now, ..Visit::default() };
+        self.advance(call, turn);
+        if std::mem::take(&mut self.must_locate) {
+            self.tour.other_sites().into_iter().for_each(|gateway| self.send(gateway, call.probe(), turn));
+        }
+    }
+
+    pub fn wake_at(&self, call: &Call) -> Option<Duration> {
+        let probe_at = earliest([self.first_probe_at(), self.first_scout_at()]);
+        earliest([Some(self.send_at(call)), self.copy_at(), probe_at, Some(self.leave_at(call))])
+    }
+
+    pub fn advance(&mut self, call: &Call, turn: &mut Turn) {
+        if self.visit.sends > 0 && turn.now >= self.leave_at(call) {
+            self.replies_pass &= self.visit.heard_at.is_some();
+            self.set_back(Setback::Stalled, turn);
+        }
+        if turn.now >= self.send_at(call) {
+            // A live gateway answers a repeated call at once, with `Working` if it has nothing better.
+            let ignored =
+                self.visit.sends > 1 && self.visit.heard_at.is_none_or(|at| at < self.visit.sent_at);
+            self.visit.copies_left = if self.visit.sends == 0 { self.copies - 1 } else { 0 };
+            (self.visit.sends, self.visit.sent_at) = (self.visit.sends + 1, turn.now);
+            self.transmit(call, turn);
+            if ignored {
+                self.scout(call, turn);
+            }
+        } else if turn.is_past(self.copy_at()) {
+            self.visit.copies_left -= 1;
+            self.transmit(call, turn);
+        }
+        if turn.is_past(self.first_probe_at()) {
+            self.visit.has_probed = true;
+            self.send(self.tour.current(), call.probe(), turn);
+        }
+        if turn.is_past(self.first_scout_at()) {
+            self.scout(call, turn);
+        }
+    }
+
+    pub fn heard(&mut self, gateway: GatewayId, heard: Heard, call: &Call, turn: &mut Turn) {
+        let Some(socket) = self.sockets.iter_mut().find(|socket| socket.gateway == gateway) else { return };
+        self.replies_pass = true;
+        if let Some(asked_at) = socket.asked_at.filter(|_| call.times_the_link(heard)) {
+            self.tour.measured(gateway, turn.now.saturating_sub(asked_at));
+        }
+        let is_current = gateway == self.tour.current() && self.visit.sends > 0;
+        let is_silent = self.visit.heard_at.is_none_or(|at| self.visit.scouts > 0 && at < self.visit.sent_at);
+        if is_current {
+            self.visit.heard_at = Some(turn.now);
+        }
+        match heard {
+            Heard::Answer => {
+                self.answers_pass = true;
+                self.tour.answered_by(gateway);
+            }
+            // Either the probe that ends a rest, or another site that has answered before this one.
+            Heard::Ready if (is_current && self.visit.probing) || (!is_current && is_silent) => {
+                self.tour.go_to(gateway);
+                self.visit = Visit { begins: turn.now, heard_at: Some(turn.now), ..Visit::default() };
+            }
+            Heard::Setback(setback) if is_current => self.set_back(setback, turn),
+            Heard::Ready | Heard::Working | Heard::Setback(_) => {}
+        }
+    }
+
+    pub fn failed(&mut self, gateway: GatewayId, turn: &mut Turn) {
+        self.sockets.retain(|socket| socket.gateway != gateway);
+        if gateway == self.tour.current() {
+            self.set_back(Setback::Dead, turn);
+            self.replies_pass &= self.visit.begins == turn.now;
+        }
+    }
+
+    fn set_back(&mut self, setback: Setback, turn: &mut Turn) {
+        let left = self.tour.current();
+        // A stalled gateway may still answer. One that has refused would only repeat itself, once for each copy.
+        if setback != Setback::Stalled {
+            for socket in self.sockets.extract_if(.., |socket| socket.gateway == left) {
+                turn.emit(Effect::CloseSocket(socket.gateway));
+            }
+        }
+        let next = self.tour.set_back(setback, 1, turn);
+        let probing = next.probe || (setback == Setback::Stalled && self.visit.probing);
+        self.visit = Visit { begins: turn.now + next.rest, probing, ..Visit::default() };
+    }
+
+    fn round_trip(&self) -> Duration {
+        self.tour.round_trip().unwrap_or(UNMEASURED)
+    }
+
+    fn work(&self, call: &Call) -> Duration {
+        if self.visit.probing { Duration::ZERO } else { call.work }
+    }
+
+    fn send_at(&self, call: &Call) -> Duration {
+        let patience = doubled(patience(self.round_trip()), self.tour.stalls());
+        match self.visit.sends {
+            0 => self.visit.begins,
+            1 => self.visit.sent_at + patience + self.work(call),
+            sends => self.visit.sent_at + doubled(patience, sends - 2),
+        }
+    }
+
+    fn copy_at(&self) -> Option<Duration> {
+        let next = self.copies - self.visit.copies_left;
+        (self.visit.copies_left > 0 && !self.visit.probing)
+            .then(|| self.visit.sent_at + COPY_SPACING * next.into())
+    }
+
+    fn first_probe_at(&self) -> Option<Duration> {
+        let Visit { sends, probing, has_probed, begins, .. } = self.visit;
+        (sends > 0 && !probing && !has_probed && !self.replies_pass).then_some(begins + FIRST_PROBE)
+    }
+
+    /// With a measured round trip, it takes an ignored repeat to send out a scout.
+    fn first_scout_at(&self) -> Option<Duration> {
+        let Visit { sends, scouts, heard_at, begins, .. } = self.visit;
+        (sends > 0 && scouts == 0 && heard_at.is_none() && self.tour.round_trip().is_none())
+            .then_some(begins + FIRST_SCOUT)
+    }
+
+    fn leave_at(&self, call: &Call) -> Duration {
+        self.visit.begins + doubled(stall(self.round_trip()) + self.work(call), self.tour.stalls())
+    }
+
+    fn transmit(&mut self, call: &Call, turn: &mut Turn) {
+        let gateway = self.tour.current();
+        let datagrams = if self.visit.probing { vec![call.probe()] } else { call.datagrams() };
+        datagrams.into_iter().for_each(|datagram| self.send(gateway, datagram, turn));
+    }
+
+    /// A probe costs no box anything, so it can leave long before a second copy of the call should.
+    fn scout(&mut self, call: &Call, turn: &mut Turn) {
+        let gateway = self.tour.elsewhere().cycle().nth(self.visit.scouts);
+        self.visit.scouts += 1;
+        if let Some(gateway) = gateway {
+            self.send(gateway, call.probe(), turn);
+        }
+    }
+
+    fn send(&mut self, gateway: GatewayId, bytes: Vec<u8>, turn: &mut Turn) {
+        match self.sockets.iter_mut().find(|socket| socket.gateway == gateway) {
+            Some(socket) => _ = socket.asked_at.get_or_insert(turn.now),
+            None => self.sockets.push(Socket { gateway, asked_at: Some(turn.now) }),
+        }
+        turn.emit(Effect::Datagram { gateway, bytes });
+    }
+}

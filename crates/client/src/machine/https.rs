@@ -1,0 +1,254 @@
+//! Carries a call by HTTPS.
+//!
+//! TCP is slow to repair a loss, so on a mobile link a late call is posted once more on a second connection.
+//! Handshakes are what a gateway can least afford, so that is all: two posts of a call for each gateway.
+
+use std::time::Duration;
+
+use super::courier::{Call, Heard};
+use super::timing::{
+    EARLIEST_TLS, FAR, HEAD_START, LOSSY, SECOND_CONNECTION, UNMEASURED, doubled, https_stall, patience,
+};
+use super::tour::{Setback, Tour};
+use super::{ConnectionId, Effect, GatewayId, Turn, earliest};
+
+const POSTS: u32 = 2;
+/// In one visit to one gateway.
+const CONNECTS: u32 = 3;
+/// Beyond this the oldest connection is closed, which bounds those that will never answer.
+const MOST_CONNECTIONS: usize = 8;
+/// A resting phone keeps its connection for this many probes, and then tries another gateway.
+const STAY: u32 = 4;
+
+pub struct Https {
+    tour: Tour,
+    /// No site was named, so the first call connects to them all and keeps the quickest.
+    must_locate: bool,
+    connections: Vec<Connection>,
+    next_id: u32,
+    /// When the datagrams set out, for as long as they may yet make a handshake needless.
+    race: Option<Duration>,
+    visit: Visit,
+}
+
+struct Connection {
+    id: ConnectionId,
+    gateway: GatewayId,
+    state: State,
+    since: Duration,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum State {
+    Connecting,
+    Posting {
+        warm: bool,
+    },
+    /// TCP without TLS.
+    Cold,
+    Warm,
+}
+
+/// One call's stay at the current gateway.
+#[derive(Default)]
+struct Visit {
+    /// It may be in the future, during a rest or the datagrams' head start.
+    begins: Duration,
+    probing: bool,
+    connects: u32,
+    connected_at: Duration,
+    posts: u32,
+    /// When the reply to the last post is late.
+    due: Duration,
+    broken: u32,
+}
+
+impl Https {
+    pub fn new(tour: Tour, must_locate: bool) -> Self {
+        Self { tour, must_locate, connections: Vec::new(), next_id: 0, race: None, visit: Visit::default() }
+    }
+
+    pub fn move_on(&mut self) {
+        self.tour.move_on();
+    }
+
+    /// With `racing`, the same call has just left by datagram. A network that has needed HTTPS gets it at once.
+    pub fn begin(&mut self, racing: bool, turn: &mut Turn) {
+        let current = self.tour.current();
+        self.close(|connection| connection.gateway != current, turn);
+        let has_posted = self.here().any(|connection| connection.state != State::Connecting);
+        self.race = (racing && !has_posted).then_some(turn.now);
+        self.tour.begin_call();
+        self.visit =
+            Visit { begins: self.race.map_or(turn.now, |race| race + HEAD_START), ..Visit::default() };
+    }
+
+    pub fn disconnect(&mut self, turn: &mut Turn) {
+        self.close(|_| true, turn);
+    }
+
+    pub fn wake_at(&self, call: &Call) -> Option<Duration> {
+        earliest([self.post_at(), self.connect_at(), Some(self.leave_at(call))])
+    }
+
+    pub fn advance(&mut self, call: &Call, turn: &mut Turn) {
+        if turn.now >= self.leave_at(call) {
+            self.set_back(Setback::Stalled, turn);
+        }
+        while turn.is_past(self.post_at()) {
+            self.post(call, turn);
+        }
+        if turn.is_past(self.connect_at()) {
+            (self.visit.connects, self.visit.connected_at) = (self.visit.connects + 1, turn.now);
+            self.connect(self.tour.current(), turn);
+            if self.must_locate && self.connections.len() == 1 {
+                self.tour.other_sites().into_iter().for_each(|gateway| self.connect(gateway, turn));
+            }
+        }
+    }
+
+    pub fn connected(&mut self, id: ConnectionId, timed: bool, turn: &mut Turn) {
+        let Some(connection) = self.find(id) else { return };
+        connection.state = State::Cold;
+        let (gateway, took) = (connection.gateway, turn.now.saturating_sub(connection.since));
+        if timed {
+            self.tour.measured(gateway, took);
+        }
+        if std::mem::take(&mut self.must_locate) {
+            self.tour.go_to(gateway);
+            self.close(|connection| connection.gateway != gateway, turn);
+        }
+    }
+
+    /// Frees the connection, whichever call it had carried. Gives its gateway, and the time of a warm post.
+    pub fn responded(&mut self, id: ConnectionId, now: Duration) -> Option<(GatewayId, Option<Duration>)> {
+        let connection = self.find(id)?;
+        let was_warm = std::mem::replace(&mut connection.state, State::Warm) == State::Posting { warm: true };
+        Some((connection.gateway, was_warm.then(|| now.saturating_sub(connection.since))))
+    }
+
+    pub fn heard(&mut self, gateway: GatewayId, heard: Heard, took: Option<Duration>, turn: &mut Turn) {
+        if let Some(took) = took {
+            self.tour.measured(gateway, took);
+        }
+        let is_current = gateway == self.tour.current() && self.visit.posts > 0;
+        match heard {
+            Heard::Answer => self.tour.answered_by(gateway),
+            Heard::Ready if is_current && self.visit.probing => {
+                self.visit = Visit { begins: turn.now, ..Visit::default() };
+            }
+            Heard::Setback(setback) if is_current => self.set_back(setback, turn),
+            Heard::Ready | Heard::Working | Heard::Setback(_) => {}
+        }
+    }
+
+    pub fn failed(&mut self, id: ConnectionId, bad_certificate: bool, turn: &mut Turn) {
+        let Some(connection) = self.connections.extract_if(.., |connection| connection.id == id).next()
+        else {
+            return;
+        };
+        if connection.gateway != self.tour.current() {
+            return;
+        }
+        // A gateway closes connections that lie idle, so one that breaks in use gets a second chance.
+        self.visit.broken += 1;
+        if connection.state == State::Connecting || bad_certificate || self.visit.broken > POSTS {
+            self.set_back(Setback::Dead, turn);
+        } else {
+            self.visit.posts = self.visit.posts.saturating_sub(1);
+            self.visit.connects = self.visit.connects.saturating_sub(1);
+            self.visit.due = turn.now;
+        }
+    }
+
+    fn set_back(&mut self, setback: Setback, turn: &mut Turn) {
+        let next = self.tour.set_back(setback, STAY, turn);
+        let current = self.tour.current();
+        // A post that has stalled may still be answered.
+        let is_idle = |connection: &Connection| !matches!(connection.state, State::Posting { .. });
+        if !self.must_locate {
+            self.close(|connection| connection.gateway != current && is_idle(connection), turn);
+        }
+        let probing = next.probe || (setback == Setback::Stalled && self.visit.probing);
+        self.visit = Visit { begins: turn.now + next.rest, probing, ..Visit::default() };
+    }
+
+    fn here(&self) -> impl Iterator<Item = &Connection> {
+        self.connections.iter().filter(|connection| connection.gateway == self.tour.current())
+    }
+
+    fn best_idle(&self) -> Option<&Connection> {
+        self.here()
+            .filter(|connection| connection.state >= State::Cold)
+            .max_by_key(|connection| connection.state)
+    }
+
+    fn round_trip(&self) -> Duration {
+        self.tour.round_trip().unwrap_or(UNMEASURED)
+    }
+
+    fn may_post(&self) -> bool {
+        let may_hedge = self.round_trip() >= LOSSY && !self.visit.probing;
+        self.visit.posts < if may_hedge { POSTS } else { 1 }
+    }
+
+    fn post_at(&self) -> Option<Duration> {
+        let idle = self.best_idle().filter(|_| self.may_post())?;
+        let measured = self.tour.round_trip().unwrap_or_default();
+        // Datagrams that pass are back in one round trip. Waiting for two costs HTTPS one.
+        let race_lost = self.race.map(|race| race + EARLIEST_TLS.max(measured * 2)).unwrap_or_default();
+        let warms_the_spare = idle.state == State::Cold && measured >= FAR;
+        let due = if self.visit.posts == 0 || warms_the_spare { self.visit.begins } else { self.visit.due };
+        Some(due.max(race_lost))
+    }
+
+    fn connect_at(&self) -> Option<Duration> {
+        let Visit { begins, connects, connected_at, posts, due, .. } = self.visit;
+        if !self.may_post() || connects >= CONNECTS || self.best_idle().is_some() {
+            return None;
+        }
+        if connects > 0 && self.here().any(|connection| connection.state == State::Connecting) {
+            let unmeasured = if self.race.is_some() { UNMEASURED } else { SECOND_CONNECTION };
+            let wait = self.tour.round_trip().map_or(unmeasured, patience).max(SECOND_CONNECTION);
+            return Some(connected_at + wait * (2 * connects - 1));
+        }
+        // The spare is connected as soon as there is a post to back up. One that is busy will soon be free.
+        Some(if posts > 0 && self.here().count() > 1 { due } else { begins })
+    }
+
+    fn leave_at(&self, call: &Call) -> Duration {
+        self.visit.begins + doubled(https_stall(self.round_trip()) + call.work, self.tour.stalls())
+    }
+
+    fn post(&mut self, call: &Call, turn: &mut Turn) {
+        let (id, round_trip) = (self.best_idle().expect("a post is due").id, self.round_trip());
+        let connection = self.find(id).expect("it was just found");
+        let warm = connection.state == State::Warm;
+        (connection.state, connection.since) = (State::Posting { warm }, turn.now);
+        let handshake = if warm { Duration::ZERO } else { round_trip };
+        self.visit.due = turn.now + handshake + patience(round_trip) + call.work;
+        (self.visit.posts, self.race) = (self.visit.posts + 1, None);
+        let bytes = if self.visit.probing { call.probe() } else { call.whole() };
+        turn.emit(Effect::Post { connection: id, bytes });
+    }
+
+    fn connect(&mut self, gateway: GatewayId, turn: &mut Turn) {
+        if self.connections.len() == MOST_CONNECTIONS {
+            turn.emit(Effect::Disconnect(self.connections.remove(0).id));
+        }
+        self.next_id += 1;
+        let id = ConnectionId(self.next_id);
+        self.connections.push(Connection { id, gateway, state: State::Connecting, since: turn.now });
+        turn.emit(Effect::Connect { connection: id, gateway });
+    }
+
+    fn find(&mut self, id: ConnectionId) -> Option<&mut Connection> {
+        self.connections.iter_mut().find(|connection| connection.id == id)
+    }
+
+    fn close(&mut self, unwanted: impl Fn(&Connection) -> bool, turn: &mut Turn) {
+        for connection in self.connections.extract_if(.., |connection| unwanted(connection)) {
+            turn.emit(Effect::Disconnect(connection.id));
+        }
+    }
+}

@@ -1,0 +1,214 @@
+//! What the app has asked for, from its passwords to the attempt that carries it out.
+
+use hushvault_protocol::exchange::{Binding, Try};
+use hushvault_protocol::reset::{ResetId, ResetSecret};
+use hushvault_protocol::wire::{Aim, Enroll, NewRecord, Purpose, Reset};
+use hushvault_protocol::{EnrollmentId, Version};
+use sha2::{Digest, Sha256};
+use subtle::ConstantTimeEq;
+use zeroize::Zeroizing;
+
+use super::Turn;
+use super::attempt::Deed;
+use crate::{BackupKey, Password, Secret, Strength, Stretched, Stretching};
+
+/// `Account`'s methods say what each of these does.
+pub enum Request {
+    Prepare,
+    Enroll { password: Secret, key: BackupKey },
+    Recover { password: Secret },
+    ChangePassword { current: Secret, new: Secret },
+    ReplaceKey { password: Secret, key: BackupKey },
+    Erase { password: Secret },
+    ResetPassword { key: BackupKey, new: Secret },
+    Delete,
+    Status,
+}
+
+/// One run of Argon2id.
+pub struct Stretch {
+    pub(super) serial: u32,
+    pub(super) password: Password,
+    pub(super) binding: Binding,
+    pub(super) cost: Stretching,
+}
+
+pub struct StretchResult {
+    pub(super) serial: u32,
+    pub(super) cost: Stretching,
+    pub(super) password: Stretched,
+}
+
+impl Stretch {
+    pub fn cost(&self) -> Stretching {
+        self.cost
+    }
+
+    pub fn run(self) -> StretchResult {
+        let Self { serial, password, binding, cost } = self;
+        let password =
+            password.stretch(&binding.fleet, &binding.account, cost).expect("the cost was checked");
+        StretchResult { serial, cost, password }
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Goal {
+    Prepare,
+    Enroll,
+    Recover,
+    ChangePassword,
+    ReplaceKey,
+    Erase,
+    ResetPassword,
+    Delete,
+    Status,
+}
+
+/// Whose password: the record's as it stands, or that of the record to come.
+#[derive(Clone, Copy)]
+pub enum Role {
+    Current,
+    New,
+}
+
+struct Slot {
+    /// Kept to the end of the request, since the record may turn out to have another cost.
+    typed: Option<Password>,
+    stretched: Option<(Stretching, Stretched)>,
+}
+
+/// Tells whether two requests have the same goal, passwords and key. It is as secret as a stretched password.
+pub struct Intent(Zeroizing<[u8; 32]>);
+
+impl Intent {
+    pub fn is(&self, other: &Self) -> bool {
+        self.0.ct_eq(&*other.0).into()
+    }
+}
+
+/// What stands between an operation and its attempt.
+pub enum Need {
+    Nothing,
+    Stretch(Role, Password, Stretching),
+    /// The caller stretched the password itself, at another cost than the record's.
+    Impossible,
+}
+
+pub struct Operation {
+    pub goal: Goal,
+    passwords: [Option<Slot>; 2],
+    key: Option<BackupKey>,
+    /// For new records.
+    fleet_cost: Stretching,
+}
+
+impl Operation {
+    /// The error is the reason for `invalid`.
+    pub fn new(request: Request, fleet_cost: Stretching, least: Strength) -> Result<Self, String> {
+        let (goal, current, new, key) = match request {
+            Request::Prepare => (Goal::Prepare, None, None, None),
+            Request::Enroll { password, key } => (Goal::Enroll, None, Some(password), Some(key)),
+            Request::Recover { password } => (Goal::Recover, Some(password), None, None),
+            Request::ChangePassword { current, new } => {
+                (Goal::ChangePassword, Some(current), Some(new), None)
+            }
+            Request::ReplaceKey { password, key } => (Goal::ReplaceKey, Some(password), None, Some(key)),
+            Request::Erase { password } => (Goal::Erase, Some(password), None, None),
+            Request::ResetPassword { key, new } => (Goal::ResetPassword, None, Some(new), Some(key)),
+            Request::Delete => (Goal::Delete, None, None, None),
+            Request::Status => (Goal::Status, None, None, None),
+        };
+        if matches!(&current, Some(Secret::Typed(typed)) if typed.expose().is_empty()) {
+            return Err("the password is empty, so no guess was spent on it".into());
+        }
+        if let Some(Secret::Typed(typed)) = &new {
+            least.check(typed).map_err(|weakness| weakness.to_string())?;
+        }
+        let slot = |secret| match secret {
+            Secret::Typed(typed) => Slot { typed: Some(typed), stretched: None },
+            Secret::Stretched(password) => Slot { typed: None, stretched: Some((fleet_cost, password)) },
+        };
+        Ok(Self { goal, passwords: [current.map(slot), new.map(slot)], key, fleet_cost })
+    }
+
+    pub fn purpose(&self) -> Purpose {
+        match self.goal {
+            Goal::Enroll | Goal::Delete => Purpose::Write,
+            Goal::Status => Purpose::Status,
+            _ => Purpose::Exchange,
+        }
+    }
+
+    pub fn tries_a_password(&self) -> bool {
+        self.passwords[Role::Current as usize].is_some()
+    }
+
+    pub fn need(&self, record_cost: Stretching) -> Need {
+        for (role, cost) in [(Role::New, self.fleet_cost), (Role::Current, record_cost)] {
+            let Some(Slot { typed, stretched }) = &self.passwords[role as usize] else { continue };
+            if stretched.as_ref().is_none_or(|(at, _)| *at != cost) {
+                return typed.clone().map_or(Need::Impossible, |typed| Need::Stretch(role, typed, cost));
+            }
+        }
+        Need::Nothing
+    }
+
+    pub fn stretched(&mut self, role: Role, result: StretchResult) {
+        if let Some(slot) = &mut self.passwords[role as usize] {
+            slot.stretched = Some((result.cost, result.password));
+        }
+    }
+
+    /// Call this, and what follows, only when the operation needs nothing.
+    pub fn intent(&self) -> Intent {
+        let mut hash = Sha256::new().chain_update([self.goal as u8]);
+        for (_, password) in self.passwords.iter().flatten().filter_map(|slot| slot.stretched.as_ref()) {
+            hash.update(password.wrap(&BackupKey::new([0; 32])).expose());
+        }
+        self.key.iter().for_each(|key| hash.update(key.expose()));
+        Intent(Zeroizing::new(hash.finalize().into()))
+    }
+
+    /// Each call gives a fresh `x` or id.
+    pub fn deed(&self, binding: &Binding, turn: &mut Turn) -> Deed {
+        let key = || self.key.as_ref().expect("this request came with a key");
+        let record = |role| self.record(role, key(), binding);
+        match self.goal {
+            // No box can wrap the key anew, so a change of password recovers it first.
+            Goal::Recover | Goal::ChangePassword => self.a_try(Aim::Recover, None, turn),
+            Goal::ReplaceKey => self.a_try(Aim::Change(record(Role::Current)), None, turn),
+            Goal::Erase => self.a_try(Aim::Erase, None, turn),
+            Goal::Enroll => {
+                Deed::Enroll(Enroll { id: EnrollmentId(turn.bytes()), version: 0, record: record(Role::New) })
+            }
+            Goal::ResetPassword => {
+                let secret = ResetSecret::of(key(), binding);
+                Deed::Reset(Reset { id: ResetId(turn.bytes()), secret, record: record(Role::New) })
+            }
+            Goal::Delete => Deed::Delete,
+            Goal::Prepare | Goal::Status => unreachable!("these send no `Finish`"),
+        }
+    }
+
+    /// The second half of a change of password.
+    pub fn rewrap(&self, key: &BackupKey, read_from: Version, binding: &Binding, turn: &mut Turn) -> Deed {
+        self.a_try(Aim::Change(self.record(Role::New, key, binding)), Some(read_from), turn)
+    }
+
+    fn a_try(&self, aim: Aim, only_from: Option<Version>, turn: &mut Turn) -> Deed {
+        let (cost, password) = self.password(Role::Current);
+        let typed = Box::new(Try::new(password.clone(), &Zeroizing::new(turn.bytes())));
+        Deed::Try { typed, cost: *cost, aim, only_from }
+    }
+
+    fn record(&self, role: Role, key: &BackupKey, binding: &Binding) -> NewRecord {
+        let (cost, password) = self.password(role);
+        NewRecord::new(binding, password, *cost, key)
+    }
+
+    fn password(&self, role: Role) -> &(Stretching, Stretched) {
+        let slot = self.passwords[role as usize].as_ref();
+        slot.and_then(|slot| slot.stretched.as_ref()).expect("the operation needs nothing")
+    }
+}

@@ -1,0 +1,156 @@
+//! What each sealed answer means, and whether it settles the attempt.
+//!
+//! An answer opens only under the key of the one call that it was made for, so a gateway can withhold or repeat
+//! it, and no more. But a gateway can also give one call to several boxes, at any time. So only an answer that
+//! every box would give from now on clears the doubt.
+
+use hushvault_protocol::envelope::Ticket;
+use hushvault_protocol::exchange::ClientExchange;
+use hushvault_protocol::wire::{Aim, Answer, MAX_EARLIER, Purpose};
+
+use super::{Asked, Ending, Held, State};
+use crate::machine::Turn;
+use crate::machine::attempt::{Attempt, Deed, Record};
+use crate::machine::operation::Goal;
+use crate::machine::timing::AFTER_AGAIN;
+use crate::{Obstacle, Outcome};
+
+impl State {
+    pub(super) fn answered(&mut self, answer: Answer, turn: &mut Turn) -> Option<Ending> {
+        match (self.asked.take()?, answer) {
+            // It is for ever, so nothing that is still on its way can matter.
+            (_, Answer::Locked) => {
+                self.forget_the_record();
+                self.settle(Outcome::Locked)
+            }
+            (_, Answer::AllowanceSpent) => Some(self.fail(Obstacle::AllowanceSpent)),
+            (Asked::Open { purpose, early }, answer) => self.opened(purpose, early, answer, turn),
+            (Asked::Finish { exchange }, answer) => self.finished(exchange, answer, turn),
+        }
+    }
+
+    fn opened(&mut self, purpose: Purpose, early: bool, answer: Answer, turn: &mut Turn) -> Option<Ending> {
+        let running = self.running.as_mut()?;
+        let has_finished = running.finishes > 0;
+        match (purpose, answer) {
+            (Purpose::Exchange, Answer::Exchange { ticket, share, version, cost })
+                if version >= self.highest_version =>
+            {
+                self.highest_version = version;
+                self.hold(*ticket, Some(Record { share, version, cost }), turn)
+            }
+            (Purpose::Write, Answer::Ticket(ticket)) => self.hold(*ticket, None, turn),
+            (Purpose::Status, Answer::Active { guesses_left }) => {
+                self.settle(Outcome::Active { guesses_left })
+            }
+            // What comes next can only be an enrollment, so prepare for that.
+            (Purpose::Exchange, Answer::NoAccount) if running.is_preparing() => {
+                running.purpose = Purpose::Write;
+                None
+            }
+            // The account may have enrolled between then and the start of this request, so ask again.
+            (_, Answer::NoAccount) if early => None,
+            (_, Answer::NoAccount | Answer::Invalid(_)) if has_finished => {
+                Some(self.fail(Obstacle::Overtaken))
+            }
+            (_, Answer::Denied(_)) if has_finished => Some(self.fail(Obstacle::Credentials)),
+            (_, Answer::NoAccount) => Some(Ending::With(Outcome::NoAccount)),
+            (_, Answer::Denied(denial)) => Some(Ending::With(Outcome::Denied { reason: denial.to_string() })),
+            (_, Answer::Invalid(flaw)) => Some(Ending::With(Outcome::Invalid { reason: flaw.to_string() })),
+            _ => self.open_again(turn),
+        }
+    }
+
+    fn finished(
+        &mut self,
+        exchange: Option<ClientExchange>,
+        answer: Answer,
+        turn: &mut Turn,
+    ) -> Option<Ending> {
+        let running = self.running.as_mut()?;
+        let Attempt { deed, unsettled } = running.attempt.as_mut()?;
+        match (deed, answer) {
+            (Deed::Try { typed, aim: Aim::Recover, .. }, Answer::Key { proof, parcel, guesses_left }) => {
+                let wrapped = exchange.and_then(|exchange| exchange.open(&proof, &parcel).ok());
+                let Some(key) = wrapped.and_then(|wrapped| typed.password().unwrap(&wrapped).ok()) else {
+                    self.ticket = None;
+                    return Some(self.fail(Obstacle::FalseFleet));
+                };
+                self.wrong.clear();
+                if running.operation.goal != Goal::ChangePassword {
+                    return self.settle(Outcome::Key { key, guesses_left });
+                }
+                let version = self.ticket.as_ref()?.record?.version;
+                let rewrap = running.operation.rewrap(&key, version, &self.binding, turn);
+                (running.attempt, running.finishes, running.deadline) = (Some(Attempt::new(rewrap)), 0, None);
+                None
+            }
+            (Deed::Try { typed, .. }, Answer::Wrong { guesses_left }) => {
+                if self.wrong.len() < MAX_EARLIER {
+                    self.wrong.push(typed.share());
+                }
+                self.settle(Outcome::Wrong { guesses_left })
+            }
+            (Deed::Try { aim: Aim::Erase, .. }, Answer::Changed) => self.wrote(Outcome::Erased),
+            (Deed::Try { aim: Aim::Change(_), .. } | Deed::Reset(_), Answer::Changed) => {
+                self.wrote(Outcome::Changed)
+            }
+            (Deed::Enroll(_), Answer::Enrolled) => self.wrote(Outcome::Enrolled),
+            (Deed::Enroll(_), Answer::Exists) => self.settle(Outcome::Exists),
+            // Every copy so far names an earlier version, and versions only rise.
+            (Deed::Enroll(enroll), Answer::Vacant { version }) if version > enroll.version => {
+                (enroll.version, *unsettled, running.finishes) = (version, 0, 0);
+                None
+            }
+            // These two speak for this `Finish` alone. An earlier one, under another ticket, may have done more.
+            (_, Answer::NoAccount | Answer::Invalid(_)) if *unsettled > 1 => {
+                self.ticket = None;
+                Some(self.fail(Obstacle::Overtaken))
+            }
+            (_, Answer::NoAccount) => self.wrote(Outcome::NoAccount),
+            (_, Answer::Invalid(flaw)) => {
+                self.ticket = None;
+                self.settle(Outcome::Invalid { reason: flaw.to_string() })
+            }
+            // Another box may have had a copy while the token was still good.
+            (_, Answer::Denied(_)) => {
+                self.ticket = None;
+                Some(self.fail(Obstacle::Credentials))
+            }
+            _ => self.open_again(turn),
+        }
+    }
+
+    fn hold(&mut self, ticket: Ticket, record: Option<Record>, turn: &Turn) -> Option<Ending> {
+        self.ticket = Some(Held { ticket, record, since: turn.now });
+        None
+    }
+
+    /// The attempt stays as it is. If this keeps happening a box lags, so wait and ask another site.
+    fn open_again(&mut self, turn: &Turn) -> Option<Ending> {
+        let running = self.running.as_mut()?;
+        if let Some(waits) = running.agains.checked_sub(1) {
+            running.reopen_at = Some(turn.now + AFTER_AGAIN.after(waits));
+            self.courier.move_on();
+        }
+        (running.agains, self.ticket) = (running.agains + 1, None);
+        None
+    }
+
+    fn wrote(&mut self, outcome: Outcome) -> Option<Ending> {
+        self.forget_the_record();
+        self.settle(outcome)
+    }
+
+    /// An old attempt, taken up again, would hear what it did to the old record and not to the new one.
+    fn forget_the_record(&mut self) {
+        (self.ticket, self.record_cost) = (None, self.fleet.file().stretching);
+        self.doubted.clear();
+        self.wrong.clear();
+    }
+
+    fn settle(&mut self, outcome: Outcome) -> Option<Ending> {
+        self.running.as_mut()?.attempt = None;
+        Some(Ending::With(outcome))
+    }
+}

@@ -1,0 +1,393 @@
+//! One account on one phone: what it asks of the fleet next, and what it remembers between requests.
+//!
+//! `answers.rs` says what each sealed answer means.
+
+mod answers;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use hushvault_protocol::envelope::Ticket;
+use hushvault_protocol::exchange::{Binding, ClientExchange, Share};
+use hushvault_protocol::token::{Denial, check_claims};
+use hushvault_protocol::wire::{Open, Purpose};
+use hushvault_protocol::{AccountId, BadAccountId, GUESSES, Version};
+use rand_core::CryptoRng;
+
+use super::attempt::{Attempt, Deed, MOST_FINISHES, Record};
+use super::courier::Courier;
+use super::operation::{Goal, Intent, Need, Operation, Role};
+use super::timing::{COMMIT, TELL_AFTER, TELL_SILENCE_AFTER, TICKET_LIFE};
+use super::{Effect, Event, Fleet, Request, Stretch, Turn, earliest};
+use crate::{Credentials, Obstacle, Options, Outcome, Stretching};
+
+/// Why no call can be made for an account. Nothing was sent.
+#[derive(Debug, thiserror::Error)]
+pub enum BadAccount {
+    #[error(transparent)]
+    Name(#[from] BadAccountId),
+    #[error(transparent)]
+    Token(#[from] Denial),
+    #[error("the site must be below {0}")]
+    Site(usize),
+}
+
+impl From<BadAccount> for Outcome {
+    fn from(error: BadAccount) -> Self {
+        let reason = error.to_string();
+        if let BadAccount::Token(_) = error { Self::Denied { reason } } else { Self::Invalid { reason } }
+    }
+}
+
+pub struct Session {
+    state: State,
+    effects: VecDeque<Effect>,
+}
+
+struct State {
+    fleet: Arc<Fleet>,
+    options: Options,
+    binding: Binding,
+    credentials: Arc<Credentials>,
+    courier: Courier,
+    /// What the courier is carrying.
+    asked: Option<Asked>,
+    /// It serves again after a typo.
+    ticket: Option<Held>,
+    /// A share for an older record than this comes from a box that lags.
+    highest_version: Version,
+    /// The cost to stretch the current password at, as far as is known.
+    record_cost: Stretching,
+    /// The shares of this phone's wrong tries since its last right one.
+    wrong: Vec<Share>,
+    /// Attempts that ended as `unknown`. The same request takes its attempt up again, and so costs no second guess.
+    doubted: Vec<(Intent, Attempt)>,
+    stretches: u32,
+    running: Option<Running>,
+}
+
+enum Asked {
+    /// It is `early` if it was sealed before the present request was made.
+    Open {
+        purpose: Purpose,
+        early: bool,
+    },
+    Finish {
+        exchange: Option<ClientExchange>,
+    },
+}
+
+struct Held {
+    ticket: Ticket,
+    /// A ticket for a write has none.
+    record: Option<Record>,
+    since: Duration,
+}
+
+impl Held {
+    fn purpose(&self) -> Purpose {
+        if self.record.is_some() { Purpose::Exchange } else { Purpose::Write }
+    }
+}
+
+/// The request in progress.
+struct Running {
+    operation: Operation,
+    purpose: Purpose,
+    started: Duration,
+    /// There is none while a password is being stretched.
+    deadline: Option<Duration>,
+    stretching: Option<Role>,
+    attempt: Option<Attempt>,
+    /// How many `Finish` calls this request has sealed for the attempt.
+    finishes: u8,
+    /// How often a ticket has proved useless, and when to open again after the last.
+    agains: u32,
+    reopen_at: Option<Duration>,
+    told: Option<Obstacle>,
+}
+
+impl Session {
+    /// `name` must be what the app itself knows and remembers, never something that came with the token.
+    /// Whoever can change the name under which an app enrolls gets ten more guesses at its password.
+    pub fn new(
+        fleet: Arc<Fleet>,
+        name: &str,
+        credentials: Credentials,
+        options: Options,
+        random: &mut dyn CryptoRng,
+    ) -> Result<Self, BadAccount> {
+        let binding = Binding { fleet: fleet.id(), account: AccountId::new(name)? };
+        check_claims(&credentials.token, &binding.fleet, &binding.account)?;
+        let sites = fleet.file().sites.len();
+        if options.site.is_some_and(|site| site >= sites) {
+            return Err(BadAccount::Site(sites));
+        }
+        let mut effects = VecDeque::new();
+        let turn = &mut Turn { now: Duration::ZERO, random, effects: &mut effects };
+        let state = State {
+            courier: Courier::new(&fleet, &options, turn),
+            record_cost: fleet.file().stretching,
+            fleet,
+            options,
+            binding,
+            credentials: Arc::new(credentials),
+            asked: None,
+            ticket: None,
+            highest_version: 0,
+            wrong: Vec::new(),
+            doubted: Vec::new(),
+            stretches: 0,
+            running: None,
+        };
+        Ok(Self { state, effects })
+    }
+
+    /// Takes newer credentials for the same account. A request in progress is abandoned.
+    pub fn renew(&mut self, credentials: Credentials) -> Result<(), BadAccount> {
+        let state = &mut self.state;
+        check_claims(&credentials.token, &state.binding.fleet, &state.binding.account)?;
+        state.stop();
+        // A ticket stands for the token that it was opened with.
+        (state.credentials, state.ticket) = (Arc::new(credentials), None);
+        Ok(())
+    }
+
+    pub fn handle(&mut self, now: Duration, event: Event, random: &mut dyn CryptoRng) {
+        let (state, turn) = (&mut self.state, &mut Turn { now, random, effects: &mut self.effects });
+        let ending = match event {
+            Event::Start(request) => state.start(request, turn),
+            Event::Stretched(result) => {
+                if let Some(running) = state.running.as_mut().filter(|_| result.serial == state.stretches)
+                    && let Some(role) = running.stretching.take()
+                {
+                    running.operation.stretched(role, result);
+                }
+                None
+            }
+            event => state.courier.handle(event, turn).and_then(|answer| state.answered(answer, turn)),
+        };
+        if let Some(ending) = ending.or_else(|| state.advance(turn)) {
+            let is_preparing = state.running.as_ref().is_some_and(|running| running.is_preparing());
+            state.stop();
+            turn.emit(match ending {
+                Ending::With(outcome) if !is_preparing => Effect::Done(outcome),
+                _ => Effect::Prepared,
+            });
+        }
+        state.courier.advance(turn);
+    }
+
+    pub fn next_effect(&mut self) -> Option<Effect> {
+        self.effects.pop_front()
+    }
+
+    pub fn wake_at(&self) -> Option<Duration> {
+        let running = self.state.running.as_ref()?;
+        earliest([self.state.courier.wake_at(), running.deadline, running.reopen_at, self.state.tell_at()])
+    }
+
+    /// Whether the request in progress would be `unknown` if it were abandoned now.
+    pub fn is_in_doubt(&self) -> bool {
+        self.state.is_in_doubt()
+    }
+}
+
+enum Ending {
+    Prepared,
+    With(Outcome),
+}
+
+impl Running {
+    fn is_preparing(&self) -> bool {
+        self.operation.goal == Goal::Prepare
+    }
+}
+
+impl State {
+    fn start(&mut self, request: Request, turn: &mut Turn) -> Option<Ending> {
+        self.abandon();
+        let operation =
+            match Operation::new(request, self.fleet.file().stretching, self.options.least_strength) {
+                Ok(operation) => operation,
+                Err(reason) => return Some(Ending::With(Outcome::Invalid { reason })),
+            };
+        let purpose = operation.purpose();
+        match &mut self.asked {
+            // The person was quicker than the preparation, whose `open` will do. A status needs one of its own.
+            Some(Asked::Open { purpose: asked, early })
+                if *asked == purpose && purpose != Purpose::Status =>
+            {
+                *early = true;
+            }
+            _ => self.stop(),
+        }
+        // An expired ticket can still learn what became of an attempt in doubt.
+        self.ticket.take_if(|held| turn.now > held.since + TICKET_LIFE && self.doubted.is_empty());
+        self.running = Some(Running {
+            operation,
+            purpose,
+            started: turn.now,
+            deadline: None,
+            stretching: None,
+            attempt: None,
+            finishes: 0,
+            agains: 0,
+            reopen_at: None,
+            told: None,
+        });
+        None
+    }
+
+    /// Takes whichever steps are due: opening, stretching beside it, and finishing once both are done.
+    fn advance(&mut self, turn: &mut Turn) -> Option<Ending> {
+        let running = self.running.as_mut()?;
+        if turn.is_past(running.deadline) || self.courier.is_hopeless() {
+            return Some(self.fail(self.courier.obstacle()));
+        }
+        running.reopen_at.take_if(|at| *at <= turn.now);
+        let has_ticket = self.ticket.as_ref().is_some_and(|held| held.purpose() == running.purpose);
+        if has_ticket && running.is_preparing() {
+            return Some(Ending::Prepared);
+        }
+        if !has_ticket && self.asked.is_none() && running.reopen_at.is_none() {
+            let purpose = running.purpose;
+            self.open(purpose, turn);
+        }
+        self.tell(turn);
+        if let Some(ending) = self.stretch(turn) {
+            return Some(ending);
+        }
+        let running = self.running.as_mut()?;
+        if running.stretching.is_some() {
+            return None;
+        }
+        running.deadline.get_or_insert(turn.now.saturating_add(self.options.deadline));
+        if running.attempt.is_none() && !self.doubted.is_empty() {
+            let intent = running.operation.intent();
+            let same = self.doubted.iter().position(|(doubted, _)| doubted.is(&intent));
+            running.attempt = same.map(|at| self.doubted.remove(at).1);
+        }
+        if has_ticket && self.asked.is_none() { self.finish(turn) } else { None }
+    }
+
+    fn open(&mut self, purpose: Purpose, turn: &mut Turn) {
+        let open =
+            Open { account: self.binding.account.clone(), token: self.credentials.token.clone(), purpose };
+        let call = self.fleet.recipient.seal(&open, &mut turn.random);
+        let work = if purpose == Purpose::Status { COMMIT } else { Duration::ZERO };
+        self.courier.send(call, work, self.credentials.clone(), turn);
+        self.asked = Some(Asked::Open { purpose, early: false });
+    }
+
+    /// Starts the next stretch, if one is needed. A proof at any cost but the record's would be counted wrong.
+    fn stretch(&mut self, turn: &mut Turn) -> Option<Ending> {
+        let running = self.running.as_mut().filter(|running| running.stretching.is_none())?;
+        let (cost, is_confirmed) = match self.ticket.as_ref().and_then(|held| held.record) {
+            Some(record) => (record.cost, true),
+            None => (self.record_cost, false),
+        };
+        let is_acceptable = cost == self.fleet.file().stretching || self.options.accepts(cost);
+        if running.operation.tries_a_password() && !is_acceptable {
+            self.ticket = None;
+            return Some(self.fail(Obstacle::Cost));
+        }
+        if is_acceptable {
+            self.record_cost = cost;
+        }
+        if let Some(Attempt { deed: Deed::Try { cost: tried, .. }, .. }) = &running.attempt
+            && *tried != cost
+        {
+            // A second `x` would be a second guess for one typed password.
+            if running.finishes > 0 || running.operation.goal == Goal::ChangePassword {
+                return Some(self.fail(Obstacle::Overtaken));
+            }
+            running.attempt = None;
+        }
+        match running.operation.need(cost) {
+            Need::Impossible if is_confirmed => return Some(self.fail(Obstacle::Cost)),
+            Need::Nothing | Need::Impossible => {}
+            Need::Stretch(role, password, cost) => {
+                (running.stretching, running.deadline) = (Some(role), None);
+                self.stretches += 1;
+                let (serial, binding) = (self.stretches, self.binding.clone());
+                turn.emit(Effect::Stretch(Stretch { serial, password, binding, cost }));
+            }
+        }
+        None
+    }
+
+    fn finish(&mut self, turn: &mut Turn) -> Option<Ending> {
+        let (running, held) = (self.running.as_mut()?, self.ticket.as_ref()?);
+        let attempt =
+            running.attempt.get_or_insert_with(|| Attempt::new(running.operation.deed(&self.binding, turn)));
+        let is_outdated = matches!(&attempt.deed, Deed::Try { only_from: Some(version), .. }
+            if held.record.is_some_and(|record| record.version != *version));
+        if is_outdated || running.finishes == MOST_FINISHES {
+            return Some(self.fail(Obstacle::Overtaken));
+        }
+        let Some((finish, exchange)) = attempt.finish(&self.binding, held.record, &self.wrong) else {
+            self.ticket = None;
+            return Some(self.fail(Obstacle::FalseFleet));
+        };
+        (running.finishes, attempt.unsettled) = (running.finishes + 1, attempt.unsettled.saturating_add(1));
+        self.courier.send(held.ticket.seal(&finish, turn.bytes()), COMMIT, self.credentials.clone(), turn);
+        self.asked = Some(Asked::Finish { exchange });
+        None
+    }
+
+    fn tell_at(&self) -> Option<Duration> {
+        let (running, call, obstacle) =
+            (self.running.as_ref()?, self.courier.call()?, self.courier.obstacle());
+        let silence = if obstacle <= Obstacle::NoAnswer { TELL_SILENCE_AFTER } else { Duration::ZERO };
+        (running.told < Some(obstacle)).then(|| (running.started + TELL_AFTER).max(call.sent_at + silence))
+    }
+
+    fn tell(&mut self, turn: &mut Turn) {
+        if turn.is_past(self.tell_at())
+            && let Some(running) = &mut self.running
+        {
+            turn.emit(Effect::Obstacle(*running.told.insert(self.courier.obstacle())));
+        }
+    }
+
+    fn is_in_doubt(&self) -> bool {
+        let attempt = self.running.as_ref().and_then(|running| running.attempt.as_ref());
+        attempt.is_some_and(|attempt| attempt.unsettled > 0)
+    }
+
+    /// The only way to `refused`. Once a `Finish` has left, no obstacle proves that it had no effect.
+    fn fail(&mut self, reason: Obstacle) -> Ending {
+        let outcome = match reason {
+            _ if self.is_in_doubt() => Outcome::Unknown { reason },
+            Obstacle::Credentials => Outcome::Denied { reason: reason.to_string() },
+            _ => Outcome::Refused { reason },
+        };
+        if let Some(Running { attempt, .. }) = &mut self.running {
+            // A change that names a version that is gone could never be taken up again.
+            attempt.take_if(|attempt| {
+                reason == Obstacle::Overtaken && matches!(attempt.deed, Deed::Try { only_from: Some(_), .. })
+            });
+        }
+        Ending::With(outcome)
+    }
+
+    /// Forgets the request in progress and its passwords, but for an attempt in doubt.
+    fn abandon(&mut self) {
+        if let Some(Running { operation, attempt: Some(attempt), .. }) = self.running.take()
+            && attempt.unsettled > 0
+        {
+            if self.doubted.len() == usize::from(GUESSES) {
+                self.doubted.remove(0);
+            }
+            self.doubted.push((operation.intent(), attempt));
+        }
+    }
+
+    fn stop(&mut self) {
+        self.abandon();
+        self.courier.stop();
+        self.asked = None;
+    }
+}

@@ -1,0 +1,79 @@
+//! Every timer of the client. journal/client-timers.md says how they were chosen.
+
+use std::time::Duration;
+
+const fn ms(milliseconds: u64) -> Duration {
+    Duration::from_millis(milliseconds)
+}
+
+/// What a box takes over a call that waits for the logs, with a little to spare.
+pub const COMMIT: Duration = ms(110);
+/// What another site adds to a round trip.
+pub const SITE_DISTANCE: Duration = ms(80);
+/// Until a round trip has been measured, the link is taken for a poor one.
+pub const UNMEASURED: Duration = ms(300);
+
+/// Between the copies of a datagram, so that one short burst of loss does not take them all.
+pub const COPY_SPACING: Duration = ms(10);
+/// A box may be slow to answer the first call. A probe then shows that datagrams pass, and saves a handshake.
+pub const FIRST_PROBE: Duration = ms(25);
+/// A gateway that has said nothing for this long may be far or stopped. A probe of another site tells which.
+pub const FIRST_SCOUT: Duration = ms(100);
+
+/// Datagrams run alone for this long. It is under any mobile round trip, so TCP is ready when TLS is due.
+pub const HEAD_START: Duration = ms(50);
+/// A gateway that is merely busy must not be sent handshakes too, however near it is.
+pub const EARLIEST_TLS: Duration = ms(100);
+/// TCP repeats a lost first packet only after a second, so another connection is started instead.
+pub const SECOND_CONNECTION: Duration = ms(100);
+/// On a shorter round trip silence means a busy gateway, which a second post would only make busier.
+pub const LOSSY: Duration = ms(30);
+/// On a longer one there is no time for a handshake after a loss, so two connections are kept warm.
+pub const FAR: Duration = ms(150);
+
+/// When the app hears why it is still waiting.
+pub const TELL_AFTER: Duration = ms(1500);
+/// Silence is an obstacle only once a single call has met this much of it.
+pub const TELL_SILENCE_AFTER: Duration = ms(1000);
+/// A box honours a ticket for ten minutes.
+pub const TICKET_LIFE: Duration = Duration::from_secs(9 * 60);
+
+/// How long a reply may take before its packet is taken for lost.
+pub fn patience(round_trip: Duration) -> Duration {
+    round_trip * 5 / 4 + ms(30)
+}
+
+/// How long a site may keep a call that came by datagram, beyond the box's work, before another gets it too.
+pub fn stall(round_trip: Duration) -> Duration {
+    round_trip * 2 + ms(220)
+}
+
+/// The same for HTTPS, where moving costs a handshake. It outlasts the verdict on a wrong password.
+pub fn https_stall(round_trip: Duration) -> Duration {
+    round_trip * 5 + ms(600)
+}
+
+/// A wait that doubles each time, up to a limit.
+pub struct Backoff {
+    first: Duration,
+    longest: Duration,
+}
+
+/// A gateway refuses a connection at no cost.
+pub const AFTER_DEAD: Backoff = Backoff { first: ms(100), longest: ms(500) };
+/// A resting phone sends only probes, which no box sees. So it can afford to notice a majority within a second.
+pub const AFTER_REFUSAL: Backoff = Backoff { first: ms(200), longest: ms(800) };
+pub const AFTER_OVERLOAD: Backoff = Backoff { first: ms(100), longest: ms(1600) };
+/// A box that lags is given time to catch up.
+pub const AFTER_AGAIN: Backoff = Backoff { first: ms(50), longest: ms(800) };
+
+impl Backoff {
+    pub fn after(&self, earlier_waits: u32) -> Duration {
+        doubled(self.first, earlier_waits).min(self.longest)
+    }
+}
+
+/// Doubles at most four times.
+pub fn doubled(wait: Duration, times: u32) -> Duration {
+    wait * (1 << times.min(4))
+}

@@ -1,0 +1,177 @@
+//! The order in which a phone tries gateways, what it has measured of each, and its budget for moving on.
+
+use std::time::Duration;
+
+use super::timing::{AFTER_DEAD, AFTER_OVERLOAD, AFTER_REFUSAL, SITE_DISTANCE};
+use super::{Fleet, GatewayId, Turn};
+use crate::Gateway;
+
+/// After this many refusals a call has asked three sites, of which one is on the side of any majority.
+const FREE_REFUSALS: u32 = 2;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Setback {
+    /// Nothing listens there.
+    Dead,
+    Refused,
+    Overloaded,
+    /// The call has had no answer for too long. One may still come.
+    Stalled,
+}
+
+struct Stop {
+    gateway: GatewayId,
+    dead: bool,
+    /// The shortest seen: the others include a queue or a loss.
+    round_trip: Option<Duration>,
+}
+
+/// What one call has met. Each count lengthens a wait.
+#[derive(Default)]
+struct Setbacks {
+    dead: u32,
+    refused: u32,
+    overloaded: u32,
+    stalled: u32,
+}
+
+pub struct Tour {
+    /// The current one first. Neighbours are in different sites, as far as there are any.
+    stops: Vec<Stop>,
+    setbacks: Setbacks,
+}
+
+/// When to ask the gateway that is now current, and how.
+pub struct Next {
+    pub rest: Duration,
+    /// A probe comes first, so that a fleet in trouble is not sent calls that it cannot serve.
+    pub probe: bool,
+}
+
+impl Tour {
+    /// Other sites follow `home` in an order of this phone's own, so that a dead site's load is spread.
+    pub fn new(fleet: &Fleet, home: usize, usable: fn(&Gateway) -> bool, turn: &mut Turn) -> Option<Self> {
+        let mut sites: Vec<_> = (0..fleet.file().sites.len()).filter(|site| *site != home).collect();
+        let (rotation, first) = (turn.below(sites.len().max(1)), turn.below(1 << 16));
+        sites.rotate_left(rotation);
+        sites.insert(0, home);
+        let rounds = sites.iter().map(|site| fleet.site(*site).len()).max()?;
+        let stops: Vec<_> = (0..rounds)
+            .flat_map(|round| sites.iter().map(move |&site| (round, site, fleet.site(site).len())))
+            .filter(|(round, _, gateways)| round < gateways)
+            .map(|(round, site, gateways)| GatewayId { site, number: (first + round) % gateways })
+            .filter(|gateway| usable(fleet.gateway(*gateway)))
+            .map(|gateway| Stop { gateway, dead: false, round_trip: None })
+            .collect();
+        let mut tour = Self { stops, setbacks: Setbacks::default() };
+        let start = tour.stops.iter().find(|stop| stop.gateway.site == home)?.gateway;
+        tour.go_to(start);
+        Some(tour)
+    }
+
+    pub fn current(&self) -> GatewayId {
+        self.stops[0].gateway
+    }
+
+    /// The gateways of other sites, in their turn.
+    pub fn elsewhere(&self) -> impl Iterator<Item = GatewayId> + Clone {
+        let here = self.current().site;
+        self.stops.iter().map(|stop| stop.gateway).filter(move |gateway| gateway.site != here)
+    }
+
+    /// One gateway of each other site.
+    pub fn other_sites(&self) -> Vec<GatewayId> {
+        let mut gateways: Vec<_> = self.elsewhere().collect();
+        gateways.sort_by_key(|gateway| gateway.site);
+        gateways.dedup_by_key(|gateway| gateway.site);
+        gateways
+    }
+
+    /// To the current gateway: as measured, or else as far as another site than the nearest one measured.
+    pub fn round_trip(&self) -> Option<Duration> {
+        let nearest = || self.stops.iter().filter_map(|stop| stop.round_trip).min();
+        self.stops[0].round_trip.or_else(|| Some(nearest()? + SITE_DISTANCE))
+    }
+
+    pub fn measured(&mut self, gateway: GatewayId, took: Duration) {
+        let at = self.position(gateway);
+        let stop = &mut self.stops[at];
+        (stop.dead, stop.round_trip) = (false, Some(stop.round_trip.unwrap_or(took).min(took)));
+    }
+
+    pub fn go_to(&mut self, gateway: GatewayId) {
+        let at = self.position(gateway);
+        if at > 0 {
+            self.stops[..=at].rotate_right(1);
+            // The gateway that is left has had its turn.
+            self.stops[1..].rotate_left(1);
+        }
+    }
+
+    /// The next call goes to the gateway that answered this one, unless the current one is known to be nearer.
+    pub fn answered_by(&mut self, gateway: GatewayId) {
+        let theirs = self.stops[self.position(gateway)].round_trip;
+        if self.stops[0].round_trip.zip(theirs).is_none_or(|(ours, theirs)| theirs <= ours) {
+            self.go_to(gateway);
+        }
+    }
+
+    pub fn move_on(&mut self) {
+        self.stops.rotate_left(1);
+    }
+
+    pub fn begin_call(&mut self) {
+        self.setbacks = Setbacks::default();
+    }
+
+    pub fn stalls(&self) -> u32 {
+        self.setbacks.stalled
+    }
+
+    /// Moves on from the current gateway. A phone that has to rest moves only at one setback in `stay`.
+    pub fn set_back(&mut self, setback: Setback, stay: u32, turn: &mut Turn) -> Next {
+        let counted = |count: &mut u32| std::mem::replace(count, count.saturating_add(1));
+        let (rest, probe, earlier) = match setback {
+            Setback::Dead => {
+                let rests = counted(&mut self.setbacks.dead).checked_sub(self.stops.len() as u32 - 1);
+                self.leave_the_dead();
+                let rest = rests.map(|rests| AFTER_DEAD.after(rests));
+                return Next { rest: jittered(rest, turn), probe: self.setbacks.refused > FREE_REFUSALS };
+            }
+            Setback::Refused => {
+                let earlier = counted(&mut self.setbacks.refused);
+                let rest = earlier.checked_sub(FREE_REFUSALS).map(|rests| AFTER_REFUSAL.after(rests));
+                (rest, earlier > 0, earlier)
+            }
+            // The gateway has looked for room in every site already, so there is no hurry to ask another.
+            Setback::Overloaded => {
+                let earlier = counted(&mut self.setbacks.overloaded);
+                (Some(AFTER_OVERLOAD.after(earlier)), earlier > 0, earlier)
+            }
+            Setback::Stalled => (None, false, counted(&mut self.setbacks.stalled)),
+        };
+        if rest.is_none() || earlier % stay == stay - 1 {
+            self.move_on();
+        }
+        Next { rest: jittered(rest, turn), probe }
+    }
+
+    /// One dead gateway says nothing against its site, which is still the nearest.
+    fn leave_the_dead(&mut self) {
+        self.stops[0].dead = true;
+        let site = self.current().site;
+        match self.stops.iter().find(|stop| !stop.dead && stop.gateway.site == site) {
+            Some(sibling) => self.go_to(sibling.gateway),
+            None => self.move_on(),
+        }
+    }
+
+    fn position(&self, gateway: GatewayId) -> usize {
+        self.stops.iter().position(|stop| stop.gateway == gateway).expect("only the tour names gateways")
+    }
+}
+
+/// From a half to one and a half times the rest, so that phones refused together do not return together.
+fn jittered(rest: Option<Duration>, turn: &mut Turn) -> Duration {
+    rest.map_or(Duration::ZERO, |rest| rest * (50 + turn.below(100) as u32) / 100)
+}

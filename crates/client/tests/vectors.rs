@@ -1,0 +1,61 @@
+//! `docs/vectors.json` was computed by a separate implementation, in JavaScript. Never regenerate it to make
+//! a test pass: whatever changed would make enrolled people's passwords wrong.
+
+use hushvault_client::{AccountId, Password, Stretching};
+use hushvault_protocol::exchange::{Binding, BoxExchange, Try};
+use serde::de::DeserializeOwned;
+use serde_json::{Value, json};
+
+fn vectors() -> Value {
+    serde_json::from_str(include_str!("../../../docs/vectors.json")).unwrap()
+}
+
+fn field<T: DeserializeOwned>(vector: &Value, name: &str) -> T {
+    serde_json::from_value(vector[name].clone()).unwrap()
+}
+
+fn entropy(vector: &Value, name: &str) -> [u8; 64] {
+    hex::FromHex::from_hex(field::<String>(vector, name)).unwrap()
+}
+
+#[test]
+fn every_step_from_password_to_key_matches_the_published_vectors() {
+    for vector in &field::<Vec<Value>>(&vectors(), "exchanges") {
+        let account = AccountId::new(field::<String>(vector, "account")).unwrap();
+        let binding = Binding { fleet: field(vector, "fleet"), account };
+        let typed = Password::new(&field::<String>(vector, "password"));
+        let password = typed.stretch(&binding.fleet, &binding.account, field(vector, "stretching")).unwrap();
+        let (verifier, wrapped) = (password.verifier(), password.wrap(&field(vector, "backup_key")));
+
+        let attempt = Try::new(password.clone(), &entropy(vector, "client_entropy"));
+        let share = attempt.share();
+        let at_box = BoxExchange::open(verifier.clone(), &entropy(vector, "box_entropy"));
+        let box_share = at_box.share();
+        let (at_client, proof) = attempt.prove(&binding, &box_share).unwrap();
+        let (expected, reply) = at_box.finish(&binding, &share).unwrap();
+        let (box_proof, parcel) = reply.release(&wrapped);
+        let key = password.unwrap(&at_client.open(&box_proof, &parcel).unwrap()).unwrap();
+
+        for (name, computed) in [
+            ("normalised", json!(hex::encode(typed.expose()))),
+            ("verifier", json!(verifier)),
+            ("wrapped_key", json!(wrapped)),
+            ("box_share", json!(box_share)),
+            ("client_share", json!(share)),
+            ("client_proof", json!(proof)),
+            ("client_proof", json!(expected)),
+            ("box_proof", json!(box_proof)),
+            ("parcel", json!(parcel)),
+            ("backup_key", json!(key)),
+        ] {
+            assert_eq!(computed, vector[name], "{name}");
+        }
+    }
+}
+
+#[test]
+fn the_standard_and_cheap_costs_are_frozen() {
+    let exchanges = &vectors()["exchanges"];
+    assert_eq!(Stretching::STANDARD, field(&exchanges[0], "stretching"));
+    assert_eq!(Stretching::CHEAP, field(&exchanges[1], "stretching"));
+}
