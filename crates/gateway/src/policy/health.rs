@@ -20,7 +20,10 @@ pub struct Health {
     /// The round trip with no queue, and what the last ping took beyond it.
     distance: Option<Duration>,
     queue: Duration,
+    /// The quickest ping since this moment, which will be the distance when the window ends.
+    window: (Duration, Instant),
     probation_ends: Instant,
+    refusing_ends: Instant,
     /// The calls of about the last [`LOAD_WINDOW`], as of the last one.
     load: (f64, Instant),
 }
@@ -38,7 +41,9 @@ impl Health {
             awaits_pong: false,
             distance: None,
             queue: Duration::ZERO,
+            window: (Duration::MAX, now),
             probation_ends: now,
+            refusing_ends: now,
             load: (0.0, now),
         }
     }
@@ -51,6 +56,14 @@ impl Health {
 
     pub fn takes_calls(&self) -> bool {
         self.under_way < MAX_UNDER_WAY && self.room().is_some_and(|room| room != Room::NoMajority)
+    }
+
+    pub fn is_refusing(&self, now: Instant) -> bool {
+        self.room() == Some(Room::Full) && now < self.refusing_ends
+    }
+
+    pub fn hear_refusal(&mut self, now: Instant) {
+        self.refusing_ends = now + REFUSING;
     }
 
     pub fn site(&self) -> Option<u8> {
@@ -78,12 +91,14 @@ impl Health {
         }
         if self.awaits_pong && ping == Some(self.pings) {
             let took = now - self.pinged;
-            let distance = match self.distance {
-                Some(known) if known < took && self.under_way > 0 => known,
-                // Routes change. The step is limited, so that one pause does not look like distance.
-                Some(known) if known < took => known + ((took - known) / 4).min(DISTANCE_STEP / 4),
-                _ => took,
+            // Routes change, so the quickest ping of all would not do. A queue seldom lasts this long.
+            let (least, since) = self.window;
+            let (distance, window) = if now - since < DISTANCE_WINDOW {
+                (self.distance.unwrap_or(took).min(took), (least.min(took), since))
+            } else {
+                (least.min(took), (took, now))
             };
+            self.window = window;
             (self.distance, self.queue, self.awaits_pong) = (Some(distance), took - distance, false);
         }
     }
@@ -108,7 +123,7 @@ impl Health {
     /// What a call would lose by going to this box.
     pub fn price(&self, near: bool, now: Instant) -> Duration {
         let distance = self.distance.unwrap_or_default();
-        let steps = (distance.div_duration_f64(DISTANCE_STEP).round() as u32).max(1);
+        let steps = (distance.div_duration_f64(DISTANCE_STEP).round() as u32).max(u32::from(!near));
         let overdue =
             if self.awaits_pong { (now - self.pinged).saturating_sub(distance) } else { Duration::ZERO };
         let fill = FILL_PER_S * LOAD_WINDOW.as_secs_f64() * if near { 1.0 } else { 0.5 };
@@ -116,9 +131,10 @@ impl Health {
             Some(Room::Everyone) => Duration::ZERO,
             Some(Room::NoSuspects) => PRICE_OF_NO_SUSPECTS,
             Some(Room::Leaving) => PRICE_OF_LEAVING,
+            _ if self.is_refusing(now) => PRICE_OF_REFUSING,
             _ => PRICE_OF_FULL,
         };
-        DISTANCE_STEP * if near { 0 } else { steps }
+        DISTANCE_STEP * steps
             // A queue counts twice: it is seen late, and has grown since.
             + 2 * self.queue.max(overdue).saturating_sub(PING_NOISE)
             + PRICE_OF_EXCESS * (self.load(now) - fill).max(0.0) as u32

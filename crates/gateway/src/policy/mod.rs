@@ -9,6 +9,8 @@ mod replies;
 mod routing;
 mod suspects;
 mod tables;
+#[cfg(test)]
+mod tests;
 pub mod tuning;
 
 use std::collections::HashMap;
@@ -190,11 +192,11 @@ impl<W> Policy<W> {
             return;
         }
         // Before the pass is charged, so that retrying through an outage costs nothing.
-        let has_room = match self.choose(label.only_box, now) {
-            Ok(seat) => self.boxes.room(seat) == Some(Room::Everyone),
+        let room = match self.choose(label.only_box, now) {
+            Ok(seat) => self.boxes.room(seat).unwrap_or(Room::Full),
             Err(hint) => return self.end_with_hint(caller, label.id, hint),
         };
-        let Some(standing) = self.suspects.admit(&label, source, has_room, now) else {
+        let Some(standing) = self.suspects.admit(&label, source, room, now) else {
             self.counts.add(Event::SuspectRefused);
             return self.refuse_cheaply(caller, label.id, Hint::Overload, now);
         };
@@ -211,15 +213,15 @@ impl<W> Policy<W> {
         let Incomplete { pieces, standing, callers, .. } = call;
         let bytes = pieces.concat();
         let Some(envelope) = Envelope::of(&bytes) else {
-            self.suspects.mark(label.pass, now);
+            self.suspects.blame(label.pass, standing, now);
             return self.end_with_hint(callers, label.id, Hint::Unreadable);
         };
         let seat = match self.choose(label.only_box, now) {
             Ok(seat) => seat,
             Err(hint) => return self.end_with_hint(callers, label.id, hint),
         };
-        // Even the best box is full. Refusing a `finish` would waste the work that its `open` took.
-        if self.boxes.room(seat) == Some(Room::Full) && matches!(envelope, Envelope::Open(_)) {
+        // Even the best box would refuse it. Refusing a `finish` would waste the work that its `open` took.
+        if self.boxes.is_refusing(seat, now) && matches!(envelope, Envelope::Open(_)) {
             return self.end_with_hint(callers, label.id, Hint::Overload);
         }
         self.counts.add(if standing.suspect { Event::ForwardedSuspect } else { Event::Forwarded });

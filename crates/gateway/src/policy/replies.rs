@@ -39,7 +39,7 @@ impl<W> Policy<W> {
                 let is_news = health.state.is_none_or(|before| before.room != state.room);
                 health.hear_state(ping, state, now);
                 match state.room {
-                    Room::NoSuspects | Room::Full if health.under_way > 0 => self.suspects.press(),
+                    Room::NoSuspects | Room::Full if health.under_way > 0 => self.suspects.press(state.room),
                     Room::NoMajority if is_news => self.move_calls(seat, now),
                     _ => {}
                 }
@@ -77,8 +77,11 @@ impl<W> Policy<W> {
     fn hear_reply(&mut self, seat: Seat, number: u64, reply: Reply, flagged: bool, now: Instant) {
         let Some(&label) = self.labels.get(&number) else { return };
         let call = &self.under_way[&label];
-        if flagged && call.standing.fresh {
-            self.suspects.mark(label.pass, now);
+        if flagged {
+            self.suspects.blame(label.pass, call.standing, now);
+        }
+        if reply == Reply::Hint(Hint::Overload) && !call.standing.suspect && !flagged {
+            self.boxes.get_mut(seat).into_iter().for_each(|health| health.hear_refusal(now));
         }
         let is_final = match reply {
             Reply::Answer(_) | Reply::Hint(Hint::Unreadable) => true,
@@ -113,7 +116,7 @@ impl<W> Policy<W> {
             return Err(Hint::NoBox);
         }
         let seat = self.boxes.cheapest(&tried, now)?;
-        if self.boxes.room(seat) == Some(Room::Full) {
+        if self.boxes.is_refusing(seat, now) {
             return Err(Hint::Overload);
         }
         if !self.retries.spend(now) {

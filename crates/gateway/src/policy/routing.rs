@@ -40,6 +40,10 @@ impl Boxes {
         self.get(seat)?.room()
     }
 
+    pub fn is_refusing(&self, seat: Seat, now: Instant) -> bool {
+        self.get(seat).is_some_and(|health| health.is_refusing(now))
+    }
+
     pub fn seats(&self) -> impl Iterator<Item = Seat> + use<> {
         0..self.links.len() as Seat
     }

@@ -7,6 +7,7 @@
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::time::Instant;
 
+use hushvault_protocol::link::Room;
 use hushvault_protocol::packet::Label;
 use hushvault_protocol::pass::Pass;
 
@@ -34,10 +35,18 @@ pub struct Suspects {
     budget: Budget,
     patient: Budget,
     revised: Instant,
-    /// What has happened since then.
+    since: Period,
+    others_per_s: f64,
+    junk_share: f64,
+}
+
+/// What has happened since the budget was revised.
+#[derive(Default)]
+struct Period {
     pressed: bool,
     others: u32,
-    others_per_s: f64,
+    suspects: u32,
+    junk: u32,
 }
 
 impl Suspects {
@@ -51,14 +60,14 @@ impl Suspects {
             budget: Budget::new(most, most * BUDGET_SAVED.as_secs_f64(), now),
             patient: Budget::new(PATIENT_PER_S, PATIENT_PER_S, now),
             revised: now,
-            pressed: false,
-            others: 0,
+            since: Period::default(),
             others_per_s: 0.0,
+            junk_share: 0.0,
         }
     }
 
-    /// `None` if the call is refused. `has_room` is whether the box that would get it takes suspects.
-    pub fn admit(&mut self, label: &Label, source: Source, has_room: bool, now: Instant) -> Option<Standing> {
+    /// `None` if the call is refused. `room` is that of the box that would get it.
+    pub fn admit(&mut self, label: &Label, source: Source, room: Room, now: Instant) -> Option<Standing> {
         let (pass, call) = (self.hash(label.pass), self.hash(label));
         let crowded = self.is_crowded(source, pass, now);
         let standing = self.passes.update(pass, now, |[low, high, marked]| {
@@ -70,14 +79,17 @@ impl Suspects {
             Standing { suspect: crowded || used_much || *marked != 0, fresh }
         });
         if !standing.suspect {
-            self.others += 1;
+            self.since.others += 1;
             return Some(standing);
         }
-        match self.refused.get(call, now) {
+        match self.refused.get(call, now).map(|(_, age)| age) {
             // The other pieces and copies of a refused call would only waste the budget.
-            Some((_, age)) if age < PATIENCE => return None,
+            Some(age) if age < PATIENCE => return None,
             Some(_) if self.patient.spend(now) => return Some(Standing { suspect: false, ..standing }),
-            _ if has_room && self.budget.spend(now) => return Some(standing),
+            _ if self.fits(room) && self.budget.spend(now) => {
+                self.since.suspects += 1;
+                return Some(Standing { suspect: !self.is_quiet(), ..standing });
+            }
             _ => self.refuse(label, now),
         }
         None
@@ -89,13 +101,14 @@ impl Suspects {
     }
 
     /// The pass has made a call that no honest phone makes.
-    pub fn mark(&mut self, pass: Pass, now: Instant) {
-        self.passes.update(self.hash(pass), now, |[.., marked]| *marked = 1);
+    pub fn blame(&mut self, pass: Pass, standing: Standing, now: Instant) {
+        self.since.junk += 1;
+        self.passes.update(self.hash(pass), now, |[.., marked]| *marked |= u32::from(standing.fresh));
     }
 
-    /// A box that we use is short of time.
-    pub fn press(&mut self) {
-        self.pressed = true;
+    /// A box that has calls of ours has this much room.
+    pub fn press(&mut self, room: Room) {
+        self.since.pressed |= !self.fits(room);
     }
 
     pub fn budget_per_s(&self) -> f64 {
@@ -109,13 +122,23 @@ impl Suspects {
         if passed < BUDGET_PERIOD {
             return;
         }
-        self.others_per_s = self.others_per_s.midpoint(f64::from(self.others) / passed.as_secs_f64());
+        let Period { pressed, others, suspects, junk } = std::mem::take(&mut self.since);
+        self.revised = now;
+        self.others_per_s = self.others_per_s.midpoint(f64::from(others) / passed.as_secs_f64());
+        self.junk_share = self.junk_share.midpoint(f64::from(junk) / f64::from(others + suspects + 1));
         let (least, most) = SUSPECTS_PER_S;
         let ceiling = most / (1.0 + self.others_per_s / OTHERS_THAT_HALVE);
-        let wanted = self.budget.per_s * if self.pressed { 0.6 } else { 1.25 };
+        let wanted = self.budget.per_s * if pressed { 0.6 } else { 1.25 };
         self.budget.per_s = wanted.min(ceiling).max(least);
         self.budget.most = self.budget.per_s * BUDGET_SAVED.as_secs_f64();
-        (self.revised, self.pressed, self.others) = (now, false, 0);
+    }
+
+    fn is_quiet(&self) -> bool {
+        self.others_per_s < QUIET_PER_S && self.junk_share < QUIET_JUNK_SHARE
+    }
+
+    fn fits(&self, room: Room) -> bool {
+        room <= if self.is_quiet() { Room::NoSuspects } else { Room::Everyone }
     }
 
     fn is_crowded(&mut self, source: Source, pass: u64, now: Instant) -> bool {

@@ -41,6 +41,8 @@ pub const PROBATION: Duration = ms(1000);
 
 /// Sites whose round trips round to the same multiple of this are equally near.
 pub const DISTANCE_STEP: Duration = ms(20);
+/// The distance of a box is its quickest ping in the last one or two of these.
+pub const DISTANCE_WINDOW: Duration = ms(5000);
 /// A ping may take this much longer than the quickest without showing a queue.
 pub const PING_NOISE: Duration = ms(4);
 /// What one gateway sends a box each second before it turns to the next. A box of 4 cores takes about
@@ -50,9 +52,12 @@ pub const FILL_PER_S: f64 = 4000.0;
 pub const LOAD_WINDOW: Duration = ms(16);
 pub const PRICE_OF_EXCESS: Duration = Duration::from_micros(400);
 pub const PRICE_OF_NO_SUSPECTS: Duration = ms(15);
+pub const PRICE_OF_FULL: Duration = ms(50);
 pub const PRICE_OF_PROBATION: Duration = ms(150);
 pub const PRICE_OF_LEAVING: Duration = ms(1000);
-pub const PRICE_OF_FULL: Duration = ms(2000);
+pub const PRICE_OF_REFUSING: Duration = ms(2000);
+/// A full box that has refused an unsuspected call is taken to be refusing for this long.
+pub const REFUSING: Duration = ms(10);
 /// This many calls in a row go to one box, so that they share a write.
 pub const RUN: u8 = 8;
 
@@ -78,6 +83,10 @@ pub const BITS_OF_A_PHONE: u32 = 40;
 pub const SUSPECTS_PER_S: (f64, f64) = (300.0, 40_000.0);
 /// That most is halved by this many other calls a second, cut to a third by twice as many, and so on.
 pub const OTHERS_THAT_HALVE: f64 = 250.0;
+/// With fewer other calls a second than this, and under this share of junk, suspects harm nobody. Then the
+/// boxes are not told of them, since an import or a load test comes from one process and is honest.
+pub const QUIET_PER_S: f64 = 200.0;
+pub const QUIET_JUNK_SHARE: f64 = 0.1;
 /// How often the suspects' budget is revised, and for how long it can be saved up.
 pub const BUDGET_PERIOD: Duration = ms(100);
 pub const BUDGET_SAVED: Duration = ms(250);

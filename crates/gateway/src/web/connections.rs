@@ -111,3 +111,35 @@ impl Drop for Slot {
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().expect("a panic ends the process")
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    async fn is_evicted(slot: &Slot) -> bool {
+        tokio::time::timeout(Duration::ZERO, slot.evicted()).await.is_ok()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn strangers_push_out_each_other_and_only_the_idlest_quarter_of_the_rest() {
+        let connections = Connections::new(8);
+        let known: Vec<_> = (0..8).map(|_| connections.admit()).inspect(Slot::renew).collect();
+        let strangers: Vec<_> = (0..100).map(|_| connections.admit()).collect();
+        assert_eq!(connections.counts(), (8, 108, 100));
+        assert!(is_evicted(&known[2]).await && !is_evicted(&known[3]).await);
+        assert!(is_evicted(&strangers[96]).await && !is_evicted(&strangers[97]).await);
+        drop((known, strangers));
+        assert_eq!(connections.counts().0, 0);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_pass_lengthens_a_connections_life() {
+        let (connections, start) = (Connections::new(8), Instant::now());
+        let (stranger, known) = (connections.admit(), connections.admit());
+        known.renew();
+        stranger.expired().await;
+        assert_eq!(start.elapsed(), STRANGER_KEPT);
+        known.expired().await;
+        assert_eq!(start.elapsed(), IDLE_KEPT);
+    }
+}

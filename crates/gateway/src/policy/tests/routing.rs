@@ -1,0 +1,131 @@
+use super::*;
+
+#[test]
+fn light_traffic_goes_to_one_box_and_heavier_traffic_to_as_many_as_it_fills() {
+    for (per_ms, boxes) in [(3, 1), (10, 3), (48, 9)] {
+        let mut world = World::new();
+        world.load(&mut (0..), per_ms, 500);
+        assert_eq!(world.calls(0..boxes), per_ms * 500);
+        assert!(world.calls(boxes - 1..boxes) > per_ms * 500 / boxes / 3);
+    }
+}
+
+#[test]
+fn calls_go_to_another_site_once_the_queues_here_are_longer_than_the_way_there() {
+    let mut world = World::new();
+    world.change(0..9, |fake| fake.queue_ms = 20);
+    world.load(&mut (0..), 10, 500);
+    assert_eq!(world.calls(9..45), 0);
+    world.change(0..9, |fake| fake.queue_ms = 60);
+    world.load(&mut (10_000..), 10, 500);
+    assert!(world.calls(9..45) > 3000);
+    assert_eq!(world.count(Event::Resent), 0);
+}
+
+#[test]
+fn a_call_on_a_box_that_freezes_is_sent_to_the_next_within_100_ms() {
+    let mut world = World::new();
+    world.boxes[0].frozen = true;
+    let (reply, ms) = world.ask(finish(1));
+    assert!(reply == answer() && ms <= 100 + 90, "{ms}");
+    assert_eq!(world.ask(finish(2)), (answer(), 90));
+}
+
+#[test]
+fn a_site_that_freezes_whole_is_found_out_at_once_and_not_box_by_box() {
+    let mut world = World::new();
+    world.change(0..9, |fake| fake.frozen = true);
+    let (reply, ms) = world.ask(finish(1));
+    assert!(reply == answer() && ms <= 100 + 80 + 90, "{ms}");
+    assert_eq!(world.count(Event::Resent), 1);
+}
+
+#[test]
+fn a_site_that_dies_under_load_fails_no_call() {
+    let (mut world, mut phones) = (World::new(), 0..);
+    world.load(&mut phones, 40, 200);
+    (0..9).for_each(|seat| world.policy.link_down(seat, world.now));
+    world.load(&mut phones, 40, 200);
+    world.wait(200);
+    assert_eq!(world.replies(), vec![answer(); 16_000]);
+}
+
+#[test]
+fn a_slow_call_on_a_box_that_answers_pings_is_left_there_until_we_give_up() {
+    let mut world = World::new();
+    world.boxes[0].work_ms = 60_000;
+    let (reply, ms) = world.ask(finish(1));
+    assert!(reply == Reply::Hint(Hint::GaveUp) && (6000..=6500).contains(&ms), "{ms}");
+    assert_eq!(world.calls(0..45), 1);
+}
+
+#[test]
+fn a_box_that_is_leaving_or_has_just_come_back_gets_no_new_calls() {
+    let mut world = World::new();
+    world.set_room(0..1, Room::Leaving);
+    world.set_room(1..2, Room::NoMajority);
+    world.set_room(1..2, Room::Everyone);
+    world.ask(finish(1));
+    assert_eq!(world.calls(2..3), 1);
+    world.wait(1000);
+    world.ask(finish(2));
+    assert_eq!(world.calls(1..2), 1);
+}
+
+#[test]
+fn a_box_that_loses_its_majority_has_its_calls_moved_at_once() {
+    let mut world = World::new();
+    world.boxes[0].work_ms = 60_000;
+    world.send(finish(1));
+    world.wait(10);
+    world.set_room(0..1, Room::NoMajority);
+    assert_eq!(world.first_reply(1, world.now), (answer(), 90));
+}
+
+#[test]
+fn a_phone_is_told_at_once_why_no_box_would_serve_it() {
+    let mut world = World::new();
+    world.set_room(0..45, Room::NoMajority);
+    assert_eq!(world.ask(open(1)), (Reply::Hint(Hint::NoMajority), 0));
+    (0..45).for_each(|seat| world.policy.link_down(seat, world.now));
+    assert_eq!(world.ask(open(1)), (Reply::Hint(Hint::NoBox), 0));
+}
+
+#[test]
+fn a_call_that_names_a_box_goes_to_no_other() {
+    let mut world = World::new();
+    assert_eq!(world.ask(Call { only_box: Some(20), ..finish(1) }), (answer(), 170));
+    assert_eq!(world.ask(Call { only_box: Some(45), ..finish(1) }).0, Reply::Hint(Hint::NoBox));
+    world.boxes[20].hint = Some(Hint::GaveUp);
+    assert_eq!(world.ask(Call { only_box: Some(20), ..finish(2) }).0, Reply::Hint(Hint::GaveUp));
+    assert_eq!((world.calls(20..21), world.calls(0..45)), (2, 2));
+}
+
+#[test]
+fn retries_cannot_multiply_the_load_on_boxes_that_all_give_up() {
+    let (mut world, mut phones) = (World::new(), 0..);
+    world.change(0..45, |fake| fake.hint = Some(Hint::GaveUp));
+    world.load(&mut phones, 20, 500);
+    let before = world.calls(0..45);
+    world.load(&mut phones, 20, 500);
+    assert!(world.calls(0..45) - before < 12_500);
+}
+
+#[test]
+fn while_every_box_refuses_opens_are_refused_here_and_finishes_go_on() {
+    let mut world = World::new();
+    world.set_room(0..45, Room::Full);
+    assert_eq!(world.ask(open(1)).0, answer());
+    (0..45).for_each(|seat| world.policy.boxes.get_mut(seat).unwrap().hear_refusal(world.now));
+    assert_eq!(world.ask(open(2)), (Reply::Hint(Hint::Overload), 0));
+    assert_eq!(world.ask(finish(3)).0, answer());
+}
+
+#[test]
+fn a_stopping_gateway_sees_its_calls_through_and_sends_new_ones_away() {
+    let mut world = World::new();
+    world.send(finish(1));
+    world.policy.stop();
+    assert_eq!(world.ask(finish(2)), (Reply::Hint(Hint::NoBox), 0));
+    assert_eq!(world.first_reply(1, world.now).0, answer());
+}

@@ -1,0 +1,181 @@
+//! The program, from outside. The policy's own tests cover timing, in virtual time.
+//!
+//! A busy machine may hold up the fake boxes until the gateway takes them for dead, and then it rightly says
+//! so. Like a phone, these tests then ask again.
+
+mod proxy;
+mod rig;
+
+use std::net::SocketAddr;
+
+use bytes::Bytes;
+use hushvault_protocol::packet::{MAX_PACKET, PATH, Reply};
+use hushvault_protocol::wire::Hint;
+use hyper::{Request, Response};
+use rig::*;
+use rustix::process::{Pid, Signal, kill_process};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpStream, UdpSocket};
+
+async fn served(mut ask: impl AsyncFnMut() -> Reply) -> Reply {
+    let mut reply = Reply::Hint(Hint::NoBox);
+    until(async || {
+        reply = ask().await;
+        reply != Reply::Hint(Hint::NoBox)
+    })
+    .await;
+    reply
+}
+
+async fn send(phone: &UdpSocket, number: u8) {
+    for datagram in pack(7, number, |packer, call| packer.datagrams(call)) {
+        phone.send(&datagram).await.unwrap();
+    }
+}
+
+async fn by_datagram(phone: &UdpSocket, number: u8) -> Reply {
+    served(async || {
+        send(phone, number).await;
+        hear(phone).await
+    })
+    .await
+}
+
+async fn probe(rig: &Rig, secret: u8) -> Reply {
+    served(async || reply_in(&rig.plain(post(pack(secret, 1, |packer, _| packer.whole(&[])))).await)).await
+}
+
+fn header<'a>(response: &'a Response<Bytes>, name: &str) -> &'a str {
+    response.headers()[name].to_str().unwrap()
+}
+
+#[tokio::test]
+async fn a_call_is_served_by_every_way_in() {
+    let rig = Rig::start().await;
+    assert!(is_answer_to(1, &by_datagram(&rig.phone().await, 1).await));
+    assert!(is_answer_to(2, &served(async || reply_in(&rig.plain(call(2)).await)).await));
+    for (number, http2) in [(3, false), (4, true)] {
+        let address = rig.listen.https.unwrap();
+        let ask = async || reply_in(&https(address, &rig.certificate, http2, call(number)).await.unwrap());
+        assert!(is_answer_to(number, &served(ask).await));
+    }
+    assert_eq!(probe(&rig, 7).await, Reply::Hint(Hint::Working));
+    let (_, metrics) = rig.admin("/metrics").await.unwrap();
+    for line in ["hushvault_gateway_events_total{event=\"answered\"} 4\n", "\nprocess_cpu_seconds_total "] {
+        assert!(metrics.contains(line), "{metrics}");
+    }
+}
+
+#[tokio::test]
+async fn a_reply_leaves_from_the_address_that_was_asked() {
+    let port = UdpSocket::bind("0.0.0.0:0").await.unwrap().local_addr().unwrap().port();
+    let rig = Rig::with_datagrams(([0, 0, 0, 0], port).into()).await;
+    // A connected socket, like a NAT, takes datagrams from that one address.
+    let phone = rig.phone().await;
+    phone.connect(SocketAddr::from(([127, 9, 9, 9], port))).await.unwrap();
+    assert!(is_answer_to(1, &by_datagram(&phone, 1).await));
+}
+
+#[tokio::test]
+async fn junk_gets_a_short_error_that_a_browser_may_read() {
+    let rig = Rig::start().await;
+    let get = |path| Request::get(path).body(Default::default()).unwrap();
+    let piece = pack(7, 1, |packer, call| packer.datagrams(call)).remove(1);
+    for (request, status) in [
+        (post(b"junk".into()), 400),
+        (post(piece), 400),
+        (post(vec![2; MAX_PACKET + 1]), 413),
+        (get(PATH), 405),
+        (get("/"), 404),
+    ] {
+        let response = rig.plain(request).await;
+        assert_eq!(
+            (response.status().as_u16(), header(&response, "access-control-allow-origin")),
+            (status, "*")
+        );
+        assert!((1..80).contains(&response.body().len()));
+    }
+    let preflight = rig.plain(Request::options(PATH).body(Default::default()).unwrap()).await;
+    assert_eq!((preflight.status().as_u16(), header(&preflight, "access-control-max-age")), (204, "86400"));
+    assert_eq!(probe(&rig, 8).await, Reply::Hint(Hint::BadPass));
+}
+
+#[tokio::test]
+async fn a_sender_who_never_finishes_is_closed_and_holds_up_nobody() {
+    let rig = Rig::start().await;
+    let mut stalled = Vec::new();
+    for (address, start) in [
+        (rig.listen.https, &b"\x16\x03"[..]),
+        (rig.listen.http, b"PRI"),
+        (rig.listen.http, b"POST /v2/call HTTP/1.1\r\n"),
+        (rig.listen.http, b"POST /v2/call HTTP/1.1\r\nContent-Length: 9\r\n\r\n1"),
+    ] {
+        let mut stream = TcpStream::connect(address.unwrap()).await.unwrap();
+        stream.write_all(start).await.unwrap();
+        stalled.push(stream);
+    }
+    assert_eq!(probe(&rig, 7).await, Reply::Hint(Hint::Working));
+    for mut stream in stalled {
+        let _ = tokio::time::timeout(PATIENCE, stream.read_to_end(&mut Vec::new())).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn the_certificate_and_the_pass_secrets_are_reloaded_and_bad_ones_ignored() {
+    let rig = Rig::start().await;
+    let renewed = write_certificate(rig.folder.path());
+    write_secret(rig.folder.path(), 8);
+    until(async || https(rig.listen.https.unwrap(), &renewed, false, call(1)).await.is_some()).await;
+    until(async || probe(&rig, 8).await == Reply::Hint(Hint::Working)).await;
+    assert_eq!(probe(&rig, 7).await, Reply::Hint(Hint::BadPass));
+
+    std::fs::write(rig.folder.path().join("key.pem"), "half a file").unwrap();
+    until(async || rig.admin("/metrics").await.unwrap().1.contains("reload_failed 1")).await;
+    assert!(https(rig.listen.https.unwrap(), &renewed, false, call(1)).await.is_some());
+}
+
+/// Gives a phone whose call a box has, and will not answer until it is told to.
+async fn held_call(rig: &Rig) -> UdpSocket {
+    rig.boxes.iter().for_each(|fake| fake.holding.send_modify(|holding| *holding = true));
+    let phone = rig.phone().await;
+    until(async || {
+        send(&phone, 1).await;
+        rig.boxes.iter().any(|fake| *fake.calls.borrow() > 0)
+    })
+    .await;
+    phone
+}
+
+async fn hear_answer(phone: &UdpSocket) -> Reply {
+    loop {
+        if let reply @ Reply::Answer(_) = hear(phone).await {
+            return reply;
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_call_outlives_its_box_and_the_gateway_is_ready_only_with_a_box() {
+    let rig = Rig::start().await;
+    let phone = held_call(&rig).await;
+    let dead = usize::from(*rig.boxes[0].calls.borrow() == 0);
+    rig.boxes[dead].task.abort();
+    rig.boxes[1 - dead].holding.send_replace(false);
+    assert_eq!(hear_answer(&phone).await, answer(1 - dead as u8, 1));
+    until(async || rig.admin("/ready").await.unwrap().0 == 200).await;
+    rig.boxes[1 - dead].task.abort();
+    until(async || rig.admin("/ready").await == Some((503, "no box answers\n".into()))).await;
+}
+
+#[tokio::test]
+async fn a_gateway_that_is_told_to_stop_answers_the_calls_under_way_first() {
+    let mut rig = Rig::start().await;
+    let phone = held_call(&rig).await;
+    kill_process(Pid::from_child(&rig.process.0), Signal::TERM).unwrap();
+    until(async || rig.admin("/ready").await == Some((503, "stopping\n".into()))).await;
+    until(async || TcpStream::connect(rig.listen.https.unwrap()).await.is_err()).await;
+    rig.boxes.iter().for_each(|fake| fake.holding.send_modify(|holding| *holding = false));
+    assert!(is_answer_to(1, &hear_answer(&phone).await));
+    until(async || rig.process.0.try_wait().unwrap().is_some()).await;
+    assert!(rig.process.0.wait().unwrap().success());
+}
