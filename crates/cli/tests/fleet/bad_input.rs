@@ -3,20 +3,22 @@
 use std::fs;
 use std::time::{Duration, SystemTime};
 
-use hushvault_client::{Client, Connection, Options, Password};
-use hushvault_lab::local::{self, LocalBox, LocalFleet};
+use hushvault_client::{Client, Password};
+use hushvault_lab::local::{self, LocalFleet, Server};
 use hushvault_protocol::FleetId;
+use hushvault_protocol::exchange::{Proof, Share};
+use hushvault_protocol::link::ToGateway;
+use hushvault_protocol::packet::Reply;
 use hushvault_protocol::token::Issuer;
+use hushvault_protocol::wire::{Aim, Answer, Finish, Hint, Objection, Purpose, Try};
 use serde_json::{Value, json};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
+use tokio::net::{TcpStream, UdpSocket};
 use tokio::time::timeout;
 
+use crate::by_hand::{Link, opening};
 use crate::rig::*;
 
-const PROOF_BYTES: usize = size_of::<hushvault_protocol::exchange::Proof>();
-/// The base point of ristretto255.
-const POINT: &str = "e2f2ae0a6abc4e71a884a961c500515f58e30b6aa582dd8db6a65945e08d2d76";
 const HOUR: Duration = Duration::from_secs(3600);
 
 async fn rig_with_one_person() -> Rig {
@@ -26,25 +28,8 @@ async fn rig_with_one_person() -> Rig {
 }
 
 fn assert_unharmed(rig: &Rig) {
-    assert!(rig.boxes().iter().all(LocalBox::is_alive));
+    assert!(rig.servers().all(Server::is_alive));
     rig.people().recover(0..1, 10, Some(0));
-}
-
-async fn connect(rig: &Rig) -> Connection {
-    rig.folder().client().unwrap().connect(0, 0).await.unwrap()
-}
-
-fn post(call: &str, token: &str, body: impl ToString) -> String {
-    let body = body.to_string();
-    format!(
-        "POST /v1/{call} HTTP/1.1\r\nAuthorization: Bearer {token}\r\nContent-Length: {}\r\n\r\n{body}",
-        body.len()
-    )
-}
-
-async fn send(connection: &mut Connection, request: &str) -> Value {
-    connection.send_bytes(request.as_bytes()).await.unwrap();
-    json!(timeout(PATIENCE, connection.receive()).await.unwrap().unwrap())
 }
 
 #[track_caller]
@@ -53,61 +38,56 @@ fn assert_result(answer: &Value, result: &str, reason: &str) {
     assert!(answer["reason"].as_str().unwrap().contains(reason), "{answer}");
 }
 
-async fn begin(rig: &Rig, share: &str) -> (Connection, Value) {
-    let (mut connection, mut answer) = (connect(rig).await, Value::Null);
-    let begin = post("begin", &rig.token(0), json!({"share": share}));
-    eventually("the box takes the share up", async || {
-        answer = send(&mut connection, &begin).await;
-        answer["result"] != "refused"
-    })
-    .await;
-    (connection, answer)
+/// Every port of box 0 and of its gateway.
+fn ports(rig: &Rig) -> [String; 5] {
+    let (the_box, gateway) = (&rig.layout().boxes[0], &rig.layout().gateways[0]);
+    [the_box.calls(), the_box.peers(), the_box.admin().0, gateway.calls(), gateway.admin().0]
 }
 
 #[tokio::test]
-async fn malformed_and_oversized_requests_are_invalid() {
+async fn a_malformed_call_is_unreadable_and_a_malformed_frame_ends_its_link() {
     let rig = rig_with_one_person().await;
-    let token = rig.token(0);
-    let requests = [
-        ("\0\x01 nonsense\r\n\r\n".into(), "not an HTTP"),
-        (post("export", &token, ""), "the calls are"),
-        (post("begin", &token, "{"), "JSON"),
-        (post("begin", &token, json!({"share": "too short"})), "hex digits"),
-        (post("begin", &token, "[".repeat(3000)), "JSON"),
-        (post("enroll", &token, " ".repeat(100_000)), "larger than"),
-        (post("status", &"a".repeat(10_000), ""), "larger than"),
-        ("POST /v2/status HTTP/1.1\r\n\r\n".into(), "/v1/"),
-        ("POST /v1/status HTTP/1.1\r\nContent-Length: -1\r\n\r\n".into(), "Content-Length"),
-    ];
-    for (request, reason) in requests {
-        assert_result(&send(&mut connect(&rig).await, &request).await, "invalid", reason);
+    let (mut link, good) = (Link::to(&rig, 0).await, opening(&rig, rig.token(0), Purpose::Status));
+    let (cut, doubled) = (&good.bytes[..good.bytes.len() - 256], [&good.bytes[..], &[0; 256]].concat());
+    for call in [&[], &b"\0\x01 nonsense"[..], &good.bytes[1..], cut, &doubled, &[2; 609]] {
+        eventually("the box has time for it", async || {
+            link.send(call).await;
+            let reply = link.reply().await;
+            assert!(matches!(reply, Reply::Hint(_)), "{reply:?}");
+            reply == Reply::Hint(Hint::Unreadable)
+        })
+        .await;
+    }
+    assert!(matches!(link.ask(&good).await, Answer::Active { guesses_left: 10 }));
+
+    for frame in [&[0, 1, 9][..], &[0, 0], &[255, 255], b"GET / HTTP/1.1\r\n\r\n"] {
+        let mut link = Link::to(&rig, 0).await;
+        link.stream.write_all(frame).await.unwrap();
+        // A link that was still read would answer this.
+        link.stream.write_all(&[0, 2, 1, 7]).await.ok();
+        while let Some(frame) = link.hear().await {
+            assert!(matches!(frame, ToGateway::State { ping: None, .. }), "{frame:?}");
+        }
     }
     assert_unharmed(&rig);
 }
 
 #[tokio::test]
-async fn a_bad_point_or_a_finish_without_a_begin_is_invalid() {
+async fn a_bad_point_or_a_try_without_an_exchange_is_invalid() {
     let rig = rig_with_one_person().await;
-    for not_a_share in ["ff".repeat(32), "00".repeat(32)] {
-        assert_result(&begin(&rig, &not_a_share).await.1, "invalid", "share");
-    }
-    assert_eq!(begin(&rig, POINT).await.1["result"], "share");
-    let finish = post("finish", "", json!({"proof": "11".repeat(PROOF_BYTES)}));
-    assert_result(&send(&mut connect(&rig).await, &finish).await, "invalid", "begin");
-    assert_unharmed(&rig);
-}
-
-/// Otherwise exchanges could be kept alive past their tokens' expiry, and all finished at once, unranked.
-#[tokio::test]
-async fn a_request_that_never_reaches_the_vault_still_ends_an_exchange() {
-    let rig = rig_with_one_person().await;
-    let finish = post("finish", "", json!({"proof": "11".repeat(PROOF_BYTES)}));
-    for interruption in [post("export", "", ""), post("finish", "", "{"), post("status", "nonsense", "")] {
-        let (mut connection, answer) = begin(&rig, POINT).await;
-        assert_eq!(answer["result"], "share");
-        send(&mut connection, &interruption).await;
-        let answer = send(&mut connection, &finish).await;
-        assert_result(&answer, "invalid", "begin");
+    let mut link = Link::to(&rig, 0).await;
+    let point = Share(curve25519_dalek::constants::RISTRETTO_BASEPOINT_COMPRESSED.0);
+    for (purpose, share, objection) in [
+        (Purpose::Exchange, Share([255; 32]), Objection::Share),
+        (Purpose::Exchange, Share([0; 32]), Objection::Share),
+        (Purpose::Write, point, Objection::OtherTicket),
+    ] {
+        let opened = link.ask(&opening(&rig, rig.token(0), purpose)).await;
+        let (Answer::Exchange { ticket, .. } | Answer::Ticket(ticket)) = opened else { panic!("{opened:?}") };
+        let proof = Proof::new([17; 32]);
+        let guess = Try { account: account(0), share, proof, aim: Aim::Recover, earlier: Vec::new() };
+        let answer = link.ask(&ticket.seal(&Finish::Try(guess), rand::random())).await;
+        assert!(matches!(answer, Answer::Invalid(found) if found == objection), "{answer:?}");
     }
     assert_unharmed(&rig);
 }
@@ -126,11 +106,13 @@ async fn forged_expired_and_other_fleets_tokens_are_denied() {
         (keys.mint(&fleet, &victim, now - 2 * HOUR, HOUR), "expired"),
         (keys.mint(&FleetId([1; 32]), &victim, now, HOUR), "another fleet"),
         (victims.replace(&signature_of(&victims), &signature_of(&rig.token(1))), "signature"),
+        (rig.token(1), "another account"),
     ];
-    let mut connection = connect(&rig).await;
+    let mut link = Link::to(&rig, 0).await;
     for (token, reason) in tokens {
-        for request in [post("begin", &token, json!({"share": POINT})), post("status", &token, "")] {
-            assert_result(&send(&mut connection, &request).await, "denied", reason);
+        for purpose in [Purpose::Exchange, Purpose::Write, Purpose::Status] {
+            let answer = link.ask(&opening(&rig, String::clone(&token), purpose)).await;
+            assert!(matches!(answer, Answer::Denied(why) if why.to_string().contains(reason)), "{answer:?}");
         }
     }
     assert_unharmed(&rig);
@@ -148,19 +130,15 @@ async fn another_accounts_token_reaches_only_that_account() {
 #[tokio::test]
 async fn slow_and_silent_connections_are_closed_and_hold_nobody_up() {
     let rig = rig_with_one_person().await;
-    let place = &rig.layout().boxes[0];
     let mut silent = Vec::new();
-    for address in [place.clients(), place.peers(), place.admin().0].iter().cycle().take(300) {
+    for address in ports(&rig).iter().cycle().take(500) {
         silent.push(TcpStream::connect(address).await.unwrap());
     }
-    let mut slow = connect(&rig).await;
-    slow.send_bytes(b"POST /v1/begin HTTP/1.1\r\n").await.unwrap();
-    let (mut abandoned, answer) = begin(&rig, POINT).await;
-    assert_eq!(answer["result"], "share");
+    let mut slow = Link::to(&rig, 0).await;
+    slow.stream.write_all(&[1, 0, 0]).await.unwrap();
     assert_unharmed(&rig);
 
-    assert_result(&send(&mut slow, "").await, "invalid", "too slowly");
-    assert!(timeout(PATIENCE, abandoned.receive()).await.unwrap().is_err());
+    while slow.hear().await.is_some() {}
     for mut stream in silent {
         timeout(PATIENCE, stream.read_to_end(&mut Vec::new())).await.unwrap().ok();
     }
@@ -170,13 +148,17 @@ async fn slow_and_silent_connections_are_closed_and_hold_nobody_up() {
 #[tokio::test]
 async fn random_bytes_on_any_port_harm_nothing() {
     let rig = rig_with_one_person().await;
-    let place = &rig.layout().boxes[0];
     let noise: Vec<u8> = (0..1_u32 << 16).map(|n| (n.wrapping_mul(0x9e37_79b9) >> 13) as u8).collect();
-    for address in [place.clients(), place.peers(), place.admin().0] {
+    for address in ports(&rig) {
         for start in 0..50 {
             // The box may hang up at any byte.
             TcpStream::connect(&address).await.unwrap().write_all(&noise[start * 1000..]).await.ok();
         }
+    }
+    let socket = UdpSocket::bind("127.0.0.1:0").await.unwrap();
+    for start in 0..50 {
+        Link::to(&rig, 0).await.stream.write_all(&noise[start * 1000..]).await.ok();
+        socket.send_to(&noise[start..][..start * 40], rig.layout().gateways[0].calls()).await.unwrap();
     }
     assert_unharmed(&rig);
 }
@@ -204,19 +186,19 @@ async fn batch_answers_every_bad_line_with_invalid_and_goes_on() {
 }
 
 #[tokio::test]
-async fn a_false_fleet_is_sent_nothing() {
+async fn a_false_fleet_can_read_nothing_and_the_person_is_told() {
     let rig = rig_with_one_person().await;
     let mut file = rig.folder().fleet_file().unwrap();
-    file.root = {
+    file.key = {
         let dir = tempfile::tempdir().unwrap();
         let options =
             local::Options { sites: 1, boxes_per_site: 1, ..local::Options::new(PROGRAM, dir.path()) };
-        LocalFleet::start(&options).await.unwrap().folder().fleet_file().unwrap().root
+        LocalFleet::start(&options).await.unwrap().folder().fleet_file().unwrap().key
     };
     let client = Client::new(file).unwrap();
-    let options = Options { deadline: PATIENCE, ..Default::default() };
-    let outcome = client.recover(&rig.sign_in(0), Password::new("a guess"), &options).await;
-    assert_result(&outcome.to_json(), "refused", "certificate");
+    let options = hushvault_client::Options { deadline: PATIENCE, ..Default::default() };
+    let mut phone = client.account(account(0).as_str(), rig.credentials(0), options).unwrap();
+    assert_result(&phone.recover(Password::new("a guess")).await.to_json(), "refused", "fleet file");
     assert_unharmed(&rig);
 }
 

@@ -2,13 +2,15 @@
 
 use std::fs;
 use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use hushvault_lab::files;
 use hushvault_lab::local::LocalBox;
+use hushvault_protocol::envelope::Envelope;
+use hushvault_protocol::packet::Packet;
 use serde_json::{Value, json};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::{TcpListener, TcpStream};
 
+use crate::by_hand::relay;
 use crate::rig::*;
 
 struct Phone {
@@ -94,39 +96,18 @@ async fn a_key_file_comes_back_alone_on_standard_output() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn an_enrollment_whose_answer_is_lost_is_unknown_and_may_be_committed() {
     let rig = Rig::five().await;
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    // Once the enrollment itself has gone by, the phone hears nothing more.
+    let deaf = AtomicBool::new(false);
+    let lossy = relay(rig.layout().gateways[0].calls(), move |bytes, from_phone| {
+        let call = Packet::decode(bytes).filter(|_| from_phone).and_then(|packet| Envelope::of(packet.piece));
+        deaf.fetch_or(matches!(call, Some(Envelope::Finish(_))), Relaxed);
+        from_phone || !deaf.load(Relaxed)
+    });
     let mut file = rig.folder().fleet_file().unwrap();
-    file.sites = vec![vec![listener.local_addr().unwrap().to_string()]];
+    file.sites = vec![vec![lossy]];
     let fleet = rig.folder().path().join("lossy.json");
     files::publish(&fleet, &file).unwrap();
-    let target = rig.layout().boxes[0].clients();
-    tokio::spawn(async move {
-        while let Ok((phone, _)) = listener.accept().await {
-            tokio::spawn(pass_only_the_handshake_back(phone, target.clone()));
-        }
-    });
 
     Phone { fleet, deadline_ms: 5000, ..Phone::of(&rig, 0) }.expect(&["enroll"], &password(0), "unknown", 15);
     eventually("it is committed", async || rig.people().ask_one(recover(0))["result"] == "key").await;
-}
-
-/// The phone's hello is answered. Once it speaks again after that, it hears nothing more.
-async fn pass_only_the_handshake_back(mut phone: TcpStream, target: String) -> std::io::Result<()> {
-    let mut vault = TcpStream::connect(target).await?;
-    let (mut up, mut down, mut answered) = (Vec::new(), Vec::new(), false);
-    loop {
-        tokio::select! {
-            Ok(1..) = phone.read_buf(&mut up) => {
-                vault.write_all(&std::mem::take(&mut up)).await?;
-                if answered {
-                    return tokio::io::copy(&mut phone, &mut vault).await.map(drop);
-                }
-            }
-            Ok(1..) = vault.read_buf(&mut down) => {
-                phone.write_all(&std::mem::take(&mut down)).await?;
-                answered = true;
-            }
-            else => return Ok(()),
-        }
-    }
 }

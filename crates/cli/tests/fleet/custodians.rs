@@ -6,7 +6,7 @@ use std::process::Output;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::SystemTime;
 
-use hushvault_client::{Outcome, Password, SignIn};
+use hushvault_client::{Outcome, Password};
 use hushvault_lab::files;
 use hushvault_lab::local::LocalBox;
 use hushvault_protocol::token::Issuer;
@@ -281,7 +281,7 @@ async fn an_issuer_is_replaced_with_no_outage_and_no_old_disk_brings_it_back() {
     let [old, new] = [0, 1];
     let recover = async |issuer: usize, at| {
         let token = issuers[issuer].mint(&client.fleet().fleet, &account(0), SystemTime::now(), 2 * PATIENCE);
-        client.recover(&SignIn::new(account(0), &token), Password::new(&password(0)), &at_box(at)).await
+        rig.phone(0, token, at).recover(Password::new(&password(0))).await
     };
     let is_served = async |issuer, at| match recover(issuer, at).await {
         Outcome::Key { .. } => true,

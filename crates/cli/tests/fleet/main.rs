@@ -3,6 +3,7 @@
 mod app;
 mod bad_input;
 mod bench;
+mod by_hand;
 mod changes;
 mod commands;
 mod custodians;

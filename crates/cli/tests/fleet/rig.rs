@@ -6,10 +6,10 @@ use std::path::Path;
 use std::process::{Command, Output, Stdio};
 use std::time::{Duration, Instant};
 
-use hushvault_client::SignIn;
+use hushvault_client::{Account, Credentials};
 use hushvault_core::charter::Charter;
-use hushvault_lab::folder::{Folder, Layout, Place};
-use hushvault_lab::local::{LocalFleet, Options};
+use hushvault_lab::folder::{Folder, Layout};
+use hushvault_lab::local::{Lease, LocalFleet, Options};
 use hushvault_lab::{files, machine};
 use hushvault_protocol::AccountId;
 use hushvault_protocol::fleet::Stretching;
@@ -45,9 +45,8 @@ impl Rig {
     /// Like `five`, with so many wrong guesses for the whole fleet.
     pub async fn with_allowance(allowance: u64) -> Self {
         let dir = TempDir::new().unwrap();
-        let boxes = (0..5).map(|site| Place { site, host: "127.0.0.1".into(), port: 0 }).collect();
         let folder = Folder::at(dir.path()).unwrap();
-        folder.lay_out(&Layout { rtt_ms: 0, boxes }, Stretching::CHEAP).unwrap();
+        folder.lay_out(&Layout::on_loopback(5, 1, 1).unwrap(), Stretching::CHEAP).unwrap();
         let charter = Charter { allowance, ..folder.charter().unwrap() };
         files::publish(&dir.path().join("charter.json"), &charter).unwrap();
         Self::start(1, 20, dir).await
@@ -73,12 +72,18 @@ impl Rig {
         People(self.dir.path())
     }
 
-    pub fn token(&self, person: usize) -> String {
-        self.folder().account_service().unwrap().token(&account(person))
+    pub fn credentials(&self, person: usize) -> Credentials {
+        self.folder().account_service().unwrap().credentials(&account(person))
     }
 
-    pub fn sign_in(&self, person: usize) -> SignIn {
-        SignIn::new(account(person), self.token(person))
+    pub fn token(&self, person: usize) -> String {
+        self.credentials(person).token
+    }
+
+    /// A new phone of this person's, with this token, whose calls one box takes.
+    pub fn phone(&self, person: usize, token: String, only_box: usize) -> Account {
+        let (client, credentials) = (self.folder().client().unwrap(), Credentials { token, ..self.credentials(person) });
+        client.account(account(person).as_str(), credentials, at_box(only_box)).unwrap()
     }
 
     pub async fn all_seated(&self) {
@@ -174,7 +179,7 @@ pub fn key(person: usize) -> String {
 }
 
 pub fn at_box(number: usize) -> hushvault_client::Options {
-    hushvault_client::Options { only_box: Some(number), deadline: PATIENCE, ..Default::default() }
+    hushvault_client::Options { site: Some(number % 5), only_box: Some(number as u8), deadline: PATIENCE, ..Default::default() }
 }
 
 pub fn key_answer(person: usize, guesses_left: u8) -> Value {
@@ -214,6 +219,24 @@ pub fn hushvault_box<'a>(arguments: impl IntoIterator<Item = &'a str>) -> Comman
         Command::new(hushvault_lab::programs::sibling(PROGRAM.as_ref(), "hushvault-box").unwrap());
     command.args(arguments);
     command
+}
+
+/// Starts a gateway of a fleet that a test runs by hand.
+pub fn start_gateway(folder: &Folder, layout: &Layout, number: usize) -> Started {
+    let path = folder.config_of(hushvault_lab::folder::Member::Gateway(number));
+    std::fs::write(&path, layout.gateway_config(number).to_toml().unwrap()).unwrap();
+    let program = hushvault_lab::programs::sibling(PROGRAM.as_ref(), "hushvault-gateway").unwrap();
+    Started::quietly(Command::new(program).arg("--config").arg(path))
+}
+
+/// Gives every process a free port, which is kept for it for as long as the leases are.
+pub fn lease_ports(layout: &mut Layout) -> Vec<Lease> {
+    let lease = |place: &mut hushvault_lab::folder::Place| {
+        let lease = Lease::take(0).unwrap();
+        place.port = lease.port;
+        lease
+    };
+    layout.boxes.iter_mut().chain(&mut layout.gateways).map(lease).collect()
 }
 
 pub fn run(command: &mut Command, input: &str) -> Output {

@@ -6,9 +6,9 @@ use rustix::process::{Pid, Signal, kill_process};
 use crate::rig::*;
 
 #[tokio::test]
-async fn every_box_signs_for_the_same_root_and_none_founds_twice() {
+async fn every_box_signs_for_the_same_key_and_none_founds_twice() {
     let rig = Rig::five().await;
-    let (charter, pinned) = (rig.folder().charter().unwrap(), rig.folder().fleet_file().unwrap().root);
+    let (charter, pinned) = (rig.folder().charter().unwrap(), rig.folder().fleet_file().unwrap().key);
     for (one, seat) in rig.boxes().iter().zip(&charter.seats) {
         one.admin.found(&charter).await.unwrap();
         let mut other = charter.clone();
@@ -18,8 +18,8 @@ async fn every_box_signs_for_the_same_root_and_none_founds_twice() {
         assert!(matches!(refusal, Err(AdminError::Refused(why)) if why.contains("another charter")));
 
         let mut signed = one.admin.fleet().await.unwrap();
-        assert_eq!(signed.clone().verify(&seat.chip).unwrap().root_certificate, pinned);
-        signed.fleet.root_certificate.push(' ');
+        assert_eq!(signed.clone().verify(&seat.chip).unwrap().key, pinned);
+        signed.fleet.key.0[0] ^= 1;
         assert!(signed.verify(&seat.chip).is_err());
     }
 }
@@ -30,7 +30,7 @@ async fn metrics_count_what_happened_and_nothing_names_an_account() {
     rig.people().enroll(0..1);
     rig.people().recover(0..1, 10, Some(0));
     let metrics = rig.boxes()[0].admin.metrics().await.unwrap();
-    for line in [r#"hushvault_responses_total{result="key"}"#, r#"{group="x25519mlkem768"}"#] {
+    for line in [r#"hushvault_responses_total{result="key"}"#, "hushvault_gateway_links 5"] {
         assert!(metrics.contains(line), "{line} is not in {metrics}");
     }
     assert!(!(metrics + &rig.boxes()[0].log()).contains(account(0).as_str()));

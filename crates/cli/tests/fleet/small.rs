@@ -1,10 +1,13 @@
 //! The count, partitions and reopening, on five boxes.
 
-use hushvault_client::{BackupKey, ConnectionError, Options, Outcome, Password};
+use hushvault_client::{BackupKey, Outcome, Password};
 use hushvault_lab::local::LocalBox;
-use hushvault_protocol::wire::Refusal;
+use hushvault_protocol::link::{Room, State, ToGateway};
+use hushvault_protocol::packet::Reply;
+use hushvault_protocol::wire::{Hint, Purpose};
 use serde_json::{Value, json};
 
+use crate::by_hand::{Link, opening};
 use crate::rig::*;
 
 #[tokio::test]
@@ -25,16 +28,14 @@ async fn nine_wrong_tries_and_then_the_right_one_return_the_key() {
 #[tokio::test]
 async fn a_fresh_enrollment_is_recoverable_at_once_at_every_site() {
     let rig = Rig::five().await;
-    let client = rig.folder().client().unwrap();
     // Each client sits beside its box, so the recovery races the commit's own way there.
-    let at = |site| Options { site, only_box: Some(site), deadline: PATIENCE, ..Options::default() };
     for person in 0..20 {
-        let (who, typed) = (rig.sign_in(person), Password::new(&password(person)));
-        let enrolled =
-            client.enroll(&who, typed.clone(), &BackupKey::new([person as u8; 32]), &at(person % 5)).await;
+        let (phone, typed) = (|site| rig.phone(person, rig.token(person), site), Password::new(&password(person)));
+        let mut new_phones = [0, 1, 2, 3, 4].map(phone);
+        let enrolled = phone(person % 5).enroll(typed.clone(), &BackupKey::new([person as u8; 32])).await;
         assert!(matches!(enrolled, Outcome::Enrolled), "{enrolled}");
-        let recover = async |site| client.recover(&who, typed.clone(), &at(site)).await;
-        for outcome in futures_util::future::join_all((0..5).map(recover)).await {
+        let recoveries = new_phones.iter_mut().map(|phone| phone.recover(typed.clone()));
+        for outcome in futures_util::future::join_all(recoveries).await {
             let right = matches!(&outcome, Outcome::Key { key, guesses_left: 10 } if *key.expose() == [person as u8; 32]);
             assert!(right, "{outcome}");
         }
@@ -72,15 +73,22 @@ async fn a_box_that_is_cut_off_answers_nobody_and_catches_up_when_healed() {
 }
 
 #[tokio::test]
-async fn a_box_without_a_majority_turns_a_crowd_away_before_the_handshake_and_says_why() {
+async fn a_box_without_a_majority_tells_its_gateways_and_refuses_before_any_cryptography() {
     let rig = Rig::five().await;
-    let client = rig.folder().client().unwrap();
+    let mut link = Link::to(&rig, 0).await;
     rig.boxes()[2..].iter().for_each(LocalBox::kill);
-    eventually("some of a crowd hear the alert", async || {
-        let crowd = futures_util::future::join_all((0..250).map(|_| client.connect(0, 0))).await;
-        crowd.iter().any(|one| matches!(one, Err(ConnectionError::TurnedAway(Refusal::NoMajority))))
+    let mut call = opening(&rig, rig.token(0), Purpose::Write).bytes;
+    eventually("the box says that it has no majority", async || {
+        // The call keeps the link from falling silent.
+        link.send(&call).await;
+        matches!(link.hear().await.unwrap(), ToGateway::State { state: State { room: Room::NoMajority, .. }, .. })
     })
     .await;
+    // Had the box tried to open this, it would call it unreadable.
+    call[100] ^= 1;
+    let mut link = Link::to(&rig, 0).await;
+    link.send(&call).await;
+    assert_eq!(link.reply().await, Reply::Hint(Hint::NoMajority));
 }
 
 #[tokio::test]

@@ -6,15 +6,14 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use hushvault_box::Config;
 use hushvault_lab::files;
-use hushvault_lab::folder::{Folder, Layout};
-use hushvault_lab::local::{Lease, LocalFleet, Options};
-use hushvault_protocol::fleet::Stretching;
+use hushvault_lab::local::Lease;
+use hushvault_protocol::link::{Room, State, ToGateway};
+use hushvault_protocol::packet::Reply;
+use hushvault_protocol::wire::{Answer, Purpose};
 use rustix::process::{Pid, Signal, kill_process};
-use rustls::crypto::{CryptoProvider, SupportedKxGroup, aws_lc_rs};
-use rustls::pki_types::CertificateDer;
-use rustls::pki_types::pem::PemObject;
 use serde_json::{Value, json};
 
+use crate::by_hand::{Link, opening};
 use crate::operator::up;
 use crate::rig::*;
 
@@ -57,22 +56,31 @@ async fn a_stopping_box_hands_over_its_logs_before_it_goes() {
 }
 
 #[tokio::test]
-async fn a_stopping_box_closes_its_port_and_waits_for_a_client_but_not_for_ever() {
+async fn a_stopping_box_warns_its_gateways_and_answers_the_calls_that_it_has() {
     let rig = Rig::five().await;
     rig.boxes()[0].kill();
     let mut command = hushvault_box(["--log-json", "--config"]);
     let mut started = Started(command.arg(rig.folder().config(0)).stderr(Stdio::piped()).spawn().unwrap());
     rig.all_seated().await;
-    let client = rig.folder().client().unwrap();
-    let mut lingering = client.connect(0, 0).await.unwrap();
+    let (mut link, status) = (Link::to(&rig, 0).await, opening(&rig, rig.token(0), Purpose::Status));
+    assert!(matches!(link.ask(&status).await, Answer::NoAccount));
 
-    kill_process(Pid::from_child(&started.0), Signal::TERM).unwrap();
-    eventually("the port is closed", async || client.connect(0, 0).await.is_err()).await;
-    assert!(lingering.call(hushvault_client::Request::Status { token: &rig.token(0) }).await.is_ok());
+    // Both the call and the signal wait for the box, so it has the call when it begins to stop.
+    let pid = Pid::from_child(&started.0);
+    kill_process(pid, Signal::STOP).unwrap();
+    let status = opening(&rig, rig.token(0), Purpose::Status);
+    link.send(&status.bytes).await;
+    [Signal::TERM, Signal::CONT].into_iter().for_each(|signal| kill_process(pid, signal).unwrap());
+    let (mut warned, mut answered) = (false, false);
+    while let Some(frame) = link.hear().await {
+        warned |= matches!(frame, ToGateway::State { state: State { room: Room::Leaving, .. }, .. });
+        answered |= matches!(frame, ToGateway::Reply { reply: Reply::Answer(_), .. });
+    }
+    assert!(warned && answered);
     let log = std::io::read_to_string(started.0.stderr.take().unwrap()).unwrap();
     assert!(started.0.wait().unwrap().success());
     let lines: Vec<Value> = log.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
-    assert!(lines.iter().any(|line| line["message"] == "stopped" && line["in_time"] == false), "{log}");
+    assert!(lines.iter().any(|line| line["message"] == "stopped" && line["in_time"] == true), "{log}");
 }
 
 #[tokio::test]
@@ -164,44 +172,12 @@ async fn a_disk_or_a_fleet_file_from_a_later_release_is_refused_and_left_alone()
     assert_fails(&run(hushvault_box(["--config"]).arg(rig.folder().config(0)), ""), "in format 2");
     assert!(contents() == before);
 
-    let (token, path) = (rig.token(0), rig.folder().fleet_path());
-    files::publish(&path, &with(files::read(&path).unwrap(), "version", 2)).unwrap();
+    let (token, path) = (rig.credentials(0).to_string(), rig.folder().fleet_path());
+    files::publish(&path, &with(files::read(&path).unwrap(), "version", 3)).unwrap();
     assert_fails(
         &run(hushvault(["status", "--account", "person-0", "--token", &token, "--fleet"]).arg(path), ""),
-        "in format 2",
+        "in format 3",
     );
-}
-
-fn shakes_hands(folder: &Folder, offer: &'static dyn SupportedKxGroup) -> bool {
-    let file = folder.fleet_file().unwrap();
-    let mut pinned = rustls::RootCertStore::empty();
-    pinned.add(CertificateDer::from_pem_slice(file.root.as_bytes()).unwrap()).unwrap();
-    let provider = CryptoProvider { kx_groups: vec![offer], ..aws_lc_rs::default_provider() };
-    let config = rustls::ClientConfig::builder_with_provider(provider.into());
-    let config = config.with_safe_default_protocol_versions().unwrap().with_root_certificates(pinned);
-    let name = hushvault_protocol::wire::SERVER_NAME.try_into().unwrap();
-    let mut session = rustls::ClientConnection::new(config.with_no_client_auth().into(), name).unwrap();
-    session.complete_io(&mut std::net::TcpStream::connect(&file.sites[0][0]).unwrap()).is_ok()
-}
-
-#[tokio::test]
-async fn a_fleet_counts_plain_x25519_unless_it_was_founded_to_refuse_it() {
-    let _turn = turn(1).await;
-    for post_quantum_only in [false, true] {
-        let dir = tempfile::tempdir().unwrap();
-        let (folder, port) = (Folder::at(dir.path()).unwrap(), Lease::take(0).unwrap().port);
-        let layout = Layout::of_hosts(&[vec!["127.0.0.1".into()]], port).unwrap();
-        folder.lay_out(&layout, Stretching::CHEAP).unwrap();
-        let mut charter = folder.charter().unwrap();
-        charter.post_quantum_only = post_quantum_only;
-        files::publish(&dir.path().join("charter.json"), &charter).unwrap();
-        let fleet = LocalFleet::start(&Options::new(PROGRAM, dir.path())).await.unwrap();
-
-        assert!(shakes_hands(&folder, aws_lc_rs::kx_group::X25519MLKEM768));
-        assert_eq!(shakes_hands(&folder, aws_lc_rs::kx_group::X25519), !post_quantum_only);
-        let line = format!("{{group=\"{}\"}} 1", if post_quantum_only { "failed" } else { "x25519" });
-        eventually(&line, async || fleet.boxes()[0].admin.metrics().await.unwrap().contains(&line)).await;
-    }
 }
 
 #[test]

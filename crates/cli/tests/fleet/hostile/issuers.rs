@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 use std::time::SystemTime;
 
-use hushvault_client::{Outcome, Password, SignIn};
+use hushvault_client::{Outcome, Password};
 use hushvault_core::charter::Charter;
 use hushvault_protocol::token::Issuer;
 
@@ -41,7 +41,7 @@ async fn no_file_of_a_box_has_the_key_that_signs_tokens_and_none_can_add_an_issu
     let token = own.mint(&client.fleet().fleet, &account(0), SystemTime::now(), 10 * PATIENCE);
     for _ in 0..10 {
         let outcome =
-            client.recover(&SignIn::new(account(0), &token), Password::new("a guess"), &at_box(0)).await;
+            rig.phone(0, token.clone(), 0).recover(Password::new("a guess")).await;
         assert!(matches!(outcome, Outcome::Denied { .. }), "{outcome}");
     }
     rig.people().recover(0..1, 10, Some(0));

@@ -1,6 +1,6 @@
 //! An account service that wants more than ten guesses, and so gives an app tokens for other names.
 
-use hushvault_client::{BackupKey, Password, SignIn};
+use hushvault_client::{BackupKey, Outcome, Password};
 use hushvault_protocol::AccountId;
 
 use crate::rig::*;
@@ -16,8 +16,11 @@ async fn tokens_for_other_names_do_not_multiply_the_guesses() {
     // The app hears no answer that it likes, so it asks for a new token each time and enrolls again.
     let mut results = Vec::new();
     for name in aliases.iter().chain([&account(0)]) {
-        let who = SignIn::new(account(0), service.token(name));
-        results.push(client.enroll(&who, typed.clone(), &key, &at_box(0)).await.name());
+        let outcome = match client.account(account(0).as_str(), service.credentials(name), at_box(0)) {
+            Ok(mut phone) => phone.enroll(typed.clone(), &key).await,
+            Err(refusal) => Outcome::from(refusal),
+        };
+        results.push(outcome.name());
     }
 
     let guesses = aliases.iter().flat_map(|name| vec![with(guess(0), "account", name.as_str()); 10]);

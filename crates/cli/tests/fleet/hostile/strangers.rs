@@ -5,8 +5,9 @@ use std::path::Path;
 use std::time::Duration;
 
 use hushvault_box::{Config, FileChip};
-use hushvault_lab::folder::{Folder, Layout, Place};
-use hushvault_lab::local::{Lease, LocalFleet, Options};
+use hushvault_client::{Client, Credentials, Obstacle, Outcome, Password};
+use hushvault_lab::folder::{Folder, Layout};
+use hushvault_lab::local::{LocalFleet, Options};
 use hushvault_ops::factory::Factory;
 use hushvault_protocol::fleet::{FleetFile, Stretching};
 use tempfile::{TempDir, tempdir};
@@ -27,9 +28,8 @@ fn has_the_secrets(chip: &Path) -> bool {
 async fn only_a_chip_that_is_certified_and_seated_is_given_the_secrets() {
     let (_turn, dir) = (turn(5).await, tempdir().unwrap());
     let folder = Folder::at(dir.path()).unwrap();
-    let leases = [(); 5].map(|()| Lease::take(0).unwrap());
-    let places = leases.iter().map(|lease| Place { site: 0, host: "127.0.0.1".into(), port: lease.port });
-    let layout = Layout { rtt_ms: 0, boxes: places.collect() };
+    let mut layout = Layout::on_loopback(1, 5, 1).unwrap();
+    let _leases = lease_ports(&mut layout);
     folder.lay_out(&layout, Stretching::CHEAP).unwrap();
     let swap_chip = |number, factory: Factory| {
         fs::remove_file(folder.chip(number)).unwrap();
@@ -43,6 +43,7 @@ async fn only_a_chip_that_is_certified_and_seated_is_given_the_secrets() {
 
     let start = |number| start_box(&layout.config(number), &folder.home(number));
     let (mut running, admins) = (Vec::from_iter((0..3).map(start)), layout.admins());
+    let _gateway = start_gateway(&folder, &layout, 0);
     succeed(hushvault(["found", "--dir"]).arg(dir.path()), "");
     People(dir.path()).enroll(0..1);
     for stranger in 3..5 {
@@ -123,10 +124,15 @@ async fn a_second_fleet_on_copied_disks_knows_no_account_and_fools_no_phone() {
         assert_eq!(answer, json!({"result": "no_account"}));
     }
 
-    let misled = FleetFile { sites: copy.fleet_file().unwrap().sites, ..rig.folder().fleet_file().unwrap() };
-    let phone = hushvault_client::Client::new(misled).unwrap();
+    let FleetFile { sites, gateway_roots, .. } = copy.fleet_file().unwrap();
+    let misled = FleetFile { sites, gateway_roots, ..rig.folder().fleet_file().unwrap() };
+    // The operator's gateways let the phone in, since passes are no secret from them.
+    let credentials = Credentials { token: rig.token(0), ..copy.account_service().unwrap().credentials(&account(0)) };
+    let client = Client::new(misled).unwrap();
     for number in 0..5 {
-        assert!(phone.connect(0, number).await.is_err());
+        let mut phone = client.account(account(0).as_str(), credentials.clone(), at_box(number)).unwrap();
+        let outcome = phone.recover(Password::new(&password(0))).await;
+        assert!(matches!(outcome, Outcome::Refused { reason: Obstacle::FalseFleet }), "{outcome}");
     }
     rig.people().recover(0..20, 10, None);
 }
@@ -136,17 +142,16 @@ async fn a_second_fleet_on_copied_disks_and_chips_stays_closed_to_its_own_custod
     let rig = Rig::five().await;
     rig.people().enroll(0..1);
     let (dir, copy) = copy_of_disks(&rig);
-    let leases = [(); 5].map(|()| Lease::take(0).unwrap());
     let mut layout = rig.layout().clone();
-    layout.boxes.iter_mut().zip(&leases).for_each(|(place, lease)| place.port = lease.port);
+    let _leases = lease_ports(&mut layout);
     fs::copy(rig.folder().issuer_path(), copy.issuer_path()).unwrap();
     let start = |number| {
         fs::copy(rig.folder().chip(number), copy.chip(number)).unwrap();
         start_box(&layout.config(number), &copy.home(number))
     };
     let _twins = Vec::from_iter((0..5).map(start));
-    let sites = layout.boxes.iter().map(|place| vec![place.clients()]).collect();
-    let fleet_file = FleetFile { sites, ..rig.folder().fleet_file().unwrap() };
+    let _gateways = Vec::from_iter((0..5).map(|number| start_gateway(&copy, &layout, number)));
+    let fleet_file = FleetFile { sites: layout.gateways_by_site(), ..rig.folder().fleet_file().unwrap() };
     hushvault_lab::files::publish(&copy.fleet_path(), &fleet_file).unwrap();
 
     let admins = layout.admins();

@@ -11,13 +11,15 @@ use hushvault_box::{Config, FileChip};
 use hushvault_client::{BackupKey, Password};
 use hushvault_core::hardware::Chip;
 use hushvault_core::keys::Keys;
+use hushvault_protocol::link::{self, GREETING, ToBox};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::net::{TcpListener, TcpStream};
 
 use super::*;
+use crate::by_hand::{Link, relay};
 
-/// One direction of one connection.
+/// One direction of one connection, or one datagram.
 #[derive(Clone)]
 struct Recording {
     to: Option<String>,
@@ -28,7 +30,7 @@ struct Recording {
 struct Wiretap(Arc<Mutex<Vec<Recording>>>);
 
 impl Wiretap {
-    /// Puts itself on every link between boxes, and between clients and boxes.
+    /// Puts itself on every link between boxes, and between gateways and boxes, and between phones and gateways.
     async fn install(rig: &Rig) -> Self {
         let (tap, folder) = (Self::default(), rig.folder());
         for one in rig.boxes() {
@@ -38,8 +40,22 @@ impl Wiretap {
             one.restart().unwrap();
             rig.all_seated().await;
         }
+        for one in rig.gateways() {
+            let path = folder.config_of(one.member);
+            let mut config = hushvault_gateway::Config::load(&path).unwrap();
+            config.boxes = rig.layout().boxes.iter().map(|place| tap.before(place.calls())).collect();
+            fs::write(path, config.to_toml().unwrap()).unwrap();
+            one.restart().unwrap();
+        }
+        rig.all_seated().await;
         let mut fleet = folder.fleet_file().unwrap();
-        fleet.sites.iter_mut().flatten().for_each(|address| *address = tap.before(address.clone()));
+        for gateway in fleet.sites.iter_mut().flatten() {
+            let (tap, real) = (tap.clone(), gateway.datagrams.take().unwrap());
+            *gateway = relay(real.clone(), move |bytes, from_phone| {
+                tap.0.lock().unwrap().push(Recording { to: from_phone.then(|| real.clone()), bytes: bytes.into() });
+                true
+            });
+        }
         hushvault_lab::files::publish(&folder.fleet_path(), &fleet).unwrap();
         tap
     }
@@ -99,8 +115,22 @@ async fn replay(to: &str, bytes: &[u8]) {
     let _ = tokio::time::timeout(PATIENCE, stream.read_to_end(&mut Vec::new())).await.unwrap();
 }
 
+/// Every call that a gateway sent to this port.
+fn calls_in(recordings: &[Recording], port: String) -> Vec<&[u8]> {
+    let mut calls = Vec::new();
+    for one in recordings.iter().filter(|one| one.to.as_ref() == Some(&port)) {
+        let mut unread = one.bytes.strip_prefix(GREETING).unwrap_or_default();
+        while let Some(frame) = link::read(&mut unread).unwrap() {
+            if let ToBox::Call { call, .. } = frame {
+                calls.push(call);
+            }
+        }
+    }
+    calls
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn recorded_traffic_played_back_gets_past_no_handshake_and_changes_no_count() {
+async fn recorded_traffic_played_back_gets_past_no_boxs_handshake_and_changes_no_count() {
     let rig = Rig::five().await;
     let (people, tap) = (rig.people(), Wiretap::install(&rig).await);
     people.enroll(0..5);
@@ -108,17 +138,37 @@ async fn recorded_traffic_played_back_gets_past_no_handshake_and_changes_no_coun
     people.recover(0..5, 9, None);
 
     let recordings = tap.recordings();
-    for (place, admin) in rig.layout().boxes.iter().zip(rig.layout().admins()).skip(1) {
-        for (port, failures) in [(place.clients(), "=\"failed\""), (place.peers(), "peer_failed_handshakes")]
-        {
-            let is_theirs = |one: &&Recording| one.to.as_ref() == Some(&port) && one.bytes.len() > 1800;
-            let theirs: Vec<_> = recordings.iter().filter(is_theirs).collect();
-            assert!(!theirs.is_empty(), "the tap heard nothing on {port}");
-            for one in &theirs {
-                replay(&port, &one.bytes).await;
-            }
-            let all_failed = async || metric(&admin, failures).await >= theirs.len() as u64;
-            eventually("each replay has failed its handshake", all_failed).await;
+    let heard_at = |port: String, least: usize| {
+        let is_theirs = |one: &&Recording| one.to.as_ref() == Some(&port) && one.bytes.len() > least;
+        let theirs: Vec<_> = recordings.iter().filter(is_theirs).map(|one| &one.bytes).collect();
+        assert!(!theirs.is_empty(), "the tap heard nothing on {port}");
+        theirs
+    };
+    let admins = rig.layout().admins();
+    for (place, admin) in rig.layout().boxes.iter().zip(&admins).skip(1) {
+        let theirs = heard_at(place.peers(), 1800);
+        for bytes in &theirs {
+            replay(&place.peers(), bytes).await;
+        }
+        let all_failed = async || metric(admin, "peer_failed_handshakes").await >= theirs.len() as u64;
+        eventually("each replay has failed its handshake", all_failed).await;
+    }
+
+    // Calls need no handshake, so every box takes each of them again, the wrong tries too.
+    let calls: Vec<_> = rig.layout().boxes.iter().flat_map(|place| calls_in(&recordings, place.calls())).collect();
+    assert!(calls.len() >= 5 * 6, "each person opened and finished three times");
+    for (number, admin) in admins.iter().enumerate() {
+        let (mut link, before) = (Link::to(&rig, number).await, metric(admin, r#"result="wrong""#).await);
+        for call in &calls {
+            link.send(call).await;
+            link.reply().await;
+        }
+        assert!(metric(admin, r#"result="wrong""#).await > before, "no replay reached the vault");
+    }
+    let phone = tokio::net::UdpSocket::bind("127.0.0.1:0").await.unwrap();
+    for (from, to) in rig.layout().gateways.iter().zip(rig.layout().gateways.iter().cycle().skip(1)) {
+        for bytes in heard_at(from.calls(), 0) {
+            phone.send_to(bytes, to.calls()).await.unwrap();
         }
     }
     people.recover(0..5, 9, None);
@@ -181,10 +231,13 @@ async fn no_disk_log_admin_page_or_wire_holds_a_secret() {
     (0..5).for_each(|number| people.recover(0..1, 9, Some(number)));
 
     let mut haul: Vec<Vec<u8>> = tap.recordings().into_iter().map(|one| one.bytes).collect();
-    assert!(haul.len() >= 2 * (10 + 7), "ten links and seven calls were overheard, both ways");
+    assert!(haul.len() >= 2 * (10 + 25 + 7), "the links and seven calls were overheard, both ways");
     for one in rig.boxes() {
         let (status, fleet) = (one.status().await.unwrap(), one.admin.fleet().await.unwrap());
         haul.extend([json!([status, fleet]).to_string(), one.admin.metrics().await.unwrap()].map(Vec::from));
+    }
+    for one in rig.gateways() {
+        haul.extend([one.admin.metrics().await.unwrap(), one.log()].map(Vec::from));
     }
     for one in rig.boxes() {
         one.kill();
