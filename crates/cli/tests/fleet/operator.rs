@@ -7,7 +7,7 @@ use std::process::Command;
 
 use hushvault_lab::admin::Admin;
 use hushvault_lab::files;
-use hushvault_lab::folder::{Folder, Layout, Place};
+use hushvault_lab::folder::{Folder, Layout, Member};
 use hushvault_lab::local::{Lease, Listing};
 use rustix::process::{Pid, Signal, kill_process, test_kill_process};
 use tempfile::tempdir;
@@ -113,12 +113,16 @@ async fn a_folder_laid_out_for_other_machines_is_founded_and_serves() {
     let (_turn, dir) = (turn(5).await, tempdir().unwrap());
     let lease = Lease::take(0).unwrap();
     let port = lease.port.to_string();
-    let lay_out = ["lay-out", "--cheap-stretching", "--site", "127.0.0.1", "--port", &port, "--dir"];
-    succeed(hushvault(lay_out).arg(dir.path()), "");
+    let hosts = ["--site", "127.0.0.1", "--gateways", "127.0.0.2"];
+    let lay_out = [&["lay-out", "--cheap-stretching"], &hosts[..], &["--port", &port, "--dir"]].concat();
+    succeed(hushvault(lay_out.clone()).arg(dir.path()), "");
     assert_fails(&run(hushvault(lay_out).arg(dir.path()), ""), "already holds a fleet");
 
     let elsewhere = tempdir().unwrap();
-    fs::rename(Folder::at(dir.path()).unwrap().home(0), elsewhere.path().join("box")).unwrap();
+    let folder = Folder::at(dir.path()).unwrap();
+    fs::rename(folder.home(0), elsewhere.path().join("box")).unwrap();
+    fs::rename(folder.home_of(Member::Gateway(0)), elsewhere.path().join("gateway")).unwrap();
+    let _gateway = Started::quietly(hushvault_gateway().arg(elsewhere.path().join("gateway/config.toml")));
     let _running = start_box(&elsewhere.path().join("box/config.toml"));
     succeed(hushvault(["found", "--dir"]).arg(dir.path()), "");
     let answers = [enroll(0), recover(0)].map(|request| People(dir.path()).ask_one(request));
@@ -130,9 +134,9 @@ async fn a_fleet_is_made_founded_and_opened_from_separate_files() {
     let (_turn, dir) = (turn(5).await, tempdir().unwrap());
     let attempt = |line: &str| run(hushvault(line.split(' ')).current_dir(&dir), "");
     let must = |line: &str| stdout_of(attempt(line));
-    let leases = [(); 3].map(|()| Lease::take(0).unwrap());
-    let places = leases.each_ref().map(|lease| Place { site: 0, host: "127.0.0.1".into(), port: lease.port });
-    let layout = Layout { rtt_ms: 0, boxes: places.to_vec() };
+    let mut layout = Layout::on_loopback(1, 3, 1).unwrap();
+    let _leases = lease_ports(&mut layout);
+    let places = &layout.boxes;
 
     must("make factory factory.key");
     let issuer = must("make issuer issuer.key");
@@ -153,13 +157,13 @@ async fn a_fleet_is_made_founded_and_opened_from_separate_files() {
             "make charter --site {} --custodians {custodians} --threshold {threshold} --issuers {issuer} {file}",
             chips.join(",")
         ));
-        let (admin, clients) = (places[0].admin().0, places.each_ref().map(Place::clients).join(","));
-        attempt(&format!("found --charter {file} --admin {admin} --site {clients} --out fleet.json"))
+        let (admin, gateway) = (places[0].admin().0, layout.gateways[0].gateway().url);
+        attempt(&format!("found --charter {file} --admin {admin} --site {gateway} --out fleet.json"))
     };
     stdout_of(charter(2, "charter.json"));
     assert_fails(&charter(1, "weaker.json"), "another charter");
 
-    let admins = places.each_ref().map(|place| place.admin().0).join(",");
+    let admins = places.iter().map(|place| place.admin().0).collect::<Vec<_>>().join(",");
     let reopen = |rest| attempt(&format!("reopen --fleet fleet.json --admins {admins} --charter {rest}"));
     assert_fails(&reopen("charter.json --custodians a.key,a.key"), "2 of the charter's custodians");
     stdout_of(reopen("charter.json --custodians a.key,c.key"));

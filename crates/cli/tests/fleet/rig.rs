@@ -221,12 +221,18 @@ pub fn hushvault_box<'a>(arguments: impl IntoIterator<Item = &'a str>) -> Comman
     command
 }
 
+/// Its next argument is the config file.
+pub fn hushvault_gateway() -> Command {
+    let mut command = Command::new(hushvault_lab::programs::sibling(PROGRAM.as_ref(), "hushvault-gateway").unwrap());
+    command.arg("--config");
+    command
+}
+
 /// Starts a gateway of a fleet that a test runs by hand.
 pub fn start_gateway(folder: &Folder, layout: &Layout, number: usize) -> Started {
     let path = folder.config_of(hushvault_lab::folder::Member::Gateway(number));
     std::fs::write(&path, layout.gateway_config(number).to_toml().unwrap()).unwrap();
-    let program = hushvault_lab::programs::sibling(PROGRAM.as_ref(), "hushvault-gateway").unwrap();
-    Started::quietly(Command::new(program).arg("--config").arg(path))
+    Started::quietly(hushvault_gateway().arg(path))
 }
 
 /// Gives every process a free port, which is kept for it for as long as the leases are.
