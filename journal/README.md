@@ -13,6 +13,7 @@ In reading order:
 - [The baseline](baseline.md): the first version that worked, in two round trips
 - [One round trip](one-round-trip.md): ten guesses from five lanes
 - [Changing and erasing a record](changing-a-record.md)
+- [Sealed calls](sealed-calls.md): the channel moves from the connection into the message
 
 **No disk is believed**
 
@@ -32,7 +33,7 @@ In reading order:
 - [Sending each entry once to a site](relays.md)
 - [Wide links that lose packets](lossy-links.md)
 - [Bounding connections](connection-limits.md)
-- [Admission](admission.md)
+- [Admission](admission.md), and [the same without connections](admission-without-connections.md)
 - [What kept the fleet down after an outage](after-an-outage.md)
 - [The client's failover](client-failover.md)
 - [Filling a fleet](filling-a-fleet.md), and loading its ledger

@@ -1,7 +1,7 @@
 //! X-Wing decapsulation with the private key expanded once.
 //!
-//! The `hpke` crate keeps only the key's seed and expands it for every call, which more than doubles what an
-//! `open` costs a box. Phones seal with that crate's own X-Wing, so every call checks this against it.
+//! The `hpke` crate keeps only the key's seed and expands it for every call, which adds a seventh to the
+//! cryptography of a try. Phones seal with that crate's own X-Wing, so every call checks this against it.
 
 use hpke::kem::{SharedSecret, XWing};
 use hpke::{Deserializable, HpkeError, Kem, Serializable};
