@@ -1,16 +1,16 @@
 """How machines keep step: each serves one folder, read-only, and posts a file when it ends a stage."""
 
-import shutil
+import json
 import tarfile
 import threading
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import FIRST_EXCEPTION, ThreadPoolExecutor, wait
 from functools import partial
+from http.client import HTTPException
 from http.server import SimpleHTTPRequestHandler, ThreadingHTTPServer
 from urllib.request import urlopen
 
-PATIENCE_S = 900
-POLL_S = 0.5
+POLL_S = 0.4
 FAILED = "failed"
 
 
@@ -29,65 +29,72 @@ class Server(ThreadingHTTPServer):
 
 
 class Board:
-    def __init__(self, folder, run, port):
+    def __init__(self, folder, run, address, patience_s):
         folder.mkdir(exist_ok=True)
-        self.folder, self.run, self.port = folder, run, port
-        self.server = Server(("", port), partial(Handler, directory=folder))
+        self.folder, self.run, self.port, self.patience_s = folder, run, address[1], patience_s
+        self.server = Server(address, partial(Handler, directory=folder))
         self.server.run = run
-        self.serving = threading.Thread(target=self.server.serve_forever, daemon=True)
-        self.serving.start()
+        self.given_up = threading.Event()
+        threading.Thread(target=self.server.serve_forever, args=(0.1,), daemon=True).start()
 
     def __enter__(self):
         return self
 
     def __exit__(self, kind, error, _):
+        self.given_up.set()
         if kind:
             self.post(FAILED, repr(error))
-        self.close()
+            # Long enough for the others to read it.
+            time.sleep(5)
+        self.server.shutdown()
+        self.server.server_close()
 
-    def close(self):
-        """Stays long enough for the others to read the last post."""
-        if self.serving.is_alive():
-            time.sleep(8 * POLL_S)
-            self.server.shutdown()
-            self.server.server_close()
-            self.serving.join()
-
-    def post(self, name, text=""):
-        (self.folder / "draft").write_text(str(text))
+    def post(self, name, value=None):
+        (self.folder / "draft").write_text(json.dumps(value))
         (self.folder / "draft").rename(self.folder / name)
-        print(time.strftime("%T"), name, text, flush=True)
 
     def post_folder(self, name, folder):
         with tarfile.open(self.folder / "draft", "w") as archive:
             archive.add(folder, ".")
         (self.folder / "draft").rename(self.folder / name)
 
-    def read(self, host, name):
-        with self._await(host, name) as answer:
-            return answer.read().decode()
+    def read(self, host, name, stages=1):
+        return json.loads(self._await(host, name, stages))
 
-    def fetch(self, host, name, path):
+    def fetch(self, host, name, path, stages=1):
         path.parent.mkdir(parents=True, exist_ok=True)
-        with self._await(host, name) as answer, path.open("wb") as file:
-            shutil.copyfileobj(answer, file)
+        path.write_bytes(self._await(host, name, stages))
 
-    def await_all(self, hosts, name):
+    def read_all(self, hosts, name):
+        return self.for_all(hosts, lambda host: self.read(host, name))
+
+    def for_all(self, hosts, work):
+        """All at once. The first failure ends the others' waiting."""
         with ThreadPoolExecutor(len(hosts)) as pool:
-            list(pool.map(lambda host: self.read(host, name), hosts))
+            tasks = [pool.submit(work, host) for host in hosts]
+            try:
+                for task in wait(tasks, return_when=FIRST_EXCEPTION).done:
+                    task.result()
+            except BaseException:
+                self.given_up.set()
+                raise
+            return [task.result() for task in tasks]
 
-    def _await(self, host, name):
-        deadline = time.monotonic() + PATIENCE_S
+    def _await(self, host, name, stages):
+        """Whoever waits for the judge waits for several of its stages, and so gives up later than it does."""
+        deadline = time.monotonic() + self.patience_s * stages
         while time.monotonic() < deadline:
-            if answer := self._get(host, name):
+            if (answer := self._get(host, name)) is not None:
                 return answer
             if failure := self._get(host, FAILED):
-                raise RuntimeError(f"{host} failed: {failure.read().decode()}")
-            time.sleep(POLL_S)
+                raise RuntimeError(f"{host} failed: {json.loads(failure)}")
+            if self.given_up.wait(POLL_S):
+                break
         raise TimeoutError(f"{host} did not post {name}; look at its output")
 
     def _get(self, host, name):
         try:
-            return urlopen(f"http://{host}:{self.port}/{self.run}/{name}", timeout=20)
-        except OSError:
+            with urlopen(f"http://{host}:{self.port}/{self.run}/{name}", timeout=10) as answer:
+                return answer.read()
+        except (OSError, HTTPException):
             return None

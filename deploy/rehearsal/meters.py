@@ -1,5 +1,6 @@
-"""What a machine did in each second of a run, as its kernel and its box count it."""
+"""What a machine did in each second of a run, as its kernel and its box or gateway count it."""
 
+import gzip
 import json
 import os
 import re
@@ -7,31 +8,35 @@ import statistics
 import threading
 import time
 from contextlib import contextmanager, suppress
+from http.client import HTTPException
 from pathlib import Path
 from urllib.request import urlopen
 
 TICKS_PER_S = os.sysconf("SC_CLK_TCK")
 CPU_STATES = ("user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal")
-TCP_COUNTS = ("OutSegs", "InSegs", "RetransSegs", "PassiveOpens", "ActiveOpens")
-BOX_COUNTS = re.compile(r"^hushvault_(\w+_(?:total|sum|count)(?:\{.*\})?) (\S+)", re.MULTILINE)
+NET_COUNTS = {
+    "Tcp:": ("OutSegs", "InSegs", "RetransSegs", "PassiveOpens", "ActiveOpens"),
+    "Udp:": ("OutDatagrams", "InDatagrams", "RcvbufErrors", "SndbufErrors"),
+}
+SERVER_COUNTS = re.compile(r"^hushvault_(\w+_(?:total|sum|count)(?:\{.*\})?) (\S+)", re.MULTILINE)
 NAP_S = 0.01
 LONGEST_STALL = "longest stall, ms"
 
 
 @contextmanager
-def recording(path, start, seconds, box=None):
-    thread = threading.Thread(target=record, args=(path, start, seconds, box), daemon=True)
+def recording(path, start, seconds, server=None):
+    thread = threading.Thread(target=record, args=(path, start, seconds, server), daemon=True)
     thread.start()
     yield
     thread.join()
 
 
-def record(path, start, seconds, box):
+def record(path, start, seconds, server):
     before = None
     with path.open("a", buffering=1) as file:
         for end in range(max(0, int(time.time()) + 1 - start), seconds + 1):
             stall_s = nap_until(start + end)
-            now = dict([*machine(), *processes(), *(of_box(box) if box else [])])
+            now = dict([*machine(), *processes(), *(of_server(server) if server else [])])
             if before:
                 figures = {**gains(before, now), LONGEST_STALL: round(stall_s * 1000, 1)}
                 print(json.dumps({"second": end - 1, "figures": figures}), file=file)
@@ -59,8 +64,10 @@ def gains(before, now):
 def machine():
     for state, ticks in zip(CPU_STATES, Path("/proc/stat").read_text().split()[1:]):
         yield (f"cores: {state}",), int(ticks) / TICKS_PER_S
-    tcp = [line.split() for line in Path("/proc/net/snmp").read_text().splitlines() if line.startswith("Tcp:")]
-    yield from (((f"tcp: {name}",), int(count)) for name, count in zip(*tcp) if name in TCP_COUNTS)
+    snmp = [line.split() for line in Path("/proc/net/snmp").read_text().splitlines()]
+    for kind, wanted in NET_COUNTS.items():
+        counts = zip(*(line for line in snmp if line[0] == kind))
+        yield from (((f"{kind.lower()} {name}",), int(count)) for name, count in counts if name in wanted)
     for device in Path("/sys/class/net").glob("*/statistics"):
         for count in ("tx_packets", "tx_bytes", "tx_dropped"):
             yield (f"{device.parent.name}: {count}",), int((device / count).read_text())
@@ -74,8 +81,8 @@ def processes():
             yield (f"cores in {name.partition('/')[0]}", process.name), ticks / TICKS_PER_S
 
 
-def of_box(box):
-    pid = box.process.pid
+def of_server(server):
+    pid = server.process.pid
     with suppress(OSError):
         for thread in Path(f"/proc/{pid}/task").iterdir():
             name = (thread / "comm").read_text().strip()
@@ -83,8 +90,8 @@ def of_box(box):
             yield (f"thread {name}: cores", thread.name), running_ns / 1e9
             yield (f"thread {name}: waiting for a core", thread.name), waiting_ns / 1e9
             yield (f"thread {name}: wake-ups", thread.name), slices
-    with suppress(OSError), urlopen(f"http://localhost:{box.admin_port()}/metrics", timeout=0.5) as answer:
-        for name, total in BOX_COUNTS.findall(answer.read().decode()):
+    with suppress(OSError, HTTPException), urlopen(f"{server.admin_url()}/metrics", timeout=0.5) as answer:
+        for name, total in SERVER_COUNTS.findall(answer.read().decode()):
             yield (name, pid), float(total)
 
 
@@ -95,6 +102,31 @@ def load(path):
         for name, value in line["figures"].items():
             series.setdefault(name, {})[line["second"]] = value
     return series
+
+
+def save(folder, machines, slack_ms):
+    text = json.dumps({"clock_slack_ms": slack_ms, **machines})
+    (folder / "machines.json.gz").write_bytes(gzip.compress(text.encode(), compresslevel=3))
+    tables = (table(group, by_host.values()) for group, by_host in machines.items())
+    (folder / "machines.txt").write_text("\n".join(tables) + "\n")
+
+
+def by_phase(phases, machines):
+    """How busy the median and the busiest machine of each group were, whatever kept them so."""
+    width, start = max(len(phase["name"]) for phase in phases), 0
+    lines = [" " * width + "".join(f"{group + ': busy, stall, drops':>31}" for group in machines)]
+    for phase in phases:
+        seconds, line = range(start, start := start + phase["seconds"]), phase["name"].ljust(width)
+        values = lambda series, name: [series.get(name, {}).get(second, 0) for second in seconds]
+        for by_host in machines.values():
+            ticks = [{state: sum(values(it, f"cores: {state}")) for state in CPU_STATES} for it in by_host.values()]
+            busy = [1 - (it["idle"] + it["iowait"]) / (sum(it.values()) or 1) for it in ticks]
+            stall = max(max(values(it, LONGEST_STALL)) for it in by_host.values())
+            drops = sum(sum(values(it, "udp: RcvbufErrors")) for it in by_host.values())
+            line += f"{statistics.median(busy):11.0%}{max(busy):5.0%}{stall:7.0f}{drops:8.0f}"
+        lines.append(line)
+    legend = "The median and the busiest machine's CPU; the longest stall in ms; datagrams that found a socket full."
+    return "\n".join(["", *lines, legend])
 
 
 def table(title, machines):

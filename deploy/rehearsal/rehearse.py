@@ -3,71 +3,103 @@
 
 import argparse
 import json
+import resource
 import shutil
+import signal
 import socket
 import subprocess
+import sys
 import time
 import tomllib
-from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
 
 import clocks
+import faults
 import meters
 from board import Board
-from box import Box, faults_of
+from server import Server
 
-# Time for every machine to hear of the start, and for the generators to warm up.
-LEAD_S = 8
+# Time for every machine to hear of the start, for the generators to warm up, and for apps to prepare.
+LEAD_S = 12
 CLOCK_MARGIN_MS = 5
+# The judge's stages that one wait for it may span.
+JUDGE = 3
 
 
 class Run:
     def __init__(self, options):
-        self.options = options
+        self.options, self.began = options, time.time()
         machines = tomllib.loads(options.machines.read_text())
         self.judge, self.sites = machines["judge"], machines["site"]
-        self.boxes = [host for site in self.sites for host in site["boxes"]]
+        self.members = list(faults.members_of(self.sites))
+        self.servers = [member.host for member in self.members]
         self.generators = [host for site in self.sites for host in site["load"]]
+        everyone = [self.judge, *self.servers, *self.generators]
+        if len(set(everyone)) < len(everyone) or options.me not in everyone:
+            sys.exit(f"{options.machines} must name each machine once, {options.me} among them")
+        # With names in the fleet's files, a load machine would look one up for every call.
+        self.addresses = {host: socket.gethostbyname(host) for host in self.servers}
         self.workload = tomllib.loads(options.workload.read_text())
         self.seconds = sum(phase["seconds"] for phase in self.workload["phase"])
-        self.work = options.work / options.name
+        self.work, self.reports = options.work / options.name, options.reports / options.name
         self.work.mkdir(parents=True, exist_ok=options.resume)
-        self.board = Board(self.work / "board", options.name, options.port)
+        self.on_loopback = options.me.startswith("127.")
+        address = (options.me if self.on_loopback else "", options.port)
+        self.board = Board(self.work / "board", options.name, address, options.patience)
 
     def hushvault(self, *words, **how):
-        return subprocess.run([self.options.binary, *map(str, words)], **{"check": True, **how})
+        usual = {"check": True, "timeout": self.options.patience, "stdout": subprocess.DEVNULL}
+        return subprocess.run([self.options.binary, *map(str, words)], **(usual | how))
 
-    def start_time(self):
-        return int(self.board.read(self.judge, "start"))
+    def fill(self, fleet, *number):
+        scale = self.options.account_scale
+        accounts = int(self.workload["accounts"] * scale + 0.5)
+        words = ["--dir", fleet, "--accounts", accounts, "--account-scale", scale, "--boxes", *number]
+        self.hushvault("fill", self.options.workload, *words)
+
+    def hear(self, name):
+        return self.board.read(self.judge, name, JUDGE)
 
     def unpack(self, archive, folder):
-        self.board.fetch(self.judge, archive, self.work / archive)
+        self.board.fetch(self.judge, archive, self.work / archive, JUDGE)
         shutil.unpack_archive(self.work / archive, folder)
 
+    def tell(self, news):
+        print(f"{time.time() - self.began:4.0f} s  {news}", flush=True)
 
-def be_box(run):
+
+def be_server(run):
     options, board = run.options, run.board
-    number = run.boxes.index(options.me)
-    with Box(options.binary, options.disk / options.name, board.folder / "box.log") as box:
+    me = run.members[run.servers.index(options.me)]
+    is_box, fleet = me.role == "boxes", options.disk / options.name
+    program = f"{options.binary}-{'box' if is_box else 'gateway'}"
+    mine, cuts = ([], []) if options.resume else faults.plan(me, run.members, run.workload)
+    with Server(program, fleet / me.role / str(me.number), board.folder / "log") as server:
         if not options.resume:
-            run.unpack(f"box-{number}.tar", box.folder)
-            box.configure(options.set)
-        box.start()
-        board.post("started")
-        board.read(run.judge, "enrolled")
-        faults = [] if options.resume else faults_of(number, run.workload, run.sites)
-        if any(fault.kind == "restore" for fault in faults):
-            box.take_image(run.work / "image")
+            run.unpack("laid-out.tar", fleet)
+            if is_box:
+                run.fill(fleet, me.number)
+            server.configure(options.set if is_box else options.set_gateway)
+        server.start()
+        board.post("started", bool(cuts) and not run.on_loopback and faults.can_cut())
+        can_cut = run.hear("founded")
+        if not options.resume:
+            server.await_ready(options.patience)
+        if is_box and any(fault.kind == "restore" for fault in mine):
+            server.take_image(run.work / "image")
         board.post("prepared")
-        start = run.start_time()
-        with meters.recording(board.folder / "meters.jsonl", start, run.seconds, box):
-            box.suffer(faults, start)
-        board.post("loaded")
-        board.read(run.judge, "open")
-        box.must_be_alive()
-        board.post("survived")
-        board.read(run.judge, "collected")
-    shutil.rmtree(box.folder)
+        start = run.hear("start")
+        with faults.cutting(cuts if can_cut else [], start, run.addresses):
+            with meters.recording(board.folder / "meters.jsonl", start, run.seconds, server):
+                server.suffer(mine, start)
+        board.post("loaded", server.absences)
+        run.hear("audited")
+        server.notice_crash()
+        board.post("crashes", server.crashes)
+        run.hear("collected")
+    shutil.rmtree(fleet)
+    return True
 
 
 def be_generator(run):
@@ -75,83 +107,113 @@ def be_generator(run):
     site, hosts = next((n, site["load"]) for n, site in enumerate(run.sites) if options.me in site["load"])
     run.unpack("fleet.tar", run.work / "fleet")
     bench = ["bench", options.workload, "--remote", run.work / "fleet", "--out", board.folder]
-    bench += ["--site", site, "--part", f"{hosts.index(options.me)}/{len(hosts)}"]
+    bench += ["--site", site, "--part", f"{hosts.index(options.me)}/{len(hosts)}", "--shards", len(run.generators)]
     bench += ["--rate-scale", options.rate_scale, "--account-scale", options.account_scale]
     run.hushvault(*bench, "--steps", "enroll")
-    board.post("enrolled")
-    start = run.start_time()
+    board.post("prepared")
+    start = run.hear("start")
     with meters.recording(board.folder / "meters.jsonl", start, run.seconds):
-        run.hushvault(*bench, "--steps", "load", "--start-at", start)
+        run.hushvault(*bench, "--steps", "load", "--start-at", start, timeout=run.seconds + options.patience)
     board.post("loaded")
-    board.read(run.judge, "open")
+    run.hear("open")
     run.hushvault(*bench, "--steps", "audit")
-    subprocess.run(["zstd", "-1", "-T0", "-q", "--rm", board.folder / "history.jsonl"], check=True)
+    zstd = ["zstd", "-1", "-T0", "-q", "--rm", *board.folder.glob("history-*.jsonl")]
+    subprocess.run(zstd, check=True, timeout=options.patience)
     board.post("audited")
-    board.read(run.judge, "collected")
+    passed = check_shard(run, run.hear("audited"))
+    run.hear("collected")
+    return passed
+
+
+def check_shard(run, conditions):
+    """Load machine N checks shard N of every machine's history: all the calls on some of the accounts."""
+    name, shard = f"history-{run.generators.index(run.options.me)}.jsonl.zst", run.work / "shard.jsonl"
+    pieces = {host: run.work / "pieces" / f"{host}.zst" for host in run.generators}
+    run.board.for_all(run.generators, lambda host: run.board.fetch(host, name, pieces[host]))
+    shard.write_text("".join(json.dumps(line) + "\n" for line in conditions))
+    with shard.open("a") as file:
+        subprocess.run(["zstd", "-dcq", *pieces.values()], stdout=file, check=True, timeout=run.options.patience)
+    checked = run.hushvault("check", shard, "--json", stdout=subprocess.PIPE, check=False)
+    run.board.post("findings.json", json.loads(checked.stdout))
+    return checked.returncode == 0
 
 
 def be_judge(run):
     board, fleet = run.board, run.work / "fleet"
     found(run, fleet)
-    board.await_all(run.generators, "enrolled")
-    board.post("enrolled")
-    board.await_all(run.boxes, "prepared")
     spread_ms = clocks.spread_ms(run.generators)
-    board.post("start", int(time.time()) + LEAD_S)
-    board.await_all(run.generators + run.boxes, "loaded")
+    board.read_all(run.generators + run.servers, "prepared")
+    start = int(time.time()) + LEAD_S
+    board.post("start", start)
+    run.tell(f"the load starts at {start} and lasts {run.seconds} s")
+    faults.sleep_until(start + run.seconds)
+    absences = board.read_all(run.servers + run.generators, "loaded")
+    outages = list(faults.outages([spans for it, spans in zip(run.members, absences) if it.role == "boxes"]))
     # This leaves a vault that serves alone. If one stays closed, the audit says so.
-    run.hushvault("reopen", "--dir", fleet, check=False)
+    with suppress(subprocess.TimeoutExpired):
+        run.hushvault("reopen", "--dir", fleet, check=False)
     board.post("open")
-    board.await_all(run.generators, "audited")
-    board.await_all(run.boxes, "survived")
+    run.tell("auditing")
     slack_ms = max(spread_ms, clocks.spread_ms(run.generators)) + CLOCK_MARGIN_MS
+    board.read_all(run.generators, "audited")
+    board.post("audited", [{"op": "clock", "slack_us": slack_ms * 1000}, *outages])
+    run.tell(f"checking, with {slack_ms} ms of slack for clocks and {len(outages)} spans without a majority")
+    crashes = dict(zip(run.servers, board.read_all(run.servers, "crashes")))
     collect(run)
     board.post("collected")
-    board.close()
-    conclude(run, slack_ms)
+    collected = time.time()
+    passed = conclude(run, slack_ms)
+    for host, statuses in crashes.items():
+        if statuses:
+            print(f"The server on {host} died unprovoked, with status {statuses}. The figures do not count.")
+    # Long enough for the others to read the last post.
+    faults.sleep_until(collected + 5)
+    return passed and not any(crashes.values())
 
 
 def found(run, fleet):
-    # With names in the fleet's file, a load machine would look one up for every connection.
-    addresses = [",".join(map(socket.gethostbyname, site["boxes"])) for site in run.sites]
-    sites = [word for site in addresses for word in ("--site", site)]
-    run.hushvault("lay-out", "--dir", fleet, "--cheap-stretching", *sites, stdout=subprocess.DEVNULL)
-    for number in range(len(run.boxes)):
-        run.board.post_folder(f"box-{number}.tar", fleet / "boxes" / str(number))
-    run.board.await_all(run.boxes, "started")
+    places = []
+    for site in run.sites:
+        for flag, role in (("--site", "boxes"), ("--gateways", "gateways")):
+            places += [flag, ",".join(run.addresses[host] for host in site[role])]
+    run.hushvault("lay-out", "--dir", fleet, "--cheap-stretching", "--port", run.options.first_port, *places)
+    run.fill(fleet)
+    run.board.post_folder("laid-out.tar", fleet)
+    can_cut = all(run.board.read_all(run.servers, "started"))
+    run.tell("the disks are filled")
+    for fault in faults.left_to_operator(run.workload, can_cut):
+        run.tell(f"left to the operator: {fault}")
     run.hushvault("found", "--dir", fleet)
     run.board.post_folder("fleet.tar", fleet)
+    run.board.post("founded", can_cut)
 
 
 def collect(run):
     def from_machine(host):
-        part, report = run.work / "parts" / host, run.options.reports / run.options.name
         run.board.fetch(host, "meters.jsonl", run.work / "meters" / f"{host}.jsonl")
-        if host in run.boxes:
-            run.board.fetch(host, "box.log", report / "logs" / f"{run.boxes.index(host)}.log")
-            return
-        for name in ("timing.json", "audit.json", "history.jsonl.zst"):
-            run.board.fetch(host, name, part / name)
-        subprocess.run(["zstd", "-d", "-q", "--rm", part / "history.jsonl.zst"], check=True)
+        if host in run.servers:
+            role, number, *_ = run.members[run.servers.index(host)]
+            prefix = "" if role == "boxes" else "gateway-"
+            return run.board.fetch(host, "log", run.reports / "logs" / f"{prefix}{number}.log")
+        for name in ("timing.json", "audit.json", "findings.json"):
+            run.board.fetch(host, name, run.work / "parts" / host / name)
 
-    with ThreadPoolExecutor(32) as pool:
-        list(pool.map(from_machine, run.boxes + run.generators))
+    run.board.for_all(run.servers + run.generators, from_machine)
 
 
 def conclude(run, slack_ms):
-    reports, whole = run.options.reports / run.options.name, run.work / "whole"
-    groups = {"boxes": run.boxes, "load": run.generators}
+    hosts = {role: [it.host for it in run.members if it.role == role] for role in ("boxes", "gateways")}
     machines = {group: {host: meters.load(run.work / "meters" / f"{host}.jsonl") for host in hosts}
-                for group, hosts in groups.items()}
-    (reports / "machines.json").write_text(json.dumps({"clock_slack_ms": slack_ms, **machines}))
-    for group, by_host in machines.items():
-        print(meters.table(group, by_host.values()), flush=True)
+                for group, hosts in (hosts | {"load": run.generators}).items()}
+    meters.save(run.reports, machines, slack_ms)
     parts = sorted((run.work / "parts").iterdir())
-    merged = run.hushvault("merge", *parts, "--out", whole, "--clock-slack-ms", slack_ms, check=False)
-    for report in whole.glob("report.*"):
-        shutil.copy(report, reports)
-    # A history with a violation is evidence, so a failure leaves the work folder as it is.
-    merged.check_returncode()
+    words = [*parts, "--out", run.reports, "--checked-apart"]
+    merged = run.hushvault("merge", *words, check=False, stdout=subprocess.PIPE, text=True)
+    (run.reports / "report.txt").write_text(merged.stdout)
+    print(meters.by_phase(run.workload["phase"], machines))
+    # The details of each phase come before the first empty line.
+    print("\n" + merged.stdout.partition("\n\n")[2][:6000], end="", flush=True)
+    return merged.returncode == 0
 
 
 def parse_options():
@@ -161,23 +223,37 @@ def parse_options():
     add("--name", required=True, help="a new name for this run")
     add("--machines", required=True, type=Path, help="the list of machines, the same on all")
     add("--me", required=True, help="this machine's name in that list")
-    add("--binary", required=True, type=Path, help="the hushvault program, with hushvault-box beside it")
+    add("--binary", required=True, type=Path, help="hushvault, with hushvault-box and hushvault-gateway beside it")
     add("--work", required=True, type=Path, help="a folder for histories and disk images")
     add("--disk", required=True, type=Path, help="a folder for a box's disk and chip")
     add("--reports", required=True, type=Path, help="where the judge leaves the reports")
     add("--port", default=7100, type=int, help="of each machine's file server")
+    add("--first-port", default=7000, type=int, help="of the three that a box or a gateway listens on")
     add("--rate-scale", default=1, type=float)
     add("--account-scale", default=1, type=float)
+    add("--patience", default=120, type=int, metavar="SECONDS", help="the limit on each stage but the load")
     add("--set", action="append", default=[], metavar="FIELD=VALUE", help="add to every box's config")
+    add("--set-gateway", action="append", default=[], metavar="FIELD=VALUE", help="add to every gateway's config")
     add("--resume", action="store_true", help="rejoin the run, on a box's machine that lost power")
     return parser.parse_args()
+
+
+def give_up(number, _):
+    """Unwinds, so that the server is killed and its cuts are healed."""
+    raise TimeoutError(f"stopped by {signal.Signals(number).name}")
 
 
 def main():
     run = Run(parse_options())
     me = run.options.me
+    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+    for number in (signal.SIGTERM, signal.SIGALRM):
+        signal.signal(number, give_up)
+    signal.alarm(run.seconds + 5 * run.options.patience)
     with run.board:
-        (be_judge if me == run.judge else be_box if me in run.boxes else be_generator)(run)
+        passed = (be_judge if me == run.judge else be_server if me in run.servers else be_generator)(run)
+    if not passed:
+        sys.exit(f"The run failed its checks. The evidence is in {run.work}.")
     shutil.rmtree(run.work)
 
 

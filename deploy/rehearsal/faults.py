@@ -1,0 +1,135 @@
+"""Which of a workload's faults fall on which machine, and the cutting of links."""
+
+import random
+import shutil
+import subprocess
+import threading
+import time
+from collections import Counter, namedtuple
+from contextlib import contextmanager
+
+Member = namedtuple("Member", "role number site host")
+Fault = namedtuple("Fault", "kind start_s end_s")
+Cut = namedtuple("Cut", "hosts start_s end_s")
+
+# A box's clock is not a load machine's, so an outage is claimed only from this much later, and ends as much earlier.
+OUTAGE_MARGIN_S = 1
+IP = shutil.which("ip") or shutil.which("ip", path="/usr/sbin:/sbin")
+
+
+def members_of(sites):
+    """The boxes and then the gateways, numbered as in the fleet's folder."""
+    for role in ("boxes", "gateways"):
+        placed = [(index, host) for index, site in enumerate(sites) for host in site[role]]
+        yield from (Member(role, number, *place) for number, place in enumerate(placed))
+
+
+def plan(me, members, workload):
+    """What befalls this member's process, and the hosts that it cannot reach and when."""
+    dice, phase_start, faults, cuts = random.Random(workload["seed"]), 0, [], []
+    for phase in workload["phase"]:
+        for fault in phase.get("fault", []):
+            kind, start_s = fault["kind"], phase_start + fault.get("at", 0)
+            end_s = start_s + fault["seconds"]
+            islands = targets(fault["target"], members, dice)
+            hit = [member for island in islands for member in island]
+            if kind == "cut":
+                apart = {one.host for one in members for island in islands if (me in island) != (one in island)}
+                cuts.append(Cut(apart, start_s, end_s))
+            elif me in hit and kind == "restart":
+                turn_s = start_s + fault["seconds"] * in_turn(hit, members).index(me) / len(hit)
+                faults.append(Fault(kind, turn_s, turn_s))
+            elif me in hit:
+                faults.append(Fault(kind, start_s, end_s))
+        phase_start += phase["seconds"]
+    faults.sort(key=lambda fault: fault.start_s)
+    if any(later.start_s < earlier.end_s for earlier, later in zip(faults, faults[1:])):
+        raise ValueError(f"faults overlap on {me.host}; run this workload on one machine")
+    return [fault._replace(end_s=min(fault.end_s, phase_start)) for fault in faults], cuts
+
+
+def left_to_operator(workload, can_cut):
+    faults = [fault for phase in workload["phase"] for fault in phase.get("fault", [])]
+    return [it for it in faults if it["target"].startswith("leaders") or (it["kind"] == "cut" and not can_cut)]
+
+
+def targets(target, members, dice):
+    """In groups, whose members still reach one another in a cut. No machine knows who the `leaders` are."""
+    aim, _, count = target.partition(":")
+    boxes = [member for member in members if member.role == "boxes"]
+    match aim:
+        case "site" | "boxes":
+            return [[member for member in (members if aim == "site" else boxes) if member.site == int(count)]]
+        case "box" | "gateway":
+            return [[(boxes if aim == "box" else members[len(boxes):])[int(count)]]]
+        case "random" | "all":
+            return [[member] for member in (members if aim == "all" else dice.sample(boxes, int(count)))]
+    return []
+
+
+def in_turn(hit, members):
+    """A site's boxes, and its gateways, are as far apart as they can be."""
+
+    def progress(member):
+        like = [other for other in members if (other.role, other.site) == (member.role, member.site)]
+        return (2 * like.index(member) + 1) * 1000 // len(like), member
+
+    return sorted(hit, key=progress)
+
+
+def outages(absences):
+    """From the spans in which each box was dead or frozen, the history's lines for those without a majority."""
+    changes = [change for spans in absences for start, end in spans for change in ((start, -1), (end, 1))]
+    present, since = len(absences), None
+    for moment, change in sorted(changes):
+        present += change
+        if present <= len(absences) // 2:
+            since = since or moment
+        elif since:
+            start_us, end_us = (round(1e6 * s) for s in (since + OUTAGE_MARGIN_S, moment - OUTAGE_MARGIN_S))
+            if start_us < end_us:
+                yield {"op": "no_majority", "start_us": start_us, "end_us": end_us}
+            since = None
+
+
+def sleep_until(unix_s):
+    time.sleep(max(0, unix_s - time.time()))
+
+
+def can_cut():
+    """Tries it on an address that is kept for documentation."""
+    return bool(IP) and route("replace", ["192.0.2.1"]) and route("del", ["192.0.2.1"])
+
+
+def route(verb, addresses):
+    commands = "".join(f"route {verb} blackhole {address}/32\n" for address in addresses)
+    done = subprocess.run([IP, "-force", "-batch", "-"], input=commands, text=True, capture_output=True, timeout=10)
+    return done.returncode == 0
+
+
+@contextmanager
+def cutting(cuts, start, addresses):
+    """The machines on both sides drop what they would send across. No route outlives this."""
+    changes = [(at, step, cut.hosts) for cut in cuts for at, step in ((cut.start_s, 1), (cut.end_s, -1))]
+    over, depth, failed = threading.Event(), Counter(), []
+
+    def play():
+        for at, step, hosts in sorted(changes, key=lambda change: change[:2]):
+            if over.wait(max(0, start + at - time.time())):
+                return
+            depth.update({addresses[host]: step for host in hosts})
+            changed = [addresses[host] for host in hosts if depth[addresses[host]] == max(step, 0)]
+            if not route("replace" if step > 0 else "del", changed):
+                failed.append(at)
+
+    thread = threading.Thread(target=play, daemon=True)
+    thread.start()
+    try:
+        yield
+    finally:
+        over.set()
+        thread.join()
+        if +depth:
+            route("del", +depth)
+    if failed:
+        raise RuntimeError(f"`ip route` failed at {failed} s, so the cuts were not the workload's")
