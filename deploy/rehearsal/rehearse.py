@@ -23,6 +23,7 @@ from server import Server
 # Time for every machine to hear of the start, for the generators to warm up, and for apps to prepare.
 LEAD_S = 12
 CLOCK_MARGIN_MS = 5
+SOCKET_BUFFER = 16 << 20
 # The judge's stages that one wait for it may span.
 JUDGE = 3
 
@@ -80,6 +81,8 @@ def be_server(run):
             run.unpack("laid-out.tar", fleet)
             if is_box:
                 run.fill(fleet, me.number)
+            elif not run.on_loopback:
+                allow_large_socket_buffers()
             server.configure(options.set if is_box else options.set_gateway)
         server.start()
         board.post("started", bool(cuts) and not run.on_loopback and faults.can_cut())
@@ -100,6 +103,15 @@ def be_server(run):
         run.hear("collected")
     shutil.rmtree(fleet)
     return True
+
+
+def allow_large_socket_buffers():
+    """With the usual 200 KiB, a gateway loses datagrams whenever it waits a few milliseconds for a core."""
+    for limit in (Path("/proc/sys/net/core") / name for name in ("rmem_max", "wmem_max")):
+        try:
+            limit.write_text(str(max(SOCKET_BUFFER, int(limit.read_text()))))
+        except OSError as error:
+            print(f"going on without larger socket buffers: {error}")
 
 
 def be_generator(run):

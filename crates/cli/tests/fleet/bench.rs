@@ -29,6 +29,8 @@ attack = [
     { kind = "abandon", rate = 10, accounts = 10 },
     { kind = "forged", rate = 10, accounts = 10 },
     { kind = "garbage", rate = 10 },
+    { kind = "guess", rate = 10, accounts = 20, way = "direct" },
+    { kind = "tokenless", rate = 5, way = "https" },
 ]
 "#;
 
@@ -86,7 +88,8 @@ async fn five_boxes_keep_the_promises_under_every_attack_and_every_fault() {
     assert_counted(&report, &["/crypto_floor_us", "/checked/locked_accounts", "/audit/enrolled_during_run"]);
     let traffic = &report["phases"][0];
     assert_counted(traffic, &["/box_cpu_us_per_try", "/results/key", "/results/wrong", "/results/vanished"]);
-    let attacks = ["/guess/wrong", "/own/key", "/abandon/abandoned", "/forged/denied", "/garbage/invalid"];
+    assert_counted(traffic, &["/gateway_cpu_us_per_try", "/hostile/fresh_opens_per_s"]);
+    let attacks = ["/guess/wrong", "/own/key", "/abandon/abandoned", "/forged/denied", "/garbage/unreadable"];
     assert_counted(&traffic["hostile"]["results"], &attacks);
     assert!(fs::read_to_string(out.join("history.jsonl")).unwrap().contains("no_majority"));
     assert!(fs::read_to_string(out.join("report.html")).unwrap().contains("restore box:2"));
