@@ -1,4 +1,4 @@
-# One Prometheus watches all the boxes of one fleet. Run a copy in two sites.
+# One Prometheus watches all the boxes and gateways of one fleet. Run a copy in two sites.
 global:
   scrape_interval: 10s
   evaluation_interval: 10s
@@ -29,3 +29,15 @@ scrape_configs:
         targets: ["e1.vault.example:7002", "e2.vault.example:7002", "e3.vault.example:7002",
                   "e4.vault.example:7002", "e5.vault.example:7002", "e6.vault.example:7002",
                   "e7.vault.example:7002", "e8.vault.example:7002", "e9.vault.example:7002"]
+  - job_name: hushvault-gateway
+    static_configs:
+      - labels: {site: "0"}
+        targets: ["a-gw1.vault.example:7002", "a-gw2.vault.example:7002"]
+      - labels: {site: "1"}
+        targets: ["b-gw1.vault.example:7002", "b-gw2.vault.example:7002"]
+      - labels: {site: "2"}
+        targets: ["c-gw1.vault.example:7002", "c-gw2.vault.example:7002"]
+      - labels: {site: "3"}
+        targets: ["d-gw1.vault.example:7002", "d-gw2.vault.example:7002"]
+      - labels: {site: "4"}
+        targets: ["e-gw1.vault.example:7002", "e-gw2.vault.example:7002"]

@@ -61,3 +61,28 @@ tests:
     promql_expr_test:
       - {expr: *firing, eval_time: 15m, exp_samples: []}
       - {expr: *firing, eval_time: 25m, exp_samples: [{labels: '{alertname="ShuttingOutHonestCalls"}', value: 1}]}
+
+  - name: a gateway restarts, then stays away, and then its site's other gateway reaches no box
+    interval: 1m
+    input_series:
+      - {series: 'up{job="hushvault-gateway", instance="a", site="0"}', values: 1 0 1 0x20}
+      - {series: 'hushvault_gateway_ready{job="hushvault-gateway", instance="a", site="0"}', values: 1 stale 1 stale}
+      - {series: 'up{job="hushvault-gateway", instance="b", site="0"}', values: 1x23}
+      - {series: 'hushvault_gateway_ready{job="hushvault-gateway", instance="b", site="0"}', values: 1x15 0x7}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 12m, exp_samples: []}
+      - {expr: *firing, eval_time: 14m, exp_samples: [&gateway_down {labels: '{alertname="GatewayDown"}', value: 1}]}
+      - {expr: *firing, eval_time: 18m, exp_samples: [*gateway_down, {labels: '{alertname="SiteHasNoGateway"}', value: 1}]}
+
+  - name: suspects that boxes refuse raise nothing, but other calls that fail do, and so does a bad certificate
+    interval: 1m
+    input_series:
+      - {series: 'hushvault_gateway_events_total{instance="a", event="answered"}', values: 0+60000x45}
+      - {series: 'hushvault_gateway_events_total{instance="a", event="forwarded_suspect"}', values: 0+18000x45}
+      - {series: 'hushvault_gateway_events_total{instance="a", event="overload"}', values: 0+18000x45}
+      - {series: 'hushvault_gateway_events_total{instance="a", event="gave_up"}', values: 0x15 0+6000x10 60000x20}
+      - {series: 'hushvault_gateway_reload_failed{instance="a"}', values: 0x25 1x20}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 15m, exp_samples: []}
+      - {expr: *firing, eval_time: 26m, exp_samples: [{labels: '{alertname="GatewayFailingCalls"}', value: 1}]}
+      - {expr: *firing, eval_time: 40m, exp_samples: [{labels: '{alertname="GatewayCannotReload"}', value: 1}]}

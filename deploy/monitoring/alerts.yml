@@ -1,4 +1,5 @@
-# For a Prometheus that scrapes one fleet, under the job name `hushvault`. alerts.test.yml tests these.
+# For a Prometheus that scrapes one fleet, its boxes as the job `hushvault` and its gateways as `hushvault-gateway`.
+# alerts.test.yml tests these.
 groups:
   - name: hushvault
     rules:
@@ -62,3 +63,42 @@ groups:
         annotations:
           summary: Boxes are so short of time that they turn away calls with nothing against them.
           runbook: docs/runbook.md#a-flood
+
+  - name: hushvault-gateway
+    rules:
+      - record: hushvault_gateway:serving
+        expr: hushvault_gateway_ready or up{job="hushvault-gateway"} == 0
+
+      - alert: GatewayDown
+        expr: hushvault_gateway:serving == 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: A gateway is down, or reaches no box that serves.
+          runbook: docs/runbook.md#gateways
+
+      - alert: SiteHasNoGateway
+        expr: sum by (site) (hushvault_gateway:serving) == 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: No gateway of a site serves, so its phones go the long way to another.
+          runbook: docs/runbook.md#gateways
+
+      - alert: GatewayFailingCalls
+        expr: sum by (instance) (rate(hushvault_gateway_events_total{event=~"overload|gave_up|no_box"}[5m]))
+          > 1 + 0.05 * sum by (instance) (rate(hushvault_gateway_events_total{event="answered"}[5m]))
+          + sum by (instance) (rate(hushvault_gateway_events_total{event="forwarded_suspect"}[5m]))
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: A gateway finds no box for one in twenty of the calls that it has nothing against.
+          runbook: docs/runbook.md#gateways
+
+      - alert: GatewayCannotReload
+        expr: hushvault_gateway_reload_failed == 1
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: A gateway's certificate or pass secrets on disk are unusable. It runs on the old ones, and would not start again.
+          runbook: docs/runbook.md#gateways

@@ -89,3 +89,17 @@ impl Config {
         rule(self.site_delay_ms <= 1000, "`site_delay_ms` must be at most 1000")
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_five_site_example_lists_every_box_by_seat() {
+        let example = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../deploy/five-sites");
+        let hosts = std::fs::read_to_string(example.join("hosts")).unwrap();
+        let config = Config::load(&example.join("gateway.toml")).unwrap();
+        assert!(hosts.split_whitespace().map(|host| format!("{host}:7000")).eq(config.boxes));
+        assert_eq!(config.pass_secrets, example.join("passes.json"));
+    }
+}
