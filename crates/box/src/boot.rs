@@ -227,7 +227,7 @@ fn open_disk(folder: &Path) -> io::Result<FileDisk> {
 fn load_ledgers(disk: &FileDisk, keys: &Keys) -> [Ledger; LOGS] {
     let started = Instant::now();
     let ledgers = thread::scope(|scope| {
-        let loading = std::array::from_fn(|log| scope.spawn(move || Ledger::load(disk, keys, log)));
+        let loading = Ledger::for_each_log(keys).map(|ledger| scope.spawn(|| ledger.load(disk, keys)));
         loading.map(|thread| thread.join().expect("a panic ends the process"))
     });
     tracing::info!(seconds = started.elapsed().as_secs_f32(), "loaded the ledger");

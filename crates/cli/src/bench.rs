@@ -89,9 +89,12 @@ pub struct Fill {
     /// To save disk, give fillers a record only among this many of the newest accounts.
     #[arg(long)]
     records: Option<u64>,
-    /// Give each filler one wrong try.
-    #[arg(long)]
-    mistyped: bool,
+    /// The share of the fillers, from 0 to 1, that have made one wrong try.
+    #[arg(long, default_value_t = 0.0)]
+    mistyped: f64,
+    /// The share of the fillers that are locked. Each spends ten of the fleet's allowance.
+    #[arg(long, default_value_t = 0.0)]
+    locked: f64,
     /// Fill only these boxes' disks. With no number, only found the fleet, so that copies of the folder agree.
     #[arg(long, value_delimiter = ',', num_args = 0..=1)]
     boxes: Option<Vec<usize>>,
@@ -138,6 +141,7 @@ pub fn fill(args: Fill) -> Result<ExitCode> {
         accounts: args.accounts,
         records: args.records.unwrap_or(args.accounts),
         mistyped: args.mistyped,
+        locked: args.locked,
         boxes: args.boxes.unwrap_or((0..folder.layout()?.boxes.len()).collect()),
     };
     filling.run(&folder).map(|()| ExitCode::SUCCESS)

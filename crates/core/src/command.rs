@@ -50,7 +50,7 @@ impl Batch {
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Command {
-    /// This and `Fence` go to any log, as a lane. The others go to the account's home.
+    /// This, `Fence` and `Refund` go to any log, as a lane. The others go to the account's home.
     Attempt(Attempt),
     Tally(Tally),
     Enroll(Enrollment),
@@ -59,6 +59,7 @@ pub(crate) enum Command {
     Settle(Milestone),
     /// To every log in the end.
     Enact(Box<Article>),
+    Refund(Refund),
 }
 
 /// Reports a try that a lane holds.
@@ -66,6 +67,21 @@ pub(crate) enum Command {
 pub(crate) struct Tally {
     pub account: AccountHash,
     pub wrong: WrongTry,
+}
+
+/// Asks a lane to take a wrong try off its allowance.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Refund(AccountHash, TryId);
+
+impl Refund {
+    /// It takes a right password for the same account to propose one.
+    pub fn new(right: &Attempt, _: &Matched, earlier: TryId) -> Self {
+        Self(right.account, earlier)
+    }
+
+    pub fn of(&self) -> (AccountHash, TryId) {
+        (self.0, self.1)
+    }
 }
 
 #[derive(Clone, Serialize, Deserialize)]

@@ -6,7 +6,7 @@
 
 use std::collections::VecDeque;
 
-use crate::command::{Attempt, Command, Milestone, Tally};
+use crate::command::{Attempt, Command, Matched, Milestone, Refund, Tally};
 use crate::context::Context;
 use crate::keys::{AccountHash, TryId};
 use crate::ledger::rule::{Hold, Pardon, WrongTry};
@@ -47,6 +47,23 @@ pub(crate) fn place(cx: &Context, logs: &mut [Log; LOGS], ticket: Ticket, attemp
 pub(crate) fn can_move(cx: &Context, logs: &[Log; LOGS], attempt: &Attempt) -> bool {
     let open = |lane: usize| logs[lane].reach(cx) != Reach::Lost && is_free(logs, lane, attempt.account);
     !is_judged(logs, attempt) && (0..LOGS).any(open)
+}
+
+/// Has each lane that charged one of a right try's `earlier` tries refund it. Nobody waits for that: a refund that is
+/// lost with its box only leaves a typo charged.
+#[expect(dead_code, reason = "no call lists its earlier tries yet")]
+pub(crate) fn refund(
+    cx: &Context,
+    logs: &mut [Log; LOGS],
+    right: &Attempt,
+    matched: &Matched,
+    earlier: &[TryId],
+) {
+    for lane in logs {
+        for &id in earlier.iter().filter(|id| lane.ledger.is_charged(right.account, **id)) {
+            lane.desk.commit(cx, None, Command::Refund(Refund::new(right, matched, id)));
+        }
+    }
 }
 
 /// Takes the next step of a change that is not yet settled, and returns the log to wait for.

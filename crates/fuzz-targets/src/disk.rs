@@ -98,7 +98,8 @@ impl Target for Ledgers {
 
     fn run(&mut self, input: &[u8]) -> bool {
         let disk = Files::one(LEDGER, raw_or(input, |clear| self.0.seal(clear)));
-        !Ledger::load(&disk, &KEYS, 0).is_empty()
+        let [ledger, ..] = Ledger::for_each_log(&KEYS);
+        !ledger.load(&disk, &KEYS).is_empty()
     }
 }
 

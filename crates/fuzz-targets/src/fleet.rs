@@ -77,7 +77,7 @@ impl Machine {
     fn new(seat: Seat) -> Self {
         let (disk, entropy) = (Files::default(), [seat; 32]);
         let (journal, found) = Journal::open(disk.clone(), NumberedChip::new(seat), &KEYS, entropy);
-        let ledgers = std::array::from_fn(|log| Ledger::load(&disk, &KEYS, log));
+        let ledgers = Ledger::for_each_log(&KEYS).map(|ledger| ledger.load(&disk, &KEYS));
         let keys = KEYS.clone();
         let start = Start {
             keys,

@@ -1,9 +1,8 @@
-//! The ledger's tables, laid out for 600 million accounts: a 14-byte row each, and an index of 4-byte slots.
+//! A log's own accounts, laid out for 600 million accounts: a 14-byte row each, and an index of 4-byte slots.
 
 use hashbrown::HashTable;
 use hushvault_protocol::Version;
 
-use super::rule::WrongTry;
 use super::versions::Past;
 use crate::keys::{AccountHash, TryId};
 use crate::record::{NO_VERSION, Slot};
@@ -14,25 +13,14 @@ pub(super) struct Row {
     pub version: Version,
 }
 
-struct WrongTries {
-    account: AccountHash,
-    tries: Box<[WrongTry]>,
-    last_tally: u64,
-}
-
 #[derive(Default)]
 pub(super) struct Accounts {
     /// By slot. Every box fills and frees slots in the same order, so their record files are alike.
     rows: Vec<Row>,
     free: Vec<Slot>,
     index: Shards<Slot>,
-    /// Only accounts that have guessed wrong are here.
-    wrong: Shards<WrongTries>,
-    /// Accounts of any log for which this one, as a lane, has found a try wrong.
-    held: Shards<(AccountHash, TryId)>,
-    /// Only accounts that have been changed or erased are in these two. The fences are for accounts of any log.
+    /// Only accounts that have been changed or erased are here.
     pasts: Shards<(AccountHash, Past)>,
-    fences: Shards<(AccountHash, Version)>,
 }
 
 impl Accounts {
@@ -70,44 +58,6 @@ impl Accounts {
         Some(slot)
     }
 
-    fn wrong(&self, account: AccountHash) -> Option<&WrongTries> {
-        self.wrong.of(account).find(spread(account), |wrong| wrong.account == account)
-    }
-
-    /// In the order in which they were tallied.
-    pub fn wrong_tries(&self, account: AccountHash) -> &[WrongTry] {
-        self.wrong(account).map_or(&[], |wrong| &wrong.tries)
-    }
-
-    pub fn last_tally(&self, account: AccountHash) -> u64 {
-        self.wrong(account).map_or(0, |wrong| wrong.last_tally)
-    }
-
-    /// Returns the new count.
-    pub fn add_wrong_try(&mut self, account: AccountHash, new: WrongTry, index: u64) -> usize {
-        let tries: Box<[_]> = [self.wrong_tries(account), &[new]].concat().into();
-        let shard = self.wrong.of_mut(account);
-        let entry =
-            shard.entry(spread(account), |wrong| wrong.account == account, |wrong| spread(wrong.account));
-        entry.insert(WrongTries { account, tries, last_tally: index }).get().tries.len()
-    }
-
-    pub fn held(&self, account: AccountHash) -> Option<TryId> {
-        self.held.get(account).copied()
-    }
-
-    pub fn hold(&mut self, account: AccountHash, try_id: TryId) {
-        *self.held.get_or(account, try_id) = try_id;
-    }
-
-    pub fn fence(&self, account: AccountHash) -> Version {
-        self.fences.get(account).copied().unwrap_or(NO_VERSION)
-    }
-
-    pub fn set_fence(&mut self, account: AccountHash, version: Version) {
-        *self.fences.get_or(account, version) = version;
-    }
-
     pub fn past(&self, account: AccountHash) -> Option<&Past> {
         self.pasts.get(account)
     }
@@ -132,7 +82,7 @@ impl Accounts {
 }
 
 /// An account's hash is keyed, so its bits serve as they are.
-fn spread(account: AccountHash) -> u64 {
+pub(super) fn spread(account: AccountHash) -> u64 {
     u64::from_le_bytes(std::array::from_fn(|at| account.0[at]))
 }
 

@@ -1,8 +1,7 @@
-//! What a ledger knows of the charter: the articles that its log has enacted, and its part of the allowance.
+//! What a ledger knows of the charter: the articles that its log has enacted.
 
 use super::rulings::Ruling;
 use super::{Fact, Ledger};
-use crate::LOGS;
 use crate::amendment::{Article, InForce};
 use crate::log::Committed;
 
@@ -23,14 +22,5 @@ impl Ledger {
 
     pub(crate) fn articles_through(&self, index: u64) -> impl Iterator<Item = &Article> {
         self.articles.iter().take_while(move |(at, _)| *at <= index).map(|(_, article)| article)
-    }
-
-    /// How many tries this lane may find wrong in all. Each has a fifth, so that it need ask no other.
-    pub(crate) fn allowance(&self) -> u64 {
-        self.in_force.charter.allowance / LOGS as u64
-    }
-
-    pub(crate) fn is_spent(&self) -> bool {
-        self.totals.held >= self.allowance()
     }
 }

@@ -6,8 +6,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::accounts::Accounts;
-use super::{Fact, Ledger, SlotChange, Totals};
+use super::{Fact, Ledger, SlotChange};
 use crate::hardware::{Disk, Position};
 use crate::keys::{Keys, TAG};
 use crate::{LOGS, encode};
@@ -86,28 +85,13 @@ impl Head {
 }
 
 impl Ledger {
-    pub(crate) fn empty(keys: &Keys, log: usize) -> Self {
-        let (accounts, totals) = (Accounts::default(), Totals::default());
-        Self {
-            log: log as u8,
-            accounts,
-            tip: Tip::genesis(),
-            articles: Vec::new(),
-            in_force: keys.founding().clone(),
-            totals,
-            newly_held: Default::default(),
-            found_damage: false,
-        }
-    }
-
-    /// Reads what is valid of a log's ledger file. Damage is no error: the rest comes from peers.
-    pub fn load(disk: &impl Disk, keys: &Keys, log: usize) -> Self {
-        let mut ledger = Self::empty(keys, log);
+    /// Reads what is valid of this log's ledger file. Damage is no error: the rest comes from peers.
+    pub fn load(mut self, disk: &impl Disk, keys: &Keys) -> Self {
         loop {
-            let chunk = disk.read(LEDGER_FILES[log], ledger.tip.head.offset, CHUNK);
-            if ledger.absorb_blocks(keys, chunk.as_deref().unwrap_or_default(), |_| ()) == 0 {
-                ledger.found_damage = !chunk.is_ok_and(|rest| rest.is_empty());
-                return ledger;
+            let chunk = disk.read(LEDGER_FILES[usize::from(self.log)], self.tip.head.offset, CHUNK);
+            if self.absorb_blocks(keys, chunk.as_deref().unwrap_or_default(), |_| ()) == 0 {
+                self.found_damage = !chunk.is_ok_and(|rest| rest.is_empty());
+                return self;
             }
         }
     }
@@ -163,6 +147,7 @@ impl Ledger {
 
     /// `facts` start at the last block's end, so this ledger's own tail is a prefix of them.
     fn absorb(&mut self, facts: &[Fact], changed: impl FnMut(SlotChange)) {
+        self.last_tallies.forget_through(self.tip.through);
         let known = self.tip.tail.len();
         facts.iter().skip(known).filter_map(|fact| self.learn(fact.clone())).for_each(changed);
     }

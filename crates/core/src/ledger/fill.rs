@@ -5,6 +5,7 @@
 use std::io;
 use std::sync::Arc;
 
+use hushvault_protocol::GUESSES;
 use hushvault_protocol::wire::Enroll;
 
 use super::rule::WrongTry;
@@ -15,15 +16,15 @@ use crate::journal::{Edit, Job};
 use crate::keys::{AccountHash, Keys, TryId};
 use crate::record::Record;
 use crate::shelf::Task;
-use crate::{Journal, JournalJob, Shelf, ShelfJob};
+use crate::{Journal, JournalJob, LOGS, Shelf, ShelfJob};
 
 /// An account as it is to be found on the disks.
 pub struct Account<'a> {
     pub hash: AccountHash,
     /// Without one, its slot stays a hole in the file, which a box takes for damage.
     pub record: Option<&'a Enroll>,
-    /// It has made one wrong try.
-    pub mistyped: bool,
+    /// With ten it is locked. Fewer were typos, and have been refunded.
+    pub wrong_tries: u8,
 }
 
 /// Fills one log, on any number of boxes' disks alike.
@@ -36,37 +37,52 @@ pub struct Fill<D> {
 
 impl<D: Disk> Fill<D> {
     /// `disks` must be empty, and there must be at least one.
-    pub fn new(keys: Arc<Keys>, block_facts: u32, log: usize, disks: Vec<D>) -> Self {
-        let ledger = Ledger::load(&disks[0], &keys, log);
-        let shelves = disks.into_iter().map(|disk| Shelf::new(disk, keys.clone())).collect();
-        Self { keys, block_facts, ledger, shelves }
+    pub fn for_each_log(keys: &Arc<Keys>, block_facts: u32, disks: impl Fn() -> Vec<D>) -> [Self; LOGS] {
+        Ledger::for_each_log(keys).map(|ledger| {
+            let shelves = disks().into_iter().map(|disk| Shelf::new(disk, keys.clone())).collect();
+            Self { keys: keys.clone(), block_facts, ledger, shelves }
+        })
     }
 
-    /// The accounts must be new, and belong to this log.
+    /// The accounts must be new. Every log is given them all, since it may be the lane of any.
     pub fn add<'a>(&mut self, accounts: impl Iterator<Item = Account<'a>>) -> io::Result<()> {
-        let (mut puts, mut pieces) = (Vec::new(), Vec::new());
-        for Account { hash, record, mistyped } in accounts {
+        let (log, mut puts, mut pieces) = (usize::from(self.ledger.log), Vec::new(), Vec::new());
+        for Account { hash, record, wrong_tries } in accounts {
             self.ledger.begin_entry(self.ledger.through() + 1);
-            if let Some((SlotChange::Filled(at), body)) = self.ledger.learn(Fact::Enrolled(hash)).zip(record)
+            if hash.home() == log
+                && let Some(SlotChange::Filled(at)) = self.ledger.learn(Fact::Enrolled(hash))
+                && let Some(body) = record.filter(|_| wrong_tries < GUESSES)
             {
                 let Enroll { enrollment_id, verifier, wrapped_key, .. } = body.clone();
                 let record = Record { enrollment_id, verifier, wrapped_key };
                 puts.push((at.slot, record.seal(&self.keys, at.account, at.version)));
             }
-            if mistyped {
-                let wrong = WrongTry { id: TryId([0; _]), lane: self.ledger.log };
-                self.ledger.learn(Fact::Held(hash, wrong.id));
-                self.ledger.learn(Fact::Wrong(hash, wrong));
-            }
+            self.guess_wrong(hash, wrong_tries);
             pieces.extend(self.ledger.end_entry(&self.keys, self.block_facts));
         }
-        let log = self.ledger.log.into();
         for shelf in &mut self.shelves {
             for task in [Task::Put(puts.clone()), Task::Flush(pieces.clone())] {
                 shelf.run(ShelfJob { log, task }).result?;
             }
         }
         Ok(())
+    }
+
+    /// The tries go round the lanes, so the last five of ten block one each.
+    fn guess_wrong(&mut self, account: AccountHash, tries: u8) {
+        for number in 0..tries {
+            let lane = ((usize::from(account.0[10]) + usize::from(number)) % LOGS) as u8;
+            let id = TryId([number; _]);
+            if lane == self.ledger.log {
+                self.ledger.learn(Fact::Held(account, id));
+                if tries < GUESSES {
+                    self.ledger.learn(Fact::Refunded(account, id));
+                }
+            }
+            if account.home() == usize::from(self.ledger.log) {
+                self.ledger.learn(Fact::Wrong(account, WrongTry { id, lane }));
+            }
+        }
     }
 
     /// Gives a box the copy of this log that the fleet's first opening will name.

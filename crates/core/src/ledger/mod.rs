@@ -4,12 +4,18 @@
 //! but its facts in order. So its snapshot is the list of them, which only grows: see [`blocks`].
 
 mod accounts;
+mod allowance;
 mod articles;
 pub(crate) mod blocks;
 #[cfg(feature = "fill")]
 pub mod fill;
+mod guesses;
+mod last_tallies;
+mod packed;
 pub(crate) mod rule;
 pub(crate) mod rulings;
+#[cfg(test)]
+mod tests;
 mod versions;
 
 use std::collections::VecDeque;
@@ -20,10 +26,12 @@ use serde::{Deserialize, Serialize};
 use self::accounts::Accounts;
 use self::articles::Enacted;
 use self::blocks::{Head, Tip};
+use self::guesses::Guesses;
+use self::last_tallies::LastTallies;
 use self::rule::WrongTry;
 use crate::LOGS;
 use crate::amendment::InForce;
-use crate::keys::{AccountHash, TryId};
+use crate::keys::{AccountHash, Keys, TryId};
 use crate::record::{Locator, Sealed, Slot};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -46,6 +54,8 @@ pub(crate) enum Fact {
     Fenced(AccountHash, Version),
     Settled(AccountHash),
     Enacted(Box<Enacted>),
+    /// In any log, as a lane.
+    Refunded(AccountHash, TryId),
 }
 
 /// What a fact means for the record file.
@@ -63,6 +73,8 @@ const MAX_NEWLY_HELD: usize = 1 << 15;
 pub struct Ledger {
     log: u8,
     accounts: Accounts,
+    guesses: Guesses,
+    last_tallies: LastTallies,
     tip: Tip,
     articles: Vec<Enacted>,
     in_force: InForce,
@@ -78,11 +90,28 @@ pub(crate) struct Totals {
     pub enrollments: u64,
     pub wrong_guesses: u64,
     pub lockouts: u64,
-    /// Tries that this lane has found wrong. They count against the allowance.
+    /// Tries that this lane has found wrong. Unless refunded, they count against the allowance.
     pub held: u64,
+    pub refunded: u64,
 }
 
 impl Ledger {
+    /// A box's five ledgers, with nothing in them yet.
+    pub fn for_each_log(keys: &Keys) -> [Self; LOGS] {
+        Guesses::for_each_log().map(|guesses| Self {
+            log: guesses.log() as u8,
+            accounts: Accounts::default(),
+            guesses,
+            last_tallies: LastTallies::default(),
+            tip: Tip::genesis(),
+            articles: Vec::new(),
+            in_force: keys.founding().clone(),
+            totals: Totals::default(),
+            newly_held: VecDeque::new(),
+            found_damage: false,
+        })
+    }
+
     fn learn(&mut self, fact: Fact) -> Option<SlotChange> {
         self.tip.tail.push(fact.clone());
         match fact {
@@ -93,11 +122,16 @@ impl Ledger {
             }
             Fact::Held(account, try_id) => {
                 self.totals.held += 1;
-                self.accounts.hold(account, try_id);
+                self.guesses.hold(account, try_id);
                 if self.newly_held.len() == MAX_NEWLY_HELD {
                     self.newly_held.pop_front();
                 }
                 self.newly_held.push_back((account, try_id));
+                None
+            }
+            Fact::Refunded(account, try_id) => {
+                self.totals.refunded += 1;
+                self.guesses.refund(account, try_id);
                 None
             }
             Fact::Enacted(enacted) => {
@@ -108,7 +142,7 @@ impl Ledger {
             Fact::Wrong(account, wrong) => {
                 self.totals.wrong_guesses += 1;
                 // The ten try ids outlive the record, as its tombstone.
-                let locked = self.accounts.add_wrong_try(account, wrong, self.tip.through) >= GUESSES.into();
+                let locked = self.guesses.tally(account, wrong) >= GUESSES.into();
                 self.totals.lockouts += u64::from(locked);
                 locked.then(|| self.accounts.remove(account).map(SlotChange::Freed))?
             }
@@ -122,7 +156,7 @@ impl Ledger {
                 self.accounts.remove(account).map(SlotChange::Freed)
             }
             Fact::Fenced(account, version) => {
-                self.accounts.set_fence(account, version);
+                self.guesses.set_fence(account, version);
                 None
             }
             Fact::Settled(account) => {
@@ -155,7 +189,7 @@ impl Ledger {
 
     /// An index at or after the account's last tally.
     pub(crate) fn last_tally(&self, account: AccountHash) -> u64 {
-        self.accounts.last_tally(account)
+        self.guesses.tallied(account).next().map_or(0, |_| self.last_tallies.at_or_after(account))
     }
 
     /// For each log, the furthest that the sender of any batch in this log had applied it.

@@ -62,13 +62,12 @@ impl Ledger {
 
     /// The last try that this lane found wrong.
     pub(crate) fn held(&self, account: AccountHash) -> Option<TryId> {
-        self.accounts.held(account)
+        self.guesses.held(account)
     }
 
     /// A pardon or a final hold never changes, so a box may go by a stale home ledger.
     pub(crate) fn pardon(&self, account: AccountHash, lane: usize, held: TryId) -> Result<Pardon, Hold> {
-        let tallied =
-            self.accounts.wrong_tries(account).iter().enumerate().find(|(_, wrong)| wrong.id == held);
+        let tallied = self.guesses.tallied(account).enumerate().find(|(_, wrong)| wrong.id == held);
         match tallied {
             None => Err(Hold::Untallied),
             // A retry may have reached several lanes. It is one guess, so it blocks only one of them.
@@ -84,17 +83,19 @@ impl Ledger {
     /// It counts even if its record has since been changed or erased: the next may have the same password.
     pub(crate) fn tally(&mut self, tally: Committed<Tally>, puts: &mut Vec<Put>) -> Ruling {
         if self.guesses_left(tally.account) > 0
-            && self.accounts.wrong_tries(tally.account).iter().all(|wrong| wrong.id != tally.wrong.id)
-            && let Some(SlotChange::Freed(slot)) = self.learn(Fact::Wrong(tally.account, tally.wrong))
+            && self.guesses.tallied(tally.account).all(|wrong| wrong.id != tally.wrong.id)
         {
-            puts.push((slot, Sealed::ERASED));
+            self.last_tallies.record(tally.account, self.through());
+            if let Some(SlotChange::Freed(slot)) = self.learn(Fact::Wrong(tally.account, tally.wrong)) {
+                puts.push((slot, Sealed::ERASED));
+            }
         }
         Ruling::Passed
     }
 
     /// The record that a try may be compared with, or the answer that it gets with no comparison.
     pub(crate) fn admit(&self, account: AccountHash, try_id: TryId) -> Result<Locator, Known> {
-        match self.accounts.wrong_tries(account).iter().position(|wrong| wrong.id == try_id) {
+        match self.guesses.tallied(account).position(|wrong| wrong.id == try_id) {
             Some(earlier) => Err(Known::Wrong { guesses_left: GUESSES - earlier as u8 - 1 }),
             None if self.accounts.past(account).is_some_and(|past| past.done.contains(&try_id)) => {
                 Err(Known::Changed)
@@ -119,6 +120,6 @@ impl Ledger {
     }
 
     pub(super) fn guesses_left(&self, account: AccountHash) -> u8 {
-        GUESSES.saturating_sub(self.accounts.wrong_tries(account).len() as u8)
+        GUESSES.saturating_sub(self.guesses.tallied(account).count() as u8)
     }
 }

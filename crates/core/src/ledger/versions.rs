@@ -92,7 +92,7 @@ impl Ledger {
 
     /// The oldest version that this lane still compares with.
     pub(crate) fn fence(&self, account: AccountHash) -> Version {
-        self.accounts.fence(account)
+        self.guesses.fence(account)
     }
 
     /// How many guesses are left, if the attempt's record is still in force. Otherwise, the attempt's answer.

@@ -22,6 +22,13 @@ impl<T> std::ops::Deref for Committed<T> {
     }
 }
 
+/// Lets the ledger's unit tests do without a log.
+#[cfg(test)]
+pub(crate) fn commit_at_once(command: Command, ledger: &mut Ledger, keys: &Keys) -> Ruling {
+    ledger.begin_entry(ledger.through() + 1);
+    rule_on(command, ledger, keys, &mut Vec::new())
+}
+
 fn rule_on(command: Command, ledger: &mut Ledger, keys: &Keys, puts: &mut Vec<Put>) -> Ruling {
     match command {
         Command::Attempt(attempt) => ledger.judge(Committed(attempt)),
@@ -29,6 +36,7 @@ fn rule_on(command: Command, ledger: &mut Ledger, keys: &Keys, puts: &mut Vec<Pu
         Command::Tally(tally) => ledger.tally(Committed(tally), puts),
         Command::Enroll(enrollment) => ledger.enroll(Committed(enrollment), keys, puts),
         Command::Change(change) => ledger.change(Committed(change), keys, puts),
+        Command::Refund(refund) => ledger.refund(Committed(refund)),
         Command::Fence(fence) => ledger.raise_fence(Committed(fence)),
         Command::Settle(change) => ledger.settle(Committed(change)),
     }

@@ -16,6 +16,8 @@ use std::time::Duration;
 
 use self::candidates::Candidates;
 pub(crate) use self::commit::Committed;
+#[cfg(test)]
+pub(crate) use self::commit::commit_at_once;
 #[cfg(feature = "replay")]
 pub use self::commit::replay;
 use self::leader::Leader;
@@ -341,7 +343,7 @@ impl Log {
             lockouts: totals.lockouts,
             objection: self.objection.clone(),
             allowance_granted: self.ledger.allowance(),
-            allowance_spent: totals.held,
+            allowance_spent: self.ledger.allowance_spent(),
             amendments: self.ledger.in_force().serial(),
             ledger_digest: (self.ledger.through(), self.ledger.digest()),
         }

@@ -39,7 +39,7 @@ pub struct Start {
     pub pace: Pace,
     /// From `Journal::open`.
     pub found: Found,
-    /// From `Ledger::load`, one for each log. They may be loaded in parallel.
+    /// From `Ledger::for_each_log`, each after its `load`. They may be loaded in parallel.
     pub ledgers: [Ledger; LOGS],
 }
 

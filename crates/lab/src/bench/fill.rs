@@ -7,14 +7,14 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use hushvault_box::{FileChip, FileDisk};
+use hushvault_core::Journal;
 use hushvault_core::amendment::Tenure;
 use hushvault_core::charter::Charter;
 use hushvault_core::fill::{Account, Fill};
 use hushvault_core::hardware::{Chip, Disk};
 use hushvault_core::keys::{AccountHash, Keys, Membership, Seed};
-use hushvault_core::{Journal, LOGS};
-use hushvault_protocol::EnrollmentId;
 use hushvault_protocol::wire::Enroll;
+use hushvault_protocol::{EnrollmentId, GUESSES};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
@@ -34,8 +34,9 @@ pub struct Filling {
     pub accounts: u64,
     /// Fillers have a record only among this many of the newest accounts.
     pub records: u64,
-    /// Each filler has made one wrong try.
-    pub mistyped: bool,
+    /// The shares of the fillers that have made one wrong try, and ten.
+    pub mistyped: f64,
+    pub locked: f64,
     /// Whose disks to fill. The same filling gives the same files on any machine.
     pub boxes: Vec<usize>,
 }
@@ -55,10 +56,9 @@ impl Filled {
     }
 }
 
-/// An account's log and hash, and its enrollment unless it is a filler.
+/// An account's hash, and its enrollment unless it is a filler.
 struct Placed {
     position: u64,
-    log: usize,
     hash: AccountHash,
     own: Option<Box<Enroll>>,
 }
@@ -82,8 +82,7 @@ impl Filling {
         let keys = Arc::new(Keys::new(&membership));
         let views = || boxes.iter().map(|(disk, _)| disk.view()).collect();
         let block_facts = membership.charter.block_facts;
-        let mut logs: Vec<_> =
-            (0..LOGS).map(|log| Fill::new(keys.clone(), block_facts, log, views())).collect();
+        let mut logs = Fill::for_each_log(&keys, block_facts, views);
         self.write(&keys, &mut logs).context("cannot write the accounts")?;
         for (disk, chip) in boxes {
             let (mut journal, _) = Journal::open(disk, chip, &keys, rand::random());
@@ -98,9 +97,8 @@ impl Filling {
         for start in (0..self.accounts).step_by(BATCH as usize) {
             let positions = start..self.accounts.min(start + BATCH);
             let batch: Vec<_> = positions.into_par_iter().map(|at| self.place(keys, &people, at)).collect();
-            logs.par_iter_mut().enumerate().try_for_each(|(log, fill)| {
-                fill.add(batch.iter().filter(|one| one.log == log).map(|one| self.account(one, &shared)))
-            })?;
+            logs.par_iter_mut()
+                .try_for_each(|fill| fill.add(batch.iter().map(|one| self.account(one, &shared))))?;
             bar.inc(batch.len() as u64);
         }
         Ok(())
@@ -111,15 +109,25 @@ impl Filling {
         let own = position.is_multiple_of(stride) && position / stride < self.workload.accounts;
         let person = if own { people.enrolled(position / stride) } else { People::filler(position) };
         let hash = keys.hash(&person.account);
-        Placed { position, log: hash.home(), hash, own: own.then(|| Box::new(enrollment(&person))) }
+        Placed { position, hash, own: own.then(|| Box::new(enrollment(&person))) }
     }
 
     fn account<'a>(&self, placed: &'a Placed, shared: &'a Enroll) -> Account<'a> {
-        let (record, mistyped) = match &placed.own {
-            Some(own) => (Some(&**own), false),
-            None => ((self.accounts - placed.position <= self.records).then_some(shared), self.mistyped),
+        let (record, wrong_tries) = match &placed.own {
+            Some(own) => (Some(&**own), 0),
+            None => (
+                (self.accounts - placed.position <= self.records).then_some(shared),
+                self.wrong_tries(placed.position),
+            ),
         };
-        Account { hash: placed.hash, record, mistyped }
+        Account { hash: placed.hash, record, wrong_tries }
+    }
+
+    fn wrong_tries(&self, position: u64) -> u8 {
+        match (position % 1000) as f64 / 1000.0 {
+            share if share < self.locked => GUESSES,
+            share => u8::from(share < self.locked + self.mistyped),
+        }
     }
 }
 

@@ -112,7 +112,7 @@ impl World {
             entropy: self.dice.bytes(),
             pace: self.plan.pace,
             found,
-            ledgers: std::array::from_fn(|log| Ledger::load(&hardware, &self.keys, log)),
+            ledgers: Ledger::for_each_log(&self.keys).map(|ledger| ledger.load(&hardware, &self.keys)),
         };
         let clock_offset = self.dice.up_to(seconds(1000));
         let vault = Vault::new(start, now + clock_offset);

@@ -45,10 +45,10 @@ pub struct Fork;
 
 impl Replay {
     pub fn new(keys: Arc<Keys>) -> Self {
-        let logs = std::array::from_fn(|log| Overheard {
+        let logs = Ledger::for_each_log(&keys).map(|ledger| Overheard {
             entries: BTreeMap::new(),
             applied: Position::GENESIS,
-            ledger: Ledger::empty(&keys, log),
+            ledger,
         });
         Self { keys, logs }
     }

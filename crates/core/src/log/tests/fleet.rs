@@ -226,7 +226,7 @@ impl Replica {
         (0..).zip(&mut cx.charter.seats).for_each(|(seat, holder)| holder.site = shape.site(seat));
         cx.me = incarnation(seat, 0, 0);
         cx.linked = (0..shape.boxes).filter(|other| *other != seat).collect();
-        let ledger = Ledger::empty(&cx.keys, 0);
+        let [ledger, ..] = Ledger::for_each_log(&cx.keys);
         let mut log = Log::new(&mut cx, 0, 0, ledger);
         let voters = (0..shape.boxes).map(|seat| incarnation(seat, 0, 0).raft_id()).collect();
         let seats = ConfState { voters, ..ConfState::default() };

@@ -50,7 +50,7 @@ fn opening(cx: &Context, incarnations: Vec<Incarnation>) -> Opening {
 /// leader speaks under the order that names `spoken`.
 fn voters_taken(accepted: Vec<Incarnation>, spoken: Vec<Incarnation>) -> [usize; 2] {
     let mut cx = context(3);
-    let ledger = Ledger::empty(&cx.keys, 0);
+    let [ledger, ..] = Ledger::for_each_log(&cx.keys);
     let mut log = Log::new(&mut cx, 0, 1, ledger);
     let copy =
         LogCopy { base: Checkpoint { at: Position::GENESIS, tip: Tip::genesis() }, entries: Vec::new() };

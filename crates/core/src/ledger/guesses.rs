@@ -1,0 +1,187 @@
+//! Where the five ledgers keep their holds, tallies and fences. It stores, and [`super::rule`] decides.
+//!
+//! One wrong try is held by a lane and tallied at home, and a locked account is held by all five. Tables of each
+//! log's own would repeat the account and the try ids up to six times. So a box's ledgers share one entry for an
+//! account: 25 bytes with one wrong try, and 9 more for each further one.
+//!
+//! Only the bytes are shared. Every method here reads or writes just the part that belongs to its own log, so a
+//! ledger still follows from its own log alone, however far ahead or behind the other four are.
+
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use hushvault_protocol::Version;
+use tinyvec::ArrayVec;
+
+use super::packed::PackedMap;
+use super::rule::WrongTry;
+use crate::LOGS;
+use crate::keys::{AccountHash, TryId};
+
+/// The ledgers load in parallel. With this many locks they seldom meet.
+const SHARDS: usize = 256;
+/// As many as four bits can number. The rule lets an account have only ten.
+const MAX_TRIES: usize = 15;
+
+/// One log's view of the shared table.
+pub(super) struct Guesses {
+    log: usize,
+    shards: Arc<[Mutex<PackedMap>; SHARDS]>,
+}
+
+impl Guesses {
+    pub fn for_each_log() -> [Self; LOGS] {
+        let shards = Arc::new(std::array::from_fn(|_| Mutex::default()));
+        std::array::from_fn(|log| Self { log, shards: shards.clone() })
+    }
+
+    pub fn log(&self) -> usize {
+        self.log
+    }
+
+    pub fn held(&self, account: AccountHash) -> Option<TryId> {
+        self.read(account).holds[self.log]
+    }
+
+    pub fn hold(&mut self, account: AccountHash, id: TryId) {
+        self.update(account, |entry| {
+            if let Some(at) = entry.find_or_add(id) {
+                entry.tries[at].charged |= 1 << self.log;
+                entry.holds[self.log] = Some(id);
+            }
+        });
+    }
+
+    /// Whether this lane has charged the try to its allowance, and not refunded it since.
+    pub fn is_charged(&self, account: AccountHash, id: TryId) -> bool {
+        self.read(account).tries.iter().any(|one| one.id == id.0 && one.charged & (1 << self.log) != 0)
+    }
+
+    pub fn refund(&mut self, account: AccountHash, id: TryId) {
+        self.update(account, |entry| {
+            entry
+                .tries
+                .iter_mut()
+                .filter(|one| one.id == id.0)
+                .for_each(|one| one.charged &= !(1 << self.log));
+        });
+    }
+
+    pub fn fence(&self, account: AccountHash) -> Version {
+        self.read(account).fences[self.log]
+    }
+
+    pub fn set_fence(&mut self, account: AccountHash, version: Version) {
+        self.update(account, |entry| entry.fences[self.log] = version);
+    }
+
+    /// In the order in which they were tallied. Only the home log has any.
+    pub fn tallied(&self, account: AccountHash) -> impl Iterator<Item = WrongTry> + use<> {
+        let tries = if account.home() == self.log { self.read(account).tries } else { ArrayVec::new() };
+        tries.into_iter().filter_map(|one| Some(WrongTry { id: TryId(one.id), lane: one.tallied_from? }))
+    }
+
+    /// Returns how many are tallied now.
+    pub fn tally(&mut self, account: AccountHash, wrong: WrongTry) -> usize {
+        if account.home() != self.log || usize::from(wrong.lane) >= LOGS {
+            return 0;
+        }
+        self.update(account, |entry| {
+            // A lane may have added the try before earlier ones were tallied, so it moves to the end.
+            if let Some(one) = entry.find_or_add(wrong.id).map(|at| entry.tries.remove(at)) {
+                entry.tries.push(Try { tallied_from: Some(wrong.lane), ..one });
+            }
+            entry.tries.iter().filter(|one| one.tallied_from.is_some()).count()
+        })
+    }
+
+    fn read(&self, account: AccountHash) -> Entry {
+        self.shard(account).get(account).map_or_else(Entry::default, Entry::unpack)
+    }
+
+    fn update<T>(&self, account: AccountHash, change: impl FnOnce(&mut Entry) -> T) -> T {
+        let mut shard = self.shard(account);
+        let mut entry = shard.get(account).map_or_else(Entry::default, Entry::unpack);
+        let result = change(&mut entry);
+        shard.set(account, &entry.pack());
+        result
+    }
+
+    fn shard(&self, account: AccountHash) -> MutexGuard<'_, PackedMap> {
+        self.shards[usize::from(account.0[11]) % SHARDS].lock().expect("a panic ends the process")
+    }
+
+    #[cfg(test)]
+    pub fn footprint(&self) -> usize {
+        self.shards.iter().map(|shard| shard.lock().unwrap().footprint()).sum()
+    }
+}
+
+#[derive(Default)]
+struct Entry {
+    /// Every try that any log knows to be wrong.
+    tries: ArrayVec<[Try; MAX_TRIES]>,
+    holds: [Option<TryId>; LOGS],
+    fences: [Version; LOGS],
+}
+
+#[derive(Clone, Copy, Default)]
+struct Try {
+    id: [u8; 8],
+    /// A bit for each lane.
+    charged: u8,
+    tallied_from: Option<u8>,
+}
+
+impl Entry {
+    /// `None` if there is no room, which takes facts that no rule produced. Even those must not crash a box.
+    fn find_or_add(&mut self, TryId(id): TryId) -> Option<usize> {
+        let known = self.tries.iter().position(|one| one.id == id);
+        known.or_else(|| {
+            self.tries.try_push(Try { id, ..Try::default() }).is_none().then(|| self.tries.len() - 1)
+        })
+    }
+
+    /// | bytes | hold |
+    /// |---|---|
+    /// | 3 | six numbers of four bits: which try each lane holds, counted from 1, and how many tries there are |
+    /// | 9 for each try | its id; five bits of `charged`; three of `tallied_from`, counted from 1 |
+    /// | 10, or none | the five fences, unless all are zero |
+    fn pack(&self) -> ArrayVec<[u8; 256]> {
+        let number = |held: TryId| self.tries.iter().position(|one| one.id == held.0).map_or(0, |at| at + 1);
+        let numbers = self.holds.iter().rev().map(|held| held.map_or(0, number));
+        let head = numbers.fold(self.tries.len(), |head, number| head << 4 | number);
+        let mut bytes = ArrayVec::new();
+        bytes.extend_from_slice(&head.to_le_bytes()[..3]);
+        for one in &self.tries {
+            bytes.extend_from_slice(&one.id);
+            bytes.push(one.tallied_from.map_or(0, |lane| lane + 1) << LOGS | one.charged);
+        }
+        if self.fences != [0; LOGS] {
+            bytes.extend(self.fences.iter().flat_map(|fence| fence.to_le_bytes()));
+        }
+        bytes
+    }
+
+    /// The bytes never leave memory, so they are exactly what [`Self::pack`] made.
+    fn unpack(bytes: &[u8]) -> Self {
+        let number = |at: usize| usize::from(bytes[at / 2] >> (at % 2 * 4) & 15);
+        let (tries, fences) = bytes[3..].split_at(9 * number(LOGS));
+        let (tries, fences) = (tries.as_chunks::<9>().0, fences.as_chunks().0);
+        let one = |&[id @ .., flags]: &[u8; 9]| Try {
+            id,
+            charged: flags % (1 << LOGS),
+            tallied_from: (flags >> LOGS).checked_sub(1),
+        };
+        Self {
+            holds: std::array::from_fn(|lane| {
+                number(lane).checked_sub(1).map(|at| TryId(one(&tries[at]).id))
+            }),
+            fences: std::array::from_fn(|lane| {
+                fences.get(lane).map_or(0, |fence| Version::from_le_bytes(*fence))
+            }),
+            tries: tries.iter().map(one).collect(),
+        }
+    }
+}
+
+const _: () = assert!(LOGS == 5, "an entry has bits for five lanes");

@@ -1,0 +1,82 @@
+//! A map from accounts to short byte strings, with almost no overhead. It knows nothing of guesses.
+//!
+//! An open-addressed table is a third empty on average, and a value of varying length needs an allocation of its
+//! own. Here a bucket is one allocation, with its entries end to end: the account, a byte of length, and the value.
+//! It grows by linear hashing, one bucket at a time, so it never pauses to double.
+
+use std::ops::Range;
+
+use super::accounts::spread;
+use crate::keys::AccountHash;
+
+const KEY: usize = size_of::<AccountHash>();
+/// The mean size of a bucket. Larger ones take longer to search, and smaller ones waste more on their pointers.
+const BUCKET_BYTES: usize = 512;
+
+#[derive(Default)]
+pub(super) struct PackedMap {
+    buckets: Vec<Box<[u8]>>,
+    bytes: usize,
+}
+
+impl PackedMap {
+    pub fn get(&self, account: AccountHash) -> Option<&[u8]> {
+        let bucket = self.buckets.get(self.bucket_of(account))?;
+        find(bucket, account).map(|entry| &bucket[entry][KEY + 1..])
+    }
+
+    /// The value must be shorter than 256 bytes.
+    pub fn set(&mut self, account: AccountHash, value: &[u8]) {
+        if self.bytes >= self.buckets.len() * BUCKET_BYTES {
+            self.add_bucket();
+        }
+        let at = self.bucket_of(account);
+        let bucket = &mut self.buckets[at];
+        let old = find(bucket, account).unwrap_or(bucket.len()..bucket.len());
+        if old.len() == KEY + 1 + value.len() {
+            return bucket[old][KEY + 1..].copy_from_slice(value);
+        }
+        let len = u8::try_from(value.len()).expect("a value is short");
+        self.bytes = self.bytes - old.len() + KEY + 1 + value.len();
+        *bucket = [&bucket[..old.start], &account.0, &[len], value, &bucket[old.end..]].concat().into();
+    }
+
+    /// The low bits of the hash, less the highest of them if that bucket has yet to be added.
+    fn bucket_of(&self, account: AccountHash) -> usize {
+        let span = self.buckets.len().next_power_of_two();
+        let at = spread(account) as usize & (span - 1);
+        if at < self.buckets.len() { at } else { at - span / 2 }
+    }
+
+    /// Takes from one older bucket the entries that now belong in the new one.
+    fn add_bucket(&mut self) {
+        let new = self.buckets.len();
+        self.buckets.push(Box::default());
+        let old = new - self.buckets.len().next_power_of_two() / 2;
+        let (split, mut halves) = (std::mem::take(&mut self.buckets[old]), [Vec::new(), Vec::new()]);
+        for (account, entry) in entries(&split) {
+            halves[usize::from(self.bucket_of(account) == new)].extend(&split[entry]);
+        }
+        [self.buckets[old], self.buckets[new]] = halves.map(|half| half.as_slice().into());
+    }
+
+    /// What it takes from an allocator that adds 16 bytes to each allocation, as glibc's does on average.
+    #[cfg(test)]
+    pub fn footprint(&self) -> usize {
+        self.buckets.iter().map(|bucket| size_of_val(bucket) + 16 + bucket.len()).sum()
+    }
+}
+
+fn find(bucket: &[u8], account: AccountHash) -> Option<Range<usize>> {
+    entries(bucket).find(|(theirs, _)| *theirs == account).map(|(_, entry)| entry)
+}
+
+fn entries(bucket: &[u8]) -> impl Iterator<Item = (AccountHash, Range<usize>)> {
+    let mut end = 0;
+    std::iter::from_fn(move || {
+        let start = end;
+        let (account, rest) = bucket[start..].split_first_chunk()?;
+        end += KEY + 1 + usize::from(rest[0]);
+        Some((AccountHash(*account), start..end))
+    })
+}

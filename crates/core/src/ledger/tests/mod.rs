@@ -1,0 +1,84 @@
+//! One box's five ledgers, with commands committed by hand.
+
+mod allowance;
+mod memory;
+mod rule;
+
+use std::sync::Arc;
+
+use hushvault_protocol::exchange::Proof;
+
+use super::rule::WrongTry;
+use super::rulings::Ruling;
+use super::{Fact, Ledger};
+use crate::LOGS;
+use crate::command::{Attempt, Command, Tally};
+use crate::fixtures::context;
+use crate::keys::{AccountHash, Keys, TryId};
+use crate::log::commit_at_once;
+use crate::record::Locator;
+
+/// The try with the right password. Every other number is a wrong one.
+const RIGHT: u64 = 1000;
+
+fn account(number: u64) -> AccountHash {
+    let hash = blake3::hash(&number.to_le_bytes());
+    AccountHash(std::array::from_fn(|at| hash.as_bytes()[at]))
+}
+
+fn id(number: u64) -> TryId {
+    TryId(number.to_le_bytes())
+}
+
+/// Has one account enrolled.
+struct Ledgers {
+    keys: Arc<Keys>,
+    logs: [Ledger; LOGS],
+    account: AccountHash,
+}
+
+impl Ledgers {
+    fn new() -> Self {
+        let keys = context(1).keys;
+        let mut ledgers = Self { logs: Ledger::for_each_log(&keys), keys, account: account(0) };
+        ledgers.logs[account(0).home()].learn(Fact::Enrolled(account(0)));
+        ledgers
+    }
+
+    fn home(&self) -> &Ledger {
+        &self.logs[self.account.home()]
+    }
+
+    fn commit(&mut self, log: usize, command: Command) -> Ruling {
+        commit_at_once(command, &mut self.logs[log], &self.keys)
+    }
+
+    /// With whatever pardon home gives for this lane.
+    fn attempt(&self, lane: usize, number: u64) -> Attempt {
+        let (account, proof) = (self.account, |number| Proof::new([u8::from(number == RIGHT); _]));
+        let record = Locator { log: 0, slot: 0, account, version: 1 };
+        let mut attempt = Attempt::new(record, id(number), &proof(RIGHT), &proof(number));
+        attempt.pardon =
+            self.logs[lane].held(account).and_then(|held| self.home().pardon(account, lane, held).ok());
+        attempt
+    }
+
+    fn judge(&mut self, lane: usize, number: u64) -> Ruling {
+        self.commit(lane, Command::Attempt(self.attempt(lane, number)))
+    }
+
+    fn tally(&mut self, lane: usize, number: u64) {
+        let wrong = WrongTry { id: id(number), lane: lane as u8 };
+        self.commit(self.account.home(), Command::Tally(Tally { account: self.account, wrong }));
+    }
+
+    fn guess(&mut self, lane: usize, number: u64) {
+        assert!(matches!(self.judge(lane, number), Ruling::Held), "lane {lane} did not hold try {number}");
+        self.tally(lane, number);
+    }
+
+    /// Spends the five pardons in lane 0.
+    fn guess_five_times(&mut self) {
+        (0..5).for_each(|number| self.guess(0, number));
+    }
+}

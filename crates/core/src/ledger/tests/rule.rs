@@ -1,0 +1,58 @@
+use super::*;
+use crate::ledger::rule::Hold;
+use crate::ledger::rulings::{Known, NoRecord};
+
+#[test]
+fn a_lane_compares_nothing_more_until_its_try_is_tallied() {
+    let mut ledgers = Ledgers::new();
+    ledgers.judge(2, 0);
+    assert!(matches!(ledgers.judge(2, RIGHT), Ruling::Declined));
+    ledgers.tally(2, 0);
+    assert!(matches!(ledgers.judge(2, RIGHT), Ruling::Right(_)));
+    assert_eq!(ledgers.home().standing(ledgers.account), Ok(9));
+}
+
+#[test]
+fn after_ten_wrong_tries_every_lane_is_blocked_for_ever_and_each_retry_keeps_its_answer() {
+    let mut ledgers = Ledgers::new();
+    ledgers.guess_five_times();
+    let proposed_long_ago = [0, 1, 2, 3, 4].map(|lane| ledgers.attempt(lane, RIGHT));
+    (0..LOGS).for_each(|lane| ledgers.guess(lane, 5 + lane as u64));
+    for (lane, late) in proposed_long_ago.into_iter().enumerate() {
+        assert!(matches!(ledgers.commit(lane, Command::Attempt(late)), Ruling::Declined));
+        assert!(matches!(ledgers.judge(lane, RIGHT), Ruling::Declined));
+    }
+    for number in 0..10 {
+        ledgers.tally(3, number);
+        let guesses_left = 9 - number as u8;
+        assert_eq!(ledgers.home().admit(ledgers.account, id(number)), Err(Known::Wrong { guesses_left }));
+    }
+    assert_eq!(ledgers.home().standing(ledgers.account), Err(NoRecord::Locked));
+    assert_eq!((ledgers.home().totals.wrong_guesses, ledgers.home().totals.lockouts), (10, 1));
+}
+
+#[test]
+fn tries_count_in_the_order_of_their_tallies_and_not_of_their_holds() {
+    let mut ledgers = Ledgers::new();
+    (0..LOGS).for_each(|lane| _ = ledgers.judge(lane, lane as u64));
+    for (lane, guesses_left) in [(3, 9), (0, 8), (4, 7)] {
+        ledgers.tally(lane, lane as u64);
+        assert_eq!(
+            ledgers.home().admit(ledgers.account, id(lane as u64)),
+            Err(Known::Wrong { guesses_left })
+        );
+    }
+    assert!((0..LOGS).all(|lane| ledgers.logs[lane].held(ledgers.account) == Some(id(lane as u64))));
+}
+
+#[test]
+fn the_pardon_for_a_duplicate_does_not_free_the_lane_that_it_blocks() {
+    let mut ledgers = Ledgers::new();
+    ledgers.guess_five_times();
+    ledgers.guess(1, 5);
+    ledgers.guess(2, 5);
+    assert_eq!(ledgers.home().pardon(ledgers.account, 1, id(5)), Err(Hold::Final));
+    let for_lane_2 = ledgers.attempt(2, RIGHT);
+    assert!(matches!(ledgers.commit(1, Command::Attempt(for_lane_2.clone())), Ruling::Declined));
+    assert!(matches!(ledgers.commit(2, Command::Attempt(for_lane_2)), Ruling::Right(_)));
+}
