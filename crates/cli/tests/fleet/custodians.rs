@@ -234,7 +234,8 @@ async fn a_statement_vouches_for_no_fleet_file_with_a_field_of_the_operators_own
     };
     // Whatever fields the file has, or gains later. Addresses only say where to look.
     let fields = genuine.as_object().unwrap().iter();
-    for (name, value) in fields.filter(|(name, _)| !["version", "fleet", "sites"].contains(&name.as_str())) {
+    let apart = ["version", "fleet", "sites", "gateway_roots"];
+    for (name, value) in fields.filter(|(name, _)| !apart.contains(&name.as_str())) {
         assert_fails(&verify(with(genuine.clone(), name, altered(value))), &format!("`{name}`"));
     }
     assert_fails(&verify(with(genuine.clone(), "second_root", "the operator's")), "`second_root`");

@@ -11,12 +11,14 @@ use crate::files;
 
 /// Returns the statement if it is genuine, and the file is the very one that follows from it.
 ///
-/// The id alone is not enough. An operator could keep it and put in a root of their own, and every app that
+/// The id alone is not enough. An operator could keep it and put in a key of their own, and every app that
 /// shipped the file would then talk to the operator.
 pub fn vouch_for(fleet_file: &Path, signed: SignedStatement) -> Result<Statement> {
     let given: FleetFile = files::read(fleet_file)?;
     let statement = signed.verify(given.fleet)?;
-    let genuine = statement.fleet.file(given.sites.clone());
+    // These three only say how to reach a gateway, which is trusted with nothing.
+    let FleetFile { sites, nearest, gateway_roots, .. } = given.clone();
+    let genuine = FleetFile { nearest, gateway_roots, ..statement.fleet.file(sites) };
 
     // As plain JSON too, since an app may trust a field that this release has never heard of.
     let (fields, genuine_fields): (Map<String, Value>, _) =
