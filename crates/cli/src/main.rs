@@ -8,7 +8,6 @@ mod many;
 mod operate;
 mod orders;
 mod person;
-#[cfg(false)] // Until it speaks sealed calls.
 mod simulate;
 mod up;
 
@@ -80,7 +79,6 @@ enum Command {
     /// Check a recorded history against the promises.
     Check(check::Args),
     /// Run the real core under faults in virtual time, replayable by seed.
-    #[cfg(false)]
     Simulate(simulate::Args),
 }
 
@@ -110,7 +108,6 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Merge(args) => bench::merge(&args),
         Command::Fill(args) => bench::fill(args),
         Command::Check(args) => check::run(&args),
-        #[cfg(false)]
         Command::Simulate(args) => Ok(simulate::run(&args)),
     }
 }

@@ -3,7 +3,7 @@
 use std::panic;
 use std::process::ExitCode;
 
-use hushvault_lab::simulate::{self, Options};
+use hushvault_sim::{self as simulate, Options};
 
 #[derive(clap::Args)]
 pub struct Args {

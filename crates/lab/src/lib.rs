@@ -1,4 +1,4 @@
-//! Local fleets, workloads, faults and the simulator. No box imports this crate.
+//! Local fleets, workloads and faults. No box imports this crate.
 
 pub mod batch;
 pub mod bench;
@@ -8,8 +8,6 @@ pub mod folder;
 pub mod local;
 pub mod machine;
 pub mod programs;
-#[cfg(false)] // Until it speaks sealed calls.
-pub mod simulate;
 
 // A lab's fleets are founded, watched and judged with these, so they are part of its interface.
 pub use hushvault_check::{self as check, history};

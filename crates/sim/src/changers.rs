@@ -7,7 +7,7 @@ use std::time::Duration;
 use super::agenda::{millis, seconds};
 use super::clients::{ClientEvent, Guess, Manner, Op, RIGHT};
 use super::world::{Happening, World};
-use crate::history::Got;
+use hushvault_check::history::Got;
 
 /// Above the numbers of all other accounts.
 const FIRST_ACCOUNT: usize = 100;

@@ -21,37 +21,45 @@ const LOGGED: usize = 16;
 
 pub struct Wiretap {
     replay: Replay,
-    /// The connection that sent each proof.
-    proofs: BTreeMap<Vec<u8>, usize>,
-    /// By connection, the log and position of every entry that has carried its proof.
-    carriers: BTreeMap<usize, Vec<(usize, Position)>>,
+    proofs: BTreeMap<Vec<u8>, Followed>,
     /// For each account, the tries that some lane has compared and not found right.
     compared: BTreeMap<usize, BTreeSet<Share>>,
 }
 
+struct Followed {
+    call: usize,
+    /// The log and position of every entry that has carried this proof.
+    carriers: Vec<(usize, Position)>,
+}
+
 impl Wiretap {
     pub fn new(keys: Arc<Keys>) -> Self {
-        let (proofs, carriers, compared) = Default::default();
-        Self { replay: Replay::new(keys), proofs, carriers, compared }
+        let (proofs, compared) = Default::default();
+        Self { replay: Replay::new(keys), proofs, compared }
     }
 
-    pub fn expect(&mut self, proof: &Proof, connection: usize) {
-        self.proofs.insert(proof.expose()[..LOGGED].to_vec(), connection);
+    pub fn expect(&mut self, proof: &Proof, call: usize) {
+        self.proofs
+            .entry(proof.expose()[..LOGGED].to_vec())
+            .or_insert(Followed { call, carriers: Vec::new() });
     }
 
     pub fn overhear(&mut self, frame: &[u8]) {
         for (log, at, attempt) in self.replay.overhear(frame) {
-            self.carriers.entry(self.sender(&attempt)).or_default().push((log, at));
+            self.proof_in(&attempt).carriers.push((log, at));
         }
     }
 
-    pub fn carriers(&self, connection: usize) -> &[(usize, Position)] {
-        self.carriers.get(&connection).map_or(&[], Vec::as_slice)
+    pub fn carriers(&self, proof: &Proof) -> &[(usize, Position)] {
+        &self.proofs[&proof.expose()[..LOGGED]].carriers
     }
 
-    fn sender(&self, attempt: &[u8]) -> usize {
-        let sender = attempt.windows(LOGGED).find_map(|bytes| self.proofs.get(bytes));
-        *sender.expect("every attempt holds a proof that a client sent")
+    /// The presented proof comes last. The expected one before it may be some other call's.
+    fn proof_in(&mut self, attempt: &[u8]) -> &mut Followed {
+        let presented = attempt.windows(LOGGED).rfind(|bytes| self.proofs.contains_key(*bytes));
+        presented
+            .and_then(|proof| self.proofs.get_mut(proof))
+            .expect("every attempt holds a proof that a client sent")
     }
 }
 
@@ -72,7 +80,7 @@ impl World {
     }
 
     fn count_comparison(&mut self, attempt: &[u8]) -> Checked {
-        let index = self.clients.connections[self.wiretap.sender(attempt)].call;
+        let index = self.wiretap.proof_in(attempt).call;
         let call = &self.clients.calls[index];
         let compared = self.wiretap.compared.entry(call.account).or_default();
         let tenth = compared.insert(call.share) && compared.len() == usize::from(GUESSES);

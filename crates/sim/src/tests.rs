@@ -34,7 +34,7 @@ fn amendments_and_retired_chips_keep_the_promises_under_every_fault() {
     {
         assert!(totals.situations.contains_key(situation), "{totals}");
     }
-    assert!(totals.results.contains_key("refused: allowance spent"), "{totals}");
+    assert!(totals.results.contains_key("allowance_spent"), "{totals}");
 }
 
 #[test]

@@ -10,7 +10,7 @@ use super::dice::Dice;
 use super::machine::Address;
 use super::process::Input;
 use super::world::{Happening, World};
-use crate::ceremony::{self, Custodian};
+use hushvault_ops::ceremony::{self, Custodian};
 
 pub struct Custodians {
     /// Whoever is in office, and those named after them in amendments that may yet be committed.

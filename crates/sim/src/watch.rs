@@ -5,21 +5,24 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
 use std::time::Duration;
 
+use hushvault_core::calls::Ending;
 use hushvault_core::hardware::{Chip, Position};
 use hushvault_core::order::Incarnation;
-use hushvault_core::{LOGS, Request, Seat, Status};
+use hushvault_core::{LOGS, Seat, Status};
 use hushvault_protocol::GUESSES;
 use hushvault_protocol::exchange::Share;
-use hushvault_protocol::wire::{Refusal, Response};
+use hushvault_protocol::packet::Reply;
+use hushvault_protocol::wire::{Answer, Hint};
 
 use super::agenda::millis;
 use super::changers::Deed;
 use super::clients::{Guess, Op, RIGHT, account_id};
 use super::machine::Tampered;
+use super::phone::Envelope;
 use super::plan::Plan;
 use super::totals::count;
 use super::world::{Checked, Happening, World};
-use crate::history::Line;
+use hushvault_check::history::Line;
 
 pub struct Watch {
     pub probe: Probe,
@@ -34,7 +37,7 @@ pub struct Watch {
     /// What boxes knew as they died, until the next inspection.
     pub last_words: Vec<Status>,
     incarnations: BTreeSet<Incarnation>,
-    /// By connection.
+    /// By delivery.
     requests: BTreeMap<usize, Arrival>,
     digests: BTreeMap<(usize, u64), u64>,
     leaders: BTreeMap<(usize, u64), Seat>,
@@ -65,7 +68,7 @@ pub struct Probe {
     pub fingerprint: u64,
     after: Option<Duration>,
     call: Option<usize>,
-    /// By connection, those of its proofs that have reached a box.
+    /// By envelope, those of its proofs that have reached a box.
     arrivals: Vec<(usize, Arrival)>,
     observed: Option<(Duration, u64)>,
 }
@@ -134,22 +137,23 @@ impl World {
             *highest = mark.max(*highest);
         }
         let mut arrivals = self.watch.probe.arrivals.iter();
-        if arrivals.any(|(connection, arrival)| self.majority_has_proof(*connection, &arrival.frontier)) {
+        if arrivals.any(|(envelope, arrival)| self.majority_has_proof(*envelope, &arrival.frontier)) {
             self.watch.probe.close(self.now());
         }
     }
 
-    /// Whether a majority has acknowledged an entry that carries this connection's proof, in that entry's log.
-    fn majority_has_proof(&self, connection: usize, frontier: &[Position; LOGS]) -> bool {
-        let mut carriers = self.wiretap.carriers(connection).iter();
+    /// Whether a majority has acknowledged an entry that carries this envelope's proof, in that entry's log.
+    fn majority_has_proof(&self, envelope: usize, frontier: &[Position; LOGS]) -> bool {
+        let guess = self.clients.envelopes[envelope].guess.iter();
+        let mut carriers = guess.flat_map(|guess| self.wiretap.carriers(&guess.proof));
         carriers.any(|&(log, at)| self.watch.majority_marked(log, |mark| mark >= at && mark > frontier[log]))
     }
 
-    /// The same for any proof of this connection's try, however long ago.
-    fn majority_has_try(&self, connection: usize) -> bool {
-        let (connections, calls) = (&self.clients.connections, &self.clients.calls);
-        let share = |connection: usize| calls[connections[connection].call].share;
-        let mut retries = (0..connections.len()).filter(|other| share(*other) == share(connection));
+    /// The same for any proof of this envelope's try, however long ago.
+    fn majority_has_try(&self, envelope: usize) -> bool {
+        let (envelopes, calls) = (&self.clients.envelopes, &self.clients.calls);
+        let share = |envelope: usize| calls[envelopes[envelope].call].share;
+        let mut retries = (0..envelopes.len()).filter(|other| share(*other) == share(envelope));
         retries.any(|retry| self.majority_has_proof(retry, &Default::default()))
     }
 
@@ -178,10 +182,11 @@ impl World {
         }
     }
 
-    pub fn watch_request(&mut self, connection: usize, request: &Request) {
-        let index = self.clients.connections[connection].call;
+    pub fn watch_arrival(&mut self, delivery: usize) {
+        let envelope = self.gateway.deliveries[delivery].envelope;
+        let (index, proves) =
+            (self.clients.envelopes[envelope].call, self.clients.envelopes[envelope].guess.is_some());
         let (watch, call) = (&mut self.watch, &self.clients.calls[index]);
-        let finishes = matches!(request, Request::Finish(_) | Request::Change(_) | Request::Erase(_));
         let wrong = watch.wrong.entry(call.account).or_default();
         let arrival = Arrival {
             home: self.keys.hash(&account_id(call.account)).home(),
@@ -190,48 +195,61 @@ impl World {
             id_spent: wrong.contains(&call.share),
             existed: watch.existing.contains(&call.account),
         };
-        if let Request::Erase(_) = request {
+        if proves && matches!(call.op, Op::Owner(_, Deed::Erase)) {
             watch.erasable.insert(call.account);
         }
-        if finishes && watch.probe.call == Some(index) {
-            watch.probe.arrivals.push((connection, arrival));
+        if proves && watch.probe.call == Some(index) {
+            watch.probe.arrivals.push((envelope, arrival));
         }
-        watch.requests.insert(connection, arrival);
+        watch.requests.insert(delivery, arrival);
     }
 
-    pub fn watch_reply(&mut self, index: usize, connection: usize, response: &Response) -> Checked {
-        let (kind, call) = (kind(response), self.clients.connections[connection].call);
-        self.trace(format_args!("box {index} answers call {call}: {kind}"));
+    pub fn watch_reply(&mut self, index: usize, delivery: usize, ending: &Ending) -> Checked {
+        let (kind, envelope) = (ending.name, self.gateway.deliveries[delivery].envelope);
+        let call = self.clients.envelopes[envelope].call;
+        self.trace(format_args!("box {index} answers call {call}, envelope {envelope}: {kind}"));
         count(&mut self.totals.results, kind);
-        self.watch.probe.observe(self.agenda.now(), [index, connection, kind.bytes().map(usize::from).sum()]);
-        let arrival = self.watch.requests.remove(&connection).ok_or("a request was answered twice")?;
-        self.check_committed(connection, arrival, response)
-            .and_then(|()| self.check_existence(connection, arrival, response))
-            .and_then(|()| self.check_verdict(connection, arrival, response))
-            .map_err(|(promise, what)| {
-                broken(promise, format!("box {index} answered call {call} `{kind}` {what}"))
-            })
+        self.watch.probe.observe(self.agenda.now(), [index, delivery, kind.bytes().map(usize::from).sum()]);
+        let arrival = self.watch.requests.remove(&delivery).ok_or("a request was answered twice")?;
+        self.check_reply(envelope, arrival, &ending.reply).map_err(|(promise, what)| {
+            broken(promise, format!("box {index} answered call {call} `{kind}` {what}"))
+        })
+    }
+
+    fn check_reply(&mut self, envelope: usize, arrival: Arrival, reply: &Reply) -> Kept {
+        let sealed = match reply {
+            Reply::Answer(sealed) => sealed,
+            // A failure to open for some passwords would be an uncounted verdict.
+            Reply::Hint(hint) => return rule(4, *hint != Hint::Unreadable, "to a well-sealed call"),
+        };
+        let answer = self.clients.envelopes[envelope].sealed.answers.open(sealed);
+        let answer = answer.ok_or((2, "under a key that its caller does not have"))?;
+        self.check_committed(envelope, arrival, &answer)?;
+        self.check_existence(envelope, arrival, &answer)?;
+        self.check_verdict(envelope, arrival, &answer)
     }
 
     /// Whatever a box says about an account must come from a commit that follows the request: that of the
     /// request's own proof, or one in the account's home log.
     fn check_committed(
         &self,
-        connection: usize,
+        envelope: usize,
         Arrival { home, frontier, .. }: Arrival,
-        response: &Response,
+        answer: &Answer,
     ) -> Kept {
-        let own_proof = self.majority_has_proof(connection, &frontier);
+        let own_proof = self.majority_has_proof(envelope, &frontier);
         let fresh = own_proof || self.watch.majority_marked(home, |mark| mark > frontier[home]);
-        match response {
-            Response::Share { .. } | Response::Refused { .. } | Response::Unknown => return Ok(()),
+        match answer {
+            Answer::Exchange { .. } | Answer::Ticket(_) | Answer::Again | Answer::AllowanceSpent => {
+                return Ok(());
+            }
             // Every request here is well formed. An error for some passwords would be an uncounted verdict.
-            Response::Invalid { .. } | Response::Denied { .. } => {
+            Answer::Invalid(_) | Answer::Denied(_) => {
                 return Err((4, "to a well-formed request"));
             }
-            Response::Key { .. } => rule(4, own_proof, "before a majority had synced its attempt")?,
-            Response::Wrong { .. } | Response::Changed => {
-                rule(4, self.majority_has_try(connection), "before a majority had synced its attempt")?
+            Answer::Key { .. } => rule(4, own_proof, "before a majority had synced its attempt")?,
+            Answer::Wrong { .. } | Answer::Changed => {
+                rule(4, self.majority_has_try(envelope), "before a majority had synced its attempt")?
             }
             _ => {}
         }
@@ -239,24 +257,28 @@ impl World {
     }
 
     /// A client that has a proof under way ignores `no_account`, so no history would show a false one.
-    fn check_existence(&mut self, connection: usize, arrival: Arrival, response: &Response) -> Kept {
-        let account = self.clients.calls[self.clients.connections[connection].call].account;
-        match response {
-            Response::NoAccount | Response::Vacant { .. } if arrival.existed => {
+    fn check_existence(&mut self, envelope: usize, arrival: Arrival, answer: &Answer) -> Kept {
+        let account = self.clients.calls[self.clients.envelopes[envelope].call].account;
+        match answer {
+            Answer::NoAccount | Answer::Vacant { .. } if arrival.existed => {
                 return rule(5, self.watch.erasable.contains(&account), "for an account that had been shown");
             }
-            Response::NoAccount | Response::Vacant { .. } | Response::Refused { .. } | Response::Unknown => {}
+            Answer::NoAccount
+            | Answer::Vacant { .. }
+            | Answer::Ticket(_)
+            | Answer::Again
+            | Answer::AllowanceSpent => {}
             _ => _ = self.watch.existing.insert(account),
         }
         Ok(())
     }
 
-    fn check_verdict(&mut self, connection: usize, arrival: Arrival, response: &Response) -> Kept {
-        let connection = &self.clients.connections[connection];
-        let call = &self.clients.calls[connection.call];
+    fn check_verdict(&mut self, envelope: usize, arrival: Arrival, answer: &Answer) -> Kept {
+        let Envelope { call, guess, .. } = &self.clients.envelopes[envelope];
+        let call = &self.clients.calls[*call];
         let at_most_left = usize::from(GUESSES).saturating_sub(arrival.wrong_tries);
-        match *response {
-            Response::Wrong { .. } => {
+        match *answer {
+            Answer::Wrong { .. } => {
                 let wrong = self.watch.wrong.entry(call.account).or_default();
                 wrong.insert(call.share);
                 rule(2, call.op != Op::Try(Guess::Right) || self.watch.probe.flips, "to the right password")?;
@@ -264,16 +286,17 @@ impl World {
                 let verdicts = self.watch.wrong.values().map(BTreeSet::len).sum::<usize>() as u64;
                 rule(1, verdicts <= self.amendments.ever_allowed, "beyond the fleet's allowance")
             }
-            Response::Key { guesses_left, .. } => {
+            Answer::Key { guesses_left, .. } => {
                 rule(
                     7,
-                    connection.password == RIGHT || matches!(call.op, Op::Owner(_, Deed::Recover)),
+                    guess.as_ref().is_some_and(|guess| guess.password == RIGHT)
+                        || matches!(call.op, Op::Owner(_, Deed::Recover)),
                     "to a wrong password",
                 )?;
                 rule(1, !arrival.id_spent, "under a spent try id, which makes guessing free")?;
                 rule(5, (1..=at_most_left).contains(&guesses_left.into()), "but forgot a wrong guess")
             }
-            Response::Active { guesses_left } => {
+            Answer::Active { guesses_left } => {
                 rule(5, (1..=at_most_left).contains(&guesses_left.into()), "but forgot a wrong guess")
             }
             _ => Ok(()),
@@ -342,27 +365,4 @@ type Kept = Result<(), (u8, &'static str)>;
 
 fn rule(promise: u8, holds: bool, otherwise: &'static str) -> Kept {
     if holds { Ok(()) } else { Err((promise, otherwise)) }
-}
-
-fn kind(response: &Response) -> &'static str {
-    match response {
-        Response::Share { .. } => "share",
-        Response::Key { .. } => "key",
-        Response::Wrong { guesses_left: 0 } => "wrong, the tenth",
-        Response::Wrong { .. } => "wrong",
-        Response::Enrolled => "enrolled",
-        Response::Exists => "exists",
-        Response::Vacant { .. } => "vacant",
-        Response::Changed => "changed",
-        Response::Active { .. } => "active",
-        Response::Locked => "locked",
-        Response::NoAccount => "no account",
-        Response::Refused { reason: Refusal::NoMajority, .. } => "refused: no majority",
-        Response::Refused { reason: Refusal::Overload, .. } => "refused: overload",
-        Response::Refused { reason: Refusal::Again, .. } => "refused: again",
-        Response::Refused { reason: Refusal::AllowanceSpent, .. } => "refused: allowance spent",
-        Response::Unknown => "unknown",
-        Response::Denied { .. } => "denied",
-        Response::Invalid { .. } => "invalid",
-    }
 }

@@ -6,7 +6,7 @@ use super::machine::Tampered;
 use super::plan::Plot;
 use super::watch::broken;
 use super::world::{Checked, World};
-use crate::history::Got;
+use hushvault_check::history::Got;
 
 /// No other client comes to this one.
 const ACCOUNT: usize = 99;

@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use rand::rngs::Xoshiro256PlusPlus;
+use rand::rngs::{StdRng, Xoshiro256PlusPlus};
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 
@@ -40,6 +40,11 @@ impl Dice {
 
     pub fn bytes<const N: usize>(&mut self) -> [u8; N] {
         self.0.random()
+    }
+
+    /// For the libraries that insist on a cryptographic generator.
+    pub fn generator(&mut self) -> StdRng {
+        StdRng::from_seed(self.bytes())
     }
 
     pub fn up_to(&mut self, longest: Duration) -> Duration {

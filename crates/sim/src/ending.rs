@@ -14,8 +14,8 @@ use super::plan::Plot;
 use super::tamper;
 use super::watch::broken;
 use super::world::{Checked, World};
-use crate::check;
-use crate::history::Got;
+use hushvault_check as check;
+use hushvault_check::history::Got;
 
 /// How long a calm fleet gets for anything that is demanded of it.
 const PATIENCE: Duration = seconds(30);

@@ -5,23 +5,27 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use hushvault_core::amendment::Amendment;
+use hushvault_core::calls::{Asking, Call, Circumstances, Reading, Step};
 use hushvault_core::hardware::Disk;
 use hushvault_core::order::{Signed, SignedOrder};
 use hushvault_core::{
-    Answer, Conversation, Effect, Event, Journal, JournalJob, Locator, Notice, Request, Seat, Shelf,
-    ShelfJob, Step, Ticket, Vault,
+    Answer, Effect, Event, Journal, JournalJob, Locator, Notice, Seat, Shelf, ShelfJob, Ticket, Vault,
 };
+use hushvault_protocol::wire::Hint;
 
 use super::agenda::millis;
 use super::dice::Dice;
 use super::faults::Moment;
 use super::hardware::Hardware;
 use super::machine::Address;
+use super::service::time_of_day;
 use super::totals::count;
 use super::world::{Checked, Happening, World};
 
 /// The core answers every ask within 150 ticks. The rest allows for rounding to a tick.
 const ANSWER_TICKS: u32 = 152;
+
+const RUNNING: &str = "only a running box is given work";
 
 pub struct Process {
     pub vault: Vault,
@@ -29,10 +33,8 @@ pub struct Process {
     shelf: Shelf<Hardware>,
     journal_job: Option<JournalJob>,
     shelf_jobs: VecDeque<ShelfJob>,
-    /// By connection.
-    conversations: BTreeMap<usize, Conversation>,
-    /// The connection of each open ask, and when it was asked.
-    asks: BTreeMap<Ticket, (usize, Duration)>,
+    /// The delivery behind each open ask, and when it was asked.
+    asks: BTreeMap<Ticket, (usize, Asking, Duration)>,
     last_ticket: Ticket,
     wake_at: Option<Duration>,
     /// While it is paused: all that waits for it.
@@ -56,8 +58,9 @@ pub enum Input {
     Frame(Seat, Bytes),
     RunJournalJob,
     RunShelfJob,
-    Request(usize, Box<Request>),
-    Read(usize, Locator),
+    /// This delivery from a gateway.
+    Call(usize),
+    Read(usize, Locator, Box<Reading>),
     Order(Box<SignedOrder>),
     Amendment(Box<Signed<Amendment>>),
 }
@@ -76,7 +79,6 @@ impl Process {
             shelf,
             journal_job: None,
             shelf_jobs: VecDeque::new(),
-            conversations: BTreeMap::new(),
             asks: BTreeMap::new(),
             last_ticket: 0,
             wake_at: None,
@@ -125,8 +127,8 @@ impl World {
             Input::Frame(from, frame) => self.hand(index, Event::Frame { from, frame }),
             Input::RunJournalJob => self.run_journal_job(index),
             Input::RunShelfJob => self.run_shelf_job(address),
-            Input::Request(connection, request) => self.request(address, connection, *request)?,
-            Input::Read(connection, locator) => self.read(address, connection, &locator)?,
+            Input::Call(delivery) => self.take_call(address, delivery)?,
+            Input::Read(delivery, locator, reading) => self.read(address, delivery, &locator, *reading)?,
             Input::Amendment(signed) => {
                 let outcome = process.vault.amend(*signed);
                 self.trace(format_args!("box {index} takes an amendment: {outcome:?}"));
@@ -148,7 +150,7 @@ impl World {
     }
 
     fn process(&mut self, index: usize) -> &mut Process {
-        self.machines[index].process.as_mut().expect("only a running box is given work")
+        self.machines[index].process.as_mut().expect(RUNNING)
     }
 
     pub fn hand(&mut self, index: usize, event: Event) {
@@ -163,7 +165,8 @@ impl World {
         let effects = process.vault.poll(now + process.clock_offset);
         effects.into_iter().try_for_each(|effect| self.carry_out(address, effect))?;
         let process = self.process(index);
-        let oldest_ask = process.asks.first_key_value().map(|(_, (_, asked))| process.resumed_at.max(*asked));
+        let oldest_ask =
+            process.asks.first_key_value().map(|(_, (.., asked))| process.resumed_at.max(*asked));
         if oldest_ask.is_some_and(|asked| now > asked + patience) {
             return Err(format!("box {index} left an ask unanswered"));
         }
@@ -236,57 +239,60 @@ impl World {
         self.hand(address.machine, Event::Shelf(done));
     }
 
-    fn request(&mut self, address: Address, connection: usize, request: Request) -> Checked {
-        let (keys, entropy) = (self.keys.clone(), self.dice.bytes());
-        self.watch_request(connection, &request);
-        if matches!(
-            request,
-            Request::Finish(_) | Request::Change(_) | Request::Erase(_) | Request::Enroll(..)
-        ) {
+    fn take_call(&mut self, address: Address, delivery: usize) -> Checked {
+        let (now, entropy) = (self.now(), self.dice.bytes());
+        self.watch_arrival(delivery);
+        let envelope = &self.clients.envelopes[self.gateway.deliveries[delivery].envelope];
+        let finishes = envelope.version.is_some();
+        let Process { vault, clock_offset, .. } =
+            self.machines[address.machine].process.as_ref().expect(RUNNING);
+        // A real box turns calls away while it does not serve, but it takes a moment to notice.
+        let step = if vault.pressure(now + *clock_offset).serving || self.dice.chance(0.2) {
+            let issuers = &vault.in_force().charter.issuers;
+            let circumstances = Circumstances { now: time_of_day(now), era: vault.era(), issuers };
+            Call::unseal(&self.keys, circumstances, &envelope.sealed.bytes, entropy)
+                .map_or_else(Step::End, Call::start)
+        } else {
+            Step::End(Hint::NoMajority.into())
+        };
+        if finishes {
             self.reach(Moment::Proposal, address.machine);
         }
-        let conversations = &mut self.process(address.machine).conversations;
-        let conversation = conversations.entry(connection).or_insert_with(|| Conversation::new(keys));
-        let step = conversation.request(request, entropy);
-        self.take_step(address, connection, step)
+        self.take_step(address, delivery, step)
     }
 
     fn answer(&mut self, address: Address, ticket: Ticket, answer: Answer) -> Checked {
         let index = address.machine;
         let open = self.process(index).asks.remove(&ticket);
-        let (connection, _) = open.ok_or_else(|| format!("box {index} answered an ask twice"))?;
+        let (delivery, asking, _) = open.ok_or_else(|| format!("box {index} answered an ask twice"))?;
         self.reach(Moment::Answer, index);
-        let step = self.conversation(index, connection).answered(answer);
-        self.take_step(address, connection, step)
+        self.take_step(address, delivery, asking.answered(answer))
     }
 
-    fn read(&mut self, address: Address, connection: usize, locator: &Locator) -> Checked {
+    fn read(&mut self, address: Address, delivery: usize, locator: &Locator, reading: Reading) -> Checked {
         let disk = &self.machines[address.machine].hardware;
         let bytes = disk.read(locator.file(), locator.offset(), Locator::LEN).unwrap_or_default();
-        let step = self.conversation(address.machine, connection).read(&bytes);
-        self.take_step(address, connection, step)
+        self.take_step(address, delivery, reading.read(&bytes))
     }
 
-    fn conversation(&mut self, index: usize, connection: usize) -> &mut Conversation {
-        self.process(index).conversations.get_mut(&connection).expect("its request began it")
-    }
-
-    fn take_step(&mut self, address: Address, connection: usize, step: Step) -> Checked {
+    fn take_step(&mut self, address: Address, delivery: usize, step: Step) -> Checked {
         let now = self.now();
         match step {
-            Step::Reply(response) => {
-                self.watch_reply(address.machine, connection, &response)?;
-                self.reply(connection, response);
+            Step::End(ending) => {
+                self.watch_reply(address.machine, delivery, &ending)?;
+                self.reply(delivery, ending.reply);
             }
-            Step::Ask(ask) => {
+            Step::Ask(ask, asking) => {
                 let process = self.process(address.machine);
                 process.last_ticket += 1;
                 let ticket = process.last_ticket;
-                process.asks.insert(ticket, (connection, now));
+                process.asks.insert(ticket, (delivery, asking, now));
                 self.hand(address.machine, Event::Ask { ticket, ask });
                 self.agenda.after(Duration::ZERO, Happening::Input(address, Input::Poll));
             }
-            Step::Read(locator) => self.after_disk(address, Input::Read(connection, locator)),
+            Step::Read(locator, reading) => {
+                self.after_disk(address, Input::Read(delivery, locator, reading.into()))
+            }
         }
         Ok(())
     }

@@ -12,12 +12,15 @@ mod custodians;
 mod dice;
 mod ending;
 mod faults;
+mod gateway;
 mod hardware;
 mod machine;
 mod network;
+mod phone;
 mod plan;
 mod process;
 mod rolling;
+mod service;
 mod staged;
 mod tamper;
 #[cfg(test)]

@@ -16,7 +16,7 @@ use super::machine::{Machine, Tampered};
 use super::plan::Plot;
 use super::process::Input;
 use super::world::{Checked, Happening, World};
-use crate::ceremony::{self, Custodian};
+use hushvault_ops::ceremony::{self, Custodian};
 
 /// A box goes on offering an amendment to log 0 for less than this.
 const IN_DOUBT: std::time::Duration = seconds(4);

@@ -17,11 +17,13 @@ use super::clients::{ClientEvent, Clients};
 use super::custodians::Custodians;
 use super::dice::Dice;
 use super::faults::{FaultEvent, Operator};
+use super::gateway::Gateway;
 use super::hardware::Hardware;
 use super::machine::{Address, Machine};
 use super::network::Network;
 use super::plan::Plan;
 use super::process::Input;
+use super::service::AccountService;
 use super::totals::{Totals, count};
 use super::watch::{Watch, broken};
 use super::wiretap::Wiretap;
@@ -38,6 +40,8 @@ pub struct World {
     /// The first are the founding boxes, by seat. Clones follow.
     pub machines: Vec<Machine>,
     pub network: Network,
+    pub gateway: Gateway,
+    pub service: AccountService,
     pub clients: Clients,
     pub custodians: Custodians,
     pub amendments: Amendments,
@@ -69,11 +73,12 @@ impl World {
             site: (usize::from(machine.seat) * plan.boxes.min(5) / plan.boxes) as u8,
             chip: machine.hardware.public_key(),
         };
+        let issuer = Issuer::from_seed(dice.bytes());
         let charter = Charter {
             seats: machines.iter().map(holder).collect(),
             custodians: custodians.public_keys(),
             threshold: 1,
-            issuers: (&Issuer::from_seed([9; 32])).into(),
+            issuers: (&issuer).into(),
             guesses: GUESSES,
             allowance: if plan.amendments { dice.pick(&[5, 10, 25, 500]) } else { Charter::ALLOWANCE },
             stretching: Stretching::CHEAP,
@@ -90,7 +95,9 @@ impl World {
             agenda: Agenda::new(),
             amendments: Amendments::new(keys.founding().clone()),
             wiretap: Wiretap::new(keys.clone()),
+            service: AccountService::new(issuer, &keys),
             keys,
+            gateway: Gateway::default(),
             network: Network::new(plan.boxes),
             clients: Clients::new(),
             operator: Operator::default(),

@@ -1,0 +1,211 @@
+//! How a call travels: it opens for a ticket, finishes under that, and sends either again until it hears.
+
+use std::rc::Rc;
+
+use hushvault_check::history::Got;
+use hushvault_protocol::Version;
+use hushvault_protocol::envelope::{SealedCall, Ticket};
+use hushvault_protocol::exchange::{Binding, ClientExchange, Proof, Share};
+use hushvault_protocol::fleet::Stretching;
+use hushvault_protocol::packet::Reply;
+use hushvault_protocol::password::BackupKey;
+use hushvault_protocol::wire::{Aim, Answer, Enroll, Finish, NewRecord, Purpose, Try};
+
+use super::agenda::millis;
+use super::changers::Deed;
+use super::clients::{Call, ClientEvent, Guess, Op, RIGHT, account_id};
+use super::world::{Checked, Happening, World};
+
+/// After this many tickets that were out of date, a call opens again only when its timer says so.
+const EAGER_REOPENINGS: u8 = 3;
+
+/// One `Open` or `Finish`, as a phone sealed it. A gateway may deliver it any number of times.
+pub struct Envelope {
+    pub call: usize,
+    pub sealed: Rc<SealedCall>,
+    /// The version of the record that a `Finish` is for. An `Open` has none.
+    pub version: Option<Version>,
+    pub guess: Option<Proven>,
+}
+
+pub struct Proven {
+    pub password: u32,
+    pub proof: Proof,
+    exchange: Option<ClientExchange>,
+}
+
+/// What a box answered to an `Open` for an exchange.
+pub struct Opened {
+    ticket: Box<Ticket>,
+    share: Share,
+    version: Version,
+}
+
+/// How far a call has come.
+#[derive(Default)]
+pub struct Progress {
+    /// A proof or an enrollment has left. No refusal clears this, since a gateway may deliver a copy later.
+    pub in_doubt: bool,
+    /// The latest that a box has shown.
+    version: Version,
+    open: Option<usize>,
+    /// The latest `Finish`.
+    finish: Option<usize>,
+    /// For an enrollment.
+    ticket: Option<Box<Ticket>>,
+    reopenings: u8,
+}
+
+impl World {
+    /// A prepared phone has a ticket already, which may be as old as the run.
+    pub fn dial(&mut self, index: usize) -> Checked {
+        let call = &self.clients.calls[index];
+        let prepared = self.clients.tickets.get(&call.account).filter(|_| call.is_prepared()).cloned();
+        match prepared {
+            Some(opened) => {
+                self.prove(index, &opened)?;
+                self.retry_later(index);
+            }
+            None => self.retry(index),
+        }
+        Ok(())
+    }
+
+    pub fn retry(&mut self, index: usize) {
+        let Call { result: None, manner, .. } = self.clients.calls[index] else { return };
+        for _ in 0..=manner.hedges {
+            match self.clients.calls[index].progress.finish.filter(|_| self.dice.chance(0.6)) {
+                Some(finish) => self.post(finish),
+                None => self.open(index),
+            }
+        }
+        self.retry_later(index);
+    }
+
+    fn retry_later(&mut self, index: usize) {
+        let pause = millis(400) + self.dice.up_to(millis(800));
+        self.agenda.after(pause, Happening::Client(ClientEvent::Retry(index)));
+    }
+
+    fn open(&mut self, index: usize) {
+        let Call { account, op, ref progress, .. } = self.clients.calls[index];
+        let envelope = progress.open.unwrap_or_else(|| {
+            let purpose = match op {
+                Op::Status => Purpose::Status,
+                Op::Enroll => Purpose::Write,
+                Op::Try(_) | Op::Owner(..) => Purpose::Exchange,
+            };
+            let sealed = self.service.sealed_open(account, purpose, &mut self.dice);
+            self.clients.envelopes.push(Envelope { call: index, sealed, version: None, guess: None });
+            self.clients.envelopes.len() - 1
+        });
+        self.clients.calls[index].progress.open = Some(envelope);
+        self.post(envelope);
+    }
+
+    fn prove(&mut self, index: usize, opened: &Opened) -> Checked {
+        let call = &mut self.clients.calls[index];
+        if call.result.is_some() || call.manner.abandons || opened.version < call.progress.version {
+            return Ok(());
+        }
+        call.progress.version = opened.version;
+        let Call { op, share, entropy, password, .. } = *call;
+        let password = match op {
+            Op::Try(Guess::Several) => u32::MAX - self.clients.envelopes.len() as u32,
+            _ => password,
+        };
+        let binding = self.binding(index);
+        let proved = self.clients.typed(password, &entropy).prove(&binding, &opened.share);
+        let (exchange, proof) = proved.map_err(|_| "a box sent a share that is no point")?;
+        let aim = match op {
+            Op::Owner(_, Deed::Change(new)) => Aim::Change(self.new_record(index, new)),
+            Op::Owner(_, Deed::Erase) => Aim::Erase,
+            _ => Aim::Recover,
+        };
+        self.wiretap.expect(&proof, index);
+        let typed = Try { account: binding.account, share, proof: proof.clone(), aim, earlier: Vec::new() };
+        let guess = Proven { password, proof, exchange: Some(exchange) };
+        self.finish(index, &opened.ticket, &Finish::Try(typed), Some(guess));
+        Ok(())
+    }
+
+    fn enroll(&mut self, index: usize) {
+        let Call { result: None, enrollment_id: id, ref progress, .. } = self.clients.calls[index] else {
+            return;
+        };
+        let (version, Some(ticket)) = (progress.version, progress.ticket.clone()) else { return };
+        let record = self.new_record(index, RIGHT);
+        self.finish(index, &ticket, &Finish::Enroll(Enroll { id, version, record }), None);
+    }
+
+    fn finish(&mut self, index: usize, ticket: &Ticket, finish: &Finish, guess: Option<Proven>) {
+        let (envelope, progress) = (self.clients.envelopes.len(), &mut self.clients.calls[index].progress);
+        (progress.in_doubt, progress.finish) = (true, Some(envelope));
+        let sealed = Rc::new(ticket.seal(finish, self.dice.bytes()));
+        self.clients.envelopes.push(Envelope { call: index, sealed, version: Some(progress.version), guess });
+        self.post(envelope);
+    }
+
+    fn binding(&self, index: usize) -> Binding {
+        Binding { fleet: self.keys.fleet(), account: account_id(self.clients.calls[index].account) }
+    }
+
+    fn new_record(&mut self, index: usize, password: u32) -> NewRecord {
+        let key = BackupKey::new(self.clients.calls[index].key);
+        NewRecord::new(&self.binding(index), &self.clients.stretched(password), Stretching::CHEAP, &key)
+    }
+
+    /// Anyone can forge a hint, so a phone here ignores them all.
+    pub fn hear(&mut self, envelope: usize, reply: &Reply) -> Checked {
+        let Envelope { call: index, ref sealed, version: sent_for, .. } = self.clients.envelopes[envelope];
+        let Reply::Answer(answer) = reply else { return Ok(()) };
+        let Some(answer) = sealed.answers.open(answer) else { return Ok(()) };
+        let Call { account, op, result, deaf_until, ref mut progress, .. } = self.clients.calls[index];
+        match answer {
+            Answer::Exchange { ticket, share, version, .. } => {
+                let opened = Rc::new(Opened { ticket, share, version });
+                self.clients.tickets.insert(account, opened.clone());
+                return self.prove(index, &opened);
+            }
+            _ if result.is_some() => {}
+            Answer::Ticket(ticket) => {
+                progress.ticket = Some(ticket);
+                self.enroll(index);
+            }
+            Answer::Vacant { version } if version > progress.version => {
+                progress.version = version;
+                self.enroll(index);
+            }
+            Answer::Again if progress.finish == Some(envelope) && progress.reopenings < EAGER_REOPENINGS => {
+                progress.reopenings += 1;
+                self.open(index);
+            }
+            Answer::Vacant { .. } | Answer::Again | Answer::AllowanceSpent => {}
+            Answer::Denied(_) | Answer::Invalid(_) => {}
+            _ if self.agenda.now() < deaf_until => {}
+            // A later `Finish` has left, which may yet be judged against the next record.
+            _ if sent_for.is_some_and(|version| version < progress.version) => {}
+            // An `Open` knows nothing of the proof that has left, which may have been the tenth wrong one.
+            _ if sent_for.is_none() && progress.in_doubt => {}
+            Answer::Key { proof, parcel, guesses_left } => {
+                let guess = self.clients.envelopes[envelope].guess.as_mut().ok_or("a key came unasked")?;
+                let (password, exchange) = (guess.password, guess.exchange.take());
+                let wrapped = exchange.and_then(|exchange| exchange.open(&proof, &parcel).ok());
+                let key = wrapped.and_then(|wrapped| self.clients.stretched(password).unwrap(&wrapped).ok());
+                let key = key.ok_or_else(|| format!("call {index} got a parcel that does not open"))?;
+                self.conclude(index, Got::Key, Some(guesses_left), Some(*key.expose()));
+            }
+            Answer::Changed if matches!(op, Op::Owner(_, Deed::Erase)) => {
+                self.conclude(index, Got::Erased, None, None)
+            }
+            Answer::Changed => self.conclude(index, Got::Changed, None, None),
+            Answer::Wrong { guesses_left } => self.conclude(index, Got::Wrong, Some(guesses_left), None),
+            Answer::Active { guesses_left } => self.conclude(index, Got::Active, Some(guesses_left), None),
+            Answer::Enrolled => self.conclude(index, Got::Enrolled, None, None),
+            Answer::Exists => self.conclude(index, Got::Exists, None, None),
+            Answer::Locked => self.conclude(index, Got::Locked, None, None),
+            Answer::NoAccount => self.conclude(index, Got::NoAccount, None, None),
+        }
+        Ok(())
+    }
+}
