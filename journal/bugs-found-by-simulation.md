@@ -1,7 +1,7 @@
 # Bugs found by simulation
 
 `hushvault simulate` was the core's first test. Seeds are for 5 boxes, and all are in
-`crates/lab/src/simulate/once-failed.txt`. A seed replays exactly on the code that it failed on. Once the core's timing
+`crates/sim/src/once-failed.txt`. A seed replays exactly on the code that it failed on. Once the core's timing
 changes it is another run of the same plan, so the list is a weaker guard than a fresh batch of seeds.
 
 ## In the core

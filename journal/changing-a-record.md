@@ -37,7 +37,7 @@ byte or two in its command. We did not measure their CPU time, nor changes under
 
 ## How it was checked
 
-`crates/lab/tests/lanes/changes.rs` models three changes and two other tries, with boxes that act on any prefix of any log.
+`crates/sim/tests/lanes/changes.rs` models three changes and two other tries, with boxes that act on any prefix of any log.
 Nothing broke in 4,998 states (2 lanes, limit 2), 36,046 (2, 3) and 167,522 (3, 3), and each of five broken rules fails. It was
 written just after the code. It leaves out erasure, enrollment and the answers themselves, which only the simulator covers.
 

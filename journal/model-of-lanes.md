@@ -1,10 +1,10 @@
 # A model of lanes: recovery in one round trip
 
 With lanes, any log may compare a password, while only the account's home log counts. The limit then rests on an argument
-about five logs that each box sees at five different ages. `crates/lab/tests/lanes/` checks it on `stateright`.
+about five logs that each box sees at five different ages. `crates/sim/tests/lanes/` checks it on `stateright`.
 
-    cargo test -p hushvault-lab --test lanes -- --nocapture            # 3 s on 2 busy cores
-    cargo test -p hushvault-lab --test lanes -- --nocapture --ignored  # up to 30 s each
+    cargo test -p hushvault-sim --test lanes -- --nocapture            # 3 s on 2 busy cores
+    cargo test -p hushvault-sim --test lanes -- --nocapture --ignored  # up to 30 s each
 
 In every state: wrong passwords compared never pass the limit; nobody is locked before it; every tally is a distinct wrong
 try; a fresh try at an up-to-date box is compared if a guess is left, and locked out otherwise; and answers, `guesses_left`

@@ -1,10 +1,10 @@
 # A model of seats, marks, reopening and the count
 
 The simulator samples histories of the real code. The arguments for reopening are about rare interleavings, so we also
-visit every history of a small model: three boxes, one log, one account, in `crates/lab/tests/model/`, on `stateright`.
+visit every history of a small model: three boxes, one log, one account, in `crates/sim/tests/model/`, on `stateright`.
 
-    cargo test -p hushvault-lab --test model -- --nocapture            # 32 s on 2 busy cores
-    cargo test -p hushvault-lab --test model -- --nocapture --ignored  # the larger scopes, up to 4 minutes each
+    cargo test -p hushvault-sim --test model -- --nocapture            # 32 s on 2 busy cores
+    cargo test -p hushvault-sim --test model -- --nocapture --ignored  # the larger scopes, up to 4 minutes each
 
 In every state: committed entries never diverge; every later leader, of any era, holds them; wrong passwords with a
 verdict never pass the limit; nobody is locked before it; and while no disk has been tampered with, every chip's mark is

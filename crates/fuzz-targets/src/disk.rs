@@ -7,13 +7,16 @@ use std::time::Duration;
 
 use aws_lc_rs::aead::{AES_256_GCM_SIV, Aad, LessSafeKey, Nonce, UnboundKey};
 use hushvault_box::FileChip;
+use hushvault_core::calls::{Reading, Step};
 use hushvault_core::hardware::{Chip, Disk, Position};
-use hushvault_core::{Conversation, Journal, LOGS, Ledger, Locator, Request, Step};
+use hushvault_core::{Journal, LOGS, Ledger, Locator};
 use hushvault_ops::factory::Factory;
+use hushvault_protocol::wire::{Finish, Purpose};
 use tempfile::TempDir;
 
-use crate::fleet::{BODY, Fleet, KEYS, MEMBERSHIP, account};
+use crate::fleet::{Fleet, KEYS, MEMBERSHIP, first_step};
 use crate::hardware::{Files, NumberedChip};
+use crate::phone::{self, account};
 use crate::{RAW, SEAL, Target, raw_or, tagged};
 
 const TAG: usize = 16;
@@ -85,13 +88,10 @@ impl Default for Ledgers {
 impl Target for Ledgers {
     fn seeds(&self) -> Vec<Vec<u8>> {
         let mut fleet = Fleet::default();
-        let mut conversation = Conversation::new(KEYS.clone());
-        for who in (0..u8::MAX).map(account).filter(|who| KEYS.hash(who).home() == 0).take(4) {
-            let enroll = Request::Enroll(who.clone(), serde_json::from_str(&BODY).unwrap());
-            let begin = Request::Begin(who, serde_json::from_str(&BODY).unwrap());
-            for request in [enroll, begin, Request::Finish(serde_json::from_str(&BODY).unwrap())] {
-                fleet.converse(&mut conversation, request);
-            }
+        for number in (0..u8::MAX).filter(|number| KEYS.hash(&account(*number)).home() == 0).take(4) {
+            fleet.enroll(number);
+            let ticket = fleet.ticket(number, Purpose::Exchange);
+            fleet.call(&ticket.seal(&Finish::Try(phone::wrong_try(number)), [0; 16]));
         }
         self.0.seeds(&fleet.disk(0).whole(LEDGER))
     }
@@ -131,36 +131,39 @@ impl Target for Journals {
     }
 }
 
-/// The slot that a `begin` reads. Any 128 bytes are a record, so there is no parser behind this seal.
-#[derive(Default)]
-pub struct Records(Fleet);
+/// The slot that an `Open` reads. Only boxes seal records, and only valid ones, so nothing is sealed here.
+pub struct Records {
+    fleet: Fleet,
+    open: Vec<u8>,
+}
 
-fn begin(fleet: &mut Fleet) -> (Conversation, Locator) {
-    let mut conversation = Conversation::new(KEYS.clone());
-    let mut step =
-        conversation.request(Request::Begin(account(0), serde_json::from_str(&BODY).unwrap()), [0; 64]);
-    loop {
-        step = match step {
-            Step::Ask(ask) => conversation.answered(fleet.ask(ask)),
-            Step::Read(locator) => return (conversation, locator),
-            Step::Reply(response) => panic!("no record was read before {response:?}"),
-        }
+impl Default for Records {
+    fn default() -> Self {
+        Self { fleet: Fleet::default(), open: phone::opening(0, Purpose::Exchange).bytes }
+    }
+}
+
+impl Records {
+    fn open(&mut self) -> (Locator, Reading) {
+        let Step::Ask(ask, asking) = first_step(&self.open) else { panic!("the box did not look") };
+        let Step::Read(locator, reading) = asking.answered(self.fleet.ask(ask)) else { panic!("no record") };
+        (locator, reading)
     }
 }
 
 impl Target for Records {
     fn seeds(&self) -> Vec<Vec<u8>> {
-        let mut fleet = Fleet::default();
-        let (_, locator) = begin(&mut fleet);
-        vec![fleet.record(&locator)]
+        let mut records = Self::default();
+        let (locator, _) = records.open();
+        vec![records.fleet.record(&locator)]
     }
 
     fn run(&mut self, input: &[u8]) -> bool {
-        let (mut conversation, locator) = begin(&mut self.0);
-        let believed = matches!(conversation.read(input), Step::Reply(_));
+        let (locator, reading) = self.open();
+        let believed = matches!(reading.read(input), Step::End(_));
         assert_eq!(
             believed,
-            input == self.0.record(&locator),
+            input == self.fleet.record(&locator),
             "a slot is believed only if it is the real one"
         );
         believed

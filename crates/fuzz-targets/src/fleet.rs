@@ -6,22 +6,23 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use hushvault_core::amendment::Tenure;
+use hushvault_core::calls::{Call, Circumstances, Ending, Step};
 use hushvault_core::charter::{Charter, SeatHolder};
 use hushvault_core::hardware::{Chip, Disk, Position};
 use hushvault_core::keys::{Keys, Membership, Seed};
 use hushvault_core::order::{Order, Reopening, SignedOrder};
 use hushvault_core::{
-    Answer, Ask, Conversation, Effect, Event, Journal, LOGS, Ledger, Locator, Pace, Request, Seat, Shelf,
-    Start, Step, Vault,
+    Answer, Ask, Effect, Event, Journal, LOGS, Ledger, Locator, Pace, Seat, Shelf, Start, Vault,
 };
+use hushvault_protocol::GUESSES;
+use hushvault_protocol::envelope::{SealedCall, Ticket};
 use hushvault_protocol::fleet::Stretching;
-use hushvault_protocol::password::Stretched;
+use hushvault_protocol::packet::Reply;
 use hushvault_protocol::token::Issuer;
-use hushvault_protocol::wire::Response;
-use hushvault_protocol::{AccountId, GUESSES};
-use serde_json::json;
+use hushvault_protocol::wire::{self, Purpose};
 
 use crate::hardware::{Files, NumberedChip};
+use crate::phone::{self, ISSUER_SEED, time_of_day};
 
 pub const SEATS: Seat = 3;
 pub const ERA: u32 = 1;
@@ -38,7 +39,7 @@ pub static MEMBERSHIP: LazyLock<Membership> = LazyLock::new(|| {
         seats: seats.collect(),
         custodians: vec![NumberedChip::new(CUSTODIAN).public_key()],
         threshold: 1,
-        issuers: (&Issuer::from_seed([9; 32])).into(),
+        issuers: (&Issuer::from_seed(ISSUER_SEED)).into(),
         guesses: GUESSES,
         allowance: Charter::ALLOWANCE,
         stretching: Stretching::CHEAP,
@@ -49,21 +50,6 @@ pub static MEMBERSHIP: LazyLock<Membership> = LazyLock::new(|| {
 });
 
 pub static KEYS: LazyLock<Arc<Keys>> = LazyLock::new(|| Keys::new(&MEMBERSHIP).into());
-
-/// It has the fields of every call, so it is a valid body for each.
-pub static BODY: LazyLock<String> = LazyLock::new(|| {
-    let verifier = Stretched::from_output(&[1; 32]).verifier();
-    let (hex, point) = (|bytes: usize| "5a".repeat(bytes), hex::encode(&verifier.expose()[32..]));
-    let body = json!({
-        "enrollment_id": hex(16), "verifier": verifier, "wrapped_key": hex(48),
-        "try_id": hex(8), "share": point, "proof": hex(32),
-    });
-    body.to_string()
-});
-
-pub fn account(number: u8) -> AccountId {
-    AccountId::new(number.to_string()).unwrap()
-}
 
 struct Machine {
     vault: Vault,
@@ -143,8 +129,15 @@ impl Fleet {
     }
 
     pub fn enroll(&mut self, number: u8) {
-        let enroll = Request::Enroll(account(number), serde_json::from_str(&BODY).unwrap());
-        assert!(matches!(self.converse(&mut Conversation::new(KEYS.clone()), enroll), Response::Enrolled));
+        let enroll = self.ticket(number, Purpose::Write).seal(&phone::enrollment(number), [0; 16]);
+        assert!(matches!(self.call(&enroll), wire::Answer::Enrolled));
+    }
+
+    pub fn ticket(&mut self, number: u8, purpose: Purpose) -> Ticket {
+        match self.call(&phone::opening(number, purpose)) {
+            wire::Answer::Ticket(ticket) | wire::Answer::Exchange { ticket, .. } => *ticket,
+            other => panic!("no ticket: {other:?}"),
+        }
     }
 
     pub fn disk(&self, seat: Seat) -> &Files {
@@ -189,14 +182,21 @@ impl Fleet {
         }
     }
 
-    /// Carries one request through box 0, as a client's connection would.
-    pub fn converse(&mut self, conversation: &mut Conversation, request: Request) -> Response {
-        let mut step = conversation.request(request, [3; 64]);
+    pub fn call(&mut self, call: &SealedCall) -> wire::Answer {
+        match self.serve(&call.bytes).reply {
+            Reply::Answer(sealed) => call.answers.open(&sealed).unwrap(),
+            Reply::Hint(hint) => panic!("an honest call got only {hint:?}"),
+        }
+    }
+
+    /// Carries one call through box 0.
+    pub fn serve(&mut self, call: &[u8]) -> Ending {
+        let mut step = first_step(call);
         loop {
             step = match step {
-                Step::Reply(response) => return response,
-                Step::Ask(ask) => conversation.answered(self.ask(ask)),
-                Step::Read(locator) => conversation.read(&self.record(&locator)),
+                Step::End(ending) => return ending,
+                Step::Ask(ask, asking) => asking.answered(self.ask(ask)),
+                Step::Read(locator, reading) => reading.read(&self.record(&locator)),
             };
         }
     }
@@ -215,6 +215,11 @@ impl Fleet {
     pub fn record(&self, locator: &Locator) -> Vec<u8> {
         self.disk(0).read(locator.file(), locator.offset(), Locator::LEN).unwrap()
     }
+}
+
+pub fn first_step(call: &[u8]) -> Step {
+    let circumstances = Circumstances { now: time_of_day(), era: ERA, issuers: &MEMBERSHIP.charter.issuers };
+    Call::unseal(&KEYS, circumstances, call, [3; 32]).map_or_else(Step::End, Call::start)
 }
 
 fn signed(order: Reopening) -> SignedOrder {

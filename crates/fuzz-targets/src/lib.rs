@@ -4,11 +4,13 @@
 //! odd first byte has the target seal the rest itself, so that the parser behind is reached as well.
 
 mod admin;
-mod client;
+mod call;
 mod disk;
 mod fleet;
 mod hardware;
 mod peer;
+mod phone;
+mod token;
 
 use std::path::Path;
 
@@ -22,9 +24,9 @@ pub trait Target {
 type Make = fn() -> Box<dyn Target>;
 
 pub const TARGETS: [(&str, Make); 11] = [
-    ("request", make::<client::Requests>),
-    ("token", make::<client::Tokens>),
-    ("conversation", make::<client::Conversations>),
+    ("gateway-link", make::<call::Links>),
+    ("token", make::<token::Tokens>),
+    ("call", make::<call::Calls>),
     ("hello", make::<peer::Hellos>),
     ("link", make::<peer::Links>),
     ("frame", make::<peer::Frames>),

@@ -1,0 +1,147 @@
+//! What a gateway, or anyone who claims to be one, can send to a box.
+//!
+//! The envelopes are made again here from the protocol's description. The seeds show that they still agree.
+
+use aws_lc_rs::aead::{AES_256_GCM_SIV, Aad, LessSafeKey, Nonce, UnboundKey};
+use aws_lc_rs::hkdf::{HKDF_SHA256, Salt};
+use hpke::aead::AesGcm256;
+use hpke::kdf::HkdfSha256;
+use hpke::kem::XWing;
+use hpke::{Deserializable, Kem, OpModeS, Serializable};
+use hushvault_core::encode;
+use hushvault_protocol::envelope::{Envelope, MAX_CALL, Ticket};
+use hushvault_protocol::link::{self, ToBox};
+use hushvault_protocol::reset::{ResetId, ResetSecret};
+use hushvault_protocol::wire::{Aim, Finish, Purpose, Reset, Try};
+
+use crate::fleet::{ENROLLED, Fleet, KEYS, Reused};
+use crate::phone::{self, randomness};
+use crate::{RAW, Target, tagged};
+
+const PADDING: usize = 256;
+
+/// The bytes of a link after its greeting: the frames, and the outside of each call.
+#[derive(Default)]
+pub struct Links;
+
+impl Target for Links {
+    fn seeds(&self) -> Vec<Vec<u8>> {
+        let (mut ping, open) = (Vec::new(), phone::opening(0, Purpose::Status).bytes);
+        link::write(&ToBox::Ping(7), &mut ping);
+        let mut both = ping.clone();
+        link::write(&ToBox::Call { number: 1, suspect: false, call: &open }, &mut both);
+        vec![ping, both]
+    }
+
+    fn run(&mut self, mut input: &[u8]) -> bool {
+        let mut valid = false;
+        while let Ok(frame) = link::read(&mut input) {
+            valid = match frame {
+                Some(ToBox::Call { call, .. }) => Envelope::of(call).is_some(),
+                Some(ToBox::Ping(_)) => true,
+                None => {
+                    assert!(input.len() < MAX_CALL + 64, "the box would wait with a full buffer");
+                    break;
+                }
+            };
+        }
+        valid
+    }
+}
+
+/// One call to a live fleet. The first byte says whether the rest is a whole call, the inside of an `Open`, or
+/// the inside of a `Finish` under one of the tickets.
+pub struct Calls {
+    fleet: Reused,
+    /// An exchange for each enrolled account, and then a write for one enrolled and one new.
+    tickets: Vec<Ticket>,
+    /// The only whole calls that may open.
+    genuine: [Vec<u8>; 2],
+}
+
+const OPEN: u8 = 1;
+const FIRST_TICKET: u8 = 2;
+
+impl Default for Calls {
+    fn default() -> Self {
+        let mut fleet = Fleet::default();
+        let exchanges = (0..ENROLLED).map(|number| (number, Purpose::Exchange));
+        let openings = exchanges.chain([0, ENROLLED].map(|number| (number, Purpose::Write)));
+        let tickets: Vec<_> = openings.map(|(number, purpose)| fleet.ticket(number, purpose)).collect();
+        let finish = tickets[0].seal(&Finish::Try(phone::wrong_try(0)), [0; 16]);
+        Self {
+            fleet: Reused::default(),
+            tickets,
+            genuine: [phone::opening(0, Purpose::Status).bytes, finish.bytes],
+        }
+    }
+}
+
+impl Target for Calls {
+    fn seeds(&self) -> Vec<Vec<u8>> {
+        let aimed = |number, aim| Finish::Try(Try { aim, ..phone::wrong_try(number) });
+        let reset =
+            Reset { id: ResetId([1; 16]), secret: ResetSecret::new([1; 32]), record: phone::record(3) };
+        let finishes = [
+            (0, aimed(0, Aim::Recover)),
+            (1, aimed(1, Aim::Change(phone::record(1)))),
+            (2, aimed(2, Aim::Erase)),
+            (3, Finish::Reset(reset)),
+            (ENROLLED, phone::enrollment(0)),
+            (ENROLLED, Finish::Delete),
+            (ENROLLED + 1, phone::enrollment(ENROLLED)),
+        ];
+        let opens =
+            [Purpose::Exchange, Purpose::Write, Purpose::Status].map(|purpose| phone::open(1, purpose));
+        let whole = self.genuine.iter().map(|call| tagged(RAW, call));
+        whole
+            .chain(opens.map(|open| tagged(OPEN, encode(&open))))
+            .chain(finishes.map(|(ticket, finish)| tagged(FIRST_TICKET + ticket, encode(&finish))))
+            .collect()
+    }
+
+    fn run(&mut self, input: &[u8]) -> bool {
+        let Some((&mode, rest)) = input.split_first() else { return false };
+        let mode = mode % (FIRST_TICKET + self.tickets.len() as u8);
+        let call = match mode {
+            RAW => rest.into(),
+            OPEN => seal_open(rest),
+            _ => seal_finish(&self.tickets[usize::from(mode - FIRST_TICKET)], rest),
+        };
+        let ending = self.fleet.for_one_of(2000).serve(&call).name;
+        assert!(!matches!(ending, "key" | "changed"), "a call succeeded without its password: {ending}");
+        let opened = ending != "unreadable";
+        let sound = if mode == RAW { self.genuine.contains(&call) } else { call.len() <= MAX_CALL };
+        assert_eq!(opened, sound, "a call opens exactly if it was sealed and has not been changed");
+        opened && !matches!(ending, "invalid" | "denied")
+            || mode > OPEN && postcard::from_bytes::<Finish>(rest).is_ok()
+    }
+}
+
+fn padded(plain: &[u8]) -> Vec<u8> {
+    let mut padded = plain.to_vec();
+    padded.resize(plain.len().max(1).next_multiple_of(PADDING), 0);
+    padded
+}
+
+fn seal_open(plain: &[u8]) -> Vec<u8> {
+    let key = <XWing as Kem>::PublicKey::from_bytes(&KEYS.public_key().0).unwrap();
+    let info = [b"hushvault v2 open", &KEYS.fleet().0[..]].concat();
+    let (encapsulated, mut context) = hpke::setup_sender_with_rng::<AesGcm256, HkdfSha256, XWing>(
+        &OpModeS::Base,
+        &key,
+        &info,
+        &mut randomness(),
+    )
+    .unwrap();
+    [&[1], &encapsulated.to_bytes()[..], &context.seal(&padded(plain), &[]).unwrap()].concat()
+}
+
+fn seal_finish(ticket: &Ticket, plain: &[u8]) -> Vec<u8> {
+    let (salt, mut sealed) = ([0; 16], padded(plain));
+    let root = Salt::new(HKDF_SHA256, &salt).extract(ticket.key.expose());
+    let key = UnboundKey::from(root.expand(&[b"hushvault v2 finish"], &AES_256_GCM_SIV).unwrap());
+    let (nonce, context) = (Nonce::assume_unique_for_key([0; 12]), Aad::from(&ticket.sealed.0));
+    LessSafeKey::new(key).seal_in_place_append_tag(nonce, context, &mut sealed).unwrap();
+    [&[2], &ticket.sealed.0[..], &salt, &sealed].concat()
+}

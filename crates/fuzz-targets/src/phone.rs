@@ -1,0 +1,61 @@
+//! Well-formed calls, which are the same in every run.
+
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use hushvault_protocol::envelope::{Recipient, SealedCall};
+use hushvault_protocol::exchange::{self, Binding, Proof};
+use hushvault_protocol::fleet::Stretching;
+use hushvault_protocol::password::{BackupKey, Stretched};
+use hushvault_protocol::token::{Issuer, MAX_LIFETIME};
+use hushvault_protocol::wire::{Aim, Enroll, Finish, NewRecord, Open, Purpose, Try};
+use hushvault_protocol::{AccountId, EnrollmentId};
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+
+use crate::fleet::KEYS;
+
+pub const ISSUER_SEED: [u8; 32] = [9; 32];
+
+pub fn time_of_day() -> SystemTime {
+    UNIX_EPOCH + Duration::from_secs(9)
+}
+
+pub fn randomness() -> StdRng {
+    StdRng::seed_from_u64(0)
+}
+
+pub fn account(number: u8) -> AccountId {
+    AccountId::new(number.to_string()).unwrap()
+}
+
+pub fn token(number: u8) -> String {
+    Issuer::from_seed(ISSUER_SEED).mint_with_id(&KEYS.fleet(), &account(number), MAX_LIFETIME, [0; 12])
+}
+
+pub fn open(number: u8, purpose: Purpose) -> Open {
+    Open { account: account(number), token: token(number), purpose }
+}
+
+pub fn opening(number: u8, purpose: Purpose) -> SealedCall {
+    Recipient::new(KEYS.fleet(), &KEYS.public_key()).unwrap().seal(&open(number, purpose), &mut randomness())
+}
+
+pub fn record(number: u8) -> NewRecord {
+    let binding = Binding { fleet: KEYS.fleet(), account: account(number) };
+    NewRecord::new(&binding, &Stretched::from_output(&[1; 32]), Stretching::CHEAP, &BackupKey::new([5; 32]))
+}
+
+pub fn enrollment(number: u8) -> Finish {
+    Finish::Enroll(Enroll { id: EnrollmentId([1; 16]), version: 0, record: record(number) })
+}
+
+pub fn wrong_try(number: u8) -> Try {
+    let share = exchange::Try::new(Stretched::from_output(&[2; 32]), &[2; 64]).share();
+    Try {
+        account: account(number),
+        share,
+        proof: Proof::new([2; 32]),
+        aim: Aim::Recover,
+        earlier: vec![share],
+    }
+}
