@@ -19,6 +19,8 @@ pub struct Config {
     pub peers: Vec<String>,
     pub tick_ms: Option<u64>,
     pub batch_ms: Option<u64>,
+    /// With `false`, a leader sends straight to every follower. That is for comparisons.
+    pub relays: Option<bool>,
     /// Threads for clients. The default is one for each core.
     pub workers: Option<usize>,
     /// A one-way delay on frames to other sites, for rehearsals on one machine.
@@ -67,6 +69,7 @@ impl Config {
         Pace {
             tick: self.tick_ms.map_or(usual.tick, Duration::from_millis),
             batch: self.batch_ms.map_or(usual.batch, Duration::from_millis),
+            relays: self.relays.unwrap_or(usual.relays),
             ..usual
         }
     }

@@ -7,11 +7,13 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use crate::admission::Sighting;
+use crate::beat::Beat;
 use crate::charter::Charter;
 use crate::errands::{Answer, Outcome};
-use crate::frame::Frame;
+use crate::frame::{Frame, Parcel};
 use crate::keys::Keys;
 use crate::order::Incarnation;
+use crate::relay::Relay;
 use crate::shelf::Task;
 use crate::{JournalJob, LOGS, Notice, Seat, ShelfJob};
 
@@ -20,8 +22,10 @@ use crate::{JournalJob, LOGS, Notice, Seat, ShelfJob};
 pub struct Pace {
     /// Every timeout is a number of ticks: heartbeats 5, elections from 20.
     pub tick: Duration,
-    /// The least time between two entries of one log, and between two syncs of the journal.
+    /// The beat: the time between two entries of one log.
     pub batch: Duration,
+    /// Whether a leader sends through each site's relay, or straight to every follower.
+    pub relays: bool,
     /// The journal starts a new segment after about this many bytes.
     pub segment_bytes: usize,
     /// How much of each log stays in memory for followers that lag.
@@ -34,7 +38,8 @@ impl Default for Pace {
     fn default() -> Self {
         Self {
             tick: Duration::from_millis(20),
-            batch: Duration::from_millis(8),
+            batch: Duration::from_millis(12),
+            relays: true,
             segment_bytes: 32 << 20,
             window_bytes: 16 << 20,
             chunk_records: 4096,
@@ -74,6 +79,8 @@ pub(crate) struct Context {
     /// As at founding, for the seats' sites. Chips and custodians are in each ledger's `InForce`.
     pub charter: Charter,
     pub linked: BTreeSet<Seat>,
+    pub beat: Beat,
+    pub relay: Relay,
     /// This box is about to stop.
     pub leaving: bool,
     /// How far this box has applied each log.
@@ -92,6 +99,8 @@ impl Context {
             me,
             pace,
             charter: keys.founding().charter.clone(),
+            beat: Beat::default(),
+            relay: Relay::new(&keys.founding().charter, me.seat(), pace.batch),
             keys,
             linked: BTreeSet::new(),
             leaving: false,
@@ -109,6 +118,38 @@ impl Context {
     /// Whether `then` was at most so many ticks ago.
     pub fn within(&self, ticks: u32, then: Duration) -> bool {
         self.now.saturating_sub(then) <= self.ticks(ticks)
+    }
+
+    pub fn is_in_this_site(&self, seat: Seat) -> bool {
+        self.charter.site_of(seat) == self.charter.site_of(self.me.seat())
+    }
+
+    /// Takes a bundle from a peer, and returns the part of it that is not to be passed on.
+    pub fn unbundle(&mut self, from: Seat, mut parcels: Vec<Parcel>) -> Vec<Parcel> {
+        // Only a neighbour's own frames are passed on, so nothing can go round in a circle.
+        let (me, neighbour) = (self.me.seat(), self.is_in_this_site(from));
+        let onward = |Parcel { frame, .. }: &mut Parcel| {
+            neighbour && frame.from.seat() == from && frame.to.seat() != me
+        };
+        for parcel in parcels.extract_if(.., onward) {
+            self.relay.hold_acknowledgement(self.now, parcel.frame.to.seat(), parcel);
+        }
+        parcels
+    }
+
+    /// Feeds the neighbours whose turn it is, and returns this box's own share.
+    pub fn feed_site(&mut self) -> Vec<Parcel> {
+        let mut own = Vec::new();
+        for (to, parcels) in self.relay.release_appends(self.now) {
+            if to == self.me.seat() { own.extend(parcels) } else { self.send(to, &Frame::Bundle(parcels)) }
+        }
+        own
+    }
+
+    pub fn send_acknowledgements(&mut self) {
+        for (to, parcels) in self.relay.release_acknowledgements(self.now) {
+            self.send(to, &Frame::Bundle(parcels));
+        }
     }
 
     pub fn send(&mut self, to: Seat, frame: &Frame) {

@@ -95,7 +95,6 @@ impl Desk {
             encode(&Batch { origin: cx.me, number: self.number, seen: cx.seen, commands, sightings }).into();
         let waiters = std::mem::take(&mut self.waiters);
         self.pending.insert(self.number, Pending { waiters, batch, closed: cx.now, sent: None });
-        self.closes = cx.now + cx.pace.batch / 4;
     }
 
     pub fn wake_at(&self) -> Option<Duration> {
@@ -108,6 +107,10 @@ impl Desk {
         if due {
             let sightings = std::mem::take(&mut cx.sightings);
             self.close(cx, sightings);
+        }
+        if self.closes <= cx.now {
+            // Just in time for the next entry of a leader in this site.
+            self.closes = cx.next_beat(cx.pace.batch / 5);
         }
         due
     }

@@ -33,6 +33,22 @@ pub(crate) enum Frame {
         order: OrderId,
         signature: Signature,
     },
+    /// Appends from a relay, or acknowledgements on their way through one.
+    Bundle(Vec<Parcel>),
+    /// Asks how long ago the receiver's last beat was. `asked_us` is by the asker's clock, and comes back to it.
+    AskPhase {
+        asked_us: u64,
+    },
+    Phase {
+        asked_us: u64,
+        phase_us: u64,
+    },
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Parcel {
+    pub log: u8,
+    pub frame: RaftFrame,
 }
 
 /// An incarnation asks to become a learner, and then for its box's seat.
@@ -96,6 +112,7 @@ impl Frame {
         match postcard::from_bytes(bytes).ok()? {
             Self::Log(log, _) | Self::Relay { log, .. } if usize::from(log) >= LOGS => None,
             Self::Relay { to, .. } if to.len() > 512 => None,
+            Self::Bundle(parcels) if parcels.iter().any(|parcel| usize::from(parcel.log) >= LOGS) => None,
             frame => Some(frame),
         }
     }
@@ -238,6 +255,27 @@ impl RaftFrame {
             Kind::Append(entries) => self.continues_with(entries),
             Kind::Snapshot(snapshot) => snapshot.is_sound(),
             _ => true,
+        }
+    }
+
+    pub fn readdressed(&self, to: Incarnation) -> Self {
+        Self { to, ..self.clone() }
+    }
+
+    /// At least the length of its encoding, if it is an append or an acknowledgement.
+    pub fn weight(&self) -> usize {
+        let Kind::Append(entries) = &self.kind else { return 2 * size_of::<Self>() };
+        let weight = |Entry { payload: Payload::Batches(bytes) | Payload::Seats(bytes), .. }: &Entry| {
+            size_of::<Entry>() + bytes.len()
+        };
+        2 * size_of::<Self>() + entries.iter().map(weight).sum::<usize>()
+    }
+
+    /// Makes an append begin later, as its leader might have. Raft ignores all of one that begins before the commit.
+    pub fn skip_through(&mut self, committed: u64) {
+        if let Kind::Append(entries) = &mut self.kind {
+            let known = entries.partition_point(|entry| entry.at.index <= committed);
+            self.at = entries.drain(..known).next_back().map_or(self.at, |last| last.at);
         }
     }
 

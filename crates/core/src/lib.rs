@@ -11,6 +11,7 @@ pub mod hardware;
 pub mod keys;
 pub mod order;
 
+mod beat;
 mod command;
 mod context;
 mod conversation;
@@ -29,6 +30,7 @@ mod log;
 mod notice;
 mod opening;
 mod record;
+mod relay;
 mod shelf;
 mod status;
 mod stock;

@@ -110,6 +110,7 @@ impl Layout {
             peers: self.boxes.iter().map(Place::peers).collect(),
             tick_ms: None,
             batch_ms: None,
+            relays: None,
             workers: None,
             site_delay_ms: self.rtt_ms.div_ceil(2),
             listen: self.boxes[number].listen(),

@@ -4,18 +4,19 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use raft::{ProgressState, SnapshotStatus};
+use raft::{Progress, ProgressState, SnapshotStatus};
 
 use super::LOST_TICKS;
 use super::node::Node;
 use super::pacing::Pacing;
-use super::seats::{Joiners, SeatChange, holder, home};
+use super::routes::Streaming;
+use super::seats::{Joiners, SeatChange, holder, home, succession};
 use crate::amendment::{Article, InForce};
 use crate::command::{Batch, Command};
 use crate::context::Context;
 use crate::frame::Join;
 use crate::order::Incarnation;
-use crate::{Notice, Seat, encode};
+use crate::{LOGS, Notice, Seat, encode};
 
 const MAX_INBOX: usize = 8 << 20;
 const ENTRY_BYTES: usize = 256 << 10;
@@ -43,6 +44,8 @@ pub(super) struct Leader {
     heard: BTreeMap<u64, Duration>,
     snapshots_sent: BTreeMap<u64, Duration>,
     pacing: Pacing,
+    /// The box that each log would most like as its leader.
+    favourites: [Seat; LOGS],
 }
 
 impl Leader {
@@ -61,6 +64,7 @@ impl Leader {
             heard,
             snapshots_sent,
             pacing: Pacing::default(),
+            favourites: std::array::from_fn(|log| succession(&cx.charter, log)[0]),
         }
     }
 
@@ -90,10 +94,10 @@ impl Leader {
     }
 
     pub fn cut_entries(&mut self, cx: &Context, node: &mut Node) {
-        if self.wake_at().is_none_or(|at| at > cx.now) {
+        if self.next_entry > cx.now {
             return;
         }
-        self.next_entry = cx.now + cx.pace.batch;
+        self.next_entry = cx.next_beat(Duration::ZERO);
         while !self.inbox.is_empty() && node.raw.raft.lead_transferee.is_none() && !node.is_choked() {
             let mut entry = Vec::with_capacity(self.inbox_bytes.min(ENTRY_BYTES));
             while let Some(batch) = self.inbox.pop_front_if(|batch| entry.len() + batch.len() <= ENTRY_BYTES)
@@ -140,11 +144,9 @@ impl Leader {
         self.retry_snapshots(cx, node);
         self.bear_with_silence(cx, node);
         self.pacing.tick(cx, node.raw.raft.raft_log.committed, node.raw.raft.mut_prs().iter_mut());
-        let heard = self.heard.iter().filter(|(_, at)| cx.within(LOST_TICKS, **at));
-        let live =
-            heard.filter_map(|(id, _)| Some((Incarnation::of_raft_id(*id), node.raw.raft.prs().get(*id)?)));
-        let live: Vec<_> = live.filter(|(one, _)| cx.linked.contains(&one.seat())).collect();
-        node.relays.choose(cx, &live, node.raw.raft.raft_log.committed, succession);
+        if cx.pace.relays {
+            self.choose_routes(cx, node, joiners);
+        }
         if node.raw.raft.lead_transferee.is_some() || self.hand_over(cx, node, joiners, succession) {
             return;
         }
@@ -173,10 +175,38 @@ impl Leader {
         let _ = node.raw.propose_conf_change(encode(&change), change.to_raft());
     }
 
+    fn choose_routes(&self, cx: &Context, node: &mut Node, joiners: &Joiners) {
+        let raft = &mut node.raw.raft;
+        let heard = self.heard.iter().filter(|(_, at)| cx.within(LOST_TICKS, **at));
+        let streams = |(id, _): (&u64, _)| {
+            let (one, progress) = (Incarnation::of_raft_id(*id), raft.prs().get(*id)?);
+            let streams = progress.state == ProgressState::Replicate && cx.linked.contains(&one.seat());
+            streams.then_some((one, progress.matched))
+        };
+        let mut streaming: Streaming = heard.filter_map(streams).collect();
+        // The leader may be its own site's relay, and is always in step with the best of its neighbours.
+        let neighbours = streaming.iter().filter(|(one, _)| cx.is_in_this_site(one.seat()));
+        streaming.extend(neighbours.map(|(_, matched)| *matched).max().map(|best| (cx.me, best)));
+        // A box that is about to stop announces itself, and one that leads has work enough.
+        let unsettled = |seat| {
+            if seat == cx.me.seat() { cx.leaving } else { joiners.recent(cx, seat, SETTLE_TICKS).is_some() }
+        };
+        let rank = |seat| (unsettled(seat), self.favourites.contains(&seat), seat);
+        for one in node.routes.choose(cx, &streaming, raft.raft_log.committed, rank) {
+            // Sending again what it has not acknowledged spares it a gap, and the round trip of reporting one.
+            let progress = raft.mut_prs().get_mut(one.raft_id()).filter(|_| one != cx.me);
+            progress
+                .filter(|at| at.state == ProgressState::Replicate)
+                .into_iter()
+                .for_each(Progress::become_replicate);
+        }
+    }
+
     /// A leader that hears only a few is cut off. It must go soon, since those few will vote for nobody else.
     fn bear_with_silence(&self, cx: &Context, node: &mut Node) {
         let times = self.voters_heard(cx, node);
-        if !cx.within(LOST_TICKS, times[times.len() * 3 / 5]) {
+        let nearly_a_majority = (times.len() / 2 - times.len() / 20).max(2);
+        if !cx.within(LOST_TICKS, times[times.len().saturating_sub(nearly_a_majority)]) {
             return;
         }
         for (id, follower) in node.raw.raft.mut_prs().iter_mut() {

@@ -6,7 +6,7 @@ mod leader;
 mod node;
 mod orders;
 mod pacing;
-mod relays;
+mod routes;
 mod seats;
 #[cfg(test)]
 mod tests;
@@ -138,7 +138,7 @@ impl Log {
 
     pub fn receive(&mut self, cx: &mut Context, from: Seat, frame: LogFrame) {
         match frame {
-            LogFrame::Raft(frame) if self.node.could_get(&frame) => self.receive_raft(cx, frame),
+            LogFrame::Raft(frame) if self.node.could_get(&frame) => self.receive_raft(cx, from, frame),
             LogFrame::Raft(_) => cx.notice(Notice::BadFrame(from)),
             // Once committed, an entry that does not parse would stop the log at every box, and for good.
             LogFrame::Propose(batch) if !Batch::is_whole(&batch) => cx.notice(Notice::BadFrame(from)),
@@ -151,7 +151,7 @@ impl Log {
         }
     }
 
-    fn receive_raft(&mut self, cx: &mut Context, frame: RaftFrame) {
+    fn receive_raft(&mut self, cx: &mut Context, sender: Seat, frame: RaftFrame) {
         self.open_older_copy(cx, &frame);
         if let Kind::Snapshot(snapshot) = &frame.kind {
             let tip = snapshot.checkpoint.tip.clone();
@@ -166,6 +166,9 @@ impl Log {
         } else if !self.node.is_choked() && !self.node.repeats_a_gap(cx, &frame) {
             let (from, backed) = (frame.from, frame.backed);
             let follows = matches!(frame.kind, Kind::Appended { .. } | Kind::Alive);
+            if matches!(frame.kind, Kind::Append(_)) {
+                self.node.fed_by = (sender != from.seat()).then_some(sender);
+            }
             self.node.step(frame);
             if let Some(leader) = self.leader.as_mut().filter(|_| follows) {
                 leader.heard(cx, from);
@@ -282,8 +285,11 @@ impl Log {
         self.stock.give_up(cx, serving);
     }
 
-    pub fn has_edits(&self) -> bool {
-        !self.node.edits.is_empty()
+    /// When its edits should be synced. A leader's own can wait for a round of the relay to bring company, since its
+    /// distant followers take far longer to answer.
+    pub fn sync_at(&self, cx: &Context) -> Option<Duration> {
+        let since = self.node.unsynced_since().filter(|_| !self.node.edits.is_empty())?;
+        Some(if self.leads() { since + 3 * cx.pace.batch } else { since })
     }
 
     /// This log's edits for the journal, and the number to pass to `synced` afterwards.

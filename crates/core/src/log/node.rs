@@ -8,11 +8,11 @@ use raft::{Progress, RawNode, StateRole};
 
 use super::Reopened;
 use super::pacing::IN_FLIGHT;
-use super::relays::{Relayed, Relays};
+use super::routes::{Relayed, Routes};
 use super::seats::SeatChange;
 use super::window::Window;
 use crate::context::Context;
-use crate::frame::{Checkpoint, Entry, Frame, Kind, LogFrame, Payload, RaftFrame};
+use crate::frame::{Checkpoint, Entry, Frame, Kind, LogFrame, Parcel, Payload, RaftFrame};
 use crate::hardware::{Position, first_term};
 use crate::journal::{Edit, LogCopy};
 use crate::ledger::blocks::Tip;
@@ -53,7 +53,9 @@ pub(super) struct Node {
     opened: bool,
     /// At its last tick as leader, it had lately heard from a majority.
     pub backed: bool,
-    pub relays: Relays,
+    pub routes: Routes,
+    /// The relay that brought the last append, if one did. Acknowledgements go back the same way.
+    pub fed_by: Option<Seat>,
     /// The newest checkpoint that the shelf has made durable. A segment starts from it.
     pub saved: Option<Checkpoint>,
     /// The snapshot that Raft is restoring.
@@ -93,7 +95,8 @@ impl Node {
             raw,
             opened: false,
             backed: false,
-            relays: Relays::default(),
+            routes: Routes::default(),
+            fed_by: None,
             saved: None,
             restoring: None,
             edits,
@@ -241,11 +244,12 @@ impl Node {
         repeats
     }
 
-    pub fn step(&mut self, frame: RaftFrame) {
+    pub fn step(&mut self, mut frame: RaftFrame) {
         if matches!(frame.kind, Kind::TakeOver) && self.is_restoring() {
             return;
         }
         self.order = frame.order;
+        frame.skip_through(self.raw.raft.raft_log.committed);
         let offered = match &frame.kind {
             Kind::Snapshot(snapshot) => Some(snapshot.checkpoint.clone()),
             _ => None,
@@ -321,17 +325,26 @@ impl Node {
         }
     }
 
-    fn send(&self, cx: &mut Context, mut messages: Vec<Message>, tip: &Tip) {
-        let log = self.log as u8;
+    fn send(&mut self, cx: &mut Context, mut messages: Vec<Message>, tip: &Tip) {
+        let (log, me) = (self.log as u8, cx.me.seat());
+        let relayed = self.routes.gather(cx, self.raw.raft.prs(), &mut messages);
         let frame =
             |message: Message| RaftFrame::new(self.era, self.order, self.backs(message.to), message, tip);
-        for Relayed { relay, message, to } in self.relays.gather(cx, self.raw.raft.prs(), &mut messages) {
-            frame(message)
-                .into_iter()
-                .for_each(|frame| cx.send(relay.seat(), &Frame::Relay { log, frame, to: to.clone() }));
+        for Relayed { relay, message, to } in relayed {
+            match frame(message) {
+                Some(frame) if relay == cx.me => cx.relay.hold_append(cx.now, log, &frame, &to),
+                Some(frame) => cx.send(relay.seat(), &Frame::Relay { log, frame, to }),
+                None => {}
+            }
         }
-        for frame in messages.into_iter().filter_map(frame) {
-            cx.send(frame.to.seat(), &Frame::Log(log, LogFrame::Raft(frame)));
+        for message in messages {
+            let relay =
+                self.fed_by.filter(|relay| is_ack(&message) && (*relay == me || cx.linked.contains(relay)));
+            let Some(frame) = frame(message) else { continue };
+            match relay.map(|relay| if relay == me { frame.to.seat() } else { relay }) {
+                Some(next) => cx.relay.hold_acknowledgement(cx.now, next, Parcel { log, frame }),
+                None => cx.send(frame.to.seat(), &Frame::Log(log, LogFrame::Raft(frame))),
+            }
         }
     }
 

@@ -22,12 +22,15 @@ use crate::shelf::{Done, Task};
 use crate::{Ledger, Notice, Seat, Ticket};
 
 const REPLY_TICKS: u32 = 40;
+/// New records wait this long for company, unless someone wants one. Each write wakes two threads.
+const WRITE_TICKS: u32 = 12;
 const MAX_LENT_RECORDS: usize = 16_384;
 
 pub(crate) struct Stock {
     log: usize,
     /// Not yet handed to the shelf.
     pub puts: Vec<Put>,
+    next_write: Duration,
     pieces: Vec<Piece>,
     /// Bytes of log applied since the last flush.
     unflushed: usize,
@@ -50,6 +53,7 @@ impl Stock {
         Self {
             log,
             puts: Vec::new(),
+            next_write: cx.now,
             pieces: Vec::new(),
             unflushed: 0,
             flushing: None,
@@ -101,8 +105,12 @@ impl Stock {
 
     /// Free slots are only certain, and so only scrubbed, on a box whose ledger is `current`.
     pub fn tick(&mut self, cx: &mut Context, ledger: &Ledger, current: bool) {
-        self.write_puts(cx);
-        if current && self.lacks_no_record() && !cx.shelf_is_busy() {
+        if cx.now >= self.next_write {
+            self.next_write = cx.now + cx.ticks(WRITE_TICKS);
+            self.write_puts(cx);
+        }
+        // The scrub would take a record that is still waiting for one that is damaged.
+        if current && self.puts.is_empty() && self.lacks_no_record() && !cx.shelf_is_busy() {
             self.scrub.step(cx, ledger, self.flushed_offset);
         }
     }

@@ -31,11 +31,11 @@ impl Journaling {
 }
 
 impl Vault {
-    /// Syncs are spaced, so that one serves many entries of all logs. That delays a commit by far less than
-    /// the spacing: a leader needs only the quickest of its distant followers, whose turns come at all times.
+    /// A relay's round brings one bundle, and so one sync. The spacing is for a box that is sent to directly.
     pub(super) fn sync_at(&self) -> Option<Duration> {
         let free = self.halted.is_none() && self.journal.underway.is_none();
-        (free && self.logs.iter().any(Log::has_edits)).then_some(self.journal.next_sync)
+        let wanted = self.logs.iter().filter_map(|log| log.sync_at(&self.cx)).min();
+        wanted.filter(|_| free).map(|at| at.max(self.journal.next_sync))
     }
 
     pub(super) fn start_journal_job(&mut self) {
@@ -53,7 +53,7 @@ impl Vault {
         } else if self.sync_at().is_none_or(|at| at > self.cx.now) {
             return;
         } else {
-            self.journal.next_sync = self.cx.now + self.cx.pace.batch;
+            self.journal.next_sync = self.cx.now + self.cx.pace.batch / 3;
             let mut edits = Vec::new();
             underway.edits = self.logs.each_mut().map(|log| log.take_edits(&mut edits));
             let mut next_segment = Vec::new();

@@ -14,7 +14,7 @@ use crate::admission::{MAX_SIGHTINGS, Pressure, SIGHTINGS_FOR_A_BATCH, Sighting}
 use crate::amendment::Tenure;
 use crate::context::Context;
 use crate::errands::{Errands, Outcome};
-use crate::frame::{Frame, Join, LogFrame};
+use crate::frame::{Frame, Join, LogFrame, Parcel};
 use crate::keys::Keys;
 use crate::lanes::Orphans;
 use crate::log::{ELECTION_TICKS, Joiners, Log, Reach};
@@ -153,7 +153,10 @@ impl Vault {
             if tick {
                 self.tick();
             }
+            let own = self.cx.feed_site();
+            self.receive_parcels(self.cx.me.seat(), own);
             self.logs.iter_mut().for_each(|log| log.poll(&mut self.cx));
+            self.cx.send_acknowledgements();
             self.errands.poll(&mut self.cx, &mut self.logs);
             self.start_journal_job();
         }
@@ -190,8 +193,11 @@ impl Vault {
     }
 
     pub fn wake_at(&self) -> Duration {
-        let logs = self.logs.iter().filter(|_| self.halted.is_none());
-        logs.filter_map(Log::wake_at).chain(self.sync_at()).fold(self.next_tick, Duration::min)
+        // A tick waits a little for other work, which spares a busy box a wake-up.
+        let tick = self.next_tick + self.cx.pace.tick / 2;
+        let work =
+            self.logs.iter().filter_map(Log::wake_at).chain(self.sync_at()).chain(self.cx.relay.wake_at());
+        work.filter(|_| self.halted.is_none()).fold(tick, Duration::min)
     }
 
     pub fn status(&self, now: Duration) -> Status {
@@ -227,6 +233,7 @@ impl Vault {
     }
 
     fn tick(&mut self) {
+        self.cx.keep_the_beat();
         self.logs.iter_mut().for_each(|log| log.tick(&mut self.cx, &self.joiners));
         let [first, others @ ..] = &mut self.logs;
         first.carry_out(&self.cx, self.cx.keys.founding());
@@ -271,20 +278,22 @@ impl Vault {
                 }
                 self.logs[usize::from(log)].receive(&mut self.cx, from, frame);
             }
-            Frame::Relay { log, mut frame, to } => {
-                for one in to {
-                    frame.to = one;
-                    let frame = Frame::Log(log, LogFrame::Raft(frame.clone()));
-                    if one == self.cx.me {
-                        self.receive(from, frame)
-                    } else {
-                        self.cx.send(one.seat(), &frame)
-                    }
-                }
+            Frame::Relay { log, frame, to } => self.cx.relay.hold_append(self.cx.now, log, &frame, &to),
+            Frame::Bundle(parcels) => {
+                let own = self.cx.unbundle(from, parcels);
+                self.receive_parcels(from, own);
             }
+            Frame::AskPhase { asked_us } => self.cx.tell_phase(from, asked_us),
+            Frame::Phase { asked_us, phase_us } => self.cx.learn_phase(from, asked_us, phase_us),
             Frame::Join(join) if join.incarnation.seat() == from => self.joiners.heard(&self.cx, join),
             Frame::Accepted { order, signature } => self.count_acceptance(order, from, signature),
             Frame::Join(_) => {}
+        }
+    }
+
+    fn receive_parcels(&mut self, from: Seat, parcels: Vec<Parcel>) {
+        for Parcel { log, frame } in parcels {
+            self.receive(from, Frame::Log(log, LogFrame::Raft(frame)));
         }
     }
 

@@ -101,8 +101,7 @@ impl Arrangement {
 fn share_cores(config: Config, boxes: usize, cores: usize) -> Config {
     let config = Config { workers: Some((2 * cores / boxes).clamp(1, cores.min(256))), ..config };
     match boxes.div_ceil(cores) {
-        0..=2 => config,
-        3..=8 => Config { batch_ms: Some(12), ..config },
+        0..=8 => config,
         _ => Config { batch_ms: Some(25), tick_ms: Some(40), ..config },
     }
 }

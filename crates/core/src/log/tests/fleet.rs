@@ -10,6 +10,7 @@ use raft::eraftpb::ConfState;
 use crate::admission::Sighting;
 use crate::fixtures::{context, incarnation};
 use crate::log::*;
+use crate::relay::Relay;
 use crate::{Effect, Pace, encode};
 
 /// In ticks.
@@ -225,6 +226,8 @@ impl Replica {
         let mut cx = context(shape.boxes);
         (0..).zip(&mut cx.charter.seats).for_each(|(seat, holder)| holder.site = shape.site(seat));
         cx.me = incarnation(seat, 0, 0);
+        cx.pace.batch = Duration::from_millis(shape.batch_ms as u64);
+        cx.relay = Relay::new(&cx.charter, seat, cx.pace.batch);
         cx.linked = (0..shape.boxes).filter(|other| *other != seat).collect();
         let [ledger, ..] = Ledger::for_each_log(&cx.keys);
         let mut log = Log::new(&mut cx, 0, 0, ledger);
@@ -238,15 +241,10 @@ impl Replica {
         let Self { cx, log } = self;
         match Frame::decode(frame).unwrap() {
             Frame::Log(_, frame) => log.receive(cx, from, frame),
-            Frame::Relay { mut frame, to, .. } => {
-                for to in to {
-                    frame.to = to;
-                    let frame = LogFrame::Raft(frame.clone());
-                    if to == cx.me {
-                        log.receive(cx, from, frame);
-                    } else {
-                        cx.send(to.seat(), &Frame::Log(0, frame));
-                    }
+            Frame::Relay { log, frame, to } => cx.relay.hold_append(cx.now, log, &frame, &to),
+            Frame::Bundle(parcels) => {
+                for parcel in cx.unbundle(from, parcels) {
+                    log.receive(cx, from, LogFrame::Raft(parcel.frame));
                 }
             }
             _ => {}
@@ -259,11 +257,15 @@ impl Replica {
         if ticks {
             log.tick(cx, &Joiners::default());
         }
+        for parcel in cx.feed_site() {
+            log.receive(cx, cx.me.seat(), LogFrame::Raft(parcel.frame));
+        }
         log.poll(cx);
         if syncs {
             let edits = log.take_edits(&mut Vec::new());
             log.synced(cx, edits);
         }
+        cx.send_acknowledgements();
         // Only the leader is ever asked for old entries, and 45 whole logs would take gigabytes.
         if cx.me.seat() != 0 {
             let applied = log.node.raw.raft.raft_log.applied;

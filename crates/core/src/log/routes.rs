@@ -1,0 +1,165 @@
+//! Which followers a leader reaches through their site's relay, and which box that is.
+//!
+//! Only followers that are in step with the relay are sent to that way. At any trouble a follower is sent to
+//! directly, and catches up on its own link. Nine backlogs on the relay's link would cause the next trouble.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use raft::eraftpb::{Message, MessageType};
+use raft::{ProgressState, ProgressTracker};
+
+use crate::Seat;
+use crate::context::Context;
+use crate::order::Incarnation;
+
+/// How far a follower may be behind its relay to join it, and a relay behind its site's best to begin.
+const STEP_ENTRIES: u64 = 4;
+/// How far a relay may be behind the commit, which the nearest sites decide, to begin and to go on.
+const BEGIN_ENTRIES: u64 = 32;
+const SLOW_ENTRIES: u64 = 64;
+/// How long a follower is sent to directly after it has left its relay.
+const REST_TICKS: u32 = 50;
+/// One that trails its relay by this long, or falls silent while the relay goes on, may be out of its reach. It
+/// rests for longer.
+const TRAIL_TICKS: u32 = 25;
+const LONG_REST_TICKS: u32 = 500;
+/// Between one relay and a better one, so that the new stream cannot overtake what was sent again.
+const MOVE_TICKS: u32 = 10;
+
+#[derive(Default)]
+pub(super) struct Routes {
+    by_site: BTreeMap<u8, Route>,
+    resting_until: BTreeMap<Incarnation, Duration>,
+}
+
+struct Route {
+    relay: Incarnation,
+    /// The relay is one of them. Each with how far it had got when it was last heard.
+    members: Streaming,
+    /// How far the relay had got at the last check, and when that was.
+    checked: (u64, Duration),
+    last_append: Duration,
+}
+
+/// For each box that has just been heard and is taking a stream of appends, how far it has acknowledged.
+pub(super) type Streaming = BTreeMap<Incarnation, u64>;
+
+/// One append, and all those in one site who are to get it.
+pub(super) struct Relayed {
+    pub relay: Incarnation,
+    pub message: Message,
+    pub to: Vec<Incarnation>,
+}
+
+impl Routes {
+    /// Returns the followers that have left a route, and so may never get what its relay holds for them.
+    ///
+    /// All five leaders must come to the same relay, or their entries would not share its rounds. So each takes
+    /// the fit box with the lowest `rank`, whatever it had before.
+    pub fn choose<R: Ord>(
+        &mut self,
+        cx: &Context,
+        streaming: &Streaming,
+        committed: u64,
+        rank: impl Fn(Seat) -> R,
+    ) -> Vec<Incarnation> {
+        self.resting_until.retain(|_, until| cx.now < *until);
+        let mut left = Vec::new();
+        for site in 0..=cx.charter.seats.last().map_or(0, |seat| seat.site) {
+            let here = || streaming.iter().filter(|(one, _)| cx.charter.site_of(one.seat()) == Some(site));
+            let best = here().map(|(_, at)| *at).fold(committed.saturating_sub(BEGIN_ENTRIES), u64::max);
+            let fit = here().filter(|(one, at)| self.is_in_step(**one, **at, best)).map(|(one, _)| *one);
+            let first = fit.min_by_key(|one| rank(one.seat()));
+            let route = match self.by_site.remove(&site) {
+                Some(route) if first.is_some_and(|first| rank(first.seat()) < rank(route.relay.seat())) => {
+                    let until = cx.now + cx.ticks(MOVE_TICKS);
+                    self.resting_until.extend(route.members.keys().map(|one| (*one, until)));
+                    left.extend(route.members.into_keys());
+                    None
+                }
+                Some(mut route) => {
+                    let relayed = self.drop_the_troubled(cx, &mut route, streaming, committed, &mut left);
+                    let belongs = |(one, at): &(&Incarnation, &u64)| {
+                        route.members.contains_key(one)
+                            || relayed.is_some_and(|with| self.is_in_step(**one, **at, with))
+                    };
+                    route.members = here().filter(belongs).map(|(one, at)| (*one, *at)).collect();
+                    relayed.map(|_| route)
+                }
+                None => first.map(|relay| Route {
+                    relay,
+                    members: [(relay, streaming[&relay])].into(),
+                    checked: (0, cx.now),
+                    last_append: Duration::ZERO,
+                }),
+            };
+            self.by_site.extend(route.map(|route| (site, route)));
+        }
+        left
+    }
+
+    /// That is all members if the relay is in trouble. Otherwise it returns how far the relay has got.
+    fn drop_the_troubled(
+        &mut self,
+        cx: &Context,
+        route: &mut Route,
+        streaming: &Streaming,
+        committed: u64,
+        left: &mut Vec<Incarnation>,
+    ) -> Option<u64> {
+        let mut rest = |one, ticks| {
+            self.resting_until.insert(one, cx.now + cx.ticks(ticks));
+            left.push(one);
+        };
+        let relayed = streaming.get(&route.relay).copied().filter(|at| at + SLOW_ENTRIES >= committed);
+        let troubled = |one: &_, _: &mut _| relayed.is_none() || !streaming.contains_key(one);
+        for (one, at) in route.members.extract_if(.., troubled) {
+            let alone = relayed.is_some_and(|relayed| at + STEP_ENTRIES < relayed);
+            rest(one, if alone { LONG_REST_TICKS } else { REST_TICKS });
+        }
+        let relayed = relayed?;
+        if !cx.within(TRAIL_TICKS, route.checked.1) {
+            let trailing = route.members.extract_if(.., |one, _| streaming[one] < route.checked.0);
+            trailing.for_each(|(one, _)| rest(one, LONG_REST_TICKS));
+            route.checked = (relayed, cx.now);
+        }
+        Some(relayed)
+    }
+
+    fn is_in_step(&self, one: Incarnation, matched: u64, with: u64) -> bool {
+        matched + STEP_ENTRIES >= with && !self.resting_until.contains_key(&one)
+    }
+
+    /// Takes out the messages that go by a relay. Every append of a stream must, or one would overtake another.
+    /// While appends flow they do the work of heartbeats, which are dropped.
+    pub fn gather(
+        &mut self,
+        cx: &Context,
+        followers: &ProgressTracker,
+        messages: &mut Vec<Message>,
+    ) -> Vec<Relayed> {
+        let content =
+            |message: &Message| (message.term, message.index, message.entries.len(), message.commit);
+        let mut gathered: Vec<Relayed> = Vec::new();
+        for message in std::mem::take(messages) {
+            let to = Incarnation::of_raft_id(message.to);
+            let streams = followers.get(message.to).is_some_and(|at| at.state == ProgressState::Replicate);
+            let route = cx.charter.site_of(to.seat()).and_then(|site| self.by_site.get_mut(&site));
+            match (route.filter(|route| streams && route.members.contains_key(&to)), message.msg_type) {
+                (Some(route), MessageType::MsgHeartbeat) if cx.within(1, route.last_append) => {}
+                (Some(route), MessageType::MsgAppend) => {
+                    route.last_append = cx.now;
+                    match gathered.iter_mut().rfind(|earlier| earlier.relay == route.relay) {
+                        Some(earlier) if content(&earlier.message) == content(&message) => {
+                            earlier.to.push(to)
+                        }
+                        _ => gathered.push(Relayed { relay: route.relay, message, to: vec![to] }),
+                    }
+                }
+                _ => messages.push(message),
+            }
+        }
+        gathered
+    }
+}

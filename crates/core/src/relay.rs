@@ -1,0 +1,138 @@
+//! The relay: one box in each site takes all five leaders' appends, and hands them on in *rounds*.
+//!
+//! A round begins when a beat's entries arrive from the other sites. It feeds the relay itself and the half of its
+//! neighbours that has waited longest, each with one bundle, which costs that box one sync. Their acknowledgements
+//! come back through the relay, and leave in one bundle for each leader.
+//!
+//! Half is enough. A leader's own site has a whole wide-area round trip in which to answer, so with nine boxes a
+//! site it needs 14 prompt answers from elsewhere, and a round brings 20. The other half is fed one round later.
+//!
+//! Raft does not know of this. To it, a relay is a network that delays messages, and loses them if it fails.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use crate::charter::Charter;
+use crate::frame::{MAX_FRAME, Parcel, RaftFrame};
+use crate::order::Incarnation;
+use crate::{LOGS, Seat};
+
+/// What is ready to leave, and for which box.
+pub(crate) type Bundles = Vec<(Seat, Vec<Parcel>)>;
+
+pub(crate) struct Relay {
+    me: Seat,
+    site: BTreeSet<Seat>,
+    beat: Duration,
+    /// For each box of this site, the appends that it has yet to be fed, and when the first of them came.
+    appends: BTreeMap<Seat, (Duration, Vec<Parcel>)>,
+    /// When each log's last append came from another site.
+    arrived: [Option<Duration>; LOGS],
+    /// The round that is gathering waits no longer than this for the remaining logs.
+    round_due: Option<Duration>,
+    /// By the box that they go to next.
+    acknowledgements: BTreeMap<Seat, Vec<Parcel>>,
+    acknowledgements_due: Duration,
+    /// Those whom the last round fed, and who have yet to answer.
+    awaited: BTreeSet<Seat>,
+}
+
+impl Relay {
+    pub fn new(charter: &Charter, me: Seat, beat: Duration) -> Self {
+        Self {
+            me,
+            site: charter.all_seats().filter(|seat| charter.site_of(*seat) == charter.site_of(me)).collect(),
+            beat,
+            appends: BTreeMap::new(),
+            arrived: [None; LOGS],
+            round_due: None,
+            acknowledgements: BTreeMap::new(),
+            acknowledgements_due: Duration::ZERO,
+            awaited: BTreeSet::new(),
+        }
+    }
+
+    pub fn hold_append(&mut self, now: Duration, log: u8, frame: &RaftFrame, to: &[Incarnation]) {
+        for &to in to.iter().filter(|one| self.site.contains(&one.seat())) {
+            let (_, parcels) = self.appends.entry(to.seat()).or_insert((now, Vec::new()));
+            parcels.push(Parcel { log, frame: frame.readdressed(to) });
+        }
+        // The log that is led here has time to spare, and rides along with the next round.
+        if !self.site.contains(&frame.from.seat()) {
+            self.arrived[usize::from(log)] = Some(now);
+            self.round_due.get_or_insert(now + self.round_patience());
+        }
+    }
+
+    /// A box that feeds nobody awaits nobody, so its own acknowledgements leave at once.
+    pub fn hold_acknowledgement(&mut self, now: Duration, next: Seat, parcel: Parcel) {
+        if self.acknowledgements.is_empty() {
+            self.acknowledgements_due = now + self.beat / 6;
+        }
+        self.awaited.remove(&parcel.frame.from.seat());
+        self.acknowledgements.entry(next).or_default().push(parcel);
+    }
+
+    pub fn release_appends(&mut self, now: Duration) -> Bundles {
+        let overdue = self.appends.iter().filter(|(_, (since, _))| now >= *since + self.longest_hold());
+        let mut fed: BTreeSet<Seat> = overdue.map(|(seat, _)| *seat).collect();
+        if self.round_due.is_some_and(|due| now >= due || !self.expects_more(now, due)) {
+            let mut neighbours: Vec<_> = self.appends.keys().filter(|seat| **seat != self.me).collect();
+            neighbours.sort_by_key(|seat| self.appends[seat].0);
+            fed.extend(neighbours.into_iter().take(self.site.len() / 2).chain([&self.me]));
+            (self.round_due, self.awaited) = (None, fed.clone());
+        }
+        let held = fed.into_iter().filter_map(|seat| Some((seat, self.appends.remove(&seat)?.1)));
+        held.flat_map(within_frames).collect()
+    }
+
+    pub fn release_acknowledgements(&mut self, now: Duration) -> Bundles {
+        if now < self.acknowledgements_due && !self.awaited.is_empty() {
+            return Vec::new();
+        }
+        // A box that has stopped being a relay must not wait for ever for those whom it fed last.
+        if self.arrived.iter().flatten().all(|at| now > *at + self.longest_hold()) {
+            self.awaited.clear();
+        }
+        std::mem::take(&mut self.acknowledgements).into_iter().flat_map(within_frames).collect()
+    }
+
+    pub fn wake_at(&self) -> Option<Duration> {
+        let overdue = self.appends.values().map(|(since, _)| *since + self.longest_hold());
+        let acknowledgements = (!self.acknowledgements.is_empty()).then_some(self.acknowledgements_due);
+        overdue.chain(self.round_due).chain(acknowledgements).min()
+    }
+
+    /// Whether some log's next append should come before the round is due, going by its last. Where sites are
+    /// unequally far apart, a beat thus has several rounds, and no log waits long for another.
+    fn expects_more(&self, now: Duration, due: Duration) -> bool {
+        let mut expected = self.arrived.iter().flatten().map(|last| *last + self.beat);
+        expected.any(|at| at <= due && now < at + self.round_patience())
+    }
+
+    fn round_patience(&self) -> Duration {
+        self.beat / 3
+    }
+
+    /// By then, two rounds would have come if the other sites had anything to send.
+    fn longest_hold(&self) -> Duration {
+        2 * self.beat + self.round_patience()
+    }
+}
+
+/// After a stall, a box's share can be more than one frame holds.
+fn within_frames((to, parcels): (Seat, Vec<Parcel>)) -> Bundles {
+    let (mut bundles, mut room) = (Bundles::new(), 0);
+    for parcel in parcels {
+        let weight = parcel.frame.weight();
+        match bundles.last_mut().filter(|_| weight <= room) {
+            Some((_, bundle)) => bundle.push(parcel),
+            None => {
+                bundles.push((to, vec![parcel]));
+                room = MAX_FRAME / 4;
+            }
+        }
+        room = room.saturating_sub(weight);
+    }
+    bundles
+}
