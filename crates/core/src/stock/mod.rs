@@ -105,12 +105,17 @@ impl Stock {
 
     /// Free slots are only certain, and so only scrubbed, on a box whose ledger is `current`.
     pub fn tick(&mut self, cx: &mut Context, ledger: &Ledger, current: bool) {
-        if cx.now >= self.next_write {
+        let scrubs = current && self.lacks_no_record() && !cx.shelf_is_busy() && self.scrub.is_due(cx);
+        // All five logs write in the same tick, so that one wake-up hears of them all.
+        let writes = cx.now >= self.next_write;
+        if writes {
             self.next_write = cx.now + cx.ticks(WRITE_TICKS);
-            self.write_puts(cx);
         }
         // The scrub would take a record that is still waiting for one that is damaged.
-        if current && self.puts.is_empty() && self.lacks_no_record() && !cx.shelf_is_busy() {
+        if scrubs || writes {
+            self.write_puts(cx);
+        }
+        if scrubs {
             self.scrub.step(cx, ledger, self.flushed_offset);
         }
     }

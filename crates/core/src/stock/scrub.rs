@@ -43,11 +43,12 @@ impl Scrub {
         self.urgent
     }
 
+    pub fn is_due(&self, cx: &Context) -> bool {
+        self.next_step.is_some_and(|at| at <= cx.now)
+    }
+
     /// `flushed` is how much of the ledger file has been written.
     pub fn step(&mut self, cx: &mut Context, ledger: &Ledger, flushed: u64) {
-        if self.next_step.is_none_or(|at| at > cx.now) {
-            return;
-        }
         match self.place {
             Place::Records(0) => (self.place, self.urgent) = (Place::Blocks(Head::default()), false),
             Place::Records(end) => {
