@@ -13,7 +13,7 @@ use crate::context::Context;
 
 /// How many appends may be on their way to a follower that keeps up, and to one whose turn it is.
 pub(super) const IN_FLIGHT: usize = 512;
-const IN_FLIGHT_IN_TURN: usize = 16;
+const IN_FLIGHT_IN_TURN: usize = 24;
 const TURNS: usize = 3;
 /// Behind the commit, so that a majority never lags.
 const LAG_ENTRIES: u64 = 256;

@@ -96,11 +96,11 @@ fn a_laggard_out_of_its_relays_reach_catches_up_and_stays_up() {
 fn a_site_that_returns_catches_up_without_slowing_commits() {
     let mut fleet = Fleet::new(WIDE);
     fleet.run_with(3 * SECOND, Fate::Lost, |from, to| (WIDE.site(from) == 2) != (WIDE.site(to) == 2));
-    let seen = fleet.run(3 * SECOND + 3 * SECOND / 10);
+    let seen = fleet.run(3 * SECOND);
     assert!(seen.slowest_commit_ms <= 120, "{seen:?}");
     assert!((18..27).all(|seat| fleet.behind(seat) < 16));
-    // It takes 59 s of the log in all, so there is no room to send even one box its missed 3 s twice.
-    assert!(seen.bytes_to_other_sites < 61 * LOG_BYTES_A_SECOND, "{seen:?}");
+    // It takes 53 s of the log in all, so there is no room to send even one box its missed 3 s twice.
+    assert!(seen.bytes_to_other_sites < 55 * LOG_BYTES_A_SECOND, "{seen:?}");
     (0..2).for_each(|_| assert_calm(&mut fleet, 4, nothing));
 }
 
