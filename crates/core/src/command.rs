@@ -9,6 +9,7 @@ use subtle::ConstantTimeEq;
 use crate::LOGS;
 use crate::admission::Sighting;
 use crate::amendment::Article;
+use crate::hardware::Position;
 use crate::keys::{AccountHash, TryId};
 use crate::ledger::rule::{Pardon, WrongTry};
 use crate::log::Committed;
@@ -23,8 +24,8 @@ pub(crate) struct Batch {
     /// With `number`, this finds the waiting exchanges. Both are the box's own choice, never a client's.
     pub origin: Incarnation,
     pub number: u64,
-    /// How far the box had applied each log.
-    pub seen: [u64; LOGS],
+    /// How far the box had applied each log. The term is 0 if the box did not know it.
+    pub seen: [Position; LOGS],
     pub commands: Vec<Command>,
     /// For every box's admission. No ledger sees these.
     pub sightings: Vec<Sighting>,

@@ -11,6 +11,7 @@ use crate::beat::Beat;
 use crate::charter::Charter;
 use crate::errands::{Answer, Outcome};
 use crate::frame::{Frame, Parcel};
+use crate::hardware::Position;
 use crate::keys::Keys;
 use crate::order::Incarnation;
 use crate::relay::Relay;
@@ -84,7 +85,9 @@ pub(crate) struct Context {
     /// This box is about to stop.
     pub leaving: bool,
     /// How far this box has applied each log.
-    pub seen: [u64; LOGS],
+    pub seen: [Position; LOGS],
+    /// For each log, the furthest entry that a committed batch says its box had applied.
+    pub seen_elsewhere: [Position; LOGS],
     /// Shelf jobs that are not yet done.
     pub shelf_backlog: usize,
     /// They ride on the next batch, to whichever log.
@@ -104,7 +107,8 @@ impl Context {
             keys,
             linked: BTreeSet::new(),
             leaving: false,
-            seen: [0; LOGS],
+            seen: Default::default(),
+            seen_elsewhere: Default::default(),
             shelf_backlog: 0,
             sightings: Vec::new(),
             effects: Vec::new(),

@@ -6,6 +6,7 @@ pub mod replay;
 use super::{Log, window};
 use crate::command::{Batch, Command};
 use crate::context::{Context, Effect};
+use crate::hardware::Position;
 use crate::keys::Keys;
 use crate::ledger::Put;
 use crate::ledger::rulings::Ruling;
@@ -57,7 +58,8 @@ impl Log {
             self.ledger.begin_entry(entry.index);
             for Batch { origin, number, seen, commands, sightings } in batches {
                 let (ledger, puts) = (&mut self.ledger, &mut self.stock.puts);
-                ledger.widen_horizon(seen);
+                ledger.widen_horizon(seen.map(|at| at.index));
+                cx.seen_elsewhere = std::array::from_fn(|log| cx.seen_elsewhere[log].max(seen[log]));
                 let rulings = commands.into_iter().map(|command| rule_on(command, ledger, &cx.keys, puts));
                 if origin == cx.me {
                     self.desk.committed(cx.now, number, rulings.collect());
@@ -71,8 +73,12 @@ impl Log {
             }
             let block = self.ledger.end_entry(&cx.keys, cx.charter.block_facts);
             self.stock.applied(window::weight(entry), block);
+            cx.seen[self.log] = Position { term: entry.term, index: entry.index };
         }
-        cx.seen[self.log] = self.ledger.through();
+        // The ledger also grows by blocks from peers, which name no term.
+        if cx.seen[self.log].index != self.ledger.through() {
+            cx.seen[self.log] = Position { term: 0, index: self.ledger.through() };
+        }
         origins
     }
 }

@@ -30,7 +30,7 @@ use crate::command::Batch;
 use crate::context::Context;
 use crate::desk::Desk;
 use crate::frame::{Frame, Kind, LogFrame, RaftFrame};
-use crate::hardware::Position;
+use crate::hardware::{Position, first_term};
 use crate::journal::Edit;
 use crate::ledger::blocks::Tip;
 use crate::order::Incarnation;
@@ -66,6 +66,8 @@ impl Footing {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Reach {
     LedInThisSite,
+    /// In this site too, but only until its home site is fit again. The handover will hold it up.
+    LedHereForNow,
     LedElsewhere,
     Lost,
 }
@@ -130,8 +132,9 @@ impl Log {
         let linked = |leader: &Seat| *leader == cx.me.seat() || cx.linked.contains(leader);
         let heard = self.last_contact().is_some_and(|at| cx.within(LOST_TICKS, at));
         match self.node.leader().filter(linked).filter(|_| heard).map(|leader| cx.charter.site_of(leader)) {
-            Some(site) if site == cx.charter.site_of(cx.me.seat()) => Reach::LedInThisSite,
-            Some(_) => Reach::LedElsewhere,
+            Some(site) if site != cx.charter.site_of(cx.me.seat()) => Reach::LedElsewhere,
+            Some(site) if site == Some(seats::home(&cx.charter, self.log)) => Reach::LedInThisSite,
+            Some(_) => Reach::LedHereForNow,
             None => Reach::Lost,
         }
     }
@@ -236,6 +239,12 @@ impl Log {
             Some(Footing::Snapshot(frame, _)) => self.node.step(*frame),
             Some(Footing::Copy(reopened)) => self.judge_copy(cx, reopened),
             None => {}
+        }
+        // A leader may die before this box has heard of a commit that others have. Right tries wait for every commit
+        // that their lane has heard of, and would wait for the election.
+        let elsewhere = cx.seen_elsewhere[self.log];
+        if elsewhere.term > first_term(self.node.era) {
+            self.node.learn_commit(elsewhere);
         }
         self.advance(cx);
         let term = self.node.leader().map_or(0, |_| self.node.raw.raft.term);

@@ -104,7 +104,7 @@ fn apply(ledger: &mut Ledger, keys: &Keys, entry: &Entry) -> Applied {
     let mut found_wrong = Vec::new();
     ledger.begin_entry(entry.index);
     for batch in batches(entry) {
-        ledger.widen_horizon(batch.seen);
+        ledger.widen_horizon(batch.seen.map(|at| at.index));
         for command in batch.commands {
             let compared = match &command {
                 Command::Attempt(attempt) if would_match(ledger, attempt) => Some(encode(attempt)),
