@@ -12,6 +12,7 @@ pub mod hardware;
 pub mod keys;
 pub mod order;
 
+mod beat;
 mod command;
 mod context;
 mod desk;
@@ -29,6 +30,7 @@ mod notice;
 mod opening;
 mod record;
 mod requests;
+mod relay;
 mod shelf;
 mod status;
 mod stock;

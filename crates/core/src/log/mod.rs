@@ -6,7 +6,7 @@ mod leader;
 mod node;
 mod orders;
 mod pacing;
-mod relays;
+mod routes;
 mod seats;
 #[cfg(test)]
 mod tests;
@@ -30,7 +30,7 @@ use crate::command::Batch;
 use crate::context::Context;
 use crate::desk::Desk;
 use crate::frame::{Frame, Kind, LogFrame, RaftFrame};
-use crate::hardware::Position;
+use crate::hardware::{Position, first_term};
 use crate::journal::Edit;
 use crate::ledger::blocks::Tip;
 use crate::order::Incarnation;
@@ -66,6 +66,8 @@ impl Footing {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Reach {
     LedInThisSite,
+    /// In this site too, but only until its home site is fit again. The handover will hold it up.
+    LedHereForNow,
     LedElsewhere,
     Lost,
 }
@@ -130,15 +132,16 @@ impl Log {
         let linked = |leader: &Seat| *leader == cx.me.seat() || cx.linked.contains(leader);
         let heard = self.last_contact().is_some_and(|at| cx.within(LOST_TICKS, at));
         match self.node.leader().filter(linked).filter(|_| heard).map(|leader| cx.charter.site_of(leader)) {
-            Some(site) if site == cx.charter.site_of(cx.me.seat()) => Reach::LedInThisSite,
-            Some(_) => Reach::LedElsewhere,
+            Some(site) if site != cx.charter.site_of(cx.me.seat()) => Reach::LedElsewhere,
+            Some(site) if site == Some(seats::home(&cx.charter, self.log)) => Reach::LedInThisSite,
+            Some(_) => Reach::LedHereForNow,
             None => Reach::Lost,
         }
     }
 
     pub fn receive(&mut self, cx: &mut Context, from: Seat, frame: LogFrame) {
         match frame {
-            LogFrame::Raft(frame) if self.node.could_get(&frame) => self.receive_raft(cx, frame),
+            LogFrame::Raft(frame) if self.node.could_get(&frame) => self.receive_raft(cx, from, frame),
             LogFrame::Raft(_) => cx.notice(Notice::BadFrame(from)),
             // Once committed, an entry that does not parse would stop the log at every box, and for good.
             LogFrame::Propose(batch) if !Batch::is_whole(&batch) => cx.notice(Notice::BadFrame(from)),
@@ -151,7 +154,7 @@ impl Log {
         }
     }
 
-    fn receive_raft(&mut self, cx: &mut Context, frame: RaftFrame) {
+    fn receive_raft(&mut self, cx: &mut Context, sender: Seat, frame: RaftFrame) {
         self.open_older_copy(cx, &frame);
         if let Kind::Snapshot(snapshot) = &frame.kind {
             let tip = snapshot.checkpoint.tip.clone();
@@ -166,6 +169,9 @@ impl Log {
         } else if !self.node.is_choked() && !self.node.repeats_a_gap(cx, &frame) {
             let (from, backed) = (frame.from, frame.backed);
             let follows = matches!(frame.kind, Kind::Appended { .. } | Kind::Alive);
+            if matches!(frame.kind, Kind::Append(_)) {
+                self.node.fed_by = (sender != from.seat()).then_some(sender);
+            }
             self.node.step(frame);
             if let Some(leader) = self.leader.as_mut().filter(|_| follows) {
                 leader.heard(cx, from);
@@ -234,6 +240,12 @@ impl Log {
             Some(Footing::Copy(reopened)) => self.judge_copy(cx, reopened),
             None => {}
         }
+        // A leader may die before this box has heard of a commit that others have. Right tries wait for every commit
+        // that their lane has heard of, and would wait for the election.
+        let elsewhere = cx.seen_elsewhere[self.log];
+        if elsewhere.term > first_term(self.node.era) {
+            self.node.learn_commit(elsewhere);
+        }
         self.advance(cx);
         let term = self.node.leader().map_or(0, |_| self.node.raw.raft.term);
         if self.desk.close_if_due(cx) | (std::mem::replace(&mut self.desk_term, term) != term) {
@@ -282,8 +294,11 @@ impl Log {
         self.stock.give_up(cx, serving);
     }
 
-    pub fn has_edits(&self) -> bool {
-        !self.node.edits.is_empty()
+    /// When its edits should be synced. A leader's own can wait for a round of the relay to bring company, since its
+    /// distant followers take far longer to answer.
+    pub fn sync_at(&self, cx: &Context) -> Option<Duration> {
+        let since = self.node.unsynced_since().filter(|_| !self.node.edits.is_empty())?;
+        Some(if self.leads() { since + 3 * cx.pace.batch } else { since })
     }
 
     /// This log's edits for the journal, and the number to pass to `synced` afterwards.
