@@ -9,12 +9,12 @@ use bytes::Bytes;
 use crate::admission::Sighting;
 use crate::beat::Beat;
 use crate::charter::Charter;
-use crate::requests::{Answer, Outcome};
 use crate::frame::{Frame, Parcel};
 use crate::hardware::Position;
 use crate::keys::Keys;
 use crate::order::Incarnation;
 use crate::relay::Relay;
+use crate::requests::{Answer, Outcome};
 use crate::shelf::Task;
 use crate::{JournalJob, LOGS, Notice, Seat, ShelfJob};
 

@@ -97,7 +97,8 @@ impl Filling {
         let bar = progress_bar("filling", self.accounts);
         for start in (0..self.accounts).step_by(BATCH as usize) {
             let positions = start..self.accounts.min(start + BATCH);
-            let batch: Vec<_> = positions.into_par_iter().map(|at| self.place(keys, cost, &people, at)).collect();
+            let batch: Vec<_> =
+                positions.into_par_iter().map(|at| self.place(keys, cost, &people, at)).collect();
             logs.par_iter_mut()
                 .try_for_each(|fill| fill.add(batch.iter().map(|one| self.account(one, &shared))))?;
             bar.inc(batch.len() as u64);

@@ -57,7 +57,8 @@ impl Ledgers {
     fn attempt(&self, lane: usize, number: u64) -> Attempt {
         let (account, proof) = (self.account, |number| Proof::new([u8::from(number == RIGHT); _]));
         let record = Locator { log: 0, slot: 0, account, version: 1 };
-        let mut attempt = Attempt::new(record, id(number), &proof(RIGHT), &proof(number));
+        let mut attempt =
+            Attempt::new(record.account, record.version, id(number), &proof(RIGHT), &proof(number));
         attempt.pardon =
             self.logs[lane].held(account).and_then(|held| self.home().pardon(account, lane, held).ok());
         attempt
