@@ -7,19 +7,24 @@ use super::timing::{COPY_SPACING, FIRST_PROBE, FIRST_SCOUT, UNMEASURED, doubled,
 use super::tour::{Setback, Tour};
 use super::{Effect, GatewayId, Turn, earliest};
 
-/// Hints may pass where calls do not, as on a path that drops large datagrams. HTTPS joins in after this many stalls.
-const STALLS_ON_HINTS_ALONE: u32 = 2;
-
 pub struct Datagrams {
     tour: Tour,
     copies: u8,
     /// No site was named, so the first call probes them all.
     must_locate: bool,
     sockets: Vec<Socket>,
-    /// A reply has come, and no gateway has been silent since.
-    replies_pass: bool,
-    answers_pass: bool,
+    path: Path,
+    followed_a_scout: bool,
     visit: Visit,
+}
+
+/// What is known of datagrams on this network.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Path {
+    Unknown,
+    Open,
+    /// A whole visit brought no word of the call. Probes prove nothing then: they are small, and calls are not.
+    LosesCalls,
 }
 
 struct Socket {
@@ -39,6 +44,7 @@ struct Visit {
     sent_at: Duration,
     copies_left: u8,
     heard_at: Option<Duration>,
+    call_arrived: bool,
     has_probed: bool,
     scouts: usize,
 }
@@ -46,12 +52,12 @@ struct Visit {
 impl Datagrams {
     pub fn new(tour: Tour, copies: u8, must_locate: bool) -> Self {
         let (sockets, visit) = (Vec::new(), Visit::default());
-        Self { tour, copies, must_locate, sockets, replies_pass: false, answers_pass: false, visit }
+        Self { tour, copies, must_locate, sockets, path: Path::Unknown, followed_a_scout: false, visit }
     }
 
     /// Whether there is no need for HTTPS.
     pub fn suffice(&self) -> bool {
-        self.replies_pass && (self.answers_pass || self.tour.stalls() < STALLS_ON_HINTS_ALONE)
+        self.path == Path::Open
     }
 
     pub fn move_on(&mut self) {
@@ -65,6 +71,7 @@ impl Datagrams {
         }
         self.sockets.iter_mut().for_each(|socket| socket.asked_at = None);
         self.tour.begin_call();
+        self.followed_a_scout = false;
         self.visit = Visit { begins: turn.now, ..Visit::default() };
         self.advance(call, turn);
         if std::mem::take(&mut self.must_locate) {
@@ -79,8 +86,7 @@ impl Datagrams {
 
     pub fn advance(&mut self, call: &Call, turn: &mut Turn) {
         if self.visit.sends > 0 && turn.now >= self.leave_at(call) {
-            self.replies_pass &= self.visit.heard_at.is_some();
-            self.set_back(Setback::Stalled, turn);
+            self.stall(turn);
         }
         if turn.now >= self.send_at(call) {
             // A live gateway answers a repeated call at once, with `Working` if it has nothing better.
@@ -107,7 +113,9 @@ impl Datagrams {
 
     pub fn heard(&mut self, gateway: GatewayId, heard: Heard, call: &Call, turn: &mut Turn) {
         let Some(socket) = self.sockets.iter_mut().find(|socket| socket.gateway == gateway) else { return };
-        self.replies_pass = true;
+        if self.path == Path::Unknown || heard != Heard::Ready {
+            self.path = Path::Open;
+        }
         if let Some(asked_at) = socket.asked_at.filter(|_| call.times_the_link(heard)) {
             self.tour.measured(gateway, turn.now.saturating_sub(asked_at));
         }
@@ -115,14 +123,16 @@ impl Datagrams {
         let is_silent = self.visit.heard_at.is_none_or(|at| self.visit.scouts > 0 && at < self.visit.sent_at);
         if is_current {
             self.visit.heard_at = Some(turn.now);
+            self.visit.call_arrived |= heard == Heard::Working;
         }
         match heard {
-            Heard::Answer => {
-                self.answers_pass = true;
-                self.tour.answered_by(gateway);
-            }
+            Heard::Answer => self.tour.answered_by(gateway),
             // Either the probe that ends a rest, or another site that has answered before this one.
             Heard::Ready if (is_current && self.visit.probing) || (!is_current && is_silent) => {
+                // Gateways that answer probes and ignore calls must not pass a call around for free.
+                if !is_current && std::mem::replace(&mut self.followed_a_scout, true) {
+                    self.stall(turn);
+                }
                 self.tour.go_to(gateway);
                 self.visit = Visit { begins: turn.now, heard_at: Some(turn.now), ..Visit::default() };
             }
@@ -135,8 +145,18 @@ impl Datagrams {
         self.sockets.retain(|socket| socket.gateway != gateway);
         if gateway == self.tour.current() {
             self.set_back(Setback::Dead, turn);
-            self.replies_pass &= self.visit.begins == turn.now;
+            // It rests only when every gateway has seemed dead, which may be a firewall's doing.
+            if self.visit.begins > turn.now {
+                self.path = Path::Unknown;
+            }
         }
+    }
+
+    fn stall(&mut self, turn: &mut Turn) {
+        if !self.visit.call_arrived {
+            self.path = Path::LosesCalls;
+        }
+        self.set_back(Setback::Stalled, turn);
     }
 
     fn set_back(&mut self, setback: Setback, turn: &mut Turn) {
@@ -177,7 +197,7 @@ impl Datagrams {
 
     fn first_probe_at(&self) -> Option<Duration> {
         let Visit { sends, probing, has_probed, begins, .. } = self.visit;
-        (sends > 0 && !probing && !has_probed && !self.replies_pass).then_some(begins + FIRST_PROBE)
+        (sends > 0 && !probing && !has_probed && self.path == Path::Unknown).then_some(begins + FIRST_PROBE)
     }
 
     /// With a measured round trip, it takes an ignored repeat to send out a scout.

@@ -188,7 +188,8 @@ impl Https {
     }
 
     fn may_post(&self) -> bool {
-        let may_hedge = self.round_trip() >= LOSSY && !self.visit.probing;
+        // When two sites have stalled, loss is not the likely cause.
+        let may_hedge = self.round_trip() >= LOSSY && !self.visit.probing && self.tour.stalls() < 2;
         self.visit.posts < if may_hedge { POSTS } else { 1 }
     }
 

@@ -136,7 +136,8 @@ impl Tour {
                 let rests = counted(&mut self.setbacks.dead).checked_sub(self.stops.len() as u32 - 1);
                 self.leave_the_dead();
                 let rest = rests.map(|rests| AFTER_DEAD.after(rests));
-                return Next { rest: jittered(rest, turn), probe: self.setbacks.refused > FREE_REFUSALS };
+                let probe = rest.is_some() || self.setbacks.refused > FREE_REFUSALS;
+                return Next { rest: jittered(rest, turn), probe };
             }
             Setback::Refused => {
                 let earlier = counted(&mut self.setbacks.refused);

@@ -1,0 +1,312 @@
+//! Gateways that replay, splice, delay, reorder, drop and lie.
+
+use hushvault_client::machine::Request;
+use hushvault_client::{BackupKey, Obstacle, Outcome, Stretching};
+use hushvault_protocol::envelope::SealedAnswer;
+use hushvault_protocol::packet::Reply;
+use hushvault_protocol::wire::{Answer, Hint};
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+
+use crate::requests::{DEARER, change_to, enroll, key_of};
+use crate::vault::{KEY, PASSWORD, Vault, denied, record, unsealer};
+use crate::world::{Conduct, GOOD, Mood, World, at_home, credentials, honest, is_finish, ms, typed};
+
+const HINTS: [(Hint, Obstacle); 7] = [
+    (Hint::Working, Obstacle::NoAnswer),
+    (Hint::NoMajority, Obstacle::NoMajority),
+    (Hint::Overload, Obstacle::Overload),
+    (Hint::GaveUp, Obstacle::NoAnswer),
+    (Hint::Unreadable, Obstacle::FalseFleet),
+    (Hint::BadPass, Obstacle::Credentials),
+    (Hint::NoBox, Obstacle::NoAnswer),
+];
+
+/// Opens are served. `finish` is told how many finishes came before, and gives the reply, if any.
+fn at_finish(mut finish: impl FnMut(&mut Vault, &[u8], usize) -> Option<Reply> + 'static) -> Conduct {
+    let mut count = 0..;
+    Box::new(move |vault, call| {
+        if !is_finish(call) {
+            return vec![vault.serve(call)];
+        }
+        finish(vault, call, count.next().unwrap()).map(|reply| (ms(1), reply)).into_iter().collect()
+    })
+}
+
+fn loses_verdicts() -> Conduct {
+    at_finish(|vault, call, _| Some(vault.serve(call)).and(None))
+}
+
+/// The gateway delivers all that it has ever carried.
+fn deliver_everything(world: &mut World) {
+    world.seen.calls.iter().for_each(|call| drop(world.vault.serve(call)));
+}
+
+fn is_unknown(outcome: &Outcome, expected: Obstacle) -> bool {
+    matches!(outcome, Outcome::Unknown { reason } if *reason == expected)
+}
+
+#[test]
+fn a_second_ticket_spliced_into_the_finish_does_not_make_a_right_password_wrong() {
+    let mut other = World::new(2, GOOD, at_home());
+    let _ = other.recover(PASSWORD);
+    let ticket = other.seen.calls.last().unwrap()[1..321].to_vec();
+    let mut world = World::usual();
+    world.conduct = at_finish(move |vault, call, earlier| {
+        let spliced = [&call[..1], &ticket, &call[321..]].concat();
+        Some(vault.serve(if earlier == 0 { &spliced } else { call }).1)
+    });
+    assert_eq!(key_of(world.recover(PASSWORD)), KEY);
+    assert!(world.vault.wrong.is_empty());
+}
+
+#[test]
+fn an_open_that_is_answered_twice_gets_one_proof() {
+    let mut world = World::usual();
+    world.conduct = Box::new(|vault, call| vec![(ms(9), vault.serve(call).1), (ms(3), vault.serve(call).1)]);
+    assert_eq!(key_of(world.recover(PASSWORD)), KEY);
+    assert_eq!(world.seen.calls.len(), 2);
+}
+
+#[test]
+fn the_answer_to_one_call_is_not_believed_for_another() {
+    let status = || Request::Status;
+    let typo = || Request::Recover { password: typed("typo") };
+    for (request, first, second) in [(status as fn() -> _, "active", "refused"), (typo, "wrong", "unknown")] {
+        let mut world = World::usual();
+        world.prepare(ms(100));
+        let mut recorded = None;
+        world.conduct =
+            Box::new(move |vault, call| vec![recorded.get_or_insert_with(|| vault.serve(call)).clone()]);
+        assert_eq!(world.call(request()).name(), first);
+        assert_eq!(world.call(request()).name(), second);
+    }
+}
+
+#[test]
+fn no_hint_clears_the_doubt_and_the_reason_is_kept() {
+    let reset = || Request::ResetPassword { key: BackupKey::new(KEY), new: typed("medlar-row-9") };
+    for (hint, obstacle) in HINTS {
+        for request in
+            [Request::Recover { password: typed("typo") }, enroll(PASSWORD), reset(), Request::Delete]
+        {
+            let mut world = World::usual();
+            world.conduct = at_finish(move |_, _, _| Some(Reply::Hint(hint)));
+            let outcome = world.call(request);
+            assert!(is_unknown(&outcome, obstacle), "{hint:?}: {outcome:?}");
+        }
+    }
+}
+
+#[test]
+fn before_any_finish_every_hint_is_a_refusal_and_nothing_can_be_delivered_later() {
+    for (hint, obstacle) in HINTS {
+        let mut world = World::usual();
+        world.conduct = Box::new(move |_, _| vec![(ms(1), Reply::Hint(hint))]);
+        match world.recover("typo") {
+            Outcome::Denied { .. } => assert_eq!(hint, Hint::BadPass),
+            Outcome::Refused { reason } => assert_eq!(reason, obstacle),
+            other => panic!("{hint:?}: {other:?}"),
+        }
+        deliver_everything(&mut world);
+        assert!(world.vault.tries.is_empty());
+    }
+}
+
+#[test]
+fn a_sealed_refusal_from_one_box_does_not_speak_for_a_copy_at_another() {
+    for (answer, obstacle) in
+        [(denied(), Obstacle::Credentials), (Answer::AllowanceSpent, Obstacle::AllowanceSpent)]
+    {
+        let mut world = World::usual();
+        world.prepare(ms(100));
+        world.vault.say = Some(answer);
+        assert!(is_unknown(&world.recover("typo"), obstacle));
+        deliver_everything(&mut world);
+        assert_eq!(world.vault.wrong.len(), 1);
+    }
+}
+
+#[test]
+fn an_erasure_hidden_behind_another_boxs_again_is_not_reported_as_no_account() {
+    let mut world = World::usual();
+    world.conduct = at_finish(|vault, call, _| {
+        vault.serve(call);
+        vault.say = Some(Answer::Again);
+        Some(vault.serve(call).1)
+    });
+    assert!(is_unknown(&world.call(Request::Erase { password: typed(PASSWORD) }), Obstacle::Overtaken));
+}
+
+#[test]
+fn the_same_password_typed_again_after_unknown_is_the_same_guess() {
+    let mut world = World::usual();
+    world.conduct = loses_verdicts();
+    for password in ["typo", "another", "typo"] {
+        assert_eq!(world.recover(password).name(), "unknown");
+    }
+    world.run(Request::Recover { password: typed("another") }, world.now + ms(50));
+    assert!(world.session.is_in_doubt());
+    world.session.renew(credentials()).unwrap();
+    world.conduct = honest();
+    assert!(matches!(world.recover("another"), Outcome::Wrong { guesses_left: 8 }));
+    assert!(matches!(world.recover("typo"), Outcome::Wrong { guesses_left: 8 }));
+    // It is settled now, so typing it once more is a new guess.
+    assert!(matches!(world.recover("typo"), Outcome::Wrong { guesses_left: 7 }));
+}
+
+#[test]
+fn one_x_is_never_put_to_two_purposes() {
+    let mut world = World::usual();
+    world.conduct = at_finish(|_, _, _| None);
+    let replace = |key| Request::ReplaceKey { password: typed(PASSWORD), key: BackupKey::new([key; 32]) };
+    let recover = Request::Recover { password: typed(PASSWORD) };
+    for request in [recover, Request::Erase { password: typed(PASSWORD) }, replace(1), replace(2), replace(1)]
+    {
+        assert_eq!(world.call(request).name(), "unknown");
+    }
+    deliver_everything(&mut world);
+    assert_eq!(world.vault.shares().len(), 4);
+}
+
+#[test]
+fn a_write_repeated_after_unknown_learns_that_it_took_effect() {
+    let mut world = World::usual();
+    let erase = || Request::Erase { password: typed(PASSWORD) };
+    for (request, result) in [(erase as fn() -> _, "erased"), (|| enroll(PASSWORD), "enrolled")] {
+        let version = world.vault.version;
+        world.conduct =
+            at_finish(move |vault, call, _| Some(vault.serve(call).1).filter(|_| vault.version == version));
+        assert_eq!(world.call(request()).name(), "unknown");
+        world.conduct = honest();
+        assert_eq!(world.call(request()).name(), result);
+    }
+    world.conduct = at_finish(|vault, call, earlier| Some(vault.serve(call).1).filter(|_| earlier == 0));
+    assert_eq!(world.call(change_to("quince-hedge-7")).name(), "unknown");
+    world.conduct = honest();
+    assert_eq!(world.call(change_to("quince-hedge-7")).name(), "changed");
+    assert!(world.vault.wrong.is_empty());
+}
+
+#[test]
+fn a_try_answers_four_shares_with_one_x_and_no_more() {
+    let mut world = World::usual();
+    world.conduct = at_finish(|vault, call, _| {
+        vault.era += 1;
+        Some(vault.serve(call).1)
+    });
+    assert_eq!(world.recover(PASSWORD).name(), "unknown");
+    assert_eq!((world.vault.tries.len(), world.vault.shares().len()), (4, 1));
+}
+
+#[test]
+fn a_try_whose_proof_has_left_takes_no_second_x_for_another_cost() {
+    let mut world = World::usual();
+    world.prepare(ms(100));
+    world.vault.write(Some(record(PASSWORD, DEARER, KEY)));
+    assert_eq!(world.recover(PASSWORD).name(), "unknown");
+    assert_eq!(world.vault.tries.len(), 1);
+    assert_eq!(key_of(world.recover(PASSWORD)), KEY);
+    assert!(world.vault.wrong.is_empty());
+}
+
+#[test]
+fn a_share_for_an_older_record_than_one_already_seen_gets_no_proof() {
+    let mut world = World::usual();
+    world.vault.write(Some(record("quince-hedge-7", Stretching::CHEAP, KEY)));
+    world.prepare(ms(100));
+    world.vault.era += 1;
+    let mut lagging = Vault::enrolled(9);
+    world.conduct = Box::new(move |vault, call| {
+        let lags = !is_finish(call) && lagging.opens < 6;
+        vec![if lags { lagging.serve(call) } else { vault.serve(call) }]
+    });
+    assert_eq!(key_of(world.recover("quince-hedge-7")), KEY);
+    assert_eq!(world.vault.tries.len(), 2);
+}
+
+#[test]
+fn a_change_of_password_never_puts_an_outdated_key_over_a_newer_record() {
+    let mut world = World::usual();
+    world.conduct = at_finish(|vault, call, earlier| {
+        let reply = vault.serve(call).1;
+        if earlier == 0 {
+            vault.write(Some(record(PASSWORD, Stretching::CHEAP, [6; 32])));
+        }
+        Some(reply)
+    });
+    assert!(is_unknown(&world.call(change_to("quince-hedge-7")), Obstacle::Overtaken));
+    deliver_everything(&mut world);
+    assert_eq!(key_of(world.recover(PASSWORD)), [6; 32]);
+}
+
+#[test]
+fn a_false_fleet_gets_no_proof_and_is_named_at_once() {
+    let forges: Conduct = Box::new(|_, _| vec![(ms(1), Reply::Answer(SealedAnswer([1; 432]).into()))]);
+    for conduct in [honest(), forges] {
+        let mut world = World::usual();
+        (world.vault.unsealer, world.conduct) = (unsealer(2), conduct);
+        assert!(matches!(world.recover(PASSWORD), Outcome::Refused { reason: Obstacle::FalseFleet }));
+        assert!(world.now < ms(1000) && !world.seen.calls.iter().any(|call| is_finish(call)));
+    }
+}
+
+#[test]
+fn two_lying_sites_cannot_end_a_call() {
+    for (hint, _) in HINTS {
+        let mut world = World::usual();
+        world.mood =
+            Box::new(move |gateway, _| if gateway.site / 2 == 1 { Mood::Says(hint) } else { Mood::Serving });
+        assert_eq!(key_of(world.recover(PASSWORD)), KEY, "{hint:?}");
+    }
+}
+
+#[test]
+fn neither_the_token_nor_the_key_of_the_pass_is_ever_on_the_wire() {
+    let (mut world, credentials) = (World::usual(), credentials());
+    let _ = world.recover(PASSWORD);
+    for secret in [&credentials.token.as_bytes()[..16], &credentials.key.expose()[..16]] {
+        assert!(
+            world.seen.packets.iter().all(|(_, _, packet)| packet.windows(16).all(|bytes| bytes != secret))
+        );
+    }
+}
+
+#[test]
+fn whatever_a_gateway_does_the_outcome_is_true_and_a_typo_costs_one_guess() {
+    let mut results = std::collections::HashSet::new();
+    for seed in 0..300 {
+        let (mut world, mut random) = (World::new(seed, GOOD, at_home()), StdRng::seed_from_u64(seed));
+        let (mut calls, mut replies) = (Vec::<Vec<u8>>::new(), vec![Reply::Hint(Hint::Working)]);
+        world.conduct = Box::new(move |vault, call| {
+            calls.push(call.to_vec());
+            vault.era += u8::from(random.random_ratio(1, 12));
+            let mut deed = |_| {
+                let reply = match random.random_range(0..5) {
+                    0 => vault.serve(call).1,
+                    1 => vault.serve(calls.choose(&mut random).unwrap()).1,
+                    2 => replies.choose(&mut random).unwrap().clone(),
+                    _ => Reply::Hint(HINTS.choose(&mut random).unwrap().0),
+                };
+                replies.push(reply.clone());
+                (ms(random.random_range(0..600)), reply)
+            };
+            (0..seed % 4).map(&mut deed).collect()
+        });
+        let is_right = seed % 8 < 4;
+        let outcome = world.recover(if is_right { PASSWORD } else { "typo" });
+        deliver_everything(&mut world);
+        let (counted, sent) = (world.vault.wrong.len(), world.vault.shares().len());
+        match &outcome {
+            Outcome::Key { key, .. } => assert!(is_right && *key.expose() == KEY),
+            Outcome::Wrong { guesses_left } => assert_eq!((*guesses_left, counted), (9, 1)),
+            Outcome::Refused { .. } | Outcome::Denied { .. } => assert_eq!(sent, 0, "seed {seed}"),
+            Outcome::Unknown { .. } => {}
+            other => panic!("seed {seed}: {other:?}"),
+        }
+        assert!(sent <= 1 && counted <= usize::from(!is_right), "seed {seed}");
+        results.insert(outcome.name());
+    }
+    assert!(["key", "wrong", "refused", "unknown"].iter().all(|result| results.contains(result)));
+}

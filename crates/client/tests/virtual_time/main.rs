@@ -1,0 +1,8 @@
+//! The state machine against a fake fleet, in virtual time. The cryptography is real, and every run is seeded.
+
+mod hostile;
+mod model;
+mod requests;
+mod vault;
+mod waits;
+mod world;

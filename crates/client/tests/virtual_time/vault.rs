@@ -1,0 +1,184 @@
+//! A fleet reduced to one box with one account, which answers at once and says how long it would have taken.
+
+use std::collections::HashSet;
+use std::time::Duration;
+
+use hushvault_client::{AccountId, BackupKey, Password, Stretching};
+use hushvault_protocol::envelope::{Envelope, TicketKey, Unsealer};
+use hushvault_protocol::exchange::{Binding, BoxExchange, Share};
+use hushvault_protocol::packet::Reply;
+use hushvault_protocol::token::Denial;
+use hushvault_protocol::wire::{Aim, Answer, Finish, Hint, NewRecord, Objection, Purpose, Try};
+use hushvault_protocol::{EnrollmentId, FleetId, GUESSES, Version};
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+
+pub const FLEET: FleetId = FleetId([7; 32]);
+pub const KEY: [u8; 32] = [5; 32];
+pub const PASSWORD: &str = "plum-tree-41";
+pub const COMMIT: Duration = Duration::from_millis(95);
+const WRONG: Duration = Duration::from_millis(500);
+
+/// The era, the version and the exchange.
+type Contents = (u8, Version, Option<BoxExchange>);
+
+pub struct Vault {
+    pub unsealer: Unsealer,
+    random: StdRng,
+    pub record: Option<NewRecord>,
+    pub version: Version,
+    /// Raising it puts every ticket out of date.
+    pub era: u8,
+    pub locked: bool,
+    pub wrong: HashSet<Share>,
+    changed: HashSet<Share>,
+    enrollment: Option<EnrollmentId>,
+    /// Said to the next call in place of the truth, which is then not carried out.
+    pub say: Option<Answer>,
+    pub opens: usize,
+    pub tries: Vec<Try>,
+}
+
+pub fn binding() -> Binding {
+    Binding { fleet: FLEET, account: AccountId::new("ana").unwrap() }
+}
+
+pub fn record(password: &str, cost: Stretching, key: [u8; 32]) -> NewRecord {
+    let password = Password::new(password).stretch(&FLEET, &binding().account, cost).unwrap();
+    NewRecord::new(&binding(), &password, cost, &BackupKey::new(key))
+}
+
+pub fn unsealer(seed: u8) -> Unsealer {
+    Unsealer::new(FLEET, &[seed; 32], [seed; 32].into())
+}
+
+pub fn denied() -> Answer {
+    Answer::Denied(Denial::Expired)
+}
+
+impl Vault {
+    pub fn enrolled(seed: u64) -> Self {
+        Self {
+            unsealer: unsealer(1),
+            random: StdRng::seed_from_u64(seed),
+            record: Some(record(PASSWORD, Stretching::CHEAP, KEY)),
+            version: 1,
+            era: 0,
+            locked: false,
+            wrong: HashSet::new(),
+            changed: HashSet::new(),
+            enrollment: None,
+            say: None,
+            opens: 0,
+            tries: Vec::new(),
+        }
+    }
+
+    pub fn write(&mut self, record: Option<NewRecord>) {
+        (self.record, self.version, self.enrollment) = (record, self.version + 1, None);
+    }
+
+    pub fn shares(&self) -> HashSet<Share> {
+        self.tries.iter().map(|tried| tried.share).collect()
+    }
+
+    pub fn serve(&mut self, call: &[u8]) -> (Duration, Reply) {
+        let served = match Envelope::of(call) {
+            Some(Envelope::Open(envelope)) => self.unsealer.open(envelope).map(|open| {
+                self.opens += 1;
+                let purpose = open.message.unwrap().purpose;
+                (self.say.take().unwrap_or_else(|| self.open(purpose)), open.answers)
+            }),
+            Some(Envelope::Finish(envelope)) => self.unsealer.finish(envelope).map(|(contents, finish)| {
+                let message = finish.message.unwrap();
+                if let Finish::Try(tried) = &message {
+                    self.tries.push(tried.clone());
+                }
+                (self.say.take().unwrap_or_else(|| self.finish(contents, message)), finish.answers)
+            }),
+            None => None,
+        };
+        let Some((answer, key)) = served else { return (Duration::ZERO, Reply::Hint(Hint::Unreadable)) };
+        let takes = match answer {
+            Answer::Exchange { .. } | Answer::Ticket(_) => Duration::from_millis(1),
+            Answer::Wrong { .. } => WRONG,
+            _ => COMMIT,
+        };
+        (takes, Reply::Answer(key.seal(&answer, self.random.random()).into()))
+    }
+
+    fn guesses_left(&self) -> u8 {
+        GUESSES - self.wrong.len() as u8
+    }
+
+    fn open(&mut self, purpose: Purpose) -> Answer {
+        let (key, salt, entropy) = self.random.random();
+        let issue = |exchange: Option<BoxExchange>| {
+            Box::new(self.unsealer.issue(&(self.era, self.version, exchange), TicketKey::new(key), salt))
+        };
+        match (purpose, &self.record) {
+            _ if self.locked => Answer::Locked,
+            (Purpose::Write, _) => Answer::Ticket(issue(None)),
+            (_, None) => Answer::NoAccount,
+            (Purpose::Status, Some(_)) => Answer::Active { guesses_left: self.guesses_left() },
+            (Purpose::Exchange, Some(record)) => {
+                let exchange = BoxExchange::open(record.verifier.clone(), &entropy);
+                let (share, version, cost) = (exchange.share(), self.version, record.cost);
+                Answer::Exchange { ticket: issue(Some(exchange)), share, version, cost }
+            }
+        }
+    }
+
+    fn finish(&mut self, (era, version, exchange): Contents, finish: Finish) -> Answer {
+        let is_current = era == self.era && version == self.version;
+        match finish {
+            Finish::Try(tried) if self.wrong.contains(&tried.share) => {
+                Answer::Wrong { guesses_left: self.guesses_left() }
+            }
+            Finish::Try(tried) if self.changed.contains(&tried.share) => Answer::Changed,
+            _ if self.locked => Answer::Locked,
+            Finish::Try(tried) if is_current => self.judge(&exchange.unwrap(), tried),
+            Finish::Enroll(enroll) if self.enrollment == Some(enroll.id) => Answer::Enrolled,
+            Finish::Enroll(_) if self.record.is_some() => Answer::Exists,
+            Finish::Enroll(enroll) if enroll.version != self.version => {
+                Answer::Vacant { version: self.version }
+            }
+            Finish::Enroll(enroll) => {
+                self.write(Some(enroll.record));
+                self.enrollment = Some(enroll.id);
+                Answer::Enrolled
+            }
+            Finish::Reset(reset) if is_current => {
+                if !self.record.as_ref().unwrap().reset_check.accepts(&reset.secret) {
+                    return Answer::Invalid(Objection::OtherKey);
+                }
+                self.write(Some(reset.record));
+                Answer::Changed
+            }
+            Finish::Delete => {
+                self.locked = true;
+                Answer::Locked
+            }
+            Finish::Try(_) | Finish::Reset(_) => Answer::Again,
+        }
+    }
+
+    fn judge(&mut self, exchange: &BoxExchange, tried: Try) -> Answer {
+        let (expected, reply) = exchange.finish(&binding(), &tried.share).unwrap();
+        if expected.expose() != tried.proof.expose() {
+            self.wrong.insert(tried.share);
+            self.locked = self.guesses_left() == 0;
+            return Answer::Wrong { guesses_left: self.guesses_left() };
+        }
+        match tried.aim {
+            Aim::Recover => {
+                let (proof, parcel) = reply.release(&self.record.as_ref().unwrap().wrapped_key);
+                return Answer::Key { proof, parcel, guesses_left: self.guesses_left() };
+            }
+            Aim::Change(record) => self.write(Some(record)),
+            Aim::Erase => self.write(None),
+        }
+        self.changed.insert(tried.share);
+        Answer::Changed
+    }
+}

@@ -1,0 +1,158 @@
+//! What faults cost a person, and what retries cost the fleet.
+
+use std::time::Duration;
+
+use hushvault_client::{Obstacle, Options, Outcome};
+use hushvault_protocol::wire::Hint;
+
+use crate::requests::enroll;
+use crate::vault::{COMMIT, PASSWORD};
+use crate::world::{GOOD, HOME, Link, Mood, NONE, POOR, Udp, World, at_home, is_finish, ms};
+
+/// The links at their slowest, without loss.
+fn steady() -> [(Link, Duration); 3] {
+    [1, 80, 300].map(|round_trip| (Link { round_trip_ms: round_trip..=round_trip, ..NONE }, ms(round_trip)))
+}
+
+fn https_only() -> Options {
+    Options { https_only: true, ..at_home() }
+}
+
+/// The longest wait, over moments at which the phone's own site may fall into this mood.
+fn worst_wait(mood: Mood, options: &Options) -> Duration {
+    let wait = |from| {
+        let mut world = World::new(from, NONE, options.clone());
+        world.mood = Box::new(
+            move |gateway, now| if gateway.site == HOME && now >= ms(from) { mood } else { Mood::Serving },
+        );
+        world.wait_for_key()
+    };
+    (0..100).map(wait).max().unwrap()
+}
+
+#[test]
+fn a_person_waits_for_two_round_trips_and_a_commit_or_one_if_the_app_prepared() {
+    for (link, round_trip) in steady() {
+        let mut world = World::new(1, link.clone(), at_home());
+        assert_eq!(world.wait_for_key(), round_trip * 2 + COMMIT + ms(1));
+        assert_eq!((world.seen.calls.len(), world.seen.handshakes), (2, 0));
+
+        let mut world = World::new(1, link.clone(), at_home());
+        world.stretching_takes = ms(400);
+        assert_eq!(world.wait_for_key(), ms(400) + round_trip + COMMIT);
+
+        for options in [at_home(), https_only()] {
+            let mut world = World::new(1, link.clone(), options.clone());
+            world.prepare(ms(3000));
+            assert_eq!(world.wait_for_key(), round_trip + COMMIT);
+
+            let mut world = World::new(1, link.clone(), options);
+            (world.vault.record, world.vault.version) = (None, 0);
+            world.prepare(ms(3000));
+            assert_eq!(world.call(enroll(PASSWORD)).name(), "enrolled");
+            assert_eq!(world.now, ms(3000) + round_trip + COMMIT);
+        }
+    }
+}
+
+#[test]
+fn a_network_that_blocks_datagrams_costs_one_round_trip_more_than_https_alone() {
+    for (link, round_trip) in steady() {
+        let alone = World::new(1, link.clone(), https_only()).wait_for_key();
+        for udp in [Udp::Dropped, Udp::Rejected] {
+            let wait = World::new(1, Link { udp, ..link.clone() }, at_home()).wait_for_key();
+            // With no distance a round trip is nothing, and the floor of 100 ms shows.
+            assert!(
+                wait <= alone + if round_trip > ms(50) { round_trip } else { ms(100) },
+                "{wait:?} {alone:?}"
+            );
+        }
+        assert!(World::new(1, Link { udp: Udp::SmallOnly, ..link }, at_home()).wait_for_key() < ms(5000));
+    }
+}
+
+#[test]
+fn where_datagrams_pass_hardly_any_try_pays_for_a_handshake() {
+    for link in [NONE, GOOD, POOR] {
+        let handshakes = |seed| {
+            let mut world = World::new(seed, link.clone(), at_home());
+            let _ = world.call(hushvault_client::machine::Request::Status);
+            world.seen.handshakes
+        };
+        assert!((0..200).map(handshakes).sum::<usize>() <= 8);
+    }
+}
+
+#[test]
+fn a_site_that_fails_at_any_point_of_a_try_costs_little() {
+    for (mood, limit) in
+        [(Mood::Dead, 350), (Mood::Paused, 550), (Mood::Cut, 550), (Mood::Says(Hint::NoMajority), 350)]
+    {
+        let wait = worst_wait(mood, &at_home());
+        assert!(wait <= ms(limit), "{wait:?} is over {limit}");
+        assert!(worst_wait(mood, &https_only()) <= ms(1500));
+    }
+}
+
+#[test]
+fn a_dead_gateways_phones_stay_in_their_site() {
+    for (seed, options) in (0..8).zip([at_home(), https_only()].iter().cycle()) {
+        let mut world = World::new(seed, NONE, options.clone());
+        world.mood = Box::new(|gateway, _| if gateway.number == 0 { Mood::Dead } else { Mood::Serving });
+        assert!(world.wait_for_key() < ms(105));
+    }
+}
+
+#[test]
+fn without_a_site_the_phone_finds_the_nearest() {
+    for seed in 0..20 {
+        for (link, round_trip) in steady() {
+            let mut world =
+                World::new(seed, link, Options { site: None, https_only: seed % 2 == 0, ..at_home() });
+            world.prepare(ms(3000));
+            assert_eq!(world.wait_for_key(), round_trip + COMMIT, "seed {seed}");
+        }
+    }
+}
+
+#[test]
+fn a_wrong_password_is_sent_to_two_boxes_at_most() {
+    for (link, _) in steady() {
+        for options in [at_home(), https_only()] {
+            let mut world = World::new(1, link.clone(), options);
+            assert_eq!(world.recover("typo").name(), "wrong");
+            assert!(world.seen.calls.iter().filter(|call| is_finish(call)).count() <= 2);
+        }
+    }
+}
+
+#[test]
+fn an_outage_is_told_within_two_seconds_waited_out_with_probes_and_left_soon_after_it_ends() {
+    for (seed, options) in (0..40).zip([at_home(), https_only()].iter().cycle()) {
+        let mut world = World::new(seed, NONE, Options { deadline: ms(60_000), ..options.clone() });
+        world.mood =
+            Box::new(|_, now| if now < ms(30_000) { Mood::Says(Hint::NoMajority) } else { Mood::Serving });
+        assert!(world.wait_for_key() < ms(32_000));
+        assert!(matches!(world.seen.obstacles[..], [(at, Obstacle::NoMajority)] if at <= ms(2000)));
+
+        let late = world.seen.packets.iter().filter(|(at, ..)| (ms(1000)..ms(30_000)).contains(at));
+        assert!(late.clone().all(|(_, _, packet)| packet.len() < 50) && late.count() < 45);
+        assert!(world.seen.handshakes <= if options.https_only { 14 } else { 0 });
+    }
+}
+
+#[test]
+fn a_fleet_in_any_trouble_is_sent_little() {
+    for mood in [Mood::Dead, Mood::Paused, Mood::Cut, Mood::Says(Hint::Overload), Mood::Says(Hint::Working)] {
+        for options in [at_home(), https_only()] {
+            let mut world = World::new(1, NONE, options);
+            world.mood = Box::new(move |_, _| mood);
+            assert!(matches!(world.recover(PASSWORD), Outcome::Refused { .. } | Outcome::Unknown { .. }));
+            assert_eq!(world.now, ms(10_000));
+            let seen = &world.seen;
+            assert!(seen.obstacles[0].0 <= ms(2000));
+            let sent = (seen.packets.len(), seen.calls.len(), seen.handshakes);
+            assert!(sent.0 <= 100 && sent.1 <= 7 && sent.2 <= 6, "{mood:?}: {sent:?}");
+        }
+    }
+}
