@@ -7,31 +7,31 @@
 
 use anyhow::{Context, Result, anyhow, bail};
 use aws_lc_rs::aead::{AES_256_GCM, Aad, NONCE_LEN, Nonce, RandomizedNonceKey};
-use hushvault_client::{AccountId, BackupKey, Client, Options, Outcome, Password, SignIn};
+use hushvault_client::{Account, BackupKey, Client, Options, Outcome, Password};
 
 const CHATS: &str = "Ben: Lunch at one?\nAna: Under the plum tree.";
 
 #[tokio::main(flavor = "current_thread")]
 async fn main() -> Result<()> {
-    let [_, fleet, account, token] = &std::env::args().collect::<Vec<_>>()[..] else {
-        bail!("usage: backup FLEET.json ACCOUNT TOKEN");
+    let [_, fleet, name, credentials] = &std::env::args().collect::<Vec<_>>()[..] else {
+        bail!("usage: backup FLEET.json ACCOUNT CREDENTIALS");
     };
     let fleet = std::fs::read(fleet).context("cannot read the fleet file")?;
-    let phone = || anyhow::Ok(Client::new(serde_json::from_slice(&fleet)?)?);
-    let who = &SignIn::new(AccountId::new(account)?, token);
+    let client = Client::new(serde_json::from_slice(&fleet)?)?;
+    let phone = || anyhow::Ok(client.account(name, credentials.parse()?, Options::default())?);
 
-    let upload = back_up(&phone()?, who, "plum-tree-41", CHATS.as_bytes()).await?;
+    let upload = back_up(phone()?, "plum-tree-41", CHATS.as_bytes()).await?;
     println!("The old phone uploads {} encrypted bytes, and is lost.", upload.len());
-    let chats = restore(&phone()?, who, ["plum-tree-14", "plum-tree-41"], &upload).await?;
+    let chats = restore(phone()?, ["plum-tree-14", "plum-tree-41"], &upload).await?;
     println!("The new phone has the chats back:\n{}", String::from_utf8(chats)?);
     Ok(())
 }
 
 /// Returns what to upload. The vault keeps only the key, and any storage may keep the rest.
-pub async fn back_up(phone: &Client, who: &SignIn, password: &str, chats: &[u8]) -> Result<Vec<u8>> {
+pub async fn back_up(mut account: Account, password: &str, chats: &[u8]) -> Result<Vec<u8>> {
     // A real app saves this in the phone's key store first, since `Unknown` may have enrolled it.
     let key = BackupKey::new(rand::random());
-    match phone.enroll(who, Password::new(password), &key, &Options::default()).await {
+    match account.enroll(Password::new(password), &key).await {
         Outcome::Enrolled => {}
         other => bail!("{other}"),
     }
@@ -42,14 +42,16 @@ pub async fn back_up(phone: &Client, who: &SignIn, password: &str, chats: &[u8])
 
 /// `typed` stands for what the person types, one password after another. Never retry a password for them.
 pub async fn restore(
-    phone: &Client,
-    who: &SignIn,
+    mut account: Account,
     typed: impl IntoIterator<Item = &str>,
     download: &[u8],
 ) -> Result<Vec<u8>> {
     let (nonce, sealed) = download.split_first_chunk::<NONCE_LEN>().context("the backup is cut short")?;
+    account.on_obstacle(|obstacle| println!("Still trying, though {obstacle}."));
+    // A real app does this while the person types, and drops it if they are done first.
+    account.prepare().await;
     for password in typed {
-        match phone.recover(who, Password::new(password), &Options::default()).await {
+        match account.recover(Password::new(password)).await {
             Outcome::Key { key, .. } => {
                 let mut sealed = sealed.to_vec();
                 let chats = cipher(&key)?.open_in_place(Nonce::from(nonce), Aad::empty(), &mut sealed);

@@ -1,13 +1,16 @@
-//! What the account service does once a person has signed in. It uses an ordinary JWT library, and no code of ours.
+//! What the account service does once a person has signed in. It uses ordinary libraries, and no code of ours.
 //!
 //! ```sh
-//! cargo run -p hushvault-client --example issue_token -- fleet/fleet.json fleet/issuer.key ana
+//! cargo run -p hushvault-client --example issue_token -- fleet/fleet.json fleet/issuer.key fleet/passes.json ana
 //! ```
 
 use std::path::Path;
 
 use anyhow::{Context, Result, bail};
+use aws_lc_rs::hmac;
 use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
+use base64::Engine;
+use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use jsonwebtoken::{Algorithm, EncodingKey, Header, get_current_timestamp};
 use serde_json::{Value, json};
 
@@ -15,14 +18,32 @@ use serde_json::{Value, json};
 const LIFETIME_SECONDS: u64 = 600;
 
 fn main() -> Result<()> {
-    let [_, fleet, key, account] = &std::env::args().collect::<Vec<_>>()[..] else {
-        bail!("usage: issue_token FLEET.json ISSUER.key ACCOUNT");
+    let [_, fleet, key, passes, account] = &std::env::args().collect::<Vec<_>>()[..] else {
+        bail!("usage: issue_token FLEET.json ISSUER.key PASSES.json ACCOUNT");
     };
-    println!("{}", issue(fleet.as_ref(), key.as_ref(), account)?);
+    println!("{}", issue(fleet.as_ref(), key.as_ref(), passes.as_ref(), account)?);
     Ok(())
 }
 
-pub fn issue(fleet: &Path, key: &Path, account: &str) -> Result<String> {
+/// The credentials, as the one word that an app parses.
+pub fn issue(fleet: &Path, key: &Path, passes: &Path, account: &str) -> Result<String> {
+    let expiry = get_current_timestamp() + LIFETIME_SECONDS;
+    Ok(format!("{}~{}", pass(passes, expiry)?, token(fleet, key, account, expiry)?))
+}
+
+/// For gateways: a pass that names no account, and its key.
+fn pass(passes: &Path, expiry: u64) -> Result<String> {
+    let secrets = read(passes)?;
+    let newest = secrets.as_array().and_then(|secrets| secrets.last()?.as_str());
+    let secret = hmac::Key::new(hmac::HMAC_SHA256, &hex::decode(newest.context("no secret for passes")?)?);
+    let minutes = u32::try_from(expiry.div_ceil(60))?;
+    let pass = [&minutes.to_be_bytes()[..], &rand::random::<[u8; 12]>()].concat();
+    let key = hmac::sign(&secret, &[b"hushvault v2 pass", &pass[..]].concat());
+    Ok(URL_SAFE_NO_PAD.encode([&pass, key.as_ref()].concat()))
+}
+
+/// For boxes: it travels only inside the seal.
+fn token(fleet: &Path, key: &Path, account: &str, expiry: u64) -> Result<String> {
     let (fleet, seed) = (read(fleet)?, read(key)?);
     let seed = hex::decode(seed.as_str().context("the key file is not from `hushvault make issuer`")?)?;
     let pair = Ed25519KeyPair::from_seed_unchecked(&seed)?;
@@ -31,7 +52,7 @@ pub fn issue(fleet: &Path, key: &Path, account: &str) -> Result<String> {
     let claims = json!({
         "sub": account,
         "aud": fleet["fleet"],
-        "exp": get_current_timestamp() + LIFETIME_SECONDS,
+        "exp": expiry,
         "jti": hex::encode(rand::random::<[u8; 16]>()),
     });
     let key = EncodingKey::from_ed_der(pair.to_pkcs8()?.as_ref());

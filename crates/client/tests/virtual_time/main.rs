@@ -1,5 +1,7 @@
 //! The state machine against a fake fleet, in virtual time. The cryptography is real, and every run is seeded.
 
+#[cfg(feature = "driver")]
+mod driver;
 mod hostile;
 mod model;
 mod requests;
