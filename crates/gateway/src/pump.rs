@@ -20,6 +20,9 @@ use crate::policy::{Delivery, Seat};
 
 /// The longest that a call or a reply is held for the sake of a batch. After a quiet spell nothing is held.
 const ROUND: Duration = Duration::from_micros(500);
+/// How old our look at the links may be when boxes are judged, and how long that may be put off for a newer one.
+const FRESH: Duration = Duration::from_millis(10);
+const PUT_OFF: Duration = Duration::from_millis(500);
 /// The most replies that the pump sends itself in one round, and that it gives to an assistant at a time.
 const SHARE: usize = 48;
 
@@ -135,7 +138,8 @@ impl Pump {
             }
         }
         // If this thread has lost its core since it looked at the links, it must look again first.
-        if policy.next_tick() <= now && now - began < 20 * ROUND {
+        let is_current = now - began < FRESH || now > policy.next_tick() + PUT_OFF;
+        if policy.next_tick() <= now && is_current {
             broken.extend(policy.tick(now).into_iter().map(|seat| (seat, io::ErrorKind::TimedOut.into())));
         }
         broken.iter().for_each(|(seat, _)| policy.link_down(*seat, now));

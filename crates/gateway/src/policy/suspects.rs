@@ -54,7 +54,7 @@ impl Suspects {
         let (_, most) = SUSPECTS_PER_S;
         Self {
             seed,
-            sources: Forgetful::new(1 << 18, SOURCE_KEPT, now),
+            sources: Forgetful::new(1 << 18, CONNECTION_KEPT, now),
             passes: Forgetful::new(1 << 21, PASS_KEPT, now),
             refused: Forgetful::new(1 << 20, REFUSAL_KEPT, now),
             budget: Budget::new(most, most * BUDGET_SAVED.as_secs_f64(), now),
@@ -142,11 +142,14 @@ impl Suspects {
     }
 
     fn is_crowded(&mut self, source: Source, pass: u64, now: Instant) -> bool {
-        if source == Source::Proxy {
-            return false;
-        }
+        let kept = match source {
+            Source::Datagram(_) => ADDRESS_KEPT,
+            Source::Connection(_) => CONNECTION_KEPT,
+            Source::Proxy => return false,
+        };
         let (source, pass) = (self.hash(source), fingerprint(pass));
-        let mut seen = self.sources.get(source, now).map(|(seen, _)| *seen).unwrap_or_default();
+        let recent = self.sources.get(source, now).filter(|(_, quiet)| *quiet < kept);
+        let mut seen = recent.map(|(seen, _)| *seen).unwrap_or_default();
         let [passes @ .., crowded] = &mut seen;
         match passes.iter_mut().find(|place| [0, pass].contains(place)) {
             Some(place) => *place = pass,

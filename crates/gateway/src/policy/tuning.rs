@@ -75,7 +75,8 @@ pub const RETRIES_SAVED: f64 = 16_384.0;
 /// A phone has one pass, or two if it has just renewed its credentials.
 pub const PASSES_OF_A_PHONE: usize = 2;
 /// After this much quiet, an address and port may belong to another phone behind the same NAT.
-pub const SOURCE_KEPT: Duration = ms(1000);
+pub const ADDRESS_KEPT: Duration = ms(200);
+pub const CONNECTION_KEPT: Duration = ms(90_000);
 pub const PASS_KEPT: Duration = ms(300_000);
 /// Each call sets one of a pass's 64 bits. It takes about 63 calls to set this many; ten tries take 20.
 pub const BITS_OF_A_PHONE: u32 = 40;

@@ -30,7 +30,7 @@ fn phones_that_share_a_proxy_or_inherit_a_port_are_no_suspects() {
     for phone in 0..5 {
         assert_eq!(world.ask(Call { source: Source::Proxy, ..finish(phone) }).0, answer());
         assert_eq!(world.ask(Call { source: address(7), ..finish(10 + phone) }).0, answer());
-        world.wait(1000);
+        world.wait(200);
     }
 }
 
