@@ -7,6 +7,7 @@ mod admin;
 mod call;
 mod disk;
 mod fleet;
+mod gateway;
 mod hardware;
 mod peer;
 mod phone;
@@ -23,7 +24,8 @@ pub trait Target {
 
 type Make = fn() -> Box<dyn Target>;
 
-pub const TARGETS: [(&str, Make); 11] = [
+pub const TARGETS: [(&str, Make); 12] = [
+    ("gateway", make::<gateway::Gateways>),
     ("gateway-link", make::<call::Links>),
     ("token", make::<token::Tokens>),
     ("call", make::<call::Calls>),

@@ -214,6 +214,8 @@ impl Courier {
         let (obstacle, heard) = match hint {
             Hint::Working if id == call.id => (Obstacle::NoAnswer, Heard::Working),
             Hint::Working => (Obstacle::NoAnswer, Heard::Ready),
+            // A gateway says this while it starts or stops, when its neighbour in the same site would serve.
+            Hint::NoBox if self.only_box.is_none() => (Obstacle::NoAnswer, Heard::Setback(Setback::Dead)),
             Hint::GaveUp | Hint::NoBox => (Obstacle::NoAnswer, refused),
             Hint::NoMajority => (Obstacle::NoMajority, refused),
             Hint::Overload => (Obstacle::Overload, Heard::Setback(Setback::Overloaded)),

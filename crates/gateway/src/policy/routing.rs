@@ -80,10 +80,12 @@ impl Boxes {
     }
 
     /// Breaks ties, the same way at all gateways of a site, so that light traffic meets at few boxes and is
-    /// batched there. Elsewhere we go backwards, from a start of our own, to stay out of others' way.
+    /// batched there. A site's last seats come first, since its first ones lead logs and relay them.
+    /// Elsewhere each site starts from a seat of its own, to stay out of the others' way.
     fn turn(&self, seat: Seat) -> usize {
         let (count, place) = (self.links.len(), usize::from(seat));
-        if self.is_near(seat) { place } else { (usize::from(self.site) * 19 + count - 1 - place) % count }
+        let start = (11 + 19 * usize::from(self.site)) % count;
+        if self.is_near(seat) { count - place } else { count + 1 + (place + count - start) % count }
     }
 
     /// Sends the pings that are due. Gives the boxes that have just fallen silent.

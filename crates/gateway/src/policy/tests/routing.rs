@@ -5,8 +5,8 @@ fn light_traffic_goes_to_one_box_and_heavier_traffic_to_as_many_as_it_fills() {
     for (per_ms, boxes) in [(3, 1), (10, 3), (48, 9)] {
         let mut world = World::new();
         world.load(&mut (0..), per_ms, 500);
-        assert_eq!(world.calls(0..boxes), per_ms * 500);
-        assert!(world.calls(boxes - 1..boxes) > per_ms * 500 / boxes / 3);
+        assert_eq!(world.calls(9 - boxes..9), per_ms * 500);
+        assert!(world.calls(9 - boxes..10 - boxes) > per_ms * 500 / boxes / 3);
     }
 }
 
@@ -25,7 +25,7 @@ fn calls_go_to_another_site_once_the_queues_here_are_longer_than_the_way_there()
 #[test]
 fn a_call_on_a_box_that_freezes_is_sent_to_the_next_within_100_ms() {
     let mut world = World::new();
-    world.boxes[0].frozen = true;
+    world.boxes[8].frozen = true;
     let (reply, ms) = world.ask(finish(1));
     assert!(reply == answer() && ms <= 100 + 90, "{ms}");
     assert_eq!(world.ask(finish(2)), (answer(), 90));
@@ -53,7 +53,7 @@ fn a_site_that_dies_under_load_fails_no_call() {
 #[test]
 fn a_slow_call_on_a_box_that_answers_pings_is_left_there_until_we_give_up() {
     let mut world = World::new();
-    world.boxes[0].work_ms = 60_000;
+    world.boxes[8].work_ms = 60_000;
     let (reply, ms) = world.ask(finish(1));
     assert!(reply == Reply::Hint(Hint::GaveUp) && (6000..=6500).contains(&ms), "{ms}");
     assert_eq!(world.calls(0..45), 1);
@@ -62,23 +62,23 @@ fn a_slow_call_on_a_box_that_answers_pings_is_left_there_until_we_give_up() {
 #[test]
 fn a_box_that_is_leaving_or_has_just_come_back_gets_no_new_calls() {
     let mut world = World::new();
-    world.set_room(0..1, Room::Leaving);
-    world.set_room(1..2, Room::NoMajority);
-    world.set_room(1..2, Room::Everyone);
+    world.set_room(8..9, Room::Leaving);
+    world.set_room(7..8, Room::NoMajority);
+    world.set_room(7..8, Room::Everyone);
     world.ask(finish(1));
-    assert_eq!(world.calls(2..3), 1);
+    assert_eq!(world.calls(6..7), 1);
     world.wait(1000);
     world.ask(finish(2));
-    assert_eq!(world.calls(1..2), 1);
+    assert_eq!(world.calls(7..8), 1);
 }
 
 #[test]
 fn a_box_that_loses_its_majority_has_its_calls_moved_at_once() {
     let mut world = World::new();
-    world.boxes[0].work_ms = 60_000;
+    world.boxes[8].work_ms = 60_000;
     world.send(finish(1));
     world.wait(10);
-    world.set_room(0..1, Room::NoMajority);
+    world.set_room(8..9, Room::NoMajority);
     assert_eq!(world.first_reply(1, world.now), (answer(), 90));
 }
 
