@@ -1,4 +1,5 @@
-//! Amendments, honest and otherwise: top-ups, new custodians, and new chips with the retired ones left running.
+//! Amendments, honest and otherwise: top-ups, new custodians, new issuers of tokens, and new chips with the
+//! retired ones left running.
 //!
 //! They come on top of a seed's other faults, and only in runs that ask for them.
 
@@ -68,7 +69,7 @@ impl World {
     }
 
     fn amend(&mut self) {
-        let change = match self.dice.below(5) {
+        let change = match self.dice.below(6) {
             0 => Change::TopUp { guesses: self.dice.pick(&[1, 5, 10]) },
             1 => {
                 let heir = Custodian::new(self.dice.bytes());
@@ -76,6 +77,7 @@ impl World {
                 self.custodians.keys.push(heir);
                 Change::Custodians { custodians, threshold: 1 }
             }
+            2 => Change::Issuers { issuers: self.service.next_issuers(&mut self.dice) },
             _ => {
                 let Some(change) = self.order_chip() else { return };
                 change
@@ -214,6 +216,13 @@ impl World {
         {
             return Err("has carried out a forged amendment".into());
         }
+        let named = theirs.iter().rev().find_map(|one| match &one.order.change {
+            Change::Issuers { issuers } => Some(issuers),
+            _ => None,
+        });
+        if status.in_force.charter.issuers != *named.unwrap_or(&self.charter.issuers) {
+            return Err("takes tokens from other issuers than the custodians last named".into());
+        }
         if status.logs.iter().any(|lane| lane.allowance_spent > lane.allowance_granted) {
             return Err("has spent more than its allowance".into());
         }
@@ -223,6 +232,7 @@ impl World {
         if theirs.len() > seen.len() {
             self.note("an amendment was carried out");
             self.amendments.latest = status.in_force.clone();
+            self.service.follow(&status.in_force.charter.issuers);
             self.retire_custodians();
             self.unpack_chips()?;
         }

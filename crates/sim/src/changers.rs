@@ -10,10 +10,10 @@ use super::world::{Happening, World};
 use hushvault_check::history::Got;
 
 /// Above the numbers of all other accounts.
-const FIRST_ACCOUNT: usize = 100;
+pub const FIRST_ACCOUNT: usize = 100;
 const ACCOUNTS: usize = 3;
 /// So few that an old password often comes back, as a late duplicate needs it to.
-const PASSWORDS: [u32; 3] = [RIGHT, 1_000_001, 1_000_002];
+pub const PASSWORDS: [u32; 3] = [RIGHT, 1_000_001, 1_000_002];
 
 /// What a try does if its password is right.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

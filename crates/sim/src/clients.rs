@@ -12,6 +12,7 @@ use hushvault_protocol::{AccountId, EnrollmentId};
 use super::agenda::{millis, seconds};
 use super::changers::{Beliefs, Deed};
 use super::phone::{Envelope, Opened, Progress};
+use super::service::Token;
 use super::world::{Checked, Happening, World};
 use hushvault_check::history::{self, Got, Line};
 
@@ -24,7 +25,6 @@ pub struct Clients {
     /// For each account, the last ticket that any phone got.
     pub tickets: BTreeMap<usize, Rc<Opened>>,
     pub history: Vec<Line>,
-    stretched: BTreeMap<u32, Rc<Stretched>>,
     /// How many accounts someone has set out to enroll.
     enrolling: usize,
     /// How many clients have yet to arrive.
@@ -63,6 +63,9 @@ pub struct Manner {
     identity_share: bool,
     /// It takes each box's share and sends no proof.
     pub abandons: bool,
+    pub token: Token,
+    /// The real client makes the call, in whatever manner it likes.
+    pub real: bool,
 }
 
 pub struct Call {
@@ -103,7 +106,6 @@ impl Clients {
             envelopes: Vec::new(),
             tickets: BTreeMap::new(),
             history,
-            stretched: BTreeMap::new(),
             enrolling: 0,
             expected: 0,
             beliefs: Beliefs::default(),
@@ -113,22 +115,18 @@ impl Clients {
     pub fn all_concluded(&self) -> bool {
         self.expected == 0 && self.calls.iter().all(|call| call.result.is_some())
     }
+}
 
-    pub fn typed(&mut self, password: u32, entropy: &[u8; 64]) -> Try {
-        Try::new((*self.stretched(password)).clone(), entropy)
-    }
-
-    /// Only the phone stretches, so a simulation skips that.
-    pub fn stretched(&mut self, password: u32) -> Rc<Stretched> {
-        let output = || std::array::from_fn(|at| password.to_le_bytes()[at % 4]);
-        self.stretched.entry(password).or_insert_with(|| Rc::new(Stretched::from_output(&output()))).clone()
-    }
+/// Only the phone stretches, so a simulation skips that.
+pub fn stretch(password: u32) -> Stretched {
+    Stretched::from_output(&std::array::from_fn(|at| password.to_le_bytes()[at % 4]))
 }
 
 impl Call {
     /// Two calls with no `x` would make the same proof under one ticket, and the wiretap could not tell them apart.
     pub fn is_prepared(&self) -> bool {
-        self.manner.prepared && !self.manner.identity_share && matches!(self.op, Op::Try(_) | Op::Owner(..))
+        let Manner { prepared, identity_share, token, .. } = self.manner;
+        prepared && !identity_share && token == Token::Own && matches!(self.op, Op::Try(_) | Op::Owner(..))
     }
 }
 
@@ -153,6 +151,9 @@ impl World {
             ClientEvent::Changer(account) => self.changer_arrives(account),
             ClientEvent::Dial(call) => return self.dial(call),
             ClientEvent::Retry(call) => self.retry(call),
+            ClientEvent::Reply(envelope, reply) if self.apps.has_sent(envelope) => {
+                return self.app_hears(envelope, &reply);
+            }
             ClientEvent::Reply(envelope, reply) => return self.hear(envelope, &reply),
             ClientEvent::GiveUp(call) => {
                 let got =
@@ -192,12 +193,22 @@ impl World {
     }
 
     pub fn call_somehow(&mut self, account: usize, op: Op) {
+        if op != Op::Try(Guess::Several) && self.dice.chance(self.plan.real_clients) {
+            self.call(account, op, Manner { real: true, ..Manner::default() }, Duration::MAX);
+            return;
+        }
         let manner = Manner {
             only_at: self.dice.chance(0.2).then(|| self.dice.below(self.machines.len())),
             hedges: self.dice.pick(&[0, 0, 0, 0, 0, 0, 1, 2]),
             prepared: self.dice.chance(0.4),
             identity_share: self.dice.chance(0.15),
             abandons: self.dice.chance(0.03),
+            token: if self.dice.chance(0.02) {
+                self.dice.pick(&[Token::Borrowed, Token::Forged])
+            } else {
+                Token::Own
+            },
+            real: false,
         };
         let vanishes = self.dice.chance(0.15);
         let patience = if vanishes { self.dice.any_scale_up_to(millis(500)) } else { seconds(3) };
@@ -219,7 +230,7 @@ impl World {
         let entropy =
             if manner.identity_share && !matches!(op, Op::Owner(..)) { [0; 64] } else { self.dice.bytes() };
         let share = if let Op::Try(_) | Op::Owner(..) = op {
-            self.clients.typed(password, &entropy).share()
+            Try::new(stretch(password), &entropy).share()
         } else {
             Share([0; 32])
         };
@@ -238,8 +249,12 @@ impl World {
             progress: Progress::default(),
         });
         self.trace(format_args!("call {call}: {op:?} on account {account}, {manner:?}"));
-        self.agenda.after(Duration::ZERO, Happening::Client(ClientEvent::Dial(call)));
-        self.agenda.after(patience, Happening::Client(ClientEvent::GiveUp(call)));
+        if manner.real {
+            self.start_app(call);
+        } else {
+            self.agenda.after(Duration::ZERO, Happening::Client(ClientEvent::Dial(call)));
+            self.agenda.after(patience, Happening::Client(ClientEvent::GiveUp(call)));
+        }
         call
     }
 
@@ -270,6 +285,10 @@ impl World {
             Op::Try(Guess::Wrong | Guess::Several) => Some(Line::Recover(record(Some(1 + index), key))),
             Op::Try(Guess::RightUnderSpentId) => None,
             Op::Owner(typed, Deed::Recover) => Some(Line::Recover(record(Some(typed as usize), key))),
+            // The real client changes either the password or the key.
+            Op::Owner(typed, Deed::Change(new)) if call.manner.real && new != typed => {
+                Some(Line::Change(record(Some(typed as usize), None)))
+            }
             Op::Owner(typed, Deed::Change(_)) => {
                 Some(Line::Change(record(Some(typed as usize), Some(call.key))))
             }

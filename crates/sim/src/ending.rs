@@ -35,6 +35,7 @@ impl World {
             if self.plan.amendments {
                 self.top_up_for_the_audit(sound_disks)?;
             }
+            self.spill_the_hoard()?;
             if sound_disks {
                 self.final_blow()?;
             }

@@ -23,6 +23,8 @@ pub enum Fault {
     FleetPowerCut,
     Pause,
     ClockJump,
+    WrongTimeOfDay,
+    TicketsExpire,
     Partition,
     OneWayPartition,
     RandomCuts,
@@ -61,6 +63,7 @@ pub enum FaultEvent {
     Heal(Vec<(usize, usize)>),
     ClearWeather,
     QuickenDisk(usize),
+    SetClock(usize),
     /// Restarts the machine if its disk is still failing.
     Repair(usize),
 }
@@ -84,11 +87,12 @@ struct Backup {
 
 impl Fault {
     #[rustfmt::skip]
-    pub const ALL: [Self; 21] = [
+    pub const ALL: [Self; 23] = [
         Self::Crash, Self::PowerCut, Self::FleetPowerCut, Self::Pause, Self::ClockJump, Self::Partition,
         Self::OneWayPartition, Self::RandomCuts, Self::BadNetwork, Self::SlowDisk, Self::FailingDisk,
         Self::OldDisk, Self::EmptyDisk, Self::SplicedDisk, Self::DamagedDisk, Self::DiskEditedWhileRunning,
         Self::Clone, Self::OldMachine, Self::FalseOrder, Self::RivalOrders, Self::ReplayedOrder,
+        Self::WrongTimeOfDay, Self::TicketsExpire,
     ];
 
     pub fn fits(self, plot: Plot) -> bool {
@@ -137,6 +141,7 @@ impl World {
             FaultEvent::Heal(ways) => self.heal(&ways),
             FaultEvent::ClearWeather => self.network.weather = Weather::default(),
             FaultEvent::QuickenDisk(machine) => self.machines[machine].slow_disk = false,
+            FaultEvent::SetClock(machine) => self.machines[machine].clock_error_s = 0,
             FaultEvent::Repair(machine) => {
                 if self.machines[machine].process.as_ref().is_some_and(|process| process.doomed) {
                     self.kill(machine);
@@ -219,6 +224,7 @@ impl World {
                 self.network.weather = Weather { loss, repeat, delay };
                 self.lasts(FaultEvent::ClearWeather);
             }
+            Fault::TicketsExpire => self.let_tickets_expire(),
             Fault::FalseOrder => self.sign_false_order(),
             Fault::RivalOrders => self.sign_rival_orders(),
             Fault::ReplayedOrder => self.replay_order(),
@@ -263,6 +269,10 @@ impl World {
                 self.lasts(FaultEvent::Repair(index));
             }
             (Fault::Pause | Fault::ClockJump | Fault::FailingDisk, None) => {}
+            (Fault::WrongTimeOfDay, _) => {
+                machine.clock_error_s = self.dice.pick(&[-1, 1]) * self.dice.pick(&[599, 700, 700, 100_000]);
+                self.lasts(FaultEvent::SetClock(index));
+            }
             (Fault::SlowDisk, _) => {
                 machine.slow_disk = true;
                 self.lasts(FaultEvent::QuickenDisk(index));

@@ -1,11 +1,12 @@
 //! A deterministic simulator: the real core, with real cryptography, in virtual time.
 //!
-//! A seed decides everything: the fleet's sizes ([`plan`]), what clients do ([`clients`]) and what goes wrong
-//! ([`faults`]). Safety is watched throughout ([`watch`], [`wiretap`]). When the faults stop, service must return wherever
-//! it is owed, and an audit closes the run ([`ending`]).
+//! A seed decides everything: the fleet's sizes ([`plan`]), what clients do ([`clients`], [`app`]) and what goes
+//! wrong ([`faults`], [`gateway`]). Safety is watched throughout ([`watch`], [`wiretap`], [`seals`]). When the faults stop,
+//! service must return wherever it is owed, and an audit closes the run ([`ending`]).
 
 mod agenda;
 mod amendments;
+mod app;
 mod changers;
 mod clients;
 mod custodians;
@@ -20,6 +21,7 @@ mod phone;
 mod plan;
 mod process;
 mod rolling;
+mod seals;
 mod service;
 mod staged;
 mod tamper;

@@ -29,6 +29,8 @@ pub struct Machine {
     /// Its seat has gone to a new chip.
     pub superseded: bool,
     pub slow_disk: bool,
+    /// How far its time of day is ahead.
+    pub clock_error_s: i64,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -60,6 +62,7 @@ impl Machine {
             condemned: false,
             superseded: false,
             slow_disk: false,
+            clock_error_s: 0,
         }
     }
 

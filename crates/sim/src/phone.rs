@@ -5,15 +5,17 @@ use std::rc::Rc;
 use hushvault_check::history::Got;
 use hushvault_protocol::Version;
 use hushvault_protocol::envelope::{SealedCall, Ticket};
-use hushvault_protocol::exchange::{Binding, ClientExchange, Proof, Share};
+use hushvault_protocol::exchange::{self, Binding, ClientExchange, Proof, Share};
 use hushvault_protocol::fleet::Stretching;
 use hushvault_protocol::packet::Reply;
 use hushvault_protocol::password::BackupKey;
+use hushvault_protocol::token::IssuerKey;
 use hushvault_protocol::wire::{Aim, Answer, Enroll, Finish, NewRecord, Purpose, Try};
 
 use super::agenda::millis;
 use super::changers::Deed;
-use super::clients::{Call, ClientEvent, Guess, Op, RIGHT, account_id};
+use super::clients::{Call, ClientEvent, Guess, Op, RIGHT, account_id, stretch};
+use super::service::Token;
 use super::world::{Checked, Happening, World};
 
 /// After this many tickets that were out of date, a call opens again only when its timer says so.
@@ -23,6 +25,8 @@ const EAGER_REOPENINGS: u8 = 3;
 pub struct Envelope {
     pub call: usize,
     pub sealed: Rc<SealedCall>,
+    /// Who signed the token in an `Open`, if it is a sound one for that account.
+    pub issuer: Option<IssuerKey>,
     /// The version of the record that a `Finish` is for. An `Open` has none.
     pub version: Option<Version>,
     pub guess: Option<Proven>,
@@ -30,8 +34,9 @@ pub struct Envelope {
 
 pub struct Proven {
     pub password: u32,
+    pub share: Share,
     pub proof: Proof,
-    exchange: Option<ClientExchange>,
+    pub exchange: Option<ClientExchange>,
 }
 
 /// What a box answered to an `Open` for an exchange.
@@ -88,15 +93,16 @@ impl World {
     }
 
     fn open(&mut self, index: usize) {
-        let Call { account, op, ref progress, .. } = self.clients.calls[index];
+        let Call { account, op, manner, ref progress, .. } = self.clients.calls[index];
         let envelope = progress.open.unwrap_or_else(|| {
             let purpose = match op {
                 Op::Status => Purpose::Status,
                 Op::Enroll => Purpose::Write,
                 Op::Try(_) | Op::Owner(..) => Purpose::Exchange,
             };
-            let sealed = self.service.sealed_open(account, purpose, &mut self.dice);
-            self.clients.envelopes.push(Envelope { call: index, sealed, version: None, guess: None });
+            let sealed = self.service.sealed_open(account, purpose, manner.token, &mut self.dice);
+            let issuer = (manner.token == Token::Own).then(|| self.service.issuer());
+            self.clients.envelopes.push(Envelope { call: index, sealed, issuer, version: None, guess: None });
             self.clients.envelopes.len() - 1
         });
         self.clients.calls[index].progress.open = Some(envelope);
@@ -115,16 +121,16 @@ impl World {
             _ => password,
         };
         let binding = self.binding(index);
-        let proved = self.clients.typed(password, &entropy).prove(&binding, &opened.share);
+        let proved = exchange::Try::new(stretch(password), &entropy).prove(&binding, &opened.share);
         let (exchange, proof) = proved.map_err(|_| "a box sent a share that is no point")?;
         let aim = match op {
             Op::Owner(_, Deed::Change(new)) => Aim::Change(self.new_record(index, new)),
             Op::Owner(_, Deed::Erase) => Aim::Erase,
             _ => Aim::Recover,
         };
-        self.wiretap.expect(&proof, index);
+        self.wiretap.expect(&proof, index, share);
         let typed = Try { account: binding.account, share, proof: proof.clone(), aim, earlier: Vec::new() };
-        let guess = Proven { password, proof, exchange: Some(exchange) };
+        let guess = Proven { password, share, proof, exchange: Some(exchange) };
         self.finish(index, &opened.ticket, &Finish::Try(typed), Some(guess));
         Ok(())
     }
@@ -142,7 +148,13 @@ impl World {
         let (envelope, progress) = (self.clients.envelopes.len(), &mut self.clients.calls[index].progress);
         (progress.in_doubt, progress.finish) = (true, Some(envelope));
         let sealed = Rc::new(ticket.seal(finish, self.dice.bytes()));
-        self.clients.envelopes.push(Envelope { call: index, sealed, version: Some(progress.version), guess });
+        self.clients.envelopes.push(Envelope {
+            call: index,
+            sealed,
+            issuer: None,
+            version: Some(progress.version),
+            guess,
+        });
         self.post(envelope);
     }
 
@@ -150,9 +162,9 @@ impl World {
         Binding { fleet: self.keys.fleet(), account: account_id(self.clients.calls[index].account) }
     }
 
-    fn new_record(&mut self, index: usize, password: u32) -> NewRecord {
+    fn new_record(&self, index: usize, password: u32) -> NewRecord {
         let key = BackupKey::new(self.clients.calls[index].key);
-        NewRecord::new(&self.binding(index), &self.clients.stretched(password), Stretching::CHEAP, &key)
+        NewRecord::new(&self.binding(index), &stretch(password), Stretching::CHEAP, &key)
     }
 
     /// Anyone can forge a hint, so a phone here ignores them all.
@@ -181,7 +193,9 @@ impl World {
                 self.open(index);
             }
             Answer::Vacant { .. } | Answer::Again | Answer::AllowanceSpent => {}
-            Answer::Denied(_) | Answer::Invalid(_) => {}
+            // Its issuer may have been retired, so the next `Open` takes a new token.
+            Answer::Denied(_) => progress.open = None,
+            Answer::Invalid(_) => {}
             _ if self.agenda.now() < deaf_until => {}
             // A later `Finish` has left, which may yet be judged against the next record.
             _ if sent_for.is_some_and(|version| version < progress.version) => {}
@@ -191,7 +205,7 @@ impl World {
                 let guess = self.clients.envelopes[envelope].guess.as_mut().ok_or("a key came unasked")?;
                 let (password, exchange) = (guess.password, guess.exchange.take());
                 let wrapped = exchange.and_then(|exchange| exchange.open(&proof, &parcel).ok());
-                let key = wrapped.and_then(|wrapped| self.clients.stretched(password).unwrap(&wrapped).ok());
+                let key = wrapped.and_then(|wrapped| stretch(password).unwrap(&wrapped).ok());
                 let key = key.ok_or_else(|| format!("call {index} got a parcel that does not open"))?;
                 self.conclude(index, Got::Key, Some(guesses_left), Some(*key.expose()));
             }

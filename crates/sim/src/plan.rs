@@ -25,6 +25,10 @@ pub struct Plan {
     pub exile: Option<Duration>,
     /// The next proof after this time is the one that a twin run changes.
     pub probe_at: Option<Duration>,
+    /// The chance that a gateway abuses a call or a reply.
+    pub hostility: f64,
+    /// The share of calls that the real client makes.
+    pub real_clients: f64,
     pub calls: usize,
     pub accounts: usize,
     /// Further calls, on accounts that are changed and erased.
@@ -64,6 +68,8 @@ impl Plan {
             any_disks: dice.chance(0.3),
             exile: draw_exile(dice),
             probe_at: dice.chance(0.15).then(|| dice.up_to(storm / 2)),
+            hostility: dice.pick(&[0.0, 0.1, 0.1, 0.4]),
+            real_clients: dice.pick(&[0.0, 0.2, 0.6]),
             calls: dice.within(20..=70),
             accounts: dice.within(2..=12),
             pace: Pace {

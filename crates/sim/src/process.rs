@@ -16,9 +16,9 @@ use hushvault_protocol::wire::Hint;
 use super::agenda::millis;
 use super::dice::Dice;
 use super::faults::Moment;
+use super::gateway::Delivery;
 use super::hardware::Hardware;
 use super::machine::Address;
-use super::service::time_of_day;
 use super::totals::count;
 use super::world::{Checked, Happening, World};
 
@@ -241,17 +241,24 @@ impl World {
 
     fn take_call(&mut self, address: Address, delivery: usize) -> Checked {
         let (now, entropy) = (self.now(), self.dice.bytes());
-        self.watch_arrival(delivery);
-        let envelope = &self.clients.envelopes[self.gateway.deliveries[delivery].envelope];
+        self.watch_arrival(address.machine, delivery);
+        let Delivery { envelope, altered } = &self.gateway.deliveries[delivery];
+        let envelope = &self.clients.envelopes[*envelope];
         let finishes = envelope.version.is_some();
         let Process { vault, clock_offset, .. } =
             self.machines[address.machine].process.as_ref().expect(RUNNING);
         // A real box turns calls away while it does not serve, but it takes a moment to notice.
         let step = if vault.pressure(now + *clock_offset).serving || self.dice.chance(0.2) {
             let issuers = &vault.in_force().charter.issuers;
-            let circumstances = Circumstances { now: time_of_day(now), era: vault.era(), issuers };
-            Call::unseal(&self.keys, circumstances, &envelope.sealed.bytes, entropy)
-                .map_or_else(Step::End, Call::start)
+            let circumstances =
+                Circumstances { now: self.time_of_day(address.machine), era: vault.era(), issuers };
+            Call::unseal(
+                &self.keys,
+                circumstances,
+                altered.as_ref().unwrap_or(&envelope.sealed.bytes),
+                entropy,
+            )
+            .map_or_else(Step::End, Call::start)
         } else {
             Step::End(Hint::NoMajority.into())
         };
@@ -280,7 +287,7 @@ impl World {
         match step {
             Step::End(ending) => {
                 self.watch_reply(address.machine, delivery, &ending)?;
-                self.reply(delivery, ending.reply);
+                self.reply(delivery, ending.reply)?;
             }
             Step::Ask(ask, asking) => {
                 let process = self.process(address.machine);

@@ -18,6 +18,8 @@ fn five_boxes_keep_the_promises_under_every_fault() {
     for situation in [
         "lanes compared a tenth wrong password",
         "a twin run changed one password",
+        "a gateway spliced two calls",
+        "a person typed the same again after `unknown`",
         "in the end, a box missed a wrong guess",
         "in the end, every disk was rolled back",
     ] {

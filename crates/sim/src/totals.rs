@@ -16,6 +16,7 @@ pub struct Totals {
     pub(super) events: u64,
     pub(super) faults: Counts<super::faults::Fault>,
     pub(super) results: Counts<&'static str>,
+    pub(super) outcomes: Counts<&'static str>,
     /// By `Notice::kind`.
     pub(super) notices: Counts<&'static str>,
     /// Situations that only the simulator can see.
@@ -48,6 +49,7 @@ impl Totals {
         self.events += other.events;
         add(&mut self.faults, other.faults);
         add(&mut self.results, other.results);
+        add(&mut self.outcomes, other.outcomes);
         add(&mut self.notices, other.notices);
         add(&mut self.situations, other.situations);
         self
@@ -67,6 +69,7 @@ impl fmt::Display for Totals {
         const IN_FULL: usize = 30;
         table(f, "faults", &self.faults)?;
         table(f, "what boxes answered", &self.results)?;
+        table(f, "what the real client concluded", &self.outcomes)?;
         table(f, "paths in the core", &self.notices)?;
         table(f, "situations", &self.situations)?;
         for (earlier, Failure { seed, what }) in self.failures.iter().enumerate() {

@@ -12,20 +12,24 @@ use hushvault_core::{LOGS, Seat, Status};
 use hushvault_protocol::GUESSES;
 use hushvault_protocol::exchange::Share;
 use hushvault_protocol::packet::Reply;
+use hushvault_protocol::token::Issuers;
 use hushvault_protocol::wire::{Answer, Hint};
 
 use super::agenda::millis;
-use super::changers::Deed;
+use super::changers::{Deed, FIRST_ACCOUNT};
 use super::clients::{Guess, Op, RIGHT, account_id};
+use super::gateway::Delivery;
 use super::machine::Tampered;
 use super::phone::Envelope;
 use super::plan::Plan;
+use super::seals::Seals;
 use super::totals::count;
 use super::world::{Checked, Happening, World};
 use hushvault_check::history::Line;
 
 pub struct Watch {
     pub probe: Probe,
+    pub seals: Seals,
     /// For each log and seat, the highest mark that any copy of its chip has had.
     marks: [Vec<Position>; LOGS],
     /// For each account, the tries that some box has called wrong.
@@ -54,6 +58,9 @@ struct Arrival {
     wrong_tries: usize,
     id_spent: bool,
     existed: bool,
+    altered: bool,
+    /// It is an `Open` whose token this box has a reason to turn down.
+    bad_token: bool,
 }
 
 /// Words a violation of one of the numbered promises in `docs/promises.md`.
@@ -104,6 +111,7 @@ impl Watch {
     pub fn new(plan: &Plan) -> Self {
         Self {
             probe: Probe { after: plan.probe_at, ..Probe::default() },
+            seals: Seals::new(),
             marks: std::array::from_fn(|_| vec![Position::default(); plan.boxes]),
             wrong: BTreeMap::new(),
             existing: BTreeSet::new(),
@@ -151,8 +159,8 @@ impl World {
 
     /// The same for any proof of this envelope's try, however long ago.
     fn majority_has_try(&self, envelope: usize) -> bool {
-        let (envelopes, calls) = (&self.clients.envelopes, &self.clients.calls);
-        let share = |envelope: usize| calls[envelopes[envelope].call].share;
+        let envelopes = &self.clients.envelopes;
+        let share = |envelope: usize| envelopes[envelope].guess.as_ref().map(|guess| guess.share);
         let mut retries = (0..envelopes.len()).filter(|other| share(*other) == share(envelope));
         retries.any(|retry| self.majority_has_proof(retry, &Default::default()))
     }
@@ -182,17 +190,21 @@ impl World {
         }
     }
 
-    pub fn watch_arrival(&mut self, delivery: usize) {
-        let envelope = self.gateway.deliveries[delivery].envelope;
-        let (index, proves) =
-            (self.clients.envelopes[envelope].call, self.clients.envelopes[envelope].guess.is_some());
-        let (watch, call) = (&mut self.watch, &self.clients.calls[index]);
+    pub fn watch_arrival(&mut self, machine: usize, delivery: usize) {
+        let Delivery { envelope, ref altered } = self.gateway.deliveries[delivery];
+        let Envelope { call: index, issuer, version, ref guess, .. } = self.clients.envelopes[envelope];
+        let issuers = self.machines[machine].process.iter().map(|one| &one.vault.in_force().charter.issuers);
+        let known_issuer = issuers.flat_map(Issuers::keys).any(|key| Some(key) == issuer);
+        let bad_token = version.is_none() && !(known_issuer && self.takes_tokens(machine));
+        let (watch, call, proves) = (&mut self.watch, &self.clients.calls[index], guess.is_some());
         let wrong = watch.wrong.entry(call.account).or_default();
         let arrival = Arrival {
             home: self.keys.hash(&account_id(call.account)).home(),
             frontier: watch.marks.each_ref().map(|marks| marks.iter().copied().max().unwrap_or_default()),
             wrong_tries: wrong.len(),
-            id_spent: wrong.contains(&call.share),
+            id_spent: guess.as_ref().is_some_and(|guess| wrong.contains(&guess.share)),
+            altered: altered.is_some(),
+            bad_token,
             existed: watch.existing.contains(&call.account),
         };
         if proves && matches!(call.op, Op::Owner(_, Deed::Erase)) {
@@ -218,12 +230,21 @@ impl World {
 
     fn check_reply(&mut self, envelope: usize, arrival: Arrival, reply: &Reply) -> Kept {
         let sealed = match reply {
+            // A spliced ticket would have a right password counted wrong.
+            Reply::Answer(_) if arrival.altered => return Err((2, "though a gateway had altered it")),
             Reply::Answer(sealed) => sealed,
             // A failure to open for some passwords would be an uncounted verdict.
-            Reply::Hint(hint) => return rule(4, *hint != Hint::Unreadable, "to a well-sealed call"),
+            Reply::Hint(hint) => {
+                return rule(4, arrival.altered || *hint != Hint::Unreadable, "to a well-sealed call");
+            }
         };
         let answer = self.clients.envelopes[envelope].sealed.answers.open(sealed);
         let answer = answer.ok_or((2, "under a key that its caller does not have"))?;
+        let account = self.clients.calls[self.clients.envelopes[envelope].call].account;
+        self.watch.seals.check_answer(sealed, &answer, account >= FIRST_ACCOUNT)?;
+        if arrival.bad_token {
+            return rule(7, matches!(answer, Answer::Denied(_)), "on a token that it had to deny");
+        }
         self.check_committed(envelope, arrival, &answer)?;
         self.check_existence(envelope, arrival, &answer)?;
         self.check_verdict(envelope, arrival, &answer)
@@ -280,7 +301,7 @@ impl World {
         match *answer {
             Answer::Wrong { .. } => {
                 let wrong = self.watch.wrong.entry(call.account).or_default();
-                wrong.insert(call.share);
+                wrong.extend(guess.as_ref().map(|guess| guess.share));
                 rule(2, call.op != Op::Try(Guess::Right) || self.watch.probe.flips, "to the right password")?;
                 rule(1, wrong.len() <= GUESSES.into(), "as an eleventh verdict")?;
                 let verdicts = self.watch.wrong.values().map(BTreeSet::len).sum::<usize>() as u64;
@@ -290,7 +311,7 @@ impl World {
                 rule(
                     7,
                     guess.as_ref().is_some_and(|guess| guess.password == RIGHT)
-                        || matches!(call.op, Op::Owner(_, Deed::Recover)),
+                        || matches!(call.op, Op::Owner(_, deed) if deed == Deed::Recover || call.manner.real),
                     "to a wrong password",
                 )?;
                 rule(1, !arrival.id_spent, "under a spent try id, which makes guessing free")?;
@@ -361,8 +382,8 @@ impl World {
 }
 
 /// Otherwise, the number of a promise and how an answer broke it.
-type Kept = Result<(), (u8, &'static str)>;
+pub type Kept = Result<(), (u8, &'static str)>;
 
-fn rule(promise: u8, holds: bool, otherwise: &'static str) -> Kept {
+pub fn rule(promise: u8, holds: bool, otherwise: &'static str) -> Kept {
     if holds { Ok(()) } else { Err((promise, otherwise)) }
 }

@@ -28,6 +28,7 @@ pub struct Wiretap {
 
 struct Followed {
     call: usize,
+    share: Share,
     /// The log and position of every entry that has carried this proof.
     carriers: Vec<(usize, Position)>,
 }
@@ -38,10 +39,12 @@ impl Wiretap {
         Self { replay: Replay::new(keys), proofs, compared }
     }
 
-    pub fn expect(&mut self, proof: &Proof, call: usize) {
-        self.proofs
-            .entry(proof.expose()[..LOGGED].to_vec())
-            .or_insert(Followed { call, carriers: Vec::new() });
+    pub fn expect(&mut self, proof: &Proof, call: usize, share: Share) {
+        self.proofs.entry(proof.expose()[..LOGGED].to_vec()).or_insert(Followed {
+            call,
+            share,
+            carriers: Vec::new(),
+        });
     }
 
     pub fn overhear(&mut self, frame: &[u8]) {
@@ -80,10 +83,10 @@ impl World {
     }
 
     fn count_comparison(&mut self, attempt: &[u8]) -> Checked {
-        let index = self.wiretap.proof_in(attempt).call;
+        let Followed { call: index, share, .. } = *self.wiretap.proof_in(attempt);
         let call = &self.clients.calls[index];
         let compared = self.wiretap.compared.entry(call.account).or_default();
-        let tenth = compared.insert(call.share) && compared.len() == usize::from(GUESSES);
+        let tenth = compared.insert(share) && compared.len() == usize::from(GUESSES);
         if compared.len() > GUESSES.into() {
             return Err(broken(1, format!("a lane compared call {index}, an eleventh wrong password")));
         }

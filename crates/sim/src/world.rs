@@ -13,6 +13,7 @@ use hushvault_protocol::token::Issuer;
 use super::Options;
 use super::agenda::{Agenda, millis, seconds};
 use super::amendments::Amendments;
+use super::app::{AppEvent, Apps};
 use super::clients::{ClientEvent, Clients};
 use super::custodians::Custodians;
 use super::dice::Dice;
@@ -43,6 +44,7 @@ pub struct World {
     pub gateway: Gateway,
     pub service: AccountService,
     pub clients: Clients,
+    pub apps: Apps,
     pub custodians: Custodians,
     pub amendments: Amendments,
     pub operator: Operator,
@@ -55,6 +57,9 @@ pub struct World {
 pub enum Happening {
     Input(Address, Input),
     Client(ClientEvent),
+    App(usize, AppEvent),
+    /// A gateway delivers this envelope once more.
+    Replay(usize),
     Fault(FaultEvent),
     Relink,
     Ceremony,
@@ -95,6 +100,7 @@ impl World {
             agenda: Agenda::new(),
             amendments: Amendments::new(keys.founding().clone()),
             wiretap: Wiretap::new(keys.clone()),
+            apps: Apps::new(&keys),
             service: AccountService::new(issuer, &keys),
             keys,
             gateway: Gateway::default(),
@@ -178,6 +184,8 @@ impl World {
                 Happening::Input(address, input) => self.input(address, input)?,
                 Happening::Client(event) => self.client_event(event)?,
                 Happening::Fault(event) => self.fault_event(event)?,
+                Happening::App(phone, event) => self.app_event(phone, event)?,
+                Happening::Replay(envelope) => self.replay(envelope),
                 Happening::Relink => self.relink(),
                 Happening::Ceremony => self.ceremony(),
                 Happening::Amendment => self.amend_somehow()?,

@@ -6,6 +6,8 @@
 //! This is where the curve operations are, so a box runs it away from the vault's thread.
 
 mod finish;
+#[cfg(feature = "replay")]
+mod inside;
 mod open;
 #[cfg(test)]
 mod tests;
@@ -21,6 +23,8 @@ use hushvault_protocol::wire::{Answer, Finish, Hint, Objection, Open, Purpose};
 use zeroize::Zeroizing;
 
 use self::finish::Unjudged;
+#[cfg(feature = "replay")]
+pub use self::inside::look_inside;
 use self::ticket::Ticket;
 use crate::admission::Caller;
 use crate::keys::{AccountHash, Keys};

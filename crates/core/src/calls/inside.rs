@@ -1,0 +1,18 @@
+//! For the simulator, which must know what a real client has sealed. A box never calls this.
+
+use hushvault_protocol::envelope::{AnswerKey, Envelope};
+use hushvault_protocol::wire::Finish;
+
+use super::ticket::Ticket;
+use crate::keys::Keys;
+
+/// The key of a call's answers, and its message if it is a `Finish`.
+pub fn look_inside(keys: &Keys, call: &[u8]) -> Option<(AnswerKey, Option<Finish>)> {
+    match Envelope::of(call)? {
+        Envelope::Open(envelope) => Some((keys.envelopes.open(envelope)?.answers, None)),
+        Envelope::Finish(envelope) => {
+            let (_, unsealed) = keys.envelopes.finish::<Ticket>(envelope)?;
+            Some((unsealed.answers, Some(unsealed.message?)))
+        }
+    }
+}

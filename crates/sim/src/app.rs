@@ -1,0 +1,331 @@
+//! Phones that run the real client's state machine, so that its rules meet real faults and a hostile gateway.
+//!
+//! A person keeps a phone across calls. After `unknown` they type the same again, which is still one try, or else
+//! give the phone up.
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use hushvault_check::history::Got;
+use hushvault_client::machine::{ConnectionId, Effect, Event, Fleet, GatewayId, Request, Session};
+use hushvault_client::{BackupKey, FleetFile, Gateway, Options, Outcome, Stretching};
+use hushvault_core::calls::look_inside;
+use hushvault_core::keys::Keys;
+use hushvault_protocol::envelope::SealedCall;
+use hushvault_protocol::packet::{CallId, Packet, Reply};
+use hushvault_protocol::token::IssuerKey;
+use hushvault_protocol::wire::{Aim, Finish, Hint, Try};
+use rand::rngs::StdRng;
+
+use super::agenda::{millis, seconds};
+use super::changers::Deed;
+use super::clients::{Call, Op, RIGHT, account_id, stretch};
+use super::phone::{Envelope, Proven};
+use super::watch::broken;
+use super::world::{Checked, Happening, World};
+
+/// A false box gets an uncounted guess for each proof, so one request makes no more than this.
+const MOST_PROOFS: u8 = 4;
+
+pub struct Apps {
+    fleet: Arc<Fleet>,
+    phones: Vec<Phone>,
+    /// For each envelope that an app has sent, the phone and the way back.
+    senders: BTreeMap<usize, (usize, CallId, Option<Way>)>,
+}
+
+struct Phone {
+    session: Session,
+    random: StdRng,
+    account: usize,
+    issuer: IssuerKey,
+    state: State,
+    wake_at: Option<Duration>,
+    sent: BTreeMap<CallId, Sent>,
+    /// In the present request, and whether they were to recover.
+    proofs: (u8, bool),
+}
+
+#[derive(Default)]
+struct Sent {
+    pieces: BTreeMap<u8, Vec<u8>>,
+    /// Once all the pieces have come.
+    envelope: Option<usize>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum State {
+    Idle,
+    Calling { call: usize, again: bool },
+    GivenUp,
+}
+
+#[derive(Clone, Copy)]
+pub enum Way {
+    Datagram(GatewayId),
+    Post(ConnectionId),
+}
+
+pub enum AppEvent {
+    Prepare,
+    Start,
+    Timer,
+    Connected(ConnectionId),
+    Heard(Way, Vec<u8>),
+}
+
+impl Apps {
+    pub fn new(keys: &Keys) -> Self {
+        let gateway = Gateway { url: "https://gateway".into(), datagrams: Some("gateway:443".into()) };
+        let file = FleetFile {
+            version: Default::default(),
+            fleet: keys.fleet(),
+            key: keys.public_key(),
+            stretching: Stretching::CHEAP,
+            test_fleet: false,
+            sites: vec![vec![gateway]; 2],
+            nearest: None,
+            gateway_roots: None,
+        };
+        let fleet = Arc::new(Fleet::new(file).expect("the file is sound"));
+        Self { fleet, phones: Vec::new(), senders: BTreeMap::new() }
+    }
+
+    pub fn has_sent(&self, envelope: usize) -> bool {
+        self.senders.contains_key(&envelope)
+    }
+}
+
+impl World {
+    pub fn start_app(&mut self, call: usize) {
+        let account = self.clients.calls[call].account;
+        let idle = self.apps.phones.iter().position(|one| one.account == account && one.state == State::Idle);
+        let phone = idle.filter(|_| self.dice.chance(0.8)).unwrap_or_else(|| self.new_phone(account));
+        self.apps.phones[phone].state = State::Calling { call, again: false };
+        self.agenda.after(Duration::ZERO, Happening::App(phone, AppEvent::Start));
+    }
+
+    fn new_phone(&mut self, account: usize) -> usize {
+        let options = Options {
+            site: self.dice.pick(&[Some(0), Some(0), Some(1), None]),
+            deadline: self.dice.pick(&[millis(150), seconds(1), seconds(3)]),
+            https_only: self.dice.chance(0.2),
+            copies: 1,
+            ..Options::default()
+        };
+        let (credentials, mut random) =
+            (self.service.credentials(account, &mut self.dice), self.dice.generator());
+        let session = Session::new(
+            self.apps.fleet.clone(),
+            account_id(account).as_str(),
+            credentials,
+            options,
+            &mut random,
+        );
+        let (session, sent) = (session.expect("the credentials are sound"), BTreeMap::new());
+        let phone = Phone {
+            session,
+            random,
+            account,
+            issuer: self.service.issuer(),
+            state: State::Idle,
+            wake_at: None,
+            sent,
+            proofs: (0, false),
+        };
+        self.apps.phones.push(phone);
+        self.apps.phones.len() - 1
+    }
+
+    pub fn app_event(&mut self, index: usize, event: AppEvent) -> Checked {
+        let (now, phone) = (self.agenda.now(), &mut self.apps.phones[index]);
+        let event = match (&event, phone.state) {
+            (_, State::GivenUp) => return Ok(()),
+            (AppEvent::Prepare, State::Idle) => Event::Start(Request::Prepare),
+            (AppEvent::Start, State::Calling { call, .. }) => {
+                phone.proofs.0 = 0;
+                Event::Start(request(&self.clients.calls[call]))
+            }
+            (AppEvent::Timer, _) if phone.wake_at.take_if(|due| *due <= now).is_some() => Event::Timer,
+            (AppEvent::Prepare | AppEvent::Start | AppEvent::Timer, _) => return Ok(()),
+            (&AppEvent::Connected(connection), _) => Event::Connected { connection, timed: true },
+            (&AppEvent::Heard(Way::Datagram(gateway), ref bytes), _) => Event::Datagram { gateway, bytes },
+            (&AppEvent::Heard(Way::Post(connection), ref bytes), _) => Event::Response { connection, bytes },
+        };
+        phone.session.handle(now, event, &mut phone.random);
+        while let Some(effect) = self.apps.phones[index].session.next_effect() {
+            match effect {
+                Effect::Datagram { gateway, bytes } => {
+                    self.take_packet(index, Way::Datagram(gateway), &bytes)?
+                }
+                Effect::Post { connection, bytes } => {
+                    self.take_packet(index, Way::Post(connection), &bytes)?
+                }
+                Effect::Connect { connection, .. } => self.tell_app(index, AppEvent::Connected(connection)),
+                Effect::Done(outcome) => self.app_is_done(index, outcome)?,
+                _ => {}
+            }
+        }
+        let phone = &mut self.apps.phones[index];
+        let wanted = phone.session.wake_at().map(|due| due.max(now) + Duration::from_micros(1));
+        let wanted = wanted.map(|due| Duration::from_micros(due.as_micros() as u64));
+        if let Some(wanted) = wanted.filter(|wanted| phone.wake_at.is_none_or(|due| *wanted < due)) {
+            phone.wake_at = Some(wanted);
+            self.agenda.after(wanted - now, Happening::App(index, AppEvent::Timer));
+        }
+        Ok(())
+    }
+
+    fn tell_app(&mut self, index: usize, event: AppEvent) {
+        let delay = self.client_delay();
+        self.agenda.after(delay, Happening::App(index, event));
+    }
+
+    fn take_packet(&mut self, index: usize, way: Way, bytes: &[u8]) -> Checked {
+        let packet = Packet::decode(bytes).ok_or("the client sent something that is no packet")?;
+        let id = packet.label.id;
+        if packet.piece.is_empty() {
+            self.tell_app(index, AppEvent::Heard(way, Reply::Hint(Hint::Working).encode(id)));
+            return Ok(());
+        }
+        let Sent { pieces, envelope } = self.apps.phones[index].sent.entry(id).or_default();
+        pieces.insert(packet.index, packet.piece.into());
+        let envelope = match *envelope {
+            _ if packet.index + 1 < packet.count => return Ok(()),
+            Some(envelope) => envelope,
+            None => {
+                let bytes = std::mem::take(pieces).into_values().flatten().collect();
+                let envelope = self.open_envelope(index, bytes)?;
+                self.apps.phones[index].sent.entry(id).or_default().envelope = Some(envelope);
+                envelope
+            }
+        };
+        self.apps.senders.insert(envelope, (index, id, Some(way)));
+        self.post(envelope);
+        Ok(())
+    }
+
+    /// The watch follows every proof, so it looks into what the client has sealed.
+    fn open_envelope(&mut self, index: usize, bytes: Vec<u8>) -> Checked<usize> {
+        let (answers, finish) = look_inside(&self.keys, &bytes).ok_or("the client's call does not open")?;
+        let Phone { state, account, issuer, .. } = self.apps.phones[index];
+        // An `Open` that only prepares is put down to any call on its account.
+        let any = || self.clients.calls.iter().rposition(|call| call.account == account && call.manner.real);
+        let call = if let State::Calling { call, .. } = state {
+            call
+        } else {
+            any().expect("a call made the phone")
+        };
+        let (version, issuer) = (finish.is_some().then_some(0), finish.is_none().then_some(issuer));
+        let guess = match finish {
+            Some(Finish::Try(typed)) => Some(self.follow_try(index, call, typed)?),
+            _ => None,
+        };
+        let sealed = Rc::new(SealedCall { bytes, answers });
+        self.clients.envelopes.push(Envelope { call, sealed, issuer, version, guess });
+        Ok(self.clients.envelopes.len() - 1)
+    }
+
+    fn follow_try(
+        &mut self,
+        index: usize,
+        call: usize,
+        Try { share, proof, aim, .. }: Try,
+    ) -> Checked<Proven> {
+        let (own, proofs) = (&mut self.clients.calls[call], &mut self.apps.phones[index].proofs);
+        let recovers = matches!(aim, Aim::Recover);
+        // A change of password is two tries, of which the first recovers the key.
+        if !own.progress.in_doubt || proofs.1 != recovers {
+            (own.progress.in_doubt, own.share, *proofs) = (true, share, (0, recovers));
+            if !self.watch.seals.is_fresh_x(share, stretch(own.password)) {
+                return Err(broken(8, format!("the client used an earlier `x` for call {call}")));
+            }
+        }
+        proofs.0 += 1;
+        if own.share != share {
+            return Err(broken(
+                2,
+                format!("the client took a second `x` for call {call}, whose proof had left"),
+            ));
+        }
+        if proofs.0 > MOST_PROOFS {
+            return Err(broken(8, format!("the client made too many proofs for call {call}")));
+        }
+        self.wiretap.expect(&proof, call, share);
+        Ok(Proven { password: own.password, share, proof, exchange: None })
+    }
+
+    /// A post gets one response. A datagram may get any number.
+    pub fn app_hears(&mut self, envelope: usize, reply: &Reply) -> Checked {
+        let Some((index, id, way)) = self.apps.senders.get_mut(&envelope) else { return Ok(()) };
+        let Some(back) = way.take_if(|way| matches!(way, Way::Post(_))).or(*way) else { return Ok(()) };
+        let (index, bytes) = (*index, reply.encode(*id));
+        self.app_event(index, AppEvent::Heard(back, bytes))
+    }
+
+    fn app_is_done(&mut self, index: usize, outcome: Outcome) -> Checked {
+        let State::Calling { call, again } = self.apps.phones[index].state else { return Ok(()) };
+        let Call { op, ref progress, .. } = self.clients.calls[call];
+        let in_two_tries = matches!(op, Op::Owner(typed, Deed::Change(new)) if new != typed);
+        let (got, guesses_left, key) = match outcome {
+            Outcome::Unknown { .. } if !in_two_tries && self.dice.chance(if again { 0.3 } else { 0.8 }) => {
+                self.note("a person typed the same again after `unknown`");
+                self.apps.phones[index].state = State::Calling { call, again: true };
+                let pause = self.dice.any_scale_up_to(seconds(2));
+                self.agenda.after(pause, Happening::App(index, AppEvent::Start));
+                return Ok(());
+            }
+            Outcome::Unknown { .. } => (Got::Unknown, None, None),
+            // These say nothing of what the first typing did.
+            Outcome::Locked | Outcome::NoAccount | Outcome::Denied { .. } if again => {
+                (Got::Unknown, None, None)
+            }
+            Outcome::Refused { .. } | Outcome::Denied { .. }
+                if again || progress.in_doubt && !in_two_tries =>
+            {
+                return Err(broken(
+                    2,
+                    format!("the client called call {call} refused, though its proof had left"),
+                ));
+            }
+            Outcome::Refused { .. } => (Got::Refused, None, None),
+            Outcome::Denied { .. } => (Got::Denied, None, None),
+            Outcome::Invalid { reason } => {
+                return Err(format!("the client found call {call} invalid: {reason}"));
+            }
+            Outcome::Key { key, guesses_left } => (Got::Key, Some(guesses_left), Some(*key.expose())),
+            Outcome::Wrong { guesses_left } => (Got::Wrong, Some(guesses_left), None),
+            Outcome::Active { guesses_left } => (Got::Active, Some(guesses_left), None),
+            Outcome::Enrolled => (Got::Enrolled, None, None),
+            Outcome::Exists => (Got::Exists, None, None),
+            Outcome::Changed => (Got::Changed, None, None),
+            Outcome::Erased => (Got::Erased, None, None),
+            Outcome::Locked => (Got::Locked, None, None),
+            Outcome::NoAccount => (Got::NoAccount, None, None),
+        };
+        self.apps.phones[index].state = if got == Got::Unknown { State::GivenUp } else { State::Idle };
+        if self.operator.at_large && self.dice.chance(0.3) {
+            let pause = self.dice.any_scale_up_to(seconds(1));
+            self.agenda.after(pause, Happening::App(index, AppEvent::Prepare));
+        }
+        super::totals::count(&mut self.totals.outcomes, got.into());
+        self.conclude(call, got, guesses_left, key);
+        Ok(())
+    }
+}
+
+fn request(call: &Call) -> Request {
+    let (password, key) = (stretch(call.password).into(), BackupKey::new(call.key));
+    match call.op {
+        Op::Enroll => Request::Enroll { password: stretch(RIGHT).into(), key },
+        Op::Status => Request::Status,
+        Op::Try(_) | Op::Owner(_, Deed::Recover) => Request::Recover { password },
+        Op::Owner(typed, Deed::Change(new)) if new == typed => Request::ReplaceKey { password, key },
+        Op::Owner(_, Deed::Change(new)) => {
+            Request::ChangePassword { current: password, new: stretch(new).into() }
+        }
+        Op::Owner(_, Deed::Erase) => Request::Erase { password },
+    }
+}
