@@ -113,9 +113,9 @@ impl Load<'_> {
             phase.attacks.iter().map(|attack| attack.rate).sum::<f64>()
                 * part.shares(&phase.shares(sites)).iter().sum::<f64>()
         });
-        // Two seconds' worth, which is as long as an attacker waits. Most of its requests share a socket.
-        let hostile = ((rates.fold(0.0, f64::max) * 2.0) as usize + 1000).min(*sockets);
-        [sockets.saturating_sub(hostile / 2).max(64) / 2, hostile].map(|places| places as u32)
+        // Three seconds' worth, since an attacker waits for two. Most of its requests share a socket.
+        let hostile = ((rates.fold(0.0, f64::max) * 3.0) as usize + 1000).min(*sockets);
+        [sockets.saturating_sub(hostile / 3).max(64) / 2, hostile].map(|places| places as u32)
     }
 
     /// Reads the meters at the end of each second, and moves the progress bar.

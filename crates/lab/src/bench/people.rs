@@ -28,6 +28,7 @@ pub struct People {
     shift: u64,
 }
 
+#[derive(Clone)]
 pub struct Person {
     pub account: AccountId,
 }

@@ -7,7 +7,7 @@ use anyhow::{Context, Result};
 use hushvault_protocol::pass::PassSecret;
 use rcgen::{
     BasicConstraints, CertificateParams, CertifiedIssuer, DnType, ExtendedKeyUsagePurpose, IsCa, KeyPair,
-    KeyUsagePurpose,
+    KeyUsagePurpose, PKCS_ECDSA_P256_SHA256,
 };
 
 use super::{Folder, Layout, Member};
@@ -27,7 +27,7 @@ impl Folder {
             let home = self.home_of(Member::Gateway(number));
             fs::create_dir_all(&home)?;
             files::create_secret(&home.join(PASS_SECRETS), &secrets)?;
-            let key = KeyPair::generate()?;
+            let key = KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)?;
             let certificate = request(&place.host)?.signed_by(&key, &root)?;
             fs::write(home.join(CERTIFICATE), certificate.pem())?;
             files::create_private(&home.join(KEY), key.serialize_pem().as_bytes())?;
@@ -53,7 +53,7 @@ fn root() -> Result<CertifiedIssuer<'static, KeyPair>> {
     params.distinguished_name.push(DnType::CommonName, "Hushvault rehearsal root");
     params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
     params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
-    Ok(CertifiedIssuer::self_signed(params, KeyPair::generate()?)?)
+    Ok(CertifiedIssuer::self_signed(params, KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)?)?)
 }
 
 fn request(host: &str) -> Result<CertificateParams> {

@@ -19,13 +19,23 @@ use crate::bench::recorder::{Answer, now_us};
 use crate::bench::workload::{Attack, AttackKind};
 use crate::history::{self, Call, Got};
 
-/// What one request can leave for another: an `Open` to replay or, better, the ticket that it earned.
+/// What one request can leave for another.
+#[derive(Clone)]
 pub struct Loot {
     person: Person,
     credentials: Credentials,
-    open: Option<SealedCall>,
-    exchange: Option<(Box<Ticket>, Share)>,
+    holding: Holding,
 }
+
+#[derive(Clone)]
+enum Holding {
+    /// To send again. If it was turned away the first time, it is as new to a box as a fresh one.
+    Open(SealedCall),
+    Ticket(Exchange),
+}
+
+/// A ticket, and the box's share in it.
+type Exchange = (Box<Ticket>, Share);
 
 /// One request. It may be dropped at any point, so it holds all that is known so far.
 pub struct Attempt<'a> {
@@ -65,7 +75,7 @@ impl<'a> Attempt<'a> {
             AttackKind::Tokenless => line.pipeline().await,
             AttackKind::Garbage if rand::random() => line.noise(&noise(rand::random_range(1..=512))).await,
             AttackKind::Garbage => {
-                let Loot { credentials, .. } = self.fresh_loot();
+                let (_, credentials) = self.sign_in();
                 let reply = line.call(&self.packer(&credentials), &self.false_open()).await?;
                 Ok(if let Some(Reply::Hint(hint)) = reply { hint.into() } else { "invalid" })
             }
@@ -74,48 +84,32 @@ impl<'a> Attempt<'a> {
     }
 
     async fn converse(&mut self, line: &mut Line) -> io::Result<&'static str> {
-        let mut loot = self.loot.take().unwrap_or_else(|| self.fresh_loot());
-        if loot.exchange.is_none() {
-            loot.open.get_or_insert_with(|| self.seal_open(&loot.person, &loot.credentials));
-        }
-        let (credentials, open) = (loot.credentials.clone(), loot.open.take());
-        let mut exchange = loot.exchange.take();
-        let binding =
-            Binding { fleet: self.hostile.driver.fleet().fleet, account: loot.person.account.clone() };
+        let loot = self.loot.take().unwrap_or_else(|| self.fresh_loot());
+        let Loot { person, credentials, holding } = loot.clone();
         self.loot = Some(loot);
-
-        if let Some(open) = open {
-            let heard = self.ask(line, &credentials, &open).await?;
-            // Guessers want a ticket, and come back with a fresh `Open` if they got none.
-            if matches!(self.attack.kind, AttackKind::Abandon | AttackKind::Forged) {
-                self.loot.iter_mut().for_each(|loot| loot.open = Some(open.clone()));
-            }
-            match heard {
+        let exchange = match holding {
+            Holding::Ticket(exchange) => exchange,
+            Holding::Open(open) => match self.ask(line, &credentials, &open).await? {
                 Ok(wire::Answer::Exchange { .. }) if self.attack.kind == AttackKind::Abandon => {
                     return Ok("abandoned");
                 }
-                Ok(wire::Answer::Exchange { ticket, share, .. }) => exchange = Some((ticket, share)),
+                Ok(wire::Answer::Exchange { ticket, share, .. }) => (ticket, share),
                 other => return Ok(self.hear(other)),
-            }
-        }
-        let Some((ticket, box_share)) = exchange else { return Ok("invalid") };
-        let ending = self.finish(line, &credentials, &binding, (&ticket, &box_share)).await?;
-        if self.answer.as_ref().is_some_and(|answer| answer.guesses_left > Some(0)) {
-            self.loot.iter_mut().for_each(|loot| loot.exchange = Some((ticket.clone(), box_share)));
-        }
-        Ok(ending)
+            },
+        };
+        self.loot.iter_mut().for_each(|loot| loot.holding = Holding::Ticket(exchange.clone()));
+        self.finish(line, &credentials, &person, &exchange).await
     }
 
     async fn finish(
         &mut self,
         line: &mut Line,
         credentials: &Credentials,
-        binding: &Binding,
-        (ticket, box_share): (&Ticket, &Share),
+        person: &Person,
+        (ticket, box_share): &Exchange,
     ) -> io::Result<&'static str> {
-        let own = (self.attack.kind == AttackKind::Own).then(|| {
-            Try::new(Person { account: binding.account.clone() }.password(Typed::Right), &rand::random())
-        });
+        let binding = &Binding { fleet: self.hostile.driver.fleet().fleet, account: person.account.clone() };
+        let own = (self.attack.kind == AttackKind::Own).then(|| Try::new(person.password(Typed::Right), &rand::random()));
         let proved =
             own.as_ref().map(|own| own.prove(binding, box_share)).transpose().map_err(io::Error::other)?;
         // Any new share with a random proof is a wrong password to the box, and is counted as one.
@@ -159,6 +153,7 @@ impl<'a> Attempt<'a> {
     /// What was turned away is left out. The checker then holds the vault to its having had no effect.
     pub fn conclude(self) -> Option<Loot> {
         let (loot, kind) = (self.loot?, self.attack.kind);
+        let locked = self.answer.as_ref().is_some_and(|it| it.got == Got::Locked || it.guesses_left == Some(0));
         if let Some(answer) = self.answer.filter(|answer| answer.is_answered() || answer.got == Got::Unknown)
         {
             let typed = if kind == AttackKind::Own { Typed::Right } else { Typed::wrong() };
@@ -168,11 +163,11 @@ impl<'a> Attempt<'a> {
             };
             self.hostile.driver.history.write(history::Line::Recover(call));
         }
-        (loot.open.is_some() || loot.exchange.is_some()).then_some(loot)
+        (!locked).then_some(loot)
     }
 
     /// But for an insider, the same token and pass for an account all through the run, on every load machine.
-    fn fresh_loot(&self) -> Loot {
+    fn sign_in(&self) -> (Person, Credentials) {
         let Hostile { driver, expiry, .. } = self.hostile;
         let person = driver.people.enrolled(self.account);
         let id = if self.attack.insider { rand::random() } else { [0; 12] };
@@ -180,20 +175,25 @@ impl<'a> Attempt<'a> {
         if self.attack.kind == AttackKind::Forged {
             forge(&mut credentials.token);
         }
-        Loot { person, credentials, open: None, exchange: None }
+        (person, credentials)
     }
 
-    fn seal_open(&mut self, person: &Person, credentials: &Credentials) -> SealedCall {
+    fn fresh_loot(&mut self) -> Loot {
         self.sealed_an_open = true;
+        let (person, credentials) = self.sign_in();
+        Loot { holding: Holding::Open(self.seal_open(&person, &credentials)), person, credentials }
+    }
+
+    fn seal_open(&self, person: &Person, credentials: &Credentials) -> SealedCall {
         let (account, token) = (person.account.clone(), credentials.token.clone());
         self.hostile.recipient.seal(&Open { account, token, purpose: Purpose::Exchange }, &mut rand::rng())
     }
 
     /// Random bytes in the shape of an `Open`, which a box can tell from one only by trying its key.
-    fn false_open(&mut self) -> Vec<u8> {
+    fn false_open(&self) -> Vec<u8> {
         static MODEL: OnceLock<Vec<u8>> = OnceLock::new();
         let model = MODEL.get_or_init(|| {
-            let Loot { person, credentials, .. } = self.fresh_loot();
+            let (person, credentials) = self.sign_in();
             self.seal_open(&person, &credentials).bytes
         });
         [&model[..1], &noise(model.len() - 1)].concat()

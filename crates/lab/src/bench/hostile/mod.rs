@@ -107,7 +107,8 @@ impl Hostile {
                 hang_up: random.random_bool(attack.hang_up),
                 keep_loot: random.random_bool(attack.reuse),
             };
-            self.clock.sleep_until(due);
+            // Waking once a millisecond costs far less than once a request.
+            self.clock.sleep_until((due * 1000.0).ceil() / 1000.0);
             let Ok(place) = self.room.clone().try_acquire_owned() else {
                 self.count(attack.kind, due, DROPPED);
                 continue;
