@@ -49,7 +49,7 @@ In reading order:
 **How we know**
 
 - [A fleet on one machine](local-fleet.md)
-- [The load generator](load-generator.md)
+- [The load generator](load-generator.md), and [the same through gateways](load-through-gateways.md)
 - [The history checker](history-checker.md)
 - [Bugs found by simulation](bugs-found-by-simulation.md)
 - [A model of seats, marks and reopening](model.md)

@@ -51,6 +51,37 @@ fault = [
 ]
 "#;
 
+const LINKS: &str = r#"
+seed = 1
+accounts = 100
+
+[[phase]]
+name = "cold"
+seconds = 2
+recoveries = 20
+link_rtt_ms = 150
+copies = 1
+
+[[phase]]
+name = "https"
+seconds = 2
+recoveries = 20
+link_rtt_ms = 150
+way = "https"
+
+[[phase]]
+name = "prepared"
+seconds = 12
+recoveries = 20
+link_rtt_ms = 150
+prepared = true
+fault = [
+    { at = 0, kind = "kill", target = "gateway:0", seconds = 1 },
+    { at = 1, kind = "pause", target = "boxes:1", seconds = 1 },
+    { at = 3, kind = "restart", target = "all", seconds = 9 },
+]
+"#;
+
 fn bench(dir: &Path, out: &str) -> Command {
     let mut command = hushvault(["bench", "workload.toml", "--out", out]);
     command.current_dir(dir);
@@ -127,4 +158,51 @@ async fn two_machines_drive_one_fleet_and_their_merged_record_is_checked() {
     fs::write(history, spoiled).unwrap();
     assert!(!merge(&["a", "b"]).status.success());
     assert_ne!(merged()["violations"], json!([]));
+}
+
+#[tokio::test]
+async fn phones_pay_for_their_links_and_faults_reach_gateways() {
+    let _turn = turn(10).await;
+    let dir = folder_with(LINKS);
+    succeed(bench(dir.path(), "out").args(["--sites", "3", "--boxes-per-site", "1", "--rtt-ms", "0"]), "");
+
+    let (out, report) = (dir.path().join("out"), report(&dir.path().join("out")));
+    assert_eq!(report["violations"], json!([]));
+    // Only the least waits are certain on a busy machine.
+    for (phase, round_trips) in [2.0, 4.0, 1.0].into_iter().enumerate() {
+        assert!(
+            report["phases"][phase]["p50_ms"].as_f64().unwrap() >= 150.0 * round_trips,
+            "in phase {phase}"
+        );
+    }
+    assert_eq!(report["faults"][0]["members"], json!([{"gateway": 0}]));
+    assert_eq!(report["faults"][1]["members"], json!([{"box": 1}]));
+    let starts = |log| fs::read_to_string(out.join("logs").join(log)).unwrap().matches(" serving ").count();
+    assert_eq!(["gateway-0.log", "gateway-2.log"].map(starts), [3, 2]);
+}
+
+#[tokio::test]
+async fn a_history_in_shards_is_checked_apart_and_a_lost_or_spoiled_shard_fails() {
+    let (rig, dir) = (Rig::five().await, folder_with(TRAFFIC));
+    let path = |name: &str| dir.path().join(name);
+    succeed(bench(dir.path(), "a").args(["--shards", "2", "--remote"]).arg(rig.folder().path()), "");
+    let check = |shard: &str, part: &str| {
+        fs::create_dir_all(path(part)).unwrap();
+        let findings = run(hushvault(["check", "--json"]).arg(path(shard)), "").stdout;
+        fs::write(path(part).join("findings.json"), findings).unwrap();
+    };
+    let merge =
+        || run(hushvault(["merge", "a", "b", "--out", "all", "--checked-apart"]).current_dir(&dir), "");
+
+    check("a/history-1.jsonl", "b");
+    assert_fails(&merge(), "findings.json");
+    check("a/history-0.jsonl", "a");
+    assert!(merge().status.success());
+    let [first, second] =
+        ["a/history-0.jsonl", "a/history-1.jsonl"].map(|it| fs::read_to_string(path(it)).unwrap());
+    assert_eq!(report(&path("all"))["checked"]["calls"], first.lines().count() + second.lines().count());
+
+    fs::write(path("spoiled"), second.replace(r#""result":"key""#, r#""result":"wrong""#)).unwrap();
+    check("spoiled", "b");
+    assert!(!merge().status.success());
 }

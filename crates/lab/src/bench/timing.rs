@@ -68,7 +68,7 @@ pub struct Second {
     pub hostile_lag: Waits,
     /// Honest tries and enrollments answered in this second.
     pub served: u64,
-    /// Hostile requests that were sent, and ended in this second.
+    /// Hostile requests that were sent in this second.
     pub hostile_achieved: u64,
     /// Those of them that began with a freshly sealed `Open`.
     pub hostile_opens: u64,

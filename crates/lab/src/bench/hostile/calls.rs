@@ -109,7 +109,8 @@ impl<'a> Attempt<'a> {
         (ticket, box_share): &Exchange,
     ) -> io::Result<&'static str> {
         let binding = &Binding { fleet: self.hostile.driver.fleet().fleet, account: person.account.clone() };
-        let own = (self.attack.kind == AttackKind::Own).then(|| Try::new(person.password(Typed::Right), &rand::random()));
+        let own = (self.attack.kind == AttackKind::Own)
+            .then(|| Try::new(person.password(Typed::Right), &rand::random()));
         let proved =
             own.as_ref().map(|own| own.prove(binding, box_share)).transpose().map_err(io::Error::other)?;
         // Any new share with a random proof is a wrong password to the box, and is counted as one.
@@ -153,7 +154,8 @@ impl<'a> Attempt<'a> {
     /// What was turned away is left out. The checker then holds the vault to its having had no effect.
     pub fn conclude(self) -> Option<Loot> {
         let (loot, kind) = (self.loot?, self.attack.kind);
-        let locked = self.answer.as_ref().is_some_and(|it| it.got == Got::Locked || it.guesses_left == Some(0));
+        let locked =
+            self.answer.as_ref().is_some_and(|it| it.got == Got::Locked || it.guesses_left == Some(0));
         if let Some(answer) = self.answer.filter(|answer| answer.is_answered() || answer.got == Got::Unknown)
         {
             let typed = if kind == AttackKind::Own { Typed::Right } else { Typed::wrong() };

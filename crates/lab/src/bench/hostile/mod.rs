@@ -119,13 +119,13 @@ impl Hostile {
     }
 
     async fn strike(&self, campaign: &Campaign, strike: Strike) {
-        let lag = self.clock.since(strike.due);
+        let (began, lag) = (self.clock.now(), self.clock.since(strike.due));
         let loot = lock(&campaign.loot).pop_front();
         let mut attempt = Attempt::new(self, &campaign.attack, strike.account, loot);
         let ending = timeout(PATIENCE, self.send(&campaign.attack, strike, &mut attempt)).await;
         self.count(campaign.attack.kind, strike.due, ending.unwrap_or("ignored"));
         self.clock.note(strike.due, |second| second.hostile_lag.add(Some(lag)));
-        self.clock.note(self.clock.now(), |second| {
+        self.clock.note(began, |second| {
             second.hostile_achieved += u64::from(attempt.has_left);
             second.hostile_opens += u64::from(attempt.sealed_an_open);
         });
