@@ -1,7 +1,7 @@
 //! Carries a call by HTTPS.
 //!
-//! TCP is slow to repair a loss, so on a mobile link a late call is posted once more on a second connection.
-//! Handshakes are what a gateway can least afford, so that is all: two posts of a call for each gateway.
+//! TCP is slow to repair a loss, so on a mobile link a late call is posted once more on a second connection, and
+//! on a long link every call is. That is the whole budget: two posts of a call for each gateway.
 
 use std::time::Duration;
 
@@ -194,12 +194,11 @@ impl Https {
     }
 
     fn post_at(&self) -> Option<Duration> {
-        let idle = self.best_idle().filter(|_| self.may_post())?;
+        self.best_idle().filter(|_| self.may_post())?;
         let measured = self.tour.round_trip().unwrap_or_default();
         // Datagrams that pass are back in one round trip. Waiting for two costs HTTPS one.
         let race_lost = self.race.map(|race| race + EARLIEST_TLS.max(measured * 2)).unwrap_or_default();
-        let warms_the_spare = idle.state == State::Cold && measured >= FAR;
-        let due = if self.visit.posts == 0 || warms_the_spare { self.visit.begins } else { self.visit.due };
+        let due = if self.visit.posts == 0 || measured >= FAR { self.visit.begins } else { self.visit.due };
         Some(due.max(race_lost))
     }
 

@@ -28,7 +28,7 @@ pub const EARLIEST_TLS: Duration = ms(100);
 pub const SECOND_CONNECTION: Duration = ms(100);
 /// On a shorter round trip silence means a busy gateway, which a second post would only make busier.
 pub const LOSSY: Duration = ms(30);
-/// On a longer one there is no time for a handshake after a loss, so two connections are kept warm.
+/// On a longer one there is no time to find out about a loss, so every call is posted on two connections.
 pub const FAR: Duration = ms(150);
 
 /// When the app hears why it is still waiting.
