@@ -31,6 +31,7 @@ pub struct Https {
     visit: Visit,
 }
 
+#[derive(Clone, Copy)]
 struct Connection {
     id: ConnectionId,
     gateway: GatewayId,
@@ -203,17 +204,26 @@ impl Https {
     }
 
     fn connect_at(&self) -> Option<Duration> {
-        let Visit { begins, connects, connected_at, posts, due, .. } = self.visit;
+        let Visit { begins, connects, connected_at, posts, .. } = self.visit;
         if !self.may_post() || connects >= CONNECTS || self.best_idle().is_some() {
             return None;
         }
         if connects > 0 && self.here().any(|connection| connection.state == State::Connecting) {
-            let unmeasured = if self.race.is_some() { UNMEASURED } else { SECOND_CONNECTION };
-            let wait = self.tour.round_trip().map_or(unmeasured, patience).max(SECOND_CONNECTION);
-            return Some(connected_at + wait * (2 * connects - 1));
+            let unmeasured = if self.race.is_some() { UNMEASURED } else { SECOND_CONNECTION * connects };
+            return Some(
+                connected_at + self.tour.round_trip().map_or(unmeasured, patience).max(SECOND_CONNECTION),
+            );
         }
-        // The spare is connected as soon as there is a post to back up. One that is busy will soon be free.
-        Some(if posts > 0 && self.here().count() > 1 { due } else { begins })
+        // The spare is connected as soon as there is a post to back up. One that is busy gets time to finish.
+        if posts > 0 && self.here().count() > 1 {
+            return self.here().map(|connection| self.late_at(connection)).min();
+        }
+        Some(begins)
+    }
+
+    fn late_at(&self, connection: &Connection) -> Duration {
+        let has_handshake = connection.state == State::Posting { warm: false };
+        connection.since + self.round_trip() * has_handshake.into() + patience(self.round_trip())
     }
 
     fn leave_at(&self, call: &Call) -> Duration {
@@ -221,12 +231,12 @@ impl Https {
     }
 
     fn post(&mut self, call: &Call, turn: &mut Turn) {
-        let (id, round_trip) = (self.best_idle().expect("a post is due").id, self.round_trip());
+        let id = self.best_idle().expect("a post is due").id;
         let connection = self.find(id).expect("it was just found");
-        let warm = connection.state == State::Warm;
-        (connection.state, connection.since) = (State::Posting { warm }, turn.now);
-        let handshake = if warm { Duration::ZERO } else { round_trip };
-        self.visit.due = turn.now + handshake + patience(round_trip) + call.work;
+        (connection.state, connection.since) =
+            (State::Posting { warm: connection.state == State::Warm }, turn.now);
+        let posting = *connection;
+        self.visit.due = self.late_at(&posting) + call.work;
         (self.visit.posts, self.race) = (self.visit.posts + 1, None);
         let bytes = if self.visit.probing { call.probe() } else { call.whole() };
         turn.emit(Effect::Post { connection: id, bytes });

@@ -13,8 +13,8 @@ pub const SITE_DISTANCE: Duration = ms(80);
 /// Until a round trip has been measured, the link is taken for a poor one.
 pub const UNMEASURED: Duration = ms(300);
 
-/// Between the copies of a datagram, so that one short burst of loss does not take them all.
-pub const COPY_SPACING: Duration = ms(10);
+/// Between the copies of a datagram, so that one burst of loss does not take them all.
+pub const COPY_SPACING: Duration = ms(25);
 /// A box may be slow to answer the first call. A probe then shows that datagrams pass, and saves a handshake.
 pub const FIRST_PROBE: Duration = ms(25);
 /// A gateway that has said nothing for this long may be far or stopped. A probe of another site tells which.
