@@ -5,6 +5,7 @@ use std::io::{self, ErrorKind, Read, Write};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
+use hushvault_protocol::envelope::MAX_CALL;
 use hushvault_protocol::link::{self, ToGateway};
 use mio::net::TcpStream;
 use tokio::sync::oneshot;
@@ -18,6 +19,8 @@ const CONNECT_WITHIN: Duration = Duration::from_millis(1000);
 const REDIAL_AFTER: Duration = Duration::from_millis(200);
 /// The most reads of one link in one round, so that no box can keep the pump to itself.
 const MAX_READS: usize = 16;
+/// More than all the calls that a link may have under way. Only a box that replies without reading gets here.
+const MAX_UNWRITTEN: usize = 2 * link::MAX_UNDER_WAY * MAX_CALL;
 
 /// Keeps one box connected: hands each new link to the pump, and waits until the pump drops it.
 pub async fn dial(seat: Seat, address: String, hub: Arc<Hub>, pump: mpsc::Sender<(Seat, Link)>) {
@@ -52,7 +55,6 @@ pub struct Link {
     unread: Vec<u8>,
     arriving: VecDeque<(Instant, ToGateway)>,
     leaving: VecDeque<(Instant, Vec<u8>)>,
-    /// The policy bounds this, by bounding the calls under way on a link.
     unwritten: Vec<u8>,
     _alive: oneshot::Sender<()>,
 }
@@ -74,6 +76,9 @@ impl Link {
 
     /// `to_the_end` is for a link that has closed, where a short read does not mean that all was read.
     pub fn read(&mut self, scratch: &mut [u8], to_the_end: bool, now: Instant) -> io::Result<()> {
+        if self.unwritten.len() > MAX_UNWRITTEN {
+            return Err(io::Error::other("the box replies to calls that it has not read"));
+        }
         for _ in 0..MAX_READS {
             let count = match self.stream.read(scratch) {
                 Ok(0) => return Err(ErrorKind::UnexpectedEof.into()),

@@ -20,11 +20,7 @@ impl<W> Policy<W> {
     pub fn link_down(&mut self, seat: Seat, now: Instant) {
         self.counts.add(Event::LinkLost);
         self.boxes.set(seat, None);
-        for label in self.waiting_on(seat) {
-            if let Err(hint) = self.resend(&label, now) {
-                self.end(&label, Reply::Hint(hint), now);
-            }
-        }
+        self.move_calls(seat, Some(Hint::NoBox), now);
     }
 
     pub fn hear(&mut self, seat: Seat, frame: ToGateway, now: Instant) {
@@ -40,7 +36,7 @@ impl<W> Policy<W> {
                 health.hear_state(ping, state, now);
                 match state.room {
                     Room::NoSuspects | Room::Full if health.under_way > 0 => self.suspects.press(state.room),
-                    Room::NoMajority if is_news => self.move_calls(seat, now),
+                    Room::NoMajority if is_news => self.move_calls(seat, Some(Hint::NoMajority), now),
                     _ => {}
                 }
             }
@@ -60,7 +56,8 @@ impl<W> Policy<W> {
         self.answers.expire(now);
         for seat in self.boxes.tick(now) {
             self.counts.add(Event::BoxFellSilent);
-            self.move_calls(seat, now);
+            // A call that no other box can take stays, since this one may yet answer it.
+            self.move_calls(seat, None, now);
         }
         if now - self.swept >= Duration::from_millis(500) {
             self.swept = now;
@@ -91,41 +88,40 @@ impl<W> Policy<W> {
                 self.suspects.refuse(&label, now);
                 true
             }
-            Reply::Hint(_) => self.resend(&label, now).is_err(),
+            Reply::Hint(_) => !self.resend(&label, now),
         };
         if is_final {
             self.end(&label, reply, now);
         }
     }
 
-    /// A call that no other box can take stays, since this box may yet answer it.
-    fn move_calls(&mut self, seat: Seat, now: Instant) {
-        for label in self.waiting_on(seat) {
-            let _ = self.resend(&label, now);
+    /// `otherwise` ends the calls that no other box can take.
+    fn move_calls(&mut self, seat: Seat, otherwise: Option<Hint>, now: Instant) {
+        let waiting = self.under_way.iter().filter(|(_, call)| call.tried.last() == Some(&seat));
+        for label in Vec::from_iter(waiting.map(|(label, _)| *label)) {
+            if !self.resend(&label, now)
+                && let Some(hint) = otherwise
+            {
+                self.end(&label, Reply::Hint(hint), now);
+            }
         }
     }
 
-    fn waiting_on(&self, seat: Seat) -> Vec<Label> {
-        let waiting = self.under_way.iter().filter(|(_, call)| call.tried.last() == Some(&seat));
-        waiting.map(|(label, _)| *label).collect()
-    }
-
-    fn resend(&mut self, label: &Label, now: Instant) -> Result<(), Hint> {
+    /// Says whether another box has got the call.
+    fn resend(&mut self, label: &Label, now: Instant) -> bool {
         let tried = self.under_way[label].tried;
         if label.only_box.is_some() || tried.len() == MAX_BOXES_TRIED {
-            return Err(Hint::NoBox);
+            return false;
         }
-        let seat = self.boxes.cheapest(&tried, now)?;
-        if self.boxes.is_refusing(seat, now) {
-            return Err(Hint::Overload);
-        }
+        let next = self.boxes.cheapest(&tried, now).ok();
+        let Some(seat) = next.filter(|seat| !self.boxes.is_refusing(*seat, now)) else { return false };
         if !self.retries.spend(now) {
             self.counts.add(Event::RetryBudgetSpent);
-            return Err(Hint::Overload);
+            return false;
         }
         self.counts.add(Event::Resent);
         self.send(label, seat, now);
-        Ok(())
+        true
     }
 
     fn end(&mut self, label: &Label, reply: Reply, now: Instant) {

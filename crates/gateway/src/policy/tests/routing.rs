@@ -85,7 +85,9 @@ fn a_box_that_loses_its_majority_has_its_calls_moved_at_once() {
 #[test]
 fn a_phone_is_told_at_once_why_no_box_would_serve_it() {
     let mut world = World::new();
+    world.send(finish(2));
     world.set_room(0..45, Room::NoMajority);
+    assert_eq!(world.first_reply(2, world.now), (Reply::Hint(Hint::NoMajority), 0));
     assert_eq!(world.ask(open(1)), (Reply::Hint(Hint::NoMajority), 0));
     (0..45).for_each(|seat| world.policy.link_down(seat, world.now));
     assert_eq!(world.ask(open(1)), (Reply::Hint(Hint::NoBox), 0));

@@ -1,0 +1,179 @@
+//! Measures a gateway alone, by datagram on loopback, between phones and boxes that do no cryptography.
+//!
+//! `cargo run --release -p hushvault-gateway --example load -- target/release/hushvault-gateway TRIES HOSTILE`,
+//! with both rates a second. The boxes answer at once, so a try's wait is the gateway's own, and the generator's.
+
+use std::io::{Read, Write};
+use std::net::{IpAddr, SocketAddr, TcpListener, TcpStream, UdpSocket};
+use std::process::Command;
+use std::thread::{scope, sleep, spawn};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use hushvault_gateway::{Config, Listen};
+use hushvault_protocol::envelope::SealedAnswer;
+use hushvault_protocol::link::{self, GREETING, Room, State, ToBox, ToGateway};
+use hushvault_protocol::packet::{CallId, Packer, Reply};
+use hushvault_protocol::pass::{Pass, PassSecret};
+use quinn_udp::{Transmit, UdpSocketState};
+
+const SECONDS: u32 = 8;
+const SENDERS: u32 = 3;
+const SECRET: [u8; 32] = [7; 32];
+const GATEWAY: ([u8; 4], u16) = ([127, 200, 0, 1], 7443);
+const ADMIN: ([u8; 4], u16) = ([127, 200, 0, 1], 7002);
+/// The first byte and the length of each kind of call.
+const OPEN: (u8, usize) = (1, 1649);
+const FINISH: (u8, usize) = (2, 609);
+
+fn main() -> Result<()> {
+    let [_, program, tries, hostile] = &std::env::args().collect::<Vec<_>>()[..] else {
+        anyhow::bail!("give the gateway's path, tries a second, and hostile calls a second");
+    };
+    let (tries, hostile): (u32, u32) = (tries.parse()?, hostile.parse()?);
+    let folder = tempfile::tempdir()?;
+    let (path, pass_secrets) = (folder.path().join("gateway.toml"), folder.path().join("passes.json"));
+    std::fs::write(&pass_secrets, serde_json::to_vec(&[PassSecret::new(SECRET)])?)?;
+    let boxes = (0..9).map(start_box).collect::<Result<_>>()?;
+    let listen = Listen { https: None, http: None, datagrams: Some(GATEWAY.into()), admin: ADMIN.into() };
+    let config =
+        Config { site: 0, boxes, pass_secrets, site_delay_ms: 0, workers: Some(4), listen, tls: None };
+    std::fs::write(&path, config.to_toml()?)?;
+    let mut gateway = Command::new(program).arg("--config").arg(path).spawn()?;
+    sleep(Duration::from_secs(1));
+
+    let mut waits: Vec<_> = scope(|threads| {
+        for sender in 0..SENDERS {
+            threads.spawn(move || attack(sender, hostile / SENDERS));
+        }
+        let phones: Vec<_> =
+            (0..SENDERS).map(|sender| threads.spawn(move || phone(sender, tries / SENDERS))).collect();
+        phones.into_iter().flat_map(|thread| thread.join().unwrap()).collect()
+    });
+    let metrics = metrics();
+    gateway.kill()?;
+    gateway.wait()?;
+
+    let metrics = metrics?;
+    metrics
+        .lines()
+        .filter(|line| line.contains("event=") && !line.ends_with(" 0"))
+        .for_each(|line| println!("{line}"));
+    let cpu = metrics.lines().find_map(|line| line.strip_prefix("process_cpu_seconds_total "));
+    let cores = cpu.context("the gateway reports no CPU")?.parse::<f64>()? / f64::from(SECONDS);
+    waits.sort();
+    let lost = waits.iter().filter(|wait| **wait == Duration::MAX).count();
+    let [p50, p99] = [50, 99]
+        .map(|percent| Some(waits[waits.len() * percent / 100]).filter(|wait| *wait != Duration::MAX));
+    let each = cores * 1e6 / f64::from(tries);
+    println!(
+        "{cores:.2} cores, {each:.1} µs a try; p50 {p50:.1?}, p99 {p99:.1?}; {lost} of {} lost",
+        waits.len()
+    );
+    Ok(())
+}
+
+fn metrics() -> std::io::Result<String> {
+    let mut admin = TcpStream::connect(SocketAddr::from(ADMIN))?;
+    admin.write_all(b"GET /metrics HTTP/1.1\r\n\r\n")?;
+    std::io::read_to_string(admin)
+}
+
+/// Tries that never retry: an `open` and then a `finish`, each sent twice. Gives their waits.
+fn phone(sender: u32, rate: u32) -> Vec<Duration> {
+    let (port, start) = (Port::new(), Instant::now());
+    let (mut opened, mut waits) =
+        (vec![false; (rate * SECONDS) as usize], vec![Duration::MAX; (rate * SECONDS) as usize]);
+    let send = |number, call| (0..2).for_each(|_| port.send(number, number * SENDERS + sender, number, call));
+    scope(|threads| {
+        threads.spawn(|| pace(start, rate, |number| send(number, OPEN)));
+        let mut buffer = [0; 2000];
+        while let Ok(length) = port.0.recv(&mut buffer) {
+            let Some((CallId([a, b, c, d, kind, ..]), Reply::Answer(_))) = Reply::decode(&buffer[..length])
+            else {
+                continue;
+            };
+            let number = u32::from_be_bytes([a, b, c, d]);
+            let (wait, due) =
+                (&mut waits[number as usize], start + Duration::from_secs(number.into()) / rate);
+            if kind == FINISH.0 {
+                *wait = due.elapsed().min(*wait);
+            } else if !std::mem::replace(&mut opened[number as usize], true) {
+                send(number, FINISH);
+            }
+        }
+    });
+    waits
+}
+
+/// An `open` on one of a million valid passes, from a new address for each ten.
+fn attack(sender: u32, rate: u32) {
+    let port = Port::new();
+    pace(Instant::now(), rate, |number| {
+        port.send(number / 10, u32::MAX - rand::random_range(0..1_000_000), number * SENDERS + sender, OPEN);
+    });
+}
+
+fn pace(start: Instant, rate: u32, mut act: impl FnMut(u32)) {
+    for number in 0..rate * SECONDS {
+        sleep((start + Duration::from_secs(number.into()) / rate) - Instant::now());
+        act(number);
+    }
+}
+
+/// One socket that sends from many loopback addresses.
+struct Port(UdpSocket, UdpSocketState);
+
+impl Port {
+    fn new() -> Self {
+        let socket = UdpSocket::bind("0.0.0.0:0").unwrap();
+        let state = UdpSocketState::new((&socket).into()).unwrap();
+        state.set_recv_buffer_size((&socket).into(), 4 << 20).unwrap();
+        socket.set_nonblocking(false).unwrap();
+        socket.set_read_timeout(Some(Duration::from_secs(1))).unwrap();
+        Self(socket, state)
+    }
+
+    fn send(&self, address: u32, pass: u32, number: u32, (kind, length): (u8, usize)) {
+        let pass = Pass::new(1 << 33, std::array::from_fn(|at| pass.to_be_bytes()[at % 4]));
+        let credentials = &PassSecret::new(SECRET).credentials(pass, String::new());
+        let [a, b, c, d] = number.to_be_bytes();
+        let packer = Packer { credentials, id: CallId([a, b, c, d, kind, 0, 0, 0]), only_box: None };
+        let (src_ip, destination) =
+            (Some(IpAddr::from((0x7f02_0000 + address).to_be_bytes())), GATEWAY.into());
+        for contents in &packer.datagrams(&vec![kind; length]) {
+            let transmit = Transmit { destination, ecn: None, contents, segment_size: None, src_ip };
+            let _ = self.1.try_send((&self.0).into(), &transmit);
+        }
+    }
+}
+
+fn start_box(seat: u8) -> Result<String> {
+    let listener = TcpListener::bind("127.0.0.1:0")?;
+    let address = listener.local_addr()?.to_string();
+    spawn(move || answer(listener.accept()?.0, State { seat, site: 0, room: Room::Everyone }));
+    Ok(address)
+}
+
+fn answer(mut stream: TcpStream, state: State) -> Result<()> {
+    let (mut buffer, mut unread, mut unsent) = (vec![0; 1 << 16], Vec::new(), Vec::new());
+    stream.set_nodelay(true)?;
+    stream.read_exact(&mut buffer[..GREETING.len()])?;
+    link::write(&ToGateway::State { ping: None, state }, &mut unsent);
+    loop {
+        stream.write_all(&std::mem::take(&mut unsent))?;
+        let count = stream.read(&mut buffer)?;
+        anyhow::ensure!(count > 0, "the gateway has gone");
+        unread.extend(&buffer[..count]);
+        let mut rest = &unread[..];
+        while let Some(frame) = link::read(&mut rest)? {
+            let reply = Reply::Answer(SealedAnswer([0; _]).into());
+            let response = match frame {
+                ToBox::Call { number, .. } => ToGateway::Reply { number, reply, suspect: false },
+                ToBox::Ping(ping) => ToGateway::State { ping: Some(ping), state },
+            };
+            link::write(&response, &mut unsent);
+        }
+        unread.drain(..unread.len() - rest.len());
+    }
+}
