@@ -7,8 +7,7 @@ use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use hushvault_core::amendment::Tenure;
-use hushvault_core::keys::{Keys, Membership, Seed};
+use hushvault_core::keys::{Keys, Seed};
 use hushvault_core::{Journal, LOGS, Ledger, Shelf, Start, Vault};
 use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Runtime};
@@ -18,12 +17,14 @@ use tokio::time::timeout;
 
 use crate::admin::SignedFleet;
 use crate::admin::server::{self, Admin};
+use crate::any_chip::{AnyChip, Offer};
 use crate::calls::Calls;
 use crate::driver::{Driver, Input};
 use crate::metrics::Metrics;
 use crate::peers::{self, Addresses, ChipTls, Member, Peers};
 use crate::sockets::Port;
-use crate::{ChipError, Config, FileChip, FileDisk, disk_format, process, random};
+use crate::tpm::{self, TpmError};
+use crate::{ChipError, Config, FileDisk, disk_format, process, random};
 
 const CHIP_PATIENCE: Duration = Duration::from_secs(5);
 /// Ports close a moment after the chip is free, when a predecessor is still dying.
@@ -41,6 +42,8 @@ const MIN_LINKS: usize = 64;
 pub enum BoxError {
     #[error(transparent)]
     Chip(#[from] ChipError),
+    #[error(transparent)]
+    Tpm(#[from] TpmError),
     #[error("the chip's certificate is not usable: {0}")]
     Certificate(#[from] rustls::Error),
     #[error(
@@ -93,7 +96,7 @@ pub fn run(config: Config, config_file: PathBuf) -> Result<(), BoxError> {
 /// A box whose config has proved sound.
 struct Booting {
     config: Config,
-    chip: FileChip,
+    chip: AnyChip,
     disk: FileDisk,
     tls: ChipTls,
     gateway_port: Port,
@@ -104,10 +107,11 @@ struct Booting {
 
 impl Booting {
     fn new(config: Config) -> Result<(Self, Port), BoxError> {
-        let chip = FileChip::hold(&config.chip, CHIP_PATIENCE)?;
-        let tls = ChipTls::new(chip.device())?;
+        let chip = AnyChip::hold(&config, CHIP_PATIENCE)?;
+        let tls = ChipTls::new(chip.device())?.with_tpm(chip.tpm());
         let admin = Admin {
             chip: tls.chip,
+            tpm: chip.tpm(),
             peers: config.peers.len(),
             metrics: Arc::new(Metrics::new(config.peers.len())),
             founding: SetOnce::new(),
@@ -176,17 +180,17 @@ impl Booting {
         };
         runtime.block_on(async {
             tokio::select! {
-                () = driver.run() => {}
-                () = leave => {}
+                () = driver.run() => Ok(()),
+                () = leave => Ok(()),
+                error = tpm::keep(admin.tpm.clone(), &vault, &admin.metrics.tpm_writes) => Err(error.into()),
             }
-        });
-        Ok(())
+        })
     }
 }
 
 /// Returns once the chip belongs to a fleet: it did already, or this box founds one, or a peer lets it in.
 async fn belong(
-    chip: &mut FileChip,
+    chip: &mut AnyChip,
     tls: ChipTls,
     listener: &TcpListener,
     config: &Config,
@@ -196,15 +200,16 @@ async fn belong(
         Some(membership) => membership.clone(),
         None => {
             tracing::info!(chip = %tls.chip, "waiting to found a fleet, or to join one that seats this chip");
-            let membership = tokio::select! {
+            let offer = tokio::select! {
                 // A founder chooses the charter, but never a secret seed.
                 charter = admin.founding.wait() => {
                     let seed = if charter.test_fleet { Seed::public_for_tests() } else { Seed::new(random()) };
-                    Membership { seed, charter: charter.clone(), tenure: Tenure::default() }
+                    Offer::of_founder(seed, charter.clone())
                 }
-                membership = peers::seek_fleet(&tls, listener, &config.peers) => membership,
+                offer = peers::seek_fleet(&tls, listener, &config.peers) => offer,
             };
-            chip.join(membership.clone())?;
+            let membership = offer.membership.clone();
+            chip.join(offer)?;
             membership
         }
     };

@@ -27,7 +27,7 @@ use crate::certificates::SigningKey;
 pub const CHIP_NAME: &str = "chip.hushvault.internal";
 
 /// Each slot has a block to itself, since a power cut can spoil all of the block being written.
-const SLOT: usize = 4096;
+pub(crate) const SLOT: usize = 4096;
 const MAX_FILE: usize = 64 << 10;
 
 #[derive(Debug, thiserror::Error)]
@@ -83,7 +83,7 @@ impl FileChip {
         let mut bytes = Zeroizing::new(vec![0; 2 * SLOT + device.len()]);
         bytes[..slot.len()].copy_from_slice(&slot);
         bytes[2 * SLOT..].copy_from_slice(&device);
-        create_private(path, &bytes)
+        create_private(path, &bytes).map_err(|error| ChipError::Io(path.into(), error))
     }
 
     /// A chip's public identity, as a charter names it. It can be read while a box holds the chip.
@@ -231,14 +231,16 @@ fn checksum(body: &[u8]) -> [u8; 32] {
 }
 
 /// A new file that only its owner can read, and that survives a power cut.
-pub fn create_private(path: &Path, bytes: &[u8]) -> Result<(), ChipError> {
-    let create = || {
-        let mut file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(path)?;
-        file.write_all(bytes)?;
-        file.sync_all()?;
-        File::open(std::path::absolute(path)?.parent().unwrap_or(path))?.sync_all()
-    };
-    create().map_err(|error| ChipError::Io(path.into(), error))
+pub fn create_private(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    let mut file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(path)?;
+    file.write_all(bytes)?;
+    file.sync_all()?;
+    sync_folder(path)
+}
+
+/// Makes the name of the file at `path` survive a power cut.
+pub(crate) fn sync_folder(path: &Path) -> io::Result<()> {
+    File::open(std::path::absolute(path)?.parent().unwrap_or(path))?.sync_all()
 }
 
 #[cfg(test)]

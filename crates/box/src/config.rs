@@ -8,6 +8,8 @@ use std::time::Duration;
 use hushvault_core::Pace;
 use serde::{Deserialize, Serialize};
 
+use crate::tpm::TpmConfig;
+
 /// `docs/configuration.md` describes each field.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -27,6 +29,8 @@ pub struct Config {
     #[serde(default)]
     pub site_delay_ms: u64,
     pub listen: Listen,
+    /// Without it, `chip` is a stand-in file.
+    pub tpm: Option<TpmConfig>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -54,6 +58,9 @@ impl Config {
         let mut config: Self = toml::from_str(&text).map_err(|error| wrong(error.to_string()))?;
         let folder = path.parent().unwrap_or(Path::new(""));
         for path in [&mut config.chip, &mut config.disk] {
+            *path = folder.join(&path);
+        }
+        if let Some(path) = config.tpm.as_mut().and_then(|tpm| tpm.intermediates.as_mut()) {
             *path = folder.join(&path);
         }
         config.validate().map_err(wrong)?;

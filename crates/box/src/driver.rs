@@ -15,10 +15,11 @@ use hushvault_core::{
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep_until};
 
+use crate::FileDisk;
+use crate::any_chip::AnyChip;
 use crate::board::Board;
 use crate::metrics::Metrics;
 use crate::peers::Outbox;
-use crate::{FileChip, FileDisk};
 
 /// How many inputs, and how many asks, may wait for the vault. Past that their senders wait.
 const QUEUE: usize = 1024;
@@ -114,7 +115,7 @@ impl Driver {
     /// `vault` must have been made just now, at time zero.
     pub fn new(
         vault: Vault,
-        mut journal: Journal<FileDisk, FileChip>,
+        mut journal: Journal<FileDisk, AnyChip>,
         shelves: [Shelf<FileDisk>; LOGS],
         metrics: Arc<Metrics>,
     ) -> io::Result<(Self, VaultHandle)> {

@@ -43,6 +43,7 @@ pub fn membership(chips: &[&TestChip]) -> Membership {
         stretching: Stretching::CHEAP,
         block_facts: Charter::BLOCK_FACTS,
         test_fleet: false,
+        tpm: None,
     };
     Membership { seed: Seed::new(crate::random()), charter, tenure: Default::default() }
 }

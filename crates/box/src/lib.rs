@@ -8,6 +8,7 @@
 //! | calls | links from gateways, and the cryptography of their calls, at a lower priority | `calls` |
 
 pub mod admin;
+mod any_chip;
 mod board;
 mod boot;
 mod calls;
@@ -25,6 +26,7 @@ mod metrics;
 mod peers;
 mod process;
 mod sockets;
+pub mod tpm;
 
 pub use boot::{BoxError, run};
 pub use chip::{ChipError, FileChip};

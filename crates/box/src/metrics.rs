@@ -35,6 +35,7 @@ pub struct Metrics {
     pub dropped_frames: Counter,
     pub failed_links: Counter,
     pub links: Gauge,
+    pub tpm_writes: Counter,
     pub journal_seconds: Histogram,
 }
 
@@ -68,6 +69,7 @@ impl Metrics {
                 "Connections to the peer port that were turned down",
             ),
             links: add(r, "peer_links", "Authenticated links to other boxes"),
+            tpm_writes: add(r, "tpm_writes", "Writes to the TPM's non-volatile memory, which wears out"),
             journal_seconds: seconds(r, "journal_sync_seconds", "Time to sync a batch and raise the marks"),
             registry,
         };

@@ -9,6 +9,7 @@ mod operate;
 mod orders;
 mod person;
 mod simulate;
+mod tpm;
 mod up;
 
 use std::process::ExitCode;
@@ -64,6 +65,9 @@ enum Command {
     /// Fetch or verify the fleet's signed statement of its seats, orders and totals.
     #[command(subcommand)]
     Statement(orders::StatementCommand),
+    /// Measure a release, or have a TPM chip prove itself.
+    #[command(subcommand)]
+    Tpm(tpm::Command),
     /// See how a running fleet stands, or restart it.
     #[command(subcommand)]
     Fleet(operate::Command),
@@ -102,6 +106,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Reopen(args) => ceremony::reopen(args),
         Command::Order(command) => orders::order(command),
         Command::Statement(command) => orders::statement(command),
+        Command::Tpm(command) => tpm::run(command),
         Command::Fleet(command) => operate::run(command),
         Command::Tethered(args) => up::tethered(&args),
         Command::Bench(args) => bench::run(&args),

@@ -51,6 +51,8 @@ pub struct Charter {
     allowance: u64,
     #[command(flatten)]
     cost: Cost,
+    #[command(flatten)]
+    tpm: crate::tpm::Terms,
     file: PathBuf,
 }
 
@@ -102,6 +104,7 @@ fn charter(args: Charter) -> Result<()> {
     let sites: Vec<Vec<PublicKey>> = args.sites.iter().map(chips).collect::<Result<_>>()?;
     let (issuers, stretching) = (args.issuers.try_into()?, args.cost.stretching());
     let mut charter = ceremony::charter(&sites, args.custodians, args.threshold, issuers, stretching)?;
+    charter.tpm = args.tpm.read()?;
     charter.allowance = args.allowance;
     files::publish(&args.file, &charter)
 }

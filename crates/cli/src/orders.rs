@@ -63,7 +63,7 @@ pub enum Proposal {
     NewChip {
         #[arg(long)]
         seat: u8,
-        /// The identity that `make chip` printed.
+        /// The identity that `make chip` or `tpm attest` printed.
         #[arg(long, value_parser = public_key)]
         chip: PublicKey,
     },
@@ -81,6 +81,15 @@ pub enum Proposal {
         /// All of their public keys, separated by commas.
         #[arg(long, required = true, value_delimiter = ',', value_parser = issuer_key)]
         keys: Vec<IssuerKey>,
+    },
+    /// Replace the list of releases that may hold the secrets, in a fleet on TPMs.
+    Releases {
+        /// Give it once for each. One that is approved now must stay.
+        #[arg(long = "release", value_name = "VERSION:MEASUREMENT", required = true, value_parser = crate::tpm::release)]
+        releases: Vec<hushvault_core::releases::Release>,
+        /// No release below it can ever be approved again. The default is the lowest that is listed.
+        #[arg(long)]
+        least_version: Option<u32>,
     },
     /// Add to the fleet's allowance of wrong guesses.
     TopUp {
@@ -146,6 +155,9 @@ async fn propose(admins: &Admins, proposal: Proposal) -> Result<OrderFile> {
         Proposal::NewChip { seat, chip } => Change::NewChip { seat, chip },
         Proposal::Custodians { keys, threshold } => Change::Custodians { custodians: keys, threshold },
         Proposal::Issuers { keys } => Change::Issuers { issuers: keys.try_into()? },
+        Proposal::Releases { releases, least_version } => {
+            Change::Releases(crate::tpm::approvals(releases, least_version))
+        }
         Proposal::TopUp { guesses } => Change::TopUp { guesses },
     };
     OrderFile::propose_amendment(admins, change).await

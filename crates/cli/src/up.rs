@@ -33,6 +33,9 @@ pub struct Shape {
     /// The round trip to add between sites. A fleet that is started again keeps its own unless told.
     #[arg(long)]
     rtt_ms: Option<u64>,
+    /// A new fleet's chips: stand-in files, or a software TPM for each box. That needs `--features tpm` and swtpm.
+    #[arg(long, default_value = "file", value_parser = ["file", "tpm"])]
+    chip: String,
     #[command(flatten)]
     cost: Cost,
 }
@@ -44,6 +47,7 @@ impl Shape {
             boxes_per_site: self.boxes_per_site,
             gateways_per_site: self.gateways_per_site,
             rtt_ms: self.rtt_ms,
+            tpms: self.chip == "tpm",
             stretching: self.cost.stretching(),
             ..local::Options::new(this_program()?, dir)
         })

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::Seat;
 use crate::charter::{Charter, PublicKey};
 use crate::order::{Order, OrderError, Signed};
+use crate::releases::Approvals;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Amendment {
@@ -41,6 +42,8 @@ pub enum Change {
     Issuers {
         issuers: Issuers,
     },
+    /// Replaces the list of programs that may hold the secrets, in a fleet on TPMs.
+    Releases(Approvals),
 }
 
 impl Order for Amendment {
@@ -134,6 +137,9 @@ impl InForce {
         {
             return Err(OrderError::BadChip);
         }
+        if let Change::Releases(approvals) = &amendment.change {
+            approvals.may_follow(self.charter.tpm.as_ref())?;
+        }
         let mut next = self.clone();
         next.apply(&Article::Amend(Signed { order: amendment.clone(), signatures: Vec::new() }));
         next.charter.validate()?;
@@ -170,6 +176,9 @@ impl InForce {
                 (charter.custodians, charter.threshold) = (custodians.clone(), *threshold);
             }
             Change::Issuers { issuers } => charter.issuers = issuers.clone(),
+            Change::Releases(approvals) => {
+                charter.tpm.iter_mut().for_each(|it| it.approvals = approvals.clone())
+            }
             Change::NewChip { seat, chip } => {
                 // A ledger's facts are believed without `allows`, and even a false one must not crash the box.
                 let Some(holder) = charter.seats.get_mut(usize::from(*seat)) else { return };
@@ -228,6 +237,7 @@ mod tests {
             stretching: hushvault_protocol::fleet::Stretching::CHEAP,
             block_facts: 1,
             test_fleet: false,
+            tpm: None,
         };
         InForce::at_founding(FleetId([7; 32]), charter)
     }

@@ -9,6 +9,7 @@ use hushvault_protocol::{GUESSES, public_bytes};
 use serde::{Deserialize, Serialize};
 
 use crate::Seat;
+use crate::releases::TpmTerms;
 
 public_bytes! {
     /// An Ed25519 public key: a chip's, a custodian's or the fleet's root.
@@ -50,6 +51,9 @@ pub struct Charter {
     /// The fleet's seed is public, so that tools can write its disks. It protects nothing.
     #[serde(default)]
     pub test_fleet: bool,
+    /// The fleet's chips are TPMs. Without this they are stand-in files.
+    #[serde(default)]
+    pub tpm: Option<TpmTerms>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -79,6 +83,8 @@ impl Charter {
         rule(!self.custodians.iter().any(PublicKey::is_anyones), "a custodian's key is a placeholder")?;
         let signers = 1..=self.custodians.len();
         rule(signers.contains(&self.threshold.into()), "the threshold must be from 1 to all custodians")?;
+        let approved = self.tpm.iter().all(|terms| terms.approvals.is_valid());
+        rule(approved, "it must approve 1 to 4 releases, none of them below the least version")?;
         rule(self.guesses == GUESSES, "the limit must be 10 guesses")?;
         rule((1..=Self::BLOCK_FACTS).contains(&self.block_facts), "a block must have 1 to 2048 facts")
     }

@@ -29,6 +29,7 @@ pub fn context(boxes: u8) -> Context {
         stretching: Stretching::CHEAP,
         block_facts: 1,
         test_fleet: false,
+        tpm: None,
     };
     let membership = Membership { seed: Seed::new([0; 32]), charter, tenure: Tenure::default() };
     let keys = Arc::new(Keys::new(&membership));

@@ -23,6 +23,8 @@ pub struct Position {
 impl Position {
     /// Where every log starts. Every box has this copy, whatever is on its disk.
     pub const GENESIS: Self = Self { term: 1, index: 1 };
+    /// What a chip that has lost its marks reports: it may have acknowledged anything.
+    pub const UNKNOWN: Self = Self { term: u64::MAX, index: u64::MAX };
 }
 
 /// The term before an era's first election.
@@ -44,6 +46,10 @@ pub trait Chip {
     fn sealing_key(&self) -> SealingKey;
     fn sign(&self, message: &[u8]) -> Signature;
     fn marks(&self) -> Marks;
+    /// The marks of the logs may be lower than what the box has acknowledged. The era is never lost.
+    fn has_lost_marks(&self) -> bool {
+        false
+    }
     /// Durable when it returns. A power cut during the call leaves the old marks or the new.
     fn raise(&mut self, marks: Marks) -> io::Result<()>;
 }

@@ -197,6 +197,9 @@ impl<D: Disk, C: Chip> Journal<D, C> {
         if order.era <= marks.era {
             return Ok(Done::Refused(signed, OrderError::OldEra(marks.era)));
         }
+        if self.chip.has_lost_marks() {
+            return Ok(Done::Refused(signed, OrderError::MarksLost));
+        }
         if let Some(log) = (0..LOGS).find(|&log| marks.logs[log] > order.copies[log]) {
             return Ok(Done::Refused(signed, OrderError::MarkAhead(log)));
         }
@@ -229,7 +232,11 @@ impl<D: Disk, C: Chip> Journal<D, C> {
             let copies = self.current.iter().chain(&self.older).map(|segment| segment.copies[log]);
             copies.fold(Position::GENESIS, Position::max)
         };
-        Found { marks: self.chip.marks(), copies: std::array::from_fn(freshest) }
+        let mut marks = self.chip.marks();
+        if self.chip.has_lost_marks() {
+            marks.logs = [Position::UNKNOWN; LOGS];
+        }
+        Found { marks, copies: std::array::from_fn(freshest) }
     }
 }
 

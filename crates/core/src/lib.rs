@@ -11,6 +11,7 @@ pub mod charter;
 pub mod hardware;
 pub mod keys;
 pub mod order;
+pub mod releases;
 
 mod beat;
 mod command;

@@ -112,6 +112,12 @@ pub enum OrderError {
     OutOfTurn(u32),
     #[error("a new chip needs a seat that exists, and must never have held one")]
     BadChip,
+    #[error("this chip has lost its marks, and has no say in a reopening until it has served again")]
+    MarksLost,
+    #[error("this fleet's chips are stand-in files, which cannot tell one release from another")]
+    NoTpms,
+    #[error("the least version cannot fall, and one of the releases that are approved now must stay")]
+    BadReleases,
     #[error(transparent)]
     BadCharter(#[from] BadCharter),
     #[error("too many seats would be changing hands at once; let the new chips take theirs first")]

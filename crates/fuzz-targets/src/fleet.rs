@@ -45,6 +45,7 @@ pub static MEMBERSHIP: LazyLock<Membership> = LazyLock::new(|| {
         stretching: Stretching::CHEAP,
         block_facts: 2,
         test_fleet: false,
+        tpm: None,
     };
     Membership { seed: Seed::new([7; 32]), charter, tenure: Tenure::default() }
 });

@@ -8,6 +8,7 @@ pub mod folder;
 pub mod local;
 pub mod machine;
 pub mod programs;
+pub mod tpm;
 
 // A lab's fleets are founded, watched and judged with these, so they are part of its interface.
 pub use hushvault_check::{self as check, history};

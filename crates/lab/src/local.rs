@@ -26,7 +26,7 @@ pub use self::relay::Cut;
 pub use self::server::{GatewayListing, Listing, LocalBox, Server};
 use crate::ceremony::{Ceremony, Opened};
 use crate::folder::{Folder, Layout, Member};
-use crate::{files, machine};
+use crate::{files, machine, tpm};
 
 const GLANCE: Duration = Duration::from_millis(100);
 
@@ -86,6 +86,7 @@ impl LocalFleet {
     }
 
     async fn open(&self) -> Result<()> {
+        tpm::name_chips(&self.folder).await?;
         self.folder.found().await?;
         self.reopen().await?;
         self.wait_until_ready(Ceremony::PATIENCE).await

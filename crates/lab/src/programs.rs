@@ -46,6 +46,7 @@ fn build(mut cargo: Command, program: &Path) -> Result<()> {
     let (target, folder, name) = parts().context("it is not in a folder that cargo made")?;
     // Without `-p`, cargo settles on the features that it chose for the command, and reuses what it built.
     cargo.args(["build", "--profile", if folder == "debug" { "dev" } else { folder }]);
+    cargo.args(hushvault_box::tpm::BUILT.then_some("--features=tpm"));
     let output = cargo.arg("--target-dir").arg(target).arg("--bin").arg(name).output()?;
     ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
     Ok(())

@@ -121,12 +121,16 @@ impl Admin {
         self.ask("/statement", nonce).await
     }
 
-    async fn ask<T: DeserializeOwned>(&self, path: &str, nonce: &str) -> Result<T, AdminError> {
-        let answer = self.call(&format!("POST {path}"), &serde_json::Value::from(nonce).to_string()).await?;
+    pub(crate) async fn ask<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        body: impl Serialize,
+    ) -> Result<T, AdminError> {
+        let answer = self.call(&format!("POST {path}"), &serde_json::json!(body).to_string()).await?;
         serde_json::from_str(&answer).map_err(|_| AdminError::Garbled)
     }
 
-    async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T, AdminError> {
+    pub(crate) async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T, AdminError> {
         serde_json::from_str(&self.call(&format!("GET {path}"), "").await?).map_err(|_| AdminError::Garbled)
     }
 

@@ -26,7 +26,7 @@ impl Factory {
 
     /// Never overwrites a file.
     pub fn save(&self, path: &Path) -> Result<(), ChipError> {
-        chip::create_private(path, &chip::pack(&self.0))
+        chip::create_private(path, &chip::pack(&self.0)).map_err(|error| ChipError::Io(path.into(), error))
     }
 
     pub fn load(path: &Path) -> Result<Self, FactoryError> {

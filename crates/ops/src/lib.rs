@@ -1,6 +1,7 @@
 //! What custodians and operators run. No box imports this crate.
 
 pub mod admin;
+pub mod attest;
 pub mod ceremony;
 pub mod factory;
 pub mod files;

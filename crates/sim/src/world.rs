@@ -89,6 +89,7 @@ impl World {
             stretching: Stretching::CHEAP,
             block_facts: plan.block_facts,
             test_fleet: false,
+            tpm: None,
         };
         let membership = Membership {
             seed: Seed::new(dice.bytes()),

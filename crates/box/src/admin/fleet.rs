@@ -9,7 +9,7 @@ use hushvault_protocol::fleet::{FleetFile, Gateway};
 use hushvault_protocol::format::Format;
 use serde::{Deserialize, Serialize};
 
-use crate::FileChip;
+use crate::any_chip::AnyChip;
 use crate::certificates::Authority;
 
 /// All that is public about a fleet. Every box of the fleet reports the same.
@@ -66,7 +66,7 @@ impl Fleet {
 }
 
 impl SignedFleet {
-    pub(crate) fn new(keys: &Keys, charter: &Charter, chip: &FileChip) -> Self {
+    pub(crate) fn new(keys: &Keys, charter: &Charter, chip: &AnyChip) -> Self {
         let root = Authority::of_fleet(keys);
         let fleet = Fleet {
             id: keys.fleet(),

@@ -19,6 +19,8 @@ use crate::driver::{Input, VaultHandle};
 use crate::http::{BadRequest, Connection, Request};
 use crate::lobby::{Guest, Lobby};
 use crate::metrics::Metrics;
+use crate::tpm::evidence::{Challenge, Evidence};
+use crate::tpm::{self, TpmHandle};
 
 pub const CONNECTIONS: usize = 64;
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -33,6 +35,7 @@ const UNAVAILABLE: &str = "503 Service Unavailable";
 /// What the admin API can see of a box. The cells fill in order as the box comes up.
 pub struct Admin {
     pub chip: PublicKey,
+    pub tpm: Option<Arc<TpmHandle>>,
     /// How many peers the config lists.
     pub peers: usize,
     pub metrics: Arc<Metrics>,
@@ -53,6 +56,8 @@ pub enum Call {
     Order(Box<SignedOrder>),
     Amendment(Box<Signed<Amendment>>),
     Statement(String),
+    Evidence,
+    Challenge(Challenge),
 }
 
 /// A content type and a body.
@@ -90,7 +95,16 @@ impl Admin {
             Call::Found(charter) => self.found(charter).await,
             Call::Fleet => self.fleet.get().map(json).ok_or_else(|| self.not_running()),
             Call::Order(order) => self.submit(|reply| Input::Order(order, reply)).await,
-            Call::Amendment(signed) => self.submit(|reply| Input::Amendment(signed, reply)).await,
+            Call::Amendment(signed) => {
+                tpm::can_amend(self.tpm.as_deref(), &signed.order)
+                    .map_err(|why| Problem(BAD_REQUEST, why))?;
+                self.submit(|reply| Input::Amendment(signed, reply)).await
+            }
+            Call::Evidence => Ok(json(self.blank_tpm()?.1)),
+            Call::Challenge(challenge) => {
+                let answer = self.blank_tpm()?.0.answer(challenge).await;
+                Ok(json(&answer.map_err(|error| Problem(UNAVAILABLE, error.to_string()))?))
+            }
             Call::Statement(nonce) => {
                 readiness(&self.status().await?)?;
                 self.catch_up().await?;
@@ -141,6 +155,7 @@ impl Admin {
                 );
                 return Err(Problem(BAD_REQUEST, why));
             }
+            tpm::can_found(self.tpm.as_deref(), &charter).map_err(|why| Problem(BAD_REQUEST, why))?;
             self.founding.set(charter.clone()).ok();
         }
         let signed = self.fleet.wait().await;
@@ -151,6 +166,11 @@ impl Admin {
             ));
         }
         Ok(json(signed))
+    }
+
+    fn blank_tpm(&self) -> Result<(&TpmHandle, &Evidence), Problem> {
+        let blank = self.tpm.as_deref().and_then(|tpm| Some((tpm, tpm.evidence()?)));
+        blank.ok_or_else(|| Problem(CONFLICT, "only a TPM that has joined no fleet gives evidence".into()))
     }
 
     async fn status(&self) -> Result<Status, Problem> {
@@ -178,6 +198,8 @@ pub fn decode(request: Result<Request, BadRequest>) -> Result<Call, Problem> {
         ("GET", "/status") => Ok(Call::Status),
         ("POST", "/report") => body(&request).map(Call::Report),
         ("POST", "/found") => body(&request).map(Call::Found),
+        ("GET", "/evidence") => Ok(Call::Evidence),
+        ("POST", "/challenge") => body(&request).map(Call::Challenge),
         ("GET", "/fleet") => Ok(Call::Fleet),
         ("POST", "/amendment") => body(&request).map(Call::Amendment),
         ("POST", "/statement") => body(&request).map(Call::Statement),

@@ -9,13 +9,17 @@ use hushvault_core::Seat;
 use hushvault_core::amendment::{InForce, Tenure};
 use hushvault_core::charter::PublicKey;
 use hushvault_core::keys::{Keys, Membership};
+use hushvault_core::releases::DatedApprovals;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use zeroize::Zeroizing;
 
 use super::tls::{Certified, ChipTls, Stream};
+use crate::any_chip::Offer;
 use crate::chip::encode_secret;
+use crate::tpm::evidence::{Answer, Challenge, Evidence, Unproven};
+use crate::tpm::{TpmError, TpmHandle};
 
 /// Boxes link only if they agree on this. It covers the hello and every frame after it.
 const VERSION: u16 = 1;
@@ -28,6 +32,12 @@ pub enum Hello {
     Unfounded,
     /// A member's answer to an unfounded chip that holds a seat.
     Welcome(Membership),
+    /// "I belong to no fleet yet, and this shows that I am an approved release on a TPM."
+    Attested(Box<Evidence>),
+    Challenge(Challenge),
+    Answer(Answer),
+    /// It precedes the welcome of a TPM.
+    Approved(DatedApprovals),
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -46,6 +56,10 @@ pub enum LinkError {
     Unexpected,
     #[error("the peer offered a charter that is not valid or does not seat us both")]
     BadOffer,
+    #[error(transparent)]
+    Unproven(#[from] Unproven),
+    #[error(transparent)]
+    Tpm(#[from] TpmError),
 }
 
 /// A box that belongs to a fleet, as its peers meet it.
@@ -91,11 +105,18 @@ impl Member {
                 self.prove(&mut peer).await?;
                 Ok(Some((tenure.seat, peer.stream)))
             }
-            Hello::Unfounded => {
+            blank @ (Hello::Unfounded | Hello::Attested(_)) => {
                 // A genuine chip is not enough, or an operator could buy one and ask for the secrets. Nor is a
                 // signed amendment, which retired custodians could show to a box with an old disk: only a
                 // committed one is ever in force.
                 let seat = in_force.charter.seat_of(&peer.chip).ok_or(LinkError::NoSeat(peer.chip))?;
+                match (blank, &in_force.charter.tpm) {
+                    (Hello::Unfounded, None) => {}
+                    (Hello::Attested(evidence), Some(terms)) => {
+                        self.examine(&mut peer, &evidence, &terms.makers, in_force).await?;
+                    }
+                    _ => return Err(LinkError::Unexpected),
+                }
                 let membership = Membership { tenure: in_force.tenure(seat), ..self.membership.clone() };
                 say(&mut peer, &Hello::Welcome(membership)).await?;
                 tracing::info!(seat, "gave the fleet's secrets to the chip that holds this seat");
@@ -103,6 +124,28 @@ impl Member {
             }
             _ => Err(LinkError::Unexpected),
         }
+    }
+
+    /// A seat is not enough in a fleet on TPMs: the key that custodians named might be an operator's.
+    async fn examine(
+        &self,
+        peer: &mut Certified,
+        evidence: &Evidence,
+        makers: &[String],
+        in_force: &InForce,
+    ) -> Result<(), LinkError> {
+        // An old disk may have brought back a release that this box's own TPM knows to be retired.
+        let anchored = self.tls.tpm.as_ref().and_then(|tpm| tpm.anchor()).map(|anchor| anchor.approved());
+        let known = anchored.into_iter().chain(in_force.approvals());
+        let approved = known.max_by_key(|approved| approved.serial).ok_or(LinkError::Unexpected)?;
+        let pending = evidence.check(makers, &approved.approvals)?;
+        say(peer, &Hello::Challenge(pending.challenge.clone())).await?;
+        let Hello::Answer(answer) = hear(&mut peer.stream).await? else { return Err(LinkError::Unexpected) };
+        // Or the operator could pass on the evidence and answers of a genuine chip that has no seat.
+        if pending.conclude(answer)? != peer.chip {
+            return Err(Unproven::Quote.into());
+        }
+        Ok(say(peer, &Hello::Approved(approved)).await?)
     }
 
     async fn prove(&self, peer: &mut Certified) -> io::Result<()> {
@@ -128,18 +171,36 @@ impl Member {
 }
 
 /// Asks the box at `address` for its fleet's secrets, as an unfounded box does.
-pub async fn ask_to_join(tls: &ChipTls, address: &str) -> Result<Membership, LinkError> {
+pub async fn ask_to_join(tls: &ChipTls, address: &str) -> Result<Offer, LinkError> {
     let mut peer = tls.connect(address).await?;
-    say(&mut peer, &Hello::Unfounded).await?;
+    let approved = match &tls.tpm {
+        None => say(&mut peer, &Hello::Unfounded).await.map(|()| None)?,
+        Some(tpm) => Some(attest(&mut peer, tpm).await?),
+    };
     let Hello::Welcome(membership) = hear(&mut peer.stream).await? else { return Err(LinkError::Unexpected) };
     let Membership { charter, tenure, .. } = &membership;
     let seated = match charter.seat_of(&tls.chip) {
+        // Seat 0 founds. If it took an offer, a false chip in the charter could choose the fleet's seed.
+        Some(0) => false,
         Some(seat) => *tenure == Tenure { seat, generation: 0 } && charter.seat_of(&peer.chip).is_some(),
         // A new chip cannot tell a false fleet from the true one, but in a false one it would only be wasted.
         None => tenure.generation > 0 && charter.site_of(tenure.seat).is_some(),
     };
     let sound = charter.validate().is_ok() && membership.check_mark().is_ok();
-    if sound && seated { Ok(membership) } else { Err(LinkError::BadOffer) }
+    let our_kind = charter.tpm.is_some() == approved.is_some();
+    if sound && seated && our_kind { Ok(Offer { membership, approved }) } else { Err(LinkError::BadOffer) }
+}
+
+async fn attest(peer: &mut Certified, tpm: &TpmHandle) -> Result<DatedApprovals, LinkError> {
+    say(peer, &Hello::Attested(tpm.evidence().ok_or(LinkError::Unexpected)?.clone().into())).await?;
+    let Hello::Challenge(challenge) = hear(&mut peer.stream).await? else {
+        return Err(LinkError::Unexpected);
+    };
+    say(peer, &Hello::Answer(tpm.answer(challenge).await?)).await?;
+    match hear(&mut peer.stream).await? {
+        Hello::Approved(it) if it.approvals.is_valid() && it.approvals.cover(tpm.measurement()) => Ok(it),
+        _ => Err(LinkError::BadOffer),
+    }
 }
 
 async fn say(peer: &mut Certified, hello: &Hello) -> io::Result<()> {

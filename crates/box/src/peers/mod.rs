@@ -15,7 +15,6 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hushvault_core::keys::Membership;
 use hushvault_core::{Event, Seat};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{sleep, timeout};
@@ -27,6 +26,7 @@ pub use tls::ChipTls;
 
 use self::congestion::Congestion;
 use self::hello::LinkError;
+use crate::any_chip::Offer;
 use crate::driver::{Input, VaultHandle};
 use crate::lobby::{Guest, Lobby};
 use crate::metrics::Metrics;
@@ -101,6 +101,11 @@ impl Peers {
         match outcome {
             Some(Ok(Some((seat, stream)))) => self.carry(seat, stream).await,
             Some(Ok(None)) => {}
+            // Only a chip that holds a seat gets this far.
+            Some(Err(LinkError::Unproven(error))) => {
+                self.metrics.failed_links.inc();
+                tracing::warn!(%error, "a chip with a seat asked for the secrets, and was given none");
+            }
             // Anyone can cause these, so they are counted and not logged.
             Some(Err(_)) | None => drop(self.metrics.failed_links.inc()),
         }
@@ -142,13 +147,13 @@ impl Peers {
 }
 
 /// Asks around until a member of a fleet that seats this chip hands over its secrets.
-pub async fn seek_fleet(tls: &ChipTls, listener: &TcpListener, addresses: &[String]) -> Membership {
+pub async fn seek_fleet(tls: &ChipTls, listener: &TcpListener, addresses: &[String]) -> Offer {
     let ask_around = async {
         loop {
             // Seat 0 founds the fleet, so it gets every other call. It may be gone, so the rest get a turn.
             for address in addresses.iter().flat_map(|other| [&addresses[0], other]) {
                 match promptly(hello::ask_to_join(tls, address)).await {
-                    Ok(membership) => return membership,
+                    Ok(offer) => return offer,
                     Err(LinkError::Io(_)) => {}
                     Err(error) => tracing::warn!(address, %error, "cannot join this peer's fleet"),
                 }
@@ -157,7 +162,7 @@ pub async fn seek_fleet(tls: &ChipTls, listener: &TcpListener, addresses: &[Stri
         }
     };
     tokio::select! {
-        membership = ask_around => membership,
+        offer = ask_around => offer,
         never = hang_up(listener) => match never {},
     }
 }

@@ -2,6 +2,7 @@
 
 use hushvault_core::amendment::{Amendment, Change, InForce, Tenure};
 use hushvault_core::keys::Keys;
+use hushvault_core::keys::Membership;
 use hushvault_ops::factory::Factory;
 
 use super::hello::ask_to_join;
@@ -71,7 +72,7 @@ async fn a_seated_chip_is_given_the_secrets() {
     let [a, b] = chips();
     let fleet = membership(&[&a, &b]);
     let (given, _) = meet(member(&a, &fleet), async |at| ask_to_join(&tls(&b), at).await).await;
-    assert_eq!(given.unwrap().seed.expose(), fleet.seed.expose());
+    assert_eq!(given.unwrap().membership.seed.expose(), fleet.seed.expose());
 }
 
 #[tokio::test]
@@ -138,7 +139,7 @@ async fn a_new_chip_gets_the_secrets_only_once_its_amendment_is_in_force_and_the
     let join = async |at: &str| ask_to_join(&tls(&new), at).await;
     assert!(matches!(meet(member(&host, &fleet), join).await, (Err(_), Err(LinkError::NoSeat(_)))));
 
-    let given = meet_under(&amended, member(&host, &fleet), join).await.0.unwrap();
+    let given = meet_under(&amended, member(&host, &fleet), join).await.0.unwrap().membership;
     assert_eq!(given.tenure, Tenure { seat: 0, generation: 1 });
     for in_force in [keys.founding(), &amended] {
         let caller = Member { membership: given.clone(), ..member(&new, &fleet) };

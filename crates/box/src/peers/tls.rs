@@ -1,4 +1,4 @@
-//! Mutual TLS between chips of one factory.
+//! Mutual TLS between chips. Stand-in chips must come from one factory. A TPM proves itself later, in `hello`.
 
 use std::io;
 use std::sync::Arc;
@@ -16,6 +16,7 @@ use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 use crate::certificates::{ed25519_key, forbid_resumption};
 use crate::chip::{CHIP_NAME, Device};
 use crate::sockets;
+use crate::tpm::TpmHandle;
 
 /// Shorter than TCP's own backoff, so that a healed network is used at once.
 const CONNECT_PATIENCE: Duration = Duration::from_secs(1);
@@ -25,7 +26,7 @@ const READ_BUFFER: usize = 32 << 10;
 
 pub type Stream = TlsStream<BufReader<TcpStream>>;
 
-/// A connection to a genuine chip, which has yet to show that it belongs to the fleet.
+/// A connection to a chip, which has yet to show that it belongs to the fleet.
 pub struct Certified {
     pub stream: Stream,
     pub chip: PublicKey,
@@ -35,6 +36,7 @@ pub struct Certified {
 
 pub struct ChipTls {
     pub chip: PublicKey,
+    pub tpm: Option<Arc<TpmHandle>>,
     connector: TlsConnector,
     acceptor: TlsAcceptor,
 }
@@ -61,9 +63,14 @@ impl ChipTls {
         client.resumption = rustls::client::Resumption::disabled();
         Ok(Self {
             chip: device.key.public(),
+            tpm: None,
             connector: Arc::new(client).into(),
             acceptor: Arc::new(server).into(),
         })
+    }
+
+    pub fn with_tpm(self, tpm: Option<Arc<TpmHandle>>) -> Self {
+        Self { tpm, ..self }
     }
 
     pub async fn connect(&self, address: &str) -> io::Result<Certified> {

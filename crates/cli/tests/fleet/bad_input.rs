@@ -204,7 +204,8 @@ async fn a_false_fleet_can_read_nothing_and_the_person_is_told() {
 
 #[tokio::test]
 async fn a_wrong_config_is_explained_and_the_right_one_still_works() {
-    let rig = rig_with_one_person().await;
+    let rig = Rig::on_files().await;
+    rig.people().enroll(0..1);
     let path = rig.folder().config(0);
     let right = fs::read_to_string(&path).unwrap();
     let start = || run(hushvault_box(["--config"]).arg(&path), "");

@@ -81,7 +81,8 @@ pub fn relay(real: String, passes: impl Fn(&[u8], bool) -> bool + Send + Sync + 
     let address = near.local_addr().unwrap();
     let (near, passes) = (Arc::new(UdpSocket::from_std(near).unwrap()), Arc::new(passes));
     tokio::spawn(async move {
-        let (mut phones, mut bytes) = (std::collections::HashMap::<SocketAddr, Arc<UdpSocket>>::new(), [0; 2048]);
+        let (mut phones, mut bytes) =
+            (std::collections::HashMap::<SocketAddr, Arc<UdpSocket>>::new(), [0; 2048]);
         while let Ok((length, phone)) = near.recv_from(&mut bytes).await {
             if !phones.contains_key(&phone) {
                 let far = Arc::new(UdpSocket::bind("127.0.0.1:0").await.unwrap());

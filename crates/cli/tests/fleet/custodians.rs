@@ -12,6 +12,7 @@ use hushvault_lab::local::LocalBox;
 use hushvault_protocol::token::Issuer;
 use serde_json::json;
 
+use crate::chips::{Copied, start_on_a_new_chip};
 use crate::rig::*;
 
 pub const FOUNDERS: [&str; 3] = ["0", "2", "4"];
@@ -49,13 +50,13 @@ pub fn order(rig: &Rig, proposal: &str, custodians: &[&str]) -> Output {
     submit(rig, &signed(rig, "order", proposal, custodians))
 }
 
-fn statement(rig: &Rig, number: usize) -> String {
+pub fn statement(rig: &Rig, number: usize) -> String {
     say(rig, &format!("statement fetch --admin {} --nonce today statement", rig.boxes()[number].admin.0));
     say(rig, "statement verify --fleet fleet.json --nonce today statement")
 }
 
 #[track_caller]
-fn assert_says(text: &str, words: &str) {
+pub fn assert_says(text: &str, words: &str) {
     assert!(text.contains(words), "{words:?} is not in {text}");
 }
 
@@ -68,12 +69,9 @@ pub async fn power_cut(rig: &Rig) {
 }
 
 /// Destroys a box, and starts another in its place. Returns the new chip's identity.
-pub fn swap_hardware(rig: &Rig, number: usize) -> String {
+pub async fn swap_hardware(rig: &Rig, number: usize) -> String {
     rig.boxes()[number].wipe().unwrap();
-    fs::rename(rig.folder().chip(number), path(rig, format!("retired-{number}"))).unwrap();
-    let identity = say(rig, &format!("make chip --factory factory.key boxes/{number}/chip"));
-    rig.boxes()[number].restart().unwrap();
-    identity
+    start_on_a_new_chip(rig, number).await
 }
 
 #[tokio::test]
@@ -169,8 +167,10 @@ async fn a_fleet_outlives_every_one_of_its_chips_and_the_retired_ones_get_nowher
     let rig = Rig::five().await;
     let people = rig.people();
     people.enroll(0..5);
+    rig.boxes()[0].kill();
+    let retired = Copied::chip(rig.folder(), 0);
     for number in 0..5 {
-        let chip = swap_hardware(&rig, number);
+        let chip = swap_hardware(&rig, number).await;
         people.mistype(0..1, 9 - number as u8);
         assert_says(&rig.boxes()[number].status().await.map(drop).unwrap_err().to_string(), "unfounded");
         stdout_of(order(&rig, &format!("new-chip --seat {number} --chip {chip}"), &FOUNDERS));
@@ -186,13 +186,13 @@ async fn a_fleet_outlives_every_one_of_its_chips_and_the_retired_ones_get_nowher
 
     let one = &rig.boxes()[0];
     one.wipe().unwrap();
-    fs::rename(rig.folder().chip(0), path(&rig, "chip-0")).unwrap();
-    fs::rename(path(&rig, "retired-0"), rig.folder().chip(0)).unwrap();
+    let seated = Copied::chip(rig.folder(), 0);
+    retired.put(rig.folder(), 0);
     one.restart().unwrap();
     let at_the_retired = with(with(recover(1), "box", 0), "deadline_ms", 2 * BRIEF_MS);
     assert_eq!(people.ask_one(at_the_retired)["result"], "refused");
     one.kill();
-    fs::rename(path(&rig, "chip-0"), rig.folder().chip(0)).unwrap();
+    seated.put(rig.folder(), 0);
 
     power_cut(&rig).await;
     stdout_of(order(&rig, "reopen", &FOUNDERS));

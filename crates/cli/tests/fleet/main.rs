@@ -5,6 +5,7 @@ mod bad_input;
 mod bench;
 mod by_hand;
 mod changes;
+mod chips;
 mod commands;
 mod custodians;
 mod disks;

@@ -99,7 +99,8 @@ async fn a_box_is_not_dumpable() {
     eventually("an ordinary process shows as dumpable", async || group(&ordinary) != 0).await;
 
     rig.boxes()[0].kill();
-    let started = start(hushvault_box(["--config"]).arg(rig.folder().config(0)));
+    let started =
+        start(crate::chips::by_hand(&rig.folder().home(0)).arg("--config").arg(rig.folder().config(0)));
     rig.all_seated().await;
     assert_eq!(group(&started), 0);
 }

@@ -18,6 +18,8 @@ use tempfile::TempDir;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 pub const PROGRAM: &str = env!("CARGO_BIN_EXE_hushvault");
+/// With `--features tpm`, the rigs of five boxes are on software TPMs.
+pub const ON_TPMS: bool = cfg!(feature = "tpm");
 /// For what must happen. No test asserts speed, so this only keeps a failure from hanging.
 pub const PATIENCE: Duration = Duration::from_secs(90);
 /// For a call that must fail, and so always takes this long.
@@ -39,7 +41,12 @@ pub struct Rig {
 impl Rig {
     /// One box in each of five sites.
     pub async fn five() -> Self {
-        Self::start(1, 20, TempDir::new().unwrap()).await
+        Self::start(1, 20, ON_TPMS, TempDir::new().unwrap()).await
+    }
+
+    /// Like `five`, for a test of the stand-in chip itself.
+    pub async fn on_files() -> Self {
+        Self::start(1, 20, false, TempDir::new().unwrap()).await
     }
 
     /// Like `five`, with so many wrong guesses for the whole fleet.
@@ -49,20 +56,21 @@ impl Rig {
         folder.lay_out(&Layout::on_loopback(5, 1, 1).unwrap(), Stretching::CHEAP).unwrap();
         let charter = Charter { allowance, ..folder.charter().unwrap() };
         files::publish(&dir.path().join("charter.json"), &charter).unwrap();
-        Self::start(1, 20, dir).await
+        Self::start(1, 20, ON_TPMS, dir).await
     }
 
     pub async fn forty_five() -> Self {
-        Self::start(9, 80, TempDir::new().unwrap()).await
+        Self::start(9, 80, false, TempDir::new().unwrap()).await
     }
 
-    async fn start(boxes_per_site: usize, rtt_ms: u64, dir: TempDir) -> Self {
+    async fn start(boxes_per_site: usize, rtt_ms: u64, tpms: bool, dir: TempDir) -> Self {
         let _turn = turn(5 * boxes_per_site).await;
         let options = Options {
             boxes_per_site,
             rtt_ms: Some(rtt_ms),
             stretching: Stretching::CHEAP,
             cuttable: boxes_per_site == 1,
+            tpms,
             ..Options::new(PROGRAM, dir.path())
         };
         Self { fleet: LocalFleet::start(&options).await.unwrap(), dir, _turn }
@@ -82,7 +90,8 @@ impl Rig {
 
     /// A new phone of this person's, with this token, whose calls one box takes.
     pub fn phone(&self, person: usize, token: String, only_box: usize) -> Account {
-        let (client, credentials) = (self.folder().client().unwrap(), Credentials { token, ..self.credentials(person) });
+        let (client, credentials) =
+            (self.folder().client().unwrap(), Credentials { token, ..self.credentials(person) });
         client.account(account(person).as_str(), credentials, at_box(only_box)).unwrap()
     }
 
@@ -179,7 +188,12 @@ pub fn key(person: usize) -> String {
 }
 
 pub fn at_box(number: usize) -> hushvault_client::Options {
-    hushvault_client::Options { site: Some(number % 5), only_box: Some(number as u8), deadline: PATIENCE, ..Default::default() }
+    hushvault_client::Options {
+        site: Some(number % 5),
+        only_box: Some(number as u8),
+        deadline: PATIENCE,
+        ..Default::default()
+    }
 }
 
 pub fn key_answer(person: usize, guesses_left: u8) -> Value {
@@ -223,7 +237,8 @@ pub fn hushvault_box<'a>(arguments: impl IntoIterator<Item = &'a str>) -> Comman
 
 /// Its next argument is the config file.
 pub fn hushvault_gateway() -> Command {
-    let mut command = Command::new(hushvault_lab::programs::sibling(PROGRAM.as_ref(), "hushvault-gateway").unwrap());
+    let mut command =
+        Command::new(hushvault_lab::programs::sibling(PROGRAM.as_ref(), "hushvault-gateway").unwrap());
     command.arg("--config");
     command
 }

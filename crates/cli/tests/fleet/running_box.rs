@@ -41,7 +41,9 @@ async fn sigterm_stops_a_box_with_success() {
     let rig = Rig::five().await;
     let first = &rig.boxes()[0];
     first.kill();
-    let mut started = Started::quietly(hushvault_box(["--config"]).arg(rig.folder().config(0)));
+    let mut started = Started::quietly(
+        crate::chips::by_hand(&rig.folder().home(0)).arg("--config").arg(rig.folder().config(0)),
+    );
     eventually("the box is ready", async || first.admin.is_ready().await).await;
     kill_process(Pid::from_child(&started.0), Signal::TERM).unwrap();
     assert!(started.0.wait().unwrap().success());

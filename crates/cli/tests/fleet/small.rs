@@ -30,7 +30,8 @@ async fn a_fresh_enrollment_is_recoverable_at_once_at_every_site() {
     let rig = Rig::five().await;
     // Each client sits beside its box, so the recovery races the commit's own way there.
     for person in 0..20 {
-        let (phone, typed) = (|site| rig.phone(person, rig.token(person), site), Password::new(&password(person)));
+        let (phone, typed) =
+            (|site| rig.phone(person, rig.token(person), site), Password::new(&password(person)));
         let mut new_phones = [0, 1, 2, 3, 4].map(phone);
         let enrolled = phone(person % 5).enroll(typed.clone(), &BackupKey::new([person as u8; 32])).await;
         assert!(matches!(enrolled, Outcome::Enrolled), "{enrolled}");
@@ -81,7 +82,10 @@ async fn a_box_without_a_majority_tells_its_gateways_and_refuses_before_any_cryp
     eventually("the box says that it has no majority", async || {
         // The call keeps the link from falling silent.
         link.send(&call).await;
-        matches!(link.hear().await.unwrap(), ToGateway::State { state: State { room: Room::NoMajority, .. }, .. })
+        matches!(
+            link.hear().await.unwrap(),
+            ToGateway::State { state: State { room: Room::NoMajority, .. }, .. }
+        )
     })
     .await;
     // Had the box tried to open this, it would call it unreadable.

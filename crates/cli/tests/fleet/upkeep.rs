@@ -59,7 +59,8 @@ async fn a_stopping_box_hands_over_its_logs_before_it_goes() {
 async fn a_stopping_box_warns_its_gateways_and_answers_the_calls_that_it_has() {
     let rig = Rig::five().await;
     rig.boxes()[0].kill();
-    let mut command = hushvault_box(["--log-json", "--config"]);
+    let mut command = crate::chips::by_hand(&rig.folder().home(0));
+    command.args(["--log-json", "--config"]);
     let mut started = Started(command.arg(rig.folder().config(0)).stderr(Stdio::piped()).spawn().unwrap());
     rig.all_seated().await;
     let (mut link, status) = (Link::to(&rig, 0).await, opening(&rig, rig.token(0), Purpose::Status));
@@ -126,7 +127,9 @@ async fn a_restart_goes_no_further_if_a_box_is_not_back_or_the_majority_is_at_st
 async fn a_restart_says_at_once_that_a_box_was_started_by_hand() {
     let rig = Rig::five().await;
     rig.boxes()[0].kill();
-    let _by_hand = Started::quietly(hushvault_box(["--config"]).arg(rig.folder().config(0)));
+    let _by_hand = Started::quietly(
+        crate::chips::by_hand(&rig.folder().home(0)).arg("--config").arg(rig.folder().config(0)),
+    );
     rig.all_seated().await;
     assert_fails(&fleet(&rig, &["restart", "--only", "0", "--patience", "30"]), "box 0 was started by hand");
 }
@@ -169,7 +172,10 @@ async fn a_disk_or_a_fleet_file_from_a_later_release_is_refused_and_left_alone()
     fs::write(one.disk().join("version"), marker).unwrap();
     let contents = || crate::disks::files(one).iter().map(|file| fs::read(file).unwrap()).collect::<Vec<_>>();
     let before = contents();
-    assert_fails(&run(hushvault_box(["--config"]).arg(rig.folder().config(0)), ""), "in format 2");
+    assert_fails(
+        &run(crate::chips::by_hand(&rig.folder().home(0)).arg("--config").arg(rig.folder().config(0)), ""),
+        "in format 2",
+    );
     assert!(contents() == before);
 
     let (token, path) = (rig.credentials(0).to_string(), rig.folder().fleet_path());

@@ -151,6 +151,7 @@ impl Layout {
             workers: None,
             site_delay_ms: self.rtt_ms.div_ceil(2),
             listen: hushvault_box::Listen { gateways: at(0), peers: at(1), admin: at(2) },
+            tpm: None,
         }
     }
 

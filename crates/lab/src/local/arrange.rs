@@ -11,6 +11,8 @@ use super::ports::Lease;
 use super::relay::Relay;
 use crate::folder::{Folder, Layout, Member, Place};
 use crate::machine;
+use crate::programs::sibling;
+use crate::tpm::{self, Emulator};
 
 /// How long the boxes of an earlier run may take to die.
 const DYING: Duration = Duration::from_secs(5);
@@ -29,6 +31,8 @@ pub struct Options {
     pub stretching: Stretching,
     /// Sends every link to a box through a relay, so that `cut` works. It costs CPU.
     pub cuttable: bool,
+    /// A new fleet gets software TPMs in place of stand-in files.
+    pub tpms: bool,
 }
 
 impl Options {
@@ -43,6 +47,7 @@ impl Options {
             rtt_ms: None,
             stretching: Stretching::STANDARD,
             cuttable: false,
+            tpms: false,
         }
     }
 
@@ -73,7 +78,10 @@ impl Arrangement {
         ensure!(layout.rtt_ms <= 2000, "the round trip can be at most 2000 ms");
         if folder.is_laid_out() {
             // A box that was started by hand may still run, and must not have its ports moved under it.
-            let is_free = |number| FileChip::hold(&folder.chip(number), DYING).map(drop);
+            let is_free = |number| match tpm::is_on_tpms(folder) {
+                true => Emulator::of_box(folder, number).switched_off().map(drop),
+                false => Ok(FileChip::hold(&folder.chip(number), DYING).map(drop)?),
+            };
             (0..layout.boxes.len()).try_for_each(is_free)?;
         }
         let mut leases = Vec::new();
@@ -86,7 +94,13 @@ impl Arrangement {
             folder.lay_out(&layout, options.stretching)?;
         }
         folder.write_layout(&layout)?;
+        if options.tpms && !folder.fleet_path().exists() && !tpm::is_on_tpms(folder) {
+            tpm::equip(folder, &sibling(&options.program, "hushvault-box")?)?;
+        }
 
+        for number in (0..layout.boxes.len()).filter(|_| tpm::is_on_tpms(folder)) {
+            leases.push(Emulator::of_box(folder, number).wire()?);
+        }
         let relay = options.cuttable.then(|| Relay::start(machine::cores().div_ceil(8))).transpose()?;
         write_configs(folder, &layout, relay.as_ref())?;
         Ok(Self { layout, relay, _leases: leases })
@@ -105,6 +119,10 @@ fn write_configs(folder: &Folder, layout: &Layout, relay: Option<&Relay>) -> Res
         let mut config = share_cores(layout.config(number), layout.boxes.len(), machine::cores());
         // Of two boxes, the one in the lower seat dials.
         reroute(Member::Box(number), &mut config.peers, number + 1)?;
+        if tpm::is_on_tpms(folder) {
+            let emulator = Emulator::of_box(folder, number);
+            config.tpm = Some(emulator.config(emulator.port()?));
+        }
         folder.write_config(Member::Box(number), config.to_toml()?)?;
     }
     for number in 0..layout.gateways.len() {

@@ -17,6 +17,7 @@ use super::process::Process;
 use crate::admin::{Admin, AdminError};
 use crate::folder::{Folder, Member, Place};
 use crate::programs::sibling;
+use crate::tpm;
 
 const STOP_PATIENCE: Duration = Duration::from_secs(10);
 
@@ -65,7 +66,10 @@ pub struct Server {
 impl Server {
     pub(super) fn start(tether: &Path, folder: &Folder, member: Member, place: &Place) -> Result<Self> {
         let program = sibling(tether, if member.is_box() { "hushvault-box" } else { "hushvault-gateway" })?;
-        let command = vec![program, "--config".into(), folder.config_of(member)];
+        let boots = member.is_box() && tpm::is_on_tpms(folder);
+        let mut command =
+            if boots { tpm::boot_command(tether, folder, member.number()) } else { vec![program] };
+        command.extend(["--config".into(), folder.config_of(member)]);
         let process = Mutex::new(spawn(tether, &command, &log_path(folder, member))?);
         Ok(Self {
             member,

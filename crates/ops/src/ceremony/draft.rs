@@ -23,6 +23,11 @@ pub enum StaysClosed {
          boxes that can accept where it takes {needed}; bring back a box with the latest disk"
     )]
     LatestStateMissing { ahead: Vec<Seat>, able: usize, needed: usize },
+    #[error(
+        "the chips of boxes {0:?} have lost their marks, and too few others can accept. Their marks files are \
+         missing or were put back from a copy; find out who did that, and bring up the boxes that are down"
+    )]
+    MarksLost(Vec<Seat>),
     #[error("the boxes are in the last possible era, so no order can name a higher one")]
     ErasSpent,
 }
@@ -94,6 +99,12 @@ fn draft_for(
         named.iter().filter(|(_, status)| is_ahead(status)).map(|(seat, _)| *seat).collect();
     let able = named.len() - ahead.len();
     if able < needed {
+        let lost = Vec::from_iter(
+            ahead.iter().copied().filter(|seat| named[seat].marks.logs[0] == Position::UNKNOWN),
+        );
+        if able + lost.len() >= needed {
+            return Err(StaysClosed::MarksLost(lost));
+        }
         return Err(StaysClosed::LatestStateMissing { ahead, able, needed });
     }
     let followed = era_to_follow(needed, statuses);
@@ -153,6 +164,7 @@ mod tests {
             stretching: Stretching::CHEAP,
             block_facts: 8,
             test_fleet: false,
+            tpm: None,
         }
     }
 

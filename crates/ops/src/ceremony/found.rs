@@ -38,6 +38,7 @@ pub fn charter(
         stretching,
         block_facts: Charter::BLOCK_FACTS,
         test_fleet: false,
+        tpm: None,
     };
     charter.validate()?;
     Ok(charter)

@@ -3,10 +3,12 @@
 
 use std::fmt::{self, Display, Formatter};
 
+use aws_lc_rs::digest::{SHA256, digest};
 use hushvault_box::admin::Statement;
 use hushvault_core::amendment::{Amendment, Change};
 use hushvault_core::charter::PublicKey;
 use hushvault_core::order::Reopening;
+use hushvault_core::releases::{Approvals, TpmTerms};
 use hushvault_protocol::token::Issuers;
 
 use super::{OrderFile, Paper};
@@ -39,6 +41,9 @@ fn caution(change: &Change) -> &'static str {
         Change::Issuers { .. } => {
             "Each can spend anyone's guesses. Confirm each key with the account service."
         }
+        Change::Releases(_) => {
+            "Each can read the fleet's secrets, and could export them. Review its source, and rebuild it yourself."
+        }
         Change::NewChip { .. } => {
             "That chip gets the fleet's secrets. Confirm its identity with the factory."
         }
@@ -61,6 +66,7 @@ impl Display for Words<'_, Amendment> {
             Change::Issuers { issuers } => {
                 write!(f, "from now on, accept tokens from these issuers only.\n{}", Words(issuers))
             }
+            Change::Releases(approvals) => write!(f, "from now on, {}", Words(approvals)),
             Change::NewChip { seat, chip } => {
                 writeln!(f, "retire the chip in seat {seat} for good, and give the seat to\n  {chip}")
             }
@@ -98,6 +104,12 @@ impl Display for Words<'_, Statement> {
         )?;
         writeln!(f, "Allowance: {allowance_spent} of {} spent.", charter.allowance)?;
         writeln!(f, "Last reopened in era {era}.")?;
+        match &charter.tpm {
+            None => {
+                writeln!(f, "The chips are stand-in files: whoever is root on one host has the secrets.")?
+            }
+            Some(terms) => Words(terms).fmt(f)?,
+        }
         write!(f, "Orders need {} of these custodians:\n{}", charter.threshold, Words(&charter.custodians))?;
         write!(f, "Tokens come from these issuers:\n{}", Words(&charter.issuers))?;
         writeln!(f, "Seats:")?;
@@ -107,6 +119,31 @@ impl Display for Words<'_, Statement> {
         }
         writeln!(f, "Amendments carried out: {}", in_force.serial())?;
         in_force.amendments.iter().try_for_each(|signed| Words(&signed.order).fmt(f))
+    }
+}
+
+impl Display for Words<'_, TpmTerms> {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        writeln!(
+            f,
+            "The chips are TPMs: an operator who obtains a reopening can undo up to 22 minutes before it."
+        )?;
+        writeln!(f, "Their makers' roots are the PEM files with these SHA-256 digests:")?;
+        for maker in &self.0.makers {
+            writeln!(f, "  {}", hex::encode(digest(&SHA256, maker.as_bytes())))?;
+        }
+        write!(f, "Of all programs, {}", Words(&self.0.approvals))
+    }
+}
+
+impl Display for Words<'_, Approvals> {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let Approvals { least_version, releases } = self.0;
+        writeln!(
+            f,
+            "only these releases may hold the secrets, and never one below version {least_version}:"
+        )?;
+        releases.iter().try_for_each(|it| writeln!(f, "  version {}: {}", it.version, it.measurement))
     }
 }
 

@@ -13,13 +13,13 @@ use crate::custodians::{FOUNDERS, order, swap_hardware};
 
 #[tokio::test]
 async fn fill_copies_no_secret_out_of_a_chip_that_has_joined_but_never_served() {
-    let rig = Rig::five().await;
+    let rig = Rig::on_files().await;
     let (folder, last) = (rig.folder(), &rig.boxes()[4]);
     // With one peer too many, a replacement chip gets the secrets and exits while still in era 0.
     let mut config = Config::load(&folder.config(4)).unwrap();
     config.peers.push(config.peers[0].clone());
     fs::write(folder.config(4), config.to_toml().unwrap()).unwrap();
-    let identity = swap_hardware(&rig, 4);
+    let identity = swap_hardware(&rig, 4).await;
     stdout_of(order(&rig, &format!("new-chip --seat 4 --chip {identity}"), &FOUNDERS));
     eventually("the new chip has joined and its box has exited", async || !last.is_alive()).await;
     let joined = FileChip::hold(&folder.chip(4), Duration::ZERO).unwrap();

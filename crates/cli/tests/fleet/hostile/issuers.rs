@@ -40,8 +40,7 @@ async fn no_file_of_a_box_has_the_key_that_signs_tokens_and_none_can_add_an_issu
     let client = rig.folder().client().unwrap();
     let token = own.mint(&client.fleet().fleet, &account(0), SystemTime::now(), 10 * PATIENCE);
     for _ in 0..10 {
-        let outcome =
-            rig.phone(0, token.clone(), 0).recover(Password::new("a guess")).await;
+        let outcome = rig.phone(0, token.clone(), 0).recover(Password::new("a guess")).await;
         assert!(matches!(outcome, Outcome::Denied { .. }), "{outcome}");
     }
     rig.people().recover(0..1, 10, Some(0));

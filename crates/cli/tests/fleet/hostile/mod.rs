@@ -9,6 +9,8 @@ mod names;
 mod orders;
 mod rollback;
 mod strangers;
+#[cfg(feature = "tpm")]
+mod tpm;
 mod wire;
 
 use hushvault_core::order::Reopening;

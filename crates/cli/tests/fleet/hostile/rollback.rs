@@ -1,8 +1,7 @@
 //! Turning back time, to get a locked account's guesses again.
 
-use std::fs;
-
 use super::*;
+use crate::chips::Copied;
 
 #[tokio::test]
 async fn a_stale_minority_woken_beside_a_majority_restored_to_the_same_moment_serves_nobody() {
@@ -79,7 +78,7 @@ async fn whole_machines_restored_with_their_chips_stay_closed_unless_custodians_
     let (people, admins) = (rig.people(), rig.layout().admins());
     people.enroll(0..1);
     rig.boxes().iter().for_each(LocalBox::kill);
-    let chips: Vec<_> = (0..5).map(|number| fs::read(rig.folder().chip(number)).unwrap()).collect();
+    let chips: Vec<_> = (0..5).map(|number| Copied::chip(rig.folder(), number)).collect();
     let disks = images(rig.boxes());
 
     // The operator overhears the very order that opened these chips and disks.
@@ -92,7 +91,7 @@ async fn whole_machines_restored_with_their_chips_stay_closed_unless_custodians_
     people.lock(0);
 
     rig.boxes().iter().for_each(LocalBox::kill);
-    (0..5).for_each(|number| fs::write(rig.folder().chip(number), &chips[number]).unwrap());
+    (0..5).for_each(|number| chips[number].put(rig.folder(), number));
     restore(rig.boxes(), &disks);
     statuses(&admins).await;
     for admin in &admins {

@@ -8,16 +8,18 @@ use hushvault_box::{Config, FileChip};
 use hushvault_client::{Client, Credentials, Obstacle, Outcome, Password};
 use hushvault_lab::folder::{Folder, Layout};
 use hushvault_lab::local::{LocalFleet, Options};
+use hushvault_lab::tpm::{self, Emulator};
 use hushvault_ops::factory::Factory;
 use hushvault_protocol::fleet::{FleetFile, Stretching};
 use tempfile::{TempDir, tempdir};
 
 use super::*;
+use crate::chips::{Copied, by_hand};
 
 fn start_box(config: &Config, home: &Path) -> Started {
     let path = home.join("by-hand.toml");
     fs::write(&path, config.to_toml().unwrap()).unwrap();
-    Started::quietly(hushvault_box(["--config"]).arg(path))
+    Started::quietly(by_hand(home).arg("--config").arg(path))
 }
 
 fn has_the_secrets(chip: &Path) -> bool {
@@ -72,7 +74,7 @@ async fn no_edit_of_a_config_or_the_charters_file_shrinks_the_quorum_or_lifts_th
     let run_with = |text: String| {
         let path = folder.home(0).join("edited.toml");
         fs::write(&path, text).unwrap();
-        run(hushvault_box(["--config"]).arg(path), "")
+        run(by_hand(&folder.home(0)).arg("--config").arg(path), "")
     };
     for line in ["guesses = 1000", "quorum = 1", "threshold = 0", "custodians = []"] {
         assert_fails(&run_with(format!("{line}\n{}", honest.to_toml().unwrap())), "unknown field");
@@ -82,7 +84,8 @@ async fn no_edit_of_a_config_or_the_charters_file_shrinks_the_quorum_or_lifts_th
 
     // Boxes 0 and 1 are told that each other, and themselves, are all five.
     let mirrors: Vec<_> = (0..5).map(|seat| rig.layout().boxes[seat % 2].peers()).collect();
-    let mirrored = |number| Config { peers: mirrors.clone(), ..rig.layout().config(number) };
+    let mirrored =
+        |number| Config { peers: mirrors.clone(), ..Config::load(&folder.config(number)).unwrap() };
     let pair = [0, 1].map(|number| start_box(&mirrored(number), &folder.home(number)));
     let mut order = reckless_order(&rig, &statuses(&admins[..2]).await);
     order.incarnations.extend((2..5).map(|seat| hushvault_core::order::Incarnation([seat; 8])));
@@ -127,7 +130,8 @@ async fn a_second_fleet_on_copied_disks_knows_no_account_and_fools_no_phone() {
     let FleetFile { sites, gateway_roots, .. } = copy.fleet_file().unwrap();
     let misled = FleetFile { sites, gateway_roots, ..rig.folder().fleet_file().unwrap() };
     // The operator's gateways let the phone in, since passes are no secret from them.
-    let credentials = Credentials { token: rig.token(0), ..copy.account_service().unwrap().credentials(&account(0)) };
+    let credentials =
+        Credentials { token: rig.token(0), ..copy.account_service().unwrap().credentials(&account(0)) };
     let client = Client::new(misled).unwrap();
     for number in 0..5 {
         let mut phone = client.account(account(0).as_str(), credentials.clone(), at_box(number)).unwrap();
@@ -146,8 +150,15 @@ async fn a_second_fleet_on_copied_disks_and_chips_stays_closed_to_its_own_custod
     let _leases = lease_ports(&mut layout);
     fs::copy(rig.folder().issuer_path(), copy.issuer_path()).unwrap();
     let start = |number| {
-        fs::copy(rig.folder().chip(number), copy.chip(number)).unwrap();
-        start_box(&layout.config(number), &copy.home(number))
+        let (mut config, emulator) = (layout.config(number), Emulator::of_box(&copy, number));
+        let wires = ON_TPMS.then(|| {
+            fs::create_dir(&emulator.0).unwrap();
+            tpm::install(&copy, number, &tpm::installed(rig.folder(), number)).unwrap();
+            emulator.wire().unwrap()
+        });
+        config.tpm = wires.as_ref().map(|wires| emulator.config(wires.port));
+        Copied::chip(rig.folder(), number).put(&copy, number);
+        (start_box(&config, &copy.home(number)), wires)
     };
     let _twins = Vec::from_iter((0..5).map(start));
     let _gateways = Vec::from_iter((0..5).map(|number| start_gateway(&copy, &layout, number)));

@@ -3,13 +3,11 @@
 use std::collections::HashMap;
 use std::fs;
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
 
 use base64::Engine;
 use base64::engine::general_purpose::{STANDARD_NO_PAD, URL_SAFE_NO_PAD};
-use hushvault_box::{Config, FileChip};
+use hushvault_box::Config;
 use hushvault_client::{BackupKey, Password};
-use hushvault_core::hardware::Chip;
 use hushvault_core::keys::Keys;
 use hushvault_protocol::link::{self, GREETING, ToBox};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -52,7 +50,10 @@ impl Wiretap {
         for gateway in fleet.sites.iter_mut().flatten() {
             let (tap, real) = (tap.clone(), gateway.datagrams.take().unwrap());
             *gateway = relay(real.clone(), move |bytes, from_phone| {
-                tap.0.lock().unwrap().push(Recording { to: from_phone.then(|| real.clone()), bytes: bytes.into() });
+                tap.0
+                    .lock()
+                    .unwrap()
+                    .push(Recording { to: from_phone.then(|| real.clone()), bytes: bytes.into() });
                 true
             });
         }
@@ -155,7 +156,8 @@ async fn recorded_traffic_played_back_gets_past_no_boxs_handshake_and_changes_no
     }
 
     // Calls need no handshake, so every box takes each of them again, the wrong tries too.
-    let calls: Vec<_> = rig.layout().boxes.iter().flat_map(|place| calls_in(&recordings, place.calls())).collect();
+    let calls: Vec<_> =
+        rig.layout().boxes.iter().flat_map(|place| calls_in(&recordings, place.calls())).collect();
     assert!(calls.len() >= 5 * 6, "each person opened and finished three times");
     for (number, admin) in admins.iter().enumerate() {
         let (mut link, before) = (Link::to(&rig, number).await, metric(admin, r#"result="wrong""#).await);
@@ -210,11 +212,10 @@ fn secrets(rig: &Rig) -> Search {
     stretched.verifier().expose().chunks(32).for_each(|half| search.add("verifier", half));
     search.add("token", rig.token(0).as_bytes());
     for number in 0..5 {
-        let chip = FileChip::hold(&rig.folder().chip(number), Duration::ZERO).unwrap();
-        let membership = chip.membership().unwrap();
+        let (membership, sealing_key) = crate::chips::break_open(rig.folder(), number);
         search.add("seed", membership.seed.expose());
-        search.add("root key", &*Keys::new(membership).root_seed());
-        search.add("sealing key", chip.sealing_key().expose());
+        search.add("root key", &*Keys::new(&membership).root_seed());
+        search.add("sealing key", sealing_key.expose());
     }
     search
 }
@@ -247,7 +248,7 @@ async fn no_disk_log_admin_page_or_wire_holds_a_secret() {
     let search = secrets(&rig);
     assert_eq!(haul.iter().find_map(|bytes| search.find(bytes)), None);
 
-    assert_eq!(search.find(&fs::read(rig.folder().chip(0)).unwrap()), Some("sealing key"));
+    assert_eq!(search.find(&fs::read(rig.folder().chip(0)).unwrap()), (!ON_TPMS).then_some("sealing key"));
     for (name, planted) in
         [("key", key(0)), ("password", STANDARD_NO_PAD.encode(format!("x{}", password(0))))]
     {

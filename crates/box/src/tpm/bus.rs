@@ -1,0 +1,136 @@
+//! What a chip asks of its TPM, and how it reaches it.
+
+use std::path::PathBuf;
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use hushvault_core::releases::{Approvals, Measurement};
+use serde::{Deserialize, Serialize};
+use zeroize::Zeroizing;
+
+use super::evidence::{Answer, Challenge, Quote};
+use super::{Root, TpmError};
+use crate::lock;
+
+/// The firmware itself extends this register with the program that it boots, so no other program can arrive at
+/// the same value. A register that only the operating system extends could be forged by another system.
+pub const PCR: u8 = 4;
+
+/// That register of the SHA-256 bank, as a `TPML_PCR_SELECTION`.
+pub(super) const SELECTION: [u8; 10] = [0, 0, 0, 1, 0, 0x0b, 3, 1 << PCR, 0, 0];
+
+/// Room for the new releases before the old are removed.
+pub(super) const SLOTS: u8 = 2 * Approvals::MAX_RELEASES as u8;
+
+/// Three advances an hour are 262,980 writes in ten years, and a TPM is good for 500,000.
+pub const LONGEST_PERIOD: Duration = Duration::from_secs(20 * 60);
+
+/// `docs/configuration.md` describes each field.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TpmConfig {
+    pub connection: String,
+    /// The maker's certificates between its root and this TPM's own, in PEM.
+    pub intermediates: Option<PathBuf>,
+    /// It can only shorten the period, since that bounds what an operator can undo.
+    pub advance_ms: Option<u64>,
+}
+
+impl TpmConfig {
+    pub(super) fn period(&self) -> Duration {
+        self.advance_ms.map_or(LONGEST_PERIOD, |ms| Duration::from_millis(ms.max(10)).min(LONGEST_PERIOD))
+    }
+}
+
+/// A place in the TPM's memory that holds the root for one release.
+pub(super) struct Slot {
+    pub number: u8,
+    pub policy: Vec<u8>,
+    pub written: bool,
+}
+
+impl Slot {
+    pub fn is_for(&self, release: Measurement) -> bool {
+        self.policy == policy(release)
+    }
+}
+
+pub(super) trait Tpm {
+    fn is_locked_out(&mut self) -> Result<bool, TpmError>;
+    fn measurement(&mut self) -> Result<Measurement, TpmError>;
+    /// Extends the register, so that until the next boot nobody can unseal the root or quote the release.
+    fn cap(&mut self, running: Measurement) -> Result<(), TpmError>;
+    /// Only this release can compute it, only on this TPM, and only until the TPM is cleared.
+    fn secret_of_release(&mut self, running: Measurement, salt: u64)
+    -> Result<Zeroizing<[u8; 32]>, TpmError>;
+
+    /// Makes the counter if it is missing. A new one starts above every counter that this TPM ever had.
+    fn counter(&mut self) -> Result<u64, TpmError>;
+    /// Returns the new count.
+    fn increment(&mut self) -> Result<u64, TpmError>;
+
+    fn slots(&mut self) -> Result<Vec<Slot>, TpmError>;
+    fn seal(&mut self, slot: u8, release: Measurement, root: &Root) -> Result<(), TpmError>;
+    fn unseal(&mut self, slot: u8, running: Measurement) -> Result<Root, TpmError>;
+    fn remove(&mut self, slot: u8) -> Result<(), TpmError>;
+
+    /// `None` unless that copy exists, was written, and was made with this key.
+    fn read_promises(&mut self, copy: u8, key: &[u8; 32]) -> Result<Option<Vec<u8>>, TpmError>;
+    /// With `anew`, it first replaces whatever is in that copy's place.
+    fn write_promises(&mut self, copy: u8, key: &[u8; 32], bytes: &[u8], anew: bool) -> Result<(), TpmError>;
+
+    fn endorsement_certificate(&mut self) -> Result<Vec<u8>, TpmError>;
+    fn quote(&mut self, about: &[u8; 32]) -> Result<Quote, TpmError>;
+    fn activate(&mut self, challenge: &Challenge) -> Result<Answer, TpmError>;
+}
+
+/// Lets one thread at a time talk to the TPM, on a connection of its own.
+pub(super) struct Bus {
+    pub config: TpmConfig,
+    turn: Mutex<()>,
+    writes: AtomicU64,
+}
+
+impl Bus {
+    pub fn new(config: TpmConfig) -> Self {
+        Self { config, turn: Mutex::new(()), writes: AtomicU64::new(0) }
+    }
+
+    pub fn with<T>(&self, work: impl FnOnce(&mut dyn Tpm) -> Result<T, TpmError>) -> Result<T, TpmError> {
+        let _turn = lock(&self.turn);
+        work(&mut *self.connect()?)
+    }
+
+    /// For work that strangers can ask for, which must not queue without bound.
+    pub fn try_with<T>(&self, work: impl FnOnce(&mut dyn Tpm) -> Result<T, TpmError>) -> Result<T, TpmError> {
+        let _turn = self.turn.try_lock().map_err(|_| TpmError::Failed("it is busy; try again".into()))?;
+        work(&mut *self.connect()?)
+    }
+
+    pub fn writes(&self) -> u64 {
+        self.writes.load(Relaxed)
+    }
+
+    fn connect(&self) -> Result<Box<dyn Tpm + '_>, TpmError> {
+        #[cfg(feature = "tpm")]
+        return Ok(Box::new(super::esapi::Esapi::connect(&self.config.connection, &self.writes)?));
+        #[cfg(not(feature = "tpm"))]
+        Err(TpmError::NotBuilt)
+    }
+}
+
+pub(super) fn sha256(parts: &[&[u8]]) -> [u8; 32] {
+    let digest = aws_lc_rs::digest::digest(&aws_lc_rs::digest::SHA256, &parts.concat());
+    digest.as_ref().try_into().expect("SHA-256 gives 32 bytes")
+}
+
+/// What a register holds after it is extended with the digest of `event`. It starts as zeros.
+pub fn extended(register: Measurement, event: &[u8]) -> Measurement {
+    Measurement(sha256(&[&register.0, &sha256(&[event])]))
+}
+
+/// The digest of a policy that has one step, `TPM2_PolicyPCR` (TPM 2.0 Library, part 3, section 23.7).
+pub(super) fn policy(release: Measurement) -> [u8; 32] {
+    sha256(&[&[0; 32], &0x17f_u32.to_be_bytes(), &SELECTION, &sha256(&[&release.0])])
+}

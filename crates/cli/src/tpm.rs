@@ -1,0 +1,83 @@
+//! `hushvault tpm`: measuring a release, and proving a chip.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::{Context, Result};
+use hushvault_core::releases::{Approvals, Release, TpmTerms};
+use hushvault_lab::tpm::Emulator;
+use hushvault_ops::admin::Admin;
+use hushvault_ops::attest::{attest, measure};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Print what the stand-in for measured boot records for a program. It needs no network.
+    Measure { program: PathBuf },
+    /// Have a blank chip prove that it is an approved release on a genuine TPM. Prints its identity.
+    #[command(mut_arg("makers", |makers| makers.required(true)))]
+    Attest {
+        /// The box's admin address.
+        #[arg(long)]
+        admin: String,
+        #[command(flatten)]
+        terms: Terms,
+    },
+    /// Stand in for measured boot: start a software TPM, record the program in it, and run the program.
+    Boot {
+        /// The folder with the TPM's state.
+        tpm: PathBuf,
+        #[arg(last = true, required = true)]
+        command: Vec<PathBuf>,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct Terms {
+    /// For a fleet on TPMs: the root certificate of one maker, in PEM. Give it once for each.
+    #[arg(long = "tpm-maker", value_name = "FILE", requires = "releases")]
+    makers: Vec<PathBuf>,
+    /// A release that may hold the secrets. Give it once for each.
+    #[arg(long = "release", value_name = "VERSION:MEASUREMENT", value_parser = release, requires = "makers")]
+    releases: Vec<Release>,
+}
+
+impl Terms {
+    /// `None` if no maker was given.
+    pub fn read(self) -> Result<Option<TpmTerms>> {
+        let read = |path| std::fs::read_to_string(path).with_context(|| format!("cannot read {path:?}"));
+        let makers: Vec<_> = self.makers.iter().map(read).collect::<Result<_>>()?;
+        Ok((!makers.is_empty()).then(|| TpmTerms { makers, approvals: approvals(self.releases, None) }))
+    }
+}
+
+#[tokio::main(flavor = "current_thread")]
+pub async fn run(command: Command) -> Result<ExitCode> {
+    match command {
+        Command::Measure { program } => println!("{}", measure(&program)?),
+        Command::Attest { admin, terms } => {
+            println!("{}", attest(&Admin(admin), &terms.read()?.context("name the TPM's maker")?).await?);
+        }
+        Command::Boot { tpm, command } => {
+            let (program, arguments) = command.split_first().context("name a program to boot")?;
+            match Emulator(tpm).boot(&std::env::current_exe()?, program, arguments)? {}
+        }
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+/// Unless it is given, the least version is the lowest of theirs.
+pub fn approvals(releases: Vec<Release>, least_version: Option<u32>) -> Approvals {
+    let lowest = releases.iter().map(|release| release.version).min();
+    Approvals { least_version: least_version.or(lowest).unwrap_or_default(), releases }
+}
+
+pub fn release(text: &str) -> Result<Release> {
+    let parse = || {
+        let (version, measurement) = text.split_once(':')?;
+        Some(Release {
+            version: version.parse().ok()?,
+            measurement: serde_json::from_value(measurement.into()).ok()?,
+        })
+    };
+    parse().context("write a release as its version, a colon, and 64 hex digits")
+}

@@ -1,0 +1,306 @@
+//! One chip on a workbench, with no box around it.
+
+use std::path::PathBuf;
+
+use hushvault_box::tpm::evidence::{Evidence, Unproven};
+use hushvault_box::tpm::{TpmChip, TpmError, extended};
+use hushvault_core::hardware::{Chip, Marks, Position};
+use hushvault_core::keys::{Membership, Seed};
+use hushvault_core::releases::{Approvals, DatedApprovals, Measurement, Release};
+use hushvault_lab::folder::{Folder, Layout};
+use hushvault_lab::local::Lease;
+use hushvault_lab::tpm::{Maker, Powered};
+use tempfile::TempDir;
+
+use super::*;
+
+const SEED: [u8; 32] = *b"the secret of the bench's fleet.";
+
+/// A release is one byte here: its version.
+fn approved(serial: u32, versions: &[u8]) -> DatedApprovals {
+    let release =
+        |&it: &u8| Release { version: it.into(), measurement: extended(Measurement([0; 32]), &[it]) };
+    let releases = versions.iter().map(release).collect();
+    DatedApprovals { serial, approvals: Approvals { least_version: versions[0].into(), releases } }
+}
+
+fn marks(era: u32, index: u64) -> Marks {
+    Marks { era, logs: [Position { term: 1, index }; LOGS] }
+}
+
+struct Workbench {
+    power: Option<Powered>,
+    emulator: Emulator,
+    tap: Tap,
+    maker: String,
+    membership: Membership,
+    _lease: Lease,
+    dir: TempDir,
+}
+
+impl Workbench {
+    fn new() -> Self {
+        let dir = TempDir::new().unwrap();
+        let (folder, layout) = (Folder::at(dir.path()).unwrap(), Layout::on_loopback(1, 1, 1).unwrap());
+        folder.lay_out(&layout, hushvault_protocol::fleet::Stretching::CHEAP).unwrap();
+        let charter = folder.charter().unwrap();
+        let membership = Membership { seed: Seed::new(SEED), charter, tenure: Default::default() };
+        let (maker, emulator) =
+            (Maker::create(&dir.path().join("maker")).unwrap(), Emulator(dir.path().join("tpm")));
+        maker.make(&emulator).unwrap();
+        let lease = emulator.wire().unwrap();
+        let (tap, maker) = (Tap::before(lease.port), maker.root().unwrap());
+        Self { power: None, emulator, tap, maker, membership, _lease: lease, dir }
+    }
+
+    fn file(&self, name: &str) -> PathBuf {
+        self.dir.path().join(name)
+    }
+
+    fn power_on(&mut self, release: u8) {
+        self.power = None;
+        self.power = Some(self.emulator.power_on(PROGRAM.as_ref(), &[release]).unwrap());
+    }
+
+    fn open(&self) -> Result<TpmChip, TpmError> {
+        TpmChip::open(&self.file("chip"), &self.emulator.config(self.tap.port))
+    }
+
+    fn boot(&mut self, release: u8) -> Result<TpmChip, TpmError> {
+        self.power_on(release);
+        self.open()
+    }
+
+    fn member(&mut self, releases: &[u8]) -> TpmChip {
+        let mut chip = self.boot(releases[0]).unwrap();
+        chip.join(self.membership.clone(), approved(0, releases)).unwrap();
+        chip
+    }
+
+    fn evidence(&mut self, release: u8) -> (TpmChip, Evidence) {
+        let chip = self.boot(release).unwrap();
+        let evidence = chip.handle().evidence().unwrap().clone();
+        (chip, evidence)
+    }
+
+    /// A whole life. `done` counts the steps that the chip has reported as finished.
+    fn live(&mut self, done: &mut usize) -> anyhow::Result<()> {
+        let mut step = |()| *done += 1;
+        let mut chip = self.boot(1)?;
+        step(chip.join(self.membership.clone(), approved(0, &[1]))?);
+        step(chip.raise(marks(1, 5))?);
+        step(chip.handle().anchor().unwrap().advance()?);
+        step(chip.raise(marks(1, 9))?);
+        step(chip.handle().anchor().unwrap().approve(approved(1, &[1, 2]))?);
+        let chip = self.boot(2)?;
+        step(chip.handle().anchor().unwrap().approve(approved(2, &[2]))?);
+        Ok(())
+    }
+}
+
+#[test]
+fn a_power_cut_before_or_after_any_command_loses_nothing() {
+    let cut_in_turn = |first| {
+        let mut bench = Workbench::new();
+        let unused = fs::read(bench.file("tpm/tpm2-00.permall")).unwrap();
+        for cut in (first..).step_by(4) {
+            bench.power = None;
+            fs::write(bench.file("tpm/tpm2-00.permall"), &unused).unwrap();
+            for name in ["chip", "chip.marks"] {
+                fs::remove_file(bench.file(name)).ok();
+            }
+            *bench.tap.traffic() = Traffic { cut_after: Some(cut), ..Traffic::default() };
+            let mut done = 0;
+            let outcome = bench.live(&mut done);
+            if bench.tap.traffic().messages < cut {
+                return outcome.map(|()| cut).unwrap();
+            }
+
+            *bench.tap.traffic() = Traffic::default();
+            let mut chip =
+                bench.boot(if done >= 5 { 2 } else { 1 }).unwrap_or_else(|it| panic!("cut {cut}: {it}"));
+            if done == 0 && chip.membership().is_none() {
+                chip.join(bench.membership.clone(), approved(0, &[1])).unwrap();
+            }
+            assert_eq!(chip.membership().unwrap().seed.expose(), &SEED, "cut {cut}");
+            let least = [marks(0, 0), marks(0, 0), marks(1, 5), marks(1, 5), marks(1, 9)][done.min(4)];
+            let kept = chip.marks().era >= least.era && chip.marks().logs[4].index >= least.logs[4].index;
+            assert!(kept && !chip.has_lost_marks(), "cut {cut}");
+            // Whatever amendment the chip has taken in, it has by now carried out.
+            let serial = chip.handle().anchor().unwrap().approved().serial;
+            assert!(serial as usize >= done.saturating_sub(4), "cut {cut}");
+            assert_eq!([bench.boot(1).is_ok(), bench.boot(2).is_ok()], [serial < 2, serial > 0], "cut {cut}");
+        }
+        unreachable!()
+    };
+    let cuts = std::thread::scope(|all| {
+        [0, 1, 2, 3].map(|it| all.spawn(move || cut_in_turn(it))).map(|it| it.join())
+    });
+    let cuts = cuts.map(Result::unwrap).into_iter().min().unwrap();
+    println!("the power was cut at {cuts} points");
+    assert!(cuts > 100);
+}
+
+#[test]
+fn only_an_approved_release_gets_the_root_and_only_before_its_box_has_started() {
+    let mut bench = Workbench::new();
+    let chip = bench.member(&[1, 2]);
+    assert!(!gives_its_root(&bench.emulator), "the box has capped the register");
+    assert!(matches!(bench.open(), Err(TpmError::NotApproved(_))), "a second box gets nothing");
+    drop(chip);
+    for (release, is_approved) in [(1, true), (2, true), (3, false)] {
+        bench.power_on(release);
+        assert_eq!(gives_its_root(&bench.emulator), is_approved);
+        assert_eq!(bench.open().is_ok(), is_approved);
+    }
+
+    // Someone who listens on the bus never hears the root.
+    bench.power_on(1);
+    let root = tool(&bench.emulator, "nvread 0x1485610 -s 32 -C 0x1485610 -P pcr:sha256:4").stdout;
+    assert!(root.len() == 32 && !bench.tap.traffic().overheard.windows(32).any(|bytes| bytes == root));
+
+    // Neither old files nor an old disk's amendments bring a retired release back.
+    let old = ["chip", "chip.marks"].map(|name| (bench.file(name), fs::read(bench.file(name)).unwrap()));
+    bench.boot(2).unwrap().handle().anchor().unwrap().approve(approved(1, &[2])).unwrap();
+    old.iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
+    bench.boot(2).unwrap().handle().anchor().unwrap().approve(approved(0, &[1, 2])).unwrap();
+    bench.power_on(1);
+    assert!(!gives_its_root(&bench.emulator));
+    assert!(matches!(bench.open(), Err(TpmError::NotApproved(_))));
+}
+
+#[test]
+fn marks_can_be_put_back_as_far_as_the_last_advance_and_the_era_not_at_all() {
+    let mut bench = Workbench::new();
+    let path = bench.file("chip.marks");
+    let mut chip = bench.member(&[1]);
+    chip.raise(marks(1, 5)).unwrap();
+    let before = fs::read(&path).unwrap();
+    chip.handle().anchor().unwrap().advance().unwrap();
+    chip.raise(marks(1, 6)).unwrap();
+    let since = fs::read(&path).unwrap();
+    chip.raise(marks(2, 7)).unwrap();
+
+    fs::write(&path, &since).unwrap();
+    let chip = bench.boot(1).unwrap();
+    assert_eq!((chip.marks(), chip.has_lost_marks()), (marks(2, 6), false));
+
+    // That start was an advance. And a loss is remembered, though the file is sound from then on.
+    let mut forged = fs::read(&path).unwrap();
+    [40, 4096 + 40].iter().for_each(|at| forged[*at] ^= 1);
+    for marks in [forged, before, since, Vec::new()] {
+        fs::write(&path, marks).unwrap();
+        for _ in 0..2 {
+            let chip = bench.boot(1).unwrap();
+            assert_eq!((chip.marks().era, chip.has_lost_marks()), (2, true));
+        }
+    }
+}
+
+#[test]
+fn a_copy_that_was_written_for_an_advance_that_never_came_is_worthless_after_a_start() {
+    let mut bench = Workbench::new();
+    let path = bench.file("chip.marks");
+    let mut chip = bench.member(&[1]);
+    chip.raise(marks(1, 5)).unwrap();
+    let messages = bench.tap.traffic().messages;
+    bench.tap.traffic().cut_after = Some(messages);
+    chip.handle().anchor().unwrap().advance().unwrap_err();
+    let ahead = fs::read(&path).unwrap();
+    bench.tap.traffic().cut_after = None;
+
+    bench.boot(1).unwrap().raise(marks(1, 9)).unwrap();
+    fs::write(&path, ahead).unwrap();
+    assert!(bench.boot(1).unwrap().has_lost_marks());
+}
+
+#[test]
+fn the_tpms_owner_can_spoil_a_chip_but_never_turn_it_back() {
+    let mut bench = Workbench::new();
+    let identity = bench.evidence(1).1.identity;
+    assert_eq!(bench.evidence(1).1.identity, identity, "a blank chip keeps its identity");
+    assert_ne!(bench.evidence(2).1.identity, identity, "no other release has its key");
+    bench.member(&[1]).raise(marks(3, 5)).unwrap();
+    let as_owner = |bench: &mut Workbench, lines: &[&str]| {
+        bench.power_on(9);
+        lines.iter().for_each(|line| drop(stdout_of(tool(&bench.emulator, line))));
+    };
+
+    // One copy of the promises is replaced, and the counter is made anew.
+    let planted = "nvdefine 0x1485601 -s 192 -a authread|authwrite|no_da";
+    as_owner(&mut bench, &["nvundefine 0x1485601", planted, "nvundefine 0x1485600"]);
+    let chip = bench.boot(1).unwrap();
+    assert_eq!((chip.marks().era, chip.has_lost_marks()), (3, true));
+
+    // The counter becomes an index that can be set to any count.
+    as_owner(&mut bench, &["nvundefine 0x1485600", "nvdefine 0x1485600 -s 8 -a ownerread|ownerwrite|no_da"]);
+    assert!(matches!(bench.boot(1), Err(TpmError::Disturbed("counter"))));
+
+    as_owner(&mut bench, &["nvundefine 0x1485600", "nvundefine 0x1485601", "nvundefine 0x1485602"]);
+    assert!(matches!(bench.boot(1), Err(TpmError::Cleared(_))));
+
+    // With everything removed it is blank again, but it is not the chip that has the seat.
+    as_owner(&mut bench, &["nvundefine 0x1485610"]);
+    fs::remove_file(bench.file("chip")).unwrap();
+    assert_ne!(bench.evidence(1).1.identity, identity);
+}
+
+#[tokio::test]
+async fn evidence_holds_only_for_its_own_maker_release_identity_and_tpm() {
+    let (mut bench, mut other) = (Workbench::new(), Workbench::new());
+    let (makers, approvals) = (vec![bench.maker.clone()], approved(0, &[1]).approvals);
+    let (unapproved, (impostor, foreign)) = (bench.evidence(2).1, other.evidence(1));
+    let (chip, genuine) = bench.evidence(1);
+    let refusal = |evidence: Evidence| evidence.check(&makers, &approvals).err().unwrap();
+
+    assert!(matches!(refusal(foreign.clone()), Unproven::Maker(_)));
+    assert!(matches!(refusal(unapproved.clone()), Unproven::Release(_)));
+    assert_eq!(refusal(Evidence { measurement: genuine.measurement, ..unapproved }), Unproven::Quote);
+    assert_eq!(refusal(Evidence { identity: foreign.identity, ..genuine.clone() }), Unproven::Quote);
+    let mut edited = genuine.clone();
+    edited.quote.attest[80] ^= 1;
+    assert_eq!(refusal(edited), Unproven::Quote);
+
+    // The operator's own emulator quotes whatever they like, under a genuine TPM's certificate.
+    let borrowed = Evidence { certificates: genuine.certificates.clone(), ..foreign };
+    let pending = borrowed.check(&makers, &approvals).unwrap();
+    for asked in [&impostor, &chip] {
+        assert!(asked.handle().answer(pending.challenge.clone()).await.is_err());
+    }
+
+    let [pending, later] = [(); 2].map(|()| genuine.check(&makers, &approvals).unwrap());
+    let answer = chip.handle().answer(pending.challenge.clone()).await.unwrap();
+    assert_eq!(later.conclude(answer), Err(Unproven::Answer));
+    assert_eq!(pending.conclude(answer), Ok(genuine.identity));
+}
+
+#[test]
+fn ten_years_take_fewer_than_500_000_writes() {
+    let mut bench = Workbench::new();
+    let writes = |bench: &Workbench| std::mem::take(&mut bench.tap.traffic().writes);
+    let chip = bench.member(&[1]);
+    let joining = writes(&bench);
+    assert_eq!(joining as u64, chip.handle().writes(), "the metric counts what the tap does");
+    let (mut chip, start) = (bench.boot(1).unwrap(), writes(&bench));
+    let handle = chip.handle().clone();
+    let anchor = handle.anchor().unwrap();
+    let advance = anchor.advance().map(|()| writes(&bench)).unwrap();
+    let reopening = chip.raise(marks(1, 1)).map(|()| writes(&bench)).unwrap();
+    anchor.approve(approved(1, &[1, 2])).unwrap();
+    anchor.approve(approved(2, &[1])).unwrap();
+    let upgrade = writes(&bench);
+
+    let messages = bench.tap.traffic().messages;
+    (2..200).for_each(|index| chip.raise(marks(1, index)).unwrap());
+    assert_eq!(bench.tap.traffic().messages, messages, "raising the marks does not call the TPM");
+
+    // Ten restarts a day, each with one early advance; a reopening a day; an upgrade a week.
+    let (days, period) = (3653, hushvault_box::tpm::LONGEST_PERIOD.as_secs() as usize);
+    let total = joining
+        + days * (86_400 / period * advance + 10 * (start + advance) + reopening)
+        + days / 7 * upgrade;
+    println!(
+        "joining {joining}, start {start}, advance {advance}, reopening {reopening}, upgrade {upgrade}: {total}"
+    );
+    assert!(total < 500_000);
+}

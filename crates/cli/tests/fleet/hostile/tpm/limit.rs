@@ -1,0 +1,129 @@
+//! Turning back a machine's files, its marks among them. `docs/tpm.md` states the limit that is shown here.
+
+use super::*;
+
+/// All that the machines store, but for what is inside their TPMs.
+struct Machines(Vec<Image>, Vec<Copied>);
+
+impl Machines {
+    /// The marks come first, so that the disks hold all that they name.
+    fn copy(rig: &Rig) -> Self {
+        let chips =
+            (0..5).map(|number| Copied::files(rig.folder(), number, &["chip", "chip.marks"])).collect();
+        Self(images(rig.boxes()), chips)
+    }
+
+    async fn put_back(&self, rig: &Rig) {
+        rig.boxes().iter().for_each(LocalBox::kill);
+        self.1.iter().zip(0..).for_each(|(chip, number)| chip.put(rig.folder(), number));
+        restore(rig.boxes(), &self.0);
+        statuses(&rig.layout().admins()).await;
+    }
+}
+
+async fn advance_each_tpm(rig: &Rig) {
+    for one in rig.boxes() {
+        let before = metric(&one.admin, "tpm_writes").await;
+        // The advance that is under way may have begun earlier.
+        eventually("the TPM has advanced", async || metric(&one.admin, "tpm_writes").await >= before + 3)
+            .await;
+    }
+}
+
+/// This is weaker than promises 1, 3 and 5.
+#[tokio::test]
+async fn the_limit_an_operator_who_obtains_a_reopening_undoes_all_since_the_last_advance() {
+    // The first advance after a start is at least ten minutes away.
+    let rig = Rig::five().await;
+    let people = rig.people();
+    people.enroll(0..1);
+    (0..5).for_each(|number| people.recover(0..1, 10, Some(number)));
+    let old = Machines::copy(&rig);
+    people.lock(0);
+
+    old.put_back(&rig).await;
+    assert_closed(&people);
+    stdout_of(rig.run_reopen());
+    rig.all_seated().await;
+    people.recover(0..1, 10, None);
+    assert_says(&statement(&rig, 0), "Last reopened in era 2");
+
+    // The same copies do not work twice, and they cannot hide that there was a reopening.
+    people.lock(0);
+    old.put_back(&rig).await;
+    assert!(statuses(&rig.layout().admins()).await.iter().all(|status| status.era == 2));
+    assert_eq!(force_reopening(&rig).await, 0);
+    assert_closed(&people);
+}
+
+#[tokio::test]
+async fn nothing_from_before_the_last_advance_can_be_undone_even_if_the_custodians_sign() {
+    let rig = Rig::five().await;
+    for number in 0..5 {
+        reconfigure(&rig, number, |tpm| tpm.advance_ms = Some(100));
+        rig.all_seated().await;
+    }
+    let people = rig.people();
+    people.enroll(0..1);
+    let old = Machines::copy(&rig);
+    people.lock(0);
+    advance_each_tpm(&rig).await;
+
+    old.put_back(&rig).await;
+    assert_fails(&rig.run_reopen(), "have lost their marks");
+    assert_eq!(force_reopening(&rig).await, 0);
+    assert_closed(&people);
+}
+
+#[tokio::test]
+async fn a_box_without_marks_counts_in_no_reopening_until_it_has_served_again() {
+    let rig = Rig::five().await;
+    let (people, boxes) = (rig.people(), rig.boxes());
+    people.enroll(0..1);
+    people.mistype(0..1, 9);
+
+    boxes.iter().for_each(LocalBox::kill);
+    (0..2).for_each(|number| fs::remove_file(rig.folder().home(number).join("chip.marks")).unwrap());
+    crate::custodians::power_cut(&rig).await;
+    force_reopening(&rig).await;
+    rig.all_seated().await;
+    for one in &boxes[..2] {
+        assert!(!one.log().contains("accepted the order for era 2"));
+        eventually("it has its marks again", async || one.log().contains("has its marks again")).await;
+    }
+
+    assert_says(&boxes[2].log(), "accepted the order for era 2");
+
+    people.mistype(0..1, 8);
+    boxes.iter().for_each(LocalBox::kill);
+    boxes[..3].iter().for_each(|one| one.restart().unwrap());
+    stdout_of(rig.run_reopen());
+    people.recover(0..1, 8, None);
+}
+
+#[tokio::test]
+async fn a_copy_of_all_that_a_machine_stores_gives_nothing_without_its_tpm() {
+    let rig = Rig::five().await;
+    let (folder, one) = (rig.folder(), &rig.boxes()[4]);
+    rig.people().enroll(0..1);
+    one.kill();
+    let (membership, sealing_key) = break_open(folder, 4);
+    let stored = ["chip", "chip.marks", "config.toml", "log"].map(|name| folder.home(4).join(name));
+    for file in crate::disks::files(one).into_iter().chain(stored) {
+        let holds = |secret: &[u8; 32]| fs::read(&file).unwrap().windows(32).any(|bytes| bytes == secret);
+        assert!(!holds(membership.seed.expose()) && !holds(sealing_key.expose()), "{file:?}");
+    }
+
+    // The approved release boots on those files, with a genuine new TPM and then with another member's.
+    let own = Copied::chip(folder, 4);
+    new_tpm(folder, 4, "tpm-maker");
+    one.restart().unwrap();
+    assert_stops_saying(one, "is another machine's").await;
+    Copied::files(folder, 3, &["tpm/tpm2-00.permall"]).put(folder, 4);
+    one.restart().unwrap();
+    assert_stops_saying(one, "another TPM's").await;
+
+    own.put(folder, 4);
+    one.restart().unwrap();
+    rig.all_seated().await;
+}

@@ -1,0 +1,49 @@
+//! The same operator, against chips made of TPMs. They also own each TPM, and may boot what they like.
+
+mod chip;
+mod limit;
+mod releases;
+mod slow;
+mod tap;
+
+use std::fs;
+use std::process::{Command, Output};
+
+use hushvault_box::Config;
+use hushvault_lab::tpm::{self, Emulator};
+
+use self::tap::*;
+use super::*;
+use crate::chips::*;
+use crate::custodians::{FOUNDERS, assert_says, order, say, statement};
+
+/// Waits for the box to give up, and checks what it said last.
+async fn assert_stops_saying(one: &LocalBox, words: &str) {
+    eventually("the box has stopped", async || !one.is_alive()).await;
+    assert_says(one.log().lines().rfind(|line| line.starts_with("error:")).unwrap(), words);
+}
+
+/// Restarts one box on an edited config.
+fn reconfigure(rig: &Rig, number: usize, edit: impl FnOnce(&mut hushvault_box::tpm::TpmConfig)) {
+    let mut config = Config::load(&rig.folder().config(number)).unwrap();
+    edit(config.tpm.as_mut().unwrap());
+    fs::write(rig.folder().config(number), config.to_toml().unwrap()).unwrap();
+    rig.boxes()[number].restart().unwrap();
+}
+
+/// One of `tpm2-tools`, which shares no code of ours.
+fn tool(emulator: &Emulator, line: &str) -> Output {
+    let (name, arguments) = line.split_once(' ').unwrap_or((line, ""));
+    let mut tool = Command::new(format!("tpm2_{name}"));
+    tool.env("TPM2TOOLS_TCTI", emulator.config(emulator.port().unwrap()).connection);
+    tool.args(arguments.split_whitespace()).output().expect("install tpm2-tools")
+}
+
+/// Whether any way of asking gets the root out of any slot.
+fn gives_its_root(emulator: &Emulator) -> bool {
+    let slots = stdout_of(tool(emulator, "getcap handles-nv-index"));
+    slots.lines().map(|line| &line[2..]).filter(|index| index.starts_with("0x148561")).any(|slot| {
+        let ways = ["-C o".into(), "-C p".into(), format!("-C {slot}"), format!("-C {slot} -P pcr:sha256:4")];
+        ways.iter().any(|way| tool(emulator, &format!("nvread {slot} -s 32 {way}")).status.success())
+    })
+}

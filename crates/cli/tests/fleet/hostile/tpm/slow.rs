@@ -1,0 +1,108 @@
+//! A fleet whose TPMs are as slow as real ones, or fail.
+
+use std::time::Duration;
+
+use super::*;
+
+/// Puts a tap before each TPM, one box at a time.
+async fn slowed(rig: &Rig, advance_ms: Option<u64>) -> Vec<Tap> {
+    let mut taps = Vec::new();
+    for number in 0..5 {
+        let emulator = Emulator::of_box(rig.folder(), number);
+        let tap = Tap::before(emulator.port().unwrap());
+        tap.traffic().delay = Duration::from_millis(100);
+        reconfigure(rig, number, |tpm| {
+            (tpm.connection, tpm.advance_ms) = (emulator.config(tap.port).connection, advance_ms)
+        });
+        rig.all_seated().await;
+        taps.push(tap);
+    }
+    taps
+}
+
+#[tokio::test]
+async fn tries_go_on_while_every_tpm_is_stuck_in_an_advance() {
+    let rig = Rig::five().await;
+    let (people, taps) = (rig.people(), slowed(&rig, Some(10)).await);
+    for tap in &taps {
+        let before = std::mem::replace(&mut tap.traffic().delay, Duration::from_secs(3600));
+        assert!(!before.is_zero());
+        // An odd count is a command that has no answer yet, and the one after it is never answered.
+        let messages = tap.traffic().messages;
+        eventually("a command hangs", async || {
+            tap.traffic().messages > messages && tap.traffic().messages % 2 == 1
+        })
+        .await;
+    }
+    let messages = || Vec::from_iter(taps.iter().map(|tap| tap.traffic().messages));
+    let stuck = messages();
+    people.enroll(0..20);
+    people.mistype(0..20, 9);
+    people.recover(0..20, 9, None);
+    assert_eq!(messages(), stuck);
+}
+
+#[tokio::test]
+async fn power_cuts_of_the_whole_fleet_lose_nothing_while_slow_tpms_advance_without_pause() {
+    let rig = Rig::five().await;
+    let (people, _taps) = (rig.people(), slowed(&rig, Some(10)).await);
+    people.enroll(0..5);
+    for guesses_left in [9, 8, 7] {
+        people.mistype(0..5, guesses_left);
+        rig.boxes().iter().for_each(LocalBox::kill);
+        rig.boxes().iter().for_each(|one| one.restart().unwrap());
+        statuses(&rig.layout().admins()).await;
+        stdout_of(rig.run_reopen());
+        rig.all_seated().await;
+        people.recover(0..5, guesses_left, None);
+    }
+
+    // A slow TPM can also prove itself within a peer's patience.
+    let chip = crate::custodians::swap_hardware(&rig, 4).await;
+    stdout_of(order(&rig, &format!("new-chip --seat 4 --chip {chip}"), &FOUNDERS));
+    rig.all_seated().await;
+    people.recover(0..5, 7, Some(4));
+}
+
+#[tokio::test]
+async fn a_box_whose_tpm_is_missing_locked_out_or_cleared_says_so_and_stays_out() {
+    let rig = Rig::five().await;
+    let (people, one, emulator) = (rig.people(), &rig.boxes()[4], Emulator::of_box(rig.folder(), 4));
+    let as_operator = |lines: &[&str]| {
+        one.kill();
+        let _power = emulator.power_on(PROGRAM.as_ref(), b"the operator's own system").unwrap();
+        lines.iter().for_each(|line| drop(tool(&emulator, line)));
+    };
+    people.enroll(0..1);
+
+    let tap = Tap::before(emulator.port().unwrap());
+    reconfigure(&rig, 4, |tpm| {
+        (tpm.connection, tpm.advance_ms) = (emulator.config(tap.port).connection, Some(10))
+    });
+    rig.all_seated().await;
+    tap.traffic().cut_after = Some(0);
+    assert_stops_saying(one, "TPM").await;
+    reconfigure(&rig, 4, |tpm| tpm.connection = "device:/dev/no-such-tpm".into());
+    assert_stops_saying(one, "no TPM answers").await;
+    people.mistype(0..1, 9);
+
+    let guess = "nvread 0x1000001 -s 1 -P wrong";
+    as_operator(&[
+        "dictionarylockout -s -n 1",
+        "nvdefine 0x1000001 -s 1 -a authread|authwrite -p right",
+        guess,
+        guess,
+    ]);
+    reconfigure(&rig, 4, |tpm| *tpm = emulator.config(emulator.port().unwrap()));
+    assert_stops_saying(one, "locked out").await;
+    people.mistype(0..1, 8);
+
+    as_operator(&["dictionarylockout -c"]);
+    one.restart().unwrap();
+    rig.all_seated().await;
+
+    as_operator(&["clear"]);
+    one.restart().unwrap();
+    assert_stops_saying(one, "it was cleared").await;
+    people.recover(0..1, 8, None);
+}

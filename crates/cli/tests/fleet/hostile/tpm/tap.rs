@@ -1,0 +1,71 @@
+//! A tap on the wire between a box and its TPM, which counts commands, slows them, and cuts the power.
+
+use std::io::{self, Read, Write};
+use std::net::{Ipv4Addr, TcpListener, TcpStream};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use hushvault_lab::local::Lease;
+
+/// `EvictControl`, `NV_UndefineSpace`, `NV_DefineSpace`, `NV_Increment` and `NV_Write`.
+const WRITES: [u32; 5] = [0x120, 0x122, 0x12a, 0x134, 0x137];
+
+#[derive(Default)]
+pub struct Traffic {
+    pub delay: Duration,
+    /// Nothing passes after so many messages, counting commands and answers alike.
+    pub cut_after: Option<usize>,
+    pub messages: usize,
+    pub writes: usize,
+    pub overheard: Vec<u8>,
+}
+
+pub struct Tap {
+    pub port: u16,
+    traffic: Arc<Mutex<Traffic>>,
+    _lease: Lease,
+}
+
+impl Tap {
+    pub fn before(tpm: u16) -> Self {
+        let (lease, traffic) = (Lease::take(0).unwrap(), Arc::<Mutex<Traffic>>::default());
+        let listen = |offset| TcpListener::bind((Ipv4Addr::LOCALHOST, lease.port + offset)).unwrap();
+        let (commands, control, seen) = (listen(0), listen(1), traffic.clone());
+        std::thread::spawn(move || commands.incoming().flatten().for_each(|it| drop(relay(it, tpm, &seen))));
+        // The TSS sets the locality there, and always to 0.
+        std::thread::spawn(move || {
+            for mut caller in control.incoming().flatten() {
+                caller.read_exact(&mut [0; 5]).and_then(|()| caller.write_all(&[0; 4])).ok();
+            }
+        });
+        Self { port: lease.port, traffic, _lease: lease }
+    }
+
+    pub fn traffic(&self) -> std::sync::MutexGuard<'_, Traffic> {
+        self.traffic.lock().unwrap()
+    }
+}
+
+/// The TSS makes a connection for each command.
+fn relay(mut caller: TcpStream, tpm: u16, traffic: &Mutex<Traffic>) -> io::Result<()> {
+    let pass = |from: &mut TcpStream| {
+        let mut message = vec![0; 10];
+        from.read_exact(&mut message)?;
+        let word = |at: usize| u32::from_be_bytes(message[at..at + 4].try_into().unwrap());
+        let (size, code) = (word(2), word(6));
+        from.take(u64::from(size) - 10).read_to_end(&mut message)?;
+        let mut traffic = traffic.lock().unwrap();
+        if traffic.cut_after.is_some_and(|last| traffic.messages >= last) {
+            return Err(io::Error::other("the power is off"));
+        }
+        traffic.messages += 1;
+        traffic.writes += usize::from(WRITES.contains(&code));
+        traffic.overheard.extend(&message);
+        Ok((message, traffic.delay))
+    };
+    let (command, delay) = pass(&mut caller)?;
+    std::thread::sleep(delay);
+    let mut tpm = TcpStream::connect((Ipv4Addr::LOCALHOST, tpm))?;
+    tpm.write_all(&command)?;
+    caller.write_all(&pass(&mut tpm)?.0)
+}

@@ -1,0 +1,107 @@
+//! What the charter of a fleet on TPMs says about its hardware, and about the code that may run on it.
+
+use hushvault_protocol::public_bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::amendment::{Change, InForce};
+use crate::order::OrderError;
+
+public_bytes! {
+    /// The value that measured boot leaves in a TPM's register once it has started one release.
+    Measurement, 32
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TpmTerms {
+    /// The root certificates of those who make TPMs, in PEM.
+    pub makers: Vec<String>,
+    pub approvals: Approvals,
+}
+
+/// The only programs that may hold the fleet's secrets.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Approvals {
+    /// It only rises, so a release that was retired for a flaw cannot come back under its own version.
+    pub least_version: u32,
+    pub releases: Vec<Release>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Release {
+    pub version: u32,
+    pub measurement: Measurement,
+}
+
+/// Approvals, with the serial of the amendment that made them. The founders' have serial 0.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DatedApprovals {
+    pub serial: u32,
+    pub approvals: Approvals,
+}
+
+impl Approvals {
+    /// Each takes room in a TPM's memory, which is small.
+    pub const MAX_RELEASES: usize = 4;
+
+    pub fn cover(&self, measurement: Measurement) -> bool {
+        self.releases.iter().any(|release| release.measurement == measurement)
+    }
+
+    pub fn is_valid(&self) -> bool {
+        (1..=Self::MAX_RELEASES).contains(&self.releases.len())
+            && self.releases.iter().all(|release| release.version >= self.least_version)
+    }
+
+    /// Retiring every release at once would lose the secrets for good if the new measurements were mistyped.
+    pub(crate) fn may_follow(&self, old: Option<&TpmTerms>) -> Result<(), OrderError> {
+        let old = &old.ok_or(OrderError::NoTpms)?.approvals;
+        let keeps_one = old.releases.iter().any(|release| self.releases.contains(release));
+        if keeps_one && self.least_version >= old.least_version {
+            Ok(())
+        } else {
+            Err(OrderError::BadReleases)
+        }
+    }
+}
+
+impl InForce {
+    /// `None` in a fleet of stand-in chips, where nothing could enforce them.
+    pub fn approvals(&self) -> Option<DatedApprovals> {
+        let mut orders = self.amendments.iter().map(|signed| &signed.order);
+        let latest = orders.rfind(|order| matches!(order.change, Change::Releases(_)));
+        let approvals = self.charter.tpm.as_ref()?.approvals.clone();
+        Some(DatedApprovals { serial: latest.map_or(0, |order| order.serial), approvals })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::amendment::Amendment;
+
+    fn approvals(least_version: u32, versions: &[u8]) -> Approvals {
+        let release = |&n| Release { version: u32::from(n), measurement: Measurement([n; 32]) };
+        Approvals { least_version, releases: versions.iter().map(release).collect() }
+    }
+
+    fn amended(in_force: &InForce, approvals: Approvals) -> Result<InForce, OrderError> {
+        let change = Change::Releases(approvals);
+        in_force.preview(&Amendment { fleet: in_force.fleet, serial: in_force.serial() + 1, change })
+    }
+
+    #[test]
+    fn the_least_version_only_rises_and_one_known_release_always_stays() {
+        let mut in_force = crate::fixtures::context(3).keys.founding().clone();
+        assert_eq!(amended(&in_force, approvals(1, &[1])), Err(OrderError::NoTpms));
+
+        in_force.charter.tpm =
+            Some(TpmTerms { makers: vec!["a root".into()], approvals: approvals(1, &[1]) });
+        assert_eq!(amended(&in_force, approvals(2, &[2])), Err(OrderError::BadReleases));
+        let both = amended(&in_force, approvals(1, &[1, 2])).unwrap();
+        let later = amended(&both, approvals(2, &[2])).unwrap();
+        assert_eq!(later.approvals(), Some(DatedApprovals { serial: 2, approvals: approvals(2, &[2]) }));
+        for back in [approvals(1, &[1, 2]), approvals(2, &[1, 2]), approvals(2, &[2, 3, 4, 5, 6])] {
+            assert!(amended(&later, back).is_err());
+        }
+    }
+}
