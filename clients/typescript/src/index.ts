@@ -1,4 +1,18 @@
-export { Client, type Options, type SignIn } from "./client.js";
-export { parseFleet, type Fleet } from "./fleet.js";
-export type * from "./outcome.js";
-export { isCommon } from "./password.js";
+export { BadAccount, type Account } from "./account.js";
+export { Client } from "./client.js";
+export type { CallOptions, Options } from "./options.js";
+export type {
+  Active,
+  Changed,
+  Enrolled,
+  Erased,
+  Exists,
+  Failure,
+  Key,
+  Obstacle,
+  Outcome,
+  Wrong,
+} from "./outcome.js";
+export type { Platform } from "./platform/platform.js";
+export { parseFleet, type Fleet, type Stretching } from "./protocol/fleet.js";
+export { weaknessOf, type Weakness } from "./strength.js";

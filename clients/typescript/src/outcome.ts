@@ -1,5 +1,7 @@
 // What a call can come to. docs/apps.md says what to tell the person for each.
 
+import type { Denial, Objection } from "./protocol/messages.js";
+
 export type Enrolled = { result: "enrolled" };
 export type Exists = { result: "exists" };
 export type Key = { result: "key"; key: Uint8Array; guessesLeft: number };
@@ -8,7 +10,65 @@ export type Erased = { result: "erased" };
 export type Wrong = { result: "wrong"; guessesLeft: number };
 export type Active = { result: "active"; guessesLeft: number };
 
-/** What any call can come to. Only after `unknown` may something have been counted or stored. */
+/** What any call can come to. Only after `unknown` may something have been counted or stored, even later. */
 export type Failure =
-  | { result: "locked" | "no_account" | "unknown" }
-  | { result: "refused" | "denied" | "invalid"; reason: string };
+  | { result: "locked" }
+  | { result: "no_account" }
+  | { result: "refused" | "unknown"; obstacle: Obstacle; reason: string }
+  | { result: "denied" | "invalid"; reason: string };
+
+export type Outcome = Enrolled | Exists | Key | Changed | Erased | Wrong | Active | Failure;
+
+/** Why a call has no answer. Of several, the one listed last is reported, since it says the most. */
+export const OBSTACLES = {
+  unreachable: "no gateway answered; check the network and try again",
+  no_answer: "a gateway was reached, but no box answered in time; try again later",
+  false_fleet:
+    "whoever answers cannot read calls sealed to this fleet, so it learned nothing; check the fleet file",
+  credentials: "the credentials have expired, or are not for this fleet; get new ones",
+  no_majority: "the vault has no live majority; try again later",
+  overload: "the vault is busy; try again later",
+  allowance_spent:
+    "the vault has done all of this that its custodians allow, until they allow more; the key is safe",
+  cost: "the record was stretched at a cost that this app does not accept; update the app",
+  overtaken: "another device changed the record at the same moment; try again",
+  cancelled: "the app cancelled the call",
+} as const;
+
+export type Obstacle = keyof typeof OBSTACLES;
+
+const DENIALS: Record<Denial, string> = {
+  malformed: "the credentials are not a pass and a JWT; get them from the account service",
+  algorithm: "the token must be signed with EdDSA and have no critical extensions",
+  unknown_key: "the token's kid names no issuer in this fleet's charter; get a new one",
+  forged: "the token's signature is wrong; get one from the account service",
+  other_fleet: "the token is for another fleet; check the fleet file",
+  other_account:
+    "the token is for another account, so nothing was sent; do not change the account to match it",
+  expired: "the token has expired; get a new one",
+  early: "the token is not valid yet; check the account service's clock",
+  long_lived: "the token expires more than 24 hours from now; issue shorter ones",
+};
+
+const OBJECTIONS: Record<Objection, string> = {
+  malformed: "the call does not decode; see docs/protocol.md",
+  other_ticket: "the ticket is for another account or purpose; open again",
+  share: "the share is not a valid ristretto255 point",
+  verifier: "the verifier is not a canonical scalar and a valid ristretto255 point",
+  cost: "the record's cost is not one that Argon2id allows within 4 GiB",
+  too_many_changes: "this account has been changed too often to take another record",
+  other_key: "this is not the backup key that the account holds",
+};
+
+export const denied = (denial: Denial): Failure => ({ result: "denied", reason: DENIALS[denial] });
+export const objected = (objection: Objection): Failure => ({
+  result: "invalid",
+  reason: OBJECTIONS[objection],
+});
+
+/** Thrown to end a call early. With an obstacle, it is `refused` or `unknown` by what has been sent. */
+export class Stop extends Error {
+  constructor(readonly why: Obstacle | Failure) {
+    super("the call has ended");
+  }
+}

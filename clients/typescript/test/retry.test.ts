@@ -1,102 +1,94 @@
-// The rules of section 8 that a real fleet cannot be made to show on demand.
+// Which gateway is asked, and when. Time is virtual, and each test holds for any jitter.
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { setTimeout as sleep } from "node:timers/promises";
-import type { Errand } from "../src/attempt.js";
-import * as errands from "../src/errands.js";
-import { Exchange } from "../src/exchange.js";
-import { Secrets } from "../src/password.js";
-import { G } from "../src/primitives.js";
-import type { Call, Reply } from "../src/reply.js";
-import { retry } from "../src/retry.js";
-import { Route } from "../src/route.js";
+import type { Options } from "../src/index.js";
+import { ANSWER, FakeFleet, HINT, box, type Reply, type Script } from "./fake-fleet.js";
 
-const owner = { fleet: new Uint8Array(32), account: "ana" };
-const secrets = await Secrets.stretch("plum-tree-41", owner, { memory_kib: 8, passes: 1, lanes: 1 });
-const exchange = new Exchange(secrets, owner);
-const recovery = errands.recover("token", exchange);
+const working = () => box(ANSWER.exchange(1), ANSWER.wrong);
+const always = (reply: Reply, sites = 5): Script[] => Array(sites).fill(() => reply);
+const recover = (fleet: FakeFleet, options?: Options) =>
+  fleet.run(fleet.account(options).recover("plum-tree-41"));
 
-type Script = (call: Call) => Reply | Promise<Reply>;
+test("four silent gateways do not keep the client from a fifth", async () => {
+  assert.equal((await recover(new FakeFleet([...always("silence", 4), working()]))).result, "wrong");
+});
 
-const WRONG: Reply = { result: "wrong", guessesLeft: 0 };
-const UNKNOWN: Reply = { result: "unknown" };
-const silence = () => new Promise<Reply>(() => {});
+test("dead gateways cost no waiting, and the one that answers is kept", async () => {
+  const fleet = new FakeFleet([...always("reset", 4), working()]);
+  assert.equal((await recover(fleet)).result, "wrong");
+  assert.deepEqual([fleet.now, fleet.heard.map(({ site }) => site)], [0, [0, 1, 2, 3, 4, 4]]);
+});
 
-/** A box that holds `version` of the record, and answers a proof by `verdict`. */
-const holding =
-  (version: number, verdict: Script): Script =>
-  (call) =>
-    call === "begin" ? { result: "share", share: G.toBytes(), version } : verdict(call);
+test("a slow answer is taken, though another gateway has been asked meanwhile", async () => {
+  const slow: Script = ({ kind }) =>
+    kind === "open" ? ANSWER.exchange(1) : fleet.sleep(3000).then(() => ANSWER.wrong);
+  const fleet: FakeFleet = new FakeFleet([slow, () => HINT.noMajority]);
+  assert.deepEqual([(await recover(fleet)).result, fleet.now], ["wrong", 3000]);
+});
 
-/** Runs an errand against one scripted box in each site, and lists the requests as "box call". */
-async function play<T extends { result: string }>(errand: Errand<T>, boxes: Script[], deadlineMs = 1500) {
-  const sent: string[] = [];
-  const outcome = await retry(
-    {
-      route: new Route(
-        boxes.map((_, port) => [{ host: "", port }]),
-        0,
-      ),
-      deadline: performance.now() + deadlineMs,
-      dial:
-        async ({ port }) =>
-        async (call) => {
-          sent.push(`${port} ${call}`);
-          return boxes[port]!(call);
-        },
-    },
-    errand,
+test("retries have a budget, and go on until the deadline", async () => {
+  for (const reply of [HINT.noMajority, HINT.overload, "reset", "silence"] as const) {
+    const fleet = new FakeFleet(always(reply));
+    assert.deepEqual([(await recover(fleet, { deadlineMs: 30_000 })).result, fleet.now], ["refused", 30_000]);
+    assert.ok(fleet.heard.length <= 1 + 7 + 30_000 / 600, `${fleet.heard.length} calls after ${reply}`);
+    assert.ok(fleet.heard.at(-1)!.at >= 27_000);
+  }
+});
+
+test("an overloaded gateway is left alone for longer each time", async () => {
+  const fleet = new FakeFleet(always(HINT.overload, 1));
+  await recover(fleet);
+  const gaps = fleet.heard.slice(1).map(({ at }, before) => at - fleet.heard[before]!.at);
+  assert.ok(gaps.length >= 5 && gaps.every((gap, at) => gap >= Math.min(100 * 2 ** at, 1600)), `${gaps}`);
+});
+
+test("the app hears of no majority within two seconds, and the call still ends well if one returns", async () => {
+  const fleet: FakeFleet = new FakeFleet([
+    (heard) => (fleet.now < 5000 ? HINT.noMajority : working()(heard)),
+  ]);
+  const told: [string, number][] = [];
+  const outcome = await recover(fleet, { onObstacle: (obstacle) => told.push([obstacle, fleet.now]) });
+  assert.deepEqual([told, outcome.result], [[["no_majority", 1500]], "wrong"]);
+});
+
+test("one gateway's lie does not end a call, but three that agree do", async () => {
+  for (const [hint, result] of [
+    [HINT.badPass, "denied"],
+    [HINT.unreadable, "refused"],
+  ] as const) {
+    assert.equal((await recover(new FakeFleet([() => hint, working()]))).result, "wrong");
+    const fleet = new FakeFleet(always(hint));
+    assert.deepEqual([(await recover(fleet)).result, fleet.heard.length, fleet.now], [result, 3, 0]);
+  }
+});
+
+test("junk, an error page and a body without end are no answers", async () => {
+  const endless = new ReadableStream({ pull: (body) => body.enqueue(new Uint8Array(100)) });
+  const junk = [new Response("junk"), new Response(null, { status: 502 }), new Response(endless)];
+  const fleet = new FakeFleet([...junk.map((response) => () => response), working()]);
+  assert.deepEqual([(await recover(fleet)).result, fleet.now], ["wrong", 0]);
+});
+
+test("without a site, the client finds the nearest", async () => {
+  const away =
+    (ms: number): Script =>
+    (heard) =>
+      fleet.sleep(ms).then(() => working()(heard));
+  const fleet: FakeFleet = new FakeFleet([away(160), away(80), away(5), () => HINT.noMajority]);
+  await recover(fleet, { site: undefined });
+  assert.deepEqual(
+    fleet.heard.filter(({ kind }) => kind !== "probe").map(({ site }) => site),
+    [2, 2],
   );
-  return { result: outcome.result, sent };
-}
-
-test("no_account is not reported while a proof is in doubt", async () => {
-  const empty: Script = () => ({ result: "no_account" });
-  assert.equal((await play(recovery, [empty])).result, "no_account");
-  assert.equal((await play(recovery, [holding(1, () => UNKNOWN), empty])).result, "unknown");
 });
 
-test("a key that does not open is no answer", async () => {
-  const forged: Reply = {
-    result: "key",
-    proof: new Uint8Array(32),
-    parcel: new Uint8Array(64),
-    guessesLeft: 10,
-  };
-  assert.equal((await play(recovery, [holding(1, () => forged)])).result, "unknown");
-});
-
-test("a refused proof is not in doubt, and its box is left alone for as long as it asks", async () => {
-  const busy = holding(1, () => ({ result: "refused", reason: "overload", retryAfterMs: 5000 }));
-  assert.deepEqual(await play(recovery, [busy]), { result: "refused", sent: ["0 begin", "0 finish"] });
-});
-
-test("locked waits for a proof that is outstanding, but not for ever", async () => {
-  const heard = new EventTarget();
-  const locked: Script = () => (heard.dispatchEvent(new Event("locked")), { result: "locked" });
-  const late = () =>
-    new Promise((resolve) => heard.addEventListener("locked", resolve)).then(() => sleep(20, WRONG));
-  assert.equal((await play(recovery, [holding(1, late), locked], 10_000)).result, "wrong");
-  assert.equal((await play(recovery, [holding(1, silence), locked], 10_000)).result, "locked");
-});
-
-test("a box that lags gets no proof", async () => {
-  const { sent } = await play(recovery, [holding(2, () => UNKNOWN), holding(1, () => WRONG)]);
-  assert.ok(sent.includes("1 begin") && !sent.includes("1 finish"));
-});
-
-test("a higher version ends the doubt about earlier proofs", async () => {
-  const refusing = holding(2, () => ({ result: "refused", reason: "no_majority", retryAfterMs: 5000 }));
-  assert.equal((await play(recovery, [holding(1, () => UNKNOWN), refusing])).result, "refused");
-});
-
-test("a key from an older version is never written back", async () => {
-  const change = errands.change("token", exchange, secrets.record(new Uint8Array(32)), 1);
-  assert.deepEqual(await play(change, [holding(2, silence)]), { result: "overtaken", sent: ["0 begin"] });
-});
-
-test("four silent boxes do not keep the client from a fifth", async () => {
-  const boxes = [silence, silence, silence, silence, holding(1, () => WRONG)];
-  assert.equal((await play(recovery, boxes, 10_000)).result, "wrong");
+test("the client opens while it stretches, and the deadline starts afterwards", async () => {
+  const fleet = new FakeFleet([working()]);
+  fleet.stretchMs = 20_000;
+  assert.equal((await recover(fleet)).result, "wrong");
+  assert.deepEqual(
+    fleet.heard.map(({ at }) => at),
+    [0, 20_000],
+  );
 });

@@ -1,14 +1,22 @@
 import assert from "node:assert/strict";
-import { readFileSync } from "node:fs";
 import { test } from "node:test";
+import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex as hex, hexToBytes as bytes } from "@noble/hashes/utils.js";
-import { Exchange, M, N } from "../src/exchange.js";
-import { isTokenFor } from "../src/fleet.js";
-import { Secrets } from "../src/password.js";
-import { scalarBytes } from "../src/primitives.js";
-import { WORKSPACE } from "./local-fleet.js";
+import { ml_kem768_x25519 as xWing } from "@noble/post-quantum/hybrid.js";
+import { AEAD_ChaCha20Poly1305 } from "@panva/hpke-noble";
+import { platformFor } from "#platform";
+import { parseCredentials } from "../src/protocol/credentials.js";
+import { openAnswer } from "../src/protocol/envelope.js";
+import { Exchange, M, N } from "../src/protocol/exchange.js";
+import { parseFleet } from "../src/protocol/fleet.js";
+import { decodeAnswer } from "../src/protocol/messages.js";
+import { unpackReply } from "../src/protocol/packet.js";
+import { Secrets, jobFor } from "../src/protocol/password.js";
+import { scalarBytes } from "../src/protocol/primitives.js";
+import { computeSealed, suiteWith, vectors } from "./vectors.js";
 
-const vectors = JSON.parse(readFileSync(`${WORKSPACE}docs/vectors.json`, "utf8"));
+const { sealed } = vectors;
+const [first] = vectors.exchanges;
 
 test("M and N are the published ones", () => {
   assert.deepEqual([M.toHex(), N.toHex()], [vectors.m, vectors.n]);
@@ -17,11 +25,12 @@ test("M and N are the published ones", () => {
 for (const [index, vector] of vectors.exchanges.entries()) {
   test(`exchange ${index} gives the published values, and fails if one is altered`, async () => {
     const owner = { fleet: bytes(vector.fleet), account: vector.account };
-    const secrets = await Secrets.stretch(vector.password, owner, vector.stretching);
+    const job = jobFor(vector.password, owner, vector.stretching);
+    const secrets = new Secrets(await platformFor().stretch(job, new AbortController().signal), job.cost);
     assert.equal(hex(scalarBytes(secrets.w0)), vector.w0);
     assert.equal(hex(scalarBytes(secrets.w1)), vector.w1);
-    const { verifier, wrapped_key } = vector;
-    assert.deepEqual(secrets.record(bytes(vector.backup_key)), { verifier, wrapped_key });
+    const { verifier, wrappedKey } = secrets.record(bytes(vector.backup_key), owner);
+    assert.deepEqual([hex(verifier), hex(wrappedKey)], [vector.verifier, vector.wrapped_key]);
 
     const exchange = new Exchange(secrets, owner, bytes(vector.client_entropy));
     const { proof, openParcel } = exchange.prove(bytes(vector.box_share));
@@ -36,6 +45,76 @@ for (const [index, vector] of vectors.exchanges.entries()) {
   });
 }
 
-test("the published tokens name their account", () => {
-  for (const token of vectors.tokens.valid) assert.ok(isTokenFor(token, vectors.tokens.account));
+test("X-Wing gives the values of its own specification", () => {
+  for (const { seed, eseed, ss, pk_sha256, ct_sha256 } of vectors.x_wing) {
+    const publicKey = xWing.getPublicKey(bytes(seed));
+    const { cipherText, sharedSecret } = xWing.encapsulate(publicKey, bytes(eseed));
+    assert.deepEqual([sha256(publicKey), sha256(cipherText), sharedSecret].map(hex), [
+      pk_sha256,
+      ct_sha256,
+      ss,
+    ]);
+  }
+});
+
+test("HPKE over X-Wing gives the values of its own specification, which has none for our cipher", async () => {
+  const { skRm, ikmE, info, aad, pt, ct, exporter_context, exported_value } = vectors.hpke_with_chacha20;
+  const publicKey = xWing.getPublicKey(bytes(skRm));
+  const suite = suiteWith(publicKey, bytes(ikmE), AEAD_ChaCha20Poly1305);
+  const { ctx } = await suite.SetupSender(await suite.DeserializePublicKey(publicKey), { info: bytes(info) });
+  assert.equal(hex(await ctx.Seal(bytes(pt), bytes(aad))), ct);
+  assert.equal(hex(await ctx.Export(bytes(exporter_context), 32)), exported_value);
+});
+
+test("messages, envelopes, packets, passes and the reset secret have the published values", async () => {
+  for (const [name, value] of Object.entries(await computeSealed(sealed)))
+    assert.deepEqual(value, sealed[name], name);
+});
+
+test("every published answer decodes as what it is, and only with zeros after it", () => {
+  for (const [kind, answer] of Object.entries<string>(sealed.answers)) {
+    assert.equal(decodeAnswer(bytes(`${answer}00`)).kind, kind);
+    assert.throws(() => decodeAnswer(bytes(`${answer}0001`)));
+  }
+  assert.deepEqual(
+    openAnswer({ answerSecret: bytes(sealed.open_answer_secret) }, bytes(sealed.open_answer)),
+    {
+      kind: "exchange",
+      ticket: { sealed: bytes(sealed.ticket), key: bytes(sealed.ticket_key) },
+      share: bytes(first.box_share),
+      version: 300,
+      cost: first.stretching,
+    },
+  );
+});
+
+test("an answer opens for its own call only, and a reply for its own id", () => {
+  const answer = unpackReply(bytes(sealed.call_id), bytes(sealed.answer_reply)) as Uint8Array;
+  assert.equal(openAnswer({ answerSecret: bytes(sealed.finish_answer_secret) }, answer).kind, "key");
+  assert.throws(() => openAnswer({ answerSecret: bytes(sealed.open_answer_secret) }, answer));
+  assert.equal(unpackReply(bytes(sealed.call_id), bytes(sealed.no_majority_reply)), "no_majority");
+  assert.throws(() => unpackReply(new Uint8Array(8), bytes(sealed.no_majority_reply)));
+});
+
+test("the published tokens are taken for their own account and fleet only", () => {
+  const owner = { fleet: bytes(vectors.tokens.fleet), account: vectors.tokens.account };
+  for (const token of vectors.tokens.valid) {
+    const word = sealed.credentials.replace(/~.*/, `~${token}`);
+    assert.deepEqual(parseCredentials(word, owner), {
+      pass: bytes(sealed.pass),
+      passKey: bytes(sealed.pass_key),
+      token,
+    });
+    assert.equal(parseCredentials(word, { ...owner, account: "ben" }), "other_account");
+    assert.equal(parseCredentials(word, { ...owner, fleet: new Uint8Array(32) }), "other_fleet");
+  }
+});
+
+test("a fleet file with no key, of another version or of a test fleet is refused", () => {
+  const sites = [[{ url: "https://eu1.vault.example" }]];
+  const file = { version: 2, fleet: first.fleet, key: sealed.fleet_key, stretching: first.stretching, sites };
+  assert.ok(parseFleet(JSON.stringify(file)));
+  const flaws = [{ key: "" }, { version: 1 }, { test_fleet: true }, { sites: [[]] }, { stretching: {} }];
+  for (const flaw of flaws)
+    assert.throws(() => parseFleet(JSON.stringify({ ...file, ...flaw })), /cannot be used/);
 });

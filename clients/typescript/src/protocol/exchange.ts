@@ -1,14 +1,13 @@
-// Section 6 of docs/protocol.md: the client's half of the exchange.
+// Section 7 of docs/protocol.md: the client's half of the exchange.
 
-import { timingSafeEqual } from "node:crypto";
 import { ristretto255_hasher } from "@noble/curves/ed25519.js";
-import { numberToBytesLE } from "@noble/curves/utils.js";
+import { equalBytes, numberToBytesLE } from "@noble/curves/utils.js";
 import { hmac } from "@noble/hashes/hmac.js";
 import { sha256, sha512 } from "@noble/hashes/sha2.js";
 import { concatBytes, randomBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import type { Owner } from "./fleet.js";
 import type { Secrets } from "./password.js";
-import { G, Point, kdf, open, scalarBytes, wide } from "./primitives.js";
+import { G, Point, kdf, scalarBytes, unseal, wide } from "./primitives.js";
 
 const element = (seed: string) => ristretto255_hasher.deriveToCurve!(sha512(utf8ToBytes(seed)));
 export const M: Point = element("M SPAKE2 ristretto255");
@@ -21,7 +20,7 @@ export type Proved = {
   openParcel(boxProof: Uint8Array, parcel: Uint8Array): Uint8Array;
 };
 
-/** One try. All its attempts send the same `share`, which is how the fleet counts it once. */
+/** One try. Every call for it sends the same `share`, which is how the fleet counts it once. */
 export class Exchange {
   readonly share: Uint8Array;
   readonly #x: bigint;
@@ -43,8 +42,8 @@ export class Exchange {
     return {
       proof: hmac(sha256, confirmation.subarray(0, 32), boxShare),
       openParcel: (boxProof, parcel) => {
-        if (!timingSafeEqual(boxProof, expected)) throw new Error("the box's proof is false");
-        return this.#secrets.unwrap(open(kdf(main, "SharedKey", 32), parcel));
+        if (!equalBytes(boxProof, expected)) throw new Error("the box's proof is false");
+        return this.#secrets.unwrap(unseal(kdf(main, "SharedKey", 32), parcel));
       },
     };
   }

@@ -1,0 +1,237 @@
+"""What every client library must do. The cases run in this order."""
+
+import os
+
+from stage import PASSWORD, PATIENCE_S, wait_until
+
+NEW_PASSWORD = "pear-orchard-77"
+TYPO = "plum-tree-14"
+NEW_KEY = os.urandom(32).hex()
+# For a call that can end only at its deadline.
+SHORT_MS = 5000
+
+ALL = []
+
+
+def case(function):
+    ALL.append(function)
+    return function
+
+
+def same(got, expected):
+    assert got == expected, f"got `{got}`, and should have got `{expected}`"
+
+
+def once(fault):
+    """Tampers with the first answer, and lets the rest through."""
+    faults = iter([fault])
+    return lambda answer: next(faults, lambda answer: answer)(answer)
+
+
+def lose(_answer):
+    return None
+
+
+@case
+def a_typo_costs_one_guess_and_the_right_password_none(stage):
+    stage.enroll()
+    stage.new_phone()
+    stage.expect("ok", "prepare")
+    stage.expect("wrong 9", "recover", TYPO)
+    stage.expect(f"key {stage.key} 9", "recover", PASSWORD)
+    stage.expect("active 9", "status")
+
+
+@case
+def the_tenth_guess_locks_the_account(stage):
+    stage.enroll()
+    for left in range(9, 0, -1):
+        stage.expect(f"wrong {left}", "recover", TYPO)
+    stage.expect(f"key {stage.key} 1", "recover", PASSWORD)
+    stage.expect("wrong 0", "recover", TYPO)
+    stage.expect("locked", "recover", PASSWORD)
+    stage.expect("locked", "enroll", PASSWORD, stage.key)
+    same(stage.fleet.rust("recover", stage.name, password=PASSWORD), "locked")
+
+
+@case
+def each_client_recovers_the_others_key_at_either_cost(stage):
+    # The second pair is one password as two keyboards spell it.
+    spellings = [
+        ("ana", PASSWORD, PASSWORD),
+        ("zoe\u0308", "Cafe\u0301 ４１ ﬁg 한 🔑 ", "Caf\u00e9 41 fig \u1112\u1161\u11ab 🔑 "),
+    ]
+    for stage.fleet in (stage.fleet, stage.other):
+        for stage.name, typed, retyped in spellings:
+            stage.new_phone()
+            stage.expect("enrolled", "enroll", typed, stage.key)
+            same(stage.fleet.rust("recover", stage.name, password=retyped), f"key {stage.key} 10")
+            stage.name += " in Rust"
+            same(stage.fleet.rust("enroll", stage.name, password=typed, key=NEW_KEY), "enrolled")
+            stage.new_phone()
+            stage.expect(f"key {NEW_KEY} 10", "recover", retyped)
+
+
+@case
+def a_record_of_another_cost_costs_no_guess(stage):
+    stage.enroll()
+    stage.new_phone({**stage.fleet.file, "stretching": {"memory_kib": 16, "passes": 2, "lanes": 1}})
+    stage.expect(f"key {stage.key} 10", "recover", PASSWORD)
+
+
+@case
+def a_preparation_from_before_the_enrollment_is_not_believed(stage):
+    stage.new_phone()
+    stage.expect("ok", "prepare")
+    same(stage.fleet.rust("enroll", stage.name, password=PASSWORD, key=stage.key), "enrolled")
+    stage.expect(f"key {stage.key} 10", "recover", PASSWORD)
+
+
+@case
+def a_preparation_from_before_a_change_costs_no_guess(stage):
+    stage.enroll()
+    stage.expect("ok", "prepare")
+    same(stage.fleet.rust("change_password", stage.name, password=PASSWORD, new_password=NEW_PASSWORD), "changed")
+    stage.expect(f"key {stage.key} 10", "recover", NEW_PASSWORD)
+
+
+@case
+def a_new_password_and_a_new_key_hold_and_the_count_stays(stage):
+    stage.enroll()
+    stage.expect("wrong 9", "change_password", TYPO, NEW_PASSWORD)
+    stage.expect("changed", "change_password", PASSWORD, NEW_PASSWORD)
+    same(stage.fleet.rust("recover", stage.name, password=NEW_PASSWORD), f"key {stage.key} 9")
+    stage.expect("wrong 8", "replace_key", PASSWORD, NEW_KEY)
+    stage.expect("changed", "replace_key", NEW_PASSWORD, NEW_KEY)
+    same(stage.fleet.rust("recover", stage.name, password=NEW_PASSWORD), f"key {NEW_KEY} 8")
+
+
+@case
+def an_account_enrolls_again_only_after_its_erasure(stage):
+    stage.enroll()
+    stage.expect("exists", "enroll", NEW_PASSWORD, NEW_KEY)
+    stage.expect("wrong 9", "erase", TYPO)
+    stage.expect("erased", "erase", PASSWORD)
+    stage.expect("no_account", "status")
+    stage.expect("enrolled", "enroll", NEW_PASSWORD, NEW_KEY)
+    stage.expect(f"key {NEW_KEY} 9", "recover", NEW_PASSWORD)
+
+
+@case
+def weak_and_empty_passwords_and_bad_credentials_cost_nothing(stage):
+    stage.enroll()
+    for weak in ["", "123456", "Password", "ｑｗｅｒｔｙ", "üüüüüüüü", "x7", "4821"]:
+        stage.expect("invalid", "enroll", weak, stage.key)
+        stage.expect("invalid", "change_password", PASSWORD, weak)
+    stage.expect("invalid", "recover", "")
+    stage.new_phone(credentials="no credentials", outcome="denied")
+    stage.new_phone(credentials=stage.other.credentials(stage.name), outcome="denied")
+    own, foreign = stage.fleet.credentials(stage.name), stage.other.credentials(stage.name)
+    with_forged_signature = own.rsplit(".", 1)[0] + "." + foreign.rsplit(".", 1)[1]
+    with_foreign_pass = foreign.split("~")[0] + "~" + own.split("~")[1]
+    for credentials in (with_forged_signature, with_foreign_pass):
+        stage.new_phone(credentials=credentials)
+        stage.expect("denied", "recover", TYPO)
+    stage.expect_guesses_left(10)
+
+
+@case
+def the_name_is_the_apps_and_never_the_tokens(stage):
+    stage.new_phone(credentials=stage.fleet.credentials(stage.name + "#0"), outcome="denied")
+    for name in (stage.name, stage.name + "#0"):
+        same(stage.fleet.rust("status", name), "no_account")
+
+
+@case
+def a_call_whose_reply_is_lost_or_forged_takes_effect_once(stage):
+    def forge(answer):
+        return answer[:-1] + bytes([answer[-1] ^ 1])
+
+    for left, fault in [(9, lose), (8, forge)]:
+        for outcome, *request in [
+            ("enrolled", "enroll", PASSWORD, stage.key),
+            (f"wrong {left}", "recover", TYPO),
+            (f"key {stage.key} {left}", "recover", PASSWORD),
+            ("changed", "replace_key", PASSWORD, NEW_KEY),
+            ("erased", "erase", PASSWORD),
+        ]:
+            with stage.relay() as relay:
+                relay.tamper = once(fault)
+                stage.new_phone(relay.file)
+                stage.expect(outcome, *request)
+                assert len(relay.finishes) > 1, "the reply was not lost"
+    stage.enroll()
+    stage.expect_guesses_left(8)
+
+
+@case
+def a_try_whose_every_reply_is_lost_is_unknown_and_costs_no_more_when_typed_again(stage):
+    stage.enroll()
+    relay = stage.relay()
+    # The gateway hides the verdict behind a refusal, in the hope that the person spends another guess.
+    no_majority = bytes([1, 1])
+    for left, fault in [(9, lose), (8, lambda answer: answer[:9] + no_majority)]:
+        relay.tamper = fault
+        relay.answered.clear()
+        stage.new_phone(relay.file, deadline_ms=SHORT_MS)
+        stage.expect("ok", "prepare")
+        same(stage.phone.ask("recover", TYPO).split()[0], "unknown")
+        assert relay.answered.wait(PATIENCE_S)
+        stage.expect_guesses_left(left)
+        relay.tamper = lambda answer: answer
+        stage.expect(f"wrong {left}", "recover", TYPO)
+        stage.expect_guesses_left(left)
+
+
+@case
+def a_false_fleet_is_refused_and_gets_no_proof(stage):
+    # The impostor has working gateways and passes. It lacks only the key that the app ships.
+    stage.enroll()
+    relay = stage.relay()
+    stage.new_phone({**relay.file, "key": stage.other.file["key"]})
+    stage.expect("refused false_fleet", "recover", TYPO)
+    stage.expect("refused false_fleet", "enroll", NEW_PASSWORD, NEW_KEY)
+    same(relay.finishes, [])
+    stage.expect_guesses_left(10)
+
+
+@case
+def no_majority_is_told_before_the_deadline_and_costs_nothing(stage):
+    stage.enroll()
+    stage.pause(*stage.fleet.boxes[1:])
+    wait_until(lambda: not any(map(stage.fleet.serves, range(3))), "the gateways noticed")
+    stage.new_phone(deadline_ms=SHORT_MS)
+    stage.expect("refused no_majority", "recover", TYPO)
+    assert "no_majority" in stage.phone.ask("told").split()
+    stage.close()
+    stage.expect_guesses_left(10)
+
+
+def gets_past(stage, fault):
+    """The fault strikes site 0, which the phone asks first, and finds one phone prepared and another not."""
+    stage.enroll()
+    stage.expect("ok", "prepare")
+    fault()
+    stage.expect("wrong 9", "recover", TYPO)
+    stage.new_phone()
+    stage.expect(f"key {stage.key} 9", "recover", PASSWORD)
+
+
+@case
+def the_client_gets_past_a_paused_gateway(stage):
+    gets_past(stage, lambda: stage.pause(stage.fleet.gateways[0]))
+
+
+@case
+def the_client_gets_past_a_paused_box(stage):
+    gets_past(stage, lambda: stage.pause(stage.fleet.boxes[0]))
+
+
+@case
+def the_client_gets_past_a_dead_box(stage):
+    gets_past(stage, lambda: stage.kill(stage.fleet.boxes[0]))
+
+
+@case
+def the_client_gets_past_a_dead_gateway(stage):
+    gets_past(stage, lambda: stage.kill(stage.fleet.gateways[0]))

@@ -1,0 +1,70 @@
+"""A hostile gateway: it stands before the true ones, sees every call, and loses or forges replies."""
+
+import http.client
+import http.server
+import ssl
+import threading
+import urllib.parse
+
+# Where docs/protocol.md puts a call's kind in a packet, and a reply's in a reply.
+CALL_KIND, FINISH, REPLY_KIND, ANSWER = 28, 2, 9, 0
+PROBE_LENGTH = 44
+
+
+class Relay:
+    """`file` is the fleet file that leads here. `tamper` gets each answer to a `finish`, and may lose it as None."""
+
+    def __init__(self, file):
+        self.tamper = lambda answer: answer
+        self.finishes = []
+        self.answered = threading.Event()
+        self._tls = ssl.create_default_context(cadata=file["gateway_roots"])
+        self._servers = [self._serve(site[0]["url"]) for site in file["sites"]]
+        self.file = {**file, "sites": [[{"url": f"http://127.0.0.1:{s.server_port}"}] for s in self._servers]}
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        for server in self._servers:
+            server.shutdown()
+            server.server_close()
+
+    def _forward(self, url, path, packet):
+        is_finish = len(packet) > PROBE_LENGTH and packet[CALL_KIND] == FINISH
+        if is_finish:
+            self.finishes.append(packet)
+        gateway = http.client.HTTPSConnection(urllib.parse.urlsplit(url).netloc, context=self._tls)
+        gateway.request("POST", path, packet)
+        reply = gateway.getresponse().read()
+        gateway.close()
+        if is_finish and reply[REPLY_KIND] == ANSWER:
+            reply = self.tamper(reply)
+            self.answered.set()
+        return reply
+
+    def _serve(self, url):
+        relay = self
+
+        class Handler(http.server.BaseHTTPRequestHandler):
+            protocol_version = "HTTP/1.1"
+
+            def do_POST(self):
+                reply = relay._forward(url, self.path, self.rfile.read(int(self.headers["Content-Length"])))
+                if reply is None:
+                    self.close_connection = True
+                    return
+                self.send_response(200)
+                self.send_header("Content-Length", str(len(reply)))
+                self.send_header("Access-Control-Allow-Origin", "*")
+                self.end_headers()
+                self.wfile.write(reply)
+
+            def log_message(self, *_):
+                pass
+
+        server = http.server.ThreadingHTTPServer(("127.0.0.1", 0), Handler)
+        # A phone hangs up on the posts that it no longer needs.
+        server.handle_error = lambda *_: None
+        threading.Thread(target=server.serve_forever, args=(0.01,), daemon=True).start()
+        return server

@@ -1,0 +1,141 @@
+"""A real fleet, the phone under test, and the faults that a case can stage between them."""
+
+import contextlib
+import functools
+import json
+import os
+import signal
+import subprocess
+import tempfile
+import threading
+import time
+import urllib.error
+import urllib.request
+from pathlib import Path
+
+from relay import Relay
+
+WORKSPACE = Path(__file__).resolve().parents[2]
+# No case is meant to reach this. It only keeps a broken library from hanging the run.
+PATIENCE_S = 120
+PASSWORD = "plum-tree-41"
+
+
+@functools.cache
+def hushvault():
+    if "HUSHVAULT" in os.environ:
+        return os.environ["HUSHVAULT"]
+    subprocess.run(["cargo", "build", "--locked"], cwd=WORKSPACE, check=True)
+    return WORKSPACE / os.environ.get("CARGO_TARGET_DIR", "target") / "debug/hushvault"
+
+
+def wait_until(is_so, what):
+    deadline = time.monotonic() + PATIENCE_S
+    while not is_so():
+        assert time.monotonic() < deadline, f"it never came to pass that {what}"
+        time.sleep(0.05)
+
+
+class Fleet:
+    """Three sites of one box and one gateway each, so that a site's number is also theirs."""
+
+    @classmethod
+    @contextlib.contextmanager
+    def start(cls, *options):
+        with tempfile.TemporaryDirectory(prefix="hushvault-cases-") as folder:
+            command = [hushvault(), "up", "--dir", folder, "--sites", "3", "--boxes-per-site", "1", *options]
+            with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as up:
+                try:
+                    if not any(line.startswith("ready") for line in up.stdout):
+                        raise SystemExit("the fleet did not start")
+                    yield cls(Path(folder))
+                finally:
+                    up.terminate()
+
+    def __init__(self, folder):
+        self.folder = folder
+        self.file, self.boxes, self.gateways = (
+            json.loads((folder / f"{name}.json").read_text()) for name in ("fleet", "boxes", "gateways")
+        )
+
+    def credentials(self, name):
+        return self._run("token", name).strip()
+
+    def rust(self, op, account, **fields):
+        """The outcome that the Rust client gets, in the phone's words."""
+        answer = json.loads(self._run("batch", text=json.dumps({"id": 1, "op": op, "account": account, **fields})))
+        return " ".join(str(answer[field]) for field in ("result", "key", "guesses_left") if field in answer)
+
+    def serves(self, site):
+        direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        try:
+            return direct.open(f"http://{self.gateways[site]['admin']}/ready").status == 200
+        except urllib.error.HTTPError:
+            return False
+
+    def _run(self, *command, text=""):
+        command = [hushvault(), *command, "--dir", self.folder]
+        return subprocess.run(command, input=text + "\n", stdout=subprocess.PIPE, encoding="utf-8", check=True).stdout
+
+
+class Phone:
+    @classmethod
+    @contextlib.contextmanager
+    def start(cls, command):
+        with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, encoding="utf-8") as process:
+            yield cls(process)
+
+    def __init__(self, process):
+        self._process = process
+
+    def ask(self, *request):
+        """The phone's reply, with spaces between its fields."""
+        print(*request, sep="\t", file=self._process.stdin, flush=True)
+        watchdog = threading.Timer(PATIENCE_S, self._process.kill)
+        watchdog.daemon = True
+        watchdog.start()
+        reply = self._process.stdout.readline()
+        watchdog.cancel()
+        if not reply:
+            raise SystemExit(f"the phone died or hung at `{request[0]}`")
+        return " ".join(reply.split())
+
+
+class Stage(contextlib.ExitStack):
+    """One case's account, and its faults, which end with the case."""
+
+    def __init__(self, fleet, other, phone, name):
+        super().__init__()
+        self.fleet, self.other, self.phone, self.name = fleet, other, phone, name
+        self.key = os.urandom(32).hex()
+
+    def expect(self, outcome, *request):
+        got = self.phone.ask(*request)
+        assert got == outcome, f"`{request[0]}` gave `{got}`, and should have given `{outcome}`"
+
+    def new_phone(self, file=None, credentials=None, deadline_ms=60_000, outcome="ok"):
+        """A short deadline is for a case that can end no other way."""
+        credentials = credentials or self.fleet.credentials(self.name)
+        self.expect(outcome, "account", json.dumps(file or self.fleet.file), self.name, credentials, deadline_ms)
+
+    def enroll(self):
+        self.new_phone()
+        self.expect("enrolled", "enroll", PASSWORD, self.key)
+
+    def expect_guesses_left(self, guesses):
+        """Asks by a way that has no fault."""
+        got = self.fleet.rust("status", self.name)
+        assert got == f"active {guesses}", f"the fleet says `{got}`, and should have {guesses} guesses left"
+
+    def relay(self, fleet=None):
+        return self.enter_context(Relay((fleet or self.fleet).file))
+
+    def pause(self, *processes):
+        self.callback(wait_until, lambda: all(map(self.fleet.serves, range(3))), "the fleet served again")
+        for process in processes:
+            os.kill(process["pid"], signal.SIGSTOP)
+            self.callback(os.kill, process["pid"], signal.SIGCONT)
+
+    def kill(self, process):
+        """It stays dead, so such a case comes last."""
+        os.kill(process["pid"], signal.SIGKILL)

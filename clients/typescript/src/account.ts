@@ -1,0 +1,184 @@
+// The calls that an app makes. Each does its own retries: after `wrong`, calling again is another guess.
+
+import { randomBytes } from "@noble/hashes/utils.js";
+import { Attempt } from "./attempt.js";
+import { Call } from "./call.js";
+import type { CallOptions, Settings } from "./options.js";
+import { denied } from "./outcome.js";
+import type { Active, Changed, Enrolled, Erased, Exists, Failure, Key, Outcome, Wrong } from "./outcome.js";
+import type { Platform } from "./platform/platform.js";
+import { parseCredentials, type Credentials } from "./protocol/credentials.js";
+import type { Fleet, Owner } from "./protocol/fleet.js";
+import { resetSecret } from "./protocol/password.js";
+import { join } from "./protocol/primitives.js";
+import { Session, type Request } from "./session.js";
+import { weaknessOf } from "./strength.js";
+
+/** No call can be made with this name or these credentials. Nothing was sent. */
+export class BadAccount extends Error {
+  constructor(readonly outcome: Failure) {
+    super("reason" in outcome ? outcome.reason : outcome.result);
+  }
+}
+
+/**
+ * One account on one phone. Keep it for as long as the password screen is shown: it holds the ticket that makes
+ * the next try quick, and recognises a password that is typed again after `unknown`. Then let go of it.
+ */
+export class Account {
+  readonly #platform: Platform;
+  readonly #settings: Settings;
+  readonly #owner: Owner;
+  readonly #session: Session;
+  #preparing?: Call;
+  #isBusy = false;
+
+  constructor(platform: Platform, fleet: Fleet, name: string, credentials: string, settings: Settings) {
+    if (!name.isWellFormed() || name === "" || join(name).length > 255) {
+      throw new BadAccount(invalid("an account name must be 1 to 255 bytes of UTF-8"));
+    }
+    if (settings.site !== undefined && !fleet.sites[settings.site]) {
+      throw new BadAccount(invalid(`the site must be below ${fleet.sites.length}`));
+    }
+    [this.#platform, this.#settings, this.#owner] = [platform, settings, { fleet: fleet.id, account: name }];
+    this.#session = new Session(platform, fleet, settings, name, this.#checked(credentials));
+  }
+
+  /** Takes newer credentials for the same account, and keeps what is known of tries in doubt. */
+  renew(credentials: string): void {
+    this.#session.renew(this.#checked(credentials));
+  }
+
+  /**
+   * Does all that needs no password, so that the next call waits for one round trip and one commit. Call it when
+   * the password screen appears, and do not wait for it. A failure is left for the next call to find and report.
+   */
+  async prepare({ signal }: CallOptions = {}): Promise<void> {
+    if (this.#isBusy) return;
+    this.#preparing?.end("cancelled");
+    const call = (this.#preparing = new Call(this.#platform, this.#settings, signal));
+    await this.#session.prepare(call).finally(() => call.end("cancelled"));
+  }
+
+  /** Stores a 32-byte key under a password. */
+  enroll(password: string, key: Uint8Array, options?: CallOptions): Promise<Enrolled | Exists | Failure> {
+    const copy = Uint8Array.from(key);
+    const attempt: Request["attempt"] = ({ next }) =>
+      new Attempt({
+        kind: "enroll",
+        id: randomBytes(16),
+        version: 0,
+        record: next!.record(copy, this.#owner),
+      });
+    return this.#ask({ name: "enroll", purpose: "write", next: password, key: copy, attempt }, options);
+  }
+
+  /** Makes one try. A wrong password costs one guess, here and in the next three calls, and a right one none. */
+  recover(password: string, options?: CallOptions): Promise<Key | Wrong | Failure> {
+    return this.#ask({ ...this.#recovery(password), name: "recover" }, options);
+  }
+
+  /** Puts the same key under a new password. No box can wrap the key anew, so this recovers it first. */
+  changePassword(
+    password: string,
+    newPassword: string,
+    options?: CallOptions,
+  ): Promise<Changed | Wrong | Failure> {
+    const withKey: Request["withKey"] = ({ current, next }, key, version) =>
+      Attempt.toTry(
+        current!,
+        this.#owner,
+        { kind: "change", record: next!.record(key, this.#owner) },
+        version,
+      );
+    return this.#ask({ ...this.#recovery(password), name: "change", next: newPassword, withKey }, options);
+  }
+
+  /** Puts a new 32-byte key under the same password. */
+  replaceKey(password: string, key: Uint8Array, options?: CallOptions): Promise<Changed | Wrong | Failure> {
+    const copy = Uint8Array.from(key);
+    const attempt: Request["attempt"] = ({ current }) =>
+      Attempt.toTry(current!, this.#owner, { kind: "change", record: current!.record(copy, this.#owner) });
+    return this.#ask(
+      { name: "replace", purpose: "exchange", current: password, key: copy, attempt },
+      options,
+    );
+  }
+
+  /** Erases the record. The account keeps its count of wrong guesses, and may enroll again. */
+  erase(password: string, options?: CallOptions): Promise<Erased | Wrong | Failure> {
+    const attempt: Request["attempt"] = ({ current }) =>
+      Attempt.toTry(current!, this.#owner, { kind: "erase" });
+    return this.#ask({ name: "erase", purpose: "exchange", current: password, attempt }, options);
+  }
+
+  /** Replaces a forgotten password, for a phone that still holds the key. It costs no guess and returns none. */
+  resetPassword(key: Uint8Array, newPassword: string, options?: CallOptions): Promise<Changed | Failure> {
+    const copy = Uint8Array.from(key);
+    const attempt: Request["attempt"] = ({ next }) => {
+      const [secret, record] = [resetSecret(copy, this.#owner), next!.record(copy, this.#owner)];
+      return new Attempt({ kind: "reset", id: randomBytes(16), secret, record });
+    };
+    return this.#ask({ name: "reset", purpose: "exchange", next: newPassword, key: copy, attempt }, options);
+  }
+
+  /** Erases the key and locks the name for good, without a password. Success is `locked`. */
+  delete(options?: CallOptions): Promise<Failure> {
+    return this.#ask(
+      { name: "delete", purpose: "write", attempt: () => new Attempt({ kind: "delete" }) },
+      options,
+    );
+  }
+
+  /** Says how many guesses are left. */
+  status(options?: CallOptions): Promise<Active | Failure> {
+    return this.#alone((call) => this.#session.status(call), options);
+  }
+
+  #recovery(password: string): Omit<Request, "name"> {
+    const attempt: Request["attempt"] = ({ current }) =>
+      Attempt.toTry(current!, this.#owner, { kind: "recover" });
+    return { purpose: "exchange", current: password, attempt };
+  }
+
+  async #ask<T extends Outcome>(request: Request, options?: CallOptions): Promise<T | Failure> {
+    const flaw = this.#flawIn(request);
+    return flaw ? invalid(flaw) : this.#alone<T>((call) => this.#session.carryOut(request, call), options);
+  }
+
+  #flawIn({ current, next, key }: Request): string | undefined {
+    if (current === "") return "the password is empty, so no guess was spent on it";
+    // UTF-8 has no form for half a surrogate pair, and an encoder would silently replace it.
+    if ([current, next].some((typed) => typed?.isWellFormed() === false)) {
+      return "the password is not valid Unicode; type it again";
+    }
+    if (key && key.length !== 32) return "the backup key must be 32 bytes";
+    return next === undefined ? undefined : weaknessOf(next, this.#settings.leastStrength)?.reason;
+  }
+
+  /** One call at a time, so that a double click is not two guesses. */
+  async #alone<T extends Outcome>(
+    run: (call: Call) => Promise<Outcome>,
+    options?: CallOptions,
+  ): Promise<T | Failure> {
+    if (this.#isBusy) return invalid("another call for this account is under way; wait for it");
+    // A person who is quicker than the preparation loses nothing: the call opens while it stretches.
+    this.#preparing?.end("cancelled");
+    const call = new Call(this.#platform, this.#settings, options?.signal);
+    this.#isBusy = true;
+    try {
+      return (await run(call)) as T | Failure;
+    } finally {
+      this.#isBusy = false;
+      call.end("cancelled");
+    }
+  }
+
+  #checked(word: string): Credentials {
+    const credentials = parseCredentials(word, this.#owner);
+    if (typeof credentials === "string") throw new BadAccount(denied(credentials));
+    return credentials;
+  }
+}
+
+const invalid = (reason: string): Failure => ({ result: "invalid", reason });

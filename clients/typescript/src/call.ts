@@ -1,0 +1,98 @@
+// One call of the app's: its deadline, its cancellation, and what the app is told while it waits.
+
+import type { Settings } from "./options.js";
+import { OBSTACLES, Stop, type Obstacle } from "./outcome.js";
+import type { Platform } from "./platform/platform.js";
+
+/** An election takes less, and should not alarm anyone. */
+const TELL_AFTER_MS = 1500;
+
+const rank = (obstacle?: Obstacle) => Object.keys(OBSTACLES).indexOf(obstacle ?? "");
+
+export class Call {
+  readonly #platform: Platform;
+  readonly #settings: Settings;
+  readonly #ended = new AbortController();
+  #cancelDeadline = () => {};
+  #obstacle?: Obstacle;
+  #told?: Obstacle;
+  #mayTell = false;
+
+  constructor(platform: Platform, settings: Settings, signal?: AbortSignal) {
+    [this.#platform, this.#settings] = [platform, settings];
+    if (signal?.aborted) this.end("cancelled");
+    signal?.addEventListener("abort", () => this.end("cancelled"), { signal: this.signal });
+    this.#after(TELL_AFTER_MS, () => {
+      this.#mayTell = true;
+      this.#tell();
+    });
+    this.restartDeadline();
+  }
+
+  /** Aborts, with a `Stop` as its reason, when the call ends. */
+  get signal(): AbortSignal {
+    return this.#ended.signal;
+  }
+
+  end(why: Obstacle): void {
+    this.#ended.abort(new Stop(why));
+  }
+
+  restartDeadline(): void {
+    this.#cancelDeadline();
+    this.#cancelDeadline = this.#after(this.#settings.deadlineMs, () =>
+      this.end(this.#obstacle ?? "unreachable"),
+    );
+  }
+
+  /** A slow phone's stretching is not held against the fleet. */
+  async outsideDeadline<T>(work: (signal: AbortSignal) => Promise<T>): Promise<T> {
+    this.signal.throwIfAborted();
+    this.#cancelDeadline();
+    const result = await this.race(work(this.signal));
+    this.restartDeadline();
+    return result;
+  }
+
+  /** Waits for the first of `work`, the end of `ms`, and the end of the call, at which it throws. */
+  race<T>(work: Promise<T>): Promise<T>;
+  race<T>(work: Promise<T>, ms: number): Promise<T | undefined>;
+  race<T>(work: Promise<T>, ms?: number): Promise<T | undefined> {
+    const over = new AbortController();
+    return new Promise<T | undefined>((resolve, reject) => {
+      work.then(resolve, reject);
+      this.signal.throwIfAborted();
+      this.signal.addEventListener("abort", () => reject(this.signal.reason), { signal: over.signal });
+      if (ms !== undefined) this.#after(ms, () => resolve(undefined), over.signal);
+    }).finally(() => over.abort());
+  }
+
+  async sleep(ms: number): Promise<void> {
+    await this.race(new Promise(() => {}), ms);
+  }
+
+  met(obstacle: Obstacle): void {
+    if (rank(obstacle) > rank(this.#obstacle)) this.#obstacle = obstacle;
+    this.#tell();
+  }
+
+  /** A box has answered, so whatever stood in the way is gone. */
+  gotThrough(): void {
+    this.#obstacle = undefined;
+  }
+
+  #tell(): void {
+    const obstacle = this.#obstacle;
+    if (!this.#mayTell || !obstacle || rank(obstacle) <= rank(this.#told)) return;
+    this.#told = obstacle;
+    // An app's listener that throws must not end a call whose proof has left.
+    queueMicrotask(() => this.#settings.onObstacle?.(obstacle, OBSTACLES[obstacle]));
+  }
+
+  #after(ms: number, then: () => void, until = this.signal): () => void {
+    if (until.aborted) return () => {};
+    const cancel = this.#platform.after(ms, then);
+    until.addEventListener("abort", cancel);
+    return cancel;
+  }
+}

@@ -1,0 +1,198 @@
+// Gets one sealed call to a box and its answer back, through whichever gateway will do it.
+//
+// Any call may be sent any number of times, anywhere, so nothing here bears on safety.
+
+import { randomBytes } from "@noble/hashes/utils.js";
+import { RetryBudget } from "./budget.js";
+import type { Call } from "./call.js";
+import type { Settings } from "./options.js";
+import { Stop, type Obstacle } from "./outcome.js";
+import type { Platform } from "./platform/platform.js";
+import type { Credentials } from "./protocol/credentials.js";
+import { openAnswer, type SealedCall } from "./protocol/envelope.js";
+import type { Fleet } from "./protocol/fleet.js";
+import type { Answer } from "./protocol/messages.js";
+import { MAX_REPLY, PATH, pack, unpackReply, type Hint } from "./protocol/packet.js";
+import { join } from "./protocol/primitives.js";
+
+/** Until a round trip has been measured, the link is taken for a poor one. */
+const UNMEASURED_MS = 300;
+const MOST_AT_ONCE = 3;
+/** One gateway may lie about the pass or the fleet. When this many say the same, asking on is useless. */
+const ENOUGH_WITNESSES = 3;
+const AFTER_OVERLOAD_MS = { first: 100, longest: 1600 };
+
+const OBSTACLE_OF: Record<Hint, Obstacle> = {
+  working: "no_answer",
+  gave_up: "no_answer",
+  no_box: "no_answer",
+  no_majority: "no_majority",
+  overload: "overload",
+  unreadable: "false_fleet",
+  bad_pass: "credentials",
+};
+
+type Post = { gateway: string; stop: AbortController; result: Promise<[Post, Answer | Obstacle]> };
+
+export class Courier {
+  readonly #budget = new RetryBudget();
+  /** The first is the one to ask next. It is empty until the nearest site is known. */
+  #tour: string[] = [];
+  #roundTripMs?: number;
+
+  constructor(
+    private readonly platform: Platform,
+    private readonly fleet: Fleet,
+    private readonly settings: Settings,
+  ) {}
+
+  /** Throws a `Stop` if the call ends first. `leaving` runs before any byte leaves. */
+  async deliver(
+    sealed: SealedCall,
+    credentials: Credentials,
+    call: Call,
+    leaving = () => {},
+  ): Promise<Answer> {
+    if (this.#tour.length === 0) this.#tour = await this.#planTour(credentials, call);
+    call.signal.throwIfAborted();
+    leaving();
+    const packet = pack(credentials, sealed.id, sealed.bytes, this.settings.onlyBox);
+    const posts = new Set<Post>();
+    const said = new Map<string, Obstacle>();
+    let [stalls, overloads] = [0, 0];
+    /** While a retry waits for its turn, this is when it comes. */
+    let dueAt: number | undefined = this.platform.now();
+    let stalledAt = Infinity;
+    try {
+      for (;;) {
+        if (dueAt !== undefined && dueAt <= this.platform.now()) {
+          this.#send(posts, sealed, packet);
+          // If every gateway has been silent, it is the link that is slow.
+          const slack = stalls < this.#tour.length ? 1 : 1.5;
+          [dueAt, stalledAt] = [undefined, this.platform.now() + this.#patienceMs * slack];
+        }
+        const first = Promise.race([...posts].map((post) => post.result));
+        const heard = await call.race(first, Math.ceil((dueAt ?? stalledAt) - this.platform.now()));
+        let pauseMs = 0;
+        if (heard) {
+          const [post, result] = heard;
+          posts.delete(post);
+          if (typeof result !== "string") return this.#answered(post.gateway, result, call);
+          call.met(result);
+          if (this.#isHopeless(said.set(post.gateway, result), result)) throw new Stop(result);
+          // A gateway lets a refused call in if it comes back patiently, so it gets two chances.
+          if (result !== "overload" || overloads % 2 === 1) this.#leave(post.gateway);
+          if (result === "overload") pauseMs = afterOverload(overloads++);
+        } else if (dueAt === undefined) {
+          // The silent post stays open, since its answer may only be slow.
+          call.met("unreachable");
+          this.moveOn();
+          stalls += 1;
+        }
+        dueAt ??= this.platform.now() + Math.max(pauseMs, this.#budget.take(this.platform.now()));
+      }
+    } finally {
+      for (const post of posts) post.stop.abort();
+    }
+  }
+
+  moveOn(): void {
+    this.#tour.push(...this.#tour.splice(0, 1));
+  }
+
+  #leave(gateway: string): void {
+    if (this.#tour[0] === gateway) this.moveOn();
+  }
+
+  #answered(gateway: string, answer: Answer, call: Call): Answer {
+    while (this.#tour[0] !== gateway) this.moveOn();
+    call.gotThrough();
+    return answer;
+  }
+
+  /** Time for a new connection, a lost packet and the verdict on a wrong password. */
+  get #patienceMs(): number {
+    return 600 + 4 * (this.#roundTripMs ?? UNMEASURED_MS);
+  }
+
+  #isHopeless(said: Map<string, Obstacle>, obstacle: Obstacle): boolean {
+    const witnesses = [...said.values()].filter((other) => other === obstacle).length;
+    const isLasting = obstacle === "credentials" || obstacle === "false_fleet";
+    return isLasting && witnesses >= Math.min(ENOUGH_WITNESSES, this.#tour.length);
+  }
+
+  #send(posts: Set<Post>, sealed: SealedCall, packet: Uint8Array): void {
+    // The first post is never given up: if answers are merely slow, it is the one that will bring one.
+    const [, second] = posts;
+    if (second && posts.size === MOST_AT_ONCE && posts.delete(second)) second.stop.abort();
+    const [gateway, stop] = [this.#tour[0]!, new AbortController()];
+    const result = this.#post(gateway, packet, stop.signal).then(
+      (reply) => read(sealed, reply),
+      (): Obstacle => "unreachable",
+    );
+    const post: Post = { gateway, stop, result: result.then((result) => [post, result]) };
+    posts.add(post);
+  }
+
+  /** It sends no header of its own, so a browser needs no preflight. */
+  async #post(gateway: string, packet: Uint8Array, signal: AbortSignal): Promise<Uint8Array> {
+    const sentAt = this.platform.now();
+    const body = packet as Uint8Array<ArrayBuffer>;
+    const request = { method: "POST", body, signal, credentials: "omit", redirect: "error" } as const;
+    const response = await this.platform.fetch(gateway + PATH, { ...request, referrerPolicy: "no-referrer" });
+    const reply = await readAtMost(MAX_REPLY, response);
+    if (response.status !== 200) throw new Error(`HTTP ${response.status}`);
+    this.#roundTripMs = Math.min(this.#roundTripMs ?? Infinity, this.platform.now() - sentAt);
+    return reply;
+  }
+
+  /** The nearest site first, and then a gateway of each site in turn. */
+  async #planTour(credentials: Credentials, call: Call): Promise<string[]> {
+    const { site } = this.settings;
+    const sites = this.fleet.sites.map((gateways) =>
+      rotated(gateways, Math.floor(Math.random() * gateways.length)),
+    );
+    const named = site === undefined && this.fleet.nearest ? [this.fleet.nearest] : [];
+    const first = site ?? (named.length > 0 ? 0 : await this.#quickestSite(sites, credentials, call));
+    const turns = rotated(sites, first).flatMap((gateways) => gateways.map((url, turn) => ({ url, turn })));
+    return [...new Set([...named, ...turns.sort((a, b) => a.turn - b.turn).map(({ url }) => url)])];
+  }
+
+  async #quickestSite(sites: string[][], credentials: Credentials, call: Call): Promise<number> {
+    const [id, stop] = [randomBytes(8), new AbortController()];
+    const probe = pack(credentials, id, new Uint8Array(), this.settings.onlyBox);
+    const asked = sites.map(async ([gateway], site) => {
+      if (gateway && unpackReply(id, await this.#post(gateway, probe, stop.signal)) === "working")
+        return site;
+      throw new Error("this site does not serve");
+    });
+    const quickest = Promise.any(asked).catch(() => undefined);
+    return (await call.race(quickest, this.#patienceMs).finally(() => stop.abort())) ?? 0;
+  }
+}
+
+function read(sealed: SealedCall, bytes: Uint8Array): Answer | Obstacle {
+  try {
+    const reply = unpackReply(sealed.id, bytes);
+    return typeof reply === "string" ? OBSTACLE_OF[reply] : openAnswer(sealed, reply);
+  } catch {
+    return "no_answer";
+  }
+}
+
+/** A hostile gateway could send a body without end. */
+async function readAtMost(most: number, response: Response): Promise<Uint8Array> {
+  const reader = response.body!.getReader();
+  for (let bytes: Uint8Array = new Uint8Array(); bytes.length <= most;) {
+    const { done, value } = await reader.read();
+    if (done) return bytes;
+    bytes = join(bytes, value);
+  }
+  await reader.cancel();
+  throw new RangeError("the reply is too long");
+}
+
+const afterOverload = (earlier: number): number =>
+  Math.min(AFTER_OVERLOAD_MS.first * 2 ** earlier, AFTER_OVERLOAD_MS.longest) * (1 + Math.random() / 2);
+
+const rotated = <T>(items: T[], by: number): T[] => [...items.slice(by), ...items.slice(0, by)];

@@ -1,0 +1,35 @@
+// What an app may choose.
+
+import type { Obstacle } from "./outcome.js";
+import type { Stretching } from "./protocol/fleet.js";
+import { DEFAULT_BITS } from "./strength.js";
+
+export type Options = {
+  /** The site nearest to the phone. Without it the client uses the fleet file's `nearest`, or asks every site. */
+  site?: number;
+  /** How long a call keeps trying, counted from the end of stretching. */
+  deadlineMs?: number;
+  /** What a new password must have, in bits. No existing password is ever refused. */
+  leastStrength?: number;
+  /** The least memory and passes at which the app will stretch for a record. The fleet file's cost always passes. */
+  leastCost?: Omit<Stretching, "lanes">;
+  /** The most, so that no record can exhaust the phone. */
+  mostCost?: Omit<Stretching, "lanes">;
+  /** Hears within about two seconds why a call is still waiting, and again if a better reason is found. */
+  onObstacle?: (obstacle: Obstacle, reason: string) => void;
+  /** Have this box alone take the calls. This is for tests and probers. */
+  onlyBox?: number;
+};
+
+/** Cancelling ends a call as `refused` or `unknown`. It cannot call back what has been sent. */
+export type CallOptions = { signal?: AbortSignal };
+
+export const withDefaults = ({
+  deadlineMs = 10_000,
+  leastStrength = DEFAULT_BITS,
+  leastCost = { memory_kib: 8, passes: 1 },
+  mostCost = { memory_kib: 256 * 1024, passes: 12 },
+  ...rest
+}: Options) => ({ deadlineMs, leastStrength, leastCost, mostCost, ...rest });
+
+export type Settings = ReturnType<typeof withDefaults>;

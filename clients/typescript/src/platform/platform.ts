@@ -1,0 +1,25 @@
+// All that the client needs of the world. Browsers and Node differ only here, and tests bring their own.
+
+import type { Job } from "../protocol/password.js";
+
+export type Fetch = (url: string, request: RequestInit) => Promise<Response>;
+
+export type Platform = {
+  fetch: Fetch;
+  /** Runs Argon2id on another thread. */
+  stretch(job: Job, signal: AbortSignal): Promise<Uint8Array>;
+  /** In milliseconds. */
+  now(): number;
+  /** Gives a function that cancels the timer. */
+  after(ms: number, then: () => void): () => void;
+};
+
+const LONGEST_TIMER_MS = 2 ** 31 - 1;
+
+export const clock: Pick<Platform, "now" | "after"> = {
+  now: () => performance.now(),
+  after(ms, then) {
+    const timer = setTimeout(then, Math.min(ms, LONGEST_TIMER_MS));
+    return () => clearTimeout(timer);
+  },
+};

@@ -1,0 +1,27 @@
+// Section 2 of docs/protocol.md: what an app gets from the account service.
+
+import { bytesToHex } from "@noble/hashes/utils.js";
+import type { Owner } from "./fleet.js";
+import type { Denial } from "./messages.js";
+
+export type Credentials = { pass: Uint8Array; passKey: Uint8Array; token: string };
+
+const MAX_TOKEN = 1500;
+
+const fromBase64Url = (text: string): Uint8Array =>
+  Uint8Array.from(atob(text.replaceAll("-", "+").replaceAll("_", "/")), (char) => char.charCodeAt(0));
+
+/** Checks that the token claims to be this owner's. Only a box can tell whether it is genuine. */
+export function parseCredentials(word: string, owner: Owner): Credentials | Denial {
+  const [, pass, token, claims] = /^([\w-]{64})~([\w-]+\.([\w-]+)\.[\w-]+)$/.exec(word) ?? [];
+  if (!pass || !token || !claims || token.length > MAX_TOKEN) return "malformed";
+  try {
+    const { sub, aud } = JSON.parse(new TextDecoder("utf-8", { fatal: true }).decode(fromBase64Url(claims)));
+    if (![aud].flat().includes(bytesToHex(owner.fleet))) return "other_fleet";
+    if (sub !== owner.account) return "other_account";
+  } catch {
+    return "malformed";
+  }
+  const bytes = fromBase64Url(pass);
+  return { pass: bytes.slice(0, 16), passKey: bytes.slice(16), token };
+}

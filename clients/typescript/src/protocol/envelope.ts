@@ -1,0 +1,48 @@
+// Section 5 of docs/protocol.md: the secure channel, which each message carries with it.
+
+import { randomBytes } from "@noble/hashes/utils.js";
+import { AEAD_AES_256_GCM, KDF_HKDF_SHA256, KEM_MLKEM768_X25519 } from "@panva/hpke-noble";
+import { CipherSuite } from "hpke";
+import type { Fleet } from "./fleet.js";
+import { decodeAnswer, encodeFinish, encodeOpen } from "./messages.js";
+import type { Answer, Finish, Open, Ticket } from "./messages.js";
+import { join, kdf, seal, unseal } from "./primitives.js";
+
+/** MLKEM768-X25519 is HPKE's name for X-Wing. */
+export const SUITE: CipherSuite = new CipherSuite(KEM_MLKEM768_X25519, KDF_HKDF_SHA256, AEAD_AES_256_GCM);
+
+const [OPEN, FINISH] = [1, 2];
+const PADDING = 256;
+const ANSWERS = join("hushvault v2 answers");
+
+/** Every retry sends the same bytes under the same id, so that a gateway knows it for a copy. */
+export type SealedCall = { id: Uint8Array; bytes: Uint8Array; answerSecret: Uint8Array };
+
+const padded = (message: Uint8Array) => join(message, new Uint8Array(-message.length & (PADDING - 1)));
+
+/** Only the vectors pass a `suite`, to fix its randomness. */
+export async function sealOpen(
+  fleet: Pick<Fleet, "id" | "key">,
+  open: Open,
+  suite = SUITE,
+): Promise<SealedCall> {
+  const info = join("hushvault v2 open", fleet.id);
+  const { encapsulatedSecret, ctx } = await suite.SetupSender(await suite.DeserializePublicKey(fleet.key), {
+    info,
+  });
+  const bytes = join(OPEN, encapsulatedSecret, await ctx.Seal(padded(encodeOpen(open))));
+  return { id: randomBytes(8), bytes, answerSecret: await ctx.Export(ANSWERS, 32) };
+}
+
+export function sealFinish(ticket: Ticket, finish: Finish, salt: Uint8Array = randomBytes(16)): SealedCall {
+  // With the ticket as associated data, no gateway can splice in another.
+  const key = kdf(ticket.key, "hushvault v2 finish", 32, salt);
+  const bytes = join(FINISH, ticket.sealed, salt, seal(key, padded(encodeFinish(finish)), ticket.sealed));
+  return { id: randomBytes(8), bytes, answerSecret: kdf(ticket.key, ANSWERS, 32, salt) };
+}
+
+/** Throws unless a box sealed this for that very call. */
+export function openAnswer({ answerSecret }: Pick<SealedCall, "answerSecret">, sealed: Uint8Array): Answer {
+  const key = kdf(answerSecret, "hushvault v2 answer", 32, sealed.subarray(0, 16));
+  return decodeAnswer(unseal(key, sealed.subarray(16)));
+}

@@ -1,0 +1,57 @@
+// Section 1 of docs/protocol.md: the fleet file.
+
+import { hexToBytes } from "@noble/hashes/utils.js";
+
+export type Stretching = { memory_kib: number; passes: number; lanes: number };
+
+export type Fleet = {
+  id: Uint8Array;
+  /** The X-Wing public key. It alone tells the fleet from an impostor. */
+  key: Uint8Array;
+  stretching: Stretching;
+  /** For each site, its gateways' URLs. */
+  sites: string[][];
+  nearest?: string;
+  /** In PEM. Only Node can honour it: a browser trusts what its owner has installed. */
+  gatewayRoots?: string;
+};
+
+/** Whose record, in which fleet. Both are bound into the salt and the exchange. */
+export type Owner = { fleet: Uint8Array; account: string };
+
+const isWithin = (value: number, least: number, most: number) =>
+  Number.isInteger(value) && value >= least && value <= most;
+
+export const isValidCost = ({ memory_kib, passes, lanes }: Stretching): boolean =>
+  isWithin(passes, 1, 255) && isWithin(lanes, 1, 255) && isWithin(memory_kib, 8 * lanes, 4 * 1024 * 1024);
+
+export const isSameCost = (a: Stretching, b: Stretching): boolean =>
+  a.memory_kib === b.memory_kib && a.passes === b.passes && a.lanes === b.lanes;
+
+/** Reads the text of `fleet.json`, and throws if it cannot be used. No app may allow test fleets. */
+export function parseFleet(text: string, { allowTestFleets = false } = {}): Fleet {
+  try {
+    const { version, fleet, key, stretching, sites, nearest, gateway_roots, test_fleet } = JSON.parse(text);
+    if (version !== 2) throw new Error(`it has version ${version}, and this client knows version 2`);
+    if (test_fleet && !allowTestFleets) throw new Error("it is a test fleet's, whose secrets are public");
+    if (!/^[0-9a-f]{64}$/i.test(fleet)) throw new Error("its id is not 32 bytes");
+    if (!/^[0-9a-f]{2432}$/i.test(key)) throw new Error("its key is not 1,216 bytes");
+    if (!isValidCost(stretching)) throw new Error("its stretching is not a cost that Argon2id allows");
+    if (sites.flat().length === 0) throw new Error("it lists no gateway");
+    return {
+      id: hexToBytes(fleet),
+      key: hexToBytes(key),
+      stretching,
+      sites: sites.map((site: { url: string }[]) => site.map(urlOf)),
+      nearest: nearest ? urlOf(nearest) : undefined,
+      gatewayRoots: gateway_roots ?? undefined,
+    };
+  } catch (cause) {
+    throw new Error("the fleet file cannot be used; ship the one that the fleet's founding wrote", { cause });
+  }
+}
+
+function urlOf({ url }: { url: string }): string {
+  if (!/^https?:$/.test(new URL(url).protocol)) throw new Error(`${url} is not a web address`);
+  return new URL(url).origin;
+}

@@ -1,0 +1,116 @@
+// Section 4 of docs/protocol.md: what phone and box say to each other. A name's place in its list is its number.
+
+import { Reader, text, varint } from "./encoding.js";
+import type { Stretching } from "./fleet.js";
+import { join } from "./primitives.js";
+
+const PURPOSES = ["exchange", "write", "status"] as const;
+const FINISHES = ["try", "enroll", "reset", "delete"] as const;
+const AIMS = ["recover", "change", "erase"] as const;
+// prettier-ignore
+const ANSWERS = [
+  "exchange", "ticket", "key", "wrong", "enrolled", "exists", "vacant", "changed", "active", "locked",
+  "no_account", "again", "allowance_spent", "denied", "invalid",
+] as const;
+// prettier-ignore
+const DENIALS = [
+  "malformed", "algorithm", "unknown_key", "forged", "other_fleet", "other_account", "expired", "early",
+  "long_lived",
+] as const;
+// prettier-ignore
+const OBJECTIONS = [
+  "malformed", "other_ticket", "share", "verifier", "cost", "too_many_changes", "other_key",
+] as const;
+
+export type Purpose = (typeof PURPOSES)[number];
+export type Denial = (typeof DENIALS)[number];
+export type Objection = (typeof OBJECTIONS)[number];
+
+export type Open = { account: string; token: string; purpose: Purpose };
+
+export type NewRecord = {
+  verifier: Uint8Array;
+  wrappedKey: Uint8Array;
+  cost: Stretching;
+  resetCheck: Uint8Array;
+};
+export type Aim = { kind: "recover" | "erase" } | { kind: "change"; record: NewRecord };
+
+export type Write =
+  | { kind: "enroll"; id: Uint8Array; version: number; record: NewRecord }
+  | { kind: "reset"; id: Uint8Array; secret: Uint8Array; record: NewRecord }
+  | { kind: "delete" };
+
+export type Finish =
+  | { kind: "try"; account: string; share: Uint8Array; proof: Uint8Array; aim: Aim; earlier: Uint8Array[] }
+  | Write;
+
+export type Ticket = { sealed: Uint8Array; key: Uint8Array };
+
+export type Answer =
+  | { kind: "exchange"; ticket: Ticket; share: Uint8Array; version: number; cost: Stretching }
+  | { kind: "ticket"; ticket: Ticket }
+  | { kind: "key"; proof: Uint8Array; parcel: Uint8Array; guessesLeft: number }
+  | { kind: "wrong" | "active"; guessesLeft: number }
+  | { kind: "vacant"; version: number }
+  | { kind: "denied"; denial: Denial }
+  | { kind: "invalid"; objection: Objection }
+  | { kind: "enrolled" | "exists" | "changed" | "locked" | "no_account" | "again" | "allowance_spent" };
+
+export const encodeOpen = ({ account, token, purpose }: Open): Uint8Array =>
+  join(text(account), text(token), PURPOSES.indexOf(purpose));
+
+export const encodeFinish = (finish: Finish): Uint8Array =>
+  join(FINISHES.indexOf(finish.kind), ...fieldsOf(finish));
+
+function fieldsOf(finish: Finish): Uint8Array[] {
+  switch (finish.kind) {
+    case "try": {
+      const { account, share, proof, aim, earlier } = finish;
+      const encodedAim = join(AIMS.indexOf(aim.kind), aim.kind === "change" ? encodeRecord(aim.record) : "");
+      return [text(account), share, proof, encodedAim, varint(earlier.length), ...earlier];
+    }
+    case "enroll":
+      return [finish.id, varint(finish.version), encodeRecord(finish.record)];
+    case "reset":
+      return [finish.id, finish.secret, encodeRecord(finish.record)];
+    case "delete":
+      return [];
+  }
+}
+
+const encodeRecord = ({ verifier, wrappedKey, cost, resetCheck }: NewRecord): Uint8Array =>
+  join(verifier, wrappedKey, varint(cost.memory_kib), varint(cost.passes), varint(cost.lanes), resetCheck);
+
+/** Throws unless the bytes are one answer and then zeros. */
+export function decodeAnswer(padded: Uint8Array): Answer {
+  const reader = new Reader(padded);
+  const answer = readAnswer(reader);
+  if (reader.rest.some((byte) => byte !== 0)) throw new RangeError("the padding is not zeros");
+  return answer;
+}
+
+function readAnswer(reader: Reader): Answer {
+  const kind = reader.oneOf(ANSWERS);
+  const ticket = () => ({ sealed: reader.bytes(320), key: reader.bytes(32) });
+  const cost = () => ({ memory_kib: reader.varint(), passes: reader.varint(), lanes: reader.varint() });
+  switch (kind) {
+    case "exchange":
+      return { kind, ticket: ticket(), share: reader.bytes(32), version: reader.varint(), cost: cost() };
+    case "ticket":
+      return { kind, ticket: ticket() };
+    case "key":
+      return { kind, proof: reader.bytes(32), parcel: reader.bytes(64), guessesLeft: reader.byte() };
+    case "wrong":
+    case "active":
+      return { kind, guessesLeft: reader.byte() };
+    case "vacant":
+      return { kind, version: reader.varint() };
+    case "denied":
+      return { kind, denial: reader.oneOf(DENIALS) };
+    case "invalid":
+      return { kind, objection: reader.oneOf(OBJECTIONS) };
+    default:
+      return { kind };
+  }
+}

@@ -1,0 +1,60 @@
+// Section 3 of docs/protocol.md: from the typed password to its secrets, and from the backup key to the reset's.
+
+import { sha256 } from "@noble/hashes/sha2.js";
+import type { Owner, Stretching } from "./fleet.js";
+import type { NewRecord } from "./messages.js";
+import { G, join, kdf, scalarBytes, seal, unseal, wide } from "./primitives.js";
+
+/** One run of Argon2id. */
+export type Job = { password: Uint8Array; salt: Uint8Array; cost: Stretching };
+
+export const jobFor = (password: string, owner: Owner, cost: Stretching): Job => ({
+  password: join(password.normalize("NFKC")),
+  salt: sha256(join("hushvault v1 salt", owner.fleet, owner.account)),
+  cost,
+});
+
+export const resetSecret = (key: Uint8Array, owner: Owner): Uint8Array =>
+  kdf(key, join("hushvault v2 reset", owner.fleet, owner.account), 32);
+
+/** What a password stretches to. The field is private so that it never prints. */
+export class Secrets {
+  readonly #stretched: Uint8Array;
+
+  constructor(
+    stretched: Uint8Array,
+    readonly cost: Stretching,
+  ) {
+    this.#stretched = stretched;
+  }
+
+  get w0(): bigint {
+    return wide(kdf(this.#stretched, "hushvault v1 w0", 64));
+  }
+
+  get w1(): bigint {
+    return wide(kdf(this.#stretched, "hushvault v1 w1", 64));
+  }
+
+  get #wrapKey(): Uint8Array {
+    return kdf(this.#stretched, "hushvault v1 wrap", 32);
+  }
+
+  /** Tells this password from others. It never leaves the phone, and is no cheaper to guess from than `w0`. */
+  get fingerprint(): Uint8Array {
+    return kdf(this.#stretched, "fingerprint", 32);
+  }
+
+  record(key: Uint8Array, owner: Owner): NewRecord {
+    return {
+      verifier: join(scalarBytes(this.w0), G.multiply(this.w1).toBytes()),
+      wrappedKey: seal(this.#wrapKey, key),
+      cost: this.cost,
+      resetCheck: sha256(join("hushvault v2 reset check", resetSecret(key, owner))).slice(0, 16),
+    };
+  }
+
+  unwrap(wrappedKey: Uint8Array): Uint8Array {
+    return unseal(this.#wrapKey, wrappedKey);
+  }
+}

@@ -1,0 +1,72 @@
+// The first call, `Open`. It needs no password and changes nothing, so it can be made while the person types.
+
+import type { Call } from "./call.js";
+import type { Courier } from "./courier.js";
+import { Stop, denied, objected } from "./outcome.js";
+import type { Platform } from "./platform/platform.js";
+import type { Credentials } from "./protocol/credentials.js";
+import { sealOpen } from "./protocol/envelope.js";
+import type { Fleet } from "./protocol/fleet.js";
+import type { Answer, Purpose } from "./protocol/messages.js";
+
+/** A box honours a ticket for ten minutes. */
+const TICKET_LIFE_MS = 9 * 60_000;
+const AFTER_LAG_MS = { first: 50, longest: 800 };
+
+const ANSWER_TO = { exchange: "exchange", write: "ticket", status: "active" } as const;
+
+export type Opened = Extract<Answer, { kind: "exchange" | "ticket" }>;
+
+export class Tickets {
+  #held?: { opened: Opened; since: number };
+  /** A share for an older record than this comes from a box that lags. */
+  #highestVersion = 0;
+
+  constructor(
+    private readonly platform: Platform,
+    private readonly fleet: Fleet,
+    private readonly account: string,
+    private readonly courier: Courier,
+  ) {}
+
+  /** The ticket that is held, which serves again after a typo, or else a new one. */
+  async obtain(purpose: "exchange" | "write", credentials: Credentials, call: Call): Promise<Opened> {
+    const since = this.platform.now();
+    const held = this.#held;
+    if (held?.opened.kind === ANSWER_TO[purpose] && since - held.since < TICKET_LIFE_MS) return held.opened;
+    const opened = (await this.open(purpose, credentials, call)) as Opened;
+    this.#held = { opened, since };
+    return opened;
+  }
+
+  drop(): void {
+    this.#held = undefined;
+  }
+
+  /** Gives the answer that belongs to the purpose, or throws a `Stop`. */
+  async open(purpose: Purpose, credentials: Credentials, call: Call): Promise<Answer> {
+    for (let lags = 0; ; lags++) {
+      const sealed = await sealOpen(this.fleet, { account: this.account, token: credentials.token, purpose });
+      const answer = await this.courier.deliver(sealed, credentials, call);
+      if (answer.kind === "locked" || answer.kind === "no_account") throw new Stop({ result: answer.kind });
+      if (answer.kind === "allowance_spent") throw new Stop(answer.kind);
+      if (answer.kind === "denied") throw new Stop(denied(answer.denial));
+      if (answer.kind === "invalid") throw new Stop(objected(answer.objection));
+      if (answer.kind === ANSWER_TO[purpose] && this.#isCurrent(answer)) return answer;
+      call.met("no_answer");
+      await this.waitOutLag(lags, call);
+    }
+  }
+
+  /** Gives a box that lags time to catch up, and turns to another site meanwhile. */
+  waitOutLag(earlierLags: number, call: Call): Promise<void> {
+    this.courier.moveOn();
+    return call.sleep(Math.min(AFTER_LAG_MS.first * 2 ** earlierLags, AFTER_LAG_MS.longest));
+  }
+
+  #isCurrent(answer: Answer): boolean {
+    if (answer.kind !== "exchange") return true;
+    this.#highestVersion = Math.max(this.#highestVersion, answer.version);
+    return answer.version === this.#highestVersion;
+  }
+}

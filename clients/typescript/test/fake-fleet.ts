@@ -1,0 +1,150 @@
+// Scripted gateways in virtual time, for the rules that a real fleet cannot be made to show on demand.
+
+import { setImmediate as settled } from "node:timers/promises";
+import { sha256 } from "@noble/hashes/sha2.js";
+import { bytesToHex, randomBytes } from "@noble/hashes/utils.js";
+import { Client, type Fleet, type Options, type Platform, type Stretching } from "../src/index.js";
+import { Reader, varint } from "../src/protocol/encoding.js";
+import { SUITE } from "../src/protocol/envelope.js";
+import { G, join, kdf, seal, unseal } from "../src/protocol/primitives.js";
+
+export const COST: Stretching = { memory_kib: 8, passes: 1, lanes: 1 };
+const FLEET_ID = new Uint8Array(32);
+const TICKET_KEY = randomBytes(32);
+const TICKET = join(new Uint8Array(320), TICKET_KEY);
+const KEYS = await SUITE.GenerateKeyPair(true);
+const PUBLIC_KEY = await SUITE.SerializePublicKey(KEYS.publicKey);
+
+/** What a box seals, by the numbers of docs/protocol.md. */
+export const ANSWER = {
+  exchange: (version: number, { memory_kib, passes, lanes } = COST) =>
+    join(
+      0,
+      TICKET,
+      G.multiply(BigInt(version)).toBytes(),
+      ...[version, memory_kib, passes, lanes].map(varint),
+    ),
+  ticket: join(1, TICKET),
+  forgedKey: join(2, new Uint8Array(96), 10),
+  wrong: join(3, 9),
+  enrolled: join(4),
+  vacant: (version: number) => join(6, varint(version)),
+  changed: join(7),
+  locked: join(9),
+  noAccount: join(10),
+  again: join(11),
+  allowanceSpent: join(12),
+  expired: join(13, 6),
+  invalid: join(14, 3),
+};
+export const HINT = { working: 0, noMajority: 1, overload: 2, unreadable: 4, badPass: 5 };
+
+/** An answer, a hint's number, a whole response, or a failure of the network. */
+export type Reply = Uint8Array | number | Response | "silence" | "reset";
+export type Heard = { site: number; at: number; kind: "probe" | "open" | "finish"; message: Uint8Array };
+export type Script = (heard: Heard) => Reply | Promise<Reply>;
+
+/** The share in a try for the account `ana`. */
+export const shareIn = ({ message }: Heard) => bytesToHex(message.subarray(5, 37));
+
+export class FakeFleet {
+  readonly heard: Heard[] = [];
+  readonly stretched: Stretching[] = [];
+  stretchMs = 0;
+  now = 0;
+  #timers = new Set<{ at: number; then: () => void }>();
+
+  /** One gateway a site. */
+  constructor(public scripts: Script[]) {}
+
+  account(options: Options = {}) {
+    const sites = this.scripts.map((_, site) => [`http://site${site}`]);
+    const fleet: Fleet = { id: FLEET_ID, key: PUBLIC_KEY, stretching: COST, sites };
+    const claims = Buffer.from(JSON.stringify({ sub: "ana", aud: bytesToHex(FLEET_ID) })).toString(
+      "base64url",
+    );
+    const credentials = `${"A".repeat(64)}~e30.${claims}.AA`;
+    return new Client(fleet, this.#platform).account("ana", credentials, { site: 0, ...options });
+  }
+
+  get finishes(): Heard[] {
+    return this.heard.filter(({ kind }) => kind === "finish");
+  }
+
+  /** Time moves only when nothing else can, and then straight to the next timer. */
+  async run<T>(work: Promise<T>): Promise<T> {
+    let isDone = false;
+    work.finally(() => (isDone = true)).catch(() => {});
+    for (await settled(); !isDone; await settled()) {
+      const [next] = [...this.#timers].sort((a, b) => a.at - b.at);
+      if (!next) continue; // Node is reading a body.
+      this.#timers.delete(next);
+      this.now = Math.max(this.now, next.at);
+      next.then();
+    }
+    return work;
+  }
+
+  get timers(): number {
+    return this.#timers.size;
+  }
+
+  sleep(ms: number): Promise<void> {
+    return new Promise((resolve) => this.#platform.after(ms, resolve));
+  }
+
+  readonly #platform: Platform = {
+    now: () => this.now,
+    after: (ms, then) => {
+      const timer = { at: this.now + ms, then };
+      this.#timers.add(timer);
+      return () => this.#timers.delete(timer);
+    },
+    stretch: async ({ password, cost }) => {
+      this.stretched.push(cost);
+      const stretched = sha256(join(password, JSON.stringify(cost)));
+      return this.sleep(this.stretchMs).then(() => stretched);
+    },
+    fetch: async (url, { body }) => {
+      const [site, packet] = [Number(/site(\d+)/.exec(url)?.[1]), body as Uint8Array];
+      const { secret, ...call } = await unsealCall(packet.subarray(28, -16));
+      this.heard.push({ site, at: this.now, ...call });
+      const reply = await this.scripts[site]!(this.heard.at(-1)!);
+      if (reply === "reset") throw new TypeError("fetch failed");
+      if (reply === "silence") return new Promise(() => {});
+      if (reply instanceof Response) return reply;
+      const rest =
+        typeof reply === "number" ? join(1, reply) : join(0, sealAnswer(secret!, reply, randomBytes(16)));
+      return new Response(join(2, packet.subarray(17, 25), rest) as Uint8Array<ArrayBuffer>);
+    },
+  };
+}
+
+export function sealAnswer(secret: Uint8Array, answer: Uint8Array, salt: Uint8Array): Uint8Array {
+  const padded = join(answer, new Uint8Array(400 - answer.length));
+  return join(salt, seal(kdf(secret, "hushvault v2 answer", 32, salt), padded));
+}
+
+async function unsealCall(call: Uint8Array) {
+  if (call.length === 0) return { kind: "probe", message: call, secret: undefined } as const;
+  const [reader, answers] = [new Reader(call), join("hushvault v2 answers")];
+  if (reader.byte() === 1) {
+    const info = join("hushvault v2 open", FLEET_ID);
+    const context = await SUITE.SetupRecipient(KEYS, reader.bytes(1120), { info });
+    return {
+      kind: "open",
+      message: await context.Open(reader.rest),
+      secret: await context.Export(answers, 32),
+    } as const;
+  }
+  const [ticket, salt] = [reader.bytes(320), reader.bytes(16)];
+  const message = unseal(kdf(TICKET_KEY, "hushvault v2 finish", 32, salt), reader.rest, ticket);
+  return { kind: "finish", message, secret: kdf(TICKET_KEY, answers, 32, salt) } as const;
+}
+
+/** A box that opens with `opened`, and meets each `finish` with the next of `verdicts`, and the last for ever. */
+export function box(opened: Reply | Reply[], ...verdicts: Reply[]): Script {
+  const next = (replies: Reply[]) => (replies.length > 1 ? replies.shift()! : replies[0]!);
+  const opens = Array.isArray(opened) ? opened : [opened];
+  return ({ kind }) => (kind === "probe" ? HINT.working : next(kind === "open" ? opens : verdicts));
+}

@@ -1,0 +1,49 @@
+// The phone of clients/cases/README.md. Nothing here needs Node, so the same one runs in a browser.
+
+import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
+import { BadAccount, Client, parseFleet, type Account, type Outcome } from "../src/index.js";
+
+let account: Account;
+let told: string[] = [];
+
+export async function obey(line: string): Promise<string> {
+  const [request, first = "", second = "", ...rest] = line.split("\t");
+  const calls: Record<string, () => Promise<string | Outcome>> = {
+    account: async () => signIn(first, second, ...rest),
+    prepare: () => account.prepare().then(() => "ok"),
+    enroll: () => account.enroll(first, hexToBytes(second)),
+    recover: () => account.recover(first),
+    status: () => account.status(),
+    change_password: () => account.changePassword(first, second),
+    replace_key: () => account.replaceKey(first, hexToBytes(second)),
+    erase: () => account.erase(first),
+    reset_password: () => account.resetPassword(hexToBytes(first), second),
+    delete: () => account.delete(),
+    told: async () => ["told", ...told].join("\t"),
+  };
+  const reply = await calls[request!]!();
+  return typeof reply === "string" ? reply : fieldsOf(reply).join("\t");
+}
+
+function signIn(file: string, name: string, credentials = "", deadlineMs = ""): string {
+  told = [];
+  try {
+    const options = {
+      site: 0,
+      deadlineMs: Number(deadlineMs),
+      onObstacle: (obstacle: string) => told.push(obstacle),
+    };
+    account = new Client(parseFleet(file, { allowTestFleets: true })).account(name, credentials, options);
+    return "ok";
+  } catch (error) {
+    if (error instanceof BadAccount) return error.outcome.result;
+    throw error;
+  }
+}
+
+const fieldsOf = (outcome: Outcome) => [
+  outcome.result,
+  ...("key" in outcome ? [bytesToHex(outcome.key)] : []),
+  ...("guessesLeft" in outcome ? [outcome.guessesLeft] : []),
+  ...("obstacle" in outcome ? [outcome.obstacle] : []),
+];
