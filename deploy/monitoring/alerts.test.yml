@@ -53,6 +53,24 @@ tests:
       - {expr: *firing, eval_time: 2m, exp_samples: [{labels: '{alertname="AllowanceHalfSpent"}', value: 1}]}
       - {expr: *firing, eval_time: 4m, exp_samples: []}
 
+  - name: one log would last 55 days, then spends at a rate that leaves it 10, and then is topped up
+    interval: 1m
+    input_series:
+      - {series: 'hushvault_ready{instance="a"}', values: 1x900}
+      - {series: 'hushvault_log_allowance_granted{instance="a", log="0"}', values: 50000000x840 100000000x59}
+      - {series: 'hushvault_log_allowance_spent{instance="a", log="0"}', values: 2000000+600x419 2252000+3200x480}
+      # Refunds can outrun the charges for a while.
+      - {series: 'hushvault_log_allowance_granted{instance="a", log="1"}', values: 50000000x840 100000000x59}
+      - {series: 'hushvault_log_allowance_spent{instance="a", log="1"}', values: 2000000-1x900}
+      # A box that is catching up replays years of spending in minutes.
+      - {series: 'hushvault_ready{instance="b"}', values: 0x900}
+      - {series: 'hushvault_log_allowance_spent{instance="b", log="2"}', values: 0+50000x900}
+      - {series: 'hushvault_log_allowance_granted{instance="b", log="2"}', values: 50000000x900}
+    promql_expr_test:
+      - {expr: &allowance 'count by (alertname) (ALERTS{alertstate="firing", alertname=~"Allowance.*"})', eval_time: 7h, exp_samples: []}
+      - {expr: *allowance, eval_time: 13h, exp_samples: [{labels: '{alertname="AllowanceRunningOut"}', value: 1}]}
+      - {expr: *allowance, eval_time: 14h5m, exp_samples: []}
+
   - name: shedding attackers raises nothing, but shedding calls with nothing against them does
     interval: 1m
     input_series:

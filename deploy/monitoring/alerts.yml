@@ -15,6 +15,12 @@ groups:
         expr: delta(hushvault:wrong_guesses[5m]) / 300
       - record: hushvault:allowance_spent:ratio
         expr: max(hushvault_allowance_spent / hushvault_allowance_granted and on (instance) hushvault_ready == 1)
+      # Each log has its own part, and the one that is led in the busiest site runs out first.
+      - record: hushvault:allowance_spent
+        expr: max by (log) (hushvault_log_allowance_spent and on (instance) hushvault_ready == 1)
+      - record: hushvault:allowance_days_left
+        expr: min((max by (log) (hushvault_log_allowance_granted) - hushvault:allowance_spent)
+          / (deriv(hushvault:allowance_spent[6h]) > 0) / 86400)
 
       - alert: VaultClosed
         expr: hushvault:spare_boxes < 0
@@ -55,6 +61,14 @@ groups:
         annotations:
           summary: Half the allowance of wrong guesses is spent. When all is, every try is refused.
           runbook: docs/runbook.md#a-flood
+
+      - alert: AllowanceRunningOut
+        expr: hushvault:allowance_days_left < 14
+        for: 1h
+        labels: {severity: page}
+        annotations:
+          summary: At the rate of the last six hours, a log spends its part of the allowance within two weeks.
+          runbook: docs/custodians.md#the-allowance
 
       - alert: ShuttingOutHonestCalls
         expr: sum(rate(hushvault_shed_total{rank="opening"}[5m])) > 1

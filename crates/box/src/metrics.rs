@@ -104,7 +104,7 @@ fn process() -> Registry {
 
 type Reading = fn(&LogStatus) -> i64;
 
-const FOR_EACH_LOG: [(&str, &str, Reading); 11] = [
+const FOR_EACH_LOG: [(&str, &str, Reading); 14] = [
     ("log_leader", "The leader's seat, or -1", |log| log.leader.map_or(-1, i64::from)),
     ("log_seated", "Whether this box has a vote", |log| log.seated.into()),
     ("log_swapping", "Whether a change of seats is unfinished", |log| log.swapping.into()),
@@ -116,6 +116,11 @@ const FOR_EACH_LOG: [(&str, &str, Reading); 11] = [
     ("log_enrollments", "Enrollments since founding", |log| log.enrollments as i64),
     ("log_wrong_guesses", "Wrong guesses since founding", |log| log.wrong_guesses as i64),
     ("log_lockouts", "Accounts locked since founding", |log| log.lockouts as i64),
+    ("log_refunds", "Wrong guesses taken off the allowance as typos", |log| log.refunds as i64),
+    ("log_allowance_spent", "Wrong guesses counted against this log's part", |log| {
+        log.allowance_spent as i64
+    }),
+    ("log_allowance_granted", "This log's part of the allowance", |log| log.allowance_granted as i64),
 ];
 
 fn gauges(status: Option<&Status>) -> Registry {

@@ -51,7 +51,6 @@ pub(crate) fn can_move(cx: &Context, logs: &[Log; LOGS], attempt: &Attempt) -> b
 
 /// Has each lane that charged one of a right try's `earlier` tries refund it. Nobody waits for that: a refund that is
 /// lost with its box only leaves a typo charged.
-#[expect(dead_code, reason = "no call lists its earlier tries yet")]
 pub(crate) fn refund(
     cx: &Context,
     logs: &mut [Log; LOGS],

@@ -55,9 +55,10 @@ pub struct LogStatus {
     pub enrollments: u64,
     pub wrong_guesses: u64,
     pub lockouts: u64,
-    /// This lane's part of the allowance, and how many tries it has found wrong.
+    /// This lane's part of the allowance, and how many of the tries that it found wrong are not refunded.
     pub allowance_granted: u64,
     pub allowance_spent: u64,
+    pub refunds: u64,
     /// How many this log has carried out.
     pub amendments: u32,
     pub objection: Option<Objection>,

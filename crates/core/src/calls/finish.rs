@@ -52,7 +52,8 @@ fn judge(keys: &Keys, ticket: Ticket, typed: Try) -> Result<(Operation, Waiting)
         None => Waiting::Verdict(Unjudged { reply, wrapped_key }),
         Some(_) => Waiting::Answer,
     };
-    Ok((Operation::Try(Trying { attempt, successor }), waiting))
+    let earlier = typed.earlier.iter().map(|share| keys.try_id(account, share)).collect();
+    Ok((Operation::Try(Trying { attempt, successor, earlier }), waiting))
 }
 
 /// The answer to a right password, held while the attempt is in the log.

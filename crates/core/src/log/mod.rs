@@ -359,6 +359,7 @@ impl Log {
             objection: self.objection.clone(),
             allowance_granted: self.ledger.allowance(),
             allowance_spent: self.ledger.allowance_spent(),
+            refunds: totals.refunded,
             amendments: self.ledger.in_force().serial(),
             ledger_digest: (self.ledger.through(), self.ledger.digest()),
         }

@@ -4,13 +4,16 @@ use hushvault_protocol::wire::Answer;
 
 use super::{Next, Outcome, Scene};
 use crate::command::{Attempt, Change, Command, Matched, Successor};
-use crate::lanes::{can_move, is_judged, is_out_of_allowance, place};
+use crate::keys::TryId;
+use crate::lanes::{can_move, is_judged, is_out_of_allowance, place, refund};
 use crate::ledger::rulings::Ruling;
 
 pub(crate) struct Trying {
     pub attempt: Attempt,
     /// What to put in the record's place. A recovery has none.
     pub successor: Option<Successor>,
+    /// The wrong tries that the same phone says it made before. They are looked at only after a right verdict.
+    pub earlier: Vec<TryId>,
 }
 
 impl Trying {
@@ -23,6 +26,9 @@ impl Trying {
     }
 
     pub(super) fn ruled(&self, scene: &mut Scene, log: usize, ruling: Ruling) -> Next {
+        if let Ruling::Right(matched) = &ruling {
+            refund(scene.cx, scene.logs, &self.attempt, matched, &self.earlier);
+        }
         match (ruling, &self.successor) {
             (Ruling::Right(matched), None) => Next::CatchUp { lane: log, matched },
             (Ruling::Right(matched), Some(successor)) => {
