@@ -71,6 +71,17 @@ tests:
       - {expr: *allowance, eval_time: 13h, exp_samples: [{labels: '{alertname="AllowanceRunningOut"}', value: 1}]}
       - {expr: *allowance, eval_time: 14h5m, exp_samples: []}
 
+  - name: the budget for deletions is half spent, and then topped up
+    interval: 1m
+    input_series:
+      - {series: 'hushvault_ready{instance="a"}', values: 1x4}
+      - {series: 'hushvault_log_deletions{instance="a", log="3"}', values: 0 499 500 500 500}
+      - {series: 'hushvault_log_deletions_granted{instance="a", log="3"}', values: 1000 1000 1000 1000 2000}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 1m, exp_samples: []}
+      - {expr: *firing, eval_time: 2m, exp_samples: [{labels: '{alertname="DeletionsHalfSpent"}', value: 1}]}
+      - {expr: *firing, eval_time: 4m, exp_samples: []}
+
   - name: shedding attackers raises nothing, but shedding calls with nothing against them does
     interval: 1m
     input_series:

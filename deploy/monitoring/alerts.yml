@@ -70,6 +70,13 @@ groups:
           summary: At the rate of the last six hours, a log spends its part of the allowance within two weeks.
           runbook: docs/custodians.md#the-allowance
 
+      - alert: DeletionsHalfSpent
+        expr: max(hushvault_log_deletions / hushvault_log_deletions_granted and on (instance) hushvault_ready == 1) >= 0.5
+        labels: {severity: ticket}
+        annotations:
+          summary: Half the budget for deletions is spent. When all is, deletions are refused.
+          runbook: docs/custodians.md#the-budget-for-deletions
+
       - alert: ShuttingOutHonestCalls
         expr: sum(rate(hushvault_shed_total{rank="opening"}[5m])) > 1
         for: 5m

@@ -40,6 +40,7 @@ pub fn membership(chips: &[&TestChip]) -> Membership {
         issuers: (&Issuer::from_seed([9; 32])).into(),
         guesses: GUESSES,
         allowance: Charter::ALLOWANCE,
+        deletions: Charter::DELETIONS,
         stretching: Stretching::CHEAP,
         block_facts: Charter::BLOCK_FACTS,
         test_fleet: false,

@@ -49,6 +49,9 @@ pub struct Charter {
     /// How many wrong guesses the whole fleet judges before the custodians must allow more.
     #[arg(long, value_name = "GUESSES", default_value_t = hushvault_core::charter::Charter::ALLOWANCE)]
     allowance: u64,
+    /// How many accounts it deletes before they must allow more.
+    #[arg(long, value_name = "ACCOUNTS", default_value_t = hushvault_core::charter::Charter::DELETIONS)]
+    deletions: u64,
     #[command(flatten)]
     cost: Cost,
     #[command(flatten)]
@@ -105,7 +108,7 @@ fn charter(args: Charter) -> Result<()> {
     let (issuers, stretching) = (args.issuers.try_into()?, args.cost.stretching());
     let mut charter = ceremony::charter(&sites, args.custodians, args.threshold, issuers, stretching)?;
     charter.tpm = args.tpm.read()?;
-    charter.allowance = args.allowance;
+    (charter.allowance, charter.deletions) = (args.allowance, args.deletions);
     files::publish(&args.file, &charter)
 }
 

@@ -96,6 +96,11 @@ pub enum Proposal {
         #[arg(long)]
         guesses: u64,
     },
+    /// Add to the number of accounts that the fleet will delete.
+    TopUpDeletions {
+        #[arg(long)]
+        deletions: u64,
+    },
 }
 
 #[derive(clap::Subcommand)]
@@ -159,6 +164,7 @@ async fn propose(admins: &Admins, proposal: Proposal) -> Result<OrderFile> {
             Change::Releases(crate::tpm::approvals(releases, least_version))
         }
         Proposal::TopUp { guesses } => Change::TopUp { guesses },
+        Proposal::TopUpDeletions { deletions } => Change::TopUpDeletions { deletions },
     };
     OrderFile::propose_amendment(admins, change).await
 }

@@ -44,6 +44,10 @@ pub enum Change {
     },
     /// Replaces the list of programs that may hold the secrets, in a fleet on TPMs.
     Releases(Approvals),
+    /// Adds to the budget for deletions.
+    TopUpDeletions {
+        deletions: u64,
+    },
 }
 
 impl Order for Amendment {
@@ -172,6 +176,9 @@ impl InForce {
         let charter = &mut self.charter;
         match change {
             Change::TopUp { guesses } => charter.allowance = charter.allowance.saturating_add(*guesses),
+            Change::TopUpDeletions { deletions } => {
+                charter.deletions = charter.deletions.saturating_add(*deletions)
+            }
             Change::Custodians { custodians, threshold } => {
                 (charter.custodians, charter.threshold) = (custodians.clone(), *threshold);
             }
@@ -234,6 +241,7 @@ mod tests {
             issuers: (&Issuer::from_seed([9; 32])).into(),
             guesses: 10,
             allowance: 50,
+            deletions: 50,
             stretching: hushvault_protocol::fleet::Stretching::CHEAP,
             block_facts: 1,
             test_fleet: false,

@@ -45,6 +45,8 @@ pub struct Charter {
     pub guesses: u8,
     /// Wrong guesses for the whole fleet. It bounds the harm that an insider with tokens for everyone can do.
     pub allowance: u64,
+    /// How many accounts the fleet will delete on the word of a token. It bounds the same insider.
+    pub deletions: u64,
     pub stretching: Stretching,
     /// How many facts close a block of the ledger. Every box must cut its blocks alike.
     pub block_facts: u32,
@@ -71,6 +73,8 @@ impl Charter {
     /// A 24th of the guesses that 600 million accounts have. Each lane that compares a try charges it, so a
     /// flood of a million accounts spends 10 million, or up to 40 million if it sends each try to every lane.
     pub const ALLOWANCE: u64 = 250_000_000;
+    /// A 60th of 600 million accounts.
+    pub const DELETIONS: u64 = 10_000_000;
 
     pub fn validate(&self) -> Result<(), BadCharter> {
         let rule = |holds, otherwise| if holds { Ok(()) } else { Err(BadCharter(otherwise)) };

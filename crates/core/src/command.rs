@@ -1,6 +1,7 @@
 //! What goes into the logs. Nothing here is compressed: equal proofs would compress smaller.
 
 use hushvault_protocol::exchange::Proof;
+use hushvault_protocol::reset::{ResetCheck, ResetSecret};
 use hushvault_protocol::{Version, secret_bytes};
 use raft::eraftpb::{Entry, EntryType};
 use serde::{Deserialize, Serialize};
@@ -61,6 +62,7 @@ pub(crate) enum Command {
     /// To every log in the end.
     Enact(Box<Article>),
     Refund(Refund),
+    Delete(Deletion),
 }
 
 /// Reports a try that a lane holds.
@@ -94,12 +96,18 @@ pub(crate) struct Enrollment {
     pub record: Box<Sealed>,
 }
 
+/// A lockout on the word of a token.
 #[derive(Serialize, Deserialize)]
+pub(crate) struct Deletion(pub AccountHash);
+
+/// It takes the right password or the backup key to make one.
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Change {
     pub account: AccountHash,
     pub from: Version,
     pub by: TryId,
     pub successor: Successor,
+    earned: (),
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -112,13 +120,29 @@ pub(crate) enum Successor {
 }
 
 impl Change {
-    /// It takes a right password to propose one.
     pub fn new(attempt: &Attempt, _: Matched, successor: Successor) -> Self {
-        Self { account: attempt.account, from: attempt.version, by: attempt.try_id, successor }
+        Self { account: attempt.account, from: attempt.version, by: attempt.try_id, successor, earned: () }
+    }
+
+    /// `check` must come from the record at version `from`. The secret has 256 bits and nothing to do with any
+    /// password, so this comparison is no guess, and needs no commit before it.
+    pub fn reset(
+        Milestone { account, version: from }: Milestone,
+        by: TryId,
+        (check, secret): (&ResetCheck, &ResetSecret),
+        record: Box<Sealed>,
+    ) -> Option<Self> {
+        check.accepts(secret).then_some(Self {
+            account,
+            from,
+            by,
+            successor: Successor::Record(record),
+            earned: (),
+        })
     }
 }
 
-/// Names the change that a `Fence` or a `Settle` is for.
+/// One version of an account. It names the change that a `Fence` or a `Settle` is for.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Milestone {
     pub account: AccountHash,

@@ -26,6 +26,7 @@ pub fn context(boxes: u8) -> Context {
         issuers: (&Issuer::from_seed([9; 32])).into(),
         guesses: 10,
         allowance: Charter::ALLOWANCE,
+        deletions: Charter::DELETIONS,
         stretching: Stretching::CHEAP,
         block_facts: 1,
         test_fleet: false,

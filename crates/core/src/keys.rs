@@ -4,6 +4,7 @@ use aws_lc_rs::aead::{AES_256_GCM_SIV, Aad, LessSafeKey, Nonce, UnboundKey};
 use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
 use hushvault_protocol::envelope::{FleetKey, Unsealer};
 use hushvault_protocol::exchange::Share;
+use hushvault_protocol::reset::ResetId;
 use hushvault_protocol::{AccountId, EnrollmentId, FleetId, public_bytes, secret_bytes};
 use serde::{Deserialize, Serialize};
 use subtle::ConstantTimeEq;
@@ -134,6 +135,11 @@ impl Keys {
     /// Names an enrollment among the tries, so that one list can hold both.
     pub(crate) fn enrollment(&self, account: AccountHash, id: &EnrollmentId) -> TryId {
         self.name(account, &id.0)
+    }
+
+    /// Likewise for a reset. The label keeps it apart from an enrollment with the same id.
+    pub(crate) fn reset(&self, account: AccountHash, id: &ResetId) -> TryId {
+        self.name(account, &[b"reset", &id.0[..]].concat())
     }
 
     fn name(&self, account: AccountHash, bytes: &[u8]) -> TryId {

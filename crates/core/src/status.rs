@@ -59,6 +59,9 @@ pub struct LogStatus {
     pub allowance_granted: u64,
     pub allowance_spent: u64,
     pub refunds: u64,
+    /// This log's part of the budget for deletions, and how many it has made.
+    pub deletions_granted: u64,
+    pub deletions: u64,
     /// How many this log has carried out.
     pub amendments: u32,
     pub objection: Option<Objection>,

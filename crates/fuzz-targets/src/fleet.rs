@@ -42,6 +42,7 @@ pub static MEMBERSHIP: LazyLock<Membership> = LazyLock::new(|| {
         issuers: (&Issuer::from_seed(ISSUER_SEED)).into(),
         guesses: GUESSES,
         allowance: Charter::ALLOWANCE,
+        deletions: Charter::DELETIONS,
         stretching: Stretching::CHEAP,
         block_facts: 2,
         test_fleet: false,

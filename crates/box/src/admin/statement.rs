@@ -21,7 +21,9 @@ pub struct Statement {
     pub era: u32,
     pub enrollments: u64,
     pub wrong_guesses: u64,
+    /// By ten wrong guesses.
     pub lockouts: u64,
+    pub deletions: u64,
     pub allowance_spent: u64,
 }
 
@@ -52,6 +54,7 @@ impl SignedStatement {
             enrollments: status.total(|log| log.enrollments),
             wrong_guesses: status.total(|log| log.wrong_guesses),
             lockouts: status.total(|log| log.lockouts),
+            deletions: status.total(|log| log.deletions),
             allowance_spent: status.total(|log| log.allowance_spent),
             in_force: status.in_force,
         };

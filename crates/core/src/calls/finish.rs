@@ -1,15 +1,15 @@
 //! The second call: a try, or a write. Each becomes a command that is harmless to repeat.
 
 use hushvault_protocol::exchange::{Binding, BoxReply, WrappedKey};
-use hushvault_protocol::wire::{Aim, Answer, Enroll, Finish, MAX_EARLIER, NewRecord, Objection, Try};
+use hushvault_protocol::wire::{Aim, Answer, Enroll, Finish, MAX_EARLIER, NewRecord, Objection, Reset, Try};
 use hushvault_protocol::{EnrollmentId, MAX_VERSION, Version};
 
 use super::ticket::{Opened, Ticket};
 use super::{Line, Reader, Step, Waiting};
-use crate::command::{Attempt, Enrollment, Matched, Successor};
+use crate::command::{Attempt, Change, Enrollment, Matched, Milestone, Successor};
 use crate::keys::{AccountHash, Keys};
 use crate::record::{NO_VERSION, Record, Sealed};
-use crate::requests::{Operation, Read, Trying};
+use crate::requests::{Operation, Read, Resetting, Trying};
 
 pub(super) fn start(line: Line, ticket: Ticket, finish: Finish, current: bool) -> Step {
     let (keys, account) = (&*line.keys, ticket.account);
@@ -21,7 +21,8 @@ pub(super) fn start(line: Line, ticket: Ticket, finish: Finish, current: bool) -
         _ if !current => return line.answer(Answer::Again),
         Finish::Try(typed) => judge(keys, ticket, typed),
         Finish::Enroll(enroll) => enrollment(keys, account, enroll),
-        Finish::Reset(_) | Finish::Delete => Err(Objection::Malformed),
+        Finish::Reset(new) => reset(keys, ticket, new),
+        Finish::Delete => Ok((Operation::Delete, Waiting::Answer)),
     };
     match request {
         Ok((operation, waiting)) => line.ask(account, operation, waiting),
@@ -67,6 +68,15 @@ impl Unjudged {
         let (proof, parcel) = self.reply.release(&self.wrapped_key);
         Answer::Key { proof, parcel, guesses_left }
     }
+}
+
+/// It never looks at the old verifier, so it says nothing of the old password, even if the new one is the same.
+fn reset(keys: &Keys, ticket: Ticket, reset: Reset) -> Result<(Operation, Waiting), Objection> {
+    let Opened { version, enrollment_id, reset_check, .. } = *ticket.record.ok_or(Objection::OtherTicket)?;
+    let (of, id) = (Milestone { account: ticket.account, version }, keys.reset(ticket.account, &reset.id));
+    let record = seal(keys, of.account, version, enrollment_id, reset.record)?;
+    let change = Change::reset(of, id, (&reset_check, &reset.secret), record);
+    Ok((Operation::Reset(Resetting { of, id, change }), Waiting::Answer))
 }
 
 fn enrollment(keys: &Keys, account: AccountHash, enroll: Enroll) -> Result<(Operation, Waiting), Objection> {

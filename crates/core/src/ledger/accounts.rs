@@ -3,7 +3,7 @@
 use hashbrown::HashTable;
 use hushvault_protocol::Version;
 
-use super::versions::Past;
+use super::versions::{Maker, Past};
 use crate::keys::{AccountHash, TryId};
 use crate::record::{NO_VERSION, Slot};
 
@@ -19,7 +19,7 @@ pub(super) struct Accounts {
     rows: Vec<Row>,
     free: Vec<Slot>,
     index: Shards<Slot>,
-    /// Only accounts that have been changed or erased are here.
+    /// Only accounts that have been changed, erased or deleted are here.
     pasts: Shards<(AccountHash, Past)>,
 }
 
@@ -70,13 +70,13 @@ impl Accounts {
     pub fn supersede(&mut self, account: AccountHash, by: TryId) -> Option<Slot> {
         let slot = self.slot_of(account)?;
         self.rows[slot as usize].version = self.next_version(account);
-        self.past_mut(account).unsettled = Some(by);
+        self.past_mut(account).unsettled = Some(Maker::Try(by));
         Some(slot)
     }
 
     fn next_version(&mut self, account: AccountHash) -> Version {
         let past = self.past_mut(account);
-        past.version += 1;
+        past.version = past.version.saturating_add(1);
         past.version
     }
 }

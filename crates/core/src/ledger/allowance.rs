@@ -17,6 +17,11 @@ impl Ledger {
         self.in_force.charter.allowance / LOGS as u64
     }
 
+    /// Deletions have a budget of their own, so that its end refuses nothing else. Each home log has a fifth.
+    pub(crate) fn deletions_granted(&self) -> u64 {
+        self.in_force.charter.deletions / LOGS as u64
+    }
+
     pub(crate) fn allowance_spent(&self) -> u64 {
         self.totals.held.saturating_sub(self.totals.refunded)
     }

@@ -29,6 +29,7 @@ use self::blocks::{Head, Tip};
 use self::guesses::Guesses;
 use self::last_tallies::LastTallies;
 use self::rule::WrongTry;
+use self::versions::{DELETED, Maker};
 use crate::LOGS;
 use crate::amendment::InForce;
 use crate::keys::{AccountHash, Keys, TryId};
@@ -56,6 +57,7 @@ pub(crate) enum Fact {
     Enacted(Box<Enacted>),
     /// In any log, as a lane.
     Refunded(AccountHash, TryId),
+    Deleted(AccountHash),
 }
 
 /// What a fact means for the record file.
@@ -90,6 +92,7 @@ pub(crate) struct Totals {
     pub enrollments: u64,
     pub wrong_guesses: u64,
     pub lockouts: u64,
+    pub deletions: u64,
     /// Tries that this lane has found wrong. Unless refunded, they count against the allowance.
     pub held: u64,
     pub refunded: u64,
@@ -155,13 +158,21 @@ impl Ledger {
                 self.accounts.past_mut(account).done.push(enrollment);
                 self.accounts.remove(account).map(SlotChange::Freed)
             }
+            Fact::Deleted(account) => {
+                self.totals.deletions += 1;
+                let past = self.accounts.past_mut(account);
+                (past.version, past.unsettled) = (DELETED, Some(Maker::Deletion));
+                self.accounts.remove(account).map(SlotChange::Freed)
+            }
             Fact::Fenced(account, version) => {
                 self.guesses.set_fence(account, version);
                 None
             }
             Fact::Settled(account) => {
                 let past = self.accounts.past_mut(account);
-                past.done.extend(past.unsettled.take());
+                if let Some(Maker::Try(by)) = past.unsettled.take() {
+                    past.done.push(by);
+                }
                 None
             }
         }

@@ -11,6 +11,7 @@ use hushvault_protocol::GUESSES;
 use serde::{Deserialize, Serialize};
 
 use super::rulings::{Known, NoRecord, Ruling};
+use super::versions::DELETED;
 use super::{Fact, Ledger, Put, SlotChange};
 use crate::LOGS;
 use crate::command::{Attempt, Tally};
@@ -115,6 +116,7 @@ impl Ledger {
         match self.accounts.past(account) {
             _ if record.is_none() && self.guesses_left(account) == 0 => Err(NoRecord::Locked),
             Some(past) if past.unsettled.is_some() => Err(NoRecord::Unsettled(past.version)),
+            Some(past) if past.version == DELETED => Err(NoRecord::Locked),
             _ => record.ok_or(NoRecord::NoAccount),
         }
     }

@@ -9,25 +9,37 @@
 //! The change takes effect at the third step. Between the first and the third no exchange begins and no answer
 //! shows the record. So every comparison with the old record comes before, and is on the count, and every
 //! comparison with the new one comes after. No step touches the count, or what a lane holds.
+//!
+//! A reset is such a change, which the backup key earns in place of the password. A deletion is a change to the
+//! version [`DELETED`], which has no record and no successor.
 
 use hushvault_protocol::Version;
 
 use super::rulings::{Enrolling, Known, NoRecord, Ruling};
 use super::{Fact, Ledger, Put, SlotChange};
-use crate::command::{Attempt, Change, Enrollment, Milestone, Successor};
+use crate::command::{Attempt, Change, Deletion, Enrollment, Milestone, Successor};
 use crate::keys::{AccountHash, Keys, TryId};
 use crate::log::Committed;
 use crate::record::{NO_VERSION, Record, Sealed};
 
-/// What the home log remembers of an account that has been changed or erased.
+/// Above every version that a record can have, so a lane that is fenced at it compares nothing ever again.
+pub(super) const DELETED: Version = Version::MAX;
+
+/// What the home log remembers of an account that has been changed, erased or deleted.
 pub(super) struct Past {
     /// The latest. An erasure takes a version too.
     pub version: Version,
-    /// The try that made the latest version, until that is settled.
-    pub unsettled: Option<TryId>,
+    /// What made the latest version, until that is settled.
+    pub unsettled: Option<Maker>,
     /// The changes that took effect, and the enrollments that were erased. A retry of one must be recognised
     /// however late it comes, or it would cost a guess or bring an old record back. `MAX_VERSION` bounds these.
     pub done: Vec<TryId>,
+}
+
+pub(super) enum Maker {
+    /// Or a reset.
+    Try(TryId),
+    Deletion,
 }
 
 impl Ledger {
@@ -73,6 +85,20 @@ impl Ledger {
         Ruling::Passed
     }
 
+    /// Step 1 of a deletion. It overtakes a change that is not yet settled, which then never takes effect.
+    ///
+    /// A name with no record is locked too, or an enrollment that is still on its way would outlive the deletion.
+    pub(crate) fn delete(&mut self, deletion: Committed<Deletion>, puts: &mut Vec<Put>) -> Ruling {
+        let Deletion(account) = *deletion;
+        if !matches!(self.locate(account), Err(NoRecord::Locked | NoRecord::Unsettled(DELETED)))
+            && self.totals.deletions < self.deletions_granted()
+            && let Some(SlotChange::Freed(slot)) = self.learn(Fact::Deleted(account))
+        {
+            puts.push((slot, Sealed::ERASED));
+        }
+        Ruling::Passed
+    }
+
     /// Step 2, in any log, as a lane.
     pub(crate) fn raise_fence(&mut self, fence: Committed<Milestone>) -> Ruling {
         if self.fence(fence.account) < fence.version {
@@ -97,8 +123,17 @@ impl Ledger {
 
     /// How many guesses are left, if the attempt's record is still in force. Otherwise, the attempt's answer.
     pub(crate) fn review(&self, attempt: &Attempt) -> Result<u8, Known> {
-        match self.admit(attempt.account, attempt.try_id) {
-            Ok(record) if record.version == attempt.version => Ok(self.guesses_left(attempt.account)),
+        self.review_at(Milestone { account: attempt.account, version: attempt.version }, attempt.try_id)
+    }
+
+    /// The same for any try or reset that was made against this version.
+    pub(crate) fn review_at(
+        &self,
+        Milestone { account, version }: Milestone,
+        id: TryId,
+    ) -> Result<u8, Known> {
+        match self.admit(account, id) {
+            Ok(record) if record.version == version => Ok(self.guesses_left(account)),
             // A later version is settled, and this try is neither tallied nor done. So it never will be.
             Ok(_) | Err(Known::NoRecord(NoRecord::NoAccount)) => Err(Known::Superseded),
             Err(other) => Err(other),

@@ -38,6 +38,7 @@ fn rule_on(command: Command, ledger: &mut Ledger, keys: &Keys, puts: &mut Vec<Pu
         Command::Enroll(enrollment) => ledger.enroll(Committed(enrollment), keys, puts),
         Command::Change(change) => ledger.change(Committed(change), keys, puts),
         Command::Refund(refund) => ledger.refund(Committed(refund)),
+        Command::Delete(deletion) => ledger.delete(Committed(deletion), puts),
         Command::Fence(fence) => ledger.raise_fence(Committed(fence)),
         Command::Settle(change) => ledger.settle(Committed(change)),
     }

@@ -360,6 +360,8 @@ impl Log {
             allowance_granted: self.ledger.allowance(),
             allowance_spent: self.ledger.allowance_spent(),
             refunds: totals.refunded,
+            deletions_granted: self.ledger.deletions_granted(),
+            deletions: totals.deletions,
             amendments: self.ledger.in_force().serial(),
             ledger_digest: (self.ledger.through(), self.ledger.digest()),
         }

@@ -10,8 +10,10 @@
 //! *horizon*. No answer shows a tally until every lane's horizon has passed it, and a right try reads the count
 //! only once this box has reached its lane's horizon. The waiting thus falls on wrong tries.
 
+mod deleting;
 mod enrolling;
 mod reading;
+mod resetting;
 mod trying;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -21,6 +23,7 @@ use hushvault_protocol::Version;
 use hushvault_protocol::wire::{self, Hint};
 
 pub(crate) use self::reading::Read;
+pub(crate) use self::resetting::Resetting;
 pub(crate) use self::trying::Trying;
 use crate::command::{Enrollment, Matched, Milestone};
 use crate::context::Context;
@@ -52,6 +55,8 @@ pub(crate) enum Operation {
     Read(Read),
     Enroll(Enrollment),
     Try(Trying),
+    Reset(Resetting),
+    Delete,
     /// The slot on this disk did not open.
     Fetch(Locator),
 }
@@ -132,6 +137,11 @@ impl Scene<'_> {
         &self.logs[self.account.home()].ledger
     }
 
+    fn barrier_at_home(&mut self) -> Next {
+        self.logs[self.account.home()].desk.barrier(Some(self.ticket));
+        Next::Await(self.account.home())
+    }
+
     fn propose_at_home(&mut self, command: crate::command::Command) -> Next {
         self.logs[self.account.home()].desk.commit(self.cx, Some(self.ticket), command);
         Next::Await(self.account.home())
@@ -172,6 +182,8 @@ impl Requests {
             Operation::Read(read) => read.begin(scene),
             Operation::Enroll(enrollment) => enrolling::begin(enrollment, scene),
             Operation::Try(trying) => trying.begin(scene),
+            Operation::Reset(resetting) => resetting.begin(scene),
+            Operation::Delete => deleting::begin(scene),
         };
         self.go_on(scene, ask, since, next);
     }
@@ -224,6 +236,8 @@ impl Requests {
             Operation::Read(read) => read.passed_barrier(scene),
             Operation::Enroll(enrollment) => enrolling::ruled(enrollment, scene, ruling),
             Operation::Try(trying) => trying.ruled(scene, log, ruling),
+            Operation::Reset(resetting) => resetting.ruled(scene),
+            Operation::Delete => deleting::ruled(scene),
             Operation::Fetch(_) => unreachable!("a fetch waits in the store, never here"),
         };
         self.go_on(scene, ask, since, next);

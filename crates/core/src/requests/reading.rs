@@ -25,8 +25,7 @@ impl Read {
                 Outcome::Located(record)
             });
         }
-        scene.logs[scene.account.home()].desk.barrier(Some(scene.ticket));
-        Next::Await(scene.account.home())
+        scene.barrier_at_home()
     }
 
     pub(super) fn passed_barrier(&self, scene: &Scene) -> Next {

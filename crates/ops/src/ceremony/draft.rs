@@ -161,6 +161,7 @@ mod tests {
             issuers: (&Issuer::from_seed([9; 32])).into(),
             guesses: 10,
             allowance: Charter::ALLOWANCE,
+            deletions: Charter::DELETIONS,
             stretching: Stretching::CHEAP,
             block_facts: 8,
             test_fleet: false,

@@ -35,6 +35,7 @@ pub fn charter(
         issuers,
         guesses: GUESSES,
         allowance: Charter::ALLOWANCE,
+        deletions: Charter::DELETIONS,
         stretching,
         block_facts: Charter::BLOCK_FACTS,
         test_fleet: false,

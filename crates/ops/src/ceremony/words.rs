@@ -35,6 +35,9 @@ fn caution(change: &Change) -> &'static str {
         Change::TopUp { .. } => {
             "Every ten of them can destroy one person's key. Find out what spent the last."
         }
+        Change::TopUpDeletions { .. } => {
+            "Each can destroy one person's key. Check the last ones against the account service's own count."
+        }
         Change::Custodians { .. } => {
             "Anyone not listed loses their say for good. Confirm each key with its owner."
         }
@@ -55,6 +58,9 @@ impl Display for Words<'_, Amendment> {
         write!(f, "Amendment {}: ", self.0.serial)?;
         match &self.0.change {
             Change::TopUp { guesses } => writeln!(f, "allow {guesses} more wrong guesses, across the fleet."),
+            Change::TopUpDeletions { deletions } => {
+                writeln!(f, "allow {deletions} more deletions, across the fleet.")
+            }
             Change::Custodians { custodians, threshold } => {
                 let all = custodians.len();
                 write!(
@@ -103,6 +109,7 @@ impl Display for Words<'_, Statement> {
             "Totals: {enrollments} enrollments, {wrong_guesses} wrong guesses, {lockouts} lockouts."
         )?;
         writeln!(f, "Allowance: {allowance_spent} of {} spent.", charter.allowance)?;
+        writeln!(f, "Deletions: {} of {} made.", self.0.deletions, charter.deletions)?;
         writeln!(f, "Last reopened in era {era}.")?;
         match &charter.tpm {
             None => {
