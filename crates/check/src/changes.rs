@@ -1,8 +1,8 @@
-//! Accounts whose record may have been changed or erased. Their steps have no fixed order, so this searches
+//! Accounts whose record may have been changed, erased or deleted. Their steps have no fixed order, so this searches
 //! for one: every answer must be what the specification, [`State`], gives at some moment within its call.
 //!
 //! A proof or an enrollment holds for one version of the account. So a call in doubt may take effect long after
-//! its client left, but not on a version that began after that.
+//! its client left, but not on a version that began after that. A deletion names no version, and may come at any time.
 
 use std::collections::{BTreeSet, HashMap};
 
@@ -15,7 +15,10 @@ use crate::history::Got;
 const MOST_WORK: usize = 50_000_000;
 
 pub fn may_have_changed(account: &Account) -> bool {
-    let changes = |call: &Entry| call.is_in_doubt(Op::Change) || call.is_in_doubt(Op::Erase);
+    let changes = |call: &Entry| {
+        [Op::Change, Op::Erase, Op::Reset, Op::Delete].into_iter().any(|op| call.is_in_doubt(op))
+            || (call.op == Op::Delete && call.is_answered())
+    };
     account.calls.iter().any(|call| matches!(call.result, Got::Changed | Got::Erased) || changes(call))
 }
 
@@ -38,12 +41,17 @@ impl State {
         let with = |record| Self { record, ever_enrolled: true, ..self };
         match (call.op, self.record) {
             _ if self.wrong == GUESSES => (Got::Locked, self),
+            (Op::Delete, _) => (Got::Locked, Self { record: None, wrong: GUESSES, ..self }),
             (Op::Enroll, None) => {
                 (Got::Enrolled, with(Some(Record { password: call.password, key: call.key })))
             }
             (Op::Enroll, Some(_)) => (Got::Exists, self),
             (_, None) => (Got::NoAccount, self),
             (Op::Status, _) => (Got::Active, self),
+            (Op::Reset, Some(old)) if old.key != call.key => (Got::Invalid, self),
+            (Op::Reset, Some(old)) => {
+                (Got::Changed, with(Some(Record { password: call.new_password, ..old })))
+            }
             (_, Some(old)) if old.password != call.password => {
                 (Got::Wrong, Self { wrong: self.wrong + 1, ..self })
             }
@@ -111,9 +119,10 @@ pub fn check(account: &Account) -> Option<Violation> {
     Some(account.violation(Rule::Linearizable, what, furthest.iter().map(|at| &calls[*at])))
 }
 
-/// No answer tells apart the keys that never came back, so one of them can stand for all.
+/// No answer tells apart the keys that never came back and that no reset shows, so one of them can stand for all.
 fn with_unseen_keys_alike(account: &Account) -> Vec<Entry> {
-    let seen: BTreeSet<_> = account.that_got(Got::Key).filter_map(|call| call.key).collect();
+    let shown = account.calls.iter().filter(|call| call.result == Got::Key || call.op == Op::Reset);
+    let seen: BTreeSet<_> = shown.filter_map(|call| call.key).collect();
     let mut stand_in = None;
     let mut alike = |key| if seen.contains(&key) { key } else { *stand_in.get_or_insert(key) };
     account.calls.iter().map(|call| Entry { key: call.key.map(&mut alike), ..*call }).collect()
@@ -177,8 +186,11 @@ impl Search<'_, '_> {
     /// Within the horizon, a call that only looks loses nothing by going as early as it can.
     fn take_lookers(&self, point: &mut Point) {
         let horizon = self.horizon(point);
-        let looks =
-            |call: &Entry| !matches!(call.result, Got::Enrolled | Got::Wrong | Got::Changed | Got::Erased);
+        let is_locked = point.state.wrong == GUESSES;
+        let looks = |call: &Entry| {
+            !matches!(call.result, Got::Enrolled | Got::Wrong | Got::Changed | Got::Erased)
+                && (call.op != Op::Delete || is_locked)
+        };
         loop {
             let fits = |(_, call): &(usize, &Entry)| {
                 looks(call) && call.start <= horizon && point.state.explains(call)
@@ -214,7 +226,8 @@ impl Search<'_, '_> {
         let mut first_ends = HashMap::new();
         calls.retain(|(_, call)| {
             let may_be_right = call.password.filter(|password| self.chosen.contains(password));
-            let kind = may_be_right.map(|password| (call.op, password, call.new_password, call.key));
+            let is_no_guess = may_be_right.is_some() || matches!(call.op, Op::Reset | Op::Delete);
+            let kind = is_no_guess.then_some((call.op, may_be_right, call.new_password, call.key));
             let ends_first = first_ends.get(&kind).is_none_or(|end| call.end < *end);
             first_ends.extend(ends_first.then_some((kind, call.end)));
             ends_first
@@ -227,7 +240,8 @@ impl Search<'_, '_> {
         let (got, state) = point.state.after(call);
         let now = point.now.max(call.start);
         if point.state.ever_enrolled && matches!(got, Got::Enrolled | Got::Changed | Got::Erased) {
-            point.in_doubt.retain(|at| now <= self.account.over(&self.account.calls[*at]));
+            let lives = |call: &Entry| call.op == Op::Delete || now <= self.account.over(call);
+            point.in_doubt.retain(|at| lives(&self.account.calls[*at]));
         }
         Point { state, now, ..point }
     }

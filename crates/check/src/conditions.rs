@@ -23,7 +23,13 @@ impl Conditions {
             Line::NoMajority { start_us, end_us } => {
                 self.outages.push(Outage { line: number, start: start_us, end: end_us });
             }
-            Line::Enroll(_) | Line::Recover(_) | Line::Status(_) | Line::Change(_) | Line::Erase(_) => {}
+            Line::Enroll(_)
+            | Line::Recover(_)
+            | Line::Status(_)
+            | Line::Change(_)
+            | Line::Erase(_)
+            | Line::Reset(_)
+            | Line::Delete(_) => {}
         }
     }
 

@@ -30,6 +30,8 @@ pub enum Op {
     Status,
     Change,
     Erase,
+    Reset,
+    Delete,
 }
 
 /// Stands for a password or a key. It keeps big histories small, and secrets out of the findings.
@@ -67,6 +69,8 @@ impl Entry {
             Line::Status(call) => (Op::Status, call),
             Line::Change(call) => (Op::Change, call),
             Line::Erase(call) => (Op::Erase, call),
+            Line::Reset(call) => (Op::Reset, call),
+            Line::Delete(call) => (Op::Delete, call),
             Line::Clock { .. } | Line::NoMajority { .. } => return None,
         };
         let entry = Self {
@@ -97,7 +101,7 @@ impl Entry {
     /// Whether it may have stored, changed or erased a record.
     pub fn may_write(&self) -> bool {
         matches!(self.result, Got::Enrolled | Got::Changed | Got::Erased)
-            || [Op::Enroll, Op::Change, Op::Erase].into_iter().any(|op| self.is_in_doubt(op))
+            || [Op::Enroll, Op::Change, Op::Erase, Op::Reset].into_iter().any(|op| self.is_in_doubt(op))
             || (self.op == Op::Enroll && self.result == Got::Locked)
     }
 
@@ -131,6 +135,8 @@ impl fmt::Display for Entry {
             Op::Status => "a status request",
             Op::Change => "a change",
             Op::Erase => "an erasure",
+            Op::Reset => "a reset",
+            Op::Delete => "a deletion",
         };
         let result = serde_json::to_string(&self.result).map_err(|_| fmt::Error)?;
         write!(f, "line {}: {op} from {} to {} µs got {result}", self.line, self.start, self.end)?;

@@ -18,6 +18,11 @@ pub enum Line {
     #[serde(alias = "change_password", alias = "replace_key")]
     Change(Call),
     Erase(Call),
+    /// Stores `new_password`, if `key` is the one that the account holds. It is no try, and costs no guess.
+    #[serde(alias = "reset_password")]
+    Reset(Call),
+    /// Locks the account, whether or not it has a record.
+    Delete(Call),
     /// A span in which no majority of the boxes could have answered: they were dead, paused or cut off.
     NoMajority {
         start_us: u64,
@@ -38,7 +43,7 @@ pub struct Call {
     pub password: Option<String>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub new_password: Option<String>,
-    /// In hex: the key that was stored, or the key that came back.
+    /// In hex: the key that was stored or shown, or the key that came back.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub key: Option<String>,
     pub result: Got,

@@ -48,16 +48,16 @@ fn flaw(call: &Entry) -> Option<&'static str> {
         Got::Enrolled | Got::Exists => call.op == Op::Enroll,
         Got::Key => call.op == Op::Recover,
         Got::Wrong => is_try,
-        Got::Changed => call.op == Op::Change,
+        Got::Changed => matches!(call.op, Op::Change | Op::Reset),
         Got::Erased => call.op == Op::Erase,
         Got::Active => call.op == Op::Status,
-        Got::NoAccount => call.op != Op::Enroll,
+        Got::NoAccount => !matches!(call.op, Op::Enroll | Op::Delete),
         Got::Locked | Got::Refused | Got::Unknown | Got::Denied | Got::Invalid => true,
     };
     let needs_key = matches!(call.result, Got::Enrolled | Got::Key) || call.is_in_doubt(Op::Enroll);
     let needs_password = needs_key
-        || matches!(call.result, Got::Wrong | Got::Changed | Got::Erased)
-        || (is_try && call.is_in_doubt(call.op));
+        || (is_try
+            && (matches!(call.result, Got::Wrong | Got::Changed | Got::Erased) || call.is_in_doubt(call.op)));
     if call.end < call.start {
         Some("a call ends before it starts")
     } else if !fits_op {
@@ -68,6 +68,8 @@ fn flaw(call: &Entry) -> Option<&'static str> {
         Some("a call lacks its key")
     } else if call.op == Op::Change && call.may_write() && call.new_password.or(call.key).is_none() {
         Some("a change has neither a new password nor a key")
+    } else if call.op == Op::Reset && call.may_write() && call.new_password.and(call.key).is_none() {
+        Some("a reset lacks its new password or its key")
     } else {
         None
     }
@@ -89,7 +91,9 @@ fn no_majority_no_answer(account: &Account) -> Option<Violation> {
 
 fn keys_come_only_as_verdicts(account: &Account) -> Option<Violation> {
     let leaks = |call: &&Entry| {
-        !matches!(call.op, Op::Enroll | Op::Change) && call.result != Got::Key && call.key.is_some()
+        !matches!(call.op, Op::Enroll | Op::Change | Op::Reset)
+            && call.result != Got::Key
+            && call.key.is_some()
     };
     let call = account.calls.iter().find(leaks)?;
     Some(account.violation(Rule::ExactKeyToItsOwner, "a key came back with another result", [call]))

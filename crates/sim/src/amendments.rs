@@ -70,6 +70,7 @@ impl World {
 
     fn amend(&mut self) {
         let change = match self.dice.below(6) {
+            0 if self.dice.chance(0.2) => Change::TopUpDeletions { deletions: 5 },
             0 => Change::TopUp { guesses: self.dice.pick(&[1, 5, 10]) },
             1 => {
                 let heir = Custodian::new(self.dice.bytes());
@@ -225,6 +226,9 @@ impl World {
         }
         if status.logs.iter().any(|lane| lane.allowance_spent > lane.allowance_granted) {
             return Err("has spent more than its allowance".into());
+        }
+        if status.logs.iter().any(|log| log.deletions > log.deletions_granted) {
+            return Err("has deleted more than its budget".into());
         }
         if self.amendments.usurped_eras.contains(&((status.logs[0].term >> 32) as u32)) {
             return Err("has opened log 0 for retired custodians".into());

@@ -232,7 +232,7 @@ impl World {
         &mut self,
         index: usize,
         call: usize,
-        Try { share, proof, aim, .. }: Try,
+        Try { share, proof, aim, earlier, .. }: Try,
     ) -> Checked<Proven> {
         let (own, proofs) = (&mut self.clients.calls[call], &mut self.apps.phones[index].proofs);
         let recovers = matches!(aim, Aim::Recover);
@@ -253,7 +253,11 @@ impl World {
         if proofs.0 > MOST_PROOFS {
             return Err(broken(8, format!("the client made too many proofs for call {call}")));
         }
-        self.wiretap.expect(&proof, call, share);
+        self.wiretap.expect(&proof, call, own.account, share);
+        // Nobody knows which of an owner's passwords is right.
+        if own.password == RIGHT || matches!(own.op, Op::Owner(..)) {
+            self.wiretap.typos.extend(earlier.into_iter().map(|share| (own.account, share)));
+        }
         Ok(Proven { password: own.password, share, proof, exchange: None })
     }
 
@@ -270,6 +274,8 @@ impl World {
         let Call { op, ref progress, .. } = self.clients.calls[call];
         let in_two_tries = matches!(op, Op::Owner(typed, Deed::Change(new)) if new != typed);
         let (got, guesses_left, key) = match outcome {
+            // A second reset would be another call.
+            Outcome::Unknown { .. } if matches!(op, Op::Reset(_)) => (Got::Unknown, None, None),
             Outcome::Unknown { .. } if !in_two_tries && self.dice.chance(if again { 0.3 } else { 0.8 }) => {
                 self.note("a person typed the same again after `unknown`");
                 self.apps.phones[index].state = State::Calling { call, again: true };
@@ -292,6 +298,7 @@ impl World {
             }
             Outcome::Refused { .. } => (Got::Refused, None, None),
             Outcome::Denied { .. } => (Got::Denied, None, None),
+            Outcome::Invalid { .. } if matches!(op, Op::Reset(_)) => (Got::Invalid, None, None),
             Outcome::Invalid { reason } => {
                 return Err(format!("the client found call {call} invalid: {reason}"));
             }
@@ -327,5 +334,7 @@ fn request(call: &Call) -> Request {
             Request::ChangePassword { current: password, new: stretch(new).into() }
         }
         Op::Owner(_, Deed::Erase) => Request::Erase { password },
+        Op::Reset(new) => Request::ResetPassword { key, new: stretch(new).into() },
+        Op::Delete => Request::Delete,
     }
 }

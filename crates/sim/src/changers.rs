@@ -1,4 +1,4 @@
-//! People who change, erase and enroll again from several phones at once, on accounts of their own.
+//! People who change, reset, erase, delete and enroll again from several phones at once, on accounts of their own.
 //!
 //! Nobody knows for sure which password such an account has, so the history checker alone judges the verdicts.
 
@@ -12,6 +12,8 @@ use hushvault_check::history::Got;
 /// Above the numbers of all other accounts.
 pub const FIRST_ACCOUNT: usize = 100;
 const ACCOUNTS: usize = 3;
+/// So many more come after those. They are also reset and, sooner or later, deleted, which ends their story.
+const DOOMED: usize = 2;
 /// So few that an old password often comes back, as a late duplicate needs it to.
 pub const PASSWORDS: [u32; 3] = [RIGHT, 1_000_001, 1_000_002];
 
@@ -24,9 +26,9 @@ pub enum Deed {
     Erase,
 }
 
-/// For each account, the password that its owner would type.
+/// For each account, the password that its owner would type, and the keys that their phones have held.
 #[derive(Default)]
-pub struct Beliefs([u32; ACCOUNTS]);
+pub struct Beliefs([u32; ACCOUNTS + DOOMED], [Vec<[u8; 32]>; ACCOUNTS + DOOMED]);
 
 impl Beliefs {
     /// The try with which the account's owner recovers.
@@ -37,11 +39,15 @@ impl Beliefs {
         }
     }
 
-    pub fn learn(&mut self, account: usize, op: Op, result: Got) {
-        let Some(belief) = account.checked_sub(FIRST_ACCOUNT).map(|at| &mut self.0[at]) else { return };
+    pub fn learn(&mut self, account: usize, op: Op, result: Got, key: [u8; 32]) {
+        let Some(at) = account.checked_sub(FIRST_ACCOUNT) else { return };
+        if matches!(result, Got::Enrolled | Got::Changed | Got::Key) {
+            self.1[at].push(key);
+        }
+        let belief = &mut self.0[at];
         *belief = match (op, result) {
             (Op::Enroll, Got::Enrolled) => RIGHT,
-            (Op::Owner(_, Deed::Change(new)), Got::Changed) => new,
+            (Op::Owner(_, Deed::Change(new)) | Op::Reset(new), Got::Changed) => new,
             (Op::Owner(typed, _), Got::Key) => typed,
             (Op::Owner(typed, _), Got::Wrong) if typed == *belief => PASSWORDS
                 .into_iter()
@@ -57,8 +63,10 @@ impl Beliefs {
 impl World {
     /// Calls come in bursts, so that they meet a change in each of its steps.
     pub fn schedule_changers(&mut self, bursts: usize, within: Duration) {
-        for _ in 0..bursts {
-            let (start, account) = (self.dice.up_to(within), self.dice.below(ACCOUNTS));
+        for burst in 0..bursts + bursts * DOOMED / ACCOUNTS {
+            let account =
+                if burst < bursts { self.dice.below(ACCOUNTS) } else { ACCOUNTS + self.dice.below(DOOMED) };
+            let start = self.dice.up_to(within);
             for _ in 0..self.dice.within(1..=4) {
                 self.clients.expected += 1;
                 let delay = start + self.dice.any_scale_up_to(millis(800));
@@ -71,7 +79,11 @@ impl World {
         self.clients.expected -= 1;
         let believed = self.clients.beliefs.0[account];
         let typed = if self.dice.chance(0.9) { believed } else { self.dice.pick(&PASSWORDS) };
-        let op = match self.dice.below(20) {
+        let keys = self.clients.beliefs.1[account].clone();
+        let op = match self.dice.below(if account < ACCOUNTS { 20 } else { 30 }) {
+            20..28 if !keys.is_empty() => Op::Reset(self.dice.pick(&PASSWORDS)),
+            20..28 => Op::Enroll,
+            28.. if keys.len() > 1 || self.dice.chance(0.1) => Op::Delete,
             0..5 => Op::Enroll,
             5..7 => Op::Status,
             7..9 => Op::Owner(typed, Deed::Erase),
@@ -81,10 +93,20 @@ impl World {
         };
         let first = self.clients.calls.len();
         self.call_somehow(FIRST_ACCOUNT + account, op);
+        if let Op::Reset(_) = op {
+            let held =
+                if self.dice.chance(0.7) { keys.last() } else { keys.get(self.dice.below(keys.len() + 1)) };
+            self.clients.calls[first].key = held.copied().unwrap_or_default();
+        }
         if self.dice.chance(0.3) {
             self.clients.calls[first].deaf_until = self.now() + self.dice.up_to(seconds(2));
         }
-        if let Op::Owner(_, Deed::Change(new)) = op
+        let racing = match op {
+            Op::Owner(_, Deed::Change(new)) | Op::Reset(new) => Some(new),
+            Op::Delete => Some(believed),
+            _ => None,
+        };
+        if let Some(new) = racing
             && self.operator.at_large
             && self.dice.chance(0.4)
         {
@@ -92,7 +114,7 @@ impl World {
         }
     }
 
-    /// Tries the new password on the old record, at a box whose attempt or tally then comes after the change.
+    /// Tries this password on the old record, at a box whose attempt or tally then comes after the change.
     fn race_from_a_straggler(&mut self, account: usize, new: u32) {
         let machine = self.dice.below(self.machines.len());
         let start = self.now() + self.dice.up_to(millis(20) + 3 * self.plan.latency);

@@ -39,6 +39,9 @@ pub enum Op {
     Try(Guess),
     /// A try with this password, on an account that changes.
     Owner(u32, Deed),
+    /// To this password.
+    Reset(u32),
+    Delete,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -126,7 +129,7 @@ impl Call {
     /// Two calls with no `x` would make the same proof under one ticket, and the wiretap could not tell them apart.
     pub fn is_prepared(&self) -> bool {
         let Manner { prepared, identity_share, token, .. } = self.manner;
-        prepared && !identity_share && token == Token::Own && matches!(self.op, Op::Try(_) | Op::Owner(..))
+        prepared && !identity_share && token == Token::Own && matches!(self.op, Op::Try(_) | Op::Owner(..) | Op::Reset(_))
     }
 }
 
@@ -272,7 +275,11 @@ impl World {
             start_us: call.start.as_micros() as u64,
             end_us: now.as_micros() as u64,
             password: password.map(|number| number.to_string()),
-            new_password: if let Op::Owner(_, Deed::Change(new)) = op { Some(new.to_string()) } else { None },
+            new_password: if let Op::Owner(_, Deed::Change(new)) | Op::Reset(new) = op {
+                Some(new.to_string())
+            } else {
+                None
+            },
             key: key.map(hex::encode),
             result,
             guesses_left,
@@ -293,8 +300,15 @@ impl World {
                 Some(Line::Change(record(Some(typed as usize), Some(call.key))))
             }
             Op::Owner(typed, Deed::Erase) => Some(Line::Erase(record(Some(typed as usize), None))),
+            Op::Reset(_) => Some(Line::Reset(record(None, Some(call.key)))),
+            Op::Delete => Some(Line::Delete(record(None, None))),
         });
-        self.clients.beliefs.learn(account, op, result);
+        self.clients.beliefs.learn(account, op, result, key.unwrap_or(call.key));
+        match (op, result) {
+            (Op::Reset(_), Got::Changed) => self.note("a password was reset"),
+            (Op::Delete, Got::Locked) => self.note("an account was deleted"),
+            _ => {}
+        }
         self.trace(format_args!("call {index} ends: {result:?} {guesses_left:?}"));
         if op == Op::Try(Guess::Several) && result == Got::Wrong {
             let again = self.call(account, Op::Try(Guess::RightUnderSpentId), Manner::default(), seconds(2));

@@ -10,7 +10,8 @@ use hushvault_protocol::fleet::Stretching;
 use hushvault_protocol::packet::Reply;
 use hushvault_protocol::password::BackupKey;
 use hushvault_protocol::token::IssuerKey;
-use hushvault_protocol::wire::{Aim, Answer, Enroll, Finish, NewRecord, Purpose, Try};
+use hushvault_protocol::reset::{ResetId, ResetSecret};
+use hushvault_protocol::wire::{Aim, Answer, Enroll, Finish, NewRecord, Purpose, Reset, Try};
 
 use super::agenda::millis;
 use super::changers::Deed;
@@ -56,7 +57,7 @@ pub struct Progress {
     open: Option<usize>,
     /// The latest `Finish`.
     finish: Option<usize>,
-    /// For an enrollment.
+    /// For an enrollment or a deletion.
     ticket: Option<Box<Ticket>>,
     reopenings: u8,
 }
@@ -97,8 +98,8 @@ impl World {
         let envelope = progress.open.unwrap_or_else(|| {
             let purpose = match op {
                 Op::Status => Purpose::Status,
-                Op::Enroll => Purpose::Write,
-                Op::Try(_) | Op::Owner(..) => Purpose::Exchange,
+                Op::Enroll | Op::Delete => Purpose::Write,
+                Op::Try(_) | Op::Owner(..) | Op::Reset(_) => Purpose::Exchange,
             };
             let sealed = self.service.sealed_open(account, purpose, manner.token, &mut self.dice);
             let issuer = (manner.token == Token::Own).then(|| self.service.issuer());
@@ -115,7 +116,13 @@ impl World {
             return Ok(());
         }
         call.progress.version = opened.version;
-        let Call { op, share, entropy, password, .. } = *call;
+        let Call { account, op, share, entropy, password, enrollment_id, key, .. } = *call;
+        if let Op::Reset(new) = op {
+            let secret = ResetSecret::of(&BackupKey::new(key), &self.binding(index));
+            let reset = Reset { id: ResetId(enrollment_id.0), secret, record: self.new_record(index, new) };
+            self.finish(index, &opened.ticket, &Finish::Reset(reset), None);
+            return Ok(());
+        }
         let password = match op {
             Op::Try(Guess::Several) => u32::MAX - self.clients.envelopes.len() as u32,
             _ => password,
@@ -128,18 +135,39 @@ impl World {
             Op::Owner(_, Deed::Erase) => Aim::Erase,
             _ => Aim::Recover,
         };
-        self.wiretap.expect(&proof, index, share);
-        let typed = Try { account: binding.account, share, proof: proof.clone(), aim, earlier: Vec::new() };
+        self.wiretap.expect(&proof, index, account, share);
+        let earlier = self.earlier_shares(index);
+        if password == RIGHT && op != Op::Try(Guess::RightUnderSpentId) {
+            self.wiretap.typos.extend(earlier.iter().map(|share| (account, *share)));
+        }
+        let typed = Try { account: binding.account, share, proof: proof.clone(), aim, earlier };
         let guess = Proven { password, share, proof, exchange: Some(exchange) };
         self.finish(index, &opened.ticket, &Finish::Try(typed), Some(guess));
         Ok(())
     }
 
-    fn enroll(&mut self, index: usize) {
-        let Call { result: None, enrollment_id: id, ref progress, .. } = self.clients.calls[index] else {
+    /// Any try may list anything: the wrong tries on its own account, some more than once, and those on others.
+    fn earlier_shares(&mut self, index: usize) -> Vec<Share> {
+        let Call { account, op, .. } = self.clients.calls[index];
+        if !self.plan.lists_typos || !matches!(op, Op::Try(_)) {
+            return Vec::new();
+        }
+        let wrong = self.clients.calls.iter().filter(|call| call.op == Op::Try(Guess::Wrong));
+        let (own, others): (Vec<_>, Vec<_>) = wrong.partition(|call| call.account == account);
+        let count = self.dice.pick(&[0, 1, 1, 2, 4]);
+        let (own, others) = (self.dice.sample(own, count), self.dice.sample(others, 1));
+        own.iter().chain(own.first()).chain(&others).map(|call| call.share).collect()
+    }
+
+    /// Sends an enrollment or a deletion.
+    fn write(&mut self, index: usize) {
+        let Call { result: None, enrollment_id: id, op, ref progress, .. } = self.clients.calls[index] else {
             return;
         };
         let (version, Some(ticket)) = (progress.version, progress.ticket.clone()) else { return };
+        if op == Op::Delete {
+            return self.finish(index, &ticket, &Finish::Delete, None);
+        }
         let record = self.new_record(index, RIGHT);
         self.finish(index, &ticket, &Finish::Enroll(Enroll { id, version, record }), None);
     }
@@ -182,11 +210,11 @@ impl World {
             _ if result.is_some() => {}
             Answer::Ticket(ticket) => {
                 progress.ticket = Some(ticket);
-                self.enroll(index);
+                self.write(index);
             }
             Answer::Vacant { version } if version > progress.version => {
                 progress.version = version;
-                self.enroll(index);
+                self.write(index);
             }
             Answer::Again if progress.finish == Some(envelope) && progress.reopenings < EAGER_REOPENINGS => {
                 progress.reopenings += 1;
@@ -195,7 +223,6 @@ impl World {
             Answer::Vacant { .. } | Answer::Again | Answer::AllowanceSpent => {}
             // Its issuer may have been retired, so the next `Open` takes a new token.
             Answer::Denied(_) => progress.open = None,
-            Answer::Invalid(_) => {}
             _ if self.agenda.now() < deaf_until => {}
             // A later `Finish` has left, which may yet be judged against the next record.
             _ if sent_for.is_some_and(|version| version < progress.version) => {}
@@ -212,6 +239,8 @@ impl World {
             Answer::Changed if matches!(op, Op::Owner(_, Deed::Erase)) => {
                 self.conclude(index, Got::Erased, None, None)
             }
+            // The watch lets this through only for a reset with another key.
+            Answer::Invalid(_) => self.conclude(index, Got::Invalid, None, None),
             Answer::Changed => self.conclude(index, Got::Changed, None, None),
             Answer::Wrong { guesses_left } => self.conclude(index, Got::Wrong, Some(guesses_left), None),
             Answer::Active { guesses_left } => self.conclude(index, Got::Active, Some(guesses_left), None),

@@ -33,6 +33,8 @@ pub struct Plan {
     pub accounts: usize,
     /// Further calls, on accounts that are changed and erased.
     pub bursts_of_changes: usize,
+    /// Whether tries list earlier ones, for a refund.
+    pub lists_typos: bool,
     pub pace: Pace,
     pub block_facts: u32,
     /// One way, between sites.
@@ -82,6 +84,7 @@ impl Plan {
             latency: millis(dice.pick(&[1, 10, 40, 40])),
             disk_latency: millis(dice.pick(&[1, 4, 30])),
             bursts_of_changes: dice.pick(&[0, 0, 15, 30]),
+            lists_typos: dice.chance(0.5),
         }
     }
 

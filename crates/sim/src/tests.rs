@@ -17,6 +17,9 @@ fn five_boxes_keep_the_promises_under_every_fault() {
     assert_eq!(totals.faults.len(), faults::Fault::ALL.len(), "{totals}");
     for situation in [
         "lanes compared a tenth wrong password",
+        "a password was reset",
+        "an account was deleted",
+        "a typo was refunded",
         "a twin run changed one password",
         "a gateway spliced two calls",
         "a person typed the same again after `unknown`",

@@ -13,7 +13,7 @@ use hushvault_protocol::GUESSES;
 use hushvault_protocol::exchange::Share;
 use hushvault_protocol::packet::Reply;
 use hushvault_protocol::token::Issuers;
-use hushvault_protocol::wire::{Answer, Hint};
+use hushvault_protocol::wire::{Answer, Hint, Objection};
 
 use super::agenda::millis;
 use super::changers::{Deed, FIRST_ACCOUNT};
@@ -260,10 +260,13 @@ impl World {
     ) -> Kept {
         let own_proof = self.majority_has_proof(envelope, &frontier);
         let fresh = own_proof || self.watch.majority_marked(home, |mark| mark > frontier[home]);
+        let resets = matches!(self.clients.calls[self.clients.envelopes[envelope].call].op, Op::Reset(_));
         match answer {
             Answer::Exchange { .. } | Answer::Ticket(_) | Answer::Again | Answer::AllowanceSpent => {
                 return Ok(());
             }
+            // A reset makes no attempt.
+            Answer::Changed | Answer::Invalid(Objection::OtherKey) if resets => {}
             // Every request here is well formed. An error for some passwords would be an uncounted verdict.
             Answer::Invalid(_) | Answer::Denied(_) => {
                 return Err((4, "to a well-formed request"));
@@ -304,7 +307,7 @@ impl World {
                 wrong.extend(guess.as_ref().map(|guess| guess.share));
                 rule(2, call.op != Op::Try(Guess::Right) || self.watch.probe.flips, "to the right password")?;
                 rule(1, wrong.len() <= GUESSES.into(), "as an eleventh verdict")?;
-                let verdicts = self.watch.wrong.values().map(BTreeSet::len).sum::<usize>() as u64;
+                let verdicts = self.wiretap.beyond_typos(&self.watch.wrong);
                 rule(1, verdicts <= self.amendments.ever_allowed, "beyond the fleet's allowance")
             }
             Answer::Key { guesses_left, .. } => {
@@ -316,6 +319,10 @@ impl World {
                 )?;
                 rule(1, !arrival.id_spent, "under a spent try id, which makes guessing free")?;
                 rule(5, (1..=at_most_left).contains(&guesses_left.into()), "but forgot a wrong guess")
+            }
+            Answer::Locked => {
+                self.wiretap.note_lock(call.account);
+                Ok(())
             }
             Answer::Active { guesses_left } => {
                 rule(5, (1..=at_most_left).contains(&guesses_left.into()), "but forgot a wrong guess")

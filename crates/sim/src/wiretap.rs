@@ -6,10 +6,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use hushvault_core::Status;
 use hushvault_core::hardware::Position;
 use hushvault_core::keys::Keys;
 use hushvault_core::replay::{Applied, Fork, Replay};
+use hushvault_core::{LOGS, Status};
 use hushvault_protocol::GUESSES;
 use hushvault_protocol::exchange::{Proof, Share};
 
@@ -24,33 +24,79 @@ pub struct Wiretap {
     proofs: BTreeMap<Vec<u8>, Followed>,
     /// For each account, the tries that some lane has compared and not found right.
     compared: BTreeMap<usize, BTreeSet<Share>>,
+    /// For each lane, the account and share of every comparison that it has charged to its allowance.
+    charged: [Vec<(usize, Share)>; LOGS],
+    refunds: [u64; LOGS],
+    /// The tries that were sent along with the right password for their own account. No others may be refunded.
+    pub typos: BTreeSet<(usize, Share)>,
+    /// The accounts that some box has called locked.
+    locked: BTreeSet<usize>,
 }
 
 struct Followed {
     call: usize,
+    account: usize,
     share: Share,
     /// The log and position of every entry that has carried this proof.
     carriers: Vec<(usize, Position)>,
+    /// How many of those entries there were when the account was first called locked.
+    carriers_before_the_lock: Option<usize>,
 }
 
 impl Wiretap {
     pub fn new(keys: Arc<Keys>) -> Self {
-        let (proofs, compared) = Default::default();
-        Self { replay: Replay::new(keys), proofs, compared }
+        let (proofs, compared, charged, refunds, typos, locked) = Default::default();
+        Self { replay: Replay::new(keys), proofs, compared, charged, refunds, typos, locked }
     }
 
-    pub fn expect(&mut self, proof: &Proof, call: usize, share: Share) {
+    pub fn expect(&mut self, proof: &Proof, call: usize, account: usize, share: Share) {
+        let carriers_before_the_lock = self.locked.contains(&account).then_some(0);
         self.proofs.entry(proof.expose()[..LOGGED].to_vec()).or_insert(Followed {
             call,
+            account,
             share,
             carriers: Vec::new(),
+            carriers_before_the_lock,
         });
+    }
+
+    pub fn note_lock(&mut self, account: usize) {
+        if self.locked.insert(account) {
+            for proof in self.proofs.values_mut().filter(|proof| proof.account == account) {
+                proof.carriers_before_the_lock = Some(proof.carriers.len());
+            }
+        }
+    }
+
+    /// Once anyone has been told `locked`, no lane may compare what is appended to it. A box that lags would act on it.
+    fn check_not_locked(&mut self, log: usize, index: u64, attempt: &[u8]) -> Checked {
+        let Followed { call, carriers, carriers_before_the_lock: Some(early), .. } = self.proof_in(attempt)
+        else {
+            return Ok(());
+        };
+        if carriers[..*early].iter().any(|&(lane, at)| (lane, at.index) == (log, index)) {
+            return Ok(());
+        }
+        Err(broken(3, format!("log {log} compared call {call} after its account was called locked")))
+    }
+
+    fn check_refunds(&self, log: usize, refunds: u64) -> Checked {
+        if refunds > self.charged[log].iter().filter(|charge| self.typos.contains(charge)).count() as u64 {
+            return Err(broken(1, format!("log {log} refunded more than the typos that it had charged")));
+        }
+        Ok(())
     }
 
     pub fn overhear(&mut self, frame: &[u8]) {
         for (log, at, attempt) in self.replay.overhear(frame) {
             self.proof_in(&attempt).carriers.push((log, at));
         }
+    }
+
+    /// How many of these wrong tries, by account, can never be refunded.
+    pub fn beyond_typos(&self, tries: &BTreeMap<usize, BTreeSet<Share>>) -> u64 {
+        let all = tries.iter().flat_map(|(account, shares)| shares.iter().map(|share| (*account, *share)));
+        all.filter(|one| !self.typos.contains(one)).count() as u64
     }
 
     pub fn carriers(&self, proof: &Proof) -> &[(usize, Position)] {
@@ -74,24 +120,31 @@ impl World {
             let applied = self.wiretap.replay.commit(log, through).map_err(|Fork| {
                 broken(5, format!("log {log} has committed a history that lacks an earlier commit"))
             })?;
-            for Applied { ledger_digest, found_wrong } in applied {
-                found_wrong.iter().try_for_each(|attempt| self.count_comparison(attempt))?;
+            for Applied { ledger_digest, found_wrong, found_right, refunds } in applied {
+                found_wrong.iter().try_for_each(|attempt| self.count_comparison(log, attempt))?;
+                for attempt in found_wrong.iter().chain(&found_right) {
+                    self.wiretap.check_not_locked(log, ledger_digest.0, attempt)?;
+                }
+                self.wiretap.check_refunds(log, refunds)?;
+                if std::mem::replace(&mut self.wiretap.refunds[log], refunds) < refunds {
+                    self.note("a typo was refunded");
+                }
                 self.watch.check_digest(log, ledger_digest)?;
             }
         }
         Ok(())
     }
 
-    fn count_comparison(&mut self, attempt: &[u8]) -> Checked {
+    fn count_comparison(&mut self, log: usize, attempt: &[u8]) -> Checked {
         let Followed { call: index, share, .. } = *self.wiretap.proof_in(attempt);
         let call = &self.clients.calls[index];
+        self.wiretap.charged[log].push((call.account, share));
         let compared = self.wiretap.compared.entry(call.account).or_default();
         let tenth = compared.insert(share) && compared.len() == usize::from(GUESSES);
         if compared.len() > GUESSES.into() {
             return Err(broken(1, format!("a lane compared call {index}, an eleventh wrong password")));
         }
-        let everywhere = self.wiretap.compared.values().map(BTreeSet::len).sum::<usize>() as u64;
-        if everywhere > self.amendments.ever_allowed {
+        if self.wiretap.beyond_typos(&self.wiretap.compared) > self.amendments.ever_allowed {
             return Err(format!("a lane compared call {index} beyond the fleet's allowance"));
         }
         if tenth {

@@ -86,7 +86,7 @@ impl World {
             issuers: (&issuer).into(),
             guesses: GUESSES,
             allowance: if plan.amendments { dice.pick(&[5, 10, 25, 500]) } else { Charter::ALLOWANCE },
-            deletions: Charter::DELETIONS,
+            deletions: if plan.amendments { dice.pick(&[0, 5]) } else { Charter::DELETIONS },
             stretching: Stretching::CHEAP,
             block_facts: plan.block_facts,
             test_fleet: false,

@@ -145,3 +145,43 @@ fn a_delayed_change_does_not_undo_a_later_one() {
     passes(then("facade"));
     breaks(Rule::Linearizable, then("decade"));
 }
+
+fn reset(start: u64, key: &str, result: Got) -> Line {
+    Line::Reset(Call { key: Some(key.into()), new_password: Some(NEW.into()), ..call(start, result, None) })
+}
+
+#[test]
+fn a_reset_needs_the_key_gives_no_guess_back_and_opens_no_locked_account() {
+    let then = |call| after_wrong(2, [reset(100, "c0ffee", Got::Changed), call]);
+    passes(then(recover(110, NEW, Got::Key, Some(8))));
+    breaks(Rule::Linearizable, then(recover(110, NEW, Got::Key, Some(10))));
+    breaks(Rule::Linearizable, then(recover(110, RIGHT, Got::Key, Some(8))));
+    breaks(Rule::Linearizable, after_wrong(2, [reset(100, "decade", Got::Changed)]));
+    breaks(Rule::Linearizable, after_wrong(10, [reset(200, "c0ffee", Got::Changed)]));
+    breaks(
+        Rule::Linearizable,
+        after_wrong(9, [reset(200, "decade", Got::Unknown), status(300, Got::Locked, None)]),
+    );
+}
+
+#[test]
+fn a_deletion_locks_at_once_and_for_good_and_one_in_doubt_may_come_at_any_time() {
+    let delete = |result| Line::Delete(call(100, result, None));
+    passes(after_wrong(2, [delete(Got::Locked), recover(103, RIGHT, Got::Key, Some(8))]));
+    passes([delete(Got::Locked), enroll(110, NEW, Got::Locked)]);
+    for late in [
+        recover(110, RIGHT, Got::Key, Some(8)),
+        enroll(110, NEW, Got::Enrolled),
+        reset(110, "c0ffee", Got::Changed),
+    ] {
+        breaks(Rule::Linearizable, after_wrong(2, [delete(Got::Locked), late]));
+    }
+    let then = |result| {
+        after_wrong(
+            2,
+            [delete(result), change_password(200, RIGHT, NEW, Got::Changed), status(300, Got::Locked, None)],
+        )
+    };
+    passes(then(Got::Unknown));
+    breaks(Rule::Linearizable, then(Got::Refused));
+}

@@ -25,7 +25,16 @@ fn locked_from_nowhere(account: usize) -> Line {
 #[test]
 fn a_file_of_many_chunks_has_the_same_findings_as_its_lines() {
     let rng = &mut StdRng::seed_from_u64(1);
-    let shape = Shape { calls: 20, spread: 20, slack: 15, guess: 0.9, lost: 0.1, bare: 0.0, changes: 0.0 };
+    let shape = Shape {
+        calls: 20,
+        spread: 20,
+        slack: 15,
+        guess: 0.9,
+        lost: 0.1,
+        bare: 0.0,
+        changes: 0.0,
+        resets: 0.0,
+    };
     let mut lines: Vec<_> =
         (0..2_000).flat_map(|n| model::history(rng, &format!("person-{n}"), shape)).collect();
     lines.extend((0..20).map(locked_from_nowhere).chain([Line::Clock { slack_us: shape.slack }]));

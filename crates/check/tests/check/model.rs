@@ -21,6 +21,10 @@ impl Spec {
     pub fn serve(&mut self, line: &mut Line) {
         let left = 10 - self.wrong;
         let (result, guesses_left) = match (&mut *line, &self.record) {
+            (Line::Delete(_), _) => {
+                (self.record, self.wrong) = (Some(Default::default()), 10);
+                (Got::Locked, None)
+            }
             (Line::Enroll(call), None) => {
                 self.record = call.password.clone().zip(call.key.clone());
                 self.version += 1;
@@ -44,6 +48,12 @@ impl Spec {
                 self.version += 1;
                 (Got::Erased, None)
             }
+            (Line::Reset(call), Some((_, key))) if call.key.as_ref() == Some(key) => {
+                self.record = call.new_password.clone().zip(call.key.clone());
+                self.version += 1;
+                (Got::Changed, None)
+            }
+            (Line::Reset(_), _) => (Got::Invalid, None),
             (Line::Recover(_) | Line::Change(_) | Line::Erase(_), _) => {
                 self.wrong += 1;
                 (Got::Wrong, Some(left - 1))
@@ -77,7 +87,9 @@ pub fn call(line: &Line) -> &Call {
     | Line::Recover(call)
     | Line::Status(call)
     | Line::Change(call)
-    | Line::Erase(call)) = line
+    | Line::Erase(call)
+    | Line::Reset(call)
+    | Line::Delete(call)) = line
     else {
         panic!("not a call")
     };
@@ -89,7 +101,9 @@ pub fn call_mut(line: &mut Line) -> &mut Call {
     | Line::Recover(call)
     | Line::Status(call)
     | Line::Change(call)
-    | Line::Erase(call)) = line
+    | Line::Erase(call)
+    | Line::Reset(call)
+    | Line::Delete(call)) = line
     else {
         panic!("not a call")
     };
@@ -119,6 +133,8 @@ pub struct Shape {
     pub bare: f64,
     /// The chance that a try is a change or an erasure.
     pub changes: f64,
+    /// The chance that a call is a reset or, less often, a deletion.
+    pub resets: f64,
 }
 
 /// A linearizable history of one account, in the order in which its calls took effect.
@@ -160,6 +176,9 @@ fn request(rng: &mut StdRng, spec: &Spec, shape: Shape) -> Line {
         let key = Some(format!("{:064x}", rng.random_range(0..3)));
         return Line::Enroll(Call { password, key, ..Call::default() });
     }
+    if shape.resets > 0.0 && rng.random_bool(shape.resets) {
+        return reset_or_deletion(rng, spec);
+    }
     if rng.random_bool(0.1) {
         return Line::Status(Call::default());
     }
@@ -174,6 +193,19 @@ fn request(rng: &mut StdRng, spec: &Spec, shape: Shape) -> Line {
     }
 }
 
+fn reset_or_deletion(rng: &mut StdRng, spec: &Spec) -> Line {
+    if rng.random_bool(0.2) {
+        return Line::Delete(Call::default());
+    }
+    let held = spec.record.as_ref().map(|(_, key)| key.clone()).filter(|_| rng.random_bool(0.8));
+    let key = Some(held.unwrap_or_else(|| format!("{:064x}", rng.random_range(0..6))));
+    Line::Reset(Call {
+        key,
+        new_password: Some(format!("plum-{}", rng.random_range(0..4))),
+        ..Call::default()
+    })
+}
+
 fn change(rng: &mut StdRng, call: Call) -> Line {
     let new_password = Some(format!("plum-{}", rng.random_range(0..4)));
     let key = Some(format!("{:064x}", rng.random_range(0..6)));
@@ -185,15 +217,18 @@ fn change(rng: &mut StdRng, call: Call) -> Line {
     }
 }
 
-/// Tries every order of up to 32 calls that real time allows, each call at its earliest moment. No call acts on
-/// a version that began after its client had left.
+/// Tries every order of up to 32 calls that real time allows, each call at its earliest moment. No call but a deletion
+/// acts on a version that began after its client had left.
 pub fn linearizable(lines: &[Line], slack: u64) -> bool {
     // An enrollment that found the account locked may have made it, in an attempt whose answer was lost.
     let overtaken = |line: &&Line| matches!(line, Line::Enroll(call) if call.result == Got::Locked);
     let mut attempts: Vec<_> = lines.iter().filter(overtaken).cloned().collect();
     attempts.iter_mut().for_each(|line| answer_with(line, Got::Unknown));
-    let lines: Vec<_> =
-        lines.iter().chain(&attempts).filter(|line| call(line).result != Got::Refused).collect();
+    let lines: Vec<_> = lines
+        .iter()
+        .chain(&attempts)
+        .filter(|line| !matches!(call(line).result, Got::Refused | Got::Invalid))
+        .collect();
     let mut seen = HashSet::new();
     let mut open = vec![(0u64, Spec::default(), 0, 0)];
     while let Some((done, spec, now, version_began)) = open.pop() {
@@ -202,7 +237,8 @@ pub fn linearizable(lines: &[Line], slack: u64) -> bool {
         let Some(deadline) = answered.map(|call| call.end_us + slack).min() else { return true };
         for (index, line) in waiting().filter(|(_, line)| call(line).start_us <= deadline) {
             let now = call(line).start_us.max(now);
-            let next = spec.after(line).filter(|_| version_began <= call(line).end_us + slack).map(|next| {
+            let in_time = matches!(line, Line::Delete(_)) || version_began <= call(line).end_us + slack;
+            let next = spec.after(line).filter(|_| in_time).map(|next| {
                 let version_began = if next.supersedes(&spec) { now } else { version_began };
                 (done | 1 << index, next, now, version_began)
             });

@@ -19,12 +19,17 @@ fn shape(rng: &mut StdRng, most_calls: u64) -> Shape {
         lost: *[0.0, 0.15, 0.3].choose(rng).unwrap(),
         bare: *[0.0, 0.0, 0.5, 1.0].choose(rng).unwrap(),
         changes: 0.0,
+        resets: 0.0,
     }
 }
 
 fn shape_with_changes(rng: &mut StdRng, most_calls: u64) -> Shape {
     let (guess, changes) = *[(0.2, 0.6), (0.5, 0.3), (1.0, 0.3)].choose(rng).unwrap();
     Shape { guess, changes, ..shape(rng, most_calls) }
+}
+
+fn shape_with_resets(rng: &mut StdRng, most_calls: u64) -> Shape {
+    Shape { resets: *[0.1, 0.4].choose(rng).unwrap(), ..shape_with_changes(rng, most_calls) }
 }
 
 fn shuffled_and_checked(rng: &mut StdRng, mut lines: Vec<Line>, slack_us: u64) -> Findings {
@@ -58,8 +63,16 @@ fn a_hot_account_with_many_calls_in_doubt_gets_an_exact_answer() {
     for seed in 0..6 {
         let rng = &mut StdRng::seed_from_u64(seed);
         let bare = (seed % 2) as f64;
-        let shape =
-            Shape { calls: 50_000, spread: 5_000, slack: 100, guess: 0.002, lost: 0.3, bare, changes: 0.0 };
+        let shape = Shape {
+            calls: 50_000,
+            spread: 5_000,
+            slack: 100,
+            guess: 0.002,
+            lost: 0.3,
+            bare,
+            changes: 0.0,
+            resets: 0.0,
+        };
         let mut lines = model::history(rng, "ana", shape);
         let findings = shuffled_and_checked(rng, lines.clone(), shape.slack);
         assert_eq!((findings.violations, findings.locked_accounts), (vec![], 1), "seed {seed}");
@@ -76,7 +89,8 @@ fn a_hot_account_with_many_calls_in_doubt_gets_an_exact_answer() {
 fn every_false_answer_in_a_sequential_history_fails() {
     for (seed, changes) in (0..200).flat_map(|seed| [(seed, 0.0), (seed, 0.3)]) {
         let rng = &mut StdRng::seed_from_u64(seed);
-        let shape = Shape { calls: 30, spread: 4, slack: 0, guess: 0.8, lost: 0.0, bare: 0.0, changes };
+        let shape =
+            Shape { calls: 30, spread: 4, slack: 0, guess: 0.8, lost: 0.0, bare: 0.0, changes, resets: 0.0 };
         let lines = model::history(rng, "ana", shape);
         for (index, line) in lines.iter().enumerate() {
             for lie in lies(line) {
@@ -155,10 +169,20 @@ fn histories_with_changes_from_the_model_pass() {
 
 #[test]
 fn the_checker_agrees_with_brute_force_on_damaged_histories_with_changes() {
+    assert_agrees_with_brute_force(shape_with_changes);
+}
+
+#[test]
+fn histories_with_resets_and_deletions_pass_and_damaged_ones_fare_as_with_brute_force() {
+    assert_all_pass(10_000, shape_with_resets);
+    assert_agrees_with_brute_force(shape_with_resets);
+}
+
+fn assert_agrees_with_brute_force(shape: fn(&mut StdRng, u64) -> Shape) {
     let mut passed = 0;
     for seed in 0..30_000 {
         let rng = &mut StdRng::seed_from_u64(seed);
-        let shape = shape_with_changes(rng, 22);
+        let shape = shape(rng, 22);
         let (lines, slack) = damaged(rng, shape);
         let linearizable = model::linearizable(&lines, slack);
         let findings = shuffled_and_checked(rng, lines, slack);

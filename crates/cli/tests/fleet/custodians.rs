@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::SystemTime;
 
 use hushvault_client::{Outcome, Password};
+use hushvault_core::charter::Charter;
 use hushvault_lab::files;
 use hushvault_lab::local::LocalBox;
 use hushvault_protocol::token::Issuer;
@@ -76,7 +77,7 @@ pub async fn swap_hardware(rig: &Rig, number: usize) -> String {
 
 #[tokio::test]
 async fn an_insider_with_tokens_for_everyone_is_stopped_at_the_allowance() {
-    let rig = Rig::with_allowance(100).await;
+    let rig = Rig::with_charter(|charter| Charter { allowance: 100, ..charter }).await;
     let people = rig.people();
     people.enroll(0..100);
     people.lock(0);

@@ -12,6 +12,7 @@ mod disks;
 mod filled;
 mod forty_five;
 mod hostile;
+mod life;
 mod monitoring;
 mod operator;
 mod rig;

@@ -49,12 +49,12 @@ impl Rig {
         Self::start(1, 20, false, TempDir::new().unwrap()).await
     }
 
-    /// Like `five`, with so many wrong guesses for the whole fleet.
-    pub async fn with_allowance(allowance: u64) -> Self {
+    /// Like `five`, founded on another charter.
+    pub async fn with_charter(edit: impl FnOnce(Charter) -> Charter) -> Self {
         let dir = TempDir::new().unwrap();
         let folder = Folder::at(dir.path()).unwrap();
         folder.lay_out(&Layout::on_loopback(5, 1, 1).unwrap(), Stretching::CHEAP).unwrap();
-        let charter = Charter { allowance, ..folder.charter().unwrap() };
+        let charter = edit(folder.charter().unwrap());
         files::publish(&dir.path().join("charter.json"), &charter).unwrap();
         Self::start(1, 20, ON_TPMS, dir).await
     }

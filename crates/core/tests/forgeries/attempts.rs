@@ -3,7 +3,7 @@
 //! A line that ends in a comment must get that error, and no other line may get any.
 
 use crate::Ledger;
-use crate::command::{Attempt, Matched};
+use crate::command::{Attempt, Matched, Refund};
 use crate::keys::TryId;
 use crate::ledger::rule::Pardon;
 use crate::log::Committed;
@@ -29,6 +29,10 @@ fn calling_a_password_right() {
 
 fn using_a_match_twice(matched: Matched) {
     matched.clone(); // E0599 no method named `clone`
+}
+
+fn refunding_without_a_match(attempt: Attempt, earlier: TryId) {
+    Refund(attempt.account, earlier); // E0423 cannot initialize a tuple struct which contains private fields
 }
 
 fn pardoning_what_home_has_not(mut attempt: Attempt, held: TryId) {

@@ -1,4 +1,4 @@
-//! Changing the password while the lanes judge tries: change, fence, tally, settle.
+//! Changing, resetting and deleting while the lanes judge tries: change, fence, tally, settle.
 //!
 //! As in the rest of the model, boxes have no state. Every decision picks any prefix of each log, and whatever
 //! some choice would propose may commit at any later time, any number of times.
@@ -16,6 +16,9 @@ const EARLIER_GUESSES_SHOW: &str =
 const WITHIN_THE_LIMIT: &str = "wrong passwords compared never pass the limit";
 const RETRIES_ARE_FREE: &str = "a change that took effect is never charged";
 const EACH_CHANGE_ONCE: &str = "a try changes the record at most once";
+const REPLACED_KEY_IS_DEAD: &str = "a key that was replaced resets nothing";
+const DELETED_IS_DEAD: &str =
+    "every guess is tallied before a deletion is acknowledged, and nothing is compared after";
 
 type Password = char;
 type Version = usize;
@@ -23,6 +26,11 @@ type Version = usize;
 /// What each try types, and what it changes the password to. The account starts with `a`.
 const TRIES: [(Password, Option<Password>); 5] =
     [('a', Some('b')), ('b', Some('c')), ('a', Some('a')), ('b', None), ('z', None)];
+/// It sets the password `b`, by the first key. It makes no attempt.
+const RESET: Id = TRIES.len() as Id;
+/// This change also replaces the key.
+const NEW_KEY: Id = 2;
+const DELETED: Version = 99;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Flaw {
@@ -31,12 +39,17 @@ enum Flaw {
     BeginningBeforeItIsSettled,
     OnlyTheLastChangeRemembered,
     NoCompareAndSet,
+    ResetNamesNoVersion,
+    ResetClearsTheCount,
+    DeletionWithoutFences,
 }
 
 #[derive(Debug)]
 struct Changes {
     scope: Scope,
     flaw: Option<Flaw>,
+    /// Whether there are also a reset and a deletion.
+    whole_life: bool,
 }
 
 #[derive(Clone, Debug, Default, Hash, PartialEq)]
@@ -45,6 +58,15 @@ struct Home {
     /// The try that made each version after the first.
     makers: Vec<Id>,
     unsettled: bool,
+    deletion: Deletion,
+}
+
+#[derive(Clone, Copy, Debug, Default, Hash, PartialEq)]
+enum Deletion {
+    #[default]
+    None,
+    Unsettled,
+    Settled,
 }
 
 #[derive(Clone, Debug, Default, Hash, PartialEq)]
@@ -75,6 +97,7 @@ enum Step {
     Change { by: Id, from: Version },
     Fence { lane: usize, version: Version },
     Settle,
+    Delete,
 }
 
 impl Home {
@@ -87,7 +110,17 @@ impl Home {
     }
 
     fn password(&self, version: Version) -> Password {
-        self.makers[..version].last().and_then(|id| TRIES[usize::from(*id)].1).unwrap_or('a')
+        let set_by = |id: &Id| TRIES.get(usize::from(*id)).map_or(Some('b'), |(_, new)| *new);
+        self.makers[..version].last().and_then(set_by).unwrap_or('a')
+    }
+
+    /// The version that the lanes must be fenced at, if anything is unsettled.
+    fn awaited_fence(&self) -> Option<Version> {
+        match self.deletion {
+            Deletion::None => self.unsettled.then_some(self.version()),
+            Deletion::Unsettled => Some(DELETED),
+            Deletion::Settled => None,
+        }
     }
 }
 
@@ -111,6 +144,7 @@ impl Changes {
         let forgotten = self.has(Flaw::OnlyTheLastChangeRemembered) && home.makers.last() != Some(&id);
         let settled = !home.unsettled || self.has(Flaw::BeginningBeforeItIsSettled);
         settled
+            && home.deletion == Deletion::None
             && self.scope.settled(&home.tallies, id).is_none()
             && (forgotten || !home.makers.contains(&id))
     }
@@ -118,7 +152,9 @@ impl Changes {
     fn may_settle(&self, World { home, lanes, .. }: &World) -> bool {
         let tallied = |id| position(&home.tallies, id).is_some() || self.has(Flaw::SettlingBeforeTheTallies);
         let clear = |lane: &Lane| lane.held_since_the_fence.iter().any(|held| held.is_none_or(tallied));
-        home.unsettled && lanes.iter().all(|lane| lane.fence == home.version() && clear(lane))
+        let hasty = home.deletion == Deletion::Unsettled && self.has(Flaw::DeletionWithoutFences);
+        let fenced = |version| lanes.iter().all(|lane| lane.fence == version && clear(lane));
+        hasty || home.awaited_fence().is_some_and(fenced)
     }
 
     fn judge(&self, world: &mut World, id: Id, version: Version, lane: usize) {
@@ -129,6 +165,7 @@ impl Changes {
         let shown = |&(id, at): &(Id, Version)| at >= version || position(&world.home.tallies, id).is_some();
         world.require(EARLIER_GUESSES_SHOW, world.wrong.iter().all(shown));
         world.require(OLD_RECORD_IS_DEAD, version >= world.home.in_force().len());
+        world.require(DELETED_IS_DEAD, world.home.deletion != Deletion::Settled);
         let (typed, new) = TRIES[usize::from(id)];
         if typed != world.home.password(version) {
             let lane = &mut world.lanes[lane];
@@ -151,20 +188,36 @@ impl Changes {
             _ if self.is_locked(&world.home) => {}
             Step::Tally(tally) => self.scope.tally(&mut world.home.tallies, tally),
             Step::Change { by, from } => {
-                if !world.home.unsettled && (from == world.home.version() || self.has(Flaw::NoCompareAndSet))
-                {
+                let any_version =
+                    self.has(Flaw::NoCompareAndSet) || (by == RESET && self.has(Flaw::ResetNamesNoVersion));
+                let is_steady = !world.home.unsettled && world.home.deletion == Deletion::None;
+                if is_steady && (from == world.home.version() || any_version) {
+                    world.require(REPLACED_KEY_IS_DEAD, by != RESET || !world.home.makers.contains(&NEW_KEY));
+                    if by == RESET && self.has(Flaw::ResetClearsTheCount) {
+                        world.home.tallies.clear();
+                        world.lanes.iter_mut().for_each(|lane| lane.held = None);
+                    }
                     world.require(EACH_CHANGE_ONCE, !world.home.makers.contains(&by));
                     world.home.makers.push(by);
                     world.home.unsettled = true;
                 }
             }
-            Step::Settle => world.home.unsettled = false,
+            Step::Delete => world.home.deletion = Deletion::Unsettled,
+            Step::Settle if world.home.deletion == Deletion::None => world.home.unsettled = false,
+            Step::Settle => {
+                world.home.deletion = Deletion::Settled;
+                let tallied = |(id, _): &(Id, Version)| position(&world.home.tallies, *id).is_some();
+                world.require(DELETED_IS_DEAD, world.wrong.iter().all(tallied));
+            }
         }
         let charged: BTreeSet<Id> = world.wrong.iter().map(|(id, _)| *id).collect();
         world.require(WITHIN_THE_LIMIT, charged.len() <= self.scope.limit.into());
         world.require(RETRIES_ARE_FREE, world.home.in_force().iter().all(|id| !charged.contains(id)));
         let admitted = (0..TRIES.len() as Id).filter(|id| self.admits(&world.home, *id));
         world.begun.extend(admitted.map(|id| (id, world.home.version())));
+        if self.whole_life && self.admits(&world.home, RESET) && !world.home.makers.contains(&NEW_KEY) {
+            world.right_changes.insert((RESET, world.home.version()));
+        }
     }
 }
 
@@ -177,7 +230,7 @@ impl Model for Changes {
             home: Home::default(),
             lanes: vec![Lane::default(); self.scope.lanes.into()],
             begun: (0..TRIES.len() as Id).map(|id| (id, 0)).collect(),
-            right_changes: BTreeSet::new(),
+            right_changes: self.whole_life.then_some((RESET, 0)).into_iter().collect(),
             wrong: BTreeSet::new(),
             broken: None,
         }]
@@ -190,12 +243,17 @@ impl Model for Changes {
                 steps.extend(world.begun.iter().map(|&(id, version)| Step::Attempt { id, version, lane }));
             }
             steps.extend(state.ever_held.iter().map(|&id| Step::Tally(Tally { id, lane: lane as u8 })));
+            let versions =
+                (1..=world.home.version()).chain((world.home.deletion != Deletion::None).then_some(DELETED));
             steps.extend(
-                (state.fence + 1..=world.home.version()).map(|version| Step::Fence { lane, version }),
+                versions
+                    .filter(|version| *version > state.fence)
+                    .map(|version| Step::Fence { lane, version }),
             );
         }
         steps.extend(world.right_changes.iter().map(|&(by, from)| Step::Change { by, from }));
         steps.extend(self.may_settle(world).then_some(Step::Settle));
+        steps.extend((self.whole_life && world.home.deletion == Deletion::None).then_some(Step::Delete));
     }
 
     fn next_state(&self, before: &World, step: Step) -> Option<World> {
@@ -213,6 +271,19 @@ impl Model for Changes {
             Property::<Self>::always(WITHIN_THE_LIMIT, |_, world| world.broken != Some(WITHIN_THE_LIMIT)),
             Property::<Self>::always(RETRIES_ARE_FREE, |_, world| world.broken != Some(RETRIES_ARE_FREE)),
             Property::<Self>::always(EACH_CHANGE_ONCE, |_, world| world.broken != Some(EACH_CHANGE_ONCE)),
+            Property::<Self>::always(REPLACED_KEY_IS_DEAD, |_, world| {
+                world.broken != Some(REPLACED_KEY_IS_DEAD)
+            }),
+            Property::<Self>::always(DELETED_IS_DEAD, |_, world| world.broken != Some(DELETED_IS_DEAD)),
+            Property::<Self>::sometimes(
+                "a deletion follows a reset and overtakes a change",
+                |model, World { home, .. }| {
+                    let all = home.in_force().contains(&RESET)
+                        && home.unsettled
+                        && home.deletion == Deletion::Settled;
+                    all || !model.whole_life
+                },
+            ),
             Property::<Self>::sometimes("three changes take effect", |_, world| {
                 world.home.in_force().len() == 3
             }),
@@ -223,15 +294,17 @@ impl Model for Changes {
     }
 }
 
-fn assert_sound(lanes: u8, limit: u8) {
-    let model = Changes { scope: Scope::new(lanes, limit, 0), flaw: None };
+fn assert_sound(lanes: u8, limit: u8, whole_life: bool) {
+    let model = Changes { scope: Scope::new(lanes, limit, 0), flaw: None, whole_life };
     let checker = model.checker().threads(2).spawn_dfs().join();
     println!("{} states in {:?}", checker.unique_state_count(), checker.model());
     checker.assert_properties();
 }
 
 fn assert_broken(flaw: Flaw, property: &'static str) {
-    let model = Changes { scope: Scope::new(2, 3, 0), flaw: Some(flaw) };
+    let whole_life =
+        matches!(flaw, Flaw::ResetNamesNoVersion | Flaw::ResetClearsTheCount | Flaw::DeletionWithoutFences);
+    let model = Changes { scope: Scope::new(2, 3, 0), flaw: Some(flaw), whole_life };
     let checker = model.checker().finish_when(HasDiscoveries::AnyOf([property].into()));
     let steps = checker.spawn_bfs().join().assert_any_discovery(property).into_actions();
     println!("{flaw:?} breaks \"{property}\" in {} steps: {steps:?}", steps.len());
@@ -239,13 +312,13 @@ fn assert_broken(flaw: Flaw, property: &'static str) {
 
 #[test]
 fn changes_are_ordered_against_two_lanes() {
-    assert_sound(2, 2);
-    assert_sound(2, 3);
+    assert_sound(2, 2, false);
+    assert_sound(2, 3, false);
 }
 
 #[test]
 fn changes_are_ordered_against_three_lanes() {
-    assert_sound(3, 3);
+    assert_sound(3, 3, false);
 }
 
 #[test]
@@ -267,4 +340,25 @@ fn remembering_only_the_last_change_charges_a_retry_that_was_overtaken() {
 #[test]
 fn without_compare_and_set_a_late_duplicate_brings_an_old_record_back() {
     assert_broken(Flaw::NoCompareAndSet, EACH_CHANGE_ONCE);
+}
+
+#[test]
+fn a_reset_and_a_deletion_are_ordered_against_tries_and_changes() {
+    assert_sound(2, 2, true);
+    assert_sound(2, 3, true);
+}
+
+#[test]
+fn a_reset_that_names_no_version_lets_a_replaced_key_take_the_account() {
+    assert_broken(Flaw::ResetNamesNoVersion, REPLACED_KEY_IS_DEAD);
+}
+
+#[test]
+fn a_reset_that_clears_the_count_buys_another_guess() {
+    assert_broken(Flaw::ResetClearsTheCount, WITHIN_THE_LIMIT);
+}
+
+#[test]
+fn a_deletion_without_fences_lets_a_lagging_box_release_the_key() {
+    assert_broken(Flaw::DeletionWithoutFences, DELETED_IS_DEAD);
 }

@@ -6,6 +6,7 @@
 
 mod changes;
 mod properties;
+mod refunds;
 mod rules;
 mod scope;
 mod steps;

@@ -1,6 +1,7 @@
 //! One box's five ledgers, with commands committed by hand.
 
 mod allowance;
+mod deletion;
 mod memory;
 mod rule;
 

@@ -37,6 +37,9 @@ pub struct Applied {
     pub ledger_digest: (u64, u64),
     /// The attempts that were not ruled right, and would have been with the right password.
     pub found_wrong: Vec<AttemptBytes>,
+    pub found_right: Vec<AttemptBytes>,
+    /// By this lane, since founding.
+    pub refunds: u64,
 }
 
 /// A commit does not follow from those before it.
@@ -100,7 +103,7 @@ fn batches(entry: &Entry) -> impl Iterator<Item = Batch> + use<> {
 }
 
 fn apply(ledger: &mut Ledger, keys: &Keys, entry: &Entry) -> Applied {
-    let mut found_wrong = Vec::new();
+    let (mut found_wrong, mut found_right) = (Vec::new(), Vec::new());
     ledger.begin_entry(entry.index);
     for batch in batches(entry) {
         ledger.widen_horizon(batch.seen.map(|at| at.index));
@@ -109,13 +112,15 @@ fn apply(ledger: &mut Ledger, keys: &Keys, entry: &Entry) -> Applied {
                 Command::Attempt(attempt) if would_match(ledger, attempt) => Some(encode(attempt)),
                 _ => None,
             };
-            if !matches!(rule_on(command, ledger, keys, &mut Vec::new()), Ruling::Right(_)) {
-                found_wrong.extend(compared);
+            match rule_on(command, ledger, keys, &mut Vec::new()) {
+                Ruling::Right(_) => found_right.extend(compared),
+                _ => found_wrong.extend(compared),
             }
         }
     }
     ledger.end_entry(keys, keys.founding().charter.block_facts);
-    Applied { ledger_digest: (ledger.through(), ledger.digest()), found_wrong }
+    let ledger_digest = (ledger.through(), ledger.digest());
+    Applied { ledger_digest, found_wrong, found_right, refunds: ledger.totals.refunded }
 }
 
 /// Asks the real rule about the same attempt with a right password, which must leave the ledger as it is.

@@ -1,0 +1,110 @@
+//! The rest of an account's life: typos that are refunded, a forgotten password, and deletion.
+
+use hushvault_client::{Outcome, Password};
+use hushvault_core::charter::Charter;
+use serde_json::{Value, json};
+
+use crate::custodians::{FOUNDERS, assert_says, order, power_cut, statement};
+use crate::rig::*;
+
+const NEW: &str = "quince-hedge-7";
+
+fn reset(person: usize, key: String) -> Value {
+    with(with(with(status(person), "op", "reset_password"), "key", key), "new_password", NEW)
+}
+
+fn delete(person: usize) -> Value {
+    with(status(person), "op", "delete")
+}
+
+#[track_caller]
+fn assert_everywhere(rig: &Rig, request: Value, due: Value) {
+    assert_eq!(rig.people().ask((0..5).map(|at| with(request.clone(), "box", at))), vec![due; 5]);
+}
+
+#[tokio::test]
+async fn a_phones_own_typos_are_refunded_in_every_lane_and_an_insiders_guesses_are_not() {
+    let rig = Rig::five().await;
+    rig.people().enroll(0..1);
+    rig.people().mistype(0..1, 9);
+    let insiders = rig.boxes()[0].status().await.unwrap().total(|log| log.allowance_spent);
+    // From the sixth wrong try on, each blocks its lane, so the right one is judged in another.
+    let mut phone = rig.phone(0, rig.token(0), 0);
+    for typo in 0..7 {
+        assert!(matches!(phone.recover(Password::new(&format!("plum-{typo}"))).await, Outcome::Wrong { .. }));
+    }
+    assert!(matches!(phone.recover(Password::new(&password(0))).await, Outcome::Key { guesses_left: 2, .. }));
+    eventually("only the insider's guess is charged", async || {
+        let status = rig.boxes()[0].status().await.unwrap();
+        status.total(|log| log.refunds) >= 7 && status.total(|log| log.allowance_spent) == insiders
+    })
+    .await;
+    assert!(insiders > 0);
+    rig.people().recover(0..1, 2, None);
+}
+
+#[tokio::test]
+async fn the_backup_key_resets_the_password_at_every_box_and_gives_no_guess_back() {
+    let rig = Rig::five().await;
+    let people = rig.people();
+    let result = |request| people.ask_one(request)["result"].clone();
+    let renewed = |request| with(request, "password", NEW);
+    assert_eq!(result(reset(0, key(0))), "no_account");
+    people.enroll(0..2);
+    people.mistype(0..1, 9);
+    assert_says(people.ask_one(reset(0, key(1)))["reason"].as_str().unwrap(), "not the backup key");
+    assert_everywhere(&rig, recover(0), key_answer(0, 9));
+
+    assert_eq!(result(reset(0, key(0))), "changed");
+    assert_everywhere(&rig, renewed(recover(0)), key_answer(0, 9));
+    assert_eq!(people.ask_one(recover(0)), json!({"result": "wrong", "guesses_left": 8}));
+
+    assert_eq!(result(renewed(with(with(recover(0), "op", "replace_key"), "key", key(7)))), "changed");
+    assert_eq!(result(reset(0, key(0))), "invalid");
+    assert_eq!(result(reset(0, key(7))), "changed");
+    assert_everywhere(&rig, renewed(recover(0)), key_answer(7, 8));
+
+    people.lock(1);
+    assert_eq!(result(reset(1, key(1))), "locked");
+}
+
+#[tokio::test]
+async fn a_deletion_needs_no_password_outlives_a_power_cut_and_is_counted_apart() {
+    let rig = Rig::five().await;
+    let (people, locked) = (rig.people(), json!({"result": "locked"}));
+    people.enroll(0..3);
+    people.lock(1);
+    // Person 1 is locked already, and person 9 never enrolled.
+    assert_eq!(people.ask([0, 0, 1, 9].map(delete)), vec![locked.clone(); 4]);
+    assert_everywhere(&rig, recover(0), locked.clone());
+
+    power_cut(&rig).await;
+    stdout_of(order(&rig, "reopen", &FOUNDERS));
+    rig.all_seated().await;
+    for request in [recover(0), status(0), enroll(0), reset(0, key(0)), enroll(9)] {
+        assert_everywhere(&rig, request, locked.clone());
+    }
+    people.recover(2..3, 10, None);
+    let statement = statement(&rig, 0);
+    assert_says(&statement, "1 lockouts");
+    assert_says(&statement, "Deletions: 2 of 10000000 made");
+}
+
+#[tokio::test]
+async fn the_end_of_the_budget_refuses_only_deletions_until_a_top_up() {
+    let rig = Rig::with_charter(|charter| Charter { deletions: 0, ..charter }).await;
+    let people = rig.people();
+    people.enroll(0..2);
+    eventually("a deletion is turned down for this very reason", async || {
+        let answer = people.ask_one(with(delete(0), "deadline_ms", BRIEF_MS));
+        assert_ne!(answer["result"], "locked");
+        answer["reason"].as_str().is_some_and(|why| why.contains("allow"))
+    })
+    .await;
+    people.mistype(0..2, 9);
+    people.recover(0..2, 9, None);
+
+    stdout_of(order(&rig, "top-up-deletions --deletions 50", &FOUNDERS));
+    eventually("it is deleted", async || people.ask_one(delete(0))["result"] == "locked").await;
+    assert_says(&statement(&rig, 0), "Deletions: 1 of 50 made");
+}
