@@ -129,7 +129,10 @@ impl Call {
     /// Two calls with no `x` would make the same proof under one ticket, and the wiretap could not tell them apart.
     pub fn is_prepared(&self) -> bool {
         let Manner { prepared, identity_share, token, .. } = self.manner;
-        prepared && !identity_share && token == Token::Own && matches!(self.op, Op::Try(_) | Op::Owner(..) | Op::Reset(_))
+        prepared
+            && !identity_share
+            && token == Token::Own
+            && matches!(self.op, Op::Try(_) | Op::Owner(..) | Op::Reset(_))
     }
 }
 

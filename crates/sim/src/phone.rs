@@ -9,8 +9,8 @@ use hushvault_protocol::exchange::{self, Binding, ClientExchange, Proof, Share};
 use hushvault_protocol::fleet::Stretching;
 use hushvault_protocol::packet::Reply;
 use hushvault_protocol::password::BackupKey;
-use hushvault_protocol::token::IssuerKey;
 use hushvault_protocol::reset::{ResetId, ResetSecret};
+use hushvault_protocol::token::IssuerKey;
 use hushvault_protocol::wire::{Aim, Answer, Enroll, Finish, NewRecord, Purpose, Reset, Try};
 
 use super::agenda::millis;

@@ -26,7 +26,7 @@ fn assert_everywhere(rig: &Rig, request: Value, due: Value) {
 async fn a_phones_own_typos_are_refunded_in_every_lane_and_an_insiders_guesses_are_not() {
     let rig = Rig::five().await;
     rig.people().enroll(0..1);
-    rig.people().mistype(0..1, 9);
+    assert_eq!(rig.people().ask_one(with(guess(0), "box", 0))["result"], "wrong");
     let insiders = rig.boxes()[0].status().await.unwrap().total(|log| log.allowance_spent);
     // From the sixth wrong try on, each blocks its lane, so the right one is judged in another.
     let mut phone = rig.phone(0, rig.token(0), 0);
