@@ -137,6 +137,17 @@ impl Scene<'_> {
         &self.logs[self.account.home()].ledger
     }
 
+    /// Only for a request that has seen a commit of its own at home, since an older ledger may lack a new enrollment.
+    ///
+    /// If the record was erased, `again` would send the phone to open an exchange, and what that says cannot clear
+    /// its doubt about the proof or reset that has left it.
+    fn afresh(&self, known: Known) -> Next {
+        match (known, self.home().locate(self.account)) {
+            (Known::Superseded, Err(gone @ NoRecord::NoAccount)) => gone.into(),
+            (known, _) => known.into(),
+        }
+    }
+
     fn barrier_at_home(&mut self) -> Next {
         self.logs[self.account.home()].desk.barrier(Some(self.ticket));
         Next::Await(self.account.home())

@@ -25,7 +25,7 @@ impl Resetting {
 
     pub(super) fn ruled(&self, scene: &mut Scene) -> Next {
         match (scene.home().review_at(self.of, self.id), &self.change) {
-            (Err(known), _) => known.into(),
+            (Err(known), _) => scene.afresh(known),
             (Ok(_), None) => Answer::Invalid(Objection::OtherKey).into(),
             (Ok(_), Some(_)) => self.begin(scene),
         }

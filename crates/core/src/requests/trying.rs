@@ -36,7 +36,11 @@ impl Trying {
             }
             // Nothing but the home ledger says `wrong` or `changed`. Until it does, the try goes round again.
             (Ruling::Held | Ruling::Declined | Ruling::Passed | Ruling::Enrollment(_), _) => {
-                scene.home().review(&self.attempt).map_or_else(Next::from, |_| self.begin(scene))
+                match scene.home().review(&self.attempt) {
+                    Ok(_) => self.begin(scene),
+                    Err(known) if log == scene.account.home() => scene.afresh(known),
+                    Err(known) => known.into(),
+                }
             }
         }
     }
