@@ -66,9 +66,11 @@ impl Ledger {
     }
 
     /// Step 1. Of two changes from one version, or two copies of one, only the first does anything.
+    ///
+    /// Nor does one that is done already. A reset that is retried under a new ticket names the version then in force.
     pub(crate) fn change(&mut self, change: Committed<Change>, keys: &Keys, puts: &mut Vec<Put>) -> Ruling {
         let (account, by) = (change.account, change.by);
-        let Some(old) = self.locate(account).ok().filter(|old| old.version == change.from) else {
+        let Some(old) = self.admit(account, by).ok().filter(|old| old.version == change.from) else {
             return Ruling::Passed;
         };
         match &change.successor {

@@ -41,6 +41,7 @@ enum Flaw {
     NoCompareAndSet,
     ResetNamesNoVersion,
     ResetClearsTheCount,
+    ResetRepeatedUnderANewTicket,
     DeletionWithoutFences,
 }
 
@@ -191,7 +192,10 @@ impl Changes {
                 let any_version =
                     self.has(Flaw::NoCompareAndSet) || (by == RESET && self.has(Flaw::ResetNamesNoVersion));
                 let is_steady = !world.home.unsettled && world.home.deletion == Deletion::None;
-                if is_steady && (from == world.home.version() || any_version) {
+                let is_done = by == RESET
+                    && world.home.makers.contains(&by)
+                    && !self.has(Flaw::ResetRepeatedUnderANewTicket);
+                if is_steady && !is_done && (from == world.home.version() || any_version) {
                     world.require(REPLACED_KEY_IS_DEAD, by != RESET || !world.home.makers.contains(&NEW_KEY));
                     if by == RESET && self.has(Flaw::ResetClearsTheCount) {
                         world.home.tallies.clear();
@@ -215,7 +219,8 @@ impl Changes {
         world.require(RETRIES_ARE_FREE, world.home.in_force().iter().all(|id| !charged.contains(id)));
         let admitted = (0..TRIES.len() as Id).filter(|id| self.admits(&world.home, *id));
         world.begun.extend(admitted.map(|id| (id, world.home.version())));
-        if self.whole_life && self.admits(&world.home, RESET) && !world.home.makers.contains(&NEW_KEY) {
+        // A ticket is issued for any settled record, whether or not the reset is done.
+        if self.whole_life && !world.home.unsettled && !world.home.makers.contains(&NEW_KEY) {
             world.right_changes.insert((RESET, world.home.version()));
         }
     }
@@ -302,8 +307,13 @@ fn assert_sound(lanes: u8, limit: u8, whole_life: bool) {
 }
 
 fn assert_broken(flaw: Flaw, property: &'static str) {
-    let whole_life =
-        matches!(flaw, Flaw::ResetNamesNoVersion | Flaw::ResetClearsTheCount | Flaw::DeletionWithoutFences);
+    let whole_life = matches!(
+        flaw,
+        Flaw::ResetNamesNoVersion
+            | Flaw::ResetClearsTheCount
+            | Flaw::ResetRepeatedUnderANewTicket
+            | Flaw::DeletionWithoutFences
+    );
     let model = Changes { scope: Scope::new(2, 3, 0), flaw: Some(flaw), whole_life };
     let checker = model.checker().finish_when(HasDiscoveries::AnyOf([property].into()));
     let steps = checker.spawn_bfs().join().assert_any_discovery(property).into_actions();
@@ -351,6 +361,11 @@ fn a_reset_and_a_deletion_are_ordered_against_tries_and_changes() {
 #[test]
 fn a_reset_that_names_no_version_lets_a_replaced_key_take_the_account() {
     assert_broken(Flaw::ResetNamesNoVersion, REPLACED_KEY_IS_DEAD);
+}
+
+#[test]
+fn a_reset_that_home_does_not_recognise_takes_effect_again_under_a_new_ticket() {
+    assert_broken(Flaw::ResetRepeatedUnderANewTicket, EACH_CHANGE_ONCE);
 }
 
 #[test]
