@@ -60,10 +60,10 @@ pub enum Obstacle {
     FalseFleet,
     #[error("the credentials have expired, or are not for this fleet; get new ones")]
     Credentials,
-    #[error("the vault has no live majority; try again later")]
-    NoMajority,
     #[error("the vault is busy; try again later")]
     Overload,
+    #[error("the vault has no live majority; try again later")]
+    NoMajority,
     #[error(
         "the vault has done all of this that its custodians allow, until they allow more; the key is safe"
     )]

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use super::courier::{Call, Heard};
-use super::timing::{COPY_SPACING, FIRST_PROBE, FIRST_SCOUT, UNMEASURED, doubled, patience, stall};
+use super::timing::{
+    COPY_SPACING, FIRST_PROBE, FIRST_SCOUT, LATE_PROBE, UNMEASURED, doubled, patience, stall,
+};
 use super::tour::{Setback, Tour};
 use super::{Effect, GatewayId, Turn, earliest};
 
@@ -80,7 +82,7 @@ impl Datagrams {
     }
 
     pub fn wake_at(&self, call: &Call) -> Option<Duration> {
-        let probe_at = earliest([self.first_probe_at(), self.first_scout_at()]);
+        let probe_at = earliest([self.probe_at(call), self.first_scout_at()]);
         earliest([Some(self.send_at(call)), self.copy_at(), probe_at, Some(self.leave_at(call))])
     }
 
@@ -102,7 +104,7 @@ impl Datagrams {
             self.visit.copies_left -= 1;
             self.transmit(call, turn);
         }
-        if turn.is_past(self.first_probe_at()) {
+        if turn.is_past(self.probe_at(call)) {
             self.visit.has_probed = true;
             self.send(self.tour.current(), call.probe(), turn);
         }
@@ -195,9 +197,11 @@ impl Datagrams {
             .then(|| self.visit.sent_at + COPY_SPACING * next.into())
     }
 
-    fn first_probe_at(&self) -> Option<Duration> {
+    /// A probe beside the call says at once what the call would say only when a box has answered.
+    fn probe_at(&self, call: &Call) -> Option<Duration> {
         let Visit { sends, probing, has_probed, begins, .. } = self.visit;
-        (sends > 0 && !probing && !has_probed && self.path == Path::Unknown).then_some(begins + FIRST_PROBE)
+        let at = if self.path == Path::Unknown { begins + FIRST_PROBE } else { call.sent_at + LATE_PROBE };
+        (sends > 0 && !probing && !has_probed && at > begins).then_some(at)
     }
 
     /// With a measured round trip, it takes an ignored repeat to send out a scout.

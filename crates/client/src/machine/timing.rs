@@ -17,6 +17,8 @@ pub const UNMEASURED: Duration = ms(300);
 pub const COPY_SPACING: Duration = ms(25);
 /// A box may be slow to answer the first call. A probe then shows that datagrams pass, and saves a handshake.
 pub const FIRST_PROBE: Duration = ms(25);
+/// A box may take a call just before it finds that it has no majority. This probe finds out in time to tell the app.
+pub const LATE_PROBE: Duration = ms(1700);
 /// A gateway that has said nothing for this long may be far or stopped. A probe of another site tells which.
 pub const FIRST_SCOUT: Duration = ms(100);
 

@@ -142,6 +142,18 @@ fn an_outage_is_told_within_two_seconds_waited_out_with_probes_and_left_soon_aft
 }
 
 #[test]
+fn a_majority_that_is_lost_under_a_call_is_told_within_two_seconds() {
+    for noticed in (100..1700).step_by(100).map(ms) {
+        let mut world = World::usual();
+        world.mood =
+            Box::new(move |_, now| if now < noticed { Mood::Cut } else { Mood::Says(Hint::NoMajority) });
+        assert!(matches!(world.recover(PASSWORD), Outcome::Unknown { reason: Obstacle::NoMajority }));
+        let told = world.seen.obstacles.last().unwrap();
+        assert!(told.0 <= ms(2000) && told.1 == Obstacle::NoMajority, "{noticed:?}: {told:?}");
+    }
+}
+
+#[test]
 fn a_fleet_in_any_trouble_is_sent_little() {
     for mood in [Mood::Dead, Mood::Paused, Mood::Cut, Mood::Says(Hint::Overload), Mood::Says(Hint::Working)] {
         for options in [at_home(), https_only()] {
