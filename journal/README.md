@@ -35,7 +35,10 @@ In reading order:
 - [Bounding connections](connection-limits.md)
 - [Admission](admission.md), and [the same without connections](admission-without-connections.md)
 - [What kept the fleet down after an outage](after-an-outage.md)
-- [The client's failover](client-failover.md)
+- [The client's failover](client-failover.md), when it spoke to boxes
+- [The client's timers](client-timers.md): racing datagrams against HTTPS
+- [What clears a client's doubt](client-doubt.md)
+- [Which new passwords are refused](weak-passwords.md)
 - [Filling a fleet](filling-a-fleet.md), and loading its ledger
 - [Fetching records in stretches](fetching-in-stretches.md)
 

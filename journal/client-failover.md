@@ -1,5 +1,7 @@
 # The client's failover
 
+This was the client that held a TLS connection to one box. [The client's timers](client-timers.md) describes its successor.
+
 **The problem.** Every try is a new phone that knows nothing of the fleet's health, and the number that matters is the
 slowest 1%. A paused box accepts a connection and hangs. A box that has just been cut off takes the proof and hangs.
 A timeout short enough for those would also kill attempts that are only waiting for an election.
