@@ -352,19 +352,21 @@ impl World {
         let packet = Packet::decode(bytes).unwrap();
         assert!(packet.is_under(&SHARED.1.key));
         let (id, is_last, now) = (packet.label.id, packet.index + 1 == packet.count, self.now);
-        let mood = (self.mood)(gateway, now);
+        let (mood, key) = ((self.mood)(gateway, now), (gateway.site, gateway.number, id));
         match mood {
             Mood::Dead => {
                 let back = self.one_way(gateway);
                 return self.after(back, Happening::Fails(way));
             }
             Mood::Paused => return,
+            // A call that is under way is seen through, whatever new ones hear.
+            _ if self.carried.get(&key).is_some_and(|carried| carried.since.is_some()) => {}
             Mood::Says(hint) if is_last => return self.reply(way, id, &Reply::Hint(hint)),
             Mood::Says(_) => return,
             _ if packet.piece.is_empty() => return self.reply(way, id, &Reply::Hint(Hint::Working)),
             Mood::Serving | Mood::Cut => {}
         }
-        let carried = self.carried.entry((gateway.site, gateway.number, id)).or_default();
+        let carried = self.carried.entry(key).or_default();
         let is_late =
             carried.since.is_some_and(|since| now >= since + ms(60)) && carried.callers.contains(&way);
         if let Some(reply) = carried.answer.clone().or(is_late.then_some(Reply::Hint(Hint::Working))) {
