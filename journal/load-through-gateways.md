@@ -48,5 +48,7 @@ On more than a hundred machines, every minute around the load is dear.
 - **Cuts on time.** A cut used to be the operator's to apply. Now the machines on both sides add blackhole routes. That is
   kinder than a real cut in one way: a new connection fails at once instead of timing out.
 
-The rehearsal was tried in network namespaces on one machine, with 10 boxes, 10 gateways and 5 generators, through every kind of
-fault. It spent 3 s before the start was named, 12 s until the start, and about 8 s after the load.
+The rehearsal was tried in network namespaces on one machine: `tour.toml` at a fiftieth of its rates and accounts, on 45 boxes, 10
+gateways and 5 generators. It found no violation in 536,270 calls. It spent 18 s before the load and about 25 s after it. Its waits
+say nothing, since the machine was saturated. An earlier trial showed that a machine which failed during the load went unnoticed
+until the load's end, so all machines now watch for that.

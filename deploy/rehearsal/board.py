@@ -5,12 +5,14 @@ import tarfile
 import threading
 import time
 from concurrent.futures import FIRST_EXCEPTION, ThreadPoolExecutor, wait
+from contextlib import suppress
 from functools import partial
 from http.client import HTTPException
 from http.server import SimpleHTTPRequestHandler, ThreadingHTTPServer
 from urllib.request import urlopen
 
 POLL_S = 0.4
+WATCH_S = 5
 FAILED = "failed"
 
 
@@ -45,9 +47,21 @@ class Board:
         if kind:
             self.post(FAILED, repr(error))
             # Long enough for the others to read it.
-            time.sleep(5)
+            time.sleep(3 * WATCH_S)
         self.server.shutdown()
         self.server.server_close()
+
+    def watch(self, hosts, on_failure):
+        """Calls `on_failure` once, if one of the hosts posts a failure while this machine is busy with the load."""
+
+        def look():
+            with ThreadPoolExecutor(32) as pool, suppress(RuntimeError):
+                while not self.given_up.wait(WATCH_S):
+                    for host, failure in zip(hosts, pool.map(lambda host: self._get(host, FAILED), hosts)):
+                        if failure and not self.given_up.is_set():
+                            return on_failure(f"{host} failed: {json.loads(failure)}")
+
+        threading.Thread(target=look, daemon=True).start()
 
     def post(self, name, value=None):
         (self.folder / "draft").write_text(json.dumps(value))

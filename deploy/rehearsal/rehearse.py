@@ -3,6 +3,7 @@
 
 import argparse
 import json
+import os
 import resource
 import shutil
 import signal
@@ -250,6 +251,11 @@ def parse_options():
     return parser.parse_args()
 
 
+def interrupt(news):
+    print(news, file=sys.stderr, flush=True)
+    os.kill(os.getpid(), signal.SIGTERM)
+
+
 def give_up(number, _):
     """Unwinds, so that the server is killed and its cuts are healed."""
     raise TimeoutError(f"stopped by {signal.Signals(number).name}")
@@ -263,6 +269,7 @@ def main():
         signal.signal(number, give_up)
     signal.alarm(run.seconds + 5 * run.options.patience)
     with run.board:
+        run.board.watch(run.servers + run.generators if me == run.judge else [run.judge], interrupt)
         passed = (be_judge if me == run.judge else be_server if me in run.servers else be_generator)(run)
     if not passed:
         sys.exit(f"The run failed its checks. The evidence is in {run.work}.")

@@ -13,9 +13,11 @@ use super::honest::Honest;
 use super::hostile::Hostile;
 use super::recorder::now_us;
 use super::schedule::{Clock, PREPARE_S, WARM_UP_S};
+use super::sockets::MOST_PORTS;
 use super::timing::{Conditions, FaultMark, Timing};
 use super::usage::Meter;
 use super::workload::Fault;
+use crate::folder::Place;
 use crate::local::LocalFleet;
 use crate::machine;
 
@@ -107,7 +109,7 @@ impl Load<'_> {
 
     /// How many honest and how many hostile calls may be under way. An honest one may hold two sockets.
     fn rooms(&self) -> [u32; 2] {
-        let Driver { workload, part, sockets, .. } = &**self.driver;
+        let Driver { workload, part, sockets, layout, .. } = &**self.driver;
         let sites = self.driver.sites();
         let rates = workload.phases.iter().map(|phase| {
             phase.attacks.iter().map(|attack| attack.rate).sum::<f64>()
@@ -115,7 +117,10 @@ impl Load<'_> {
         });
         // Three seconds' worth, since an attacker waits for two. Most of its requests share a socket.
         let hostile = ((rates.fold(0.0, f64::max) * 3.0) as usize + 1000).min(*sockets);
-        [sockets.saturating_sub(hostile / 3).max(64) / 2, hostile].map(|places| places as u32)
+        let honest = sockets.saturating_sub(hostile / 3).max(64) / 2;
+        // A phone that found no port would turn to HTTPS, and the run would not show it. Loopback has ports to spare.
+        let on_loopback = layout.gateways.iter().all(Place::is_local);
+        [if on_loopback { honest } else { honest.min(MOST_PORTS) }, hostile].map(|places| places as u32)
     }
 
     /// Reads the meters at the end of each second, and moves the progress bar.

@@ -12,6 +12,8 @@ use tokio::net::{TcpStream, UdpSocket};
 
 /// What systems commonly leave to outgoing traffic.
 const PORTS: Range<usize> = 32_768..61_000;
+/// How many of them honest phones may hold at once. The rest are for attackers.
+pub const MOST_PORTS: usize = 24_000;
 
 pub struct ManyPhones;
 
