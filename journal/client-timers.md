@@ -64,7 +64,8 @@ second, 6 s for each link. The links had delay and **no loss**, so this checks t
 | 275 ms | 751 | 383 | 1,270 | 405 |
 
 With the busiest site killed, paused and cut, p99 in the worst 10 s was 273, 454 and 516 ms; for that site's own phones, 372, 459 and 528. After 6 s
-without a majority it was 7.4 s. The run's first phase, with no link and no fault, had a p99 of 425 ms; that was not traced.
+without a majority it was 7.4 s. The run's first phase, with no link and no fault, had a p99 of 425 ms. That was not traced;
+the later run of 7abaafe had 105 and 108.
 
 At 4,400 tries a second the whole load generator took about 320 µs a try, of which a profile gave 48% to cryptography, 27% to the kernel and 4% to
 this crate's own code. It fell behind in those runs, on a machine with a load average over 100, so they say nothing about waits.
@@ -77,7 +78,7 @@ this crate's own code. It fell behind in those runs, on a machine with a load av
   round for ever, with no backoff and no HTTPS. Now only the first such move is free, and a probe no longer vouches for a path that has lost a call.
 - With every gateway dead, a phone sent whole calls after each rest: 122 packets in 10 s. It now sends probes.
 - On the real fleet, 1% of apps heard of a lost majority only after 2.8 s. The likely cause is a box that took the call just before it noticed, and kept it for its 1.4 s of
-  patience. A probe now goes out at 1.7 s.
+  patience. A probe now goes out at 1.7 s, and in one run of 7abaafe, on a less busy machine, 99% were told within 1.8 s.
 
 **The price.** A wrong password takes longer than a cut site may be given, so by datagram on a short link each one is sent to a second site. That is a
 tenth more `finish` calls at peak. A gateway that could tell a slow verdict from a stuck one would save it, but would learn the verdict.
