@@ -19,9 +19,12 @@ pub struct Args {
     /// Print every step of the seed
     #[arg(long, requires = "seed")]
     trace: bool,
-    /// Have the custodians amend the charter throughout: top-ups, new custodians and new chips
+    /// Have the custodians amend the charter throughout: top-ups, new custodians, issuers and new chips
     #[arg(long)]
     amendments: bool,
+    /// Run every seed under load, on at least 15 boxes, and check that everyone is served
+    #[arg(long, conflicts_with = "amendments")]
+    load: bool,
     /// How many boxes each fleet has
     #[arg(long, default_value_t = 5, value_parser = clap::value_parser!(u8).range(3..=127))]
     boxes: u8,
@@ -29,7 +32,8 @@ pub struct Args {
 
 pub fn run(args: &Args) -> ExitCode {
     name_the_seed_on_panic();
-    let options = Options { boxes: args.boxes.into(), amendments: args.amendments, trace: args.trace };
+    let options =
+        Options { boxes: args.boxes.into(), amendments: args.amendments, load: args.load, trace: args.trace };
     let totals = match args.seed {
         Some(seed) => simulate::seed(seed, options),
         None => simulate::seeds(args.from..args.from.saturating_add(args.seeds), options),
@@ -37,8 +41,9 @@ pub fn run(args: &Args) -> ExitCode {
     println!("{totals}");
     let Some(failure) = totals.failures.first() else { return ExitCode::SUCCESS };
     let amendments = if args.amendments { " --amendments" } else { "" };
+    let load = if args.load { " --load" } else { "" };
     eprintln!(
-        "replay with: hushvault simulate --boxes {}{amendments} --seed {} --trace",
+        "replay with: hushvault simulate --boxes {}{amendments}{load} --seed {} --trace",
         args.boxes, failure.seed
     );
     ExitCode::FAILURE

@@ -31,6 +31,8 @@ pub struct Pace {
     pub segment_bytes: usize,
     /// How much of each log stays in memory for followers that lag.
     pub window_bytes: usize,
+    /// The most that one append carries to a follower that lags.
+    pub append_bytes: usize,
     /// How many records one request fetches or one step of the scrub checks.
     pub chunk_records: usize,
 }
@@ -43,6 +45,7 @@ impl Default for Pace {
             relays: true,
             segment_bytes: 32 << 20,
             window_bytes: 16 << 20,
+            append_bytes: 64 << 10,
             chunk_records: 4096,
         }
     }

@@ -1,4 +1,4 @@
-//! `seeds FIRST COUNT [boxes=N] [amendments] [trace]`: the simulator alone, which builds much sooner than
+//! `seeds FIRST COUNT [boxes=N] [amendments] [load] [trace]`: the simulator alone, which builds much sooner than
 //! `hushvault simulate`. `planted/run` builds it once for every bug.
 
 use hushvault_sim::Options;
@@ -8,7 +8,7 @@ fn main() -> std::process::ExitCode {
     let [first, count]: [u64; 2] = [0, 1].map(|at| words[at].parse().expect("a number of seeds"));
     let has = |flag| words.iter().any(|word| word == flag);
     let boxes = words.iter().find_map(|word| word.strip_prefix("boxes=")?.parse().ok()).unwrap_or(5);
-    let options = Options { boxes, amendments: has("amendments"), trace: has("trace") };
+    let options = Options { boxes, amendments: has("amendments"), load: has("load"), trace: has("trace") };
     let totals = hushvault_sim::seeds(first..first + count, options);
     println!("{totals}");
     u8::from(!totals.failures.is_empty()).into()

@@ -364,7 +364,7 @@ impl World {
         self.relink_within(millis(200));
     }
 
-    fn resume(&mut self, machine: usize) {
+    pub fn resume(&mut self, machine: usize) {
         let (now, Some(address)) = (self.now(), self.address(machine)) else { return };
         let Some(process) = &mut self.machines[machine].process else { return };
         let Some(backlog) = process.backlog.take() else { return };

@@ -2,7 +2,8 @@
 //!
 //! A seed decides everything: the fleet's sizes ([`plan`]), what clients do ([`clients`], [`app`]) and what goes
 //! wrong ([`faults`], [`gateway`]). Safety is watched throughout ([`watch`], [`wiretap`], [`seals`]). When the faults stop,
-//! service must return wherever it is owed, and an audit closes the run ([`ending`]).
+//! service must return wherever it is owed, and an audit closes the run ([`ending`]). A few seeds check progress
+//! under [`load`] instead of a storm.
 
 mod agenda;
 mod amendments;
@@ -15,6 +16,7 @@ mod ending;
 mod faults;
 mod gateway;
 mod hardware;
+mod load;
 mod machine;
 mod network;
 mod phone;
@@ -47,6 +49,8 @@ pub struct Options {
     pub boxes: usize,
     /// The custodians amend the charter throughout, starting from a tiny allowance.
     pub amendments: bool,
+    /// Every seed runs under load. Otherwise one in a thousand does, unless there are amendments.
+    pub load: bool,
     /// Print every step to standard output.
     pub trace: bool,
 }

@@ -59,13 +59,25 @@ impl World {
         assert!(frame.len() <= MAX_FRAME, "box {sender} sent a frame of {} bytes", frame.len());
         self.watch.probe.observe(self.agenda.now(), [sender, to.into(), frame.len()]);
         self.wiretap.overhear(&frame);
+        if let Some(address) = self.address(sender).filter(|_| self.plan.load) {
+            let now = self.now();
+            self.process(sender).processor.spend_on_frame(now, frame.len());
+            if self.charter.site_of(self.machines[sender].seat) != self.charter.site_of(to) {
+                return self.queue_frame(address, to, frame);
+            }
+        }
+        self.carry(sender, to, frame, Duration::ZERO);
+    }
+
+    /// The frame leaves its sender after `wait`.
+    pub fn carry(&mut self, sender: usize, to: Seat, frame: Bytes, wait: Duration) {
         let machine = &self.machines[sender];
         let link = machine.process.as_ref().and_then(|process| process.links[usize::from(to)]);
         let Some(receiver) = link.filter(|link| self.network.is_open(sender, link.machine)) else { return };
         let (from, weather) = (machine.seat, self.network.weather);
         let near = self.charter.site_of(from) == self.charter.site_of(to);
         let latency =
-            if near { WITHIN_SITE } else { self.plan.latency } + self.network.lag(sender, self.now());
+            wait + if near { WITHIN_SITE } else { self.plan.latency } + self.network.lag(sender, self.now());
         if self.dice.chance(weather.repeat) {
             let late = latency + self.dice.any_scale_up_to(seconds(8));
             self.deliver(late, receiver, Input::Frame(from, frame.clone()));

@@ -8,6 +8,10 @@ use super::Options;
 use super::agenda::{millis, seconds};
 use super::dice::Dice;
 use super::faults::Fault;
+use super::load;
+
+/// A seed under load costs as much as many others.
+const LOADED_ONE_IN: u64 = 1000;
 
 #[derive(Debug)]
 pub struct Plan {
@@ -40,6 +44,10 @@ pub struct Plan {
     /// One way, between sites.
     pub latency: Duration,
     pub disk_latency: Duration,
+    /// A crowd calls, and links and processors have a speed.
+    pub load: bool,
+    /// Under load, what a real box could send to other sites.
+    pub uplink_mb_s: f64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -53,7 +61,32 @@ pub enum Plot {
 }
 
 impl Plan {
-    pub fn draw(Options { boxes, amendments, .. }: Options, dice: &mut Dice) -> Self {
+    pub fn draw(seed: u64, options: Options, dice: &mut Dice) -> Self {
+        let plan = Self::of_a_storm(options, dice);
+        if !options.load && (options.amendments || seed % LOADED_ONE_IN != LOADED_ONE_IN - 1) {
+            return plan;
+        }
+        Self {
+            boxes: plan.boxes.max(load::BOXES),
+            plot: Plot::MajoritySurvives,
+            faults: Vec::new(),
+            storm: seconds(20),
+            faults_before_opening: false,
+            any_disks: false,
+            exile: None,
+            probe_at: None,
+            // Those silence a box at times, which would be one more than a minority.
+            bursts_of_changes: 0,
+            pace: load::pace(),
+            latency: millis(40),
+            disk_latency: millis(4),
+            load: true,
+            uplink_mb_s: dice.pick(&[30.0, 60.0, 150.0]),
+            ..plan
+        }
+    }
+
+    fn of_a_storm(Options { boxes, amendments, .. }: Options, dice: &mut Dice) -> Self {
         use Plot::*;
         let plot = dice.pick(&[MajoritySurvives, MajoritySurvives, AnythingGoes, AnythingGoes, CopiedChips]);
         let fitting: Vec<_> = Fault::ALL.into_iter().filter(|fault| fault.fits(plot)).collect();
@@ -83,6 +116,8 @@ impl Plan {
             block_facts: dice.pick(&[1, 2, 3, 5, 16, 2048]),
             latency: millis(dice.pick(&[1, 10, 40, 40])),
             disk_latency: millis(dice.pick(&[1, 4, 30])),
+            load: false,
+            uplink_mb_s: f64::INFINITY,
             bursts_of_changes: dice.pick(&[0, 0, 15, 30]),
             lists_typos: dice.chance(0.5),
         }

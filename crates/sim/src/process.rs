@@ -18,6 +18,7 @@ use super::dice::Dice;
 use super::faults::Moment;
 use super::gateway::Delivery;
 use super::hardware::Hardware;
+use super::load::{Door, Processor, Uplink};
 use super::machine::Address;
 use super::totals::count;
 use super::world::{Checked, Happening, World};
@@ -48,11 +49,19 @@ pub struct Process {
     pub ready_in: Option<u32>,
     /// Its disk has begun to fail.
     pub doomed: bool,
+    /// These three matter only under load.
+    pub processor: Processor,
+    pub uplink: Uplink,
+    pub door: Door,
 }
 
 pub enum Input {
     Wake,
     Poll,
+    /// The processor has finished what it was doing.
+    Free,
+    /// From this person in the crowd.
+    Try(u64),
     Linked(Seat),
     Unlinked(Seat),
     Frame(Seat, Bytes),
@@ -88,7 +97,15 @@ impl Process {
             links: vec![None; seats],
             ready_in: None,
             doomed: false,
+            processor: Processor::default(),
+            uplink: Uplink::default(),
+            door: Door::default(),
         }
+    }
+
+    pub fn next_ticket(&mut self) -> Ticket {
+        self.last_ticket += 1;
+        self.last_ticket
     }
 
     /// Runs the first few disk and chip operations of the jobs under way. Returns whether there were any.
@@ -120,11 +137,46 @@ impl World {
         }
         match input {
             Input::Wake if process.wake_at.is_none_or(|due| due > now) => return Ok(()),
+            Input::Free => {
+                let waiting = std::mem::take(&mut process.processor.waiting);
+                waiting.into_iter().try_for_each(|input| self.take(address, input))?;
+            }
+            input
+                if process.processor.delay(now) > Duration::ZERO || !process.processor.waiting.is_empty() =>
+            {
+                process.processor.waiting.push(input);
+                if process.processor.waiting.len() == 1 {
+                    let delay = process.processor.delay(now);
+                    self.agenda.after(delay, Happening::Input(address, Input::Free));
+                }
+                return Ok(());
+            }
+            input => self.take(address, input)?,
+        }
+        // A real box often handles several events before it polls.
+        if self.dice.chance(0.05) {
+            let delay = self.dice.up_to(millis(1));
+            self.agenda.after(delay, Happening::Input(address, Input::Poll));
+            return Ok(());
+        }
+        self.poll(address)
+    }
+
+    fn take(&mut self, address: Address, input: Input) -> Checked {
+        let (now, index, load) = (self.now(), address.machine, self.plan.load);
+        let process = self.process(index);
+        match input {
             Input::Wake => process.wake_at = None,
-            Input::Poll => {}
+            Input::Poll | Input::Free => {}
+            Input::Try(person) => self.take_try(index, person),
             Input::Linked(seat) => self.hand(index, Event::Linked(seat)),
             Input::Unlinked(seat) => self.hand(index, Event::Unlinked(seat)),
-            Input::Frame(from, frame) => self.hand(index, Event::Frame { from, frame }),
+            Input::Frame(from, frame) => {
+                if load {
+                    process.processor.spend_on_frame(now, frame.len());
+                }
+                self.hand(index, Event::Frame { from, frame })
+            }
             Input::RunJournalJob => self.run_journal_job(index),
             Input::RunShelfJob => self.run_shelf_job(address),
             Input::Call(delivery) => self.take_call(address, delivery)?,
@@ -140,16 +192,10 @@ impl World {
                 self.reach(Moment::Order, index);
             }
         }
-        // A real box often handles several events before it polls.
-        if self.dice.chance(0.05) {
-            let delay = self.dice.up_to(millis(1));
-            self.agenda.after(delay, Happening::Input(address, Input::Poll));
-            return Ok(());
-        }
-        self.poll(address)
+        Ok(())
     }
 
-    fn process(&mut self, index: usize) -> &mut Process {
+    pub fn process(&mut self, index: usize) -> &mut Process {
         self.machines[index].process.as_mut().expect(RUNNING)
     }
 
@@ -183,6 +229,7 @@ impl World {
         let index = address.machine;
         match effect {
             Effect::Send { to, frame } => self.send(index, to, frame),
+            Effect::Answer { ticket, ref answer } if self.answer_crowd(index, ticket, answer) => {}
             Effect::Answer { ticket, answer } => return self.answer(address, ticket, answer),
             Effect::Journal(job) => {
                 if self.process(index).journal_job.replace(job).is_some() {
@@ -201,7 +248,7 @@ impl World {
             }
             // The simulated network damages no frame, so either the sender or the check is wrong.
             Effect::Notice(notice @ Notice::BadFrame(_)) => return Err(format!("box {index}: {notice}")),
-            // Simulated boxes are never short of time, so they need no admission.
+            // Nobody here floods, so admission needs no memory of tokens.
             Effect::Seen(_) => {}
             Effect::Notice(notice) => {
                 self.trace(format_args!("box {index}: {notice}"));
@@ -291,8 +338,7 @@ impl World {
             }
             Step::Ask(ask, asking) => {
                 let process = self.process(address.machine);
-                process.last_ticket += 1;
-                let ticket = process.last_ticket;
+                let ticket = process.next_ticket();
                 process.asks.insert(ticket, (delivery, asking, now));
                 self.hand(address.machine, Event::Ask { ticket, ask });
                 self.agenda.after(Duration::ZERO, Happening::Input(address, Input::Poll));

@@ -1,7 +1,7 @@
 use super::*;
 
-const FIVE: Options = Options { boxes: 5, amendments: false, trace: false };
-const FORTY_FIVE: Options = Options { boxes: 45, amendments: false, trace: false };
+const FIVE: Options = Options { boxes: 5, amendments: false, load: false, trace: false };
+const FORTY_FIVE: Options = Options { boxes: 45, amendments: false, load: false, trace: false };
 
 /// Every seed that ever failed, with its number of boxes.
 const ONCE_FAILED: &str = include_str!("once-failed.txt");
@@ -21,6 +21,7 @@ fn five_boxes_keep_the_promises_under_every_fault() {
         "an account was deleted",
         "a typo was refunded",
         "a twin run changed one password",
+        "a crowd loaded the fleet",
         "a gateway spliced two calls",
         "a person typed the same again after `unknown`",
         "in the end, a box missed a wrong guess",
@@ -52,7 +53,8 @@ fn every_seed_that_once_failed_passes() {
     let lines: Vec<_> = ONCE_FAILED.lines().filter(|line| !line.starts_with('#')).collect();
     let runs = lines.into_par_iter().flat_map_iter(|line| {
         let mut numbers = line.split_whitespace().map(|number| number.parse::<u64>().unwrap());
-        let options = Options { boxes: numbers.next().unwrap() as usize, amendments: false, trace: false };
+        let options =
+            Options { boxes: numbers.next().unwrap() as usize, amendments: false, load: false, trace: false };
         numbers.map(move |number| seed(number, options))
     });
     assert_passes(&runs.reduce(Totals::default, Totals::merge));

@@ -20,6 +20,7 @@ use super::dice::Dice;
 use super::faults::{FaultEvent, Operator};
 use super::gateway::Gateway;
 use super::hardware::Hardware;
+use super::load::Crowd;
 use super::machine::{Address, Machine};
 use super::network::Network;
 use super::plan::Plan;
@@ -45,6 +46,7 @@ pub struct World {
     pub service: AccountService,
     pub clients: Clients,
     pub apps: Apps,
+    pub crowd: Crowd,
     pub custodians: Custodians,
     pub amendments: Amendments,
     pub operator: Operator,
@@ -61,6 +63,9 @@ pub enum Happening {
     /// A gateway delivers this envelope once more.
     Replay(usize),
     Fault(FaultEvent),
+    Crowd,
+    /// This box's uplink is free again.
+    Transmit(Address),
     Relink,
     Ceremony,
     Amendment,
@@ -70,7 +75,7 @@ pub enum Happening {
 impl World {
     pub fn new(seed: u64, options: Options) -> Self {
         let mut dice = Dice::new(seed);
-        let plan = Plan::draw(options, &mut dice);
+        let plan = Plan::draw(seed, options, &mut dice);
         let machines: Vec<_> =
             (0..plan.boxes).map(|seat| Machine::new(seat as u8, Hardware::new(&mut dice))).collect();
         let custodians = Custodians::new(&mut dice);
@@ -108,6 +113,7 @@ impl World {
             gateway: Gateway::default(),
             network: Network::new(plan.boxes),
             clients: Clients::new(),
+            crowd: Crowd::default(),
             operator: Operator::default(),
             watch: Watch::new(&plan),
             totals: Totals::default(),
@@ -123,7 +129,7 @@ impl World {
     pub fn run(&mut self) -> Checked {
         self.trace(format_args!("{:?}", self.plan));
         self.begin_storm()?;
-        self.run_for(self.plan.storm)?;
+        if self.plan.load { self.run_under_load() } else { self.run_for(self.plan.storm) }?;
         self.watch.probe.close(self.now());
         self.end()
     }
@@ -140,7 +146,9 @@ impl World {
         }
         self.schedule_calls(self.plan.calls, self.plan.storm);
         self.schedule_changers(self.plan.bursts_of_changes, self.plan.storm);
-        self.unleash_faults();
+        if !self.plan.load {
+            self.unleash_faults();
+        }
         if self.plan.amendments {
             self.agenda.after(Duration::ZERO, Happening::Amendment);
         }
@@ -188,6 +196,8 @@ impl World {
                 Happening::Fault(event) => self.fault_event(event)?,
                 Happening::App(phone, event) => self.app_event(phone, event)?,
                 Happening::Replay(envelope) => self.replay(envelope),
+                Happening::Crowd => self.move_crowd()?,
+                Happening::Transmit(sender) => self.transmit(sender),
                 Happening::Relink => self.relink(),
                 Happening::Ceremony => self.ceremony(),
                 Happening::Amendment => self.amend_somehow()?,

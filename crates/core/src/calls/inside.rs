@@ -1,10 +1,14 @@
-//! For the simulator, which must know what a real client has sealed. A box never calls this.
+//! For the simulator alone: the inside of calls, without their cryptography. No box is built with this.
 
+use hushvault_protocol::AccountId;
 use hushvault_protocol::envelope::{AnswerKey, Envelope};
+use hushvault_protocol::exchange::Proof;
 use hushvault_protocol::wire::Finish;
 
 use super::ticket::Ticket;
-use crate::keys::Keys;
+use crate::command::Attempt;
+use crate::keys::{AccountHash, Keys, TryId};
+use crate::requests::{Answer, Ask, Operation, Outcome, Trying};
 
 /// The key of a call's answers, and its message if it is a `Finish`.
 pub fn look_inside(keys: &Keys, call: &[u8]) -> Option<(AnswerKey, Option<Finish>)> {
@@ -14,5 +18,27 @@ pub fn look_inside(keys: &Keys, call: &[u8]) -> Option<(AnswerKey, Option<Finish
             let (_, unsealed) = keys.envelopes.finish::<Ticket>(envelope)?;
             Some((unsealed.answers, Some(unsealed.message?)))
         }
+    }
+}
+
+/// Makes load: right tries on an account's first record.
+pub struct Rehearsal(AccountHash, Proof);
+
+impl Rehearsal {
+    pub fn new(keys: &Keys, account: &AccountId, proof: &Proof) -> Self {
+        Self(keys.hash(account), proof.clone())
+    }
+
+    pub fn right_try(&self, number: u64) -> Ask {
+        let Self(account, proof) = self;
+        let attempt = Attempt::new(*account, 1, TryId(number.to_le_bytes()), proof, proof);
+        Ask {
+            account: *account,
+            operation: Operation::Try(Trying { attempt, successor: None, earlier: Vec::new() }),
+        }
+    }
+
+    pub fn succeeded(answer: &Answer) -> bool {
+        matches!(answer.0, Outcome::Right { .. })
     }
 }

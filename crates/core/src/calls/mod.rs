@@ -24,7 +24,7 @@ use zeroize::Zeroizing;
 
 use self::finish::Unjudged;
 #[cfg(feature = "replay")]
-pub use self::inside::look_inside;
+pub use self::inside::{Rehearsal, look_inside};
 use self::ticket::Ticket;
 use crate::admission::Caller;
 use crate::keys::{AccountHash, Keys};

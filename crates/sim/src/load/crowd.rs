@@ -1,0 +1,179 @@
+//! People who arrive at a steady rate, however the fleet fares, and retry until they have their key.
+//!
+//! Their tries are real from admission to the ruling, but skip the cryptography.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::time::Duration;
+
+use hushvault_core::admission::{Gates, Rank};
+use hushvault_core::calls::Rehearsal;
+use hushvault_core::{Answer, Event, Ticket};
+use hushvault_protocol::exchange::{Proof, Share};
+use hushvault_protocol::link::Room;
+
+use super::SCALE;
+use crate::agenda::{millis, seconds};
+use crate::clients::account_id;
+use crate::machine::Address;
+use crate::process::Input;
+use crate::watch::broken;
+use crate::world::{Checked, Happening, World};
+
+/// No other client comes to these.
+pub const ACCOUNTS: Range<usize> = 50..60;
+const PEAK: usize = 30_000;
+const STEP: Duration = millis(2);
+/// Half of the client's own deadline.
+const PATIENCE: Duration = seconds(5);
+/// A gateway sends a call elsewhere when its box has been silent for this long.
+const SILENCE: Duration = millis(1500);
+
+#[derive(Default)]
+pub struct Crowd {
+    arriving: bool,
+    accounts: Vec<Rehearsal>,
+    arrived: u64,
+    /// When each came who is not yet served.
+    waiting: BTreeMap<u64, Duration>,
+    /// When each of them tries next, unless an answer comes first.
+    retries: BTreeSet<(Duration, u64)>,
+    next_try: BTreeMap<u64, Duration>,
+    /// In the present second, for the trace.
+    served: usize,
+    longest_wait: Duration,
+}
+
+/// One box's admission, and whom it has let in.
+#[derive(Default)]
+pub struct Door {
+    gates: Gates,
+    round_ends: Duration,
+    /// Those whom the gates have passed, and who do not yet add up to a person.
+    passed: usize,
+    inside: BTreeMap<Ticket, u64>,
+}
+
+impl Door {
+    /// The gates have their real sizes, so each person asks for all whom they stand for.
+    fn admits(&mut self) -> bool {
+        self.passed += (0..SCALE).filter(|_| self.gates.admit(Rank::Opening)).count();
+        self.passed.checked_sub(SCALE).inspect(|rest| self.passed = *rest).is_some()
+    }
+}
+
+impl Crowd {
+    fn retry_at(&mut self, person: u64, at: Duration) {
+        if let Some(earlier) = self.next_try.insert(person, at) {
+            self.retries.remove(&(earlier, person));
+        }
+        self.retries.insert((at, person));
+    }
+}
+
+impl World {
+    pub(super) fn gather_crowd(&mut self, call: usize) {
+        let proof = Proof::new(self.dice.bytes());
+        self.wiretap.expect(&proof, call, ACCOUNTS.start, Share([0; 32]));
+        let rehearsal = |account| Rehearsal::new(&self.keys, &account_id(account), &proof);
+        self.crowd =
+            Crowd { arriving: true, accounts: ACCOUNTS.map(rehearsal).collect(), ..Crowd::default() };
+        self.agenda.after(STEP, Happening::Crowd);
+    }
+
+    pub(super) fn disperse_crowd(&mut self) -> Checked {
+        self.crowd.arriving = false;
+        self.demand("the crowd did not disperse", |world| world.crowd.waiting.is_empty())
+    }
+
+    pub fn move_crowd(&mut self) -> Checked {
+        let (now, crowd) = (self.agenda.now(), &mut self.crowd);
+        let arrivals = if crowd.arriving { PEAK / SCALE * STEP.as_millis() as usize / 1000 } else { 0 };
+        for _ in 0..arrivals {
+            crowd.arrived += 1;
+            crowd.waiting.insert(crowd.arrived, now);
+            crowd.retry_at(crowd.arrived, now);
+        }
+        let Some((_, &first)) = crowd.waiting.first_key_value() else { return Ok(()) };
+        if now > first + PATIENCE {
+            let what = format!(
+                "a majority has left someone waiting for {PATIENCE:?}, and {} more",
+                crowd.waiting.len()
+            );
+            return Err(broken(5, format!("{what}\n{}", self.describe_fleet())));
+        }
+        let boxes = self.boxes_with_most_room();
+        while let Some(&(_, person)) = self.crowd.retries.first().filter(|(at, _)| *at <= now) {
+            let to = (!boxes.is_empty()).then(|| self.dice.pick(&boxes));
+            let admitted = to.filter(|to| self.process(to.machine).door.admits());
+            let pause = if admitted.is_some() { SILENCE } else { self.back_off() };
+            self.crowd.retry_at(person, now + pause);
+            admitted
+                .into_iter()
+                .for_each(|to| self.agenda.after(Duration::ZERO, Happening::Input(to, Input::Try(person))));
+        }
+        if now.subsec_millis() < STEP.as_millis() as u32 {
+            let (served, longest) =
+                (std::mem::take(&mut self.crowd.served), std::mem::take(&mut self.crowd.longest_wait));
+            let (waiting, open) = (self.crowd.waiting.len(), boxes.len());
+            self.trace(format_args!(
+                "CROWD: {served} served, the slowest in {longest:?}; {waiting} wait; {open} boxes take calls"
+            ));
+        }
+        self.agenda.after(STEP, Happening::Crowd);
+        Ok(())
+    }
+
+    /// Ends each box's round of admission if it is due, and chooses as a gateway does.
+    fn boxes_with_most_room(&mut self) -> Vec<Address> {
+        let (now, mut rooms) = (self.now(), Vec::new());
+        for address in self.running() {
+            let process = self.process(address.machine);
+            if process.backlog.is_some() {
+                continue;
+            }
+            if now >= process.door.round_ends {
+                let mut pressure = process.vault.pressure(now + process.clock_offset);
+                pressure.threads = process.processor.delay(now);
+                pressure.backlog *= SCALE as f32;
+                process.door.round_ends = now + process.door.gates.next_round(pressure);
+            }
+            rooms.push((process.door.gates.room().max(Room::NoSuspects), address));
+        }
+        let best = rooms.iter().map(|(room, _)| *room).min().filter(|best| *best < Room::NoMajority);
+        rooms.into_iter().filter(|(room, _)| Some(*room) == best).map(|(_, address)| address).collect()
+    }
+
+    fn back_off(&mut self) -> Duration {
+        millis(200) + self.dice.up_to(millis(600))
+    }
+
+    pub fn take_try(&mut self, machine: usize, person: u64) {
+        let accounts = &self.crowd.accounts;
+        let (now, ask) = (self.now(), accounts[person as usize % accounts.len()].right_try(person));
+        let process = self.process(machine);
+        let ticket = process.next_ticket();
+        process.door.inside.insert(ticket, person);
+        process.processor.spend_on_try(now);
+        self.hand(machine, Event::Ask { ticket, ask });
+    }
+
+    /// Says whether the answer was for one of the crowd.
+    pub fn answer_crowd(&mut self, machine: usize, ticket: Ticket, answer: &Answer) -> bool {
+        let Some(person) = self.process(machine).door.inside.remove(&ticket) else { return false };
+        let now = self.now();
+        if !Rehearsal::succeeded(answer) {
+            let pause = self.back_off();
+            if self.crowd.waiting.contains_key(&person) {
+                self.crowd.retry_at(person, now + pause);
+            }
+        } else if let Some((arrived, at)) =
+            self.crowd.waiting.remove(&person).zip(self.crowd.next_try.remove(&person))
+        {
+            self.crowd.retries.remove(&(at, person));
+            self.crowd.served += 1;
+            self.crowd.longest_wait = self.crowd.longest_wait.max(now - arrived);
+        }
+        true
+    }
+}
