@@ -162,7 +162,15 @@ export class Session {
   }
 
   async #seal(attempt: Attempt, call: Call): Promise<Sealed> {
-    const opened = await this.#open(attempt.purpose, call);
+    let opened: Opened;
+    try {
+      opened = await this.#open(attempt.purpose, call);
+    } catch (stop) {
+      // This try may be the very one that locked the account, which only its `Finish` can hear.
+      const isLocked = stop instanceof Stop && typeof stop.why !== "string" && stop.why.result === "locked";
+      if (isLocked && attempt.deed.kind === "try" && attempt.last) return attempt.last;
+      throw stop;
+    }
     try {
       return attempt.seal(opened, this.owner.account, this.#wrong);
     } catch (stop) {

@@ -1,6 +1,7 @@
 //! One attempt: what stays the same in every `Finish` that it sends, so that the fleet acts on it once.
 
 use hushvault_protocol::Version;
+use hushvault_protocol::envelope::SealedCall;
 use hushvault_protocol::exchange::{Binding, ClientExchange, Share, Try};
 use hushvault_protocol::wire::{self, Aim, Enroll, Finish, Reset};
 
@@ -13,6 +14,7 @@ pub struct Attempt {
     pub deed: Deed,
     /// The `Finish` calls that have left and are not settled. A gateway may deliver any of them at any time.
     pub unsettled: u8,
+    pub last_finish: Option<SealedCall>,
 }
 
 pub enum Deed {
@@ -38,7 +40,7 @@ pub struct Record {
 
 impl Attempt {
     pub fn new(deed: Deed) -> Self {
-        Self { deed, unsettled: 0 }
+        Self { deed, unsettled: 0, last_finish: None }
     }
 
     /// `None` if the box's share is no valid point, or a try has no record.

@@ -62,6 +62,20 @@ fn a_second_ticket_spliced_into_the_finish_does_not_make_a_right_password_wrong(
 }
 
 #[test]
+fn the_tenth_wrong_try_hears_wrong_though_another_box_said_again_and_the_next_open_finds_it_locked() {
+    let mut world = World::usual();
+    (0..9).for_each(|typo| assert_eq!(world.recover(&format!("typo {typo}")).name(), "wrong"));
+    world.conduct = at_finish(|vault, call, earlier| {
+        let counted = vault.serve(call).1;
+        vault.say = (earlier == 0).then_some(Answer::Again);
+        let reply = if earlier == 0 { vault.serve(call).1 } else { counted };
+        vault.say = None;
+        Some(reply)
+    });
+    assert!(matches!(world.recover("the tenth"), Outcome::Wrong { guesses_left: 0 }));
+}
+
+#[test]
 fn an_open_that_is_answered_twice_gets_one_proof() {
     let mut world = World::usual();
     world.conduct = Box::new(|vault, call| vec![(ms(9), vault.serve(call).1), (ms(3), vault.serve(call).1)]);

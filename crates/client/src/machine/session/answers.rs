@@ -4,7 +4,7 @@
 //! it, and no more. But a gateway can also give one call to several boxes, at any time. So only an answer that
 //! every box would give from now on clears the doubt.
 
-use hushvault_protocol::envelope::Ticket;
+use hushvault_protocol::envelope::{SealedCall, Ticket};
 use hushvault_protocol::exchange::ClientExchange;
 use hushvault_protocol::wire::{Aim, Answer, MAX_EARLIER, Purpose};
 
@@ -12,12 +12,18 @@ use super::{Asked, Ending, Held, State};
 use crate::machine::Turn;
 use crate::machine::attempt::{Attempt, Deed, Record};
 use crate::machine::operation::Goal;
-use crate::machine::timing::AFTER_AGAIN;
+use crate::machine::timing::{AFTER_AGAIN, COMMIT};
 use crate::{Obstacle, Outcome};
 
 impl State {
     pub(super) fn answered(&mut self, answer: Answer, turn: &mut Turn) -> Option<Ending> {
         match (self.asked.take()?, answer) {
+            // This try may be the very one that locked it, which only its `Finish` can hear.
+            (Asked::Open { .. }, Answer::Locked) if let Some(finish) = self.try_in_doubt() => {
+                self.courier.send(finish, COMMIT, self.credentials.clone(), turn);
+                self.asked = Some(Asked::Finish { exchange: None });
+                None
+            }
             // It is for ever, so nothing that is still on its way can matter.
             (_, Answer::Locked) => {
                 self.forget_the_record();
@@ -68,7 +74,7 @@ impl State {
         turn: &mut Turn,
     ) -> Option<Ending> {
         let running = self.running.as_mut()?;
-        let Attempt { deed, unsettled } = running.attempt.as_mut()?;
+        let Attempt { deed, unsettled, .. } = running.attempt.as_mut()?;
         match (deed, answer) {
             (Deed::Try { typed, aim: Aim::Recover, .. }, Answer::Key { proof, parcel, guesses_left }) => {
                 let wrapped = exchange.and_then(|exchange| exchange.open(&proof, &parcel).ok());
@@ -119,6 +125,11 @@ impl State {
             }
             _ => self.open_again(turn),
         }
+    }
+
+    fn try_in_doubt(&self) -> Option<SealedCall> {
+        let attempt = self.running.as_ref()?.attempt.as_ref()?;
+        attempt.last_finish.clone().filter(|_| matches!(attempt.deed, Deed::Try { .. }))
     }
 
     fn hold(&mut self, ticket: Ticket, record: Option<Record>, turn: &Turn) -> Option<Ending> {

@@ -332,7 +332,8 @@ impl State {
             return Some(self.fail(Obstacle::FalseFleet));
         };
         (running.finishes, attempt.unsettled) = (running.finishes + 1, attempt.unsettled.saturating_add(1));
-        self.courier.send(held.ticket.seal(&finish, turn.bytes()), COMMIT, self.credentials.clone(), turn);
+        let sealed = attempt.last_finish.insert(held.ticket.seal(&finish, turn.bytes()));
+        self.courier.send(sealed.clone(), COMMIT, self.credentials.clone(), turn);
         self.asked = Some(Asked::Finish { exchange });
         None
     }
