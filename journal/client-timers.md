@@ -8,7 +8,7 @@ alive. And every remedy is more load: hedges over HTTP collapsed the prototype's
 The numbers are in `crates/client/src/machine/timing.rs`.
 
 - Each datagram goes twice, 25 ms apart. After that it is repeated singly, at 1.25 round trips and 30 ms, doubling.
-- TCP connects after 50 ms without a reply. TLS starts only at twice the round trip that the connection measured.
+- TCP connects after 30 ms without a reply. TLS starts only at twice the round trip that the connection measured.
 - A *probe* is 44 bytes and no box sees it, so every question that is not the call itself is a probe: whether datagrams pass while a box
   is slow, whether a silent gateway is far or stopped, which site is nearest, and whether a majority is back.
 - A site that says that it is working keeps a call for 330 ms and two round trips, and then another gets it too.
@@ -47,7 +47,7 @@ round trip and the larger of 200 ms or two more. It has no queues, no DNS and no
 | copies 0, 10 or 25 ms apart; poor link, cold, even loss | 664; 672; 683 | |
 | the same, with loss in bursts of 5 ms | 1,121; 674; 683 | |
 | the same, in bursts of 20 ms | 1,128; 1,105; 685 | 25 ms. 382ea76 has 10. A good link's prepared p99.9 is then 194, so there is little room for more |
-| TCP at once, or after 50 ms; good link, datagrams blocked | 668; 672 | 50 ms: no difference, and a near phone opens no connection at all |
+| TCP at once, or after 50 ms; good link, datagrams blocked | 668; 672 | a short wait: no difference, and a near phone opens no connection at all. It was 50 ms in this table |
 | HTTPS with no second post; poor link, cold and prepared | 2,110 and 1,217 | |
 | a second post when the first is late (fbe32e2) | 1,922 and 847 | for round trips from 30 to 150 ms: 575 against 646 on a good link |
 | both posts at once (382ea76) | 1,920 and 386 | |
@@ -77,6 +77,10 @@ this crate's own code. It fell behind in those runs, on a machine with a load av
 - A phone followed any site that answered a probe while its own was silent. On a path that drops only large datagrams every site does, so the call went
   round for ever, with no backoff and no HTTPS. Now only the first such move is free, and a probe no longer vouches for a path that has lost a call.
 - With every gateway dead, a phone sent whole calls after each rest: 122 packets in 10 s. It now sends probes.
+- We counted on a dead gateway's host to refuse datagrams at once, as it does on loopback and in the model. On 45 virtual machines at peak, with the
+  busiest site killed, its phones waited 460 ms for as long as it stayed dead. That is the time of the path that hears nothing: 100 ms until the scout,
+  and three trips to another site. Linux sends at most 1,000 such refusals a second, and each host was getting 9,000 datagrams. It refuses
+  every TCP connection, though. So both ways now take the gateways in one order, a refused connection moves the datagrams on, and TCP starts at 30 ms.
 - On the real fleet, 1% of apps heard of a lost majority only after 2.8 s. The likely cause is a box that took the call just before it noticed, and kept it for its 1.4 s of
   patience. A probe now goes out at 1.7 s, and in one run of 7abaafe, on a less busy machine, 99% were told within 1.8 s.
 

@@ -85,10 +85,12 @@ impl Courier {
         let named = options.site.filter(|site| sites.contains(site));
         let known = named.or(file.nearest.as_ref().map(|_| file.sites.len()));
         let home = known.unwrap_or_else(|| sites[turn.below(sites.len())]);
+        // Both ways take the gateways in one order, so that what HTTPS finds out is of use to the datagrams.
+        let lot = turn.below(1 << 16);
         let datagrams = (!options.https_only)
-            .then(|| Tour::new(fleet, home, |gateway| gateway.datagrams.is_some(), turn))
+            .then(|| Tour::new(fleet, home, |gateway| gateway.datagrams.is_some(), lot))
             .flatten();
-        let https = Tour::new(fleet, home, |_| true, turn).expect("the home site has a gateway");
+        let https = Tour::new(fleet, home, |_| true, lot).expect("the home site has a gateway");
         Self {
             datagrams: datagrams
                 .map(|tour| Datagrams::new(tour, options.copies.clamp(1, 4), known.is_none())),
@@ -174,7 +176,8 @@ impl Courier {
                 if bad_certificate {
                     self.obstacle = self.obstacle.max(Obstacle::Certificate);
                 }
-                self.https.failed(connection, bad_certificate, turn);
+                let refused_by = self.https.failed(connection, bad_certificate, turn);
+                self.datagrams.as_mut()?.connection_refused(refused_by?, turn);
             }
             Event::Start(_) | Event::Timer | Event::Stretched(_) => {}
         }

@@ -11,6 +11,7 @@ use super::{Effect, GatewayId, Turn, earliest};
 
 pub struct Datagrams {
     tour: Tour,
+    home: usize,
     copies: u8,
     /// No site was named, so the first call probes them all.
     must_locate: bool,
@@ -53,8 +54,8 @@ struct Visit {
 
 impl Datagrams {
     pub fn new(tour: Tour, copies: u8, must_locate: bool) -> Self {
-        let (sockets, visit) = (Vec::new(), Visit::default());
-        Self { tour, copies, must_locate, sockets, path: Path::Unknown, followed_a_scout: false, visit }
+        let (home, sockets, visit) = (tour.current().site, Vec::new(), Visit::default());
+        Self { tour, home, copies, must_locate, sockets, path: Path::Unknown, followed_a_scout: false, visit }
     }
 
     /// Whether there is no need for HTTPS.
@@ -151,6 +152,17 @@ impl Datagrams {
             if self.visit.begins > turn.now {
                 self.path = Path::Unknown;
             }
+        }
+    }
+
+    /// A host says only a thousand times a second that nothing takes its datagrams, but it refuses every connection.
+    ///
+    /// The network may be what refuses, so the socket stays open, and the call goes no further than to one other site.
+    pub fn connection_refused(&mut self, gateway: GatewayId, turn: &mut Turn) {
+        let is_silent =
+            gateway == self.tour.current() && self.visit.sends > 0 && self.visit.heard_at.is_none();
+        if is_silent && gateway.site == self.home && self.tour.skip() {
+            self.visit = Visit { begins: turn.now, ..Visit::default() };
         }
     }
 

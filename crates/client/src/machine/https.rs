@@ -143,13 +143,11 @@ impl Https {
         }
     }
 
-    pub fn failed(&mut self, id: ConnectionId, bad_certificate: bool, turn: &mut Turn) {
-        let Some(connection) = self.connections.extract_if(.., |connection| connection.id == id).next()
-        else {
-            return;
-        };
+    /// Gives the current gateway, if it has refused the connection.
+    pub fn failed(&mut self, id: ConnectionId, bad_certificate: bool, turn: &mut Turn) -> Option<GatewayId> {
+        let connection = self.connections.extract_if(.., |connection| connection.id == id).next()?;
         if connection.gateway != self.tour.current() {
-            return;
+            return None;
         }
         // A gateway closes connections that lie idle, so one that breaks in use gets a second chance.
         self.visit.broken += 1;
@@ -160,6 +158,7 @@ impl Https {
             self.visit.connects = self.visit.connects.saturating_sub(1);
             self.visit.due = turn.now;
         }
+        (connection.state == State::Connecting).then_some(connection.gateway)
     }
 
     fn set_back(&mut self, setback: Setback, turn: &mut Turn) {

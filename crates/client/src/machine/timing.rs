@@ -23,7 +23,7 @@ pub const LATE_PROBE: Duration = ms(1700);
 pub const FIRST_SCOUT: Duration = ms(100);
 
 /// Datagrams run alone for this long. It is under any mobile round trip, so TCP is ready when TLS is due.
-pub const HEAD_START: Duration = ms(50);
+pub const HEAD_START: Duration = ms(30);
 /// A gateway that is merely busy must not be sent handshakes too, however near it is.
 pub const EARLIEST_TLS: Duration = ms(100);
 /// TCP repeats a lost first packet only after a second, so another connection is started instead.

@@ -50,9 +50,10 @@ pub struct Next {
 
 impl Tour {
     /// Other sites follow `home` in an order of this phone's own, so that a dead site's load is spread.
-    pub fn new(fleet: &Fleet, home: usize, usable: fn(&Gateway) -> bool, turn: &mut Turn) -> Option<Self> {
+    /// The same `lot` gives the same order.
+    pub fn new(fleet: &Fleet, home: usize, usable: fn(&Gateway) -> bool, lot: usize) -> Option<Self> {
         let mut sites: Vec<_> = (0..fleet.file().sites.len()).filter(|site| *site != home).collect();
-        let (rotation, first) = (turn.below(sites.len().max(1)), turn.below(1 << 16));
+        let (rotation, first) = (lot % sites.len().max(1), lot / sites.len().max(1));
         sites.rotate_left(rotation);
         sites.insert(0, home);
         let rounds = sites.iter().map(|site| fleet.site(*site).len()).max()?;
@@ -155,6 +156,15 @@ impl Tour {
             self.move_on();
         }
         Next { rest: jittered(rest, turn), probe }
+    }
+
+    /// Moves on from a gateway that is probably dead, unless it has been taken for dead before. It costs no setback.
+    pub fn skip(&mut self) -> bool {
+        let is_news = !self.stops[0].dead && self.stops.len() > 1;
+        if is_news {
+            self.leave_the_dead();
+        }
+        is_news
     }
 
     /// One dead gateway says nothing against its site, which is still the nearest.

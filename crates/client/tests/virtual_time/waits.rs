@@ -95,6 +95,16 @@ fn a_site_that_fails_at_any_point_of_a_try_costs_little() {
 }
 
 #[test]
+fn a_refused_connection_moves_the_datagrams_on_when_nothing_else_says_that_a_site_is_dead() {
+    for seed in 0..20 {
+        let mut world = World::new(seed, NONE, at_home());
+        world.mood =
+            Box::new(|gateway, _| if gateway.site == HOME { Mood::DeadInACrowd } else { Mood::Serving });
+        assert!(world.wait_for_key() <= ms(300));
+    }
+}
+
+#[test]
 fn a_dead_gateways_phones_stay_in_their_site() {
     for (seed, options) in (0..8).zip([at_home(), https_only()].iter().cycle()) {
         let mut world = World::new(seed, NONE, options.clone());

@@ -56,6 +56,8 @@ pub const POOR: Link = Link { round_trip_ms: 250..=300, loss: 0.02, ..NONE };
 pub enum Mood {
     Serving,
     Dead,
+    /// Dead, on a host that has been sent too many datagrams to say so for each.
+    DeadInACrowd,
     /// Its kernel still accepts connections.
     Paused,
     /// It takes calls and says that all is well, but its boxes cannot commit.
@@ -339,7 +341,9 @@ impl World {
                 self.connections.retain(|open| open.0 != connection);
                 self.tell(Event::ConnectionFailed { connection, bad_certificate: false });
             }
-            Happening::Connected(connection, gateway) if (self.mood)(gateway, self.now) == Mood::Dead => {
+            Happening::Connected(connection, gateway)
+                if matches!((self.mood)(gateway, self.now), Mood::Dead | Mood::DeadInACrowd) =>
+            {
                 self.happen(Happening::Fails(Way::Post(connection, gateway)));
             }
             Happening::Connected(connection, _) => self.tell(Event::Connected { connection, timed: true }),
@@ -354,7 +358,8 @@ impl World {
         let (id, is_last, now) = (packet.label.id, packet.index + 1 == packet.count, self.now);
         let (mood, key) = ((self.mood)(gateway, now), (gateway.site, gateway.number, id));
         match mood {
-            Mood::Dead => {
+            Mood::DeadInACrowd if matches!(way, Way::Datagram(_)) => return,
+            Mood::Dead | Mood::DeadInACrowd => {
                 let back = self.one_way(gateway);
                 return self.after(back, Happening::Fails(way));
             }
@@ -394,7 +399,7 @@ impl World {
     fn served(&mut self, gateway: GatewayId, id: CallId, reply: Reply) {
         let key = (gateway.site, gateway.number, id);
         let callers = self.carried.remove(&key).unwrap_or_default().callers;
-        if matches!((self.mood)(gateway, self.now), Mood::Dead | Mood::Paused) {
+        if matches!((self.mood)(gateway, self.now), Mood::Dead | Mood::DeadInACrowd | Mood::Paused) {
             return;
         }
         // A second reply to one call, which only a hostile gateway has, goes to where datagrams came from.
