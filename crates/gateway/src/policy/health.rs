@@ -22,7 +22,8 @@ pub struct Health {
     queue: Duration,
     /// The quickest ping since this moment, which will be the distance when the window ends.
     window: (Duration, Instant),
-    probation_ends: Instant,
+    /// Its price, and when it ends.
+    probation: (Duration, Instant),
     refusing_ends: Instant,
     /// The calls of about the last [`LOAD_WINDOW`], as of the last one.
     load: (f64, Instant),
@@ -42,7 +43,7 @@ impl Health {
             distance: None,
             queue: Duration::ZERO,
             window: (Duration::MAX, now),
-            probation_ends: now,
+            probation: (Duration::ZERO, now),
             refusing_ends: now,
             load: (0.0, now),
         }
@@ -79,14 +80,14 @@ impl Health {
     pub fn hear(&mut self, now: Instant) {
         self.heard = now;
         if std::mem::take(&mut self.silent) {
-            self.probation_ends = now + PROBATION;
+            self.probation = (PRICE_AFTER_SILENCE, now + PROBATION);
         }
     }
 
     pub fn hear_state(&mut self, ping: Option<u64>, state: State, now: Instant) {
         match self.state.replace(state) {
             None => self.ping(now),
-            Some(State { room: Room::NoMajority, .. }) => self.probation_ends = now + PROBATION,
+            Some(State { room: Room::NoMajority, .. }) => self.probation = (PRICE_AFTER_NO_MAJORITY, now + PROBATION),
             Some(_) => {}
         }
         if self.awaits_pong && ping == Some(self.pings) {
@@ -138,7 +139,7 @@ impl Health {
             // A queue counts twice: it is seen late, and has grown since.
             + 2 * self.queue.max(overdue).saturating_sub(PING_NOISE)
             + PRICE_OF_EXCESS * (self.load(now) - fill).max(0.0) as u32
-            + PRICE_OF_PROBATION * u32::from(now < self.probation_ends)
+            + self.probation.0 * u32::from(now < self.probation.1)
             + for_room
     }
 

@@ -53,7 +53,10 @@ pub const LOAD_WINDOW: Duration = ms(16);
 pub const PRICE_OF_EXCESS: Duration = Duration::from_micros(400);
 pub const PRICE_OF_NO_SUSPECTS: Duration = ms(15);
 pub const PRICE_OF_FULL: Duration = ms(50);
-pub const PRICE_OF_PROBATION: Duration = ms(150);
+/// A box that was silent may be out of date without knowing it, so even another site is better. One that has
+/// regained its majority is only worse than its neighbours, or restarting a site's boxes would send calls away.
+pub const PRICE_AFTER_SILENCE: Duration = ms(150);
+pub const PRICE_AFTER_NO_MAJORITY: Duration = ms(30);
 pub const PRICE_OF_LEAVING: Duration = ms(1000);
 pub const PRICE_OF_REFUSING: Duration = ms(2000);
 /// A full box that has refused an unsuspected call is taken to be refusing for this long.

@@ -73,6 +73,14 @@ fn a_box_that_is_leaving_or_has_just_come_back_gets_no_new_calls() {
 }
 
 #[test]
+fn a_site_whose_boxes_have_all_just_restarted_keeps_its_calls() {
+    let mut world = World::new();
+    world.set_room(0..9, Room::NoMajority);
+    world.set_room(0..9, Room::Everyone);
+    assert_eq!(world.ask(finish(1)), (answer(), 90));
+}
+
+#[test]
 fn a_box_that_loses_its_majority_has_its_calls_moved_at_once() {
     let mut world = World::new();
     world.boxes[8].work_ms = 60_000;
