@@ -93,9 +93,10 @@ async fn serve(config: &Config, notice: Duration) -> anyhow::Result<()> {
 
 fn start_pump(config: &Config) -> anyhow::Result<Arc<Hub>> {
     let passes = Reloaded::watch([config.pass_secrets.clone()], |[json]| Passes::from_json(json))?;
+    let mut policy = Policy::new(config.site, config.boxes.len(), rand::random(), Instant::now());
+    policy.warm_up();
     let bind = |address| Ports::bind(address, config.workers()).with_context(|| cannot_listen(address));
     let ports = config.listen.datagrams.map(bind).transpose()?.unwrap_or_default();
-    let policy = Policy::new(config.site, config.boxes.len(), rand::random(), Instant::now());
     let poll = mio::Poll::new()?;
     let hub = Arc::new(Hub::new(policy, passes, ports, mio::Waker::new(poll.registry(), pump::WAKER)?));
     let pump = Pump::start(config, hub.clone(), poll)?;

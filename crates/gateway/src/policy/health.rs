@@ -87,7 +87,9 @@ impl Health {
     pub fn hear_state(&mut self, ping: Option<u64>, state: State, now: Instant) {
         match self.state.replace(state) {
             None => self.ping(now),
-            Some(State { room: Room::NoMajority, .. }) => self.probation = (PRICE_AFTER_NO_MAJORITY, now + PROBATION),
+            Some(State { room: Room::NoMajority, .. }) => {
+                self.probation = (PRICE_AFTER_NO_MAJORITY, now + PROBATION)
+            }
             Some(_) => {}
         }
         if self.awaits_pong && ping == Some(self.pings) {

@@ -111,6 +111,11 @@ impl<W> Policy<W> {
         }
     }
 
+    /// Takes the tables' memory from the system now. Otherwise a flood's first second would, under the lock.
+    pub fn warm_up(&mut self) {
+        self.suspects.touch_every_page();
+    }
+
     /// Takes one datagram, or the body of one request. A packet earns at most one delivery.
     pub fn receive(&mut self, checked: Checked, caller: Caller<W>, now: Instant) {
         match checked {

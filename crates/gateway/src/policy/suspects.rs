@@ -66,6 +66,12 @@ impl Suspects {
         }
     }
 
+    pub fn touch_every_page(&mut self) {
+        self.sources.touch_every_page();
+        self.passes.touch_every_page();
+        self.refused.touch_every_page();
+    }
+
     /// `None` if the call is refused. `room` is that of the box that would get it.
     pub fn admit(&mut self, label: &Label, source: Source, room: Room, now: Instant) -> Option<Standing> {
         let (pass, call) = (self.hash(label.pass), self.hash(label));

@@ -66,6 +66,11 @@ impl<const WORDS: usize> Forgetful<WORDS> {
         Self { places: vec![(0, 0, [0; WORDS]); places], life, start: now }
     }
 
+    /// It empties the places that it touches.
+    pub fn touch_every_page(&mut self) {
+        self.places.iter_mut().step_by(64).for_each(|place| place.0 = std::hint::black_box(0));
+    }
+
     /// The entry and its age, unless it is too old.
     pub fn get(&mut self, hash: u64, now: Instant) -> Option<(&mut [u32; WORDS], Duration)> {
         let (clock, life) = (self.clock(now), self.life);
