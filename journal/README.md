@@ -29,6 +29,9 @@ In reading order:
 **Speed, floods and size**
 
 - [A box's threads and links](box-threads.md)
+- [A gateway's threads](gateway-threads.md): one pump, in rounds
+- [Which box gets a call](gateway-routing.md), and when a box counts as dead
+- [Floods at a gateway](gateway-floods.md): a million passes, each used seldom
 - [CPU for each try](cpu-per-try.md): what helped, what did not, and the miss
 - [Sending each entry once to a site](relays.md)
 - [Wide links that lose packets](lossy-links.md)

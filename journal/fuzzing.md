@@ -43,6 +43,12 @@ The worst was found by reading. **A leader committed proposals without parsing t
 another version for instance, became an entry that no box could apply, and that log stopped for good. The leader now
 parses a batch first, at the price of decoding it once more. Without the fix, `a_proposal_that_is_cut_short_stops_no_log` fails.
 
+## The gateway
+
+Its target came later. It plays phones and boxes against the parsers and the policy, and checks that a packet earns one reply at most,
+no longer than its datagram, that every request gets one, and that nothing is kept for good. It has had only 100,000 inputs (1,298
+edges), with no failure. HTTP is left to `hyper`.
+
 ## What went wrong, and what is not covered
 
 - The first seeds for `frame` were frames from the fleet's past. Raft drops those as stale, so once the first three bugs

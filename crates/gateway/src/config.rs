@@ -1,9 +1,9 @@
 //! The config file.
 
-use std::io;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
+use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
 
 /// `docs/configuration.md` describes each field.
@@ -43,27 +43,20 @@ pub struct Tls {
     pub key: PathBuf,
 }
 
-#[derive(Debug, thiserror::Error)]
-pub enum ConfigError {
-    #[error("cannot read the config {0}: {1}")]
-    Unreadable(PathBuf, io::Error),
-    #[error("the config {0} is wrong (see docs/configuration.md): {1}")]
-    Wrong(PathBuf, String),
-}
-
 impl Config {
     /// Relative paths in the file start from the file's own folder.
-    pub fn load(path: &Path) -> Result<Self, ConfigError> {
-        let text =
-            std::fs::read_to_string(path).map_err(|error| ConfigError::Unreadable(path.into(), error))?;
-        let wrong = |why| ConfigError::Wrong(path.into(), why);
-        let mut config: Self = toml::from_str(&text).map_err(|error| wrong(error.to_string()))?;
-        let folder = path.parent().unwrap_or(Path::new(""));
+    pub fn load(path: &Path) -> anyhow::Result<Self> {
+        let read = || {
+            let config: Self = toml::from_str(&std::fs::read_to_string(path)?)?;
+            config.validate().map(|()| config)
+        };
+        let mut config = read().with_context(|| {
+            format!("cannot use the config {} (see docs/configuration.md)", path.display())
+        })?;
         let of_tls = config.tls.iter_mut().flat_map(|tls| [&mut tls.certificate, &mut tls.key]);
-        for path in of_tls.chain([&mut config.pass_secrets]) {
-            *path = folder.join(&path);
+        for named in of_tls.chain([&mut config.pass_secrets]) {
+            *named = path.with_file_name(&named);
         }
-        config.validate().map_err(wrong)?;
         Ok(config)
     }
 
@@ -75,18 +68,18 @@ impl Config {
         self.workers.unwrap_or_else(|| std::thread::available_parallelism().map_or(1, usize::from).min(8))
     }
 
-    fn validate(&self) -> Result<(), String> {
-        let rule = |holds, otherwise: &str| if holds { Ok(()) } else { Err(otherwise.to_owned()) };
+    fn validate(&self) -> anyhow::Result<()> {
         let Listen { https, http, datagrams, .. } = self.listen;
-        rule((1..=255).contains(&self.boxes.len()), "`boxes` needs 1 to 255 addresses")?;
+        ensure!((1..=255).contains(&self.boxes.len()), "`boxes` needs 1 to 255 addresses");
         for address in &self.boxes {
-            let port = address.rsplit_once(':').and_then(|(_, port)| port.parse::<u16>().ok());
-            rule(port.is_some(), &format!("the box `{address}` is not of the form host:port"))?;
+            let has_port = address.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok());
+            ensure!(has_port, "the box `{address}` is not of the form host:port");
         }
-        rule(https.or(http).or(datagrams).is_some(), "`listen` needs `https`, `http` or `datagrams`")?;
-        rule(https.is_none() || self.tls.is_some(), "`listen.https` needs a `[tls]` section")?;
-        rule(self.workers.is_none_or(|n| (1..=256).contains(&n)), "`workers` must be from 1 to 256")?;
-        rule(self.site_delay_ms <= 1000, "`site_delay_ms` must be at most 1000")
+        ensure!(https.or(http).or(datagrams).is_some(), "`listen` needs `https`, `http` or `datagrams`");
+        ensure!(https.is_none() || self.tls.is_some(), "`listen.https` needs a `[tls]` section");
+        ensure!(self.workers.is_none_or(|n| (1..=256).contains(&n)), "`workers` must be from 1 to 256");
+        ensure!(self.site_delay_ms <= 1000, "`site_delay_ms` must be at most 1000");
+        Ok(())
     }
 }
 

@@ -27,7 +27,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
 
 use self::admin::Admin;
-pub use self::config::{Config, ConfigError, Listen, Tls};
+pub use self::config::{Config, Listen, Tls};
 use self::datagrams::Ports;
 use self::hub::Hub;
 use self::passes::Passes;
