@@ -31,7 +31,7 @@ A gateway at peak sees about 3,000 tries a second. Half a millisecond saves abou
 more, which is a poor use of the margin. Under heavy load rounds are long anyway.
 
 At 24,000 a second, one gateway's half of the wave, six of those nine runs lost 0.1 to 12% of their tries, which never retry. We did not
-see whether the gateway's sockets or the generator's had overflowed. Three later runs lost none and took 60 to 65 µs, with a p99 of 13 to
+see whether the gateway's sockets or the generator's had overflowed. Three other runs lost none and took 60 to 65 µs, with a p99 of 13 to
 28 ms; in the two where we watched, the gateway's sockets dropped nothing. Two thirds of the CPU was in the kernel, and on loopback that
 includes waking the phone.
 

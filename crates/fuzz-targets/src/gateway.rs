@@ -145,6 +145,6 @@ impl Run {
 fn pack<T>(label: u8, shape: u8, how: impl Fn(&Packer, &[u8]) -> T) -> T {
     let credentials = &PassSecret::new(SECRET).credentials(Pass::new(60, [label % 8; 12]), String::new());
     let only_box = (label > 223).then_some(label % 16);
-    let call = vec![if shape % 8 == 0 { 2 } else { 1 }; LENGTHS[usize::from(shape % 8)]];
+    let call = vec![if shape.is_multiple_of(8) { 2 } else { 1 }; LENGTHS[usize::from(shape % 8)]];
     how(&Packer { credentials, id: CallId([label / 8; 8]), only_box }, &call)
 }
