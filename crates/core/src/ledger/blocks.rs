@@ -134,6 +134,7 @@ impl Ledger {
             self.absorb(&block.facts, &mut changed);
             self.tip.tail.clear();
         }
+        self.guesses.flush();
         bytes.len() - rest.len()
     }
 
@@ -142,6 +143,7 @@ impl Ledger {
         if tip.head == self.tip.head && tip.through > self.tip.through {
             (self.tip.through, self.tip.horizon) = (tip.through, tip.horizon);
             self.absorb(&tip.tail, changed);
+            self.guesses.flush();
         }
     }
 
@@ -149,7 +151,7 @@ impl Ledger {
     fn absorb(&mut self, facts: &[Fact], changed: impl FnMut(SlotChange)) {
         self.last_tallies.forget_through(self.tip.through);
         let known = self.tip.tail.len();
-        facts.iter().skip(known).filter_map(|fact| self.learn(fact.clone())).for_each(changed);
+        facts.iter().skip(known).filter_map(|fact| self.learn_unflushed(fact.clone())).for_each(changed);
     }
 
     pub(crate) fn digest(&self) -> u64 {

@@ -80,6 +80,9 @@ impl<D: Disk> Fill<D> {
             }
             if account.home() == usize::from(self.ledger.log) {
                 self.ledger.learn(Fact::Wrong(account, WrongTry { id, lane }));
+                if number + 1 == GUESSES {
+                    self.ledger.learn(Fact::Locked(account));
+                }
             }
         }
     }

@@ -21,17 +21,29 @@ use crate::keys::{AccountHash, TryId};
 const SHARDS: usize = 256;
 /// As many as four bits can number. The rule lets an account have only ten.
 const MAX_TRIES: usize = 15;
+/// The buckets of this many edits fit the processor's nearest cache.
+const PREFETCHED: usize = 32;
 
 /// One log's view of the shared table.
 pub(super) struct Guesses {
     log: usize,
     shards: Arc<[Mutex<PackedMap>; SHARDS]>,
+    unwritten: Vec<(AccountHash, Edit)>,
+}
+
+#[derive(Clone, Copy)]
+pub(super) enum Edit {
+    /// It also charges the try to this lane.
+    Hold(TryId),
+    Refund(TryId),
+    Fence(Version),
+    Tally(WrongTry),
 }
 
 impl Guesses {
     pub fn for_each_log() -> [Self; LOGS] {
         let shards = Arc::new(std::array::from_fn(|_| Mutex::default()));
-        std::array::from_fn(|log| Self { log, shards: shards.clone() })
+        std::array::from_fn(|log| Self { log, shards: shards.clone(), unwritten: Vec::new() })
     }
 
     pub fn log(&self) -> usize {
@@ -42,36 +54,13 @@ impl Guesses {
         self.read(account).holds[self.log]
     }
 
-    pub fn hold(&mut self, account: AccountHash, id: TryId) {
-        self.update(account, |entry| {
-            if let Some(at) = entry.find_or_add(id) {
-                entry.tries[at].charged |= 1 << self.log;
-                entry.holds[self.log] = Some(id);
-            }
-        });
-    }
-
     /// Whether this lane has charged the try to its allowance, and not refunded it since.
     pub fn is_charged(&self, account: AccountHash, id: TryId) -> bool {
         self.read(account).tries.iter().any(|one| one.id == id.0 && one.charged & (1 << self.log) != 0)
     }
 
-    pub fn refund(&mut self, account: AccountHash, id: TryId) {
-        self.update(account, |entry| {
-            entry
-                .tries
-                .iter_mut()
-                .filter(|one| one.id == id.0)
-                .for_each(|one| one.charged &= !(1 << self.log));
-        });
-    }
-
     pub fn fence(&self, account: AccountHash) -> Version {
         self.read(account).fences[self.log]
-    }
-
-    pub fn set_fence(&mut self, account: AccountHash, version: Version) {
-        self.update(account, |entry| entry.fences[self.log] = version);
     }
 
     /// In the order in which they were tallied. Only the home log has any.
@@ -80,40 +69,49 @@ impl Guesses {
         tries.into_iter().filter_map(|one| Some(WrongTry { id: TryId(one.id), lane: one.tallied_from? }))
     }
 
-    /// Returns how many are tallied now.
-    pub fn tally(&mut self, account: AccountHash, wrong: WrongTry) -> usize {
-        if account.home() != self.log || usize::from(wrong.lane) >= LOGS {
-            return 0;
-        }
-        self.update(account, |entry| {
-            // A lane may have added the try before earlier ones were tallied, so it moves to the end.
-            if let Some(one) = entry.find_or_add(wrong.id).map(|at| entry.tries.remove(at)) {
-                entry.tries.push(Try { tallied_from: Some(wrong.lane), ..one });
+    /// It takes effect at the next [`Self::flush`].
+    pub fn write(&mut self, account: AccountHash, edit: Edit) {
+        self.unwritten.push((account, edit));
+    }
+
+    /// Loading a ledger is mostly waiting for memory. Many edits at once share their locks and overlap their waits.
+    pub fn flush(&mut self) {
+        // The sort is stable, so each account's edits keep their order. Each log begins at another shard.
+        let first = self.log * SHARDS / LOGS;
+        self.unwritten
+            .sort_by_key(|(account, _)| ((shard_of(*account) + first) % SHARDS, account.0[0], account.0[1]));
+        for edits in self.unwritten.chunk_by(|a, b| shard_of(a.0) == shard_of(b.0)) {
+            let mut shard = self.shard(edits[0].0);
+            for together in edits.chunks(PREFETCHED) {
+                shard.prefetch(together.iter().map(|(account, _)| *account));
+                for own in together.chunk_by(|a, b| a.0 == b.0) {
+                    let account = own[0].0;
+                    let mut entry = shard.get(account).map_or_else(Entry::default, Entry::unpack);
+                    own.iter().for_each(|(_, edit)| entry.edit(self.log, account.home(), *edit));
+                    shard.set(account, &entry.pack());
+                }
             }
-            entry.tries.iter().filter(|one| one.tallied_from.is_some()).count()
-        })
+        }
+        self.unwritten.clear();
     }
 
     fn read(&self, account: AccountHash) -> Entry {
+        assert!(self.unwritten.is_empty(), "a ledger that misses a hold could compare an eleventh guess");
         self.shard(account).get(account).map_or_else(Entry::default, Entry::unpack)
     }
 
-    fn update<T>(&self, account: AccountHash, change: impl FnOnce(&mut Entry) -> T) -> T {
-        let mut shard = self.shard(account);
-        let mut entry = shard.get(account).map_or_else(Entry::default, Entry::unpack);
-        let result = change(&mut entry);
-        shard.set(account, &entry.pack());
-        result
-    }
-
     fn shard(&self, account: AccountHash) -> MutexGuard<'_, PackedMap> {
-        self.shards[usize::from(account.0[11]) % SHARDS].lock().expect("a panic ends the process")
+        self.shards[shard_of(account)].lock().expect("a panic ends the process")
     }
 
     #[cfg(test)]
     pub fn footprint(&self) -> usize {
         self.shards.iter().map(|shard| shard.lock().unwrap().footprint()).sum()
     }
+}
+
+fn shard_of(account: AccountHash) -> usize {
+    usize::from(account.0[11]) % SHARDS
 }
 
 #[derive(Default)]
@@ -133,6 +131,28 @@ struct Try {
 }
 
 impl Entry {
+    fn edit(&mut self, log: usize, home: usize, edit: Edit) {
+        match edit {
+            Edit::Hold(id) => {
+                if let Some(at) = self.find_or_add(id) {
+                    self.tries[at].charged |= 1 << log;
+                    self.holds[log] = Some(id);
+                }
+            }
+            Edit::Refund(id) => {
+                self.tries.iter_mut().filter(|one| one.id == id.0).for_each(|one| one.charged &= !(1 << log));
+            }
+            Edit::Fence(version) => self.fences[log] = version,
+            Edit::Tally(WrongTry { id, lane }) if log == home && usize::from(lane) < LOGS => {
+                // A lane may have added the try before earlier ones were tallied, so it moves to the end.
+                if let Some(one) = self.find_or_add(id).map(|at| self.tries.remove(at)) {
+                    self.tries.push(Try { tallied_from: Some(lane), ..one });
+                }
+            }
+            Edit::Tally(_) => {}
+        }
+    }
+
     /// `None` if there is no room, which takes facts that no rule produced. Even those must not crash a box.
     fn find_or_add(&mut self, TryId(id): TryId) -> Option<usize> {
         let known = self.tries.iter().position(|one| one.id == id);

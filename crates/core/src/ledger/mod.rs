@@ -20,13 +20,13 @@ mod versions;
 
 use std::collections::VecDeque;
 
-use hushvault_protocol::{GUESSES, Version};
+use hushvault_protocol::Version;
 use serde::{Deserialize, Serialize};
 
 use self::accounts::Accounts;
 use self::articles::Enacted;
 use self::blocks::{Head, Tip};
-use self::guesses::Guesses;
+use self::guesses::{Edit, Guesses};
 use self::last_tallies::LastTallies;
 use self::rule::WrongTry;
 use self::versions::{DELETED, Maker};
@@ -58,6 +58,8 @@ pub(crate) enum Fact {
     /// In any log, as a lane.
     Refunded(AccountHash, TryId),
     Deleted(AccountHash),
+    /// Follows the tenth `Wrong`.
+    Locked(AccountHash),
 }
 
 /// What a fact means for the record file.
@@ -116,6 +118,13 @@ impl Ledger {
     }
 
     fn learn(&mut self, fact: Fact) -> Option<SlotChange> {
+        let change = self.learn_unflushed(fact);
+        self.guesses.flush();
+        change
+    }
+
+    /// It only writes to `guesses`, and never reads them. So many facts can share one flush.
+    fn learn_unflushed(&mut self, fact: Fact) -> Option<SlotChange> {
         self.tip.tail.push(fact.clone());
         match fact {
             Fact::Enrolled(account) => {
@@ -125,7 +134,7 @@ impl Ledger {
             }
             Fact::Held(account, try_id) => {
                 self.totals.held += 1;
-                self.guesses.hold(account, try_id);
+                self.guesses.write(account, Edit::Hold(try_id));
                 if self.newly_held.len() == MAX_NEWLY_HELD {
                     self.newly_held.pop_front();
                 }
@@ -134,7 +143,7 @@ impl Ledger {
             }
             Fact::Refunded(account, try_id) => {
                 self.totals.refunded += 1;
-                self.guesses.refund(account, try_id);
+                self.guesses.write(account, Edit::Refund(try_id));
                 None
             }
             Fact::Enacted(enacted) => {
@@ -144,10 +153,13 @@ impl Ledger {
             }
             Fact::Wrong(account, wrong) => {
                 self.totals.wrong_guesses += 1;
-                // The ten try ids outlive the record, as its tombstone.
-                let locked = self.guesses.tally(account, wrong) >= GUESSES.into();
-                self.totals.lockouts += u64::from(locked);
-                locked.then(|| self.accounts.remove(account).map(SlotChange::Freed))?
+                self.guesses.write(account, Edit::Tally(wrong));
+                None
+            }
+            // The ten try ids outlive the record, as its tombstone.
+            Fact::Locked(account) => {
+                self.totals.lockouts += 1;
+                self.accounts.remove(account).map(SlotChange::Freed)
             }
             Fact::Changed { account, by } => {
                 let slot = self.accounts.supersede(account, by)?;
@@ -165,7 +177,7 @@ impl Ledger {
                 self.accounts.remove(account).map(SlotChange::Freed)
             }
             Fact::Fenced(account, version) => {
-                self.guesses.set_fence(account, version);
+                self.guesses.write(account, Edit::Fence(version));
                 None
             }
             Fact::Settled(account) => {

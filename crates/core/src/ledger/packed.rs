@@ -25,6 +25,17 @@ impl PackedMap {
         find(bucket, account).map(|entry| &bucket[entry][KEY + 1..])
     }
 
+    /// Reads the cache lines of these accounts' buckets. No read depends on another, so their waits overlap.
+    pub fn prefetch(&self, accounts: impl Iterator<Item = AccountHash> + Clone) {
+        let buckets = accounts.filter_map(|account| self.buckets.get(self.bucket_of(account)));
+        std::hint::black_box(
+            buckets.clone().filter_map(|bucket| bucket.first()).fold(0, |all, byte| all ^ byte),
+        );
+        std::hint::black_box(
+            buckets.flat_map(|bucket| bucket.iter().step_by(64)).fold(0, |all, byte| all ^ byte),
+        );
+    }
+
     /// The value must be shorter than 256 bytes.
     pub fn set(&mut self, account: AccountHash, value: &[u8]) {
         if self.bytes >= self.buckets.len() * BUCKET_BYTES {

@@ -87,7 +87,10 @@ impl Ledger {
             && self.guesses.tallied(tally.account).all(|wrong| wrong.id != tally.wrong.id)
         {
             self.last_tallies.record(tally.account, self.through());
-            if let Some(SlotChange::Freed(slot)) = self.learn(Fact::Wrong(tally.account, tally.wrong)) {
+            self.learn(Fact::Wrong(tally.account, tally.wrong));
+            if self.guesses_left(tally.account) == 0
+                && let Some(SlotChange::Freed(slot)) = self.learn(Fact::Locked(tally.account))
+            {
                 puts.push((slot, Sealed::ERASED));
             }
         }

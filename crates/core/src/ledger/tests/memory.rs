@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use hushvault_protocol::Version;
 
 use super::*;
-use crate::ledger::guesses::Guesses;
+use crate::ledger::guesses::{Edit, Guesses};
 use crate::ledger::last_tallies::{GENERATION, LastTallies};
 
 /// What one log would know of one account, if it had tables of its own.
@@ -29,24 +29,29 @@ fn each_log_finds_just_what_it_stored_whatever_the_others_do() {
         let (guesses, own) = (&mut shared[log], &mut plain.entry(account).or_default()[log]);
         match kind % 8 {
             0..3 => {
-                guesses.hold(account, id);
+                guesses.write(account, Edit::Hold(id));
                 own.held = Some(id);
                 own.charged.insert(id);
             }
             3 => {
-                guesses.refund(account, id);
+                guesses.write(account, Edit::Refund(id));
                 own.charged.remove(&id);
             }
             4 => {
                 own.fence = Version::from_le_bytes([number, high]);
-                guesses.set_fence(account, own.fence);
+                guesses.write(account, Edit::Fence(own.fence));
             }
             _ if log == account.home() && own.tallied.iter().all(|(tallied, _)| *tallied != id) => {
-                guesses.tally(account, WrongTry { id, lane });
+                guesses.write(account, Edit::Tally(WrongTry { id, lane }));
                 own.tallied.push((id, lane));
             }
             _ => {}
         }
+        // In turn, edits are flushed one by one as in a running box, and in their thousands as in loading.
+        if step / 50_000 % 2 == 0 {
+            continue;
+        }
+        shared.iter_mut().for_each(Guesses::flush);
         for (guesses, own) in shared.iter().zip(&plain[&account]) {
             assert_eq!((guesses.held(account), guesses.fence(account)), (own.held, own.fence));
             assert_eq!(guesses.is_charged(account, id), own.charged.contains(&id));
@@ -75,9 +80,10 @@ fn bytes_for_each_account_with(wrong_tries: u64) -> usize {
     for number in 0..wrong_tries {
         let wrong = WrongTry { id: id(number), lane: number as u8 % LOGS as u8 };
         for account in (0..ACCOUNTS).map(account) {
-            shared[usize::from(wrong.lane)].hold(account, wrong.id);
-            shared[account.home()].tally(account, wrong);
+            shared[usize::from(wrong.lane)].write(account, Edit::Hold(wrong.id));
+            shared[account.home()].write(account, Edit::Tally(wrong));
         }
+        shared.iter_mut().for_each(Guesses::flush);
     }
     shared[0].footprint().div_ceil(ACCOUNTS as usize)
 }

@@ -56,3 +56,20 @@ fn the_pardon_for_a_duplicate_does_not_free_the_lane_that_it_blocks() {
     assert!(matches!(ledgers.commit(1, Command::Attempt(for_lane_2.clone())), Ruling::Declined));
     assert!(matches!(ledgers.commit(2, Command::Attempt(for_lane_2)), Ruling::Right(_)));
 }
+
+#[test]
+fn ledgers_that_are_loaded_from_their_blocks_in_any_order_rule_as_the_first_ones_did() {
+    let mut first = Ledgers::new();
+    first.guess_five_times();
+    (0..LOGS).for_each(|lane| first.guess(lane, 5 + lane as u64));
+    let mut loaded = Ledgers { logs: Ledger::for_each_log(&first.keys), ..Ledgers::new() };
+    for log in [3, 1, 4, 0, 2] {
+        let block = first.logs[log].end_entry(&first.keys, 1).unwrap();
+        assert_eq!(loaded.logs[log].held(loaded.account), None);
+        loaded.logs[log].absorb_blocks(&first.keys, &block.bytes, |_| ());
+        assert_eq!(loaded.logs[log].held(loaded.account), Some(id(5 + log as u64)));
+    }
+    assert!((0..LOGS).all(|lane| matches!(loaded.judge(lane, RIGHT), Ruling::Declined)));
+    assert_eq!(loaded.home().standing(loaded.account), Err(NoRecord::Locked));
+    assert_eq!(loaded.home().admit(loaded.account, id(3)), Err(Known::Wrong { guesses_left: 6 }));
+}
