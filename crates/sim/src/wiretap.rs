@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use hushvault_core::hardware::Position;
-use hushvault_core::keys::Keys;
+use hushvault_core::keys::{Keys, TryId};
 use hushvault_core::replay::{Applied, Fork, Replay};
 use hushvault_core::{LOGS, Status};
 use hushvault_protocol::GUESSES;
@@ -31,6 +31,7 @@ pub struct Wiretap {
     pub typos: BTreeSet<(usize, Share)>,
     /// The accounts that some box has called locked.
     locked: BTreeSet<usize>,
+    changes: BTreeSet<TryId>,
 }
 
 struct Followed {
@@ -45,8 +46,8 @@ struct Followed {
 
 impl Wiretap {
     pub fn new(keys: Arc<Keys>) -> Self {
-        let (proofs, compared, charged, refunds, typos, locked) = Default::default();
-        Self { replay: Replay::new(keys), proofs, compared, charged, refunds, typos, locked }
+        let (proofs, compared, charged, refunds, typos, locked, changes) = Default::default();
+        Self { replay: Replay::new(keys), proofs, compared, charged, refunds, typos, locked, changes }
     }
 
     pub fn expect(&mut self, proof: &Proof, call: usize, account: usize, share: Share) {
@@ -120,10 +121,16 @@ impl World {
             let applied = self.wiretap.replay.commit(log, through).map_err(|Fork| {
                 broken(5, format!("log {log} has committed a history that lacks an earlier commit"))
             })?;
-            for Applied { ledger_digest, found_wrong, found_right, refunds } in applied {
+            for Applied { ledger_digest, found_wrong, found_right, changes, refunds } in applied {
                 found_wrong.iter().try_for_each(|attempt| self.count_comparison(log, attempt))?;
                 for attempt in found_wrong.iter().chain(&found_right) {
                     self.wiretap.check_not_locked(log, ledger_digest.0, attempt)?;
+                }
+                if !changes.into_iter().all(|by| self.wiretap.changes.insert(by)) {
+                    return Err(broken(
+                        5,
+                        "a change or a reset took effect twice, which may undo a later one",
+                    ));
                 }
                 self.wiretap.check_refunds(log, refunds)?;
                 if std::mem::replace(&mut self.wiretap.refunds[log], refunds) < refunds {

@@ -12,7 +12,7 @@ use super::{Committed, rule_on};
 use crate::command::{Attempt, Batch, Command};
 use crate::frame::{Frame, LogFrame};
 use crate::hardware::Position;
-use crate::keys::Keys;
+use crate::keys::{Keys, TryId};
 use crate::ledger::rulings::Ruling;
 use crate::{LOGS, Ledger, encode};
 
@@ -38,6 +38,8 @@ pub struct Applied {
     /// The attempts that were not ruled right, and would have been with the right password.
     pub found_wrong: Vec<AttemptBytes>,
     pub found_right: Vec<AttemptBytes>,
+    /// The tries and resets that replaced or erased a record.
+    pub changes: Vec<TryId>,
     /// By this lane, since founding.
     pub refunds: u64,
 }
@@ -103,7 +105,7 @@ fn batches(entry: &Entry) -> impl Iterator<Item = Batch> + use<> {
 }
 
 fn apply(ledger: &mut Ledger, keys: &Keys, entry: &Entry) -> Applied {
-    let (mut found_wrong, mut found_right) = (Vec::new(), Vec::new());
+    let (mut found_wrong, mut found_right, mut changes) = (Vec::new(), Vec::new(), Vec::new());
     ledger.begin_entry(entry.index);
     for batch in batches(entry) {
         ledger.widen_horizon(batch.seen.map(|at| at.index));
@@ -112,15 +114,23 @@ fn apply(ledger: &mut Ledger, keys: &Keys, entry: &Entry) -> Applied {
                 Command::Attempt(attempt) if would_match(ledger, attempt) => Some(encode(attempt)),
                 _ => None,
             };
+            let changing = match &command {
+                Command::Change(change) if ledger.locate(change.account).is_ok() => {
+                    Some((change.account, change.by))
+                }
+                _ => None,
+            };
             match rule_on(command, ledger, keys, &mut Vec::new()) {
                 Ruling::Right(_) => found_right.extend(compared),
                 _ => found_wrong.extend(compared),
             }
+            changes
+                .extend(changing.filter(|(account, _)| ledger.locate(*account).is_err()).map(|(_, by)| by));
         }
     }
     ledger.end_entry(keys, keys.founding().charter.block_facts);
     let ledger_digest = (ledger.through(), ledger.digest());
-    Applied { ledger_digest, found_wrong, found_right, refunds: ledger.totals.refunded }
+    Applied { ledger_digest, found_wrong, found_right, changes, refunds: ledger.totals.refunded }
 }
 
 /// Asks the real rule about the same attempt with a right password, which must leave the ledger as it is.
