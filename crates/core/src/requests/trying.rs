@@ -6,7 +6,7 @@ use super::{Next, Outcome, Scene};
 use crate::command::{Attempt, Change, Command, Matched, Successor};
 use crate::keys::TryId;
 use crate::lanes::{can_move, is_judged, is_out_of_allowance, place, refund};
-use crate::ledger::rulings::Ruling;
+use crate::ledger::rulings::{Known, Ruling};
 
 pub(crate) struct Trying {
     pub attempt: Attempt,
@@ -39,6 +39,10 @@ impl Trying {
                 match scene.home().review(&self.attempt) {
                     Ok(_) => self.begin(scene),
                     Err(known) if log == scene.account.home() => scene.afresh(known),
+                    // Only a barrier at home lets this box say that the record is erased.
+                    Err(Known::Superseded) if scene.home().locate(scene.account).is_err() => {
+                        scene.barrier_at_home()
+                    }
                     Err(known) => known.into(),
                 }
             }
