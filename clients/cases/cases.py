@@ -118,6 +118,32 @@ def an_account_enrolls_again_only_after_its_erasure(stage):
 
 
 @case
+def the_key_resets_a_forgotten_password_and_gives_no_guess_back(stage):
+    stage.enroll()
+    stage.expect("wrong 9", "recover", TYPO)
+    stage.expect("invalid", "reset_password", NEW_KEY, NEW_PASSWORD)
+    stage.expect("invalid", "reset_password", stage.key, "123456")
+    relay = stage.relay()
+    relay.tamper = once(lose)
+    stage.new_phone(relay.file)
+    stage.expect("changed", "reset_password", stage.key, NEW_PASSWORD)
+    same(stage.fleet.rust("recover", stage.name, password=NEW_PASSWORD), f"key {stage.key} 9")
+    stage.expect("wrong 8", "recover", PASSWORD)
+    same(stage.fleet.rust("reset_password", stage.name, key=stage.key, new_password=PASSWORD), "changed")
+    stage.expect(f"key {stage.key} 8", "recover", PASSWORD)
+
+
+@case
+def deletion_locks_the_name_for_good(stage):
+    stage.enroll()
+    stage.expect("locked", "delete")
+    stage.expect("locked", "recover", PASSWORD)
+    stage.expect("locked", "reset_password", stage.key, NEW_PASSWORD)
+    stage.expect("locked", "enroll", NEW_PASSWORD, NEW_KEY)
+    same(stage.fleet.rust("status", stage.name), "locked")
+
+
+@case
 def weak_and_empty_passwords_and_bad_credentials_cost_nothing(stage):
     stage.enroll()
     for weak in ["", "123456", "Password", "ｑｗｅｒｔｙ", "üüüüüüüü", "x7", "4821"]:

@@ -3,17 +3,14 @@
 // An attacker gets ten guesses and no more. So a password need not resist a search, only stay out of the first
 // guesses that an insider would try on everyone.
 
-import { dictionary } from "@zxcvbn-ts/language-common";
+import { LISTED } from "./common-passwords.js";
 
 /** Favourites that the list is too old or too English to have. */
 const ALSO_COMMON =
   "121212 123123123 aa12345678 admin123 contraseña hushline login p@ssword password! password1234 " +
   "qwertz senha welcome123 пароль";
 
-export const COMMON: ReadonlySet<string> = new Set([
-  ...dictionary["passwords-common"].slice(0, 10_000),
-  ...ALSO_COMMON.split(" "),
-]);
+export const COMMON: ReadonlySet<string> = new Set([...LISTED.split("\n"), ...ALSO_COMMON.split(" ")]);
 
 const ROWS = [
   "01234567890",

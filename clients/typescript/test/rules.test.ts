@@ -57,7 +57,11 @@ test("locked is reported even while a proof is in doubt", async () => {
     (await recover(box(exchange(1), "silence"), box(ANSWER.locked, ANSWER.locked))).result,
     "locked",
   );
-  assert.equal((await recover(box([exchange(1), ANSWER.locked], again))).result, "locked");
+  assert.equal((await recover(box([exchange(1), ANSWER.locked], again, ANSWER.locked))).result, "locked");
+});
+
+test("the tenth wrong try hears its verdict, though the next open finds the account locked", async () => {
+  assert.equal((await recover(box([exchange(1), ANSWER.locked], again, wrong))).result, "wrong");
 });
 
 test("the same password typed again after unknown keeps its share, and any other gets a new one", async () => {

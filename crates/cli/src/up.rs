@@ -6,6 +6,7 @@ use std::process::{Command, ExitCode};
 
 use anyhow::{Context, Result, bail};
 use hushvault_lab::local::{self, LocalFleet};
+use hushvault_lab::page::Page;
 use hushvault_protocol::fleet::Stretching;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -14,6 +15,9 @@ pub struct Args {
     /// The fleet's folder. If it already holds a fleet, that one is started again and reopened.
     #[arg(long)]
     dir: PathBuf,
+    /// Also serve the web page in this folder, such as clients/typescript/example/dist, on a loopback port.
+    #[arg(long, value_name = "FOLDER")]
+    page: Option<PathBuf>,
     #[command(flatten)]
     shape: Shape,
 }
@@ -77,8 +81,12 @@ pub struct Tethered {
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(args: &Args) -> Result<ExitCode> {
     let options = args.shape.options(&args.dir)?;
+    let page = args.page.as_deref().map(Page::at).transpose()?;
     until_stopped(async {
         let fleet = LocalFleet::start(&options).await?;
+        if let Some(page) = page {
+            println!("page: http://{}/", page.serve(fleet.folder().clone()).await?);
+        }
         let (boxes, gateways) = (fleet.boxes().len(), fleet.gateways().len());
         println!(
             "ready: {boxes} boxes are seated behind {gateways} gateways. Clients need {}. Ctrl-C stops the fleet.",

@@ -7,6 +7,7 @@ pub mod distance;
 pub mod folder;
 pub mod local;
 pub mod machine;
+pub mod page;
 pub mod programs;
 pub mod tpm;
 

@@ -30,7 +30,8 @@ pub enum Member {
     Gateway(usize),
 }
 
-/// Three ports in a row. Calls come in on `port`, a box's peers use the next, and the operator the third.
+/// Three ports in a row. Calls come in on `port`, and the operator uses the third. The second is for a box's
+/// peers, or for plain HTTP to a gateway on loopback.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Place {
     pub site: usize,
@@ -57,6 +58,11 @@ impl Place {
     /// What `fleet.json` says of a gateway in this place.
     pub fn gateway(&self) -> Gateway {
         Gateway { url: format!("https://{}", self.calls()), datagrams: Some(self.calls()) }
+    }
+
+    /// The same for a browser on this machine.
+    pub fn plain_gateway(&self) -> Gateway {
+        Gateway { url: format!("http://{}", self.listen(1)), datagrams: None }
     }
 
     pub fn is_local(&self) -> bool {
@@ -159,20 +165,25 @@ impl Layout {
     pub fn gateway_config(&self, number: usize) -> hushvault_gateway::Config {
         let place = &self.gateways[number];
         let (calls, admin) = (Some(place.listen(0)), place.listen(2));
+        let http = place.is_local().then(|| place.listen(1));
         hushvault_gateway::Config {
             site: u8::try_from(place.site).unwrap_or(u8::MAX),
             boxes: self.boxes.iter().map(Place::calls).collect(),
             pass_secrets: PASS_SECRETS.into(),
             site_delay_ms: self.rtt_ms.div_ceil(2),
             workers: None,
-            listen: hushvault_gateway::Listen { https: calls, http: None, datagrams: calls, admin },
+            listen: hushvault_gateway::Listen { https: calls, http, datagrams: calls, admin },
             tls: Some(hushvault_gateway::Tls { certificate: CERTIFICATE.into(), key: KEY.into() }),
         }
     }
 
     /// The gateways by site, as `fleet.json` lists them.
     pub fn gateways_by_site(&self) -> Vec<Vec<Gateway>> {
-        let of_site = |site| self.gateways[self.gateways_in(site)].iter().map(Place::gateway).collect();
+        self.gateways_by_site_as(Place::gateway)
+    }
+
+    pub fn gateways_by_site_as(&self, gateway: fn(&Place) -> Gateway) -> Vec<Vec<Gateway>> {
+        let of_site = |site| self.gateways[self.gateways_in(site)].iter().map(gateway).collect();
         (0..self.sites()).map(of_site).collect()
     }
 }

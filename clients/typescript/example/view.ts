@@ -1,0 +1,118 @@
+// What the page shows. Nothing here is needed to use the vault.
+
+import type { Outcome } from "hushvault-client";
+
+type Tone = "good" | "bad" | "";
+
+const byId = (id: string) => document.getElementById(id)!;
+const make = (tag: string, textContent: string, className = "") =>
+  Object.assign(document.createElement(tag), { textContent, className });
+
+export const sentence = (reason: string) => `${reason.charAt(0).toUpperCase()}${reason.slice(1)}.`;
+export const showName = (name: string) => (byId("name").textContent = name);
+export const notify = (textContent: string, className: Tone = "") =>
+  Object.assign(byId("notice"), { textContent, className });
+
+function showTriesLeft(left: number): void {
+  byId("left").textContent = `${left}`;
+  byId("pips").replaceChildren(
+    ...Array.from({ length: 10 }, (_, at) => make("i", "", at < left ? "" : "spent")),
+  );
+}
+showTriesLeft(10);
+
+function log(words: string, tone: Tone, ms?: number): void {
+  const line = make("li", words, tone);
+  if (ms !== undefined) line.append(make("small", `${Math.round(ms)} ms`));
+  byId("log").append(line);
+}
+
+let step = 0;
+
+/** Shows one screen of the phone, and waits for its button. */
+function show(screen: string): Promise<HTMLFormElement> {
+  byId("steps")
+    .querySelectorAll("li")
+    .forEach((item, at) => {
+      item.className = at <= step ? "reached" : "";
+      item.ariaCurrent = at === step ? "step" : null;
+    });
+  for (const form of document.forms) form.hidden = form.id !== screen;
+  const form = byId(screen) as HTMLFormElement;
+  const button = form.querySelector("button")!;
+  button.disabled = false;
+  form.querySelector("input")?.select();
+  return new Promise((resolve) => {
+    form.onsubmit = (event) => {
+      event.preventDefault();
+      button.disabled = true;
+      resolve(form);
+    };
+  });
+}
+
+export async function askPassword(
+  screen: string,
+  objection?: (typed: string) => string | undefined,
+): Promise<string> {
+  const input = byId(screen).querySelector("input")!;
+  input.oninput = () => {
+    const reason = input.value && objection?.(input.value);
+    notify(reason ? sentence(reason) : "");
+  };
+  await show(screen);
+  return input.value;
+}
+
+export async function showChatsUntilLost(chats: string[]): Promise<void> {
+  step = Math.max(step, 1);
+  for (const form of document.forms) form.reset();
+  byId("messages").replaceChildren(...chats.map((chat) => make("li", chat)));
+  await show("chats");
+  step = 2;
+  byId("messages").replaceChildren();
+  byId("device").textContent = "Your new phone";
+  notify("");
+  log("The phone is lost, and the key with it.", "");
+}
+
+export const showLocked = () => show("locked");
+
+/** When each request since the tap was made. */
+let requests: number[] = [];
+
+export function timedFetch(url: string, request: RequestInit): Promise<Response> {
+  requests.push(performance.now());
+  return fetch(url, request);
+}
+
+export async function logPreparation(prepare: () => Promise<void>): Promise<void> {
+  const start = performance.now();
+  await prepare();
+  log("Prepared in the background, with no password.", "", performance.now() - start);
+}
+
+export async function timed<T extends Outcome>(
+  call: () => Promise<T>,
+  wordsFor: (outcome: T) => string,
+): Promise<T> {
+  const start = performance.now();
+  requests = [];
+  notify("Asking the vault…");
+  const outcome = await call();
+  const [end, tone] = [
+    performance.now(),
+    ["enrolled", "key"].includes(outcome.result) ? "good" : "bad",
+  ] as const;
+  notify(wordsFor(outcome), tone);
+  if (outcome.result === "invalid") return outcome;
+  log(wordsFor(outcome), tone, end - start);
+  if ("guessesLeft" in outcome) showTriesLeft(outcome.guessesLeft);
+  byId("wait").textContent = `${Math.round(end - start)}`;
+  const [sentAt = end] = requests;
+  byId("parts").textContent =
+    requests.length === 1
+      ? `${Math.round(sentAt - start)} to stretch, ${Math.round(end - sentAt)} for one round trip`
+      : `stretching, and ${requests.length} requests`;
+  return outcome;
+}

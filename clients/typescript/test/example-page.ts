@@ -1,0 +1,81 @@
+// Walks through the example page in Chromium, against a real fleet at the standard cost.
+// With a file's name as its argument, it also takes the picture for docs/apps.md.
+
+import assert from "node:assert/strict";
+import { spawn } from "node:child_process";
+import { once } from "node:events";
+import { mkdtempSync, rmSync } from "node:fs";
+import { get } from "node:http";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { createInterface } from "node:readline";
+import { test } from "node:test";
+import { launch } from "./browser.js";
+
+const PASSWORD = "plum-tree-41";
+
+test("a person sets a password, loses the phone, recovers, and at last locks the account", async (t) => {
+  const dir = mkdtempSync(join(tmpdir(), "hushvault-page-"));
+  const shape = ["--sites", "5", "--boxes-per-site", "1", "--rtt-ms", "80"];
+  const up = spawn(process.env.HUSHVAULT!, ["up", "--dir", dir, ...shape, "--page", "example/dist"], {
+    stdio: ["ignore", "pipe", "inherit"],
+  });
+  t.after(async () => {
+    if (up.kill()) await once(up, "exit");
+    rmSync(dir, { recursive: true });
+  });
+  let url = "";
+  for await (const line of createInterface(up.stdout)) {
+    if (line.startsWith("page")) url = line.split(" ")[1]!;
+    if (line.startsWith("ready")) break;
+  }
+
+  const statusOf = async (path: string, headers = {}) =>
+    (await once(get(url, { path, headers }), "response"))[0].resume().statusCode;
+  assert.equal(await statusOf("/fleet.json"), 200);
+  assert.equal(await statusOf("/fleet.json", { host: "evil.example" }), 404);
+  assert.equal(await statusOf("/../app.ts"), 404);
+
+  const browser = await launch();
+  t.after(() => browser.close());
+  const page = await browser.newPage({ viewport: { width: 1080, height: 720 }, deviceScaleFactor: 1.5 });
+  const [errors, workers] = [[] as Error[], [] as string[]];
+  page.on("pageerror", (error) => errors.push(error));
+  page.on("worker", (worker) => workers.push(worker.url()));
+  page.setDefaultTimeout(120_000);
+
+  const field = page.locator("input:visible");
+  const notice = (words: string) => page.getByRole("status").getByText(words).waitFor();
+  const prepared = (times: number) =>
+    page
+      .getByText("Prepared")
+      .nth(times - 1)
+      .waitFor();
+  const lose = () => page.getByRole("button", { name: "Lose this phone" }).click();
+  async function submit(password: string, words: string) {
+    await field.fill(password);
+    await field.press("Enter");
+    await notice(words);
+  }
+
+  await page.goto(url);
+  await prepared(1);
+  await field.fill("x7");
+  await notice("add 2 or more characters");
+  await submit(PASSWORD, "Your backup is protected.");
+  await lose();
+  await prepared(2);
+  assert.equal(await page.getByText("gate code").count(), 0);
+  await submit("plum-tree-14", "9 tries left");
+  await submit(PASSWORD, "Right password");
+  await page.getByText("gate code is 4417").waitFor();
+  assert.equal(await page.locator("#left").textContent(), "9");
+  assert.match((await page.locator("#wait").textContent())!, /^\d+$/);
+  assert.deepEqual(workers, Array(3).fill(`${url}browser-worker.js`));
+  if (process.argv[2]) await page.screenshot({ path: process.argv[2] });
+
+  await lose();
+  for (let left = 8; left >= 0; left--) await submit(`typo ${left}`, `Wrong password. ${left} tr`);
+  await page.getByText("This backup is gone").waitFor();
+  assert.deepEqual(errors, []);
+});
