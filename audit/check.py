@@ -86,7 +86,18 @@ def within(call, start, end):
     return start + FAULT_MARGIN_S < call["start"] and call["end"] < end - FAULT_MARGIN_S
 
 
-def service_offences(calls, faults, tally):
+def was_overtaken(call, writes, slack_s):
+    """By design, a change of password stops if another change lands between its two halves. It must say so, and be right."""
+    rivals = [write for write in writes if write is not call and write["start"] < call["end"] + slack_s
+              and (result(write) == "unknown" or write["end"] > call["start"] - slack_s)]
+    return call["sent"]["op"] == "change_password" and call["got"].get("reason", "").startswith("another device") and bool(rivals)
+
+
+def service_offences(calls, faults, tally, slack_s):
+    writes = defaultdict(list)
+    for call in calls:
+        if call["sent"]["op"] in ("change_password", "replace_key", "erase") and result(call) in ("changed", "erased", "unknown"):
+            writes[call["sent"]["account"]].append(call)
     silent = list(outages(faults))
     excused = silent + [(fault["start"], fault["end"]) for fault in faults if fault["fault"] == "closed"]
     cuts = [fault for fault in faults if fault["fault"] == "cut"]
@@ -100,8 +111,7 @@ def service_offences(calls, faults, tally):
         ordinary = not {"box", "deadline_ms"} & sent.keys()
         if ordinary and not any(start - DEADLINE_S < call["start"] < end + RECOVERY_S for start, end in excused):
             tally["calls that had to be served"] += 1
-            # A change of password that loses a race to another change is refused by design.
-            if not answered and (sent["op"], result(call)) != ("change_password", "refused"):
+            if not answered and not was_overtaken(call, writes[sent["account"]], slack_s):
                 yield "5 not served, though 23 boxes were up", call
 
 
@@ -119,7 +129,7 @@ def check(lines, slack_s):
     for call in calls:
         by_account[call["sent"]["account"]].append(call)
     closed = {line["closed"] for line in lines if "closed" in line}
-    offences = list(service_offences(calls, [line for line in lines if "fault" in line], tally))
+    offences = list(service_offences(calls, [line for line in lines if "fault" in line], tally, slack_s))
     offences += share_offences(calls)
     offences += [(f"{line['promise']} a probe failed", line) for line in lines if "probe" in line and not line["held"]]
     for name, own in by_account.items():

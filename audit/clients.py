@@ -1,4 +1,4 @@
-"""Two clients, which write down all that they send and get: `hushvault batch`, and raw HTTPS to one box."""
+"""Two clients, which write down all that they send and get: `hushvault batch`, and a raw one that goes around the gateways to one box."""
 
 import asyncio
 import base64
@@ -6,14 +6,14 @@ import itertools
 import json
 import multiprocessing
 import secrets
-import ssl
 import time
 from concurrent.futures import ProcessPoolExecutor
 
 import exchange
+import sealing
 
 RAW_PATIENCE_S = 10
-SERVER_NAME = "box.hushvault.internal"
+HINTS = ("working", "no_majority", "overload", "gave_up", "unreadable", "bad_pass", "no_box")
 
 
 def append(path, line):
@@ -55,16 +55,15 @@ class Batch:
 
 
 class Raw:
-    """A phone that keeps none of the rules for retrying. Each attempt is a line, and `try` names its share."""
+    """A phone that is its own gateway, and keeps none of the rules for retrying. Each attempt is a line, and `try` names its share."""
 
     def __init__(self, folder, record):
         fleet = json.loads((folder / "fleet.json").read_text())
         if fleet["stretching"] != exchange.CHEAP:
             raise SystemExit("found the fleet with --cheap-stretching")
-        self.record, self.fleet = record, bytes.fromhex(fleet["fleet"])
-        self.addresses = [address.rsplit(":", 1) for site in fleet["sites"] for address in site]
+        self.record, self.fleet, self.key = record, bytes.fromhex(fleet["fleet"]), bytes.fromhex(fleet["key"])
+        self.addresses = [(box["host"].strip("[]"), box["port"]) for box in json.loads((folder / "layout.json").read_text())["boxes"]]
         self.issuer = exchange.Issuer(bytes.fromhex(json.loads((folder / "issuer.key").read_text())))
-        self.tls = ssl.create_default_context(cadata=fleet["root"])
         self.pool = ProcessPoolExecutor(3, multiprocessing.get_context("spawn"))
 
     def token(self, account, forged):
@@ -76,12 +75,31 @@ class Raw:
         return (text + b"." + part(self.issuer.sign(b"other words" if forged else text))).decode()
 
     async def compute(self, function, *arguments):
-        return await asyncio.get_running_loop().run_in_executor(self.pool, function, self.fleet, *arguments)
+        return await asyncio.get_running_loop().run_in_executor(self.pool, function, *arguments)
+
+    async def connect(self, box):
+        reader, writer = await asyncio.open_connection(*self.addresses[box])
+        writer.write(b"hushvault link 2")
+        return reader, writer
+
+    async def open(self, reader, writer, account, token, purpose):
+        call, secret = await self.compute(sealing.seal_open, self.fleet, self.key, account, token, purpose)
+        send(writer, call)
+        return await self.answer(reader, secret)
+
+    async def answer(self, reader, secret):
+        """Gives the answer or the hint, and the size of its frame. Only a hint has a `reason`."""
+        while True:
+            frame = await reader.readexactly(int.from_bytes(await reader.readexactly(2), "big"))
+            if frame[:3] == b"\0\0\0":
+                return await self.compute(sealing.open_answer, secret, frame[3:-1]), len(frame)
+            if frame[:3] == b"\0\0\1":
+                return {"result": "refused", "reason": HINTS[frame[3]]}, len(frame)
 
     async def call(self, account, password, boxes, trick):
         """One try, at all of `boxes` at once. With `bare`, x is 0, so that a right guess makes Z the identity."""
         x = 0 if trick == "bare" else secrets.randbelow(exchange.ORDER)
-        share = await self.compute(exchange.share, account, password, x)
+        share = await self.compute(exchange.share, self.fleet, account, password, x)
         sent = {"op": "recover", "account": account, "password": password, "try": share.hex(), "trick": trick}
         if trick not in ("replay", "repeat"):
             await asyncio.gather(*(self.attempt({**sent, "box": box}, x) for box in boxes))
@@ -99,8 +117,7 @@ class Raw:
         got, start, writer = {"result": "refused", "reason": "no proof was sent"}, time.time(), None
         try:
             async with asyncio.timeout(RAW_PATIENCE_S):
-                host, port = self.addresses[sent["box"]]
-                reader, writer = await asyncio.open_connection(host, int(port), ssl=self.tls, server_hostname=SERVER_NAME)
+                reader, writer = await self.connect(sent["box"])
                 await self.converse(reader, writer, sent, x, got)
         except (OSError, EOFError):
             pass
@@ -113,38 +130,36 @@ class Raw:
         """Keeps `got` true at every step, since the connection may break at any."""
         def hear(answer):
             got.pop("reason", None)
-            got.update(answer)
+            # No copy of the call exists, so these two mean that it counted nothing, and the checker holds them to it.
+            is_refusal = answer["result"] in ("again", "allowance_spent")
+            got.update({"result": "refused", "reason": answer["result"]} if is_refusal else answer)
 
-        token = self.token(sent["account"], sent["trick"] == "forged")
-        post(writer, "begin", {"share": sent["try"]}, f"Authorization: Bearer {token}\r\n")
-        begun, size = await response(reader)
-        if begun["result"] != "share":
-            return hear(begun)
-        got["share"] = {"size": size, "version": begun["version"], "point": begun["share"]}
+        account, share = sent["account"], bytes.fromhex(sent["try"])
+        opened, size = await self.open(reader, writer, account, self.token(account, sent["trick"] == "forged"), sealing.EXCHANGE)
+        if opened["result"] != "share":
+            return hear(opened)
+        got["share"] = {"size": size, "version": opened["version"], "point": opened["share"].hex()}
         if sent["trick"] == "abandon":
             return None
         expected = None
         if "proof" not in sent:
-            shares = bytes.fromhex(sent["try"]), bytes.fromhex(begun["share"])
-            proof, expected = await self.compute(exchange.proofs, sent["account"], sent["password"], x, *shares)
+            proof, expected = await self.compute(exchange.proofs, self.fleet, account, sent["password"], x, share, opened["share"])
             sent["proof"] = proof.hex()
+        proof, salt = bytes.fromhex(sent["proof"]), secrets.token_bytes(16)
+        call, secret = await self.compute(sealing.seal_recovery, opened["ticket"], account, share, proof, salt)
         hear({"result": "unknown"})
-        post(writer, "finish", {"proof": sent["proof"]})
+        send(writer, call)
         if sent["trick"] == "vanish":
             return await asyncio.sleep(x % 100 / 1000)
-        hear((await response(reader))[0])
+        verdict, _ = await self.answer(reader, secret)
+        # A hint promises nothing about a proof that has been sent.
+        hear({**verdict, "result": "unknown"} if "reason" in verdict else verdict)
         if got["result"] == "key":
             got["proof_holds"] = bytes.fromhex(got["proof"]) == expected
         return None
 
 
-def post(writer, call, fields, headers=""):
-    body = json.dumps(fields)
-    head = f"POST /v1/{call} HTTP/1.1\r\nHost: {SERVER_NAME}\r\n{headers}Content-Type: application/json\r\n"
-    writer.write(f"{head}Content-Length: {len(body)}\r\n\r\n{body}".encode())
-
-
-async def response(reader):
-    head = await reader.readuntil(b"\r\n\r\n")
-    body = await reader.readexactly(int(head.lower().split(b"content-length:")[1].split()[0]))
-    return json.loads(body), len(head) + len(body)
+def send(writer, call):
+    """One call at a time is under way, so each is number 0. None says that it is a suspect."""
+    frame = b"\0\0\0" + sealing.varint(len(call)) + call
+    writer.write(len(frame).to_bytes(2, "big") + frame)

@@ -71,6 +71,12 @@ def a_refusal_with_a_majority(calls):
     last(calls, "locked")["got"] = {"result": "refused"}
 
 
+def an_overtaking_by_nobody(calls):
+    final = last(calls, "locked")
+    final["sent"] |= {"op": "change_password", "new_password": "another"}
+    final["got"] = {"result": "unknown", "reason": "another device changed the record at the same moment; try again"}
+
+
 def a_forged_token_served(calls):
     last(calls, "key")["sent"]["trick"] = "forged"
 
@@ -88,6 +94,7 @@ CASES = [
     (the_right_password_called_wrong, "nine", "7 the right"), (the_old_password_after_a_change, "changing", "5 no order"),
     (an_answer_without_a_majority, "nine", "6 an answer"), (a_refusal_with_a_majority, "nine", "5 not served"),
     (a_forged_token_served, "nine", "7 a forged"), (a_share_that_tells, "lawless", "4 the box"),
+    (an_overtaking_by_nobody, "nine", "5 not served"),
 ]
 
 

@@ -8,8 +8,8 @@ import random
 import time
 from pathlib import Path
 
-import exchange
-from clients import SERVER_NAME, Batch, Raw, append, post, response
+import sealing
+from clients import Batch, Raw, append
 from record import UNANSWERED
 from schedule import SITES
 from stories import ACCOUNT_MARK, KEY_MARK, PASSWORD_MARK
@@ -72,20 +72,18 @@ async def live(person, batch, options):
 
 
 async def attack(account, tokens, raw, options):
-    """Sends no proof, so it must cost no guess. It aims at the boxes that the owner asks first."""
+    """Sends no proof, so it must cost no guess. It aims at the boxes that the owner's gateway asks first."""
     per_site = len(raw.addresses) // SITES
-    boxes = raw.addresses[options.site * per_site:][:per_site]
-    share = exchange.encode(exchange.times(random.randrange(1, exchange.ORDER), exchange.decode(exchange.G))).hex()
+    boxes = range(options.site * per_site, (options.site + 1) * per_site)
     await asyncio.sleep(options.start_at + 1 + random.random() - time.time())
     while time.time() < options.start_at + options.seconds - ATTACK_PATIENCE_S:
-        writer, (host, port) = None, random.choice(boxes)
+        writer = None
         try:
             async with asyncio.timeout(ATTACK_PATIENCE_S):
-                reader, writer = await asyncio.open_connection(host, int(port), ssl=raw.tls, server_hostname=SERVER_NAME)
+                reader, writer = await raw.connect(random.choice(boxes))
                 for trick in random.choices(TRICKS, k=10):
-                    call = ("status", {}) if trick == "status" else ("begin", {"share": share})
-                    post(writer, *call, f"Authorization: Bearer {tokens[trick == 'forged']}\r\n")
-                    said = (await response(reader))[0]["result"]
+                    purpose = sealing.STATUS if trick == "status" else sealing.EXCHANGE
+                    said = (await raw.open(reader, writer, account, tokens[trick == "forged"], purpose))[0]["result"]
                     append(raw.record, {"attacked": account, "trick": trick, "heard": said, "end": time.time()})
                     await asyncio.sleep(ATTACK_GAP_S)
         except (OSError, EOFError):

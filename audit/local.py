@@ -118,7 +118,7 @@ def search_for_secrets(fleet, seed):
     raw = [exchange.scalars(fleet_id, story.account, story.right)[0].to_bytes(32, "little") for story in sample]
     raw.append(bytes.fromhex(stories.KEY_MARK))
     needles = raw + [each.hex().encode() for each in raw] + [stories.PASSWORD_MARK.encode(), stories.ACCOUNT_MARK.encode()]
-    paths = [path for top in (fleet.folder / "boxes", fleet.out / "old") for path in top.rglob("*") if path.is_file()]
+    paths = [path for top in (fleet.folder / "boxes", fleet.folder / "gateways", fleet.out / "old") for path in top.rglob("*") if path.is_file()]
     found, size = [], 0
     for place in paths + [f"http://{fleet.boxes[1]['admin']}/{page}" for page in ("metrics", "status", "fleet")]:
         with suppress(FileNotFoundError):

@@ -35,7 +35,9 @@ def probes(true, false):
 
     misled = shutil.copytree(true.folder, true.out / "misled", ignore=shutil.ignore_patterns("boxes"))
     pinned, other = (json.loads((fleet.folder / "fleet.json").read_text()) for fleet in (true, false))
-    (misled / "fleet.json").write_text(json.dumps({**pinned, "sites": other["sites"]}))
+    (misled / "fleet.json").write_text(json.dumps({**pinned, "sites": other["sites"], "gateway_roots": other["gateway_roots"]}))
+    # With the other fleet's certificates trusted and its passes in hand, only the sealing stands in the way.
+    shutil.copy(false.folder / "passes.json", misled)
     yield "a phone that is sent to another fleet", ask(true, folder=misled), "refused"
 
     false.kill(range(5))
