@@ -17,7 +17,7 @@ const MOST_WORK: usize = 50_000_000;
 pub fn may_have_changed(account: &Account) -> bool {
     let changes = |call: &Entry| {
         [Op::Change, Op::Erase, Op::Reset, Op::Delete].into_iter().any(|op| call.is_in_doubt(op))
-            || (call.op == Op::Delete && call.is_answered())
+            || (matches!(call.op, Op::Reset | Op::Delete) && call.result == Got::Locked)
     };
     account.calls.iter().any(|call| matches!(call.result, Got::Changed | Got::Erased) || changes(call))
 }
@@ -150,9 +150,10 @@ impl Seen {
     }
 }
 
-/// Whether it may take effect unseen. An enrollment may find on its retry that its account is locked.
+/// Whether it may take effect unseen. An enrollment or a reset may find on its retry that its account is locked.
 fn is_loose(call: &Entry) -> bool {
-    call.is_in_doubt(call.op) || (call.op == Op::Enroll && call.result == Got::Locked && !call.forged)
+    call.is_in_doubt(call.op)
+        || (matches!(call.op, Op::Enroll | Op::Reset) && call.result == Got::Locked && !call.forged)
 }
 
 impl Search<'_, '_> {

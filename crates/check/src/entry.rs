@@ -102,7 +102,7 @@ impl Entry {
     pub fn may_write(&self) -> bool {
         matches!(self.result, Got::Enrolled | Got::Changed | Got::Erased)
             || [Op::Enroll, Op::Change, Op::Erase, Op::Reset].into_iter().any(|op| self.is_in_doubt(op))
-            || (self.op == Op::Enroll && self.result == Got::Locked)
+            || (matches!(self.op, Op::Enroll | Op::Reset) && self.result == Got::Locked)
     }
 
     /// Whether the answer says that this very call moved the account on by a stage.

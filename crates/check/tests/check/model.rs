@@ -220,8 +220,9 @@ fn change(rng: &mut StdRng, call: Call) -> Line {
 /// Tries every order of up to 32 calls that real time allows, each call at its earliest moment. No call but a deletion
 /// acts on a version that began after its client had left.
 pub fn linearizable(lines: &[Line], slack: u64) -> bool {
-    // An enrollment that found the account locked may have made it, in an attempt whose answer was lost.
-    let overtaken = |line: &&Line| matches!(line, Line::Enroll(call) if call.result == Got::Locked);
+    // An enrollment or a reset that found the account locked may have taken effect, in an attempt whose answer was lost.
+    let overtaken =
+        |line: &&Line| matches!(line, Line::Enroll(call) | Line::Reset(call) if call.result == Got::Locked);
     let mut attempts: Vec<_> = lines.iter().filter(overtaken).cloned().collect();
     attempts.iter_mut().for_each(|line| answer_with(line, Got::Unknown));
     let lines: Vec<_> = lines
