@@ -13,6 +13,8 @@ In reading order:
 - [The baseline](baseline.md): the first version that worked, in two round trips
 - [One round trip](one-round-trip.md): ten guesses from five lanes
 - [Changing and erasing a record](changing-a-record.md)
+- [A forgotten password, and deletion](reset-and-deletion.md)
+- [Typos must not spend the allowance](refunds.md)
 - [Sealed calls](sealed-calls.md): the channel moves from the connection into the message
 
 **No disk is believed**
@@ -43,6 +45,7 @@ In reading order:
 - [What clears a client's doubt](client-doubt.md)
 - [Which new passwords are refused](weak-passwords.md)
 - [Filling a fleet](filling-a-fleet.md), and loading its ledger
+- [A wrong guess in 30 bytes](memory-for-wrong-guesses.md)
 - [Fetching records in stretches](fetching-in-stretches.md)
 
 **Running a fleet**
