@@ -27,3 +27,6 @@ no secrets, so its calls share one ML-KEM ciphertext and differ in a short X2551
 - One was a fault. A recovery raced an erasure, was judged in a lane other than its home, and heard `again`. Its next `open` heard `no_account`, which cannot clear
   the doubt about a proof. The box now waits for a barrier at home and says `no_account` to the `finish` itself. Of 4,500 recoveries that raced 900 erasures on
   five boxes 80 ms apart, 43 ended as `unknown` before the change, and none after it.
+
+**The second run,** with that fix and that rule, had 53,714 calls and no violation, and every probe held. The recorders of the flood check ran against 45 boxes
+with only their own flood, at 0.4 of a core each, and found none either. Boxes refused 56% of those attacks.
