@@ -292,10 +292,12 @@ async fn an_issuer_is_replaced_with_no_outage_and_no_old_disk_brings_it_back() {
     };
 
     assert_fails(&order(&rig, &both, &FOUNDERS[..2]), "signatures");
-    assert!(!is_served(new, 0).await);
     for (proposal, live, watched, served) in
         [(both, old, new, true), (format!("issuers --keys {new_key}"), new, old, false)]
     {
+        for at in 0..5 {
+            assert_ne!(is_served(watched, at).await, served, "box {at}");
+        }
         let done = AtomicBool::new(false);
         std::thread::scope(|scope| {
             let runtime = tokio::runtime::Handle::current();
@@ -311,6 +313,7 @@ async fn an_issuer_is_replaced_with_no_outage_and_no_old_disk_brings_it_back() {
         });
         for at in 0..5 {
             eventually("the box has the amendment", async || is_served(watched, at).await == served).await;
+            assert!(is_served(live, at).await, "box {at}");
         }
     }
     assert_says(&statement(&rig, 0), &format!("Tokens come from these issuers:\n  {new_key}\nSeats"));

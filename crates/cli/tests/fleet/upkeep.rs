@@ -3,15 +3,19 @@
 use std::fs;
 use std::process::{Output, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
 
 use hushvault_box::Config;
 use hushvault_lab::files;
 use hushvault_lab::local::Lease;
-use hushvault_protocol::link::{Room, State, ToGateway};
+use hushvault_protocol::link::{self, Room, State, ToBox, ToGateway};
 use hushvault_protocol::packet::Reply;
 use hushvault_protocol::wire::{Answer, Purpose};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
+use tokio::io::AsyncWriteExt;
+use tokio::net::TcpStream;
+use tokio::time::timeout;
 
 use crate::by_hand::{Link, opening};
 use crate::operator::up;
@@ -53,6 +57,30 @@ async fn a_stopping_box_hands_over_its_logs_before_it_goes() {
     let log = leader.log();
     let (_, last_words) = log.split_once("stopping on SIGTERM").unwrap();
     assert!(last_words.contains("handing log") && last_words.contains("in_time=true"), "{last_words}");
+}
+
+#[tokio::test]
+async fn a_stopping_box_takes_no_new_link_and_goes_though_calls_keep_coming() {
+    let rig = Rig::five().await;
+    let (first, mut link) = (&rig.boxes()[0], Link::to(&rig, 0).await);
+    let status = opening(&rig, rig.token(0), Purpose::Status);
+    link.ask(&status).await;
+    let mut frame = Vec::new();
+    link::write(&ToBox::Call { number: 0, suspect: false, call: &status.bytes }, &mut frame);
+
+    // Each call waits for a barrier in other sites, and the next is sent long before that is back.
+    kill_process(Pid::from_raw(first.pid() as i32).unwrap(), Signal::TERM).unwrap();
+    let (deadline, mut stopping, mut closed) = (Instant::now() + PATIENCE, false, false);
+    while link.stream.write_all(&frame).await.is_ok() {
+        assert!(Instant::now() < deadline, "one link keeps the box from stopping");
+        if let Ok(Some(ToGateway::State { state, .. })) = timeout(Duration::from_millis(5), link.hear()).await
+        {
+            stopping |= state.room == Room::Leaving;
+        }
+        closed |= stopping && TcpStream::connect(rig.layout().boxes[0].calls()).await.is_err();
+    }
+    assert!(closed, "the port was open for as long as the link");
+    eventually("the box has gone", async || !first.is_alive()).await;
 }
 
 #[tokio::test]
@@ -116,7 +144,9 @@ async fn a_restart_goes_no_further_if_a_box_is_not_back_or_the_majority_is_at_st
         |more: &[&str]| fleet(&rig, &[&["restart", "--patience", "3", "--command", &command], more].concat());
 
     assert_fails(&restart(&["--skip", "0"]), "box 1 was not restarted");
-    rig.boxes()[4].kill();
+    let kill = format!("kill -9 {}", rig.boxes()[4].pid());
+    let killed = fleet(&rig, &["restart", "--only", "4", "--patience", "3", "--command", &kill]);
+    assert_fails(&killed, "box 4 has not come back");
     assert_fails(&restart(&[]), "not safe to restart box 0");
     rig.boxes()[3].pause();
     assert_fails(&restart(&["--margin", "0"]), "not safe to restart box 0");

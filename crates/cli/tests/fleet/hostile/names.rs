@@ -9,8 +9,17 @@ use crate::rig::*;
 async fn tokens_for_other_names_do_not_multiply_the_guesses() {
     let rig = Rig::five().await;
     let (client, service) = (rig.folder().client().unwrap(), rig.folder().account_service().unwrap());
-    let aliases =
-        [0, 1, 2, 3].map(|number| AccountId::new(format!("{}#{number}", account(0).as_str())).unwrap());
+    // Some would be the app's name if anything trimmed, folded or normalised them, or ended them at a zero.
+    let aliases = [
+        "person-0#0",
+        "person-0#1",
+        "Person-0",
+        "person-0 ",
+        "person-0\0",
+        "\u{feff}person-0",
+        "person-\u{ff10}",
+    ]
+    .map(|name| AccountId::new(name).unwrap());
     let (typed, key) = (Password::new(&password(0)), BackupKey::new([7; 32]));
 
     // The app hears no answer that it likes, so it asks for a new token each time and enrolls again.
@@ -26,5 +35,5 @@ async fn tokens_for_other_names_do_not_multiply_the_guesses() {
     let guesses = aliases.iter().flat_map(|name| vec![with(guess(0), "account", name.as_str()); 10]);
     let answers = rig.people().ask(guesses);
     assert_eq!(answers.iter().filter(|answer| answer["result"] != "no_account").count(), 0, "extra verdicts");
-    assert_eq!(results, ["denied", "denied", "denied", "denied", "enrolled"]);
+    assert_eq!(results, [vec!["denied"; aliases.len()], vec!["enrolled"]].concat());
 }
