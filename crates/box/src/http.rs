@@ -10,7 +10,6 @@ const MAX_HEADERS: usize = 32;
 pub struct Request<'a> {
     pub method: &'a str,
     pub path: &'a str,
-    /// From `Authorization: Bearer`.
     pub body: &'a [u8],
     /// The client wants the connection closed after the response.
     pub last: bool,

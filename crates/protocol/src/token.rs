@@ -33,11 +33,17 @@ public_bytes! {
     Fingerprint, 8
 }
 
+public_bytes! {
+    /// The start of an issuer's public key, which a token gives as its `kid`.
+    IssuerName, 8
+}
+
 /// What a valid token says.
 #[derive(Clone, Debug)]
 pub struct Bearer {
     pub account: AccountId,
     pub fingerprint: Fingerprint,
+    pub issuer: IssuerName,
 }
 
 /// Why a token was turned down. The message is the `reason` of a `denied` response.
@@ -186,7 +192,12 @@ impl Issuers {
         let signature = BASE64.decode(parts.signature).map_err(|_| Denial::Forged)?;
         let signature = Signature::from_slice(&signature).map_err(|_| Denial::Forged)?;
         issuer.verify_strict(parts.signed.as_bytes(), &signature).map_err(|_| Denial::Forged)?;
-        Ok(Bearer { account, fingerprint: Fingerprint(std::array::from_fn(|at| signature.r_bytes()[at])) })
+        let fingerprint = Fingerprint(std::array::from_fn(|at| signature.r_bytes()[at]));
+        Ok(Bearer { account, fingerprint, issuer: name_of(issuer) })
+    }
+
+    pub fn includes(&self, issuer: IssuerName) -> bool {
+        self.0.iter().any(|key| name_of(key) == issuer)
     }
 
     fn named(&self, name: &str) -> Option<&VerifyingKey> {
@@ -196,7 +207,11 @@ impl Issuers {
 
 /// A token names its issuer by the first 16 hex digits of the public key.
 fn kid(key: &VerifyingKey) -> String {
-    hex::encode(&key.as_bytes()[..8])
+    hex::encode(name_of(key).0)
+}
+
+fn name_of(key: &VerifyingKey) -> IssuerName {
+    IssuerName(std::array::from_fn(|at| key.as_bytes()[at]))
 }
 
 /// Whether a token claims to be for this account of this fleet. A client has no key to check the signature with.

@@ -27,7 +27,7 @@ pub struct Statement {
     pub allowance_spent: u64,
 }
 
-/// Signed with the root that clients pin.
+/// Signed with the root that the fleet's id commits to.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SignedStatement {
     pub statement: Statement,
@@ -64,7 +64,9 @@ impl SignedStatement {
     /// `fleet` is the id in `fleet.json`.
     pub fn verify(self, fleet: FleetId) -> Result<Statement, ForgedStatement> {
         let Self { statement, signature } = self;
-        let genuine = statement.fleet.signed(fleet, &statement.digest(), &signature);
+        // Anyone can make a root and an id of their own, and sign for the true fleet's id, seats and custodians.
+        let genuine = statement.fleet.signed(fleet, &statement.digest(), &signature)
+            && statement.in_force.fleet == fleet;
         if genuine { Ok(statement) } else { Err(ForgedStatement) }
     }
 }

@@ -13,7 +13,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::sync::Notify;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::Calls;
 use crate::lobby::Guest;
@@ -29,6 +29,11 @@ const MAX_UNSENT_BYTES: usize = 64 << 10;
 /// How long a stranger's link is left unread after a call of its own was refused. Even refusals cost time, and
 /// to close the link would only bring its sender back with another.
 const STRANGERS_PAUSE: Duration = Duration::from_millis(20);
+/// What a ping, or a frame that holds no envelope, costs its link in time unread. Neither meets a gate, and thousands
+/// fit in one read. A gateway sends no such scraps, and a ping at most every few milliseconds.
+const IDLE_FRAME: Duration = Duration::from_millis(2);
+/// So much of that time is forgiven, so that a gateway's link never waits.
+const IDLE_CREDIT: Duration = Duration::from_millis(500);
 
 struct Link {
     calls: Arc<Calls>,
@@ -37,6 +42,13 @@ struct Link {
     unsent: Mutex<Vec<u8>>,
     posted: Notify,
     written: Notify,
+}
+
+/// What one read brought.
+struct Taken {
+    all_welcome: bool,
+    /// How many pings, and frames with no envelope.
+    idle: u32,
 }
 
 /// One call, from its arrival until it has been given its reply.
@@ -68,8 +80,13 @@ pub async fn serve(calls: Arc<Calls>, mut tcp: TcpStream, guest: Guest) -> Optio
 impl Link {
     async fn read(self: &Arc<Self>, mut reader: ReadHalf<'_>, guest: &Guest) -> Option<()> {
         let mut buffer = Vec::with_capacity(READ_BYTES);
+        let mut paid_until = Instant::now();
         loop {
             let more = async {
+                // It waits here, where a full lobby can still turn it out.
+                if paid_until > Instant::now() + IDLE_CREDIT {
+                    sleep_until(paid_until - IDLE_CREDIT).await;
+                }
                 while lock(&self.unsent).len() > MAX_UNSENT_BYTES {
                     self.written.notified().await;
                 }
@@ -82,7 +99,8 @@ impl Link {
                 guest.wait(more).await??
             };
             let mut unread = &buffer[..];
-            let all_welcome = self.take_frames(&mut unread).ok()?;
+            let Taken { all_welcome, idle } = self.take_frames(&mut unread).ok()?;
+            paid_until = paid_until.max(Instant::now()) + IDLE_FRAME * idle;
             buffer.drain(..buffer.len() - unread.len());
             if !all_welcome && !self.standing.is_proven() {
                 sleep(STRANGERS_PAUSE).await;
@@ -90,18 +108,20 @@ impl Link {
         }
     }
 
-    /// Says whether every call was let in.
-    fn take_frames(self: &Arc<Self>, unread: &mut &[u8]) -> Result<bool, link::BadFrame> {
+    fn take_frames(self: &Arc<Self>, unread: &mut &[u8]) -> Result<Taken, link::BadFrame> {
         let (room, mut admitted, mut all_welcome) = (*self.calls.admission.room().borrow(), Vec::new(), true);
+        let mut idle = 0;
         while let Some(frame) = link::read(unread)? {
             match frame {
                 ToBox::Ping(ping) => {
+                    idle += 1;
                     self.post(&ToGateway::State { ping: Some(ping), state: self.calls.state(room) });
                 }
                 ToBox::Call { number, suspect, call } => match self.welcome(room, call, suspect) {
                     Ok(()) => admitted.push(Delivery::new(self, number, call, suspect)),
                     Err(hint) => {
                         all_welcome &= hint == Hint::NoMajority;
+                        idle += u32::from(hint == Hint::Unreadable);
                         self.reply(number, hint.into(), hint == Hint::Unreadable);
                     }
                 },
@@ -111,7 +131,7 @@ impl Link {
             let batch = admitted.drain(..admitted.len().min(BATCH)).collect();
             tokio::spawn(self.calls.clone().serve(vault.clone(), batch));
         }
-        Ok(all_welcome)
+        Ok(Taken { all_welcome, idle })
     }
 
     /// Every call passes here before it costs any cryptography.

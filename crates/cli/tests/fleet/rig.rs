@@ -51,12 +51,21 @@ impl Rig {
 
     /// Like `five`, founded on another charter.
     pub async fn with_charter(edit: impl FnOnce(Charter) -> Charter) -> Self {
+        Self::start(1, 20, ON_TPMS, Self::laid_out(edit)).await
+    }
+
+    /// Like `on_files`, founded on another charter.
+    pub async fn on_files_with(edit: impl FnOnce(Charter) -> Charter) -> Self {
+        Self::start(1, 20, false, Self::laid_out(edit)).await
+    }
+
+    fn laid_out(edit: impl FnOnce(Charter) -> Charter) -> TempDir {
         let dir = TempDir::new().unwrap();
         let folder = Folder::at(dir.path()).unwrap();
         folder.lay_out(&Layout::on_loopback(5, 1, 1).unwrap(), Stretching::CHEAP).unwrap();
         let charter = edit(folder.charter().unwrap());
         files::publish(&dir.path().join("charter.json"), &charter).unwrap();
-        Self::start(1, 20, ON_TPMS, dir).await
+        dir
     }
 
     pub async fn forty_five() -> Self {

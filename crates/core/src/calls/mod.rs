@@ -123,7 +123,7 @@ fn check_token(keys: &Keys, circumstances: Circumstances, open: &Open) -> Result
     if bearer.account != open.account {
         return Err(Denial::OtherAccount);
     }
-    let ticket = Ticket::new(circumstances, keys.hash(&open.account), bearer.fingerprint);
+    let ticket = Ticket::new(circumstances, keys.hash(&open.account), &bearer);
     Ok(Request::Open(ticket, open.purpose))
 }
 

@@ -4,7 +4,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use hushvault_protocol::exchange::{BoxExchange, WrappedKey};
 use hushvault_protocol::reset::ResetCheck;
-use hushvault_protocol::token::Fingerprint;
+use hushvault_protocol::token::{Bearer, Fingerprint, IssuerName};
 use hushvault_protocol::{EnrollmentId, Version};
 use serde::{Deserialize, Serialize};
 
@@ -20,6 +20,8 @@ pub(super) struct Ticket {
     era: u32,
     /// In seconds since the Unix epoch.
     expiry: u64,
+    /// A host owns its box's clock, so expiry alone would not end the tickets that a stolen issuer's key has opened.
+    issuer: IssuerName,
     pub account: AccountHash,
     /// Admission ranks a `finish` by this token's use, so saved-up tickets gain nothing.
     pub token: Fingerprint,
@@ -38,16 +40,13 @@ pub(super) struct Opened {
 }
 
 impl Ticket {
-    pub fn new(
-        Circumstances { now, era, .. }: Circumstances,
-        account: AccountHash,
-        token: Fingerprint,
-    ) -> Self {
-        Self { era, expiry: seconds(now + LIFETIME), account, token, record: None }
+    pub fn new(Circumstances { now, era, .. }: Circumstances, account: AccountHash, bearer: &Bearer) -> Self {
+        let (issuer, token) = (bearer.issuer, bearer.fingerprint);
+        Self { era, expiry: seconds(now + LIFETIME), issuer, account, token, record: None }
     }
 
-    pub fn is_current(&self, Circumstances { now, era, .. }: Circumstances) -> bool {
-        self.era == era && seconds(now) < self.expiry
+    pub fn is_current(&self, Circumstances { now, era, issuers }: Circumstances) -> bool {
+        self.era == era && seconds(now) < self.expiry && issuers.includes(self.issuer)
     }
 }
 

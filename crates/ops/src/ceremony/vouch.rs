@@ -16,6 +16,10 @@ use crate::files;
 pub fn vouch_for(fleet_file: &Path, signed: SignedStatement) -> Result<Statement> {
     let given: FleetFile = files::read(fleet_file)?;
     let statement = signed.verify(given.fleet)?;
+    ensure!(
+        !statement.fleet.charter.test_fleet,
+        "this is a test fleet, so anyone could have signed the statement; ship the file in no app"
+    );
     // These three only say how to reach a gateway, which is trusted with nothing.
     let FleetFile { sites, nearest, gateway_roots, .. } = given.clone();
     let genuine = FleetFile { nearest, gateway_roots, ..statement.fleet.file(sites) };
@@ -24,6 +28,7 @@ pub fn vouch_for(fleet_file: &Path, signed: SignedStatement) -> Result<Statement
     let (fields, genuine_fields): (Map<String, Value>, _) =
         (files::read(fleet_file)?, serde_json::to_value(&genuine)?);
     if let Some((name, _)) = fields.iter().find(|(name, value)| genuine_fields.get(name) != Some(value)) {
+        let name = name.escape_debug();
         bail!("the fleet did not sign the field `{name}` of this fleet file; ship the file in no app");
     }
     ensure!(given == genuine, "this fleet file lacks a field that the fleet signed; ship it in no app");

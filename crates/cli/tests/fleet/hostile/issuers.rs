@@ -6,8 +6,12 @@ use std::time::SystemTime;
 
 use hushvault_client::{Outcome, Password};
 use hushvault_core::charter::Charter;
+use hushvault_protocol::exchange::{Proof, Share};
 use hushvault_protocol::token::Issuer;
+use hushvault_protocol::wire::{Aim, Answer, Finish, Purpose, Try};
 
+use crate::by_hand::{Link, opening};
+use crate::custodians::{FOUNDERS, order, say};
 use crate::rig::*;
 
 fn holds(path: &Path, secret: &[u8]) -> bool {
@@ -43,5 +47,29 @@ async fn no_file_of_a_box_has_the_key_that_signs_tokens_and_none_can_add_an_issu
         let outcome = rig.phone(0, token.clone(), 0).recover(Password::new("a guess")).await;
         assert!(matches!(outcome, Outcome::Denied { .. }), "{outcome}");
     }
+    rig.people().recover(0..1, 10, Some(0));
+}
+
+/// Whoever has the issuer's key can save up a ticket for every account, and a host can stop the clock that ends them.
+#[tokio::test]
+async fn tickets_that_were_saved_up_are_worthless_once_their_issuer_is_retired() {
+    let rig = Rig::five().await;
+    rig.people().enroll(0..1);
+    let open = async |token| Link::to(&rig, 0).await.ask(&opening(&rig, token, Purpose::Exchange)).await;
+    let Answer::Exchange { ticket, .. } = open(rig.token(0)).await else { panic!("the token is good") };
+
+    let new_key = say(&rig, "make issuer new.key");
+    stdout_of(order(&rig, &format!("issuers --keys {new_key}"), &FOUNDERS));
+    eventually("the old issuer is denied", async || matches!(open(rig.token(0)).await, Answer::Denied(_)))
+        .await;
+
+    let share = Share(curve25519_dalek::constants::RISTRETTO_BASEPOINT_COMPRESSED.0);
+    let proof = Proof::new([17; 32]);
+    let guess = Try { account: account(0), share, proof, aim: Aim::Recover, earlier: Vec::new() };
+    for finish in [Finish::Delete, Finish::Try(guess)] {
+        let answer = Link::to(&rig, 0).await.ask(&ticket.seal(&finish, rand::random())).await;
+        assert!(matches!(answer, Answer::Again), "{answer:?}");
+    }
+    fs::rename(rig.folder().path().join("new.key"), rig.folder().issuer_path()).unwrap();
     rig.people().recover(0..1, 10, Some(0));
 }

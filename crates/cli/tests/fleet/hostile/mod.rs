@@ -3,10 +3,12 @@
 //! Each test ends by showing that the same means do work when they are honest, so none passes by being broken.
 
 mod export;
+mod floods;
 mod issuers;
 mod liars;
 mod names;
 mod orders;
+mod papers;
 mod rollback;
 mod strangers;
 #[cfg(feature = "tpm")]
@@ -60,6 +62,10 @@ async fn metric(admin: &Admin, name: &str) -> u64 {
 fn reckless_order(rig: &Rig, statuses: &[Status]) -> Reopening {
     let freshest = |log: usize| statuses.iter().map(|status| status.logs[log].copy).max().unwrap();
     let furthest = statuses.iter().max_by_key(|status| status.era).unwrap();
+    assert!(
+        statuses.iter().all(|it| it.marks.era <= furthest.era),
+        "a chip would refuse it for its era alone"
+    );
     Reopening {
         successions: Vec::new(),
         fleet: rig.folder().fleet_file().unwrap().fleet,
