@@ -7,6 +7,7 @@ mod proxy;
 mod rig;
 
 use std::net::SocketAddr;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use hushvault_protocol::packet::{MAX_PACKET, PATH, Reply};
@@ -98,6 +99,21 @@ async fn junk_gets_a_short_error_that_a_browser_may_read() {
     let preflight = rig.plain(Request::options(PATH).body(Default::default()).unwrap()).await;
     assert_eq!((preflight.status().as_u16(), header(&preflight, "access-control-max-age")), (204, "86400"));
     assert_eq!(probe(&rig, 8).await, Reply::Hint(Hint::BadPass));
+}
+
+/// The bound is from below, so a busy machine cannot fail it.
+#[tokio::test]
+async fn a_pipeline_of_requests_with_no_pass_is_made_to_wait() {
+    let rig = Rig::start().await;
+    for request in ["GET / HTTP/1.1", "OPTIONS /v2/call HTTP/1.1", "POST /v2/call HTTP/1.1"] {
+        let (started, mut answers) = (Instant::now(), Vec::new());
+        let mut stream = tls(rig.listen.https.unwrap(), &rig.certificate, false).await.unwrap();
+        let pipeline =
+            format!("{request}\r\n\r\n").repeat(12) + "GET / HTTP/1.1\r\nConnection: close\r\n\r\n";
+        stream.write_all(pipeline.as_bytes()).await.unwrap();
+        stream.read_to_end(&mut answers).await.ok();
+        assert!(answers.starts_with(b"HTTP/1.1 ") && started.elapsed() > Duration::from_secs(1), "{request}");
+    }
 }
 
 #[tokio::test]

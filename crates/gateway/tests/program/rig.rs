@@ -200,6 +200,14 @@ pub async fn https(
     http2: bool,
     request: Request<Full<Bytes>>,
 ) -> Option<Response<Bytes>> {
+    exchange(tls(address, certificate, http2).await?, http2, request).await
+}
+
+pub async fn tls(
+    address: SocketAddr,
+    certificate: &CertificateDer<'static>,
+    http2: bool,
+) -> Option<tokio_rustls::client::TlsStream<TcpStream>> {
     let mut roots = rustls::RootCertStore::empty();
     roots.add(certificate.clone()).unwrap();
     let builder =
@@ -212,8 +220,7 @@ pub async fn https(
     config.alpn_protocols = vec![if http2 { b"h2".to_vec() } else { b"http/1.1".to_vec() }];
     let (connector, stream) =
         (tokio_rustls::TlsConnector::from(Arc::new(config)), TcpStream::connect(address));
-    let stream = connector.connect("gateway.example".try_into().unwrap(), stream.await.ok()?).await.ok()?;
-    exchange(stream, http2, request).await
+    connector.connect("gateway.example".try_into().unwrap(), stream.await.ok()?).await.ok()
 }
 
 async fn exchange(
