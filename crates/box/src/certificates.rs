@@ -64,7 +64,7 @@ impl Authority {
         Self { key, params }
     }
 
-    /// The root that clients pin.
+    /// The root that the fleet's id commits to.
     pub fn of_fleet(keys: &Keys) -> Self {
         Self::new(SigningKey::new(*keys.root_seed()), "Hushvault fleet root")
     }

@@ -34,6 +34,8 @@ const STRANGERS_PAUSE: Duration = Duration::from_millis(20);
 const IDLE_FRAME: Duration = Duration::from_millis(2);
 /// So much of that time is forgiven, so that a gateway's link never waits.
 const IDLE_CREDIT: Duration = Duration::from_millis(500);
+/// The rest of a read waits until so many are paid for. Otherwise each new link would bring thousands for free.
+const IDLE_AT_ONCE: u32 = 32;
 
 struct Link {
     calls: Arc<Calls>,
@@ -80,7 +82,7 @@ pub async fn serve(calls: Arc<Calls>, mut tcp: TcpStream, guest: Guest) -> Optio
 impl Link {
     async fn read(self: &Arc<Self>, mut reader: ReadHalf<'_>, guest: &Guest) -> Option<()> {
         let mut buffer = Vec::with_capacity(READ_BYTES);
-        let mut paid_until = Instant::now();
+        let (mut paid_until, mut left_over) = (Instant::now(), false);
         loop {
             let more = async {
                 // It waits here, where a full lobby can still turn it out.
@@ -89,6 +91,9 @@ impl Link {
                 }
                 while lock(&self.unsent).len() > MAX_UNSENT_BYTES {
                     self.written.notified().await;
+                }
+                if left_over {
+                    return Some(0);
                 }
                 reader.read_buf(&mut buffer).await.ok().filter(|read| *read > 0)
             };
@@ -101,6 +106,7 @@ impl Link {
             let mut unread = &buffer[..];
             let Taken { all_welcome, idle } = self.take_frames(&mut unread).ok()?;
             paid_until = paid_until.max(Instant::now()) + IDLE_FRAME * idle;
+            left_over = idle == IDLE_AT_ONCE;
             buffer.drain(..buffer.len() - unread.len());
             if !all_welcome && !self.standing.is_proven() {
                 sleep(STRANGERS_PAUSE).await;
@@ -111,7 +117,9 @@ impl Link {
     fn take_frames(self: &Arc<Self>, unread: &mut &[u8]) -> Result<Taken, link::BadFrame> {
         let (room, mut admitted, mut all_welcome) = (*self.calls.admission.room().borrow(), Vec::new(), true);
         let mut idle = 0;
-        while let Some(frame) = link::read(unread)? {
+        while idle < IDLE_AT_ONCE
+            && let Some(frame) = link::read(unread)?
+        {
             match frame {
                 ToBox::Ping(ping) => {
                     idle += 1;
