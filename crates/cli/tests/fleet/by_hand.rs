@@ -1,5 +1,6 @@
 //! Playing the gateway: a link straight to one box, and a relay that stands between phones and a real gateway.
 
+use std::collections::hash_map::{Entry, HashMap};
 use std::net::SocketAddr;
 use std::sync::Arc;
 
@@ -81,13 +82,12 @@ pub fn relay(real: String, passes: impl Fn(&[u8], bool) -> bool + Send + Sync + 
     let address = near.local_addr().unwrap();
     let (near, passes) = (Arc::new(UdpSocket::from_std(near).unwrap()), Arc::new(passes));
     tokio::spawn(async move {
-        let (mut phones, mut bytes) =
-            (std::collections::HashMap::<SocketAddr, Arc<UdpSocket>>::new(), [0; 2048]);
+        let (mut phones, mut bytes) = (HashMap::<SocketAddr, Arc<UdpSocket>>::new(), [0; 2048]);
         while let Ok((length, phone)) = near.recv_from(&mut bytes).await {
-            if !phones.contains_key(&phone) {
+            if let Entry::Vacant(newcomer) = phones.entry(phone) {
                 let far = Arc::new(UdpSocket::bind("127.0.0.1:0").await.unwrap());
                 far.connect(&real).await.unwrap();
-                phones.insert(phone, far.clone());
+                newcomer.insert(far.clone());
                 let (near, passes) = (near.clone(), passes.clone());
                 tokio::spawn(async move {
                     let mut bytes = [0; 2048];
