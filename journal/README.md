@@ -66,6 +66,7 @@ In reading order:
 - [Fuzzing](fuzzing.md)
 - [A hostile operator](hostile-operator.md)
 - [Tokens, names, and a flood with neither](tokens-and-names.md): three holes that a review found
+- [The six holes, tried again](six-holes-again.md) after sealed calls
 - [A second client](typescript-client.md), from the document alone, and [its port to sealed calls and browsers](browser-client.md)
 - [One script of cases for every client](script-of-cases.md)
 - [The audit's client, for sealed calls](audit-of-sealed-calls.md), and what its first run found

@@ -27,6 +27,29 @@ Four later changes, each checked by someone who had not made it:
 | `c947542` | A returning site's relay must be back by 3.5 s, where an uncommitted draft had guessed 3.0 and failed. | Looser than the draft, and justified: catching up takes 3.2 s. **Tightened** in `29dabb3` to 3.3 s, with no room for a backlog sent twice. |
 | `29dabb3` | That tightening. | Stricter in each of its three bounds. |
 
+## The move to EdDSA and sealed calls
+
+These are the changes since `8f88994`, checked by someone who made none of them. The old tests were not wrong: what they drove is gone.
+
+| test | as strict? | done about it |
+|---|---|---|
+| The two tests of rotating a key file, now `an_issuer_is_replaced…` and `hostile/issuers.rs` | **No.** The old one showed at every box that the other key was not yet taken, and that the live one worked after each step. The new one asked one box, and its traffic could stop before the amendment applied, so nothing showed the overlap. | Both are asserted at all five boxes. |
+| `bad_input.rs` | Yes. The cases of bad HTTP are now the gateway's `junk_gets_a_short_error…`, and tokens have two more cases. | Nothing. |
+| Its dropped test, that another request ends an exchange | There is no connection to end. It kept exchanges from outliving their tokens and being finished unranked. Unit tests cover a ticket's expiry and rank, but **a ticket outlived its issuer**. | [The box is mended](six-holes-again.md), with a test on five boxes. |
+| `status_counts_down…` | Stricter: all four misplaced rows must be named. | Nothing. |
+| `a_restart_goes_no_further…` | **No.** Its box now gets another message, so none was left for a box that does not come back. | The command also kills a box. |
+| `a_stopping_box_warns…`, once `…closes_its_port…` | **No.** It lost the closed port, and the bound on how long a caller can hold the box. | A second test keeps calls coming, and demands both. It does not assert that the 4 s ran out, which would race the clock. |
+| The dropped test of plain X25519 | Rightly dropped. The charter's switch is gone, and a call has only X-Wing. | Nothing. |
+| `a_box_without_a_majority…` | Stricter: a spoiled call shows that no cryptography ran. | Nothing. |
+| `an_enrollment_whose_answer_is_lost…` | Yes. The same deadline, result and later recovery. | Nothing. |
+| `hostile/wire.rs` | Stricter: replays now reach every vault, and the gateways' links, logs and metrics are searched. Phones are tapped only on datagrams; HTTPS carries the same sealed bytes. | Nothing. |
+| `hostile/strangers.rs` | Stricter: it demands `FalseFleet`, where any failure did. | Nothing. |
+| `hostile/names.rs` | Yes. | It also tries names that differ only in spelling. |
+| `reckless_order` | Yes, but only while no chip is ahead of its box. Otherwise the order would fail for its era, and a test would pass for the wrong reason. | It asserts that. |
+| `a_statement_vouches…`, with `gateway_roots` exempt | Justified. The Rust client uses the roots in a connector of its own, Node in a dispatcher of its own, and a browser ignores them. They guard only sealed calls and the pass, which any gateway sees. `strangers.rs` gives a phone the operator's roots. But the test never altered the id, and **the id could be forged**. | The verifier is mended, and `hostile/papers.rs` added. |
+| `bench.rs` | Yes. `unreadable` is the same refusal by another name. An island's phones still reach the cut-off box, through its gateway, and `small.rs` keeps the box that is cut from its peers only. Nothing asserts a result for the two new attacks. | The gateway and the box each have a test of a flood with no token. |
+| The simulator's cap on the era in `reopen_with_retired_chips` | Yes. One above every chip's era is the most that any box now takes, and it passes every chip's check of eras. False orders still name the last era. | Nothing. |
+
 ## The verdict that nobody sends
 
 With lanes, a right password is answered when its lane rules, so silence from then on says "wrong". The simulator counted only
