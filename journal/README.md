@@ -25,6 +25,7 @@ In reading order:
 - [Amendments](amendments.md), and whose chip counts
 - [Hosts that lie to the ceremonies](lying-hosts.md): eras one at a time, signed reports, and the fleet file
 - [The stand-in chip's file](stand-in-chip.md)
+- [A chip made of a TPM](tpm-chip.md), and approved releases
 - [No way out of a chip](no-way-out-of-a-chip.md): test fleets, and the box as a program of its own
 - [A minority must refuse](a-minority-refuses.md)
 
@@ -53,6 +54,7 @@ In reading order:
 - [Stopping and restarting boxes](graceful-stop.md)
 - [Moving a box to another address](moving-a-box.md)
 - [Versions of formats](versions.md)
+- [A reproducible build, and an upgrade across formats](releases.md)
 - [Checking what operators use](operations-checks.md)
 
 **How we know**

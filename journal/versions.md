@@ -11,4 +11,4 @@ marker is *also* damaged is treated as damaged.
 The hello had a version already, but the box that noticed a mismatch only counted it, and the dialer, which logs, saw a
 closed connection. The answering box now sends its own version first.
 
-With only version 1 in existence, no upgrade across formats has been tried.
+With only version 1 in existence, no upgrade across formats had been tried. [One has since](releases.md).

@@ -200,8 +200,12 @@ pub fn ask_restart(folder: &Folder, number: usize) -> Result<()> {
     let listings: Vec<Listing> = files::read(&folder.path().join("boxes.json"))?;
     let pid = listings.get(number).and_then(|listing| Pid::from_raw(listing.pid.try_into().ok()?));
     let is_ours = pid.is_some_and(|pid| test_kill_process(pid).is_ok());
+    let chip_is_held = || match tpm::is_on_tpms(folder) {
+        true => tpm::Emulator::of_box(folder, number).is_on(),
+        false => matches!(FileChip::hold(&folder.chip(number), Duration::ZERO), Err(ChipError::Held(_))),
+    };
     ensure!(
-        is_ours || !matches!(FileChip::hold(&folder.chip(number), Duration::ZERO), Err(ChipError::Held(_))),
+        is_ours || !chip_is_held(),
         "box {number} was started by hand, so `hushvault up` cannot stop it; stop it yourself, or give --command"
     );
     fs::write(restart_path(folder, number), "").with_context(|| format!("cannot write in {shown}"))

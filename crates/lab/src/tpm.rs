@@ -101,6 +101,10 @@ impl Emulator {
         TpmConfig { connection, intermediates: Some(self.intermediates()), advance_ms: None }
     }
 
+    pub fn is_on(&self) -> bool {
+        File::open(self.0.join("power")).is_ok_and(|switch| switch.try_lock().is_err())
+    }
+
     /// Waits until it is off. It stays off for as long as the file is open.
     pub fn switched_off(&self) -> Result<File> {
         let (switch, deadline) = (File::create(self.0.join("power"))?, Instant::now() + PATIENCE);

@@ -134,6 +134,10 @@ impl Member {
         makers: &[String],
         in_force: &InForce,
     ) -> Result<(), LinkError> {
+        // The operator could pass on the evidence and the answers of a genuine chip that has no seat.
+        if evidence.identity != peer.chip {
+            return Err(Unproven::OtherChip.into());
+        }
         // An old disk may have brought back a release that this box's own TPM knows to be retired.
         let anchored = self.tls.tpm.as_ref().and_then(|tpm| tpm.anchor()).map(|anchor| anchor.approved());
         let known = anchored.into_iter().chain(in_force.approvals());
@@ -141,10 +145,7 @@ impl Member {
         let pending = evidence.check(makers, &approved.approvals)?;
         say(peer, &Hello::Challenge(pending.challenge.clone())).await?;
         let Hello::Answer(answer) = hear(&mut peer.stream).await? else { return Err(LinkError::Unexpected) };
-        // Or the operator could pass on the evidence and answers of a genuine chip that has no seat.
-        if pending.conclude(answer)? != peer.chip {
-            return Err(Unproven::Quote.into());
-        }
+        pending.conclude(answer)?;
         Ok(say(peer, &Hello::Approved(approved)).await?)
     }
 
@@ -203,7 +204,7 @@ async fn attest(peer: &mut Certified, tpm: &TpmHandle) -> Result<DatedApprovals,
     }
 }
 
-async fn say(peer: &mut Certified, hello: &Hello) -> io::Result<()> {
+pub(super) async fn say(peer: &mut Certified, hello: &Hello) -> io::Result<()> {
     let body = encode_secret(hello);
     let len = u16::try_from(body.len()).map_err(io::Error::other)?;
     let message = Zeroizing::new([&VERSION.to_be_bytes()[..], &len.to_be_bytes(), &body].concat());

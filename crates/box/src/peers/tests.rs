@@ -150,3 +150,39 @@ async fn a_new_chip_gets_the_secrets_only_once_its_amendment_is_in_force_and_the
         meet_under(&amended, member(&host, &fleet), async |at| dial(member(&old, &fleet), at, 1).await).await;
     assert!(matches!(met, (Err(_), Err(LinkError::NoSeat(_)))));
 }
+
+#[tokio::test]
+async fn the_founders_chip_takes_no_seed_from_a_peer() {
+    let [founder, false_chip] = chips();
+    let offer = membership(&[&founder, &false_chip]);
+    let (given, _) =
+        meet(member(&false_chip, &offer), async |at| ask_to_join(&tls(&founder), at).await).await;
+    assert!(matches!(given, Err(LinkError::BadOffer)));
+}
+
+#[tokio::test]
+async fn a_fleet_on_tpms_gives_nothing_to_a_seated_key_with_no_evidence_or_anothers() {
+    use hushvault_core::charter::Signature;
+    use hushvault_core::releases::{Approvals, Measurement, Release, TpmTerms};
+
+    use crate::tpm::evidence::{AttestationKey, Evidence, Quote, Unproven};
+
+    let [host, operators, genuine] = chips();
+    let (mut fleet, measurement) = (membership(&[&host, &operators]), Measurement([1; 32]));
+    let approvals = Approvals { least_version: 1, releases: vec![Release { version: 1, measurement }] };
+    fleet.charter.tpm = Some(TpmTerms { makers: Vec::new(), approvals });
+    let met = meet(member(&host, &fleet), async |at| ask_to_join(&tls(&operators), at).await).await;
+    assert!(matches!(met, (Err(LinkError::Io(_)), Err(LinkError::Unexpected))));
+
+    for (identity, why) in [(genuine.identity, Unproven::OtherChip), (operators.identity, Unproven::Quote)] {
+        let quote = Quote { key: AttestationKey([0; 64]), attest: Vec::new(), signature: Signature([0; 64]) };
+        let evidence = Evidence { identity, measurement, certificates: Vec::new(), quote };
+        let (heard, answered) = meet(member(&host, &fleet), async |at| {
+            let mut peer = tls(&operators).connect(at).await?;
+            hello::say(&mut peer, &hello::Hello::Attested(evidence.clone().into())).await?;
+            hello::hear(&mut peer.stream).await
+        })
+        .await;
+        assert!(heard.is_err() && matches!(answered, Err(LinkError::Unproven(found)) if found == why));
+    }
+}

@@ -2,7 +2,7 @@
 
 use std::path::Path;
 use std::sync::{Arc, Mutex};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use hushvault_core::LOGS;
 use hushvault_core::hardware::{Marks, Position};
@@ -95,10 +95,14 @@ impl Anchor {
         lock(&self.promises).approved.clone()
     }
 
+    pub fn since_advance(&self) -> Duration {
+        lock(&self.advanced).elapsed()
+    }
+
     /// It calls the TPM only for a new era.
     pub fn raise(&self, marks: Marks) -> Result<(), TpmError> {
         // A TPM that hangs must not widen what an operator can undo.
-        if lock(&self.advanced).elapsed() > LONGEST_PERIOD + LONGEST_PERIOD / 10 {
+        if self.since_advance() > LONGEST_PERIOD + LONGEST_PERIOD / 10 {
             return Err(TpmError::Failed("its counter is overdue; reboot this machine".into()));
         }
         if marks.era > lock(&self.promises).era {

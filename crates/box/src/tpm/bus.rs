@@ -23,7 +23,7 @@ pub(super) const SELECTION: [u8; 10] = [0, 0, 0, 1, 0, 0x0b, 3, 1 << PCR, 0, 0];
 /// Room for the new releases before the old are removed.
 pub(super) const SLOTS: u8 = 2 * Approvals::MAX_RELEASES as u8;
 
-/// Three advances an hour are 262,980 writes in ten years, and a TPM is good for 500,000.
+/// Three advances an hour are about 263,000 writes in ten years, and a TPM is good for 500,000.
 pub const LONGEST_PERIOD: Duration = Duration::from_secs(20 * 60);
 
 /// `docs/configuration.md` describes each field.

@@ -78,6 +78,8 @@ pub enum Unproven {
     Release(Measurement),
     #[error("the TPM's quote is forged, or is about another chip or release")]
     Quote,
+    #[error("the evidence is another chip's")]
+    OtherChip,
     #[error("the quote does not come from the TPM that the maker vouched for")]
     Answer,
 }

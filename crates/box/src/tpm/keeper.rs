@@ -24,17 +24,19 @@ pub async fn keep(tpm: Option<Arc<TpmHandle>>, vault: &VaultHandle, writes: &Cou
         }
     };
     tokio::select! {
-        Err(error) = advance(&tpm) => error,
+        Err(error) = advance(&tpm, anchor) => error,
         Err(error) = follow(&tpm, anchor, vault) => error,
         Err(error) = regain(&tpm, anchor, vault) => error,
         never = count_writes => never,
     }
 }
 
-async fn advance(tpm: &Arc<TpmHandle>) -> Result<Infallible, TpmError> {
+async fn advance(tpm: &Arc<TpmHandle>, anchor: &Anchor) -> Result<Infallible, TpmError> {
     let period = tpm.bus.config.period();
     // Boxes that started together must not all be writing their TPMs when the power fails.
-    sleep(period - period / 2 * u32::from(u16::from_le_bytes(crate::random())) / (1 << 16)).await;
+    let first = period - period / 2 * u32::from(u16::from_le_bytes(crate::random())) / (1 << 16);
+    // Reading the disk may have taken minutes.
+    sleep(first.saturating_sub(anchor.since_advance())).await;
     loop {
         aside(tpm, Anchor::advance).await?;
         sleep(period).await;

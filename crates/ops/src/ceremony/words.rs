@@ -133,7 +133,7 @@ impl Display for Words<'_, TpmTerms> {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
         writeln!(
             f,
-            "The chips are TPMs: an operator who obtains a reopening can undo up to 22 minutes before it."
+            "The chips are TPMs: each reopening may have undone the hours before it, wrong guesses included."
         )?;
         writeln!(f, "Their makers' roots are the PEM files with these SHA-256 digests:")?;
         for maker in &self.0.makers {
