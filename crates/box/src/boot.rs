@@ -180,7 +180,7 @@ impl Booting {
         };
         runtime.block_on(async {
             tokio::select! {
-                () = driver.run() => Ok(()),
+                Err(error) = driver.run() => Err(error.into()),
                 () = leave => Ok(()),
                 error = tpm::keep(admin.tpm.clone(), &vault, &admin.metrics.tpm_writes) => Err(error.into()),
             }

@@ -1,6 +1,7 @@
 //! Drives the core's `Vault`: gathers every event that is ready, polls once, and carries out the effects.
 
 use std::collections::HashMap;
+use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,9 +14,10 @@ use hushvault_core::{
     Vault,
 };
 use tokio::sync::{mpsc, oneshot, watch};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::Instant;
 
 use crate::FileDisk;
+use crate::alarm::Alarm;
 use crate::any_chip::AnyChip;
 use crate::board::Board;
 use crate::metrics::Metrics;
@@ -159,16 +161,17 @@ impl Driver {
         ))
     }
 
-    /// Runs for as long as the process does.
-    pub async fn run(mut self) {
+    /// Runs for as long as the process does, unless the kernel refuses it a timer.
+    pub async fn run(mut self) -> io::Result<Infallible> {
         let (mut inputs, mut asks) = (Vec::new(), Vec::new());
-        let mut alarm = std::pin::pin!(sleep_until(self.board.epoch));
+        let (alarm, mut set_for) = (Alarm::new()?, None);
+        alarm.set(Duration::ZERO)?;
         loop {
             tokio::select! {
                 biased;
                 1.. = self.inputs.recv_many(&mut inputs, QUEUE) => {}
                 1.. = self.asks.recv_many(&mut asks, QUEUE) => {}
-                () = &mut alarm => {}
+                rung = alarm.rings() => set_for = rung.map(|()| None)?,
             }
             inputs.extend(std::iter::from_fn(|| self.inputs.try_recv().ok()).take(QUEUE));
             asks.extend(std::iter::from_fn(|| self.asks.try_recv().ok()).take(QUEUE));
@@ -187,9 +190,9 @@ impl Driver {
                 tracing::info!(serial = self.vault.in_force().serial(), "the charter is amended");
                 self.in_force.send_replace(Arc::new(self.vault.in_force().clone()));
             }
-            let wake_at = self.board.epoch + self.vault.wake_at();
-            if wake_at != alarm.deadline() {
-                alarm.as_mut().reset(wake_at);
+            let wake_at = self.vault.wake_at();
+            if set_for.replace(wake_at) != Some(wake_at) {
+                alarm.set(wake_at.saturating_sub(self.board.now()))?;
             }
         }
     }

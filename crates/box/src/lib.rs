@@ -8,6 +8,7 @@
 //! | calls | links from gateways, and the cryptography of their calls, at a lower priority | `calls` |
 
 pub mod admin;
+mod alarm;
 mod any_chip;
 mod board;
 mod boot;
