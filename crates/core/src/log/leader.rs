@@ -277,8 +277,11 @@ impl Leader {
             .copied()
             .filter(settled)
             .filter_map(|seat| holder(&node.window().seats.voters, seat));
-        let heirs = voters.filter(|voter| self.keeps_up(cx, node, *voter));
-        let Some(heir) = heirs.min_by_key(|heir| cx.leaving && !at_home(heir.seat())) else { return false };
+        let mut heirs = voters.filter(|voter| self.keeps_up(cx, node, *voter));
+        // When boxes restart in turn, the one that has just done so, or else the last, keeps the log longest.
+        let staying = |seat| (at_home(seat), joiners.last_heard(seat), seat);
+        let heir = if cx.leaving { heirs.max_by_key(|heir| staying(heir.seat())) } else { heirs.next() };
+        let Some(heir) = heir else { return false };
         self.last_handover = cx.now;
         cx.notice(Notice::HandingOver { log: self.log, to: heir.seat() });
         node.raw.transfer_leader(heir.raft_id());

@@ -48,6 +48,10 @@ impl Joiners {
         self.0.insert(join.incarnation.seat(), (join, cx.now));
     }
 
+    pub(super) fn last_heard(&self, seat: Seat) -> Option<Duration> {
+        self.0.get(&seat).map(|(_, at)| *at)
+    }
+
     pub(super) fn recent(&self, cx: &Context, seat: Seat, ticks: u32) -> Option<&Join> {
         self.0.get(&seat).filter(|(_, at)| cx.within(ticks, *at)).map(|(join, _)| join)
     }
