@@ -65,6 +65,19 @@ pub(crate) enum Command {
     Delete(Deletion),
 }
 
+impl Command {
+    /// For the commands that make up nearly all of a log.
+    pub fn usual_account(&self) -> Option<AccountHash> {
+        match self {
+            Self::Attempt(Attempt { account, .. })
+            | Self::Tally(Tally { account, .. })
+            | Self::Enroll(Enrollment { account, .. })
+            | Self::Refund(Refund(account, _)) => Some(*account),
+            _ => None,
+        }
+    }
+}
+
 /// Reports a try that a lane holds.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Tally {

@@ -67,7 +67,9 @@ impl Recent {
     /// Nearly every bucket is a cache miss. Touching them all first lets the processor wait for many at once.
     pub fn note_all(&self, now: Duration, sightings: &[Sighting]) {
         for Sighting::Token { name, .. } | Sighting::Account { name, .. } in sightings {
-            std::hint::black_box(self.bucket(*name).0[0].load(Relaxed));
+            // A bucket may lie across two cache lines.
+            let (bucket, _) = self.bucket(*name);
+            std::hint::black_box(bucket[0].load(Relaxed) ^ bucket[WAYS - 1].load(Relaxed));
         }
         sightings.iter().for_each(|sighting| _ = self.note(now, *sighting));
     }

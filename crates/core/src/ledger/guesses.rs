@@ -83,7 +83,7 @@ impl Guesses {
         for edits in self.unwritten.chunk_by(|a, b| shard_of(a.0) == shard_of(b.0)) {
             let mut shard = self.shard(edits[0].0);
             for together in edits.chunks(PREFETCHED) {
-                shard.prefetch(together.iter().map(|(account, _)| *account));
+                PackedMap::prefetch(together.iter().map(|(account, _)| (&*shard, *account)));
                 for own in together.chunk_by(|a, b| a.0 == b.0) {
                     let account = own[0].0;
                     let mut entry = shard.get(account).map_or_else(Entry::default, Entry::unpack);
@@ -93,6 +93,15 @@ impl Guesses {
             }
         }
         self.unwritten.clear();
+    }
+
+    /// For accounts that are about to be read. Taking a lock waits for all earlier reads, so the locks come first.
+    pub fn prefetch(&self, accounts: &[AccountHash]) {
+        for together in accounts.chunks(PREFETCHED) {
+            let lock = |one: &AccountHash| Some((self.shards[shard_of(*one)].try_lock().ok()?, *one));
+            let locked: Vec<_> = together.iter().filter_map(lock).collect();
+            PackedMap::prefetch(locked.iter().map(|(shard, one)| (&**shard, *one)));
+        }
     }
 
     fn read(&self, account: AccountHash) -> Entry {

@@ -190,6 +190,11 @@ impl Ledger {
         }
     }
 
+    /// Only makes the coming commands on these accounts quicker.
+    pub(crate) fn prefetch(&self, accounts: &[AccountHash]) {
+        self.guesses.prefetch(accounts);
+    }
+
     /// What belongs in a slot. A free slot has `NO_VERSION`.
     pub(crate) fn locator(&self, slot: Slot) -> Option<Locator> {
         let row = self.accounts.row(slot)?;

@@ -26,8 +26,8 @@ impl PackedMap {
     }
 
     /// Reads the cache lines of these accounts' buckets. No read depends on another, so their waits overlap.
-    pub fn prefetch(&self, accounts: impl Iterator<Item = AccountHash> + Clone) {
-        let buckets = accounts.filter_map(|account| self.buckets.get(self.bucket_of(account)));
+    pub fn prefetch<'a>(wanted: impl Iterator<Item = (&'a Self, AccountHash)> + Clone) {
+        let buckets = wanted.filter_map(|(map, account)| map.buckets.get(map.bucket_of(account)));
         std::hint::black_box(
             buckets.clone().filter_map(|bucket| bucket.first()).fold(0, |all, byte| all ^ byte),
         );

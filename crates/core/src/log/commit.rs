@@ -56,6 +56,8 @@ impl Log {
                 cx.notice(Notice::BadEntry(self.log));
                 break;
             };
+            let commands = batches.iter().flat_map(|batch| &batch.commands);
+            self.ledger.prefetch(&commands.filter_map(Command::usual_account).collect::<Vec<_>>());
             self.ledger.begin_entry(entry.index);
             for Batch { origin, number, seen, commands, sightings } in batches {
                 let (ledger, puts) = (&mut self.ledger, &mut self.stock.puts);

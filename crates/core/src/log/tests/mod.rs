@@ -1,3 +1,4 @@
+mod cost;
 mod fleet;
 mod laggards;
 mod retired;

@@ -1,0 +1,97 @@
+//! A benchmark, not a test: what one try at peak's mixture costs every box's vault thread.
+//!
+//! `cargo test --release -p hushvault-core --lib cost -- --ignored --nocapture`
+
+use std::time::{Duration, Instant};
+
+use hushvault_protocol::exchange::Proof;
+use hushvault_protocol::fleet::Stretching;
+use hushvault_protocol::wire::NewRecord;
+
+use super::fleet::{Fleet, Replica, Shape};
+use crate::admission::{Recent, Sighting};
+use crate::command::{Attempt, Batch, Command, Enrollment, Tally};
+use crate::context::Context;
+use crate::keys::{AccountHash, TryId};
+use crate::ledger::rule::WrongTry;
+use crate::record::{NO_VERSION, Record};
+use crate::{Effect, encode};
+
+/// With two wrong tries in each 15, the last round meets a table of two million accounts.
+const ROUNDS: u64 = 15;
+const ENTRIES: u64 = 2000;
+const TRIES: u64 = 500;
+const ALONE: Shape = Shape {
+    boxes: 1,
+    site_boxes: 1,
+    step_ms: 20,
+    delay_ms: 0,
+    farther_ms: 0,
+    link_speed: None,
+    batch_ms: 20,
+    entries_a_batch: 0,
+    entry_bytes: 0,
+};
+
+fn random<const N: usize>(number: u64) -> [u8; N] {
+    let mut bytes = [0; N];
+    blake3::Hasher::new().update(&number.to_le_bytes()).finalize_xof().fill(&mut bytes);
+    bytes
+}
+
+fn entry(cx: &Context, first: u64) -> Vec<u8> {
+    let (mut commands, mut sightings) = (Vec::new(), Vec::new());
+    for number in first..first + TRIES {
+        let account =
+            (0..).map(|salt: u64| AccountHash(random(number | salt << 40))).find(|one| one.home() == 0);
+        let (account, id, wrong) = (account.unwrap(), TryId(random(number)), number % 15 < 2);
+        let proofs = [false, wrong].map(|differs| Proof::new([differs.into(); _]));
+        commands.push(Command::Attempt(Attempt::new(account, 1, id, &proofs[0], &proofs[1])));
+        commands.extend(wrong.then_some(Command::Tally(Tally { account, wrong: WrongTry { id, lane: 0 } })));
+        if number % 15 == 2 {
+            let mut new: NewRecord = postcard::from_bytes(&[1; 200]).unwrap();
+            new.cost = Stretching::CHEAP;
+            let record = Record::new(postcard::from_bytes(&[1; 16]).unwrap(), new);
+            let record = record.seal(&cx.keys, account, NO_VERSION).into();
+            commands.push(Command::Enroll(Enrollment { account, version: NO_VERSION, record }));
+        }
+        sightings.extend([0, 1].map(|call| Sighting::Token { name: random(number), call }));
+        sightings.push(Sighting::Account { name: random(!number), call: 0 });
+    }
+    encode(&Batch { origin: cx.me, number: 0, seen: cx.seen, commands, sightings })
+}
+
+#[test]
+#[ignore = "a benchmark"]
+fn cost_of_applying_a_try() {
+    let (mut fleet, recent) = (Fleet::new(ALONE), Recent::default());
+    let Replica { cx, log } = &mut fleet.replicas[0];
+    for round in 0..ROUNDS {
+        let (mut applying, mut noting) = (Duration::ZERO, Duration::ZERO);
+        let entries: Vec<_> = (0..ENTRIES).map(|at| entry(cx, (round * ENTRIES + at) * TRIES)).collect();
+        let bytes = entries[0].len() as u64 / TRIES;
+        for entry in entries {
+            let started = Instant::now();
+            log.node.raw.propose(Vec::new(), entry).unwrap();
+            log.poll(cx);
+            let edits = log.take_edits(&mut Vec::new());
+            log.synced(cx, edits);
+            log.poll(cx);
+            let applied = Instant::now();
+            for effect in cx.effects.drain(..) {
+                if let Effect::Seen(sightings) = effect {
+                    recent.note_all(cx.now, &sightings);
+                }
+            }
+            (applying, noting) = (applying + (applied - started), noting + applied.elapsed());
+        }
+        log.node.raw.mut_store().trim(log.ledger.through(), 0);
+        let each = |time: Duration| time.as_nanos() as u64 / (ENTRIES * TRIES);
+        println!(
+            "round {round}: {bytes} bytes, {} ns to apply, {} ns of sightings",
+            each(applying),
+            each(noting)
+        );
+    }
+    assert_eq!(log.ledger.totals.enrollments, ROUNDS * ENTRIES * TRIES / 15);
+}
