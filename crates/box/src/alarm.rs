@@ -16,6 +16,7 @@ use tokio::io::unix::AsyncFd;
 pub struct Alarm(AsyncFd<OwnedFd>);
 
 impl Alarm {
+    #[allow(deprecated, reason = "it is unsound only for a descriptor that it does not own")]
     pub fn new() -> io::Result<Self> {
         let timer =
             timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::NONBLOCK | TimerfdFlags::CLOEXEC)?;

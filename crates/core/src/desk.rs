@@ -110,7 +110,7 @@ impl Desk {
         }
         if self.closes <= cx.now {
             // Just in time for the next entry of a leader in this site.
-            self.closes = cx.next_beat(cx.pace.batch / 8);
+            self.closes = cx.next_beat(cx.pace.batch / 10);
         }
         due
     }

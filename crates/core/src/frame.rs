@@ -167,7 +167,7 @@ pub(crate) struct RaftFrame {
     pub to: Incarnation,
     pub term: u64,
     /// The last entry, the entry before the appended ones, or an acknowledged index, as Raft defines.
-    at: Position,
+    pub at: Position,
     commit: Position,
     /// The sender leads, has lately heard from a majority, and has sent the receiver nearly all that is committed.
     pub backed: bool,
@@ -269,6 +269,13 @@ impl RaftFrame {
             size_of::<Entry>() + bytes.len()
         };
         2 * size_of::<Self>() + entries.iter().map(weight).sum::<usize>()
+    }
+
+    /// Takes the leader's commit out of an append that reaches it, if the append names that entry's term.
+    pub fn take_commit(&mut self) -> Option<Position> {
+        let Kind::Append(entries) = &self.kind else { return None };
+        let end = entries.last().map_or(self.at, |last| last.at);
+        (self.commit.term != 0 && self.commit.index <= end.index).then(|| std::mem::take(&mut self.commit))
     }
 
     /// Makes an append begin later, as its leader might have. Raft ignores all of one that begins before the commit.

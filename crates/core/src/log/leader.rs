@@ -1,13 +1,13 @@
 //! What only a leader does: cut entries, seat newcomers, and hand the log back to its home.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
 use raft::{Progress, ProgressState, SnapshotStatus};
 
 use super::LOST_TICKS;
-use super::node::Node;
+use super::node::{Node, is_presumed};
 use super::pacing::Pacing;
 use super::routes::Streaming;
 use super::seats::{Joiners, SeatChange, holder, home, succession};
@@ -40,6 +40,9 @@ pub(super) struct Leader {
     inbox: VecDeque<Bytes>,
     inbox_bytes: usize,
     next_entry: Duration,
+    /// The boxes of this site that had a batch in the last entry, and those that have one in the inbox.
+    regulars: BTreeSet<Seat>,
+    arrived: BTreeSet<Seat>,
     next_articles: Duration,
     heard: BTreeMap<u64, Duration>,
     snapshots_sent: BTreeMap<u64, Duration>,
@@ -60,6 +63,8 @@ impl Leader {
             inbox,
             inbox_bytes: 0,
             next_entry: now,
+            regulars: BTreeSet::new(),
+            arrived: BTreeSet::new(),
             next_articles: now,
             heard,
             snapshots_sent,
@@ -69,7 +74,10 @@ impl Leader {
     }
 
     /// A batch that does not fit is dropped, and its box sends it again.
-    pub fn receive(&mut self, batch: Bytes) {
+    pub fn receive(&mut self, cx: &Context, from: Seat, batch: Bytes) {
+        if cx.is_in_this_site(from) {
+            self.arrived.insert(from);
+        }
         if self.inbox_bytes + batch.len() <= MAX_INBOX && batch.len() <= ENTRY_BYTES {
             self.inbox_bytes += batch.len();
             self.inbox.push_back(batch);
@@ -83,21 +91,30 @@ impl Leader {
             self.next_articles = cx.now + cx.ticks(ARTICLE_TICKS);
             // No desk waits for a batch with the number 0.
             self.receive(
+                cx,
+                cx.me.seat(),
                 encode(&Batch { origin: cx.me, number: 0, seen: cx.seen, commands, sightings: Vec::new() })
                     .into(),
             );
         }
     }
 
-    pub fn wake_at(&self) -> Option<Duration> {
-        (!self.inbox.is_empty()).then_some(self.next_entry)
+    pub fn wake_at(&self, cx: &Context) -> Option<Duration> {
+        (!self.inbox.is_empty()).then(|| self.cuts_at(cx))
+    }
+
+    /// A neighbour's batch that just missed an entry would wait a whole beat, so a regular is given a little longer.
+    fn cuts_at(&self, cx: &Context) -> Duration {
+        self.next_entry
+            + if self.regulars.is_subset(&self.arrived) { Duration::ZERO } else { cx.pace.batch / 4 }
     }
 
     pub fn cut_entries(&mut self, cx: &Context, node: &mut Node) {
-        if self.next_entry > cx.now {
+        if self.cuts_at(cx) > cx.now {
             return;
         }
         self.next_entry = cx.next_beat(Duration::ZERO);
+        self.regulars = std::mem::take(&mut self.arrived);
         while !self.inbox.is_empty() && node.raw.raft.lead_transferee.is_none() && !node.is_choked() {
             let mut entry = Vec::with_capacity(self.inbox_bytes.min(ENTRY_BYTES));
             while let Some(batch) = self.inbox.pop_front_if(|batch| entry.len() + batch.len() <= ENTRY_BYTES)
@@ -142,8 +159,15 @@ impl Leader {
     ) {
         self.heard.retain(|id, _| node.raw.raft.prs().get(*id).is_some());
         self.retry_snapshots(cx, node);
+        if !cx.within(LOST_TICKS, self.elected) {
+            node.doubt_the_silent();
+        }
         self.bear_with_silence(cx, node);
-        self.pacing.tick(cx, node.raw.raft.raft_log.committed, node.raw.raft.mut_prs().iter_mut());
+        self.pacing.tick(
+            cx,
+            node.raw.raft.raft_log.committed,
+            node.raw.raft.mut_prs().iter_mut().filter(|(_, at)| !is_presumed(at)),
+        );
         if cx.pace.relays {
             self.choose_routes(cx, node, joiners);
         }
@@ -180,7 +204,9 @@ impl Leader {
         let heard = self.heard.iter().filter(|(_, at)| cx.within(LOST_TICKS, **at));
         let streams = |(id, _): (&u64, _)| {
             let (one, progress) = (Incarnation::of_raft_id(*id), raft.prs().get(*id)?);
-            let streams = progress.state == ProgressState::Replicate && cx.linked.contains(&one.seat());
+            let streams = progress.state == ProgressState::Replicate
+                && !is_presumed(progress)
+                && cx.linked.contains(&one.seat());
             streams.then_some((one, progress.matched))
         };
         let mut streaming: Streaming = heard.filter_map(streams).collect();

@@ -131,7 +131,13 @@ impl Log {
     pub fn reach(&self, cx: &Context) -> Reach {
         let linked = |leader: &Seat| *leader == cx.me.seat() || cx.linked.contains(leader);
         let heard = self.last_contact().is_some_and(|at| cx.within(LOST_TICKS, at));
-        match self.node.leader().filter(linked).filter(|_| heard).map(|leader| cx.charter.site_of(leader)) {
+        match self
+            .node
+            .leader_or_heir()
+            .filter(linked)
+            .filter(|_| heard)
+            .map(|leader| cx.charter.site_of(leader))
+        {
             Some(site) if site != cx.charter.site_of(cx.me.seat()) => Reach::LedElsewhere,
             Some(site) if site == Some(seats::home(&cx.charter, self.log)) => Reach::LedInThisSite,
             Some(_) => Reach::LedHereForNow,
@@ -146,7 +152,7 @@ impl Log {
             // Once committed, an entry that does not parse would stop the log at every box, and for good.
             LogFrame::Propose(batch) if !Batch::is_whole(&batch) => cx.notice(Notice::BadFrame(from)),
             LogFrame::Propose(batch) => {
-                self.leader.iter_mut().for_each(|leader| leader.receive(batch.clone()))
+                self.leader.iter_mut().for_each(|leader| leader.receive(cx, from, batch.clone()))
             }
             LogFrame::Committed(at) => self.node.learn_commit(at),
             LogFrame::Leaderless(end) => self.candidates.heard(cx, from, end),
@@ -155,6 +161,7 @@ impl Log {
     }
 
     fn receive_raft(&mut self, cx: &mut Context, sender: Seat, frame: RaftFrame) {
+        let Some(frame) = self.node.unless_handing_over(cx, frame) else { return };
         self.open_older_copy(cx, &frame);
         if let Kind::Snapshot(snapshot) = &frame.kind {
             let tip = snapshot.checkpoint.tip.clone();
@@ -240,6 +247,7 @@ impl Log {
             Some(Footing::Copy(reopened)) => self.judge_copy(cx, reopened),
             None => {}
         }
+        self.node.vote_for_heir_if_due(cx);
         // A leader may die before this box has heard of a commit that others have. Right tries wait for every commit
         // that their lane has heard of, and would wait for the election.
         let elsewhere = cx.seen_elsewhere[self.log];
@@ -257,13 +265,17 @@ impl Log {
         self.advance(cx);
         let (goal, applied) = (self.footing.as_ref().map(Footing::tip), self.node.window().applied);
         self.stock.poll(cx, &mut self.ledger, goal, applied);
+        // The next poll applies it, at once, but after this one's effects have been carried out.
+        if let Some(at) = self.node.postponed_commit.take() {
+            self.node.learn_commit(at);
+        }
     }
 
     fn send_batches(&mut self, cx: &mut Context) {
         let Some(to) = self.node.leader() else { return };
         for batch in self.desk.unsent(cx, self.node.raw.raft.term) {
             match &mut self.leader {
-                Some(leader) => leader.receive(batch),
+                Some(leader) => leader.receive(cx, to, batch),
                 None => cx.send(to, &Frame::Log(self.log as u8, LogFrame::Propose(batch))),
             }
         }
@@ -274,6 +286,9 @@ impl Log {
         let term = self.node.leads().then_some(self.node.raw.raft.term);
         if self.leader.as_ref().map(|leader| leader.term) != term {
             self.leader = term.map(|term| Leader::new(cx, self.log, term));
+            if self.leads() {
+                self.node.presume_followers_are_level();
+            }
         }
         let mut waiting = self.apply(cx);
         if self.leads() && !waiting.is_empty() {
@@ -285,8 +300,13 @@ impl Log {
         }
     }
 
-    pub fn wake_at(&self) -> Option<Duration> {
-        self.desk.wake_at().into_iter().chain(self.leader.as_ref().and_then(Leader::wake_at)).min()
+    pub fn wake_at(&self, cx: &Context) -> Option<Duration> {
+        let ready = self.node.raw.has_ready().then_some(cx.now);
+        ready
+            .into_iter()
+            .chain(self.desk.wake_at())
+            .chain(self.leader.as_ref().and_then(|leader| leader.wake_at(cx)))
+            .min()
     }
 
     pub fn give_up(&mut self, cx: &mut Context, serving: bool) {

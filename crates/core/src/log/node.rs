@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use raft::eraftpb::{self, ConfState, EntryType, HardState, Message, MessageType};
-use raft::{Progress, RawNode, StateRole};
+use raft::{Progress, ProgressState, RawNode, StateRole};
 
 use super::Reopened;
 use super::pacing::IN_FLIGHT;
@@ -30,6 +30,9 @@ const BEHIND_ENTRIES: u64 = 32;
 
 /// How long a follower that has reported a gap says nothing of further ones.
 const GAP_TICKS: u32 = 15;
+
+/// How long a leader that is handing over waits for its last entries to commit.
+const LINGER_TICKS: u32 = 6;
 
 /// A node that holds more than this is not getting it onto its disk, and takes no more for now.
 const MAX_BYTES: usize = 256 << 20;
@@ -67,6 +70,14 @@ pub(super) struct Node {
     held: VecDeque<Held>,
     /// To the leader of which term a gap was last reported, and when.
     gap_reported: Option<(u64, Duration)>,
+    /// Who is being handed the log, and the term in which it stands.
+    heir: Option<(Seat, u64)>,
+    /// The heir's request for this leader's vote, and when it came.
+    heirs_request: Option<(RaftFrame, Duration)>,
+    /// The entry with which this node last began to lead.
+    first_own_index: u64,
+    /// Applying takes a millisecond or more, for which the sync and the acknowledgement of new entries must not wait.
+    pub postponed_commit: Option<Position>,
 }
 
 impl Node {
@@ -104,6 +115,10 @@ impl Node {
             edits_synced: 0,
             held,
             gap_reported: None,
+            heir: None,
+            heirs_request: None,
+            first_own_index: 0,
+            postponed_commit: None,
         }
     }
 
@@ -148,6 +163,53 @@ impl Node {
     pub fn leader(&self) -> Option<Seat> {
         let id = self.raw.raft.leader_id;
         (id != raft::INVALID_ID).then(|| Incarnation::of_raft_id(id).seat())
+    }
+
+    /// A handover is over sooner than a try would be judged in another site.
+    pub fn leader_or_heir(&self) -> Option<Seat> {
+        self.leader().or(self.heir.filter(|(_, term)| *term == self.raw.raft.term).map(|(heir, _)| heir))
+    }
+
+    /// Raft would have a leader step down as soon as its heir stands, and its last entries would then wait two more
+    /// round trips. So the news of the election is held up until they have committed, as any network might hold it.
+    pub fn unless_handing_over(&mut self, cx: &Context, frame: RaftFrame) -> Option<RaftFrame> {
+        let raft = &self.raw.raft;
+        match frame.kind {
+            _ if raft.lead_transferee.is_none() || frame.term <= raft.term => Some(frame),
+            Kind::AskVote { pre: false, .. } if self.heirs_request.is_none() => {
+                self.heirs_request = Some((frame, cx.now));
+                None
+            }
+            Kind::Appended { .. } if self.heirs_request.is_some() => None,
+            _ => Some(frame),
+        }
+    }
+
+    pub fn vote_for_heir_if_due(&mut self, cx: &Context) {
+        let log = &self.raw.raft.raft_log;
+        let done = !self.leads() || self.window().applied.index == log.last_index();
+        if let Some((frame, _)) = self.heirs_request.take_if(|(_, at)| done || !cx.within(LINGER_TICKS, *at))
+        {
+            self.step(frame);
+        }
+    }
+
+    /// Raft would send a new leader's followers one entry, and wait a round trip to learn where their logs end. Nearly
+    /// all end where the leader's did, so it streams at once. Raft's own check on each append still guards the log.
+    pub fn presume_followers_are_level(&mut self) {
+        let (me, last) = (self.raw.raft.id, self.raw.raft.raft_log.last_index());
+        (self.first_own_index, self.backed) = (last, true);
+        for (_, follower) in
+            self.raw.raft.mut_prs().iter_mut().filter(|(id, at)| **id != me && at.matched == 0)
+        {
+            follower.become_replicate();
+            follower.next_idx = last + 1;
+        }
+    }
+
+    pub fn doubt_the_silent(&mut self) {
+        let first = self.first_own_index;
+        self.raw.raft.mut_prs().iter_mut().for_each(|(_, follower)| doubt(follower, first));
     }
 
     /// A newcomer counts as seated only once it has applied the end of its swap: until then the old seats
@@ -249,6 +311,19 @@ impl Node {
             return;
         }
         self.order = frame.order;
+        match &frame.kind {
+            Kind::TakeOver => self.heir = Some((frame.to.seat(), frame.term.saturating_add(1))),
+            // Only an heir gives a reason for standing.
+            Kind::AskVote { context, .. } if !context.is_empty() => {
+                self.heir = Some((frame.from.seat(), frame.term))
+            }
+            Kind::Appended { reject: true, .. } if frame.term == self.raw.raft.term => {
+                let follower = self.raw.raft.mut_prs().get_mut(frame.from.raft_id());
+                follower.into_iter().for_each(|follower| doubt(follower, frame.at.index + 1));
+            }
+            _ => {}
+        }
+        self.postponed_commit = self.postponed_commit.max(frame.take_commit());
         frame.skip_through(self.raw.raft.raft_log.committed);
         let offered = match &frame.kind {
             Kind::Snapshot(snapshot) => Some(snapshot.checkpoint.clone()),
@@ -330,7 +405,8 @@ impl Node {
         let relayed = self.routes.gather(cx, self.raw.raft.prs(), &mut messages);
         let frame =
             |message: Message| RaftFrame::new(self.era, self.order, self.backs(message.to), message, tip);
-        for Relayed { relay, message, to } in relayed {
+        for Relayed { relay, mut message, to } in relayed {
+            message.commit_term = self.raw.raft.raft_log.term(message.commit).unwrap_or(0);
             match frame(message) {
                 Some(frame) if relay == cx.me => cx.relay.hold_append(cx.now, log, &frame, &to),
                 Some(frame) => cx.send(relay.seat(), &Frame::Relay { log, frame, to }),
@@ -382,6 +458,19 @@ impl Node {
         let base = self.saved.clone()?;
         let entries = self.window().after(base.at.index).map(Entry::from).collect();
         Some(Edit { log: self.log as u8, base: Some(base), entries })
+    }
+}
+
+/// It is streamed to, though it has yet to acknowledge anything to this leader.
+pub(super) fn is_presumed(follower: &Progress) -> bool {
+    follower.state == ProgressState::Replicate && follower.matched == 0
+}
+
+/// Left to itself, Raft would start a presumed follower again from the very beginning.
+fn doubt(follower: &mut Progress, next_index: u64) {
+    if is_presumed(follower) {
+        follower.become_probe();
+        follower.next_idx = next_index;
     }
 }
 

@@ -199,8 +199,12 @@ impl Vault {
     pub fn wake_at(&self) -> Duration {
         // A tick waits a little for other work, which spares a busy box a wake-up.
         let tick = self.next_tick + self.cx.pace.tick / 2;
-        let work =
-            self.logs.iter().filter_map(Log::wake_at).chain(self.sync_at()).chain(self.cx.relay.wake_at());
+        let work = self
+            .logs
+            .iter()
+            .filter_map(|log| log.wake_at(&self.cx))
+            .chain(self.sync_at())
+            .chain(self.cx.relay.wake_at());
         work.filter(|_| self.halted.is_none()).fold(tick, Duration::min)
     }
 

@@ -105,6 +105,24 @@ fn a_site_that_returns_catches_up_without_slowing_commits() {
 }
 
 #[test]
+fn a_handover_holds_up_no_entry_of_the_old_leader_and_the_heirs_take_one_round_trip() {
+    let mut fleet = Fleet::new(WIDE);
+    fleet.replicas[0].cx.leaving = true;
+    let mut ticks = 0;
+    while !fleet.log(8).leads() {
+        let seen = fleet.run(1);
+        assert!(seen.slowest_commit_ms <= 100 && ticks < 8, "{seen:?} after {ticks} ticks");
+        assert!((1..9).all(|seat| !fleet.is_lost(seat)));
+        ticks += 1;
+    }
+    let heir = &mut fleet.replicas[8].log.node.raw;
+    heir.propose(Vec::new(), Vec::new()).unwrap();
+    let index = heir.raft.raft_log.last_index();
+    fleet.run(5);
+    assert_eq!(fleet.log(8).ledger.through(), index);
+}
+
+#[test]
 fn a_leader_that_keeps_a_minority_makes_way_for_a_successor_who_needs_their_votes() {
     // Site 4 is gone. Site 0 is being cut off, and only seats 9 to 14 still hear it.
     let apart = |one, other| WIDE.site(one) == 4 || (WIDE.site(one) == 0 && other >= 15);
