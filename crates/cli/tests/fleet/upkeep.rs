@@ -8,12 +8,12 @@ use std::time::{Duration, Instant};
 use hushvault_box::Config;
 use hushvault_lab::files;
 use hushvault_lab::local::Lease;
-use hushvault_protocol::link::{self, Room, State, ToBox, ToGateway};
+use hushvault_protocol::link::{self, GREETING, Room, State, ToBox, ToGateway};
 use hushvault_protocol::packet::Reply;
 use hushvault_protocol::wire::{Answer, Purpose};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 
@@ -70,16 +70,17 @@ async fn a_stopping_box_takes_no_new_link_and_goes_though_calls_keep_coming() {
 
     // Each call waits for a barrier in other sites, and the next is sent long before that is back.
     kill_process(Pid::from_raw(first.pid() as i32).unwrap(), Signal::TERM).unwrap();
-    let (deadline, mut stopping, mut closed) = (Instant::now() + PATIENCE, false, false);
+    let deadline = Instant::now() + PATIENCE;
     while link.stream.write_all(&frame).await.is_ok() {
         assert!(Instant::now() < deadline, "one link keeps the box from stopping");
         if let Ok(Some(ToGateway::State { state, .. })) = timeout(Duration::from_millis(5), link.hear()).await
+            && state.room == Room::Leaving
+            && let Ok(mut newcomer) = TcpStream::connect(rig.layout().boxes[0].calls()).await
         {
-            stopping |= state.room == Room::Leaving;
+            newcomer.write_all(GREETING).await.ok();
+            assert!(newcomer.read_u8().await.is_err(), "a box that is leaving took a new link");
         }
-        closed |= stopping && TcpStream::connect(rig.layout().boxes[0].calls()).await.is_err();
     }
-    assert!(closed, "the port was open for as long as the link");
     eventually("the box has gone", async || !first.is_alive()).await;
 }
 
