@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit, oneshot};
 use tokio::task::{unconstrained, yield_now};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -19,6 +19,8 @@ const PAUSE: Duration = Duration::from_millis(10);
 
 pub struct Lobby {
     places: Arc<Semaphore>,
+    /// Half of the places. Were it all of them, whoever earned them first would own the port.
+    reservations: Semaphore,
     patience: Duration,
     waits: Mutex<Waits>,
 }
@@ -26,8 +28,8 @@ pub struct Lobby {
 #[derive(Default)]
 struct Waits {
     started: u64,
-    /// Oldest first. Dropping a sender ends its wait.
-    by_age: BTreeMap<u64, (Instant, oneshot::Sender<()>)>,
+    /// Oldest first. Dropping a sender ends its wait. Only one that has a start can last too long.
+    by_age: BTreeMap<u64, (Option<Instant>, oneshot::Sender<()>)>,
 }
 
 /// One connection's place in the lobby.
@@ -46,8 +48,12 @@ impl Lobby {
     ) where
         F: Future<Output: Send> + Send + 'static,
     {
-        let lobby =
-            Arc::new(Self { places: Arc::new(Semaphore::new(places)), patience, waits: Mutex::default() });
+        let lobby = Arc::new(Self {
+            places: Arc::new(Semaphore::new(places)),
+            reservations: Semaphore::new(places / 2),
+            patience,
+            waits: Mutex::default(),
+        });
         tokio::spawn(lobby.clone().sweep());
         loop {
             // At the runtime's own 128 a turn, a crowd would queue in the kernel, where nobody can refuse it.
@@ -76,10 +82,10 @@ impl Lobby {
     async fn sweep(self: Arc<Self>) {
         loop {
             sleep(self.patience / 4).await;
-            let by_age = &mut lock(&self.waits).by_age;
-            while by_age.first_key_value().is_some_and(|(_, (since, _))| since.elapsed() >= self.patience) {
-                by_age.pop_first();
-            }
+            let now = Instant::now();
+            lock(&self.waits)
+                .by_age
+                .retain(|_, (since, _)| since.is_none_or(|since| now - since < self.patience));
         }
     }
 }
@@ -87,21 +93,43 @@ impl Lobby {
 impl Guest {
     /// Waits for the other end to do its part. `None` means that it took too long and must now go.
     pub async fn wait<T>(&self, their_part: impl Future<Output = T>) -> Option<T> {
+        self.wait_since(Some(Instant::now()), their_part).await
+    }
+
+    /// The same, for as long as nobody else needs the place.
+    pub async fn linger<T>(&self, their_part: impl Future<Output = T>) -> Option<T> {
+        self.wait_since(None, their_part).await
+    }
+
+    /// The right to stay without waiting in the lobby's sight, and so without being turned out.
+    pub fn reserve(&self) -> Option<SemaphorePermit<'_>> {
+        self.lobby.reservations.try_acquire().ok()
+    }
+
+    async fn wait_since<T>(&self, since: Option<Instant>, their_part: impl Future<Output = T>) -> Option<T> {
         let (sender, turned_out) = oneshot::channel();
         let number = {
             let mut waits = lock(&self.lobby.waits);
             waits.started += 1;
             let number = waits.started;
-            waits.by_age.insert(number, (Instant::now(), sender));
+            waits.by_age.insert(number, (since, sender));
             number
         };
-        let outcome = tokio::select! {
+        let _listed = Listed(&self.lobby, number);
+        tokio::select! {
             biased;
             done = their_part => Some(done),
             _ = turned_out => None,
-        };
-        lock(&self.lobby.waits).by_age.remove(&number);
-        outcome
+        }
+    }
+}
+
+/// Takes a wait off the list, even if it is dropped before its end.
+struct Listed<'a>(&'a Lobby, u64);
+
+impl Drop for Listed<'_> {
+    fn drop(&mut self) {
+        lock(&self.0.waits).by_age.remove(&self.1);
     }
 }
 

@@ -44,6 +44,8 @@ struct Link {
     unsent: Mutex<Vec<u8>>,
     posted: Notify,
     written: Notify,
+    /// It has carried a call with nothing against it.
+    was_useful: Notify,
 }
 
 /// What one read brought.
@@ -65,27 +67,41 @@ pub struct Delivery {
 pub async fn serve(calls: Arc<Calls>, mut tcp: TcpStream, guest: Guest) -> Option<()> {
     let mut greeting = [0; GREETING.len()];
     guest.wait(tcp.read_exact(&mut greeting)).await?.ok().filter(|_| greeting == *GREETING)?;
-    let (standing, under_way, unsent, posted, written) = Default::default();
-    let link = Arc::new(Link { calls, standing, under_way, unsent, posted, written });
+    let (standing, under_way, unsent, posted, written, was_useful) = Default::default();
+    let link = Arc::new(Link { calls, standing, under_way, unsent, posted, written, was_useful });
     let (reader, writer) = tcp.split();
     let links = &link.calls.metrics.gateway_links;
     links.inc();
     let ended = tokio::select! {
         biased;
         ended = link.write(writer) => ended,
-        ended = link.read(reader, &guest) => ended,
+        ended = link.read(reader) => ended,
+        ended = link.keep_place(&guest) => ended,
     };
     links.dec();
     ended
 }
 
 impl Link {
-    async fn read(self: &Arc<Self>, mut reader: ReadHalf<'_>, guest: &Guest) -> Option<()> {
+    /// A full port turns out the link that has gone longest without a good call. Going by its last byte instead
+    /// would let a trickle of junk hold every place.
+    async fn keep_place(&self, guest: &Guest) -> Option<()> {
+        loop {
+            // No crowd of new connections can turn out a proven link, while there is a reservation for it.
+            if let Some(_reserved) = self.standing.is_proven().then(|| guest.reserve()).flatten() {
+                while self.standing.is_proven() {
+                    sleep(Duration::from_secs(1)).await;
+                }
+            }
+            guest.linger(self.was_useful.notified()).await?;
+        }
+    }
+
+    async fn read(self: &Arc<Self>, mut reader: ReadHalf<'_>) -> Option<()> {
         let mut buffer = Vec::with_capacity(READ_BYTES);
         let (mut paid_until, mut left_over) = (Instant::now(), false);
         loop {
             let more = async {
-                // It waits here, where a full lobby can still turn it out.
                 if paid_until > Instant::now() + IDLE_CREDIT {
                     sleep_until(paid_until - IDLE_CREDIT).await;
                 }
@@ -97,12 +113,7 @@ impl Link {
                 }
                 reader.read_buf(&mut buffer).await.ok().filter(|read| *read > 0)
             };
-            // No crowd of new connections can turn out a link that has proven itself.
-            if self.standing.is_proven() {
-                timeout(Duration::from_secs(SILENCE_S), more).await.ok()??
-            } else {
-                guest.wait(more).await??
-            };
+            timeout(Duration::from_secs(SILENCE_S), more).await.ok()??;
             let mut unread = &buffer[..];
             let Taken { all_welcome, idle } = self.take_frames(&mut unread).ok()?;
             paid_until = paid_until.max(Instant::now()) + IDLE_FRAME * idle;
@@ -201,7 +212,11 @@ impl Delivery {
     /// The reply will say whether the fault is the sender's, so that the gateway can hold it against their pass.
     pub fn judge(&mut self, rank: Option<Rank>, senders_fault: bool) {
         if !self.suspect {
-            self.link.standing.carried(rank.is_none_or(|rank| rank < Rank::Repeated));
+            let is_good = rank.is_none_or(|rank| rank < Rank::Repeated);
+            self.link.standing.carried(is_good);
+            if is_good {
+                self.link.was_useful.notify_one();
+            }
         }
         self.suspect = senders_fault;
     }
@@ -215,5 +230,72 @@ impl Drop for Delivery {
     fn drop(&mut self) {
         self.link.under_way.fetch_sub(1, Relaxed);
         self.link.calls.under_way.fetch_sub(1, Relaxed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::SocketAddr;
+
+    use hushvault_core::keys::Keys;
+    use hushvault_ops::factory::Factory;
+    use tokio::net::TcpListener;
+
+    use super::*;
+    use crate::fixtures::{TestChip, membership};
+    use crate::lobby::Lobby;
+    use crate::metrics::Metrics;
+
+    fn calls() -> Arc<Calls> {
+        let keys = Keys::new(&membership(&[&TestChip::new(&Factory::generate())]));
+        Arc::new(Calls::new(keys.into(), 0, "".into(), Arc::default(), Metrics::new(1).into()))
+    }
+
+    fn proven_link() -> Arc<Link> {
+        let (standing, under_way, unsent, posted, written, was_useful) = Default::default();
+        let link = Link { calls: calls(), standing, under_way, unsent, posted, written, was_useful };
+        (0..100).for_each(|_| link.standing.carried(true));
+        link.into()
+    }
+
+    async fn port_with_two_places<F: Future<Output: Send> + Send + 'static>(
+        serve: impl Fn(TcpStream, Guest) -> F + Send + Sync + 'static,
+    ) -> SocketAddr {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap();
+        tokio::spawn(Lobby::run(listener, 2, Duration::from_secs(3600), serve));
+        address
+    }
+
+    async fn enter(address: SocketAddr) -> TcpStream {
+        let mut tcp = TcpStream::connect(address).await.unwrap();
+        tcp.write_all(GREETING).await.unwrap();
+        timeout(Duration::from_secs(20), tcp.read_u8()).await.expect("it was never let in").unwrap();
+        tcp
+    }
+
+    #[tokio::test]
+    async fn proven_links_cannot_hold_every_place() {
+        let address = port_with_two_places(|mut tcp, guest| async move {
+            tcp.write_u8(0).await.unwrap();
+            proven_link().keep_place(&guest).await
+        })
+        .await;
+        let _all_let_in = [enter(address).await, enter(address).await, enter(address).await];
+    }
+
+    #[tokio::test]
+    async fn links_that_never_stop_sending_junk_make_way_for_a_gateway() {
+        let calls = calls();
+        let address = port_with_two_places(move |tcp, guest| serve(calls.clone(), tcp, guest)).await;
+        let mut junk = Vec::new();
+        link::write(&ToBox::Call { number: 0, suspect: false, call: &[0; 3000] }, &mut junk);
+        for _ in 0..2 {
+            let (mut tcp, junk) = (TcpStream::connect(address).await.unwrap(), junk.clone());
+            tcp.write_all(&[&GREETING[..], &junk.repeat(20)].concat()).await.unwrap();
+            tcp.read_u8().await.unwrap();
+            tokio::spawn(async move { while tcp.write_all(&junk).await.is_ok() {} });
+        }
+        enter(address).await;
     }
 }
