@@ -218,7 +218,7 @@ impl<W> Policy<W> {
         let Incomplete { pieces, standing, callers, .. } = call;
         let bytes = pieces.concat();
         let Some(envelope) = Envelope::of(&bytes) else {
-            self.suspects.blame(label.pass, standing, now);
+            self.suspects.blame(label.pass, standing, false, now);
             return self.end_with_hint(callers, label.id, Hint::Unreadable);
         };
         let seat = match self.choose(label.only_box, now) {

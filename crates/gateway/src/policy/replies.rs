@@ -75,7 +75,7 @@ impl<W> Policy<W> {
         let Some(&label) = self.labels.get(&number) else { return };
         let call = &self.under_way[&label];
         if flagged {
-            self.suspects.blame(label.pass, call.standing, now);
+            self.suspects.blame(label.pass, call.standing, matches!(reply, Reply::Answer(_)), now);
         }
         if reply == Reply::Hint(Hint::Overload) && !call.standing.suspect && !flagged {
             self.boxes.get_mut(seat).into_iter().for_each(|health| health.hear_refusal(now));

@@ -16,6 +16,9 @@ use super::budget::Budget;
 use super::tables::{Forgetful, fingerprint};
 use super::tuning::*;
 
+/// In a pass's mark. The lowest bit says only that it has come from a crowded source.
+const BLAMED: u32 = 2;
+
 /// How a call that was let in stands.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Standing {
@@ -76,13 +79,13 @@ impl Suspects {
     pub fn admit(&mut self, label: &Label, source: Source, room: Room, now: Instant) -> Option<Standing> {
         let (pass, call) = (self.hash(label.pass), self.hash(label));
         let crowded = self.is_crowded(source, pass, now);
-        let standing = self.passes.update(pass, now, |[low, high, marked]| {
+        let (standing, blamed) = self.passes.update(pass, now, |[low, high, marked]| {
             let (word, bit) = (if call & 32 == 0 { &mut *low } else { &mut *high }, 1 << (call % 32));
             let fresh = *word & bit == 0;
             *word |= bit;
             *marked |= u32::from(crowded && fresh);
             let used_much = low.count_ones() + high.count_ones() > BITS_OF_A_PHONE;
-            Standing { suspect: crowded || used_much || *marked != 0, fresh }
+            (Standing { suspect: crowded || used_much || *marked != 0, fresh }, *marked & BLAMED != 0)
         });
         if !standing.suspect {
             self.since.others += 1;
@@ -91,10 +94,11 @@ impl Suspects {
         match self.refused.get(call, now).map(|(_, age)| age) {
             // The other pieces and copies of a refused call would only waste the budget.
             Some(age) if age < PATIENCE => return None,
-            Some(_) if self.patient.spend(now) => return Some(Standing { suspect: false, ..standing }),
+            // A box holds junk against the link unless it was warned, so it always hears of a blamed pass.
+            Some(_) if self.patient.spend(now) => return Some(Standing { suspect: blamed, ..standing }),
             _ if self.fits(room) && self.budget.spend(now) => {
                 self.since.suspects += 1;
-                return Some(Standing { suspect: !self.is_quiet(), ..standing });
+                return Some(Standing { suspect: blamed || !self.is_quiet(), ..standing });
             }
             _ => self.refuse(label, now),
         }
@@ -107,9 +111,13 @@ impl Suspects {
     }
 
     /// The pass has made a call that no honest phone makes.
-    pub fn blame(&mut self, pass: Pass, standing: Standing, now: Instant) {
+    ///
+    /// A repeat may be an eavesdropper's, and its answer is kept, so it is let off. One that got no answer is not:
+    /// the holder of a pass could otherwise send any junk under one label, as fast as the hints came back.
+    pub fn blame(&mut self, pass: Pass, standing: Standing, was_answered: bool, now: Instant) {
         self.since.junk += 1;
-        self.passes.update(self.hash(pass), now, |[.., marked]| *marked |= u32::from(standing.fresh));
+        let mark = if standing.fresh || !was_answered { BLAMED } else { 0 };
+        self.passes.update(self.hash(pass), now, |[.., marked]| *marked |= mark);
     }
 
     /// A box that has calls of ours has this much room.

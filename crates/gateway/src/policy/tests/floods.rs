@@ -135,3 +135,19 @@ fn a_flood_of_bad_passes_is_told_so_only_within_a_budget() {
     world.wait(1);
     assert_eq!(world.replies(), vec![Reply::Hint(Hint::BadPass); REFUSALS_TOLD_PER_S as usize]);
 }
+
+#[test]
+fn junk_under_the_label_of_an_earlier_call_is_held_against_the_pass() {
+    let mut world = strict();
+    assert_eq!(world.ask(finish(1)).0, answer());
+    world.wait(2100);
+    world.change(0..45, |fake| (fake.flags_calls, fake.hint) = (true, Some(Hint::Unreadable)));
+    world.change(0..45, |fake| fake.calls.clear());
+    // A hint is not kept, so each of these would cost a box the opening of a call, and the link its standing.
+    for _ in 0..1000 {
+        world.send(open(1));
+        world.wait(2);
+    }
+    let unsuspected = world.boxes.iter().flat_map(|fake| &fake.calls).filter(|suspect| !**suspect).count();
+    assert_eq!(unsuspected, 1);
+}
