@@ -314,7 +314,10 @@ impl World {
                 rule(
                     7,
                     guess.as_ref().is_some_and(|guess| guess.password == RIGHT)
-                        || matches!(call.op, Op::Owner(_, deed) if deed == Deed::Recover || call.manner.real),
+                        || matches!(
+                            (call.op, call.manner.real),
+                            (Op::Owner(_, Deed::Recover), _) | (Op::Owner(_, Deed::Change(_)), true)
+                        ),
                     "to a wrong password",
                 )?;
                 rule(1, !arrival.id_spent, "under a spent try id, which makes guessing free")?;

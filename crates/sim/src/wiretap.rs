@@ -133,6 +133,12 @@ impl World {
                     ));
                 }
                 self.wiretap.check_refunds(log, refunds)?;
+                // A typo is let off only once it has been refunded, and each lane has only its own share.
+                if self.wiretap.charged[log].len() as u64 - refunds
+                    > self.amendments.ever_allowed / LOGS as u64
+                {
+                    return Err(broken(1, format!("log {log} carries more charges than its allowance")));
+                }
                 if std::mem::replace(&mut self.wiretap.refunds[log], refunds) < refunds {
                     self.note("a typo was refunded");
                 }
