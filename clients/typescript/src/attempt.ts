@@ -25,12 +25,18 @@ export class Attempt {
   last?: Sealed;
   /** How many have left. A gateway may deliver any of them at any time, whatever it has said. */
   inDoubt = 0;
+  /** Another write has left the phone since this one did, and may have replaced its record. */
+  isFollowed = false;
 
   constructor(readonly deed: Try | Write) {}
 
   /** Each has a fresh `x`. */
   static toTry(password: Secrets, owner: Owner, aim: Aim, onlyFrom?: number): Attempt {
     return new Attempt({ kind: "try", password, exchange: new Exchange(password, owner), aim, onlyFrom });
+  }
+
+  get writes(): boolean {
+    return this.deed.kind !== "try" || this.deed.aim.kind !== "recover";
   }
 
   get purpose(): "exchange" | "write" {

@@ -142,6 +142,7 @@ export class Session {
       const sealed = resent ?? (await this.#seal(attempt, call));
       const answer = await this.#courier.deliver(sealed.call, this.#credentials, call, () => {
         if (attempt.last !== sealed) [attempt.last, attempt.inDoubt] = [sealed, attempt.inDoubt + 1];
+        for (const earlier of this.#doubted.values()) earlier.isFollowed ||= attempt.writes;
       });
       resent = undefined;
       if (
@@ -180,7 +181,12 @@ export class Session {
   }
 
   /** Gives an outcome only for an answer that every box would give from now on. Without one, open again. */
-  #read({ deed, inDoubt }: Attempt, { proved }: Sealed, answer: Answer): Outcome | undefined {
+  #read({ deed, inDoubt, isFollowed }: Attempt, { proved }: Sealed, answer: Answer): Outcome | undefined {
+    if (isFollowed && (answer.kind === "changed" || answer.kind === "enrolled")) {
+      // It has taken effect, but perhaps before the other write. Its key need not be the one in force.
+      this.#tickets.drop();
+      return toFailure(new Stop("overtaken"), true);
+    }
     const asked = deed.kind === "try" ? deed.aim.kind : deed.kind;
     switch (answer.kind) {
       case "key":

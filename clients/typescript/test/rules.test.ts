@@ -85,6 +85,16 @@ test("an erasure that is asked for again hears what it did, though the record is
   assert.equal(said(await fleet.run(account.erase(PASSWORD))), "erased");
 });
 
+test("a write that is taken up again does not claim a record that a later write may have replaced", async () => {
+  const fleet = new FakeFleet([box(exchange(1), "reset")]);
+  const account = fleet.account();
+  const replace = async (key: number) =>
+    said(await fleet.run(account.replaceKey(PASSWORD, KEY.with(0, key))));
+  for (const key of [1, 2]) assert.match(await replace(key), /^unknown/);
+  fleet.scripts = [box(exchange(3), ANSWER.changed)];
+  assert.deepEqual([await replace(1), await replace(1)], ["unknown overtaken", "changed"]);
+});
+
 test("a try answers four shares at most, all with one x", async () => {
   const { fleet, result } = await recover(
     box(

@@ -15,6 +15,8 @@ pub struct Attempt {
     /// The `Finish` calls that have left and are not settled. A gateway may deliver any of them at any time.
     pub unsettled: u8,
     pub last_finish: Option<SealedCall>,
+    /// Another write has left the phone since this one did, and may have replaced its record.
+    pub is_followed: bool,
 }
 
 pub enum Deed {
@@ -40,7 +42,11 @@ pub struct Record {
 
 impl Attempt {
     pub fn new(deed: Deed) -> Self {
-        Self { deed, unsettled: 0, last_finish: None }
+        Self { deed, unsettled: 0, last_finish: None, is_followed: false }
+    }
+
+    pub fn writes(&self) -> bool {
+        !matches!(self.deed, Deed::Try { aim: Aim::Recover, .. })
     }
 
     /// `None` if the box's share is no valid point, or a try has no record.

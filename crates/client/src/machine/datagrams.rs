@@ -224,7 +224,7 @@ impl Datagrams {
     }
 
     fn leave_at(&self, call: &Call) -> Duration {
-        self.visit.begins + doubled(stall(self.round_trip()) + self.work(call), self.tour.stalls())
+        self.visit.begins + doubled(stall(self.round_trip()) + self.work(call), self.tour.doublings())
     }
 
     fn transmit(&mut self, call: &Call, turn: &mut Turn) {

@@ -189,7 +189,8 @@ impl Https {
 
     fn may_post(&self) -> bool {
         // When two sites have stalled, loss is not the likely cause.
-        let may_hedge = self.round_trip() >= LOSSY && !self.visit.probing && self.tour.stalls() < 2;
+        let is_lossy = self.tour.nearest().unwrap_or(UNMEASURED) >= LOSSY;
+        let may_hedge = is_lossy && !self.visit.probing && self.tour.stalls() < 2;
         self.visit.posts < if may_hedge { POSTS } else { 1 }
     }
 
@@ -226,7 +227,7 @@ impl Https {
     }
 
     fn leave_at(&self, call: &Call) -> Duration {
-        self.visit.begins + doubled(https_stall(self.round_trip()) + call.work, self.tour.stalls())
+        self.visit.begins + doubled(https_stall(self.round_trip()) + call.work, self.tour.doublings())
     }
 
     fn post(&mut self, call: &Call, turn: &mut Turn) {

@@ -154,6 +154,10 @@ impl Operation {
         Need::Nothing
     }
 
+    pub fn is_stretched(&self, record_cost: Stretching) -> bool {
+        !matches!(self.need(record_cost), Need::Stretch(..))
+    }
+
     pub fn stretched(&mut self, role: Role, result: StretchResult) {
         if let Some(slot) = &mut self.passwords[role as usize] {
             slot.stretched = Some((result.cost, result.password));

@@ -90,8 +90,12 @@ impl Tour {
 
     /// To the current gateway: as measured, or else as far as another site than the nearest one measured.
     pub fn round_trip(&self) -> Option<Duration> {
-        let nearest = || self.stops.iter().filter_map(|stop| stop.round_trip).min();
-        self.stops[0].round_trip.or_else(|| Some(nearest()? + SITE_DISTANCE))
+        self.stops[0].round_trip.or_else(|| Some(self.nearest()? + SITE_DISTANCE))
+    }
+
+    /// The shortest round trip measured, which is that of the phone's own link.
+    pub fn nearest(&self) -> Option<Duration> {
+        self.stops.iter().filter_map(|stop| stop.round_trip).min()
     }
 
     pub fn measured(&mut self, gateway: GatewayId, took: Duration) {
@@ -127,6 +131,12 @@ impl Tour {
 
     pub fn stalls(&self) -> u32 {
         self.setbacks.stalled
+    }
+
+    /// How often the waits of a visit are doubled. Were it once for each stall, a few silent gateways would hold a
+    /// call until its deadline. When five have stalled the fleet itself is slow, and more copies would not help.
+    pub fn doublings(&self) -> u32 {
+        if self.stalls() < 5 { self.stalls().min(1) } else { self.stalls() }
     }
 
     /// Moves on from the current gateway. A phone that has to rest moves only at one setback in `stay`.

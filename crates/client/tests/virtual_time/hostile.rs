@@ -4,7 +4,7 @@ use hushvault_client::machine::Request;
 use hushvault_client::{BackupKey, Obstacle, Outcome, Stretching};
 use hushvault_protocol::envelope::SealedAnswer;
 use hushvault_protocol::packet::Reply;
-use hushvault_protocol::wire::{Answer, Hint};
+use hushvault_protocol::wire::{Answer, Hint, Objection};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
@@ -323,4 +323,78 @@ fn whatever_a_gateway_does_the_outcome_is_true_and_a_typo_costs_one_guess() {
         results.insert(outcome.name());
     }
     assert!(["key", "wrong", "refused", "unknown"].iter().all(|result| results.contains(result)));
+}
+
+#[test]
+fn a_write_taken_up_again_does_not_claim_a_record_that_a_later_write_may_have_replaced() {
+    let mut world = World::usual();
+    let replace = |key| Request::ReplaceKey { password: typed(PASSWORD), key: BackupKey::new([key; 32]) };
+    for key in [1, 2] {
+        let version = world.vault.version;
+        world.conduct =
+            at_finish(move |vault, call, _| Some(vault.serve(call).1).filter(|_| vault.version == version));
+        assert_eq!(world.call(replace(key)).name(), "unknown");
+    }
+    world.conduct = honest();
+    // The vault holds key 2. An app that heard `changed` would encrypt its backups under key 1.
+    assert!(is_unknown(&world.call(replace(1)), Obstacle::Overtaken));
+    assert_eq!(world.call(replace(1)).name(), "changed");
+    assert_eq!(key_of(world.recover(PASSWORD)), [1; 32]);
+    assert!(world.vault.wrong.is_empty());
+}
+
+#[test]
+fn a_request_that_takes_up_a_doubt_is_unknown_whatever_its_open_hears() {
+    let refusals =
+        [denied(), Answer::NoAccount, Answer::AllowanceSpent, Answer::Invalid(Objection::Malformed)];
+    for (answer, stretching) in refusals.iter().flat_map(|answer| [(answer, 0), (answer, 500)]) {
+        let mut world = World::usual();
+        world.conduct = at_finish(|_, _, _| None);
+        assert_eq!(world.recover("typo").name(), "unknown");
+        world.session.renew(credentials()).unwrap();
+        (world.vault.say, world.stretching_takes) = (Some(answer.clone()), ms(stretching));
+        assert_eq!(world.recover("typo").name(), "unknown", "{answer:?}");
+        deliver_everything(&mut world);
+        assert_eq!(world.vault.wrong.len(), 1);
+    }
+}
+
+#[test]
+fn no_refusal_of_a_later_open_or_finish_speaks_for_the_first_finish() {
+    for answer in [denied(), Answer::NoAccount, Answer::Invalid(Objection::Malformed)] {
+        for (refused_call, enrolls) in [(2, false), (3, false), (2, true), (3, true)] {
+            let (mut world, answer, mut count) = (World::usual(), answer.clone(), 0..);
+            world.conduct = Box::new(move |vault, call| {
+                let number = count.next().unwrap();
+                vault.say = (number == 1).then_some(Answer::Again);
+                if number == refused_call {
+                    vault.say = Some(answer.clone());
+                }
+                vec![vault.serve(call)]
+            });
+            let outcome = if enrolls { world.call(enroll(PASSWORD)) } else { world.recover(PASSWORD) };
+            assert_eq!(outcome.name(), "unknown");
+        }
+    }
+}
+
+#[test]
+fn a_key_without_the_boxs_proof_is_not_accepted() {
+    let mut world = World::usual();
+    world.vault.forges_its_proof = true;
+    assert!(is_unknown(&world.recover(PASSWORD), Obstacle::FalseFleet));
+}
+
+#[test]
+fn every_finish_of_an_enrollment_is_the_same_enrollment() {
+    let mut world = World::usual();
+    (world.vault.record, world.vault.version) = (None, 0);
+    world.conduct = at_finish(|vault, call, earlier| {
+        vault.serve(call);
+        vault.say = (earlier < 2).then_some(Answer::Again);
+        Some(vault.serve(call).1)
+    });
+    // Under another id it would hear `exists`.
+    assert_eq!(world.call(enroll(PASSWORD)).name(), "enrolled");
+    assert_eq!(world.vault.opens, 3);
 }

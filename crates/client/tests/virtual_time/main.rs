@@ -2,6 +2,7 @@
 
 #[cfg(feature = "driver")]
 mod driver;
+mod failover;
 mod hostile;
 mod model;
 mod requests;

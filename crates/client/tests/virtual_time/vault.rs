@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use hushvault_client::{AccountId, BackupKey, Password, Stretching};
 use hushvault_protocol::envelope::{Envelope, TicketKey, Unsealer};
-use hushvault_protocol::exchange::{Binding, BoxExchange, Share};
+use hushvault_protocol::exchange::{Binding, BoxExchange, Proof, Share};
 use hushvault_protocol::packet::Reply;
 use hushvault_protocol::token::Denial;
 use hushvault_protocol::wire::{Aim, Answer, Finish, Hint, NewRecord, Objection, Purpose, Try};
@@ -35,6 +35,7 @@ pub struct Vault {
     enrollment: Option<EnrollmentId>,
     /// Said to the next call in place of the truth, which is then not carried out.
     pub say: Option<Answer>,
+    pub forges_its_proof: bool,
     pub opens: usize,
     pub tries: Vec<Try>,
 }
@@ -69,6 +70,7 @@ impl Vault {
             changed: HashSet::new(),
             enrollment: None,
             say: None,
+            forges_its_proof: false,
             opens: 0,
             tries: Vec::new(),
         }
@@ -173,6 +175,7 @@ impl Vault {
         match tried.aim {
             Aim::Recover => {
                 let (proof, parcel) = reply.release(&self.record.as_ref().unwrap().wrapped_key);
+                let proof = if self.forges_its_proof { Proof::new([0; 32]) } else { proof };
                 return Answer::Key { proof, parcel, guesses_left: self.guesses_left() };
             }
             Aim::Change(record) => self.write(Some(record)),

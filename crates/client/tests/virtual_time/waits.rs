@@ -90,7 +90,8 @@ fn a_site_that_fails_at_any_point_of_a_try_costs_little() {
     {
         let wait = worst_wait(mood, &at_home());
         assert!(wait <= ms(limit), "{wait:?} is over {limit}");
-        assert!(worst_wait(mood, &https_only()) <= ms(1500));
+        let limit = if mood == Mood::Says(Hint::NoMajority) { 490 } else { 1060 };
+        assert!(worst_wait(mood, &https_only()) <= ms(limit));
     }
 }
 
@@ -169,7 +170,8 @@ fn a_fleet_in_any_trouble_is_sent_little() {
         for options in [at_home(), https_only()] {
             let mut world = World::new(1, NONE, options);
             world.mood = Box::new(move |_, _| mood);
-            assert!(matches!(world.recover(PASSWORD), Outcome::Refused { .. } | Outcome::Unknown { .. }));
+            // Only gateways that are cut off serve the `open`, and so get a proof.
+            assert_eq!(world.recover(PASSWORD).name(), if mood == Mood::Cut { "unknown" } else { "refused" });
             assert_eq!(world.now, ms(10_000));
             let seen = &world.seen;
             assert!(seen.obstacles[0].0 <= ms(2000));

@@ -36,8 +36,8 @@ impl State {
     }
 
     fn opened(&mut self, purpose: Purpose, early: bool, answer: Answer, turn: &mut Turn) -> Option<Ending> {
+        let is_in_doubt = self.is_in_doubt();
         let running = self.running.as_mut()?;
-        let has_finished = running.finishes > 0;
         match (purpose, answer) {
             (Purpose::Exchange, Answer::Exchange { ticket, share, version, cost })
                 if version >= self.highest_version =>
@@ -56,10 +56,10 @@ impl State {
             }
             // The account may have enrolled between then and the start of this request, so ask again.
             (_, Answer::NoAccount) if early => None,
-            (_, Answer::NoAccount | Answer::Invalid(_)) if has_finished => {
+            (_, Answer::NoAccount | Answer::Invalid(_)) if is_in_doubt => {
                 Some(self.fail(Obstacle::Overtaken))
             }
-            (_, Answer::Denied(_)) if has_finished => Some(self.fail(Obstacle::Credentials)),
+            (_, Answer::Denied(_)) if is_in_doubt => Some(self.fail(Obstacle::Credentials)),
             (_, Answer::NoAccount) => Some(Ending::With(Outcome::NoAccount)),
             (_, Answer::Denied(denial)) => Some(Ending::With(Outcome::Denied { reason: denial.to_string() })),
             (_, Answer::Invalid(flaw)) => Some(Ending::With(Outcome::Invalid { reason: flaw.to_string() })),
@@ -74,8 +74,13 @@ impl State {
         turn: &mut Turn,
     ) -> Option<Ending> {
         let running = self.running.as_mut()?;
-        let Attempt { deed, unsettled, .. } = running.attempt.as_mut()?;
+        let Attempt { deed, unsettled, is_followed, .. } = running.attempt.as_mut()?;
         match (deed, answer) {
+            // It has taken effect, but perhaps before the other write. Its key need not be the one in force.
+            (_, Answer::Changed | Answer::Enrolled) if *is_followed => {
+                self.ticket = None;
+                self.settle(Outcome::Unknown { reason: Obstacle::Overtaken })
+            }
             (Deed::Try { typed, aim: Aim::Recover, .. }, Answer::Key { proof, parcel, guesses_left }) => {
                 let wrapped = exchange.and_then(|exchange| exchange.open(&proof, &parcel).ok());
                 let Some(key) = wrapped.and_then(|wrapped| typed.password().unwrap(&wrapped).ok()) else {

@@ -217,7 +217,7 @@ impl State {
         match &mut self.asked {
             // The person was quicker than the preparation, whose `open` will do. A status needs one of its own.
             Some(Asked::Open { purpose: asked, early })
-                if *asked == purpose && purpose != Purpose::Status =>
+                if *asked == purpose && purpose != Purpose::Status && self.doubted.is_empty() =>
             {
                 *early = true;
             }
@@ -251,7 +251,10 @@ impl State {
         if has_ticket && running.is_preparing() {
             return Some(Ending::Prepared);
         }
-        if !has_ticket && self.asked.is_none() && running.reopen_at.is_none() {
+        let must_open = !has_ticket && self.asked.is_none() && running.reopen_at.is_none();
+        // Only its stretched password shows whether a request takes up a doubt, and so what a refusal means.
+        let may_open = self.doubted.is_empty() || running.operation.is_stretched(self.record_cost);
+        if must_open && may_open {
             let purpose = running.purpose;
             self.open(purpose, turn);
         }
@@ -332,6 +335,7 @@ impl State {
             return Some(self.fail(Obstacle::FalseFleet));
         };
         (running.finishes, attempt.unsettled) = (running.finishes + 1, attempt.unsettled.saturating_add(1));
+        self.doubted.iter_mut().for_each(|(_, earlier)| earlier.is_followed |= attempt.writes());
         let sealed = attempt.last_finish.insert(held.ticket.seal(&finish, turn.bytes()));
         self.courier.send(sealed.clone(), COMMIT, self.credentials.clone(), turn);
         self.asked = Some(Asked::Finish { exchange });
