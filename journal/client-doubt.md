@@ -23,7 +23,8 @@ become of it. `open` sees no share. So a change of password that another device 
 **Typing it again.** More `unknown` results would cost more guesses, if each retyped password took a fresh `x`. So an attempt in doubt is kept, under a hash
 of its goal, stretched passwords and key, and the same request takes it up again. The goal is in the hash because one `x` must have one purpose.
 A write that succeeds forgets them all: otherwise `replace_key` with an old key could hear the `Changed` of its first attempt while a newer key is in force.
-The cap of four shares is for each call. A cap for the life of an `x` would leave a person stuck, and a retyped password would get four more with a fresh `x` anyway.
+[A review](sealed-calls-reviewed.md) found that a write which ends as `unknown` can do the same, so an attempt that another write has
+followed now ends as `unknown`. The cap of four shares is for each call. A cap for the life of an `x` would leave a person stuck, and a retyped password would get four more with a fresh `x` anyway.
 
 **Ending early on hints.** When three sites say that the pass is bad or that the call does not open, the call ends at once. That concludes nothing: it is
 `unknown` if a `finish` has left, and otherwise nothing could have been counted. Waiting out the deadline would only delay the app's renewal of its credentials.

@@ -50,6 +50,25 @@ These are the changes since `8f88994`, checked by someone who made none of them.
 | `bench.rs` | Yes. `unreadable` is the same refusal by another name. An island's phones still reach the cut-off box, through its gateway, and `small.rs` keeps the box that is cut from its peers only. Nothing asserts a result for the two new attacks. | The gateway and the box each have a test of a flood with no token. |
 | The simulator's cap on the era in `reopen_with_retired_chips` | Yes. One above every chip's era is the most that any box now takes, and it passes every chip's check of eras. False orders still name the last era. | Nothing. |
 
+## The client's tests and the simulator, ported
+
+The client's `tests/failover` gave way to `tests/virtual_time`, and the simulator moved to `crates/sim`. The old tests spoke a protocol
+that is gone, so they had to be replaced. Someone who wrote neither compared both with `8f88994`, check by check.
+
+| old check | after the port | done about it |
+|---|---|---|
+| The key comes past many dead, silent or refusing boxes, and the only live one is found. | **Lost.** At most two sites failed together. | Restored for gateways, in `failover.rs`. **It failed,** and [the client was mended](sealed-calls-reviewed.md). |
+| A healthy call stays in its site, a cut-off site is left for good, a stalled call can win, a slow fleet is asked four times at most, `only_box` holds, and a refused enrollment is `refused` at any deadline. | **Lost.** | Restored. |
+| A key without the box's proof is not accepted. Every retry is the same enrollment. | **Lost.** | Restored. |
+| No later `no_account`, `denied` or `invalid` clears a doubt. | Some of the cases. | All three, at `open` and at `finish`, for tries and enrollments. |
+| With no proof sent, the outcome is `refused`. | Kept for hints. For dead and paused gateways `unknown` passed too. | Exact. |
+| Losing a site costs 490 to 990 ms. | Stricter by datagram. By HTTPS, 1,500 ms. | 490 ms for a refusal, and 1,060 otherwise. **That is looser than before:** a connection that dies under a post is waited for, and the model now has a TLS handshake after TCP's. |
+| A box's `retry_after` is obeyed, and a seat above 44 is invalid. | Gone with the protocol. | Nothing. A test bounds what a fleet in trouble is sent. |
+| Simulator: wrong guesses never exceed the allowance. | **Looser.** A try was let off once it was listed for a refund, made or not. | Each lane's charges, less its refunds, must also fit its share. |
+| Simulator: no key for a wrong password. | The real client's erasures were let off too. | Only its changes of password are. |
+| Simulator: commits, barriers, existence, eleven comparisons, the twin run, the ending, and 21 kinds of fault. | Kept, and more added. | Nothing. |
+| Simulator: seeds that once failed. | The numbers are kept, but new draws give them other histories. | **Not restored.** They now guard their old bugs no better than other seeds do. |
+
 ## The verdict that nobody sends
 
 With lanes, a right password is answered when its lane rules, so silence from then on says "wrong". The simulator counted only
