@@ -62,7 +62,7 @@ that is gone, so they had to be replaced. Someone who wrote neither compared bot
 | A key without the box's proof is not accepted. Every retry is the same enrollment. | **Lost.** | Restored. |
 | No later `no_account`, `denied` or `invalid` clears a doubt. | Some of the cases. | All three, at `open` and at `finish`, for tries and enrollments. |
 | With no proof sent, the outcome is `refused`. | Kept for hints. For dead and paused gateways `unknown` passed too. | Exact. |
-| Losing a site costs 490 to 990 ms. | Stricter by datagram. By HTTPS, 1,500 ms. | 490 ms for a refusal, and 1,060 otherwise. **That is looser than before:** a connection that dies under a post is waited for, and the model now has a TLS handshake after TCP's. |
+| Losing a site costs 490 to 990 ms. | Stricter by the default way, datagrams: 350 to 550 ms. By HTTPS alone, 1,500 ms. | HTTPS is held to 490 ms for a refusal, and otherwise to 1,060, which is what it takes. **That is still looser** than the old 490 for a dead site, 740 for a paused one and 990 for a hung one, though the site now fails at any point of the try. |
 | A box's `retry_after` is obeyed, and a seat above 44 is invalid. | Gone with the protocol. | Nothing. A test bounds what a fleet in trouble is sent. |
 | Simulator: wrong guesses never exceed the allowance. | **Looser.** A try was let off once it was listed for a refund, made or not. | Each lane's charges, less its refunds, must also fit its share. |
 | Simulator: no key for a wrong password. | The real client's erasures were let off too. | Only its changes of password are. |
