@@ -72,6 +72,5 @@ In reading order:
 - [A second client](typescript-client.md), from the document alone, and [its port to sealed calls and browsers](browser-client.md)
 - [One script of cases for every client](script-of-cases.md)
 - [The audit's client, for sealed calls](audit-of-sealed-calls.md), and what its first run found
-- [A second client](typescript-client.md), from the document alone
 - [Sealed calls, reviewed](sealed-calls-reviewed.md): what an attacker with every gateway could and could not do
 - [Changed fault tests, reviewed](test-changes-reviewed.md)
