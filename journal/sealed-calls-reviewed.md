@@ -16,7 +16,7 @@ deny service.
 | **One pass could send unlimited junk through a gateway.** A repeat was known by its label and never blamed, but the pass's holder chooses the label. | 1,000 of 1,000 junk calls reached boxes as unsuspected. Each costs an opening, and lowers the standing of the link that everyone shares. | A flagged call that got no answer marks its pass, and a marked pass stays a suspect even on the patient callers' budget. Now 1 of 1,000. |
 | **A trickle of junk held every link of a box,** with no token. The lobby turned out only links that it was waiting for, and a link in its 20 ms pause was not one. | With the places full, a gateway was not let in within 20 s. | Links are turned out by their last good call, and not by their last byte. |
 | **So could proven links,** for 32 good calls each and a ping every 10 s. | By reading: nothing ever turned them out. | Only half of the places can be reserved. |
-| **Pings passed no gate,** at four bytes each. | By reading: each got an answer, and none a pause. | A run of them gets one answer and counts as junk. |
+| **Pings passed no gate,** at four bytes each. | By reading: each got an answer, and none a pause. | Another review found this too, and its mend stands: a link pays for each in time unread. |
 | **Silent gateways held a call to its deadline,** in the Rust client. Each stall doubled the next wait. | With the first five paused, a person was refused although five others served. | The wait doubles once until five have stalled. To stay within six handshakes, a post is hedged only if the phone's own link is long. |
 
 The price of the first mend: a change of password that ends so, and is then asked for once more, is a new try with the old password.
@@ -39,5 +39,5 @@ The price of the first mend: a change of password that ends so, and is then aske
 
 ## Not mended
 
-[The threat model](../docs/threat-model.md#what-is-not-protected) now has four more entries: churn and bandwidth at a box's port, replays
+[The threat model](../docs/threat-model.md#what-is-not-protected) now also covers churn and bandwidth at a box's port, replays
 in a flood, aiming at one box, and the backup key as a credential.
