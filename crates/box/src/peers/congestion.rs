@@ -2,7 +2,8 @@
 //!
 //! CUBIC has the shorter tail, since BBR all but stops for 200 ms every ten seconds. But over 80 ms, one lost
 //! packet in a thousand holds CUBIC below what one log needs at peak. So a link that backs up changes to BBR,
-//! and tries CUBIC again ever more seldom. `journal/lossy-links.md` has the figures.
+//! and tries CUBIC again ever more seldom. Only a busy link does: BBR paces by what a link has lately carried, and
+//! would take seconds over a burst on a quiet one. `journal/lossy-links.md` has the figures.
 
 use std::io;
 use std::time::Duration;
@@ -21,6 +22,9 @@ const FIRST_SPELL: Duration = Duration::from_secs(8);
 const LONGEST_SPELL: Duration = Duration::from_secs(600);
 /// If CUBIC fails again within this time, the next spell of BBR is twice as long.
 const RELAPSE: Duration = Duration::from_secs(30);
+/// A link is busy if it carried this much in its last such span. Even a lossy path gives CUBIC twice that.
+const BUSY_BYTES: usize = 128 << 10;
+const BUSY_SPAN: Duration = Duration::from_millis(500);
 
 pub struct Congestion {
     socket: Socket,
@@ -34,8 +38,8 @@ impl Congestion {
         Ok(Self { socket, choice: Choice::default() })
     }
 
-    pub fn wrote(&mut self, took: Duration) {
-        if let Some(name) = self.choice.after_a_write(Instant::now(), took) {
+    pub fn wrote(&mut self, bytes: usize, took: Duration) {
+        if let Some(name) = self.choice.after_a_write(Instant::now(), bytes, took) {
             // Not every kernel has both, or lets us choose.
             let _ = self.socket.set_tcp_congestion(name);
         }
@@ -47,20 +51,27 @@ struct Choice {
     on_bbr: bool,
     /// The length and the end of the last spell of BBR.
     spell: Option<(Duration, Instant)>,
+    /// When the present span began, and the bytes written in it.
+    span: Option<(Instant, usize)>,
+    busy: bool,
 }
 
 impl Choice {
     /// The algorithm to change to, if any.
-    fn after_a_write(&mut self, now: Instant, took: Duration) -> Option<&'static [u8]> {
+    fn after_a_write(&mut self, now: Instant, bytes: usize, took: Duration) -> Option<&'static [u8]> {
+        if let Some((_, carried)) = self.span.take_if(|(began, _)| now >= *began + BUSY_SPAN) {
+            self.busy = carried >= BUSY_BYTES;
+        }
+        self.span.get_or_insert((now, 0)).1 += bytes;
         // BBR's own pauses make writes slow, so none of them may lengthen its spell.
-        if took >= SLOW_WRITE && !self.on_bbr {
+        if took >= SLOW_WRITE && self.busy && !self.on_bbr {
             let length = match self.spell {
                 Some((length, end)) if now < end + RELAPSE => LONGEST_SPELL.min(2 * length),
                 _ => FIRST_SPELL,
             };
             self.spell = Some((length, now + length));
         }
-        let on_bbr = self.spell.is_some_and(|(_, end)| now < end);
+        let on_bbr = self.busy && self.spell.is_some_and(|(_, end)| now < end);
         (std::mem::replace(&mut self.on_bbr, on_bbr) != on_bbr).then_some(if on_bbr { BBR } else { CUBIC })
     }
 }
@@ -71,12 +82,24 @@ mod tests {
 
     /// The seconds at which a link changes, if it writes once in each and is slow in those given.
     fn changes(slow: &[u64]) -> Vec<(u64, &'static [u8])> {
+        changes_if_busy(0..200, slow)
+    }
+
+    fn changes_if_busy(busy: std::ops::Range<u64>, slow: &[u64]) -> Vec<(u64, &'static [u8])> {
         let (mut choice, start) = (Choice::default(), Instant::now());
+        choice.busy = busy.contains(&0);
         let write = |second| {
+            let bytes = if busy.contains(&second) { BUSY_BYTES } else { 4 };
             let took = if slow.contains(&second) { SLOW_WRITE } else { SLOW_WRITE / 2 };
-            Some((second, choice.after_a_write(start + Duration::from_secs(second), took)?))
+            Some((second, choice.after_a_write(start + Duration::from_secs(second), bytes, took)?))
         };
         (0..200).filter_map(write).collect()
+    }
+
+    #[test]
+    fn a_quiet_link_never_has_bbr_for_its_next_burst() {
+        assert_eq!(changes_if_busy(50..51, &[50]), []);
+        assert_eq!(changes_if_busy(0..3, &[1]), [(1, BBR), (4, CUBIC)]);
     }
 
     #[test]

@@ -121,7 +121,7 @@ impl Peers {
         let sent = self.metrics.peer_bytes.of(site);
         let wrote = move |bytes, took| {
             sent.inc_by(bytes as u64);
-            congestion.iter_mut().for_each(|congestion| congestion.wrote(took));
+            congestion.iter_mut().for_each(|congestion| congestion.wrote(bytes, took));
         };
         let (reader, writer) = tokio::io::split(stream);
         tracing::info!(seat, "linked");
