@@ -73,6 +73,10 @@ open. Here it is 20 µs, a seventh of a try. We kept the 100 lines, which implem
 documentation, so an upgrade of that crate may need work. `aws-lc-rs` would save about 14 µs more. It would put C into the crate that
 phones link, or need a second implementation of the same envelope, and was not built.
 
+A profile of the busiest of 45 boxes at peak then showed X25519's ladder, which has no vector code, among the largest items. The same
+product by way of the Edwards form uses the library's AVX-512 code: 22.1 µs against 38.6, and the whole open 36.9 against 48.0 (the
+least of 9,001 and of 3,001, since the machine was by then saturated). That is about what `aws-lc-rs` offered, with no C.
+
 ## What it costs
 
 - There is no forward secrecy: the fleet's key never changes. Whoever breaks a chip already has every record on every old disk, so

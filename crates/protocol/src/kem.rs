@@ -3,6 +3,7 @@
 //! The `hpke` crate keeps only the key's seed and expands it for every call, which adds a seventh to the
 //! cryptography of a try. Phones seal with that crate's own X-Wing, so every call checks this against it.
 
+use curve25519_dalek::MontgomeryPoint;
 use hpke::kem::{SharedSecret, XWing};
 use hpke::{Deserializable, HpkeError, Kem, Serializable};
 use ml_kem::{Decapsulate, FromSeed, MlKem768};
@@ -10,7 +11,6 @@ use rand_core::CryptoRng;
 use sha3::{Digest, Sha3_256};
 use shake::{ExtendableOutput, Shake256};
 use subtle::{Choice, ConstantTimeEq};
-use x25519_dalek::StaticSecret;
 use zeroize::Zeroizing;
 
 const ML_KEM_CIPHERTEXT: usize = 1088;
@@ -22,8 +22,8 @@ pub struct ExpandedXWing;
 pub struct PrivateKey {
     seed: <XWing as Kem>::PrivateKey,
     ml_kem: ml_kem::ml_kem_768::DecapsulationKey,
-    x25519: StaticSecret,
-    x25519_public: x25519_dalek::PublicKey,
+    x25519: Zeroizing<[u8; 32]>,
+    x25519_public: MontgomeryPoint,
 }
 
 impl PrivateKey {
@@ -31,12 +31,11 @@ impl PrivateKey {
         let mut expanded = Zeroizing::new([0; 96]);
         Shake256::digest_xof(seed, &mut *expanded);
         let (ml_kem, x25519) = expanded.split_last_chunk::<32>().expect("96 bytes end in 32");
-        let x25519 = StaticSecret::from(*x25519);
         Self {
             seed: Deserializable::from_bytes(seed).expect("any 32 bytes are a key"),
             ml_kem: MlKem768::from_seed(ml_kem.try_into().expect("64 bytes are left")).0,
-            x25519_public: (&x25519).into(),
-            x25519,
+            x25519_public: MontgomeryPoint::mul_base_clamped(*x25519),
+            x25519: Zeroizing::new(*x25519),
         }
     }
 }
@@ -57,11 +56,15 @@ impl Kem for ExpandedXWing {
         let bytes = encapsulated.to_bytes();
         let (ml_kem, x25519) = bytes.split_last_chunk::<32>().ok_or(HpkeError::DecapError)?;
         let ml_kem = ml_kem.try_into().map_err(|_| HpkeError::DecapError)?;
+        // X25519 by way of the Edwards form, for which the library has vector code. That form has no point for
+        // one on the twist, which no honest sender makes.
+        let theirs = MontgomeryPoint(*x25519).to_edwards(0).ok_or(HpkeError::DecapError)?;
+        let shared = Zeroizing::new(theirs.mul_clamped(*key.x25519).to_montgomery());
         let combined = Sha3_256::new()
             .chain_update(Zeroizing::new(key.ml_kem.decapsulate(ml_kem)))
-            .chain_update(key.x25519.diffie_hellman(&(*x25519).into()))
+            .chain_update(shared.as_bytes())
             .chain_update(x25519)
-            .chain_update(key.x25519_public)
+            .chain_update(key.x25519_public.as_bytes())
             .chain_update(br"\.//^\");
         Ok(SharedSecret(combined.finalize()))
     }
