@@ -1,0 +1,35 @@
+# What the checks of the Kotlin and Swift libraries share. They source it from the top of the repository.
+
+# Compilers are large, so they are kept from one checkout to the next. Nothing is installed on the machine.
+cache=${XDG_CACHE_HOME:-$HOME/.cache}/hushvault
+target=$(realpath -m "${CARGO_TARGET_DIR:-target}")
+
+# once FOLDER COMMAND...: fills the folder by running the command in it, unless an earlier run got to the end.
+once() (
+    mkdir -p "$1"
+    cd "$1"
+    shift
+    exec 9<.
+    flock 9
+    [ ! -e .done ] || exit 0
+    find . -mindepth 1 -delete
+    "$@"
+    touch .done
+)
+
+# unpack PACKAGE...: unpacks these Debian packages here, and those that they need and the machine lacks.
+unpack() {
+    apt-get --simulate install "$@" >/dev/null 2>&1 || apt-get update
+    missing=$(apt-get --simulate --no-install-recommends install "$@" | awk '/^Inst/ { print $2 }')
+    fetch() { apt-get download $(printf '%s\n' "$@" $missing | sort -u); }
+    fetch "$@" || { apt-get update && fetch "$@"; }
+    for package in *.deb; do dpkg -x "$package" .; done
+    rm ./*.deb
+}
+
+# bind LANGUAGE FOLDER: builds the library with its vectors, and puts it and its bindings into the folder.
+bind() {
+    cargo build --locked -p hushvault-mobile --features bindgen,vectors
+    cp "$target/debug/libhushvault_mobile.so" "$2"
+    "$target/debug/uniffi-bindgen" generate --no-format --language "$1" --out-dir "$2" "$2/libhushvault_mobile.so"
+}

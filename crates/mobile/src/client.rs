@@ -1,0 +1,141 @@
+//! The fleet, and what an app may choose.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use hushvault_client::transport::{System, Transport};
+use hushvault_client::{self as rust, BadAccount, BadFleet, Strength, Stretching, Weakness};
+
+use crate::stack::{HttpStack, ThroughStack};
+
+/// A handle on one fleet. Make it once.
+#[derive(uniffi::Object)]
+pub struct Client(pub rust::Client);
+
+#[uniffi::export]
+impl Client {
+    /// Takes the text of `fleet.json`, and sends nothing.
+    ///
+    /// With `http`, every HTTPS request goes through the app's own stack. Never allow test fleets in a released
+    /// app: anyone can read their keys.
+    #[uniffi::constructor(default(http = None, allow_test_fleets = false))]
+    pub fn new(
+        fleet_json: String,
+        http: Option<Arc<dyn HttpStack>>,
+        allow_test_fleets: bool,
+    ) -> Result<Self, SetupError> {
+        let fleet = serde_json::from_str(&fleet_json).map_err(|error| {
+            SetupError::BadFleet(format!("this is not the text of a fleet file: {error}"))
+        })?;
+        let client = match http {
+            Some(stack) => client(fleet, ThroughStack(stack), allow_test_fleets),
+            None => client(fleet, System, allow_test_fleets),
+        };
+        client.map(Self).map_err(|error| SetupError::BadFleet(error.to_string()))
+    }
+}
+
+fn client(
+    fleet: rust::FleetFile,
+    transport: impl Transport + 'static,
+    allow_test_fleets: bool,
+) -> Result<rust::Client, BadFleet> {
+    if allow_test_fleets {
+        rust::Client::allowing_test_fleets(fleet, transport)
+    } else {
+        rust::Client::with_transport(fleet, transport)
+    }
+}
+
+/// Why a client or an account cannot be made. Nothing was sent.
+#[derive(Debug, thiserror::Error, uniffi::Error)]
+#[uniffi(flat_error)]
+pub enum SetupError {
+    #[error("{0}")]
+    BadFleet(String),
+    /// The credentials are malformed, or are for another name or fleet.
+    #[error("{0}")]
+    Denied(String),
+    /// There can be no such name, or there is no such site.
+    #[error("{0}")]
+    Invalid(String),
+}
+
+impl From<BadAccount> for SetupError {
+    fn from(error: BadAccount) -> Self {
+        let reason = error.to_string();
+        if let BadAccount::Token(_) = error { Self::Denied(reason) } else { Self::Invalid(reason) }
+    }
+}
+
+/// Whatever is left out has the default that `docs/apps.md` gives.
+#[derive(uniffi::Record)]
+pub struct Options {
+    /// The site nearest to the phone, counted from 0.
+    #[uniffi(default = None)]
+    pub site: Option<u32>,
+    /// How long a call keeps trying, counted from the end of stretching.
+    #[uniffi(default = None)]
+    pub deadline_ms: Option<u32>,
+    /// The least strength of a new password.
+    #[uniffi(default = None)]
+    pub least_bits: Option<u32>,
+    /// The least memory and passes at which the app will stretch for a record.
+    #[uniffi(default = None)]
+    pub least_cost: Option<Stretching>,
+    /// The most, so that no record can exhaust the phone.
+    #[uniffi(default = None)]
+    pub most_cost: Option<Stretching>,
+    /// Send no datagrams.
+    #[uniffi(default = false)]
+    pub https_only: bool,
+}
+
+/// A cost of Argon2id.
+#[uniffi::remote(Record)]
+pub struct Stretching {
+    pub memory_kib: u32,
+    pub passes: u32,
+    pub lanes: u32,
+}
+
+impl From<Options> for rust::Options {
+    fn from(chosen: Options) -> Self {
+        let usual = Self::default();
+        Self {
+            site: chosen.site.map(|site| site as usize),
+            deadline: chosen.deadline_ms.map_or(usual.deadline, |ms| Duration::from_millis(ms.into())),
+            least_strength: strength(chosen.least_bits),
+            least_cost: chosen.least_cost.unwrap_or(usual.least_cost),
+            most_cost: chosen.most_cost.unwrap_or(usual.most_cost),
+            https_only: chosen.https_only,
+            ..usual
+        }
+    }
+}
+
+fn strength(bits: Option<u32>) -> Strength {
+    bits.map_or_else(Strength::default, |bits| Strength { bits })
+}
+
+/// Why a new password would be refused.
+#[uniffi::remote(Enum)]
+pub enum Weakness {
+    Empty,
+    Common,
+    /// It needs this many more characters.
+    Short {
+        more: u32,
+    },
+}
+
+/// Gives nothing for a password that is good enough to enroll. It is cheap enough to call at every keystroke.
+#[uniffi::export(default(least_bits = None))]
+pub fn check_password(password: String, least_bits: Option<u32>) -> Option<Weakness> {
+    strength(least_bits).check(&crate::password(password)).err()
+}
+
+#[uniffi::export]
+pub fn raw_weakness_reason(weakness: Weakness) -> String {
+    weakness.to_string()
+}

@@ -1,0 +1,23 @@
+//! The client as Kotlin and Swift see it. UniFFI writes their bindings from these declarations and comments.
+//!
+//! Nothing here decides anything about a guess. `clients/kotlin` and `clients/swift` each add an `Account`
+//! class over the types named `Raw`, which no app should use.
+
+#![cfg(feature = "library")]
+
+mod client;
+mod outcome;
+mod session;
+mod stack;
+#[cfg(feature = "vectors")]
+mod vectors;
+
+use hushvault_client::Password;
+use zeroize::Zeroizing;
+
+uniffi::setup_scaffolding!();
+
+/// Wipes this copy of the text. The app's own copies are out of reach.
+fn password(typed: String) -> Password {
+    Password::new(&Zeroizing::new(typed))
+}

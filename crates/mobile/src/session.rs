@@ -1,0 +1,147 @@
+//! One account, shared between an app's threads.
+//!
+//! No call is spawned: the app's own coroutine or task polls it. So once a cancelled call has returned, it can
+//! send nothing more, and `may_be_committed` is final.
+
+use std::sync::Arc;
+
+use hushvault_client::{self as rust, BadAccount, Credentials, Obstacle, Watch};
+use tokio::sync::{Mutex, MutexGuard, Notify};
+
+use crate::client::{Client, Options, SetupError};
+use crate::outcome::{BadKey, Outcome, backup_key};
+use crate::password;
+
+/// For `Account` alone.
+#[derive(uniffi::Object)]
+pub struct RawSession {
+    account: Mutex<rust::Account>,
+    /// Tells a preparation that the person was quicker.
+    wanted: Notify,
+    watch: Watch,
+}
+
+/// For `Account` alone.
+#[derive(uniffi::Enum)]
+pub enum RawRequest {
+    Enroll { password: String, key: Vec<u8> },
+    Recover { password: String },
+    ChangePassword { current: String, new_password: String },
+    ReplaceKey { password: String, key: Vec<u8> },
+    Erase { password: String },
+    ResetPassword { key: Vec<u8>, new_password: String },
+    Delete,
+    Status,
+}
+
+/// For `Account` alone.
+#[uniffi::export(with_foreign)]
+pub trait RawListener: Send + Sync {
+    fn tell(&self, obstacle: Obstacle);
+}
+
+/// For `Account` alone. Kotlin cancels a call by dropping its future, which UniFFI's Swift cannot do.
+#[derive(Default, uniffi::Object)]
+pub struct RawCancellation(Notify);
+
+#[uniffi::export]
+impl RawCancellation {
+    #[uniffi::constructor]
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    /// It holds for one call, even if that has not started yet.
+    pub fn cancel(&self) {
+        self.0.notify_one();
+    }
+}
+
+#[uniffi::export(async_runtime = "tokio")]
+impl RawSession {
+    #[uniffi::constructor]
+    pub fn new(
+        client: &Client,
+        name: String,
+        credentials: String,
+        options: Options,
+        listener: Arc<dyn RawListener>,
+    ) -> Result<Self, SetupError> {
+        let mut account = client.0.account(&name, parse(&credentials)?, options.into())?;
+        account.on_obstacle(move |obstacle| listener.tell(obstacle));
+        Ok(Self { watch: account.watch(), account: Mutex::new(account), wanted: Notify::new() })
+    }
+
+    /// Does nothing while another call is running, and stops as soon as one is made.
+    pub async fn prepare(&self, cancellation: Option<Arc<RawCancellation>>) {
+        let wanted = self.wanted.notified();
+        let Ok(mut account) = self.account.try_lock() else { return };
+        tokio::select! {
+            biased;
+            () = cancelled(cancellation) => {}
+            () = wanted => {}
+            () = account.prepare() => {}
+        }
+    }
+
+    /// Gives nothing if it is cancelled.
+    pub async fn call(
+        &self,
+        request: RawRequest,
+        cancellation: Option<Arc<RawCancellation>>,
+    ) -> Option<Outcome> {
+        let call = async { request.make(&mut *self.turn().await).await };
+        tokio::select! {
+            biased;
+            () = cancelled(cancellation) => None,
+            made = call => Some(made.map_or_else(|bad| Outcome::Invalid { reason: bad.to_string() }, Into::into)),
+        }
+    }
+
+    pub async fn renew(&self, credentials: String) -> Result<(), SetupError> {
+        Ok(self.turn().await.renew(parse(&credentials)?)?)
+    }
+
+    pub fn may_be_committed(&self) -> bool {
+        self.watch.may_be_committed()
+    }
+}
+
+impl RawSession {
+    /// Joins the queue before it ends the preparation, so that no new one can slip in between.
+    async fn turn(&self) -> MutexGuard<'_, rust::Account> {
+        tokio::join!(biased; self.account.lock(), async { self.wanted.notify_waiters() }).0
+    }
+}
+
+impl RawRequest {
+    async fn make(self, account: &mut rust::Account) -> Result<rust::Outcome, BadKey> {
+        Ok(match self {
+            Self::Enroll { password: typed, key } => account.enroll(password(typed), &backup_key(key)?).await,
+            Self::Recover { password: typed } => account.recover(password(typed)).await,
+            Self::ChangePassword { current, new_password } => {
+                account.change_password(password(current), password(new_password)).await
+            }
+            Self::ReplaceKey { password: typed, key } => {
+                account.replace_key(password(typed), &backup_key(key)?).await
+            }
+            Self::Erase { password: typed } => account.erase(password(typed)).await,
+            Self::ResetPassword { key, new_password } => {
+                account.reset_password(&backup_key(key)?, password(new_password)).await
+            }
+            Self::Delete => account.delete().await,
+            Self::Status => account.status().await,
+        })
+    }
+}
+
+fn parse(credentials: &str) -> Result<Credentials, BadAccount> {
+    Ok(credentials.parse()?)
+}
+
+async fn cancelled(cancellation: Option<Arc<RawCancellation>>) {
+    match cancellation {
+        Some(cancellation) => cancellation.0.notified().await,
+        None => std::future::pending().await,
+    }
+}

@@ -1,0 +1,19 @@
+//! Lets a check see that text and bytes cross the boundary unchanged, by `docs/vectors.json`.
+
+use hushvault_client::{AccountId, BackupKey, Stretching};
+use serde_json::json;
+
+/// The verifier and the wrapped key that an enrollment would store, in hex. It panics at a malformed vector.
+#[uniffi::export]
+pub fn raw_vector(
+    fleet: String,
+    name: String,
+    password: String,
+    cost: Stretching,
+    key: BackupKey,
+) -> Vec<String> {
+    let fleet = serde_json::from_value(json!(fleet)).expect("a fleet's id");
+    let account = AccountId::new(name).expect("a name");
+    let stretched = crate::password(password).stretch(&fleet, &account, cost).expect("a cost");
+    serde_json::from_value(json!([stretched.verifier(), stretched.wrap(&key)])).expect("both are hex")
+}
