@@ -1,0 +1,94 @@
+"""What only a library over the Rust client can get wrong: the boundary between the languages."""
+
+import json
+
+from cases import TYPO, lose, same
+from stage import PASSWORD, PATIENCE_S, WORKSPACE
+
+# A call that waited for this deadline would be taken for hung.
+NEVER_MS = 10 * PATIENCE_S * 1000
+
+ALL = []
+
+
+def case(function):
+    ALL.append(function)
+    return function
+
+
+@case
+def the_published_vectors_cross_the_boundary(stage):
+    for vector in json.loads((WORKSPACE / "docs/vectors.json").read_text("utf-8"))["exchanges"]:
+        given = [vector[name] for name in ("fleet", "account", "password", "backup_key")]
+        cost = [vector["stretching"][name] for name in ("memory_kib", "passes", "lanes")]
+        stage.expect(f"{vector['verifier']} {vector['wrapped_key']}", "vector", *given, *cost)
+
+
+@case
+def a_weak_password_has_a_reason(stage):
+    stage.expect("that password is too common; choose another", "weakness", "123456")
+    stage.expect("that password is too short; add 3 or more characters", "weakness", "4821")
+    stage.expect("ok", "weakness", "4821957")
+    stage.expect("that password is too short; add 3 or more characters", "weakness", "4821957", 32)
+
+
+@case
+def a_key_must_have_32_bytes_and_is_never_printed(stage):
+    stage.new_phone()
+    stage.expect("invalid", "enroll", PASSWORD, stage.key[2:])
+    stage.key = "5a" * 32
+    stage.expect("enrolled", "enroll", PASSWORD, stage.key)
+    stage.expect(f"key {stage.key} 10", "recover", PASSWORD)
+    printed = stage.phone.ask("printed")
+    assert "10" in printed and not any(byte in printed.lower() for byte in ("5a", "90", "zz")), printed
+
+
+@case
+def renewed_credentials_are_used_if_they_are_for_the_same_name(stage):
+    own, foreign = stage.fleet.credentials(stage.name), stage.other.credentials(stage.name)
+    stage.new_phone(credentials=own.rsplit(".", 1)[0] + "." + foreign.rsplit(".", 1)[1])
+    stage.expect("denied", "status")
+    stage.expect("denied", "renew", stage.fleet.credentials(stage.name + "#0"))
+    stage.expect("ok", "renew", own)
+    stage.expect("no_account", "status")
+
+
+@case
+def a_call_takes_over_from_a_preparation_and_can_be_cancelled_at_no_cost(stage):
+    stage.enroll()
+    stage.pause(*stage.fleet.gateways)
+    stage.new_phone(deadline_ms=NEVER_MS)
+    stage.expect("ok", "start", "prepare")
+    stage.expect("invalid", "recover", "")
+    for request in (["prepare"], ["recover", TYPO]):
+        stage.expect("ok", "start", *request)
+        stage.expect("refused", "cancel")
+    stage.close()
+    stage.expect("active 10", "status")
+
+
+@case
+def a_try_that_is_cancelled_after_its_proof_is_unknown_and_costs_no_more_when_typed_again(stage):
+    stage.enroll()
+    relay = stage.relay()
+    relay.tamper = lose
+    stage.new_phone(relay.file, deadline_ms=NEVER_MS)
+    stage.expect("ok", "start", "recover", TYPO)
+    assert relay.answered.wait(PATIENCE_S)
+    stage.expect("unknown", "cancel")
+    relay.tamper = lambda answer: answer
+    stage.expect("wrong 9", "recover", TYPO)
+    stage.expect_guesses_left(9)
+
+
+@case
+def the_apps_own_stack_carries_every_call_and_may_throw(stage):
+    relay = stage.relay()
+    sites = [[{"url": site[0]["url"].replace("127.0.0.1", "127.0.0.1.invalid")}] for site in relay.file["sites"]]
+    sites[0] = [{"url": "http://127.0.0.1:1"}]
+    stage.expect("ok", "stack", "own")
+    stage.callback(stage.phone.ask, "stack", "library")
+    stage.new_phone({**relay.file, "sites": sites})
+    stage.expect("enrolled", "enroll", PASSWORD, stage.key)
+    stage.expect("wrong 9", "recover", TYPO)
+    stage.expect(f"key {stage.key} 9", "recover", PASSWORD)

@@ -1,0 +1,27 @@
+// Sets a backup password, loses the phone, mistypes, and recovers. The README says how to run it.
+
+import hushvault.*
+import java.io.File
+import java.security.SecureRandom
+import kotlinx.coroutines.launch
+import kotlinx.coroutines.runBlocking
+
+fun main(arguments: Array<String>) = runBlocking {
+    val (fleetFile, name, credentials) = arguments
+    val client = Client(File(fleetFile).readText(), allowTestFleets = true)
+    val key = ByteArray(32).also(SecureRandom()::nextBytes)
+
+    println("4821: ${checkPassword("4821")?.reason}")
+    Account(client, name, credentials).use { account -> println(account.enroll("plum-tree-41", key)) }
+
+    Account(client, name, credentials) { obstacle -> println("Still trying: ${obstacle.reason}") }.use { account ->
+        launch { account.prepare() } // While the person types.
+        for (typed in listOf("plum-tree-14", "plum-tree-41")) {
+            when (val outcome = account.recover(typed)) {
+                is Outcome.Key -> println(if (outcome.key.contentEquals(key)) "The key is back." else "Another key.")
+                is Outcome.Wrong -> println("Wrong password. ${outcome.guessesLeft} tries left.")
+                else -> println(outcome)
+            }
+        }
+    }
+}

@@ -1,0 +1,68 @@
+package hushvault
+
+/**
+ * One account on one phone. Keep it for as long as the password screen is shown, and then close it.
+ *
+ * Calls may be made from any thread, the main one included, and run one after another. Each call with a password is
+ * a guess, so disable the button while one runs. To stop a call, cancel its coroutine, and see [mayBeCommitted].
+ *
+ * @param name what the app itself knows and remembers, never something that came with the credentials. Whoever can
+ *   change the name under which an app enrolls gets ten more guesses at its password.
+ * @param onObstacle hears within two seconds why a call is still waiting, on that call's thread. It must not throw.
+ * @throws SetupException if the credentials are for another name or fleet. Nothing is sent.
+ */
+class Account(
+    client: Client,
+    name: String,
+    credentials: String,
+    options: Options = Options(),
+    onObstacle: (Obstacle) -> Unit = {},
+) : AutoCloseable {
+    private val session = RawSession(client, name, credentials, options, object : RawListener {
+        override fun tell(obstacle: Obstacle) = onObstacle(obstacle)
+    })
+
+    /** Once a cancelled call has ended, true means that it counts as [Outcome.Unknown], and false as [Outcome.Refused]. */
+    val mayBeCommitted: Boolean get() = session.mayBeCommitted()
+
+    /** Does all that needs no password. Launch it when the screen appears: any other call takes over from it. */
+    suspend fun prepare() = session.prepare(null)
+
+    /** Stores a [key] of 32 bytes under [password]. */
+    suspend fun enroll(password: String, key: ByteArray) = call(RawRequest.Enroll(password, key))
+
+    /** Makes one try. A wrong password costs one guess, and a right one none. */
+    suspend fun recover(password: String) = call(RawRequest.Recover(password))
+
+    /** Puts the same key under a new password. It costs one guess if [current] is wrong. */
+    suspend fun changePassword(current: String, new: String) = call(RawRequest.ChangePassword(current, new))
+
+    /** Puts a new key under the same password. It costs one guess if [password] is wrong. */
+    suspend fun replaceKey(password: String, key: ByteArray) = call(RawRequest.ReplaceKey(password, key))
+
+    /** Erases the record, and keeps the count of wrong guesses. It costs one guess if [password] is wrong. */
+    suspend fun erase(password: String) = call(RawRequest.Erase(password))
+
+    /** Replaces a forgotten password, for a phone that still holds the key. It costs no guess and returns none. */
+    suspend fun resetPassword(key: ByteArray, new: String) = call(RawRequest.ResetPassword(key, new))
+
+    /** Erases the key and locks the name for good, without a password. Success is [Outcome.Locked]. */
+    suspend fun delete() = call(RawRequest.Delete)
+
+    /** Says how many guesses are left, and costs none. */
+    suspend fun status() = call(RawRequest.Status)
+
+    /** Takes newer credentials for the same name, and keeps what is known of tries in doubt. */
+    suspend fun renew(credentials: String) = session.renew(credentials)
+
+    /** Closes the connections and forgets any try in doubt, as soon as no call is running. */
+    override fun close() = session.close()
+
+    private suspend fun call(request: RawRequest): Outcome = checkNotNull(session.call(request, null))
+}
+
+/** In English, for a person. */
+val Obstacle.reason: String get() = rawObstacleReason(this)
+
+/** In English, for a person. */
+val Weakness.reason: String get() = rawWeaknessReason(this)

@@ -1,0 +1,88 @@
+// The phone of clients/cases/README.md, with the requests for a native library.
+
+import hushvault.*
+import kotlinx.coroutines.*
+
+private lateinit var account: Account
+private lateinit var started: Job
+private var latest: Outcome? = null
+private var stack: HttpStack? = null
+private var told = listOf<Obstacle>()
+
+// One thread does everything, as an app's main thread would.
+fun main() = runBlocking {
+    while (true) {
+        val line = withContext(Dispatchers.IO) { readlnOrNull() } ?: break
+        println(obey(line.split("\t")).joinToString("\t"))
+    }
+    coroutineContext.cancelChildren()
+}
+
+private suspend fun CoroutineScope.obey(fields: List<String>): List<Any> {
+    val (request, first, second) = fields + listOf("", "")
+    val ok = listOf("ok")
+    return when (request) {
+        "account" -> listOf(signIn(fields.drop(1)))
+        "prepare" -> ok.also { account.prepare() }
+        "enroll" -> fieldsOf(account.enroll(first, second.hexToByteArray()))
+        "recover" -> fieldsOf(account.recover(first))
+        "status" -> fieldsOf(account.status())
+        "change_password" -> fieldsOf(account.changePassword(first, second))
+        "replace_key" -> fieldsOf(account.replaceKey(first, second.hexToByteArray()))
+        "erase" -> fieldsOf(account.erase(first))
+        "reset_password" -> fieldsOf(account.resetPassword(first.hexToByteArray(), second))
+        "delete" -> fieldsOf(account.delete())
+        "told" -> listOf("told") + told.map { it.name.lowercase() }
+        "renew" -> listOf(orObjection { account.renew(first) })
+        "start" -> ok.also { started = launch(start = CoroutineStart.UNDISPATCHED) { obey(fields.drop(1)) } }
+        "cancel" -> started.cancelAndJoin().let { listOf(if (account.mayBeCommitted) "unknown" else "refused") }
+        "stack" -> ok.also { stack = if (first == "own") Unmasking else null }
+        "weakness" -> listOf(checkPassword(first, second.toUIntOrNull())?.reason ?: "ok")
+        "printed" -> listOf("$latest")
+        "vector" -> {
+            val (memory, passes, lanes) = fields.drop(5).map(String::toUInt)
+            rawVector(first, second, fields[3], Stretching(memory, passes, lanes), fields[4].hexToByteArray())
+        }
+        else -> error("no such request: $request")
+    }
+}
+
+private object Unmasking : HttpStack {
+    override suspend fun post(url: String, body: ByteArray) = PlatformHttp.post(url.replace(".invalid", ""), body)
+}
+
+private fun signIn(fields: List<String>) = orObjection {
+    val (fleet, name, credentials, deadlineMs) = fields
+    if (::account.isInitialized) account.close()
+    told = listOf()
+    val options = Options(site = 0u, deadlineMs = deadlineMs.toUInt())
+    account = Client(fleet, stack, allowTestFleets = true).use { client ->
+        Account(client, name, credentials, options) { told += it }
+    }
+}
+
+private inline fun orObjection(step: () -> Unit) = try {
+    step()
+    "ok"
+} catch (objection: SetupException) {
+    if (objection is SetupException.Denied) "denied" else "invalid"
+}
+
+private fun fieldsOf(outcome: Outcome): List<Any> {
+    latest = outcome
+    return when (outcome) {
+        Outcome.Enrolled -> listOf("enrolled")
+        Outcome.Exists -> listOf("exists")
+        Outcome.Changed -> listOf("changed")
+        Outcome.Erased -> listOf("erased")
+        is Outcome.Key -> listOf("key", outcome.key.toHexString(), outcome.guessesLeft)
+        is Outcome.Wrong -> listOf("wrong", outcome.guessesLeft)
+        is Outcome.Active -> listOf("active", outcome.guessesLeft)
+        Outcome.Locked -> listOf("locked")
+        Outcome.NoAccount -> listOf("no_account")
+        is Outcome.Refused -> listOf("refused", outcome.obstacle.name.lowercase())
+        is Outcome.Unknown -> listOf("unknown", outcome.obstacle.name.lowercase())
+        is Outcome.Denied -> listOf("denied")
+        is Outcome.Invalid -> listOf("invalid")
+    }
+}
