@@ -1,0 +1,22 @@
+// Sets a backup password, loses the phone, mistypes, and recovers. The README says how to run it.
+
+import Foundation
+import Hushvault
+
+let (fleetFile, name, credentials) = (CommandLine.arguments[1], CommandLine.arguments[2], CommandLine.arguments[3])
+let client = try Client(fleetJson: String(contentsOfFile: fleetFile, encoding: .utf8), allowTestFleets: true)
+let key = Data((0..<32).map { _ in UInt8.random(in: 0...255) })
+
+print("4821:", checkPassword(password: "4821")?.reason ?? "good")
+let oldPhone = try Account(client: client, name: name, credentials: credentials)
+print(try await oldPhone.enroll(password: "plum-tree-41", key: key))
+
+let account = try Account(client: client, name: name, credentials: credentials) { print("Still trying:", $0.reason) }
+Task { await account.prepare() }  // While the person types.
+for typed in ["plum-tree-14", "plum-tree-41"] {
+    switch try await account.recover(password: typed) {
+    case .key(let recovered, _): print(recovered == key ? "The key is back." : "Another key.")
+    case .wrong(let guessesLeft): print("Wrong password. \(guessesLeft) tries left.")
+    case let other: print(other)
+    }
+}

@@ -1,0 +1,105 @@
+// The phone of clients/cases/README.md, with the requests for a native library.
+
+import Foundation
+import Hushvault
+import Synchronization
+
+final class Told: Sendable {
+    let obstacles = Mutex<[Obstacle]>([])
+}
+
+final class Unmasking: HttpStack {
+    func post(url: String, body: Data) async throws -> Data {
+        try await URLSessionStack().post(url: url.replacingOccurrences(of: ".invalid", with: ""), body: body)
+    }
+}
+
+actor Phone {
+    var account: Account!
+    var started: Task<[String], Error>!
+    var latest: Outcome!
+    var stack: HttpStack?
+    var told = Told()
+
+    func obey(_ fields: [String]) async throws -> [String] {
+        let padded = fields + ["", ""]
+        let (first, second) = (padded[1], padded[2])
+        switch fields[0] {
+        case "account": try signIn(fleet: first, name: second, credentials: fields[3], deadlineMs: fields[4])
+        case "prepare": await account.prepare()
+        case "enroll": return show(try await account.enroll(password: first, key: bytes(second)))
+        case "recover": return show(try await account.recover(password: first))
+        case "status": return show(try await account.status())
+        case "change_password": return show(try await account.changePassword(current: first, new: second))
+        case "replace_key": return show(try await account.replaceKey(password: first, key: bytes(second)))
+        case "erase": return show(try await account.erase(password: first))
+        case "reset_password": return show(try await account.resetPassword(key: bytes(first), new: second))
+        case "delete": return show(try await account.delete())
+        case "told": return ["told"] + told.obstacles.withLock { $0.map(snakeCase) }
+        case "renew": try await account.renew(credentials: first)
+        case "start": started = Task { try await obey(Array(fields.dropFirst())) }
+        case "cancel":
+            started.cancel()
+            _ = await started.result
+            return [account.mayBeCommitted ? "unknown" : "refused"]
+        case "stack": stack = first == "own" ? Unmasking() : nil
+        case "weakness": return [checkPassword(password: first, leastBits: UInt32(second))?.reason ?? "ok"]
+        case "printed": return ["\(latest!)"]
+        case "vector":
+            let numbers = fields.dropFirst(5).map { UInt32($0)! }
+            let cost = Stretching(memoryKib: numbers[0], passes: numbers[1], lanes: numbers[2])
+            return rawVector(fleet: first, name: second, password: fields[3], cost: cost, key: bytes(fields[4]))
+        default: fatalError("no such request: \(fields[0])")
+        }
+        return ["ok"]
+    }
+
+    func signIn(fleet: String, name: String, credentials: String, deadlineMs: String) throws {
+        told = Told()
+        let client = try Client(fleetJson: fleet, http: stack, allowTestFleets: true)
+        let options = Options(site: 0, deadlineMs: UInt32(deadlineMs)!)
+        account = try Account(client: client, name: name, credentials: credentials, options: options) {
+            [told] obstacle in told.obstacles.withLock { $0.append(obstacle) }
+        }
+    }
+
+    func show(_ outcome: Outcome) -> [String] {
+        latest = outcome
+        return switch outcome {
+        case .enrolled: ["enrolled"]
+        case .exists: ["exists"]
+        case .changed: ["changed"]
+        case .erased: ["erased"]
+        case .key(let key, let left): ["key", key.map { String(format: "%02x", $0) }.joined(), "\(left)"]
+        case .wrong(let left): ["wrong", "\(left)"]
+        case .active(let left): ["active", "\(left)"]
+        case .locked: ["locked"]
+        case .noAccount: ["no_account"]
+        case .refused(let obstacle): ["refused", snakeCase(obstacle)]
+        case .unknown(let obstacle): ["unknown", snakeCase(obstacle)]
+        case .denied: ["denied"]
+        case .invalid: ["invalid"]
+        }
+    }
+}
+
+func bytes(_ hex: String) -> Data {
+    Data(stride(from: 0, to: hex.count, by: 2).map { UInt8(hex.dropFirst($0).prefix(2), radix: 16)! })
+}
+
+func snakeCase(_ obstacle: Obstacle) -> String {
+    "\(obstacle)".map { $0.isUppercase ? "_" + $0.lowercased() : String($0) }.joined()
+}
+
+let phone = Phone()
+while let line = readLine() {
+    let reply: [String]
+    do {
+        reply = try await phone.obey(line.components(separatedBy: "\t"))
+    } catch SetupError.Denied {
+        reply = ["denied"]
+    } catch is SetupError {
+        reply = ["invalid"]
+    }
+    FileHandle.standardOutput.write(Data((reply.joined(separator: "\t") + "\n").utf8))
+}

@@ -1,0 +1,108 @@
+import Foundation
+
+/// One account on one phone. Keep it for as long as the password screen is shown, and then let go of it.
+///
+/// Calls may be made from any actor, and run one after another. Each call with a password is a guess, so disable
+/// the button while one runs. A call throws only `CancellationError`, if its task is cancelled: see `mayBeCommitted`.
+public final class Account: Sendable {
+    private let session: RawSession
+
+    /// Sends nothing, and throws `SetupError` if the credentials are for another name or fleet.
+    ///
+    /// - Parameters:
+    ///   - name: What the app itself knows and remembers, never something that came with the credentials. Whoever
+    ///     can change the name under which an app enrolls gets ten more guesses at its password.
+    ///   - onObstacle: Hears within two seconds why a call is still waiting, off the main thread.
+    public init(
+        client: Client,
+        name: String,
+        credentials: String,
+        options: Options = Options(),
+        onObstacle: @escaping @Sendable (Obstacle) -> Void = { _ in }
+    ) throws {
+        session = try RawSession(
+            client: client, name: name, credentials: credentials, options: options, listener: Listener(onObstacle))
+    }
+
+    /// Once a cancelled call has ended, true means that it counts as `unknown`, and false as `refused`.
+    public var mayBeCommitted: Bool { session.mayBeCommitted() }
+
+    /// Does all that needs no password. Start it when the screen appears: any other call takes over from it.
+    public func prepare() async {
+        await cancellable { await session.prepare(cancellation: $0) }
+    }
+
+    /// Stores a key of 32 bytes under a password.
+    public func enroll(password: String, key: Data) async throws -> Outcome {
+        try await call(.enroll(password: password, key: key))
+    }
+
+    /// Makes one try. A wrong password costs one guess, and a right one none.
+    public func recover(password: String) async throws -> Outcome {
+        try await call(.recover(password: password))
+    }
+
+    /// Puts the same key under a new password. It costs one guess if `current` is wrong.
+    public func changePassword(current: String, new: String) async throws -> Outcome {
+        try await call(.changePassword(current: current, newPassword: new))
+    }
+
+    /// Puts a new key under the same password. It costs one guess if `password` is wrong.
+    public func replaceKey(password: String, key: Data) async throws -> Outcome {
+        try await call(.replaceKey(password: password, key: key))
+    }
+
+    /// Erases the record, and keeps the count of wrong guesses. It costs one guess if `password` is wrong.
+    public func erase(password: String) async throws -> Outcome {
+        try await call(.erase(password: password))
+    }
+
+    /// Replaces a forgotten password, for a phone that still holds the key. It costs no guess and returns none.
+    public func resetPassword(key: Data, new: String) async throws -> Outcome {
+        try await call(.resetPassword(key: key, newPassword: new))
+    }
+
+    /// Erases the key and locks the name for good, without a password. Success is `locked`.
+    public func delete() async throws -> Outcome {
+        try await call(.delete)
+    }
+
+    /// Says how many guesses are left, and costs none.
+    public func status() async throws -> Outcome {
+        try await call(.status)
+    }
+
+    /// Takes newer credentials, and keeps what is known of tries in doubt. For another name it throws `SetupError`.
+    public func renew(credentials: String) async throws {
+        try await session.renew(credentials: credentials)
+    }
+
+    private func call(_ request: RawRequest) async throws -> Outcome {
+        let outcome = await cancellable { await session.call(request: request, cancellation: $0) }
+        guard let outcome else { throw CancellationError() }
+        return outcome
+    }
+
+    private func cancellable<T>(_ work: (RawCancellation) async -> T) async -> T {
+        let cancellation = RawCancellation()
+        return await withTaskCancellationHandler { await work(cancellation) } onCancel: { cancellation.cancel() }
+    }
+}
+
+private final class Listener: RawListener {
+    private let onObstacle: @Sendable (Obstacle) -> Void
+
+    init(_ onObstacle: @escaping @Sendable (Obstacle) -> Void) { self.onObstacle = onObstacle }
+
+    func tell(obstacle: Obstacle) { onObstacle(obstacle) }
+}
+
+extension Obstacle {
+    /// In English, for a person.
+    public var reason: String { rawObstacleReason(obstacle: self) }
+}
+
+extension Weakness {
+    /// In English, for a person.
+    public var reason: String { rawWeaknessReason(weakness: self) }
+}
