@@ -57,7 +57,8 @@ class Run:
     def fill(self, fleet, *number):
         scale = self.options.account_scale
         accounts = int(self.workload["accounts"] * scale + 0.5)
-        words = ["--dir", fleet, "--accounts", accounts, "--account-scale", scale, "--boxes", *number]
+        words = ["--dir", fleet, "--accounts", max(accounts, self.options.ledger), "--records", accounts]
+        words += ["--account-scale", scale, "--mistyped", self.options.mistyped, "--boxes", *number]
         self.hushvault("fill", self.options.workload, *words)
 
     def hear(self, name):
@@ -92,6 +93,8 @@ def be_server(run):
             server.await_ready(options.patience)
         if is_box and any(fault.kind == "restore" for fault in mine):
             server.take_image(run.work / "image")
+        if is_box and options.cold:
+            drop_page_cache(server.disk)
         board.post("prepared")
         start = run.hear("start")
         with faults.cutting(cuts if can_cut else [], start, run.addresses):
@@ -104,6 +107,13 @@ def be_server(run):
         run.hear("collected")
     shutil.rmtree(fleet)
     return True
+
+
+def drop_page_cache(disk):
+    os.sync()
+    for path in disk.iterdir():
+        with suppress(FileNotFoundError), path.open("rb") as file:
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
 
 def allow_large_socket_buffers():
@@ -120,7 +130,8 @@ def be_generator(run):
     site, hosts = next((n, site["load"]) for n, site in enumerate(run.sites) if options.me in site["load"])
     run.unpack("fleet.tar", run.work / "fleet")
     bench = ["bench", options.workload, "--remote", run.work / "fleet", "--out", board.folder]
-    bench += ["--site", site, "--part", f"{hosts.index(options.me)}/{len(hosts)}", "--shards", len(run.generators)]
+    bench += ["--site", site, "--part", f"{hosts.index(options.me)}/{len(hosts)}"]
+    bench += ["--shards", len(run.generators) * options.check_one_in]
     bench += ["--rate-scale", options.rate_scale, "--account-scale", options.account_scale]
     run.hushvault(*bench, "--steps", "enroll")
     board.post("prepared")
@@ -130,7 +141,7 @@ def be_generator(run):
     board.post("loaded")
     run.hear("open")
     run.hushvault(*bench, "--steps", "audit")
-    zstd = ["zstd", "-1", "-T0", "-q", "--rm", *board.folder.glob("history-*.jsonl")]
+    zstd = ["zstd", "-1", "-T0", "-q", "--rm", *(board.folder / f"history-{n}.jsonl" for n in range(len(run.generators)))]
     subprocess.run(zstd, check=True, timeout=options.patience)
     board.post("audited")
     passed = check_shard(run, run.hear("audited"))
@@ -244,6 +255,10 @@ def parse_options():
     add("--first-port", default=7000, type=int, help="of the three that a box or a gateway listens on")
     add("--rate-scale", default=1, type=float)
     add("--account-scale", default=1, type=float)
+    add("--ledger", default=0, type=int, metavar="ACCOUNTS", help="pad the ledger to this size, with no records")
+    add("--mistyped", default=0, type=float, metavar="SHARE", help="of the padding, with one wrong guess each")
+    add("--cold", action="store_true", help="drop each box's files from the page cache before the load")
+    add("--check-one-in", default=1, type=int, metavar="N", help="check all the calls on one account in N")
     add("--patience", default=120, type=int, metavar="SECONDS", help="the limit on each stage but the load")
     add("--set", action="append", default=[], metavar="FIELD=VALUE", help="add to every box's config")
     add("--set-gateway", action="append", default=[], metavar="FIELD=VALUE", help="add to every gateway's config")

@@ -165,7 +165,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--binary", default="hushvault")
     parser.add_argument("--dir", type=Path, required=True, help="this machine's copy of the founded folder")
-    parser.add_argument("--workload", default="workloads/scale.toml")
+    parser.add_argument("--workload", default="workloads/scale-five-boxes.toml")
     parser.add_argument("--out", type=Path, default=Path("out"))
     roles = parser.add_subparsers(required=True)
     box = roles.add_parser("box", help="fill one box's disk, run the box, and mistreat it under load")

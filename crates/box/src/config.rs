@@ -23,6 +23,8 @@ pub struct Config {
     pub batch_ms: Option<u64>,
     /// With `false`, a leader sends straight to every follower. That is for comparisons.
     pub relays: Option<bool>,
+    /// How fast this box fetches what it lacks, in MB a second. What it lends is limited in proportion.
+    pub rebuild_mb_s: Option<u64>,
     /// Threads for calls. The default is one for each core.
     pub workers: Option<usize>,
     /// A one-way delay on frames to other sites, for rehearsals on one machine.
@@ -77,6 +79,7 @@ impl Config {
             tick: self.tick_ms.map_or(usual.tick, Duration::from_millis),
             batch: self.batch_ms.map_or(usual.batch, Duration::from_millis),
             relays: self.relays.unwrap_or(usual.relays),
+            rebuild_bytes_per_s: self.rebuild_mb_s.map_or(usual.rebuild_bytes_per_s, |mb| mb * 1_000_000),
             ..usual
         }
     }
@@ -94,6 +97,8 @@ impl Config {
         }
         rule(self.tick_ms.is_none_or(|ms| (1..=1000).contains(&ms)), "`tick_ms` must be from 1 to 1000")?;
         rule(self.batch_ms.is_none_or(|ms| ms <= 1000), "`batch_ms` must be at most 1000")?;
+        let rebuild = self.rebuild_mb_s.is_none_or(|mb| (5..=100_000).contains(&mb));
+        rule(rebuild, "`rebuild_mb_s` must be from 5 to 100000")?;
         rule(self.workers.is_none_or(|n| (1..=256).contains(&n)), "`workers` must be from 1 to 256")?;
         rule(self.site_delay_ms <= 1000, "`site_delay_ms` must be at most 1000")?;
         rule(!self.chip.starts_with(&self.disk), "`chip` must lie outside `disk`, which may be wiped")

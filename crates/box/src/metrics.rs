@@ -104,7 +104,7 @@ fn process() -> Registry {
 
 type Reading = fn(&LogStatus) -> i64;
 
-const FOR_EACH_LOG: [(&str, &str, Reading); 16] = [
+const FOR_EACH_LOG: [(&str, &str, Reading); 17] = [
     ("log_leader", "The leader's seat, or -1", |log| log.leader.map_or(-1, i64::from)),
     ("log_seated", "Whether this box has a vote", |log| log.seated.into()),
     ("log_swapping", "Whether a change of seats is unfinished", |log| log.swapping.into()),
@@ -113,6 +113,7 @@ const FOR_EACH_LOG: [(&str, &str, Reading); 16] = [
     ("log_applied", "The last applied index", |log| log.applied as i64),
     ("log_missing_records", "Records still to be fetched", |log| log.missing_records as i64),
     ("log_missing_ledger_bytes", "Ledger still to be fetched", |log| log.missing_ledger_bytes as i64),
+    ("log_ledger_bytes", "The length of the ledger file", |log| log.ledger_bytes as i64),
     ("log_enrollments", "Enrollments since founding", |log| log.enrollments as i64),
     ("log_wrong_guesses", "Wrong guesses since founding", |log| log.wrong_guesses as i64),
     ("log_lockouts", "Accounts locked since founding", |log| log.lockouts as i64),
@@ -138,6 +139,8 @@ fn gauges(status: Option<&Status>) -> Registry {
     let total = |figure: fn(&LogStatus) -> u64| status.total(figure).try_into().unwrap_or(i64::MAX);
     gauge("allowance_granted", "Wrong guesses that the custodians allow", total(|log| log.allowance_granted));
     gauge("allowance_spent", "Wrong guesses counted against the allowance", total(|log| log.allowance_spent));
+    let left = status.rebuild_seconds_left().map_or(0, |seconds| seconds.try_into().unwrap_or(i64::MAX));
+    gauge("rebuild_seconds_left", "How long a long catching up will still take, or 0", left);
     gauge("amendments", "Amendments to the charter", status.in_force.serial().into());
     for (name, help, read) in FOR_EACH_LOG {
         let family: Family<[(&str, usize); 1], Gauge> = add(&mut registry, name, help);

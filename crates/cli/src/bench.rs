@@ -92,7 +92,7 @@ pub struct Fill {
     /// Multiplies the workload's number of accounts.
     #[arg(long, default_value_t = 1.0)]
     account_scale: f64,
-    /// To save disk, give fillers a record only among this many of the newest accounts.
+    /// To save disk, give records only to this many of the newest accounts, the workload's among them.
     #[arg(long)]
     records: Option<u64>,
     /// The share of the fillers, from 0 to 1, that have made one wrong try.

@@ -16,6 +16,7 @@ use crate::order::Incarnation;
 use crate::relay::Relay;
 use crate::requests::{Answer, Outcome};
 use crate::shelf::Task;
+use crate::stock::Duty;
 use crate::{JournalJob, LOGS, Notice, Seat, ShelfJob};
 
 /// Timing and sizes. None of them matters for safety.
@@ -35,6 +36,8 @@ pub struct Pace {
     pub append_bytes: usize,
     /// How many records one request fetches or one step of the scrub checks.
     pub chunk_records: usize,
+    /// How fast a box fetches a ledger and records that it lacks. What it lends is limited in proportion.
+    pub rebuild_bytes_per_s: u64,
 }
 
 impl Default for Pace {
@@ -47,6 +50,7 @@ impl Default for Pace {
             window_bytes: 16 << 20,
             append_bytes: 64 << 10,
             chunk_records: 4096,
+            rebuild_bytes_per_s: 100_000_000,
         }
     }
 }
@@ -87,6 +91,7 @@ pub(crate) struct Context {
     pub relay: Relay,
     /// This box is about to stop.
     pub leaving: bool,
+    pub duty: Duty,
     /// How far this box has applied each log.
     pub seen: [Position; LOGS],
     /// For each log, the furthest entry that a committed batch says its box had applied.
@@ -110,6 +115,7 @@ impl Context {
             keys,
             linked: BTreeSet::new(),
             leaving: false,
+            duty: Duty::Nothing,
             seen: Default::default(),
             seen_elsewhere: Default::default(),
             shelf_backlog: 0,

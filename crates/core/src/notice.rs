@@ -20,6 +20,8 @@ pub enum Notice {
     RecordsSuperseded { log: usize, count: usize },
     #[error("log {log} fetched its ledger up to byte {offset} of {goal}")]
     FetchedBlocks { log: usize, offset: u64, goal: u64 },
+    #[error("log {log} has fetched {percent}% of its ledger and records, and needs about {seconds} s more")]
+    Rebuilding { log: usize, percent: u64, seconds: u64 },
     #[error("log {log} is fetching {count} records from box {from}")]
     FetchingRecords { log: usize, count: usize, from: Seat },
     #[error("box {seat} has stopped sending records of log {log}; asking others")]

@@ -33,6 +33,11 @@ impl Status {
     pub fn total(&self, figure: impl Fn(&LogStatus) -> u64) -> u64 {
         self.logs.iter().map(figure).sum()
     }
+
+    /// The logs are fetched side by side, so the slowest decides.
+    pub fn rebuild_seconds_left(&self) -> Option<u64> {
+        self.logs.iter().filter_map(|log| log.rebuild_seconds_left).max()
+    }
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -52,6 +57,10 @@ pub struct LogStatus {
     pub missing_records: u64,
     /// Bytes of the ledger file that this box has yet to fetch. Their records come with them.
     pub missing_ledger_bytes: u64,
+    /// The bytes that it has.
+    pub ledger_bytes: u64,
+    /// How long the missing bytes will take, at the rate of the last few seconds.
+    pub rebuild_seconds_left: Option<u64>,
     pub enrollments: u64,
     pub wrong_guesses: u64,
     pub lockouts: u64,

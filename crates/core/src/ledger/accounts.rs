@@ -50,6 +50,12 @@ impl Accounts {
         slot
     }
 
+    /// Its slot looks free to the scrub and to a rebuild, but is never given to another account.
+    pub fn insert_without_record(&mut self, account: AccountHash) {
+        let slot = self.insert(account);
+        self.rows[slot as usize].version = NO_VERSION;
+    }
+
     pub fn remove(&mut self, account: AccountHash) -> Option<Slot> {
         let theirs = |slot: &Slot| self.rows[*slot as usize].account == account;
         let (slot, _) = self.index.of_mut(account).find_entry(spread(account), theirs).ok()?.remove();

@@ -21,7 +21,7 @@ use crate::{Journal, JournalJob, LOGS, Shelf, ShelfJob};
 /// An account as it is to be found on the disks.
 pub struct Account<'a> {
     pub hash: AccountHash,
-    /// Without one, its slot stays a hole in the file, which a box takes for damage.
+    /// Without one it is a placeholder, and its slot stays a hole in the file.
     pub record: Option<&'a Enroll>,
     /// With ten it is locked. Fewer were typos, and have been refunded.
     pub wrong_tries: u8,
@@ -49,8 +49,9 @@ impl<D: Disk> Fill<D> {
         let (log, mut puts, mut pieces) = (usize::from(self.ledger.log), Vec::new(), Vec::new());
         for Account { hash, record, wrong_tries } in accounts {
             self.ledger.begin_entry(self.ledger.through() + 1);
+            let fact = if record.is_some() { Fact::Enrolled } else { Fact::Placeholder };
             if hash.home() == log
-                && let Some(SlotChange::Filled(at)) = self.ledger.learn(Fact::Enrolled(hash))
+                && let Some(SlotChange::Filled(at)) = self.ledger.learn(fact(hash))
                 && let Some(body) = record.filter(|_| wrong_tries < GUESSES)
             {
                 let record = Record::new(body.id, body.record.clone());

@@ -60,6 +60,9 @@ pub(crate) enum Fact {
     Deleted(AccountHash),
     /// Follows the tenth `Wrong`.
     Locked(AccountHash),
+    /// An account that takes its room in the ledger but has no record, so that a test fleet of the real size fits
+    /// on small disks. No command makes one: only `fill` does.
+    Placeholder(AccountHash),
 }
 
 /// What a fact means for the record file.
@@ -131,6 +134,11 @@ impl Ledger {
                 self.totals.enrollments += 1;
                 let slot = self.accounts.insert(account);
                 self.locator(slot).map(SlotChange::Filled)
+            }
+            Fact::Placeholder(account) => {
+                self.totals.enrollments += 1;
+                self.accounts.insert_without_record(account);
+                None
             }
             Fact::Held(account, try_id) => {
                 self.totals.held += 1;

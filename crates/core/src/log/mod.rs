@@ -373,6 +373,8 @@ impl Log {
             copy: if baseless { Position::GENESIS } else { copy },
             missing_records: self.stock.missing() as u64,
             missing_ledger_bytes: self.stock.missing_bytes(&self.ledger),
+            ledger_bytes: self.ledger.head().offset,
+            rebuild_seconds_left: self.stock.seconds_left(&self.ledger),
             enrollments: totals.enrollments,
             wrong_guesses: totals.wrong_guesses,
             lockouts: totals.lockouts,

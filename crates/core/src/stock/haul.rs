@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use super::REPLY_TICKS;
+use super::{REPLY_TICKS, Throttle};
 use crate::context::Context;
 use crate::frame::{Frame, LogFrame};
 use crate::record::{Locator, NO_VERSION, Slot};
@@ -51,7 +51,6 @@ impl Haul {
 
     pub fn sought(&mut self, cx: &mut Context, lacking: &[Locator]) {
         self.shelf_jobs -= 1;
-        self.last_progress = cx.now;
         let span = cx.pace.chunk_records as Slot;
         self.unasked.extend(lacking.chunk_by(|a, b| a.slot / span == b.slot / span).map(<[_]>::to_vec));
         if !lacking.is_empty() {
@@ -60,13 +59,18 @@ impl Haul {
     }
 
     /// Asks for more, or gives up on a silent peer and returns all that is still lacking.
-    pub fn poll(&mut self, cx: &mut Context) -> Vec<Locator> {
+    pub fn poll(&mut self, cx: &mut Context, throttle: &mut Throttle) -> Vec<Locator> {
+        if self.asked.is_empty() {
+            self.last_progress = cx.now;
+        }
         while self.asked.len() < WINDOW
+            && throttle.is_open(cx)
             && let Some(stretch) = self.unasked.pop_front()
         {
             let (first, last) = (stretch[0].slot, stretch[stretch.len() - 1].slot);
             let frame = LogFrame::WantStretch { first, slots: last - first + 1 };
             cx.send(self.peer, &Frame::Log(self.log as u8, frame));
+            throttle.fetched(cx, stretch.len() * Locator::LEN);
             self.asked.insert(first, stretch);
         }
         if self.asked.is_empty() || cx.within(REPLY_TICKS, self.last_progress) {

@@ -2,15 +2,22 @@
 //! the box lacks, and lends to peers.
 
 mod haul;
+mod progress;
 mod scrub;
 mod source;
+mod throttle;
 mod wants;
 
 use std::time::Duration;
 
+use bytes::Bytes;
+
 use self::haul::Haul;
+use self::progress::Progress;
 use self::scrub::Scrub;
 use self::source::Source;
+pub(crate) use self::throttle::Duty;
+use self::throttle::Throttle;
 use self::wants::Wants;
 use crate::context::Context;
 use crate::frame::{Checkpoint, Frame, LogFrame, Records};
@@ -19,11 +26,15 @@ use crate::ledger::blocks::{Piece, Tip};
 use crate::ledger::{Put, SlotChange};
 use crate::record::Locator;
 use crate::shelf::{Done, Task};
-use crate::{Ledger, Notice, Seat, Ticket};
+use crate::{Ledger, Seat, Ticket};
 
 const REPLY_TICKS: u32 = 40;
 /// New records wait this long for company, unless someone wants one. Each write wakes two threads.
 const WRITE_TICKS: u32 = 12;
+/// A box imports for itself once its neighbours have given it nothing for this long, and for a little longer
+/// with each that comes before it. They may be cut off or halted.
+const IMPORT_TICKS: u32 = 200;
+const IMPORT_STAGGER_TICKS: u32 = 25;
 const MAX_LENT_RECORDS: usize = 16_384;
 
 pub(crate) struct Stock {
@@ -43,6 +54,11 @@ pub(crate) struct Stock {
     next_block_request: Duration,
     /// Where the ledger file must reach, while a snapshot waits for it.
     goal_offset: u64,
+    /// When blocks last arrived, or none were lacking.
+    last_blocks: Duration,
+    fetching: Throttle,
+    lending: Throttle,
+    progress: Progress,
     haul: Haul,
     wants: Wants,
     scrub: Scrub,
@@ -63,6 +79,10 @@ impl Stock {
             source: Source::new(cx, log),
             next_block_request: cx.now,
             goal_offset: 0,
+            last_blocks: cx.now,
+            fetching: Throttle::default(),
+            lending: Throttle::default(),
+            progress: Progress::default(),
             haul: Haul::new(log),
             wants: Wants::new(log),
             scrub: Scrub::new(log, ledger),
@@ -84,6 +104,10 @@ impl Stock {
     /// How much of the ledger file is still to be fetched.
     pub fn missing_bytes(&self, ledger: &Ledger) -> u64 {
         self.goal_offset.saturating_sub(ledger.head().offset)
+    }
+
+    pub fn seconds_left(&self, ledger: &Ledger) -> Option<u64> {
+        self.progress.seconds_for(self.missing_bytes(ledger))
     }
 
     pub fn missing(&self) -> usize {
@@ -126,7 +150,10 @@ impl Stock {
         if let Some(goal) = goal {
             ledger.absorb_tip(goal, |change| self.wants.absorbed(change));
         }
-        let left_over = self.haul.poll(cx);
+        if self.missing_bytes(ledger) == 0 || !self.haul.is_idle() {
+            self.last_blocks = cx.now;
+        }
+        let left_over = self.haul.poll(cx, &mut self.fetching);
         self.want(ledger, left_over);
         if self.wants.is_due(cx) && !cx.shelf_is_busy() {
             self.write_puts(cx);
@@ -151,12 +178,24 @@ impl Stock {
         if let Some(head) = lacking.or(self.scrub.broken_block())
             && self.pieces.is_empty()
             && cx.now >= self.next_block_request
-            && let Some(peer) = self.source.current(cx)
+            && self.fetching.is_open(cx)
+            && let Some(peer) = self.source_of_blocks(cx, ledger)
         {
             // A useful reply makes this peer the source again.
             self.source.pass_over(peer);
             self.next_block_request = cx.now + cx.ticks(REPLY_TICKS);
             cx.send(peer, &Frame::Log(self.log as u8, LogFrame::WantBlocks { offset: head.offset }));
+        }
+    }
+
+    /// A short gap is not worth waiting for a neighbour to import it.
+    fn source_of_blocks(&self, cx: &Context, ledger: &Ledger) -> Option<Seat> {
+        let is_long = self.missing_bytes(ledger) > cx.pace.segment_bytes as u64 / 32;
+        let ahead = self.source.importers_ahead(cx);
+        if is_long && ahead > 0 && cx.within(IMPORT_TICKS + ahead * IMPORT_STAGGER_TICKS, self.last_blocks) {
+            self.source.current_neighbour(cx)
+        } else {
+            self.source.current(cx)
         }
     }
 
@@ -187,6 +226,10 @@ impl Stock {
                 self.write_puts(cx);
                 cx.shelve(self.log, Task::ReadStretch { asker: from, first, slots });
             }
+            // With nothing, the asker goes on to the next peer. Records are not refused: they end what was begun.
+            LogFrame::WantBlocks { offset } if !self.lending.is_open(cx) => {
+                cx.send(from, &Frame::Log(self.log as u8, LogFrame::Blocks { offset, bytes: Bytes::new() }));
+            }
             LogFrame::WantBlocks { offset } => cx.shelve(self.log, Task::ReadBlocks { asker: from, offset }),
             LogFrame::WantRecords { request, through, wanted } => {
                 let superseded = |locator: &Locator| ledger.through() >= through && !ledger.holds(locator);
@@ -211,9 +254,10 @@ impl Stock {
         }
         self.pieces.push(Piece { offset, bytes: bytes[..valid].to_vec() });
         self.source.prefer(from);
-        self.next_block_request = cx.now;
+        (self.next_block_request, self.last_blocks) = (cx.now, cx.now);
+        self.fetching.fetched(cx, valid);
         let (offset, goal) = (offset + valid as u64, self.goal_offset.max(ledger.head().offset));
-        cx.notice(Notice::FetchedBlocks { log: self.log, offset, goal });
+        self.progress.fetched(cx, self.log, offset, goal);
     }
 
     /// Slots at the end of the file are for the haul. Older ones that were filled anew lie scattered.
@@ -239,7 +283,12 @@ impl Stock {
                 return Some(flushed);
             }
             Done::Read { asker, reply } if asker == cx.me.seat() => self.receive(cx, ledger, asker, reply),
-            Done::Read { asker, reply } => cx.send(asker, &Frame::Log(self.log as u8, reply)),
+            Done::Read { asker, reply } => {
+                if let LogFrame::Blocks { bytes, .. } | LogFrame::Stretch { bytes, .. } = &reply {
+                    self.lending.lent(cx, bytes.len());
+                }
+                cx.send(asker, &Frame::Log(self.log as u8, reply));
+            }
             Done::Sought(lacking) => self.haul.sought(cx, &lacking),
             Done::Stowed(lacking) => {
                 self.haul.stowed();

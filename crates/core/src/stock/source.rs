@@ -1,13 +1,19 @@
 //! The peer that this box fetches from. It starts with a neighbour, and moves on from one that cannot help.
+//!
+//! When a whole site has lost its disks, one of its boxes *imports* each log from another site, and the rest copy
+//! from their neighbours. So the wide area carries the data once.
 
 use crate::Seat;
+use crate::charter::Charter;
 use crate::context::Context;
 
 pub(super) struct Source {
-    /// The neighbours come first.
+    /// The neighbours come first, and the idlest first among them.
     peers: Vec<Seat>,
     neighbours: usize,
     turn: usize,
+    /// The neighbours that import this log in preference to this box.
+    importers: Vec<Seat>,
 }
 
 impl Source {
@@ -15,14 +21,33 @@ impl Source {
         let (me, charter) = (cx.me.seat(), &cx.charter);
         let mut peers: Vec<_> = charter.all_seats().filter(|seat| *seat != me).collect();
         let shuffled = |seat: Seat| *blake3::hash(&[me, log as u8, seat]).as_bytes();
-        peers.sort_by_cached_key(|&seat| (charter.site_of(seat) != charter.site_of(me), shuffled(seat)));
-        let neighbours = peers.partition_point(|&seat| charter.site_of(seat) == charter.site_of(me));
-        Self { peers, neighbours, turn: 0 }
+        peers
+            .sort_by_cached_key(|&seat| (!cx.is_in_this_site(seat), busyness(charter, seat), shuffled(seat)));
+        let neighbours = peers.partition_point(|&seat| cx.is_in_this_site(seat));
+
+        let mut site = site_of(charter, me);
+        let first = log % site.len().max(1);
+        site.rotate_left(first);
+        let importers = site.into_iter().take_while(|seat| *seat != me).collect();
+        Self { peers, neighbours, turn: 0, importers }
     }
 
     pub fn current(&self, cx: &Context) -> Option<Seat> {
-        let (asked, rest) = self.peers.split_at(self.turn);
+        self.next_among(cx, &self.peers)
+    }
+
+    pub fn current_neighbour(&self, cx: &Context) -> Option<Seat> {
+        self.next_among(cx, &self.peers[..self.neighbours])
+    }
+
+    fn next_among(&self, cx: &Context, peers: &[Seat]) -> Option<Seat> {
+        let (asked, rest) = peers.split_at(self.turn.min(peers.len()));
         rest.iter().chain(asked).copied().find(|seat| cx.linked.contains(seat))
+    }
+
+    /// How many neighbours are up that would import this log before this box does.
+    pub fn importers_ahead(&self, cx: &Context) -> u32 {
+        self.importers.iter().filter(|seat| cx.linked.contains(seat)).count() as u32
     }
 
     pub fn pass_over(&mut self, seat: Seat) {
@@ -40,4 +65,15 @@ impl Source {
             self.turn = 0;
         }
     }
+}
+
+/// The seats of this seat's site, in order.
+fn site_of(charter: &Charter, seat: Seat) -> Vec<Seat> {
+    charter.all_seats().filter(|other| charter.site_of(*other) == charter.site_of(seat)).collect()
+}
+
+/// A site's first five seats may lead or relay, and gateways fill it from the last. The sixth of nine is idlest.
+fn busyness(charter: &Charter, seat: Seat) -> usize {
+    let site = site_of(charter, seat);
+    site.partition_point(|other| *other < seat).abs_diff(site.len() * 5 / 9)
 }

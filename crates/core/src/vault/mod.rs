@@ -20,12 +20,15 @@ use crate::log::{ELECTION_TICKS, Joiners, Log, Reach};
 use crate::opening::Opening;
 use crate::order::{Incarnation, OrderError, SignedOrder};
 use crate::requests::{Outcome, Requests};
+use crate::stock::Duty;
 use crate::{Ask, Effect, Found, JournalDone, LOGS, Ledger, Notice, Pace, Seat, ShelfDone, Status, Ticket};
 
 /// A box that has had no leader in some log for this long is not ready, and asks to join again.
 const TOUCH_TICKS: u32 = 50;
 /// When one log has had no leader for this long, all five stop, so that a reopening finds them still.
 const CLOSED_TICKS: u32 = 150;
+/// A box that has had a call within this time counts as one that gateways are using.
+const CALLS_TICKS: u32 = 2;
 const ANNOUNCE_TICKS: u32 = 15;
 /// How many attempts may be late in the whole fleet, each box having an equal share: half a second of peak.
 /// More would commit no sooner, and would keep heartbeats waiting behind them.
@@ -66,6 +69,7 @@ pub struct Vault {
     era: u32,
     logs: [Log; LOGS],
     requests: Requests,
+    last_ask: Option<Duration>,
     orphans: Orphans,
     joiners: Joiners,
     /// What this box last asked of the leaders.
@@ -94,6 +98,7 @@ impl Vault {
             cx,
             era,
             requests: Requests::default(),
+            last_ask: None,
             orphans: Orphans::default(),
             joiners: Joiners::default(),
             last_join: None,
@@ -111,6 +116,7 @@ impl Vault {
         self.cx.now = now;
         match event {
             Event::Ask { ticket, ask } if self.serves() => {
+                self.last_ask = Some(now);
                 self.requests.ask(&mut self.cx, &mut self.logs, ticket, ask)
             }
             Event::Ask { ticket, .. } => self.cx.answer(ticket, Outcome::Hint(Hint::NoMajority)),
@@ -247,6 +253,7 @@ impl Vault {
         first.carry_out(&self.cx, self.cx.keys.founding());
         others.iter_mut().for_each(|log| log.carry_out(&self.cx, first.ledger.in_force()));
         self.attend_clients();
+        self.cx.duty = self.duty();
         // No leader hands its log to a box that has lately announced itself, so one that is leaving does.
         if !self.cx.leaving && self.logs_in_touch(TOUCH_TICKS) == LOGS && self.logs.iter().all(Log::is_seated)
         {
@@ -259,6 +266,17 @@ impl Vault {
             self.next_announcement = self.cx.now + self.cx.ticks(ANNOUNCE_TICKS);
             self.cx.broadcast(&Frame::Join(join));
             self.opening.iter().for_each(|opening| opening.announce(&mut self.cx));
+        }
+    }
+
+    fn duty(&self) -> Duty {
+        let takes_calls = self.last_ask.is_some_and(|at| self.cx.within(CALLS_TICKS, at));
+        if takes_calls || self.logs.iter().any(Log::leads) {
+            Duty::Clients
+        } else if self.serves() {
+            Duty::Votes
+        } else {
+            Duty::Nothing
         }
     }
 

@@ -33,7 +33,7 @@ pub struct Filling {
     pub workload: Workload,
     /// With the fillers.
     pub accounts: u64,
-    /// Fillers have a record only among this many of the newest accounts.
+    /// Only this many of the newest accounts have records. The workload's are spread among those.
     pub records: u64,
     /// The shares of the fillers that have made one wrong try, and ten.
     pub mistyped: f64,
@@ -68,8 +68,8 @@ impl Filling {
     pub fn run(&self, folder: &Folder) -> Result<()> {
         let Workload { seed, accounts, .. } = self.workload;
         ensure!(
-            self.accounts >= accounts,
-            "the workload alone has {accounts} accounts; ask for at least that"
+            self.with_records() >= accounts,
+            "the workload alone has {accounts} accounts; ask for at least that many, with records"
         );
         let (membership, chips) = found(folder)?;
         files::publish(&folder.path().join(FILLED), &Filled { seed, accounts })?;
@@ -106,12 +106,18 @@ impl Filling {
         Ok(())
     }
 
+    fn with_records(&self) -> u64 {
+        self.records.min(self.accounts)
+    }
+
     fn place(&self, keys: &Keys, cost: Stretching, people: &People, position: u64) -> Placed {
-        let stride = self.accounts / self.workload.accounts;
-        let own = position.is_multiple_of(stride) && position / stride < self.workload.accounts;
-        let person = if own { people.enrolled(position / stride) } else { People::filler(position) };
+        let stride = self.with_records() / self.workload.accounts;
+        let number = position.checked_sub(self.accounts - self.with_records());
+        let number = number.filter(|at| at.is_multiple_of(stride)).map(|at| at / stride);
+        let own = number.filter(|number| *number < self.workload.accounts);
+        let person = own.map_or_else(|| People::filler(position), |number| people.enrolled(number));
         let hash = keys.hash(&person.account);
-        Placed { position, hash, own: own.then(|| Box::new(enrollment(&person, cost))) }
+        Placed { position, hash, own: own.map(|_| Box::new(enrollment(&person, cost))) }
     }
 
     fn account<'a>(&self, placed: &'a Placed, shared: &'a Enroll) -> Account<'a> {

@@ -154,6 +154,7 @@ impl Layout {
             tick_ms: None,
             batch_ms: None,
             relays: None,
+            rebuild_mb_s: None,
             workers: None,
             site_delay_ms: self.rtt_ms.div_ceil(2),
             listen: hushvault_box::Listen { gateways: at(0), peers: at(1), admin: at(2) },

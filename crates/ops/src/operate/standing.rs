@@ -129,7 +129,14 @@ fn why_not_ready(status: &Status, eras: &RangeInclusive<u32>) -> String {
     } else {
         let (bytes, records): (u64, u64) =
             (logs().map(|log| log.missing_ledger_bytes).sum(), logs().map(|log| log.missing_records).sum());
-        format!("catching up: {bytes} ledger bytes and {records} records to go")
+        let held = status.total(|log| log.ledger_bytes);
+        let percent = 100.0 * held as f64 / (held as f64 + bytes as f64);
+        match status.rebuild_seconds_left() {
+            Some(left) => {
+                format!("catching up: {percent:.0}% done, about {} min {} s left", left / 60, left % 60)
+            }
+            None => format!("catching up: {bytes} ledger bytes and {records} records to go"),
+        }
     }
 }
 

@@ -1,0 +1,53 @@
+//! Holds a flow of bytes to a rate, so that a rebuild leaves disks, links and threads to clients.
+
+use std::time::Duration;
+
+use crate::LOGS;
+use crate::context::Context;
+
+/// This much of the rate may be saved up, so a box that was only restarted is not held back at all.
+const BURST_TICKS: u32 = 10;
+
+/// What clients would lose if this box were slow. It decides how much the box lends to one that rebuilds.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Duty {
+    /// It does not serve, perhaps because it is rebuilding too.
+    Nothing,
+    Votes,
+    /// It leads a log, or is taking calls.
+    Clients,
+}
+
+#[derive(Default)]
+pub(super) struct Throttle {
+    /// When all that has passed will have been paid for.
+    paid_at: Duration,
+}
+
+impl Throttle {
+    pub fn is_open(&self, cx: &Context) -> bool {
+        self.paid_at <= cx.now + cx.ticks(BURST_TICKS)
+    }
+
+    /// Each log fetches at a fifth of the box's rate.
+    pub fn fetched(&mut self, cx: &Context, bytes: usize) {
+        self.charge(cx, Self::cost(cx, bytes));
+    }
+
+    /// A box that only votes lends enough for two that rebuild, and one with clients a quarter of what one needs.
+    pub fn lent(&mut self, cx: &Context, bytes: usize) {
+        match cx.duty {
+            Duty::Nothing => {}
+            Duty::Votes => self.charge(cx, Self::cost(cx, bytes) / 2),
+            Duty::Clients => self.charge(cx, Self::cost(cx, bytes) * 4),
+        }
+    }
+
+    fn cost(cx: &Context, bytes: usize) -> Duration {
+        Duration::from_secs_f64((bytes * LOGS) as f64 / cx.pace.rebuild_bytes_per_s as f64)
+    }
+
+    fn charge(&mut self, cx: &Context, cost: Duration) {
+        self.paid_at = self.paid_at.max(cx.now) + cost;
+    }
+}
