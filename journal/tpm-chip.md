@@ -59,5 +59,9 @@ All on `swtpm` 0.7.1, on one shared and busy machine.
 - With every command slowed to 100 ms and the counters advancing without pause, three power cuts of the whole fleet lost nothing, and a new
   chip proved itself within a peer's 3 s. With every TPM hanging in the middle of an advance, tries went on.
 - A tap on the bus counted 1 write for an advance, 2 for a start, 2 for a reopening, 7 for an upgrade and 10 for joining.
+- Five boxes served 789 tries a second for 21 minutes, at 68cce62, with no failed call. Each synced its journal and marks about 124,700 times, and
+  wrote its TPM **once**. That is not peak, which this machine cannot hold, but only a timer, a start, an order or an amendment writes the TPM.
+- Four rules were taken out, and a test failed for each: the second advance at a start, the cap on the register, the counter in a blank chip's
+  identity, and the refusal of a chip with lost marks to accept an order.
 
 **Not done.** No real TPM, and no boot image. The simulator and the models do not know of lost marks. The makers cannot be amended.
