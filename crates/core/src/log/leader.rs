@@ -21,7 +21,7 @@ use crate::{LOGS, Notice, Seat, encode};
 const MAX_INBOX: usize = 8 << 20;
 const ENTRY_BYTES: usize = 256 << 10;
 /// An incarnation that has said nothing for this long may lose its place to a newer one.
-const SILENT_TICKS: u32 = 25;
+const SILENT_TICKS: u32 = 20;
 const SNAPSHOT_TICKS: u32 = 75;
 /// A box must have settled for this long before it is handed a log, and so must a leader before it hands one on.
 const SETTLE_TICKS: u32 = 100;
@@ -266,7 +266,7 @@ impl Leader {
             let slack = if progress.state == ProgressState::Replicate { 64 } else { 0 };
             progress.matched + slack >= raft.raft_log.committed
         });
-        close && self.heard.get(&id).is_some_and(|at| cx.within(SILENT_TICKS / 2, *at))
+        close && self.heard.get(&id).is_some_and(|at| cx.within(LOST_TICKS, *at))
     }
 
     /// Raft sends a follower nothing more until it hears what became of its snapshot.

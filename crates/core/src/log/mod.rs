@@ -41,7 +41,7 @@ use crate::{Ledger, LogStatus, Notice, Seat, Ticket, shelf};
 
 /// Followers count only a leader that has heard a majority within this time. One that has not goes on for a
 /// second or more, and they would take commands all that while which they ought to refuse.
-const BACKED_TICKS: u32 = 10;
+const BACKED_TICKS: u32 = 8;
 
 /// A leader that has missed a heartbeat by this much is not waited for.
 const LOST_TICKS: u32 = 8;
