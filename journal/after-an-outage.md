@@ -38,7 +38,7 @@ Each has a test. They were not measured one by one on 45 machines, so we cannot 
 
 | | before | now |
 |---|---|---|
-| laggards (`log/pacing.rs`) | all at once, or wedged | three at a time, nearest first; a window that does not move for 500 ms is written off |
+| laggards (`consensus/pacing.rs`) | all at once, or wedged | three at a time, nearest first; a window that does not move for 500 ms is written off |
 | a box that lags | called itself ready, and kept clients waiting | counts that log as lost |
 | a box without a majority | did 268,000 handshakes a second over the fleet, to refuse inside them | does 100 a box, and gives the rest an alert of its own. In an outage the machines had 80 idle cores, against 42 |
 | a stalled log | showed no delay, since only commits measured one, so everyone was let in | at most 16,384 late attempts in the fleet |

@@ -19,7 +19,7 @@ commit was made, and any majority of such seats includes a chip whose mark is ah
 - We first wanted to read the chips from the copy's Raft configuration. But a reopening rewrites that, so two copies at one
   position would disagree. And a checkpoint moves only every 32 MB, so an idle fleet would have lost a seat's say with each new chip.
   Instead the leader appends `Swapped` after it has applied the end of the swap. That is true even in an uncommitted tail,
-  provided that no desk can resend it to a leader with an older log.
+  provided that no proposer can resend it to a leader with an older log.
 - The first sketch opened a seat that changes hands as a vacancy. But boxes with older copies open too, and cannot work
   out the same voters. So the voters come from the order alone, and the opener refuses one that names a chip with no say.
 - Retired chips can gather a majority of acceptances for a rival order in the same era. So an older copy opens only when Raft
@@ -46,4 +46,4 @@ named retired ones), 1,000 of 3 and 16 of 45. With one rule taken out at a time,
 | a leader seats only the rightful generation | **0** |
 | an older copy waits for its own order | **0** |
 
-The last two take more coincidences than it finds. Each has a test of its own in `log/tests/retired.rs`, which fails without its rule.
+The last two take more coincidences than it finds. Each has a test of its own in `consensus/tests/retired.rs`, which fails without its rule.

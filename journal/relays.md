@@ -26,7 +26,7 @@ a relay cannot reach is sent to directly for ten seconds. With one box in a site
 
 ## The storm
 
-A review built a model with the real logs, 45 boxes, 80 ms and a speed for each link; it is now `log/tests`. At peak, **one stall of
+A review built a model with the real logs, 45 boxes, 80 ms and a speed for each link; it is now `consensus/tests`. At peak, **one stall of
 300 ms on the links to the relays never healed**: commits took 3.1 s after 8 s, and rising. The relay seemed silent, so the leader
 chose another. New appends overtook the old, and all nine boxes rejected them. Each was then sent its own backlog through the new
 relay, which fell silent under nine copies.

@@ -82,7 +82,7 @@ each attempt it asks the real rule whether the right password would have matched
 verdict, tallied or not. Eleven on one account fail the seed.
 
 Counting the tries that lanes hold would have been simpler. It would miss the third bug, which compares and holds nothing.
-The cost is `crates/core/src/log/commit/replay.rs`, behind a feature that only the lab asks for. It reads the frames that it is handed,
+The cost is `crates/core/src/consensus/commit/replay.rs`, behind a feature that only the lab asks for. It reads the frames that it is handed,
 and no box calls it.
 
 ## Rare catches

@@ -3,17 +3,17 @@
 use hushvault_protocol::exchange::Proof;
 use hushvault_protocol::reset::{ResetCheck, ResetSecret};
 use hushvault_protocol::{Version, secret_bytes};
-use raft::eraftpb::{Entry, EntryType};
 use serde::{Deserialize, Serialize};
 use subtle::ConstantTimeEq;
 
 use crate::LOGS;
 use crate::admission::Sighting;
 use crate::amendment::Article;
+use crate::consensus::Committed;
+use crate::frame::Entry;
 use crate::hardware::Position;
 use crate::keys::{AccountHash, TryId};
 use crate::ledger::rule::{Pardon, WrongTry};
-use crate::log::Committed;
 use crate::order::Incarnation;
 use crate::record::Sealed;
 
@@ -21,13 +21,13 @@ use crate::record::Sealed;
 ///
 /// A batch may be committed more than once, so every command must be harmless to repeat.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Batch {
+pub(crate) struct Batch<C = Command> {
     /// With `number`, this finds the waiting exchanges. Both are the box's own choice, never a client's.
     pub origin: Incarnation,
     pub number: u64,
     /// How far the box had applied each log. The term is 0 if the box did not know it.
     pub seen: [Position; LOGS],
-    pub commands: Vec<Command>,
+    pub commands: Vec<C>,
     /// For every box's admission. No ledger sees these.
     pub sightings: Vec<Sighting>,
 }
@@ -39,8 +39,7 @@ impl Batch {
     }
 
     pub fn all_in(entry: &Entry) -> Option<Vec<Self>> {
-        let mut rest: &[u8] = if entry.entry_type == EntryType::EntryNormal { &entry.data } else { &[] };
-        let mut batches = Vec::new();
+        let (mut rest, mut batches) = (entry.batches(), Vec::new());
         while !rest.is_empty() {
             let (batch, after) = postcard::take_from_bytes(rest).ok()?;
             batches.push(batch);

@@ -7,13 +7,12 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use crate::admission::Sighting;
-use crate::beat::Beat;
 use crate::charter::Charter;
-use crate::frame::{Frame, Parcel};
+use crate::consensus::{Beat, Relay};
+use crate::frame::Frame;
 use crate::hardware::Position;
 use crate::keys::Keys;
 use crate::order::Incarnation;
-use crate::relay::Relay;
 use crate::requests::{Answer, Outcome};
 use crate::shelf::Task;
 use crate::stock::Duty;
@@ -135,34 +134,6 @@ impl Context {
 
     pub fn is_in_this_site(&self, seat: Seat) -> bool {
         self.charter.site_of(seat) == self.charter.site_of(self.me.seat())
-    }
-
-    /// Takes a bundle from a peer, and returns the part of it that is not to be passed on.
-    pub fn unbundle(&mut self, from: Seat, mut parcels: Vec<Parcel>) -> Vec<Parcel> {
-        // Only a neighbour's own frames are passed on, so nothing can go round in a circle.
-        let (me, neighbour) = (self.me.seat(), self.is_in_this_site(from));
-        let onward = |Parcel { frame, .. }: &mut Parcel| {
-            neighbour && frame.from.seat() == from && frame.to.seat() != me
-        };
-        for parcel in parcels.extract_if(.., onward) {
-            self.relay.hold_acknowledgement(self.now, parcel.frame.to.seat(), parcel);
-        }
-        parcels
-    }
-
-    /// Feeds the neighbours whose turn it is, and returns this box's own share.
-    pub fn feed_site(&mut self) -> Vec<Parcel> {
-        let mut own = Vec::new();
-        for (to, parcels) in self.relay.release_appends(self.now) {
-            if to == self.me.seat() { own.extend(parcels) } else { self.send(to, &Frame::Bundle(parcels)) }
-        }
-        own
-    }
-
-    pub fn send_acknowledgements(&mut self) {
-        for (to, parcels) in self.relay.release_acknowledgements(self.now) {
-            self.send(to, &Frame::Bundle(parcels));
-        }
     }
 
     pub fn send(&mut self, to: Seat, frame: &Frame) {

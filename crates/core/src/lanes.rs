@@ -7,10 +7,11 @@
 use std::collections::VecDeque;
 
 use crate::command::{Attempt, Command, Matched, Milestone, Refund, Tally};
+use crate::consensus::Reach;
 use crate::context::Context;
 use crate::keys::{AccountHash, TryId};
 use crate::ledger::rule::{Hold, Pardon, WrongTry};
-use crate::log::{Log, Reach};
+use crate::replica::Replica;
 use crate::{LOGS, Ticket};
 
 /// A held try that is not tallied by now has probably lost its box.
@@ -20,11 +21,11 @@ const ORPHAN_TICKS: usize = 75;
 ///
 /// Tries that block nearer lanes are tallied on the way. If no lane is free, or the try is already known to be
 /// wrong, the wait is for a barrier behind those tallies, and then the request looks again.
-pub(crate) fn place(cx: &Context, logs: &mut [Log; LOGS], ticket: Ticket, attempt: &Attempt) -> usize {
+pub(crate) fn place(cx: &Context, logs: &mut [Replica; LOGS], ticket: Ticket, attempt: &Attempt) -> usize {
     let (account, home) = (attempt.account, attempt.account.home());
     let judged = is_judged(logs, attempt);
     let mut lanes: [usize; LOGS] = std::array::from_fn(|at| (home + at) % LOGS);
-    lanes.sort_by_key(|&lane| logs[lane].reach(cx));
+    lanes.sort_by_key(|&lane| logs[lane].consensus.reach(cx));
     for lane in lanes {
         if !judged
             && !logs[lane].ledger.is_spent()
@@ -32,20 +33,21 @@ pub(crate) fn place(cx: &Context, logs: &mut [Log; LOGS], ticket: Ticket, attemp
         {
             let mut attempt = attempt.clone();
             attempt.pardon = pardon;
-            logs[lane].desk.commit(cx, Some(ticket), Command::Attempt(attempt));
+            logs[lane].proposer.commit(cx, Some(ticket), Command::Attempt(attempt));
             return lane;
         }
         if let Some(id) = logs[lane].ledger.held(account).filter(|id| !judged || *id == attempt.try_id) {
             tally(cx, logs, lane, account, id);
         }
     }
-    logs[home].desk.barrier(Some(ticket));
+    logs[home].proposer.barrier(Some(ticket));
     home
 }
 
 /// Whether `place` would find the attempt a lane that has a leader.
-pub(crate) fn can_move(cx: &Context, logs: &[Log; LOGS], attempt: &Attempt) -> bool {
-    let open = |lane: usize| logs[lane].reach(cx) != Reach::Lost && is_free(logs, lane, attempt.account);
+pub(crate) fn can_move(cx: &Context, logs: &[Replica; LOGS], attempt: &Attempt) -> bool {
+    let open =
+        |lane: usize| logs[lane].consensus.reach(cx) != Reach::Lost && is_free(logs, lane, attempt.account);
     !is_judged(logs, attempt) && (0..LOGS).any(open)
 }
 
@@ -53,14 +55,14 @@ pub(crate) fn can_move(cx: &Context, logs: &[Log; LOGS], attempt: &Attempt) -> b
 /// lost with its box only leaves a typo charged.
 pub(crate) fn refund(
     cx: &Context,
-    logs: &mut [Log; LOGS],
+    logs: &mut [Replica; LOGS],
     right: &Attempt,
     matched: &Matched,
     earlier: &[TryId],
 ) {
     for lane in logs {
         for &id in earlier.iter().filter(|id| lane.ledger.is_charged(right.account, **id)) {
-            lane.desk.commit(cx, None, Command::Refund(Refund::new(right, matched, id)));
+            lane.proposer.commit(cx, None, Command::Refund(Refund::new(right, matched, id)));
         }
     }
 }
@@ -68,27 +70,27 @@ pub(crate) fn refund(
 /// Takes the next step of a change that is not yet settled, and returns the log to wait for.
 ///
 /// A fenced lane holds its last try against the old record, and any before that one was tallied to be pardoned.
-pub(crate) fn settle(cx: &Context, logs: &mut [Log; LOGS], ticket: Ticket, change: Milestone) -> usize {
+pub(crate) fn settle(cx: &Context, logs: &mut [Replica; LOGS], ticket: Ticket, change: Milestone) -> usize {
     let (account, home) = (change.account, change.account.home());
     let mut awaited = None;
     for lane in 0..LOGS {
         if logs[lane].ledger.fence(account) < change.version {
-            logs[lane].desk.commit(cx, None, Command::Fence(change));
-            awaited = awaited.into_iter().chain([lane]).max_by_key(|&log| logs[log].reach(cx));
+            logs[lane].proposer.commit(cx, None, Command::Fence(change));
+            awaited = awaited.into_iter().chain([lane]).max_by_key(|&log| logs[log].consensus.reach(cx));
         } else if logs[lane].ledger.held(account).is_some_and(|id| tally(cx, logs, lane, account, id)) {
             awaited.get_or_insert(home);
         }
     }
     match awaited {
-        Some(log) => logs[log].desk.barrier(Some(ticket)),
-        None => logs[home].desk.commit(cx, Some(ticket), Command::Settle(change)),
+        Some(log) => logs[log].proposer.barrier(Some(ticket)),
+        None => logs[home].proposer.commit(cx, Some(ticket), Command::Settle(change)),
     }
     awaited.unwrap_or(home)
 }
 
 /// Whether no lane needs to compare it: it is known to be wrong, or its record is outdated.
 pub(crate) fn is_judged(
-    logs: &[Log; LOGS],
+    logs: &[Replica; LOGS],
     attempt @ &Attempt { account, version, try_id, .. }: &Attempt,
 ) -> bool {
     logs[account.home()].ledger.review(attempt).is_err()
@@ -97,29 +99,29 @@ pub(crate) fn is_judged(
             .any(|lane| lane.ledger.held(account) == Some(try_id) || lane.ledger.fence(account) > version)
 }
 
-fn is_free(logs: &[Log; LOGS], lane: usize, account: AccountHash) -> bool {
+fn is_free(logs: &[Replica; LOGS], lane: usize, account: AccountHash) -> bool {
     !logs[lane].ledger.is_spent() && pardon(logs, lane, account).is_ok()
 }
 
 /// What an attempt must show in this lane. A lane that holds nothing needs no pardon.
-fn pardon(logs: &[Log; LOGS], lane: usize, account: AccountHash) -> Result<Option<Pardon>, Hold> {
+fn pardon(logs: &[Replica; LOGS], lane: usize, account: AccountHash) -> Result<Option<Pardon>, Hold> {
     let held = logs[lane].ledger.held(account);
     held.map(|held| logs[account.home()].ledger.pardon(account, lane, held)).transpose()
 }
 
 /// Whether every lane in which the account has a guess left has spent its allowance.
-pub(crate) fn is_out_of_allowance(logs: &[Log; LOGS], account: AccountHash) -> bool {
+pub(crate) fn is_out_of_allowance(logs: &[Replica; LOGS], account: AccountHash) -> bool {
     let spent = |lane: usize| logs[lane].ledger.is_spent();
     let blocked = |lane: usize| pardon(logs, lane, account) == Err(Hold::Final);
     (0..LOGS).any(spent) && (0..LOGS).all(|lane| spent(lane) || blocked(lane))
 }
 
 /// Proposes the tally of a held try, and says whether it needed one.
-fn tally(cx: &Context, logs: &mut [Log; LOGS], lane: usize, account: AccountHash, id: TryId) -> bool {
+fn tally(cx: &Context, logs: &mut [Replica; LOGS], lane: usize, account: AccountHash, id: TryId) -> bool {
     let home = &mut logs[account.home()];
     let untallied = home.ledger.pardon(account, lane, id) == Err(Hold::Untallied);
     if untallied {
-        home.desk.commit(
+        home.proposer.commit(
             cx,
             None,
             Command::Tally(Tally { account, wrong: WrongTry { id, lane: lane as u8 } }),
@@ -135,11 +137,11 @@ fn tally(cx: &Context, logs: &mut [Log; LOGS], lane: usize, account: AccountHash
 pub(crate) struct Orphans([VecDeque<VecDeque<(AccountHash, TryId)>>; LOGS]);
 
 impl Orphans {
-    pub fn tick(&mut self, cx: &Context, logs: &mut [Log; LOGS]) {
+    pub fn tick(&mut self, cx: &Context, logs: &mut [Replica; LOGS]) {
         for (lane, by_tick) in self.0.iter_mut().enumerate() {
             by_tick.push_back(std::mem::take(&mut logs[lane].ledger.newly_held));
             if by_tick.len() > ORPHAN_TICKS
-                && let Some(old) = by_tick.pop_front().filter(|_| logs[lane].leads())
+                && let Some(old) = by_tick.pop_front().filter(|_| logs[lane].consensus.leads())
             {
                 for (account, id) in old {
                     tally(cx, logs, lane, account, id);

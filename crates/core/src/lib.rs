@@ -1,6 +1,6 @@
 //! The box's mind, with no sockets, files, clock or threads.
 //!
-//! A try travels forward only: [`calls`] runs the exchange, a request picks its log, the desk batches
+//! A try travels forward only: [`calls`] runs the exchange, a request picks its log, the proposer batches
 //! it, the log commits it, and the ledger judges it. **The rule "count, then compare" is `ledger/rule.rs`.**
 //! [`Vault`] ties these together: events go in and effects come out.
 
@@ -13,10 +13,9 @@ pub mod keys;
 pub mod order;
 pub mod releases;
 
-mod beat;
 mod command;
+mod consensus;
 mod context;
-mod desk;
 #[cfg(test)]
 mod fixtures;
 #[cfg(forgeries)]
@@ -26,25 +25,24 @@ mod frame;
 mod journal;
 mod lanes;
 mod ledger;
-mod log;
 mod notice;
 mod opening;
 mod record;
-mod relay;
+mod replica;
 mod requests;
 mod shelf;
 mod status;
 mod stock;
 mod vault;
 
+#[cfg(feature = "replay")]
+pub use consensus::replay;
 pub use context::{Effect, Pace, Ticket};
 pub use frame::MAX_FRAME;
 pub use journal::{Found, Journal, JournalDone, JournalJob};
 pub use ledger::Ledger;
 #[cfg(feature = "fill")]
 pub use ledger::fill;
-#[cfg(feature = "replay")]
-pub use log::replay;
 pub use notice::Notice;
 pub use record::Locator;
 pub use requests::{Answer, Ask};

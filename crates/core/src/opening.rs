@@ -82,8 +82,7 @@ impl LogCopy {
         let mut in_force = cx.keys.founding().clone();
         ledger.articles_through(self.base.at.index).for_each(|article| in_force.apply(article));
         for entry in &self.entries {
-            for command in Batch::all_in(&entry.clone().into())?.into_iter().flat_map(|batch| batch.commands)
-            {
+            for command in Batch::all_in(entry)?.into_iter().flat_map(|batch| batch.commands) {
                 if let Command::Enact(article) = command {
                     enact(&mut in_force, &article);
                 }

@@ -8,8 +8,8 @@ use super::rulings::Ruling;
 use super::{Fact, Ledger};
 use crate::LOGS;
 use crate::command::Refund;
+use crate::consensus::Committed;
 use crate::keys::{AccountHash, TryId};
-use crate::log::Committed;
 
 impl Ledger {
     /// How many charges this lane may carry. Each has a fifth, so that it need ask no other.

@@ -3,7 +3,7 @@
 use super::rulings::Ruling;
 use super::{Fact, Ledger};
 use crate::amendment::{Article, InForce};
-use crate::log::Committed;
+use crate::consensus::Committed;
 
 /// An article, with the index of the entry that enacted it.
 pub(crate) type Enacted = (u64, Article);

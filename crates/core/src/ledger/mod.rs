@@ -29,9 +29,12 @@ use self::blocks::{Head, Tip};
 use self::guesses::{Edit, Guesses};
 use self::last_tallies::LastTallies;
 use self::rule::WrongTry;
+use self::rulings::Ruling;
 use self::versions::{DELETED, Maker};
 use crate::LOGS;
 use crate::amendment::InForce;
+use crate::command::Command;
+use crate::consensus::{Committed, CommittedCommand};
 use crate::keys::{AccountHash, Keys, TryId};
 use crate::record::{Locator, Sealed, Slot};
 
@@ -195,6 +198,26 @@ impl Ledger {
                 }
                 None
             }
+        }
+    }
+
+    /// The only way in for a command. What it means for the record file is added to `puts`.
+    pub(crate) fn rule_on(
+        &mut self,
+        command: Committed<Command>,
+        keys: &Keys,
+        puts: &mut Vec<Put>,
+    ) -> Ruling {
+        match command.into_kind() {
+            CommittedCommand::Attempt(attempt) => self.judge(attempt),
+            CommittedCommand::Tally(tally) => self.tally(tally, puts),
+            CommittedCommand::Enroll(enrollment) => self.enroll(enrollment, keys, puts),
+            CommittedCommand::Change(change) => self.change(change, keys, puts),
+            CommittedCommand::Fence(fence) => self.raise_fence(fence),
+            CommittedCommand::Settle(change) => self.settle(change),
+            CommittedCommand::Enact(article) => self.enact(article),
+            CommittedCommand::Refund(refund) => self.refund(refund),
+            CommittedCommand::Delete(deletion) => self.delete(deletion, puts),
         }
     }
 

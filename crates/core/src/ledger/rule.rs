@@ -15,8 +15,8 @@ use super::versions::DELETED;
 use super::{Fact, Ledger, Put, SlotChange};
 use crate::LOGS;
 use crate::command::{Attempt, Tally};
+use crate::consensus::Committed;
 use crate::keys::{AccountHash, TryId};
-use crate::log::Committed;
 use crate::record::{Locator, Sealed};
 
 const PARDONS: usize = GUESSES as usize - LOGS;

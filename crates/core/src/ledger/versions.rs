@@ -18,8 +18,8 @@ use hushvault_protocol::Version;
 use super::rulings::{Enrolling, Known, NoRecord, Ruling};
 use super::{Fact, Ledger, Put, SlotChange};
 use crate::command::{Attempt, Change, Deletion, Enrollment, Milestone, Successor};
+use crate::consensus::Committed;
 use crate::keys::{AccountHash, Keys, TryId};
-use crate::log::Committed;
 use crate::record::{NO_VERSION, Record, Sealed};
 
 /// Above every version that a record can have, so a lane that is fenced at it compares nothing ever again.

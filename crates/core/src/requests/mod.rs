@@ -26,12 +26,13 @@ pub(crate) use self::reading::Read;
 pub(crate) use self::resetting::Resetting;
 pub(crate) use self::trying::Trying;
 use crate::command::{Enrollment, Matched, Milestone};
+use crate::consensus::Reach;
 use crate::context::Context;
 use crate::keys::AccountHash;
 use crate::lanes::settle;
 use crate::ledger::rulings::{Known, NoRecord, Ruling};
-use crate::log::{Log, Reach};
 use crate::record::{Locator, Sealed};
+use crate::replica::Replica;
 use crate::{LOGS, Ledger, Ticket};
 
 const MAX_REQUESTS: usize = 50_000;
@@ -127,7 +128,7 @@ impl From<Known> for Next {
 /// One request's view of the box.
 struct Scene<'a> {
     cx: &'a mut Context,
-    logs: &'a mut [Log; LOGS],
+    logs: &'a mut [Replica; LOGS],
     ticket: Ticket,
     account: AccountHash,
 }
@@ -149,12 +150,12 @@ impl Scene<'_> {
     }
 
     fn barrier_at_home(&mut self) -> Next {
-        self.logs[self.account.home()].desk.barrier(Some(self.ticket));
+        self.logs[self.account.home()].proposer.barrier(Some(self.ticket));
         Next::Await(self.account.home())
     }
 
     fn propose_at_home(&mut self, command: crate::command::Command) -> Next {
-        self.logs[self.account.home()].desk.commit(self.cx, Some(self.ticket), command);
+        self.logs[self.account.home()].proposer.commit(self.cx, Some(self.ticket), command);
         Next::Await(self.account.home())
     }
 }
@@ -183,7 +184,7 @@ pub(crate) struct Requests {
 }
 
 impl Requests {
-    pub fn ask(&mut self, cx: &mut Context, logs: &mut [Log; LOGS], ticket: Ticket, ask: Ask) {
+    pub fn ask(&mut self, cx: &mut Context, logs: &mut [Replica; LOGS], ticket: Ticket, ask: Ask) {
         let (since, scene) = (cx.now, &mut Scene { cx, logs, ticket, account: ask.account });
         let next = match &ask.operation {
             Operation::Fetch(at) => {
@@ -200,9 +201,9 @@ impl Requests {
     }
 
     /// Moves on every request that the logs have let through.
-    pub fn poll(&mut self, cx: &mut Context, logs: &mut [Log; LOGS]) {
+    pub fn poll(&mut self, cx: &mut Context, logs: &mut [Replica; LOGS]) {
         for log in 0..LOGS {
-            for (ticket, ruling) in std::mem::take(&mut logs[log].desk.rulings) {
+            for (ticket, ruling) in std::mem::take(&mut logs[log].proposer.rulings) {
                 self.ruled(cx, logs, log, ticket, ruling);
             }
         }
@@ -230,7 +231,7 @@ impl Requests {
     fn ruled(
         &mut self,
         cx: &mut Context,
-        logs: &mut [Log; LOGS],
+        logs: &mut [Replica; LOGS],
         log: usize,
         ticket: Ticket,
         ruling: Ruling,
@@ -274,9 +275,9 @@ impl Requests {
         self.open.insert(ticket, Request { ask, since, stage });
     }
 
-    pub fn tick(&mut self, cx: &mut Context, logs: &mut [Log; LOGS]) {
+    pub fn tick(&mut self, cx: &mut Context, logs: &mut [Replica; LOGS]) {
         self.give_up(cx, Hint::GaveUp, |cx, request| !cx.within(PATIENCE_TICKS, request.since));
-        let lost = logs.each_ref().map(|log| log.reach(cx) == Reach::Lost);
+        let lost = logs.each_ref().map(|log| log.consensus.reach(cx) == Reach::Lost);
         for (&ticket, Request { ask, stage, .. }) in self.open.iter_mut().filter(|_| lost.contains(&true)) {
             if let (Stage::Awaiting(lane), Operation::Try(trying)) = (stage, &ask.operation)
                 && lost[*lane]
@@ -286,10 +287,10 @@ impl Requests {
             }
         }
         // Any batch widens a horizon, so only a lane that this box is not using needs an empty one.
-        for (lane, log) in logs.iter_mut().enumerate().filter(|(_, log)| log.desk.is_idle()) {
+        for (lane, log) in logs.iter_mut().enumerate().filter(|(_, log)| log.proposer.is_idle()) {
             let awaited = |home: usize| self.decided[home].last().map_or(0, |(index, _)| *index);
             if (0..LOGS).any(|home| home != lane && log.ledger.horizon()[home] < awaited(home)) {
-                log.desk.barrier(None);
+                log.proposer.barrier(None);
             }
         }
     }

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use super::Vault;
 use crate::journal::{Done, Job};
-use crate::log::{Log, Reopened};
 use crate::opening::Opening;
+use crate::replica::Reopened;
 use crate::{Effect, Found, JournalDone, JournalJob, LOGS, Notice};
 
 pub(super) struct Journaling {
@@ -34,7 +34,7 @@ impl Vault {
     /// A relay's round brings one bundle, and so one sync. The spacing is for a box that is sent to directly.
     pub(super) fn sync_at(&self) -> Option<Duration> {
         let free = self.halted.is_none() && self.journal.underway.is_none();
-        let wanted = self.logs.iter().filter_map(|log| log.sync_at(&self.cx)).min();
+        let wanted = self.logs.iter().filter_map(|log| log.consensus.sync_at(&self.cx)).min();
         wanted.filter(|_| free).map(|at| at.max(self.journal.next_sync))
     }
 
@@ -55,10 +55,10 @@ impl Vault {
         } else {
             self.journal.next_sync = self.cx.now + self.cx.pace.batch / 3;
             let mut edits = Vec::new();
-            underway.edits = self.logs.each_mut().map(|log| log.take_edits(&mut edits));
+            underway.edits = self.logs.each_mut().map(|log| log.consensus.take_edits(&mut edits));
             let mut next_segment = Vec::new();
             if self.journal.segment_is_full {
-                next_segment.extend(self.logs.iter().filter_map(Log::whole_copy));
+                next_segment.extend(self.logs.iter().filter_map(|log| log.consensus.whole_copy()));
                 self.journal.segment_end = None;
                 self.cx.notice(Notice::Rotated);
             }

@@ -12,21 +12,18 @@ use hushvault_protocol::wire::Hint;
 use self::journaling::Journaling;
 use crate::admission::{MAX_SIGHTINGS, Pressure, SIGHTINGS_FOR_A_BATCH, Sighting};
 use crate::amendment::Tenure;
+use crate::consensus::{Joiners, Reach, Touch};
 use crate::context::Context;
 use crate::frame::{Frame, Join, LogFrame, Parcel};
 use crate::keys::Keys;
 use crate::lanes::Orphans;
-use crate::log::{ELECTION_TICKS, Joiners, Log, Reach};
 use crate::opening::Opening;
 use crate::order::{Incarnation, OrderError, SignedOrder};
+use crate::replica::Replica;
 use crate::requests::{Outcome, Requests};
 use crate::stock::Duty;
 use crate::{Ask, Effect, Found, JournalDone, LOGS, Ledger, Notice, Pace, Seat, ShelfDone, Status, Ticket};
 
-/// A box that has had no leader in some log for this long is not ready, and asks to join again.
-const TOUCH_TICKS: u32 = 50;
-/// When one log has had no leader for this long, all five stop, so that a reopening finds them still.
-const CLOSED_TICKS: u32 = 150;
 /// A box that has had a call within this time counts as one that gateways are using.
 const CALLS_TICKS: u32 = 2;
 const ANNOUNCE_TICKS: u32 = 15;
@@ -67,7 +64,7 @@ pub enum Event {
 pub struct Vault {
     cx: Context,
     era: u32,
-    logs: [Log; LOGS],
+    logs: [Replica; LOGS],
     requests: Requests,
     last_ask: Option<Duration>,
     orphans: Orphans,
@@ -94,7 +91,8 @@ impl Vault {
         }
         let (era, mut numbers) = (found.marks.era, 0..);
         Self {
-            logs: ledgers.map(|ledger| Log::new(&mut cx, numbers.next().unwrap_or_default(), era, ledger)),
+            logs: ledgers
+                .map(|ledger| Replica::new(&mut cx, numbers.next().unwrap_or_default(), era, ledger)),
             cx,
             era,
             requests: Requests::default(),
@@ -130,7 +128,7 @@ impl Vault {
             }
             Event::Unlinked(seat) => {
                 self.cx.linked.remove(&seat);
-                self.logs.iter_mut().for_each(|log| log.unlinked(seat));
+                self.logs.iter_mut().for_each(|log| log.consensus.unlinked(seat));
             }
             Event::Frame { from, frame } => match Frame::decode(&frame) {
                 Some(frame) => self.receive(from, frame),
@@ -174,9 +172,9 @@ impl Vault {
         self.cx.sightings.extend(sightings.take(MAX_SIGHTINGS - self.cx.sightings.len()));
         if self.cx.sightings.len() >= SIGHTINGS_FOR_A_BATCH
             && self.serves()
-            && let Some(log) = self.logs.iter_mut().find(|log| log.desk.is_idle())
+            && let Some(log) = self.logs.iter_mut().find(|log| log.proposer.is_idle())
         {
-            log.desk.barrier(None);
+            log.proposer.barrier(None);
         }
     }
 
@@ -187,19 +185,23 @@ impl Vault {
     /// For admission. The delay of the box's threads is for the caller to add.
     pub fn pressure(&self, now: Duration) -> Pressure {
         // Attempts leave a lane that is lost, and the copies that stay behind are no reason to refuse anyone.
-        let lanes = self.logs.iter().filter(|log| log.reach(&self.cx) != Reach::Lost);
-        let attempts: usize = lanes.map(|log| log.desk.late_attempts).sum();
+        let lanes = self.logs.iter().filter(|log| log.consensus.reach(&self.cx) != Reach::Lost);
+        let attempts: usize = lanes.map(|log| log.proposer.late_attempts).sum();
         Pressure {
             serving: self.serves(),
             threads: Duration::ZERO,
-            logs: self.logs.each_ref().map(|log| log.desk.delay.at(now)),
+            logs: self.logs.each_ref().map(|log| log.proposer.delay.at(now)),
             backlog: (attempts * (self.cx.linked.len() + 1)) as f32 / FLEET_BACKLOG as f32,
         }
     }
 
     /// Whether this box could stop now without leaving any log to wait for an election.
     pub fn has_handed_over(&self) -> bool {
-        !self.serves() || self.logs.iter().all(|log| log.is_led_by_another(&self.cx))
+        !self.serves()
+            || self
+                .logs
+                .iter()
+                .all(|log| log.consensus.view().leader.is_some_and(|leader| leader != self.cx.me.seat()))
     }
 
     pub fn wake_at(&self) -> Duration {
@@ -215,8 +217,7 @@ impl Vault {
     }
 
     pub fn status(&self, now: Duration) -> Status {
-        let in_touch =
-            |log: &Log| log.last_contact().is_some_and(|at| now <= at + self.cx.ticks(TOUCH_TICKS));
+        let in_touch = |log: &Replica| log.consensus.touch(&self.cx, now) <= Touch::Interrupted;
         Status {
             release: env!("CARGO_PKG_VERSION").into(),
             incarnation: self.cx.me,
@@ -228,7 +229,7 @@ impl Vault {
             refused_order: self.refused_order.map(|error| error.to_string()),
             in_force: self.in_force().clone(),
             logs: std::array::from_fn(|at| {
-                self.logs[at].status(in_touch(&self.logs[at]), self.journal.found.copies[at])
+                self.logs[at].status(&self.cx, now, self.journal.found.copies[at])
             }),
         }
     }
@@ -237,13 +238,17 @@ impl Vault {
     /// one cut off, and its clients should go elsewhere at once.
     fn serves(&self) -> bool {
         self.halted.is_none()
-            && self.logs_in_touch(CLOSED_TICKS) == LOGS
-            && self.logs_in_touch(ELECTION_TICKS as u32) > 1
-            && self.logs.iter().all(Log::is_seated)
+            && self.logs_in_touch(Touch::Out) == LOGS
+            && self.logs_in_touch(Touch::Late) > 1
+            && self.is_seated()
     }
 
-    fn logs_in_touch(&self, ticks: u32) -> usize {
-        self.logs.iter().filter_map(Log::last_contact).filter(|at| self.cx.within(ticks, *at)).count()
+    fn logs_in_touch(&self, at_worst: Touch) -> usize {
+        self.logs.iter().filter(|log| log.consensus.touch(&self.cx, self.cx.now) <= at_worst).count()
+    }
+
+    fn is_seated(&self) -> bool {
+        self.logs.iter().all(|log| log.is_seated(&self.cx))
     }
 
     fn tick(&mut self) {
@@ -255,13 +260,12 @@ impl Vault {
         self.attend_clients();
         self.cx.duty = self.duty();
         // No leader hands its log to a box that has lately announced itself, so one that is leaving does.
-        if !self.cx.leaving && self.logs_in_touch(TOUCH_TICKS) == LOGS && self.logs.iter().all(Log::is_seated)
-        {
+        if !self.cx.leaving && self.logs_in_touch(Touch::Interrupted) == LOGS && self.is_seated() {
             (self.last_join, self.opening) = (None, None);
             return;
         }
         let join =
-            Join { incarnation: self.cx.me, era: self.era, fit: self.logs.each_ref().map(Log::is_fit) };
+            Join { incarnation: self.cx.me, era: self.era, fit: self.logs.each_ref().map(Replica::is_fit) };
         if self.last_join.replace(join) != Some(join) || self.cx.now >= self.next_announcement {
             self.next_announcement = self.cx.now + self.cx.ticks(ANNOUNCE_TICKS);
             self.cx.broadcast(&Frame::Join(join));
@@ -271,7 +275,7 @@ impl Vault {
 
     fn duty(&self) -> Duty {
         let takes_calls = self.last_ask.is_some_and(|at| self.cx.within(CALLS_TICKS, at));
-        if takes_calls || self.logs.iter().any(Log::leads) {
+        if takes_calls || self.logs.iter().any(|log| log.consensus.leads()) {
             Duty::Clients
         } else if self.serves() {
             Duty::Votes

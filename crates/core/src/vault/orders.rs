@@ -44,7 +44,7 @@ impl Vault {
         }
         let signatures = signed.signers(&in_force.charter).collect();
         let article = Article::Amend(Signed { signatures, ..signed });
-        self.logs[0].desk.commit(&self.cx, None, Command::Enact(article.into()));
+        self.logs[0].proposer.commit(&self.cx, None, Command::Enact(article.into()));
         Ok(())
     }
 

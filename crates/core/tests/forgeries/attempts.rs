@@ -4,9 +4,9 @@
 
 use crate::Ledger;
 use crate::command::{Attempt, Matched, Refund};
+use crate::consensus::Committed;
 use crate::keys::TryId;
 use crate::ledger::rule::Pardon;
-use crate::log::Committed;
 
 fn honest_use_compiles(home: &Ledger, mut attempt: Attempt, committed: Committed<Attempt>, held: TryId) {
     attempt.pardon = home.pardon(attempt.account, 0, held).ok();

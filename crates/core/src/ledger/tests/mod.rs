@@ -14,9 +14,9 @@ use super::rulings::Ruling;
 use super::{Fact, Ledger};
 use crate::LOGS;
 use crate::command::{Attempt, Command, Tally};
+use crate::consensus::Committed;
 use crate::fixtures::context;
 use crate::keys::{AccountHash, Keys, TryId};
-use crate::log::commit_at_once;
 use crate::record::Locator;
 
 /// The try with the right password. Every other number is a wrong one.
@@ -51,7 +51,9 @@ impl Ledgers {
     }
 
     fn commit(&mut self, log: usize, command: Command) -> Ruling {
-        commit_at_once(command, &mut self.logs[log], &self.keys)
+        let ledger = &mut self.logs[log];
+        ledger.begin_entry(ledger.through() + 1);
+        ledger.rule_on(Committed::assumed(command), &self.keys, &mut Vec::new())
     }
 
     /// With whatever pardon home gives for this lane.

@@ -7,8 +7,12 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use raft::eraftpb::{Message, MessageType};
-use raft::{ProgressState, ProgressTracker};
+use raft::{Progress, ProgressState, ProgressTracker};
 
+use super::leader::Leader;
+use super::node::Node;
+use super::pacing::is_presumed;
+use super::seats::{Joiners, SETTLE_TICKS};
 use crate::Seat;
 use crate::context::Context;
 use crate::order::Incarnation;
@@ -43,7 +47,7 @@ struct Route {
 }
 
 /// For each box that has just been heard and is taking a stream of appends, how far it has acknowledged.
-pub(super) type Streaming = BTreeMap<Incarnation, u64>;
+type Streaming = BTreeMap<Incarnation, u64>;
 
 /// One append, and all those in one site who are to get it.
 pub(super) struct Relayed {
@@ -52,12 +56,41 @@ pub(super) struct Relayed {
     pub to: Vec<Incarnation>,
 }
 
+impl Leader {
+    pub fn choose_routes(&self, cx: &Context, node: &mut Node, joiners: &Joiners) {
+        let raft = &mut node.raw.raft;
+        let streams = |(id, progress): (&u64, &Progress)| {
+            let one = Incarnation::of_raft_id(*id);
+            let close = self.heard.is_close(cx, *id) && cx.linked.contains(&one.seat());
+            (close && progress.state == ProgressState::Replicate && !is_presumed(progress))
+                .then_some((one, progress.matched))
+        };
+        let mut streaming: Streaming = raft.prs().iter().filter_map(streams).collect();
+        // The leader may be its own site's relay, and is always in step with the best of its neighbours.
+        let neighbours = streaming.iter().filter(|(one, _)| cx.is_in_this_site(one.seat()));
+        streaming.extend(neighbours.map(|(_, matched)| *matched).max().map(|best| (cx.me, best)));
+        // A box that is about to stop announces itself, and one that leads has work enough.
+        let unsettled = |seat| {
+            if seat == cx.me.seat() { cx.leaving } else { joiners.recent(cx, seat, SETTLE_TICKS).is_some() }
+        };
+        let rank = |seat| (unsettled(seat), self.favourites.contains(&seat), seat);
+        for one in node.routes.choose(cx, &streaming, raft.raft_log.committed, rank) {
+            // Sending again what it has not acknowledged spares it a gap, and the round trip of reporting one.
+            if let Some(progress) = raft.mut_prs().get_mut(one.raft_id()).filter(|_| one != cx.me)
+                && progress.state == ProgressState::Replicate
+            {
+                progress.become_replicate();
+            }
+        }
+    }
+}
+
 impl Routes {
     /// Returns the followers that have left a route, and so may never get what its relay holds for them.
     ///
     /// All five leaders must come to the same relay, or their entries would not share its rounds. So each takes
     /// the fit box with the lowest `rank`, whatever it had before.
-    pub fn choose<R: Ord>(
+    fn choose<R: Ord>(
         &mut self,
         cx: &Context,
         streaming: &Streaming,

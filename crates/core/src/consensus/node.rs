@@ -4,35 +4,31 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use raft::eraftpb::{self, ConfState, EntryType, HardState, Message, MessageType};
-use raft::{Progress, ProgressState, RawNode, StateRole};
+use raft::{Progress, RawNode, StateRole};
 
-use super::Reopened;
+use super::handover::Handover;
+use super::memory_log::MemoryLog;
+use super::message::{Kind, RaftFrame};
 use super::pacing::IN_FLIGHT;
 use super::routes::{Relayed, Routes};
 use super::seats::SeatChange;
-use super::window::Window;
 use crate::context::Context;
-use crate::frame::{Checkpoint, Entry, Frame, Kind, LogFrame, Parcel, Payload, RaftFrame};
+use crate::frame::{Checkpoint, Entry, Frame, LogFrame, Parcel, Payload};
 use crate::hardware::{Position, first_term};
 use crate::journal::{Edit, LogCopy};
 use crate::ledger::blocks::Tip;
+use crate::opening::Opening;
 use crate::order::{Incarnation, OrderId};
-use crate::{Notice, Seat, encode};
+use crate::{Notice, Seat};
 
 const HEARTBEAT_TICKS: usize = 5;
 /// A follower refuses other candidates for this long after it last heard its leader.
-pub(crate) const ELECTION_TICKS: usize = 20;
+pub(super) const ELECTION_TICKS: usize = 20;
 /// Long enough for one candidate to ask twice across the wide area before the next begins.
-const RANK_TICKS: usize = 7;
+pub(super) const RANK_TICKS: usize = 7;
 
 /// A follower that has yet to be sent this many committed entries would only keep its clients waiting.
 const BEHIND_ENTRIES: u64 = 32;
-
-/// How long a follower that has reported a gap says nothing of further ones.
-const GAP_TICKS: u32 = 15;
-
-/// How long a leader that is handing over waits for its last entries to commit.
-const LINGER_TICKS: u32 = 6;
 
 /// A node that holds more than this is not getting it onto its disk, and takes no more for now.
 const MAX_BYTES: usize = 256 << 20;
@@ -51,9 +47,9 @@ pub(super) struct Node {
     pub era: u32,
     /// The order that opened the log. A node is silent until it has opened or has been told.
     order: OrderId,
-    pub raw: RawNode<Window>,
+    pub raw: RawNode<MemoryLog>,
     /// This node began with the copy that the custodians named.
-    opened: bool,
+    pub opened: bool,
     /// At its last tick as leader, it had lately heard from a majority.
     pub backed: bool,
     pub routes: Routes,
@@ -69,22 +65,19 @@ pub(super) struct Node {
     edits_synced: u64,
     held: VecDeque<Held>,
     /// To the leader of which term a gap was last reported, and when.
-    gap_reported: Option<(u64, Duration)>,
-    /// Who is being handed the log, and the term in which it stands.
-    heir: Option<(Seat, u64)>,
-    /// The heir's request for this leader's vote, and when it came.
-    heirs_request: Option<(RaftFrame, Duration)>,
+    pub gap_reported: Option<(u64, Duration)>,
+    pub handover: Handover,
     /// The entry with which this node last began to lead.
-    first_own_index: u64,
+    pub first_own_index: u64,
     /// Applying takes a millisecond or more, for which the sync and the acknowledgement of new entries must not wait.
     pub postponed_commit: Option<Position>,
 }
 
 impl Node {
-    pub fn new(cx: &Context, log: usize, era: u32, window: Window) -> Self {
+    pub fn new(cx: &Context, log: usize, era: u32, memory: MemoryLog) -> Self {
         let config = raft::Config {
             id: cx.me.raft_id(),
-            applied: window.applied.index,
+            applied: memory.applied.index,
             heartbeat_tick: HEARTBEAT_TICKS,
             election_tick: ELECTION_TICKS,
             max_election_tick: ELECTION_TICKS + 258 * RANK_TICKS,
@@ -97,7 +90,7 @@ impl Node {
             ..raft::Config::default()
         };
         let logger = slog::Logger::root(slog::Discard, slog::o!());
-        let raw = RawNode::new(&config, window, &logger).expect("the configuration is a constant");
+        let raw = RawNode::new(&config, memory, &logger).expect("the configuration is a constant");
         let (edits, held) = Default::default();
         Self {
             log,
@@ -115,36 +108,35 @@ impl Node {
             edits_synced: 0,
             held,
             gap_reported: None,
-            heir: None,
-            heirs_request: None,
+            handover: Handover::default(),
             first_own_index: 0,
             postponed_commit: None,
         }
     }
 
     /// Takes a copy as this node's log, unless a leader has already begun to fill it.
-    pub fn open(&mut self, cx: &mut Context, Reopened { copy, opening, named }: Reopened) {
+    pub fn open(&mut self, cx: &mut Context, copy: LogCopy, opening: &Opening, named: bool) {
         let LogCopy { base, mut entries } = copy;
         if self.raw.raft.raft_log.last_index() > 0 {
             return;
         }
         let voters = opening.voters(cx).iter().map(|voter| voter.raft_id()).collect();
-        let mut window = Window::at(base.at, ConfState { voters, ..ConfState::default() });
+        let mut memory = MemoryLog::at(base.at, ConfState { voters, ..ConfState::default() });
         // The tail stays uncommitted until this era commits it. Its seat changes name incarnations that are gone.
         for entry in &mut entries {
             if let Payload::Seats(_) = entry.payload {
                 entry.payload = Payload::Batches(Default::default());
             }
-            window.push(entry.clone().into());
+            memory.push(entry.clone().into());
         }
         // A vote that was given while the log was empty still stands.
         let (term, vote) = (self.raw.raft.term.max(first_term(self.era)), self.raw.raft.vote);
-        window.first_state = HardState { term, vote, commit: base.at.index, ..HardState::default() };
+        memory.first_state = HardState { term, vote, commit: base.at.index, ..HardState::default() };
         *self = Self {
             opened: named,
             order: opening.id,
             saved: Some(base.clone()),
-            ..Self::new(cx, self.log, self.era, window)
+            ..Self::new(cx, self.log, self.era, memory)
         };
         self.edit(Some(base), entries);
         if named {
@@ -152,7 +144,7 @@ impl Node {
         }
     }
 
-    pub fn window(&self) -> &Window {
+    pub fn memory(&self) -> &MemoryLog {
         self.raw.store()
     }
 
@@ -165,68 +157,21 @@ impl Node {
         (id != raft::INVALID_ID).then(|| Incarnation::of_raft_id(id).seat())
     }
 
-    /// A handover is over sooner than a try would be judged in another site.
-    pub fn leader_or_heir(&self) -> Option<Seat> {
-        self.leader().or(self.heir.filter(|(_, term)| *term == self.raw.raft.term).map(|(heir, _)| heir))
-    }
-
-    /// Raft would have a leader step down as soon as its heir stands, and its last entries would then wait two more
-    /// round trips. So the news of the election is held up until they have committed, as any network might hold it.
-    pub fn unless_handing_over(&mut self, cx: &Context, frame: RaftFrame) -> Option<RaftFrame> {
-        let raft = &self.raw.raft;
-        match frame.kind {
-            _ if raft.lead_transferee.is_none() || frame.term <= raft.term => Some(frame),
-            Kind::AskVote { pre: false, .. } if self.heirs_request.is_none() => {
-                self.heirs_request = Some((frame, cx.now));
-                None
-            }
-            Kind::Appended { .. } if self.heirs_request.is_some() => None,
-            _ => Some(frame),
-        }
-    }
-
-    pub fn vote_for_heir_if_due(&mut self, cx: &Context) {
-        let log = &self.raw.raft.raft_log;
-        let done = !self.leads() || self.window().applied.index == log.last_index();
-        if let Some((frame, _)) = self.heirs_request.take_if(|(_, at)| done || !cx.within(LINGER_TICKS, *at))
-        {
-            self.step(frame);
-        }
-    }
-
-    /// Raft would send a new leader's followers one entry, and wait a round trip to learn where their logs end. Nearly
-    /// all end where the leader's did, so it streams at once. Raft's own check on each append still guards the log.
-    pub fn presume_followers_are_level(&mut self) {
-        let (me, last) = (self.raw.raft.id, self.raw.raft.raft_log.last_index());
-        (self.first_own_index, self.backed) = (last, true);
-        for (_, follower) in
-            self.raw.raft.mut_prs().iter_mut().filter(|(id, at)| **id != me && at.matched == 0)
-        {
-            follower.become_replicate();
-            follower.next_idx = last + 1;
-        }
-    }
-
-    pub fn doubt_the_silent(&mut self) {
-        let first = self.first_own_index;
-        self.raw.raft.mut_prs().iter_mut().for_each(|(_, follower)| doubt(follower, first));
-    }
-
     /// A newcomer counts as seated only once it has applied the end of its swap: until then the old seats
     /// still decide, and losing a box that looks spare could cost the majority.
     pub fn is_seated(&self) -> bool {
-        let (me, seats) = (self.raw.raft.id, &self.window().seats);
+        let (me, seats) = (self.raw.raft.id, &self.memory().seats);
         seats.voters.contains(&me)
             && (seats.voters_outgoing.is_empty() || seats.voters_outgoing.contains(&me))
     }
 
     /// It has applied something that the present leader committed.
     pub fn is_current(&self) -> bool {
-        self.window().applied.term == self.raw.raft.term && self.has_this_era()
+        self.memory().applied.term == self.raw.raft.term && self.has_this_era()
     }
 
     pub fn is_choked(&self) -> bool {
-        self.window().bytes > MAX_BYTES || self.held.len() > MAX_HELD
+        self.memory().bytes > MAX_BYTES || self.held.len() > MAX_HELD
     }
 
     /// Since when the journal has kept this node waiting.
@@ -236,49 +181,12 @@ impl Node {
 
     /// It has applied something that this era committed.
     pub fn has_this_era(&self) -> bool {
-        self.window().applied.term > first_term(self.era)
-    }
-
-    /// Whether the leader is silent and this node may stand. In a new era most voters are behind and vote
-    /// for anyone, so a node that may hold only a part of the named copy must not stand. An entry of this
-    /// era proves that it has all that came before.
-    pub fn is_overdue(&self) -> bool {
-        let has_copy = self.opened || self.window().last().term > first_term(self.era);
-        has_copy && !self.is_restoring() && self.raw.raft.election_elapsed >= ELECTION_TICKS
+        self.memory().applied.term > first_term(self.era)
     }
 
     /// Raft panics if it stands while a snapshot that it has taken in is still on its way to the disk.
-    fn is_restoring(&self) -> bool {
-        self.raw.raft.raft_log.applied != self.window().applied.index
-    }
-
-    /// Candidates stand one after another, by rank. A node without a rank does not stand.
-    pub fn tick(&mut self, rank: Option<usize>) {
-        let (jitter, raft) = (self.jitter(), &mut self.raw.raft);
-        match rank {
-            Some(rank) => {
-                raft.set_randomized_election_timeout(ELECTION_TICKS + 2 + rank * RANK_TICKS + jitter)
-            }
-            None => {
-                raft.election_elapsed = raft.election_elapsed.min(ELECTION_TICKS);
-                raft.set_randomized_election_timeout(ELECTION_TICKS + 2);
-            }
-        }
-        self.raw.tick();
-    }
-
-    /// Boxes that see the fleet differently can take the same rank, and would split the vote in step forever.
-    fn jitter(&self) -> usize {
-        let raft = &self.raw.raft;
-        if raft.state != StateRole::Candidate {
-            return 0;
-        }
-        usize::from(blake3::hash(&encode(&(raft.id, raft.term))).as_bytes()[0]) % (2 * RANK_TICKS)
-    }
-
-    /// The leader's link has closed, so there is no need to wait for its silence.
-    pub fn hurry(&mut self) {
-        self.raw.raft.election_elapsed = self.raw.raft.election_elapsed.max(ELECTION_TICKS);
+    pub fn is_restoring(&self) -> bool {
+        self.raw.raft.raft_log.applied != self.memory().applied.index
     }
 
     /// Raft takes this only if its own entry at that index has that term, and so is the same entry.
@@ -288,41 +196,13 @@ impl Node {
         }
     }
 
-    pub fn could_get(&self, frame: &RaftFrame) -> bool {
-        frame.is_possible(self.raw.raft.term, self.raw.raft.raft_log.last_index())
-    }
-
-    /// Whether to drop an append in silence. Raft would reject every one that follows a gap, and if the missing
-    /// ones then arrive after all, the leader sends its whole backlog again for each rejection.
-    pub fn repeats_a_gap(&mut self, cx: &Context, frame: &RaftFrame) -> bool {
-        if !frame.leaves_a_gap(self.raw.raft.raft_log.last_index()) {
-            return false;
-        }
-        let repeats =
-            self.gap_reported.is_some_and(|(term, at)| term == frame.term && cx.within(GAP_TICKS, at));
-        if !repeats {
-            self.gap_reported = Some((frame.term, cx.now));
-        }
-        repeats
-    }
-
     pub fn step(&mut self, mut frame: RaftFrame) {
-        if matches!(frame.kind, Kind::TakeOver) && self.is_restoring() {
+        if matches!(frame.kind, Kind::TimeoutNow) && self.is_restoring() {
             return;
         }
         self.order = frame.order;
-        match &frame.kind {
-            Kind::TakeOver => self.heir = Some((frame.to.seat(), frame.term.saturating_add(1))),
-            // Only an heir gives a reason for standing.
-            Kind::AskVote { context, .. } if !context.is_empty() => {
-                self.heir = Some((frame.from.seat(), frame.term))
-            }
-            Kind::Appended { reject: true, .. } if frame.term == self.raw.raft.term => {
-                let follower = self.raw.raft.mut_prs().get_mut(frame.from.raft_id());
-                follower.into_iter().for_each(|follower| doubt(follower, frame.at.index + 1));
-            }
-            _ => {}
-        }
+        self.handover.overhear(&frame);
+        self.doubt_if_rejected(&frame);
         self.postponed_commit = self.postponed_commit.max(frame.take_commit());
         frame.skip_through(self.raw.raft.raft_log.committed);
         let offered = match &frame.kind {
@@ -346,7 +226,7 @@ impl Node {
             let base = self.restoring.take();
             if let Some(base) = &base {
                 *self.raw.mut_store() =
-                    Window::at(base.at, ready.snapshot().get_metadata().get_conf_state().clone());
+                    MemoryLog::at(base.at, ready.snapshot().get_metadata().get_conf_state().clone());
                 self.saved = Some(base.clone());
                 cx.notice(Notice::Snapshot { log: self.log, index: base.at.index });
             }
@@ -394,7 +274,7 @@ impl Node {
             repeats
         });
         self.send(cx, messages, tip);
-        let applied = self.window().applied.index;
+        let applied = self.memory().applied.index;
         if applied > self.raw.raft.raft_log.applied && applied <= self.raw.raft.raft_log.persisted {
             self.raw.advance_apply_to(applied);
         }
@@ -451,26 +331,6 @@ impl Node {
             }
         }
         self.raw.mut_store().seats = seats;
-    }
-
-    /// The whole log, to begin a segment with.
-    pub fn whole_copy(&self) -> Option<Edit> {
-        let base = self.saved.clone()?;
-        let entries = self.window().after(base.at.index).map(Entry::from).collect();
-        Some(Edit { log: self.log as u8, base: Some(base), entries })
-    }
-}
-
-/// It is streamed to, though it has yet to acknowledge anything to this leader.
-pub(super) fn is_presumed(follower: &Progress) -> bool {
-    follower.state == ProgressState::Replicate && follower.matched == 0
-}
-
-/// Left to itself, Raft would start a presumed follower again from the very beginning.
-fn doubt(follower: &mut Progress, next_index: u64) {
-    if is_presumed(follower) {
-        follower.become_probe();
-        follower.next_idx = next_index;
     }
 }
 

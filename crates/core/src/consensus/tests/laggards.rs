@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use super::fleet::{Fate, Fleet, SECOND, Shape};
 use crate::Seat;
-use crate::log::ELECTION_TICKS;
+use crate::consensus::node::ELECTION_TICKS;
 
 const BOXES: Seat = 11;
 const SMALL: Shape = Shape {
@@ -48,7 +48,7 @@ fn a_follower_that_is_far_behind_counts_its_log_as_lost() {
     deafen(&mut fleet, 12 * SECOND, 1..2);
     let mut heard_while_behind = false;
     while fleet.behind(1) > 600 {
-        heard_while_behind |= fleet.log(1).node.leader() == Some(0);
+        heard_while_behind |= fleet.log(1).consensus.node.leader() == Some(0);
         assert!(fleet.is_lost(1));
         fleet.run(1);
     }
@@ -70,10 +70,10 @@ fn after_silence(ticks: usize, deaf: Range<Seat>) -> impl Iterator<Item = Fleet>
 #[test]
 fn a_leader_outlasts_a_hiccup_of_the_last_of_its_majority() {
     for mut fleet in after_silence(SECOND, 1..7) {
-        let term = fleet.log(0).node.raw.raft.term;
-        assert!(fleet.log(0).leads());
+        let term = fleet.log(0).consensus.node.raw.raft.term;
+        assert!(fleet.log(0).consensus.leads());
         fleet.run(SECOND);
-        assert!(fleet.log(0).leads() && fleet.log(0).node.raw.raft.term == term);
+        assert!(fleet.log(0).consensus.leads() && fleet.log(0).consensus.node.raw.raft.term == term);
         assert!((0..BOXES).all(|seat| !fleet.is_lost(seat)));
     }
 }
@@ -81,7 +81,10 @@ fn a_leader_outlasts_a_hiccup_of_the_last_of_its_majority() {
 #[test]
 fn a_leader_does_not_outlast_the_loss_of_its_majority_and_goes_sooner_if_it_is_cut_off() {
     for (ticks, deaf) in [(SECOND * 17 / 10, 1..7), (SECOND, 1..8), (SECOND, 0..1)] {
-        assert!(after_silence(ticks, deaf.clone()).all(|fleet| !fleet.log(0).leads()), "{deaf:?} are deaf");
+        assert!(
+            after_silence(ticks, deaf.clone()).all(|fleet| !fleet.log(0).consensus.leads()),
+            "{deaf:?} are deaf"
+        );
     }
 }
 
@@ -90,7 +93,7 @@ fn with_a_bare_majority_left_the_box_with_the_longest_log_need_not_wait_for_its_
     let mut fleet = Fleet::new(SMALL);
     deafen(&mut fleet, 5, 1..BOXES - 1);
     fleet.lose_what_is_on_its_way();
-    fleet.replicas[0].cx.linked.clear();
+    fleet.members[0].cx.linked.clear();
     deafen(&mut fleet, ELECTION_TICKS + 20, 0..BOXES / 2);
-    assert!(fleet.log(BOXES - 1).leads());
+    assert!(fleet.log(BOXES - 1).consensus.leads());
 }

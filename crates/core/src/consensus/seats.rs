@@ -7,11 +7,19 @@ use std::time::Duration;
 use raft::eraftpb::{ConfChangeSingle, ConfChangeTransition, ConfChangeType, ConfChangeV2};
 use serde::{Deserialize, Serialize};
 
-use crate::Seat;
+use super::leader::Leader;
+use super::node::Node;
+use super::touch::Touch;
+use crate::amendment::InForce;
 use crate::charter::Charter;
 use crate::context::Context;
 use crate::frame::Join;
 use crate::order::Incarnation;
+use crate::{Notice, Seat, encode};
+
+/// A box must have settled for this long before it is given a log or a relay's work, and so must a leader before
+/// it hands a log on.
+pub(super) const SETTLE_TICKS: u32 = 100;
 
 /// One step of joint consensus. One that changes nothing ends the joint state.
 #[derive(Default, PartialEq, Serialize, Deserialize)]
@@ -54,6 +62,54 @@ impl Joiners {
 
     pub(super) fn recent(&self, cx: &Context, seat: Seat, ticks: u32) -> Option<&Join> {
         self.0.get(&seat).filter(|(_, at)| cx.within(ticks, *at)).map(|(join, _)| join)
+    }
+}
+
+impl Leader {
+    /// Proposes the next step for every box that has asked for its seat.
+    pub fn seat_newcomers(&self, cx: &mut Context, node: &mut Node, joiners: &Joiners, in_force: &InForce) {
+        if node.raw.raft.has_pending_conf() || !node.is_current() {
+            return;
+        }
+        let mut change = SeatChange::default();
+        if node.memory().seats.voters_outgoing.is_empty() {
+            let joins = cx.charter.all_seats().filter_map(|seat| joiners.recent(cx, seat, 50));
+            // A seat goes only to the chip that this log's own amendments give it to.
+            let rightful =
+                |join: &&Join| join.incarnation.tenure() == in_force.tenure(join.incarnation.seat());
+            for join in joins.filter(rightful).filter(|join| join.era <= node.era) {
+                self.plan(cx, node, join, &mut change);
+            }
+            if change == SeatChange::default() {
+                return;
+            }
+            cx.notice(Notice::Seating {
+                log: self.log,
+                learners: change.learners.len(),
+                seats: change.seated.len(),
+            });
+        }
+        // If Raft drops it, the next tick plans afresh.
+        let _ = node.raw.propose_conf_change(encode(&change), change.to_raft());
+    }
+
+    fn plan(&self, cx: &Context, node: &Node, join: &Join, change: &mut SeatChange) {
+        let (newcomer, seat, seats) = (join.incarnation, join.incarnation.seat(), &node.memory().seats);
+        let Some(voter) = holder(&seats.voters, seat).filter(|voter| *voter != newcomer) else { return };
+        let silent = |one: Incarnation| self.heard.touch(cx, one.raft_id()) > Touch::Late;
+        match holder(&seats.learners, seat) {
+            Some(learner) if learner == newcomer => {
+                if join.fit[self.log] && self.keeps_up(cx, node, newcomer) && silent(voter) {
+                    change.seated.push(newcomer);
+                    change.removed.push(voter);
+                }
+            }
+            Some(rival) if !silent(rival) => {}
+            rival => {
+                change.learners.push(newcomer);
+                change.removed.extend(rival);
+            }
+        }
     }
 }
 

@@ -1,4 +1,4 @@
-//! The desk: gathers this box's commands for one log into batches, and sends each to the leader until it
+//! The proposer gathers this box's commands for one log into batches, and sends each to the leader until it
 //! is seen committed.
 //!
 //! A barrier adds nothing to its batch. Once the batch commits, the ledger reflects everything that was
@@ -47,7 +47,7 @@ struct Sent {
 }
 
 #[derive(Default)]
-pub(crate) struct Desk {
+pub(crate) struct Proposer {
     /// The batch that is still gathering.
     commands: Vec<Command>,
     waiters: Waiters,
@@ -63,7 +63,7 @@ pub(crate) struct Desk {
     pub delay: LogDelay,
 }
 
-impl Desk {
+impl Proposer {
     pub fn commit(&mut self, cx: &Context, ticket: Option<Ticket>, command: Command) {
         if self.commands.len() >= MAX_BATCH {
             self.close(cx, Vec::new());
@@ -165,72 +165,76 @@ mod tests {
     use crate::keys::{AccountHash, TryId};
     use crate::record::Sealed;
 
-    fn send_one(desk: &mut Desk, cx: &mut Context) {
-        desk.barrier(None);
+    fn send_one(proposer: &mut Proposer, cx: &mut Context) {
+        proposer.barrier(None);
         cx.now += cx.pace.tick;
-        desk.close_if_due(cx);
-        assert_eq!(desk.unsent(cx, 1).len(), 1);
+        proposer.close_if_due(cx);
+        assert_eq!(proposer.unsent(cx, 1).len(), 1);
     }
 
-    fn sent_again(desk: &mut Desk, cx: &mut Context, term: u64) -> Vec<u64> {
+    fn sent_again(proposer: &mut Proposer, cx: &mut Context, term: u64) -> Vec<u64> {
         cx.now += cx.ticks(RESEND_TICKS + 1);
         let number = |batch: Bytes| postcard::from_bytes::<Batch>(&batch).unwrap().number;
-        desk.unsent(cx, term).into_iter().map(number).collect()
+        proposer.unsent(cx, term).into_iter().map(number).collect()
     }
 
     #[test]
     fn a_slow_log_is_sent_only_the_newest_batch_again_until_one_has_overtaken_the_others() {
-        let (mut desk, mut cx) = (Desk::default(), context(3));
-        (0..5).for_each(|_| send_one(&mut desk, &mut cx));
-        assert_eq!(sent_again(&mut desk, &mut cx, 1), [5]);
-        desk.committed(cx.now, 3, Vec::new());
-        assert_eq!(sent_again(&mut desk, &mut cx, 1), [1, 2, 5]);
-        assert_eq!(sent_again(&mut desk, &mut cx, 2), [1, 2, 4, 5]);
+        let (mut proposer, mut cx) = (Proposer::default(), context(3));
+        (0..5).for_each(|_| send_one(&mut proposer, &mut cx));
+        assert_eq!(sent_again(&mut proposer, &mut cx, 1), [5]);
+        proposer.committed(cx.now, 3, Vec::new());
+        assert_eq!(sent_again(&mut proposer, &mut cx, 1), [1, 2, 5]);
+        assert_eq!(sent_again(&mut proposer, &mut cx, 2), [1, 2, 4, 5]);
     }
 
     #[test]
     fn a_batch_that_was_sent_again_in_vain_does_not_make_the_others_look_lost() {
-        let (mut desk, mut cx) = (Desk::default(), context(3));
-        send_one(&mut desk, &mut cx);
-        assert_eq!(sent_again(&mut desk, &mut cx, 1), [1]);
-        (0..3).for_each(|_| send_one(&mut desk, &mut cx));
-        assert_eq!(sent_again(&mut desk, &mut cx, 2), [1, 2, 3, 4]);
-        desk.committed(cx.now, 1, Vec::new());
-        assert_eq!(sent_again(&mut desk, &mut cx, 2), [4]);
+        let (mut proposer, mut cx) = (Proposer::default(), context(3));
+        send_one(&mut proposer, &mut cx);
+        assert_eq!(sent_again(&mut proposer, &mut cx, 1), [1]);
+        (0..3).for_each(|_| send_one(&mut proposer, &mut cx));
+        assert_eq!(sent_again(&mut proposer, &mut cx, 2), [1, 2, 3, 4]);
+        proposer.committed(cx.now, 1, Vec::new());
+        assert_eq!(sent_again(&mut proposer, &mut cx, 2), [4]);
     }
 
     #[test]
     fn attempts_are_a_backlog_only_once_they_are_late() {
-        let (mut desk, mut cx) = (Desk::default(), context(3));
+        let (mut proposer, mut cx) = (Proposer::default(), context(3));
         let proof = Proof::new([0; _]);
-        desk.commit(
+        proposer.commit(
             &cx,
             None,
             Command::Attempt(Attempt::new(AccountHash::unused(0), 1, TryId([0; _]), &proof, &proof)),
         );
-        desk.close_if_due(&mut cx);
+        proposer.close_if_due(&mut cx);
         let late = [LATE_TICKS, 1, PATIENCE_TICKS].map(|ticks| {
             cx.now += cx.ticks(ticks);
-            desk.tick(&cx, true);
-            desk.late_attempts
+            proposer.tick(&cx, true);
+            proposer.late_attempts
         });
         assert_eq!(late, [0, 1, 0]);
     }
 
     #[test]
-    fn enrollments_fill_the_desk_until_they_commit_or_are_given_up() {
-        let (mut desk, mut cx) = (Desk::default(), context(3));
+    fn enrollments_fill_the_proposer_until_they_commit_or_are_given_up() {
+        let (mut proposer, mut cx) = (Proposer::default(), context(3));
         let enrollment =
             Enrollment { account: AccountHash::unused(0), version: 0, record: Sealed::ERASED.into() };
         for commits in [true, false, true] {
             for _ in 0..MAX_ENROLLMENTS {
-                assert!(!desk.is_full_of_enrollments());
-                desk.commit(&cx, None, Command::Enroll(enrollment.clone()));
+                assert!(!proposer.is_full_of_enrollments());
+                proposer.commit(&cx, None, Command::Enroll(enrollment.clone()));
             }
             cx.now += cx.pace.tick;
-            desk.close_if_due(&mut cx);
-            assert!(desk.is_full_of_enrollments());
-            if commits { desk.committed(cx.now, desk.number, Vec::new()) } else { desk.tick(&cx, false) }
+            proposer.close_if_due(&mut cx);
+            assert!(proposer.is_full_of_enrollments());
+            if commits {
+                proposer.committed(cx.now, proposer.number, Vec::new())
+            } else {
+                proposer.tick(&cx, false)
+            }
         }
     }
 }

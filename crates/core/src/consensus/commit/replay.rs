@@ -6,11 +6,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use hushvault_protocol::exchange::Proof;
-use raft::eraftpb::Entry;
 
-use super::{Committed, rule_on};
+use super::Committed;
 use crate::command::{Attempt, Batch, Command};
-use crate::frame::{Frame, LogFrame};
+use crate::consensus::Kind;
+use crate::frame::{Entry, Frame, LogFrame};
 use crate::hardware::Position;
 use crate::keys::{Keys, TryId};
 use crate::ledger::rulings::Ruling;
@@ -64,10 +64,10 @@ impl Replay {
         else {
             return Vec::new();
         };
-        let (log, message, mut attempts) = (usize::from(log), frame.into_message(), Vec::new());
-        let mut before = Position { term: message.log_term, index: message.index };
-        for entry in message.entries {
-            let at = Position { term: entry.term, index: entry.index };
+        let Kind::Append(entries) = frame.kind else { return Vec::new() };
+        let (log, mut before, mut attempts) = (usize::from(log), frame.at, Vec::new());
+        for entry in entries {
+            let at = entry.at;
             self.logs[log].entries.entry(at).or_insert_with(|| {
                 for command in batches(&entry).flat_map(|batch| batch.commands) {
                     if let Command::Attempt(attempt) = command {
@@ -106,7 +106,7 @@ fn batches(entry: &Entry) -> impl Iterator<Item = Batch> + use<> {
 
 fn apply(ledger: &mut Ledger, keys: &Keys, entry: &Entry) -> Applied {
     let (mut found_wrong, mut found_right, mut changes) = (Vec::new(), Vec::new(), Vec::new());
-    ledger.begin_entry(entry.index);
+    ledger.begin_entry(entry.at.index);
     for batch in batches(entry) {
         ledger.widen_horizon(batch.seen.map(|at| at.index));
         for command in batch.commands {
@@ -120,7 +120,7 @@ fn apply(ledger: &mut Ledger, keys: &Keys, entry: &Entry) -> Applied {
                 }
                 _ => None,
             };
-            match rule_on(command, ledger, keys, &mut Vec::new()) {
+            match ledger.rule_on(Committed(command), keys, &mut Vec::new()) {
                 Ruling::Right(_) => found_right.extend(compared),
                 _ => found_wrong.extend(compared),
             }

@@ -1,14 +1,16 @@
 //! A log's part in the custodians' orders: opening from a copy, and carrying out amendments.
 
-use super::Log;
-use super::seats::holder;
-use crate::Notice;
-use crate::amendment::{Article, InForce, Tenure};
+use super::Replica;
+use crate::amendment::{Article, InForce};
+use crate::command::{Batch, Command};
+use crate::consensus::RaftFrame;
 use crate::context::Context;
-use crate::frame::RaftFrame;
 use crate::journal::LogCopy;
 use crate::opening::Opening;
 use crate::status::Objection;
+use crate::{Notice, encode};
+
+const ARTICLE_TICKS: u32 = 10;
 
 /// What a node starts a new era with.
 pub(crate) struct Reopened {
@@ -18,9 +20,9 @@ pub(crate) struct Reopened {
     pub named: bool,
 }
 
-impl Log {
+impl Replica {
     /// The ledger must reach the copy's checkpoint.
-    pub(super) fn judge_copy(&mut self, cx: &mut Context, reopened: Box<Reopened>) {
+    pub fn judge_copy(&mut self, cx: &mut Context, reopened: Box<Reopened>) {
         if !reopened.named {
             self.older_copy = Some(reopened);
             return;
@@ -29,7 +31,7 @@ impl Log {
             return cx.notice(Notice::BadEntry(self.log));
         };
         match reopened.opening.check(&in_force) {
-            Ok(()) => self.node.open(cx, *reopened),
+            Ok(()) => self.begin_with(cx, *reopened),
             Err(error) => {
                 cx.notice(Notice::RefusedOrder(error));
                 let (era, why) = (reopened.opening.era(), error.to_string());
@@ -42,20 +44,30 @@ impl Log {
     /// voters, so it waits until Raft speaks under that same order.
     pub(super) fn open_older_copy(&mut self, cx: &mut Context, frame: &RaftFrame) {
         if let Some(reopened) = self.older_copy.take().filter(|older| older.opening.id == frame.order) {
-            self.node.open(cx, *reopened);
+            self.begin_with(cx, *reopened);
         }
+    }
+
+    fn begin_with(&mut self, cx: &mut Context, Reopened { copy, opening, named }: Reopened) {
+        self.consensus.open(cx, copy, &opening, named);
     }
 
     /// As leader, takes the next amendment that log 0 has `decided`, and records the swaps that have finished.
     pub fn carry_out(&mut self, cx: &Context, decided: &InForce) {
-        let Some(leader) = self.leader.as_mut().filter(|_| self.node.is_current()) else { return };
-        let (in_force, seats) = (self.ledger.in_force(), &self.node.window().seats);
+        let (view, in_force) = (self.consensus.view(), self.ledger.in_force());
+        if !self.consensus.leads() || !view.is_current || (view.term, cx.now) < self.next_articles {
+            return;
+        }
         let next = decided.amendments.get(in_force.amendments.len()).cloned().map(Article::Amend);
-        let votes = |tenure: &Tenure| {
-            let voter = holder(&seats.voters, tenure.seat);
-            seats.voters_outgoing.is_empty() && voter.is_some_and(|voter| voter.tenure() == *tenure)
-        };
-        let swapped = in_force.changing_hands.iter().map(|seat| in_force.tenure(*seat)).filter(votes);
-        leader.enact(cx, swapped.map(Article::Swapped).chain(next));
+        let tenures = in_force.changing_hands.iter().map(|seat| in_force.tenure(*seat));
+        let swapped = tenures.filter(|tenure| self.consensus.has_voter(*tenure)).map(Article::Swapped);
+        let commands: Vec<_> = swapped.chain(next).map(|article| Command::Enact(article.into())).collect();
+        if !commands.is_empty() {
+            self.next_articles = (view.term, cx.now + cx.ticks(ARTICLE_TICKS));
+            // Articles go into this term's log or nowhere: a proposer might resend them to a leader with an older log.
+            // No proposer waits for a batch with the number 0.
+            let batch = Batch { origin: cx.me, number: 0, seen: cx.seen, commands, sightings: Vec::new() };
+            self.consensus.propose(cx, cx.me.seat(), encode(&batch).into());
+        }
     }
 }

@@ -23,7 +23,7 @@ const RELAYS: [Seat; 4] = [9, 18, 27, 36];
 #[track_caller]
 fn assert_calm(fleet: &mut Fleet, copies: usize, cut: impl Fn(Seat, Seat) -> bool) {
     let seen = fleet.run_with(SECOND / 2, Fate::Lost, &cut);
-    assert!(fleet.log(0).leads() && seen.slowest_commit_ms <= 120, "{seen:?}");
+    assert!(fleet.log(0).consensus.leads() && seen.slowest_commit_ms <= 120, "{seen:?}");
     assert!(2 * seen.bytes_to_other_sites < (copies + 1) * LOG_BYTES_A_SECOND, "{seen:?}");
     for seat in (0..WIDE.boxes).filter(|seat| !cut(0, *seat)) {
         assert!(fleet.behind(seat) < 16, "seat {seat} is {} behind", fleet.behind(seat));
@@ -107,15 +107,15 @@ fn a_site_that_returns_catches_up_without_slowing_commits() {
 #[test]
 fn a_handover_holds_up_no_entry_of_the_old_leader_and_the_heirs_take_one_round_trip() {
     let mut fleet = Fleet::new(WIDE);
-    fleet.replicas[0].cx.leaving = true;
+    fleet.members[0].cx.leaving = true;
     let mut ticks = 0;
-    while !fleet.log(8).leads() {
+    while !fleet.log(8).consensus.leads() {
         let seen = fleet.run(1);
         assert!(seen.slowest_commit_ms <= 100 && ticks < 8, "{seen:?} after {ticks} ticks");
         assert!((1..9).all(|seat| !fleet.is_lost(seat)));
         ticks += 1;
     }
-    let heir = &mut fleet.replicas[8].log.node.raw;
+    let heir = &mut fleet.members[8].log.consensus.node.raw;
     heir.propose(Vec::new(), Vec::new()).unwrap();
     let index = heir.raft.raft_log.last_index();
     fleet.run(5);
@@ -131,8 +131,8 @@ fn a_leader_that_keeps_a_minority_makes_way_for_a_successor_who_needs_their_vote
         let mut fleet = Fleet::new(Shape { entry_bytes: 100, ..WIDE });
         fleet.run(phase);
         fleet.run_with(SECOND, Fate::Lost, cut);
-        assert!(!fleet.log(0).leads());
+        assert!(!fleet.log(0).consensus.leads());
         fleet.run_with(SECOND, Fate::Lost, cut);
-        assert!((9..36).any(|seat| fleet.log(seat).leads()));
+        assert!((9..36).any(|seat| fleet.log(seat).consensus.leads()));
     }
 }

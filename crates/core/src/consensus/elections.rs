@@ -8,11 +8,13 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::node::Node;
+use raft::StateRole;
+
+use super::node::{ELECTION_TICKS, Node, RANK_TICKS};
 use super::seats::{Joiners, holder};
-use crate::Seat;
 use crate::context::Context;
-use crate::hardware::Position;
+use crate::hardware::{Position, first_term};
+use crate::{Seat, encode};
 
 const REPEAT_TICKS: u32 = 15;
 
@@ -47,9 +49,9 @@ impl Candidates {
         joiners: &Joiners,
         lost: Option<Seat>,
     ) -> usize {
-        let (me, mine) = (cx.me.seat(), node.window().last());
+        let (me, mine) = (cx.me.seat(), node.memory().last());
         let could_stand = |seat: &Seat| {
-            let voter = holder(&node.window().seats.voters, *seat);
+            let voter = holder(&node.memory().seats.voters, *seat);
             let restarted = joiners.recent(cx, *seat, 50).is_some_and(|join| Some(join.incarnation) != voter);
             *seat == me || (cx.linked.contains(seat) && !restarted && Some(*seat) != lost)
         };
@@ -58,5 +60,44 @@ impl Candidates {
         let end = |seat: Seat| self.end_of(cx, seat, 2 * REPEAT_TICKS).filter(|_| seat != me).unwrap_or(mine);
         field[1..].sort_by_key(|seat| Reverse(end(*seat)));
         field.iter().take_while(|seat| **seat != me).count()
+    }
+}
+
+impl Node {
+    /// Whether the leader is silent and this node may stand. In a new era most voters are behind and vote
+    /// for anyone, so a node that may hold only a part of the named copy must not stand. An entry of this
+    /// era proves that it has all that came before.
+    pub fn is_overdue(&self) -> bool {
+        let has_copy = self.opened || self.memory().last().term > first_term(self.era);
+        has_copy && !self.is_restoring() && self.raw.raft.election_elapsed >= ELECTION_TICKS
+    }
+
+    /// Candidates stand one after another, by rank. A node without a rank does not stand.
+    pub fn tick(&mut self, rank: Option<usize>) {
+        let (jitter, raft) = (self.jitter(), &mut self.raw.raft);
+        match rank {
+            Some(rank) => {
+                raft.set_randomized_election_timeout(ELECTION_TICKS + 2 + rank * RANK_TICKS + jitter)
+            }
+            None => {
+                raft.election_elapsed = raft.election_elapsed.min(ELECTION_TICKS);
+                raft.set_randomized_election_timeout(ELECTION_TICKS + 2);
+            }
+        }
+        self.raw.tick();
+    }
+
+    /// Boxes that see the fleet differently can take the same rank, and would split the vote in step forever.
+    fn jitter(&self) -> usize {
+        let raft = &self.raw.raft;
+        if raft.state != StateRole::Candidate {
+            return 0;
+        }
+        usize::from(blake3::hash(&encode(&(raft.id, raft.term))).as_bytes()[0]) % (2 * RANK_TICKS)
+    }
+
+    /// The leader's link has closed, so there is no need to wait for its silence.
+    pub fn hurry(&mut self) {
+        self.raw.raft.election_elapsed = self.raw.raft.election_elapsed.max(ELECTION_TICKS);
     }
 }

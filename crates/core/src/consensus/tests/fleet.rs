@@ -8,10 +8,11 @@ use bytes::Bytes;
 use raft::eraftpb::ConfState;
 
 use crate::admission::Sighting;
+use crate::command::{Batch, Command};
+use crate::consensus::*;
 use crate::fixtures::{context, incarnation};
-use crate::log::*;
-use crate::relay::Relay;
-use crate::{Effect, Pace, encode};
+use crate::replica::Replica;
+use crate::{Effect, Ledger, Pace, encode};
 
 /// In ticks.
 pub const SECOND: usize = 50;
@@ -55,9 +56,9 @@ pub struct Seen {
     pub slowest_commit_ms: usize,
 }
 
-pub struct Replica {
+pub struct Member {
     pub cx: Context,
-    pub log: Log,
+    pub log: Replica,
 }
 
 #[derive(Default)]
@@ -72,7 +73,7 @@ struct Link {
 
 pub struct Fleet {
     shape: Shape,
-    pub replicas: Vec<Replica>,
+    pub members: Vec<Member>,
     /// Only those that carry something, by sender and receiver.
     links: BTreeMap<(Seat, Seat), Link>,
     now_ms: usize,
@@ -84,14 +85,20 @@ pub struct Fleet {
 impl Fleet {
     /// It has been running for a second.
     pub fn new(shape: Shape) -> Self {
-        let mut replicas: Vec<_> = (0..shape.boxes).map(|seat| Replica::new(shape, seat)).collect();
-        let Replica { cx, log } = &mut replicas[0];
-        log.node.raw.campaign().unwrap();
+        let mut members: Vec<_> = (0..shape.boxes).map(|seat| Member::new(shape, seat)).collect();
+        let Member { cx, log } = &mut members[0];
+        log.consensus.node.raw.campaign().unwrap();
         let filler = Sighting::Token { name: [0; _], call: 0 };
         let sightings = vec![filler; shape.entry_bytes / encode(&filler).len()];
-        let entry = encode(&Batch { origin: cx.me, number: 0, seen: cx.seen, commands: vec![], sightings });
+        let entry = encode(&Batch::<Command> {
+            origin: cx.me,
+            number: 0,
+            seen: cx.seen,
+            commands: vec![],
+            sightings,
+        });
         let (links, proposed) = Default::default();
-        let mut fleet = Self { shape, replicas, links, now_ms: 0, entry, proposed };
+        let mut fleet = Self { shape, members, links, now_ms: 0, entry, proposed };
         fleet.run(SECOND);
         fleet
     }
@@ -106,7 +113,7 @@ impl Fleet {
         let mut seen = Seen::default();
         for _ in 0..ticks * tick_ms() / self.shape.step_ms {
             self.now_ms += self.shape.step_ms;
-            self.replicas.iter_mut().for_each(|one| one.cx.now = Duration::from_millis(self.now_ms as u64));
+            self.members.iter_mut().for_each(|one| one.cx.now = Duration::from_millis(self.now_ms as u64));
             self.load(&mut seen);
             self.carry(fate_of);
             (0..self.shape.boxes).for_each(|seat| self.work(seat, fate_of, &mut seen));
@@ -123,21 +130,21 @@ impl Fleet {
     }
 
     pub fn is_lost(&self, seat: Seat) -> bool {
-        let Replica { cx, log } = &self.replicas[usize::from(seat)];
-        log.reach(cx) == Reach::Lost
+        let Member { cx, log } = &self.members[usize::from(seat)];
+        log.consensus.reach(cx) == Reach::Lost
     }
 
-    pub fn log(&self, seat: Seat) -> &Log {
-        &self.replicas[usize::from(seat)].log
+    pub fn log(&self, seat: Seat) -> &Replica {
+        &self.members[usize::from(seat)].log
     }
 
     fn load(&mut self, seen: &mut Seen) {
-        let log = &mut self.replicas[0].log;
-        if self.now_ms.is_multiple_of(self.shape.batch_ms) && log.leads() {
+        let log = &mut self.members[0].log;
+        if self.now_ms.is_multiple_of(self.shape.batch_ms) && log.consensus.leads() {
             for _ in 0..self.shape.entries_a_batch {
-                let _ = log.node.raw.propose(Vec::new(), self.entry.clone());
+                let _ = log.consensus.node.raw.propose(Vec::new(), self.entry.clone());
             }
-            self.proposed.push_back((log.node.raw.raft.raft_log.last_index(), self.now_ms));
+            self.proposed.push_back((log.consensus.node.raw.raft.raft_log.last_index(), self.now_ms));
         }
         self.proposed.retain(|(index, _)| *index > log.ledger.through());
         let waited = self.proposed.front().map_or(0, |(_, at)| self.now_ms - at);
@@ -163,7 +170,7 @@ impl Fleet {
             }
             link.transmit(bytes, now + shape.delay_ms(from, to) - shape.step_ms);
             while let Some((_, frame)) = link.flying.pop_front_if(|(at, _)| *at <= now) {
-                self.replicas[usize::from(to)].receive(from, &frame);
+                self.members[usize::from(to)].receive(from, &frame);
             }
         }
         self.links.retain(|_, link| !link.queue.is_empty() || !link.flying.is_empty());
@@ -172,7 +179,7 @@ impl Fleet {
     fn work(&mut self, from: Seat, fate_of: impl Fn(Seat, Seat) -> Fate, seen: &mut Seen) {
         // Boxes do not tick in step.
         let own_ms = self.now_ms + usize::from(from) * self.shape.step_ms;
-        let replica = &mut self.replicas[usize::from(from)];
+        let replica = &mut self.members[usize::from(from)];
         let sent = replica.work(own_ms.is_multiple_of(tick_ms()), own_ms.is_multiple_of(self.shape.batch_ms));
         let wide = sent.iter().filter(|(to, _)| self.shape.is_leaders_wide(from, *to));
         let bytes = wide.map(|(_, frame)| frame.len()).sum();
@@ -221,7 +228,7 @@ impl Link {
     }
 }
 
-impl Replica {
+impl Member {
     fn new(shape: Shape, seat: Seat) -> Self {
         let mut cx = context(shape.boxes);
         (0..).zip(&mut cx.charter.seats).for_each(|(seat, holder)| holder.site = shape.site(seat));
@@ -230,10 +237,10 @@ impl Replica {
         cx.relay = Relay::new(&cx.charter, seat, cx.pace.batch);
         cx.linked = (0..shape.boxes).filter(|other| *other != seat).collect();
         let [ledger, ..] = Ledger::for_each_log(&cx.keys);
-        let mut log = Log::new(&mut cx, 0, 0, ledger);
+        let mut log = Replica::new(&mut cx, 0, 0, ledger);
         let voters = (0..shape.boxes).map(|seat| incarnation(seat, 0, 0).raft_id()).collect();
         let seats = ConfState { voters, ..ConfState::default() };
-        log.node = Node::new(&cx, 0, 0, Window::at(Position::GENESIS, seats));
+        log.consensus.node = Node::new(&cx, 0, 0, MemoryLog::at(Position::GENESIS, seats));
         Self { cx, log }
     }
 
@@ -262,14 +269,14 @@ impl Replica {
         }
         log.poll(cx);
         if syncs {
-            let edits = log.take_edits(&mut Vec::new());
+            let edits = log.consensus.take_edits(&mut Vec::new());
             log.synced(cx, edits);
         }
         cx.send_acknowledgements();
         // Only the leader is ever asked for old entries, and 45 whole logs would take gigabytes.
         if cx.me.seat() != 0 {
-            let applied = log.node.raw.raft.raft_log.applied;
-            log.node.raw.mut_store().trim(applied, 1 << 20);
+            let applied = log.consensus.node.raw.raft.raft_log.applied;
+            log.consensus.node.raw.mut_store().trim(applied, 1 << 20);
         }
         let sent = |effect| if let Effect::Send { to, frame } = effect { Some((to, frame)) } else { None };
         cx.effects.drain(..).filter_map(sent).collect()

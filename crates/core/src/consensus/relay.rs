@@ -12,13 +12,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use super::message::RaftFrame;
 use crate::charter::Charter;
-use crate::frame::{MAX_FRAME, Parcel, RaftFrame};
+use crate::context::Context;
+use crate::frame::{Frame, MAX_FRAME, Parcel};
 use crate::order::Incarnation;
 use crate::{LOGS, Seat};
 
 /// What is ready to leave, and for which box.
-pub(crate) type Bundles = Vec<(Seat, Vec<Parcel>)>;
+type Bundles = Vec<(Seat, Vec<Parcel>)>;
 
 pub(crate) struct Relay {
     me: Seat,
@@ -73,7 +75,7 @@ impl Relay {
         self.acknowledgements.entry(next).or_default().push(parcel);
     }
 
-    pub fn release_appends(&mut self, now: Duration) -> Bundles {
+    fn release_appends(&mut self, now: Duration) -> Bundles {
         let overdue = self.appends.iter().filter(|(_, (since, _))| now >= *since + self.longest_hold());
         let mut fed: BTreeSet<Seat> = overdue.map(|(seat, _)| *seat).collect();
         if self.round_due.is_some_and(|due| now >= due || !self.expects_more(now, due)) {
@@ -86,7 +88,7 @@ impl Relay {
         held.flat_map(within_frames).collect()
     }
 
-    pub fn release_acknowledgements(&mut self, now: Duration) -> Bundles {
+    fn release_acknowledgements(&mut self, now: Duration) -> Bundles {
         if now < self.acknowledgements_due && !self.awaited.is_empty() {
             return Vec::new();
         }
@@ -135,4 +137,34 @@ fn within_frames((to, parcels): (Seat, Vec<Parcel>)) -> Bundles {
         room = room.saturating_sub(weight);
     }
     bundles
+}
+
+impl Context {
+    /// Takes a bundle from a peer, and returns the part of it that is not to be passed on.
+    pub fn unbundle(&mut self, from: Seat, mut parcels: Vec<Parcel>) -> Vec<Parcel> {
+        // Only a neighbour's own frames are passed on, so nothing can go round in a circle.
+        let (me, neighbour) = (self.me.seat(), self.is_in_this_site(from));
+        let onward = |Parcel { frame, .. }: &mut Parcel| {
+            neighbour && frame.from.seat() == from && frame.to.seat() != me
+        };
+        for parcel in parcels.extract_if(.., onward) {
+            self.relay.hold_acknowledgement(self.now, parcel.frame.to.seat(), parcel);
+        }
+        parcels
+    }
+
+    /// Feeds the neighbours whose turn it is, and returns this box's own share.
+    pub fn feed_site(&mut self) -> Vec<Parcel> {
+        let mut own = Vec::new();
+        for (to, parcels) in self.relay.release_appends(self.now) {
+            if to == self.me.seat() { own.extend(parcels) } else { self.send(to, &Frame::Bundle(parcels)) }
+        }
+        own
+    }
+
+    pub fn send_acknowledgements(&mut self) {
+        for (to, parcels) in self.relay.release_acknowledgements(self.now) {
+            self.send(to, &Frame::Bundle(parcels));
+        }
+    }
 }

@@ -8,7 +8,7 @@ use raft::{GetEntriesContext, RaftState, Storage, StorageError};
 use crate::hardware::Position;
 
 #[derive(Default)]
-pub(super) struct Window {
+pub(super) struct MemoryLog {
     /// The entry before the first one held.
     floor: Position,
     entries: VecDeque<Entry>,
@@ -24,7 +24,7 @@ pub(super) fn weight(entry: &Entry) -> usize {
     size_of::<Entry>() + entry.data.len() + entry.context.len()
 }
 
-impl Window {
+impl MemoryLog {
     pub fn at(at: Position, seats: ConfState) -> Self {
         Self { floor: at, applied: at, seats, ..Self::default() }
     }
@@ -62,7 +62,7 @@ impl Window {
     }
 }
 
-impl Storage for Window {
+impl Storage for MemoryLog {
     fn initial_state(&self) -> raft::Result<RaftState> {
         Ok(RaftState::new(self.first_state.clone(), self.seats.clone()))
     }

@@ -8,7 +8,7 @@ use hushvault_protocol::exchange::Proof;
 use hushvault_protocol::fleet::Stretching;
 use hushvault_protocol::wire::NewRecord;
 
-use super::fleet::{Fleet, Replica, Shape};
+use super::fleet::{Fleet, Member, Shape};
 use crate::admission::{Recent, Sighting};
 use crate::command::{Attempt, Batch, Command, Enrollment, Tally};
 use crate::context::Context;
@@ -65,16 +65,16 @@ fn entry(cx: &Context, first: u64) -> Vec<u8> {
 #[ignore = "a benchmark"]
 fn cost_of_applying_a_try() {
     let (mut fleet, recent) = (Fleet::new(ALONE), Recent::default());
-    let Replica { cx, log } = &mut fleet.replicas[0];
+    let Member { cx, log } = &mut fleet.members[0];
     for round in 0..ROUNDS {
         let (mut applying, mut noting) = (Duration::ZERO, Duration::ZERO);
         let entries: Vec<_> = (0..ENTRIES).map(|at| entry(cx, (round * ENTRIES + at) * TRIES)).collect();
         let bytes = entries[0].len() as u64 / TRIES;
         for entry in entries {
             let started = Instant::now();
-            log.node.raw.propose(Vec::new(), entry).unwrap();
+            log.consensus.node.raw.propose(Vec::new(), entry).unwrap();
             log.poll(cx);
-            let edits = log.take_edits(&mut Vec::new());
+            let edits = log.consensus.take_edits(&mut Vec::new());
             log.synced(cx, edits);
             log.poll(cx);
             let applied = Instant::now();
@@ -85,7 +85,7 @@ fn cost_of_applying_a_try() {
             }
             (applying, noting) = (applying + (applied - started), noting + applied.elapsed());
         }
-        log.node.raw.mut_store().trim(log.ledger.through(), 0);
+        log.consensus.node.raw.mut_store().trim(log.ledger.through(), 0);
         let each = |time: Duration| time.as_nanos() as u64 / (ENTRIES * TRIES);
         println!(
             "round {round}: {bytes} bytes, {} ns to apply, {} ns of sightings",

@@ -2,16 +2,17 @@
 
 use raft::eraftpb::{ConfState, Message, MessageType};
 
-use crate::LOGS;
 use crate::amendment::{Amendment, Change};
 use crate::charter::PublicKey;
+use crate::consensus::*;
 use crate::fixtures::{context, incarnation};
 use crate::frame::{Checkpoint, Join};
 use crate::hardware::first_term;
 use crate::journal::LogCopy;
-use crate::log::*;
 use crate::opening::Opening;
-use crate::order::{Reopening, Signed};
+use crate::order::{Incarnation, Reopening, Signed};
+use crate::replica::{Reopened, Replica};
+use crate::{LOGS, Ledger};
 
 fn founders() -> Vec<Incarnation> {
     (0..3).map(|seat| incarnation(seat, 0, 0)).collect()
@@ -25,7 +26,7 @@ fn is_let_in(generation: u8) -> bool {
         cx.keys.founding().preview(&Amendment { fleet: cx.keys.fleet(), serial: 1, change }).unwrap();
     let voters = founders().into_iter().map(Incarnation::raft_id).collect();
     let mut node =
-        Node::new(&cx, 0, 0, Window::at(Position::GENESIS, ConfState { voters, ..ConfState::default() }));
+        Node::new(&cx, 0, 0, MemoryLog::at(Position::GENESIS, ConfState { voters, ..ConfState::default() }));
     node.raw.raft.become_candidate();
     node.raw.raft.become_leader();
     let mut joiners = Joiners::default();
@@ -51,12 +52,12 @@ fn opening(cx: &Context, incarnations: Vec<Incarnation>) -> Opening {
 fn voters_taken(accepted: Vec<Incarnation>, spoken: Vec<Incarnation>) -> [usize; 2] {
     let mut cx = context(3);
     let [ledger, ..] = Ledger::for_each_log(&cx.keys);
-    let mut log = Log::new(&mut cx, 0, 1, ledger);
+    let mut log = Replica::new(&mut cx, 0, 1, ledger);
     let copy =
         LogCopy { base: Checkpoint { at: Position::GENESIS, tip: Tip::genesis() }, entries: Vec::new() };
     let reopened = Reopened { copy, opening: opening(&cx, accepted), named: false };
     log.judge_copy(&mut cx, reopened.into());
-    let before = log.node.window().seats.voters.len();
+    let before = log.consensus.node.memory().seats.voters.len();
 
     let heartbeat = Message {
         msg_type: MessageType::MsgHeartbeat,
@@ -67,7 +68,7 @@ fn voters_taken(accepted: Vec<Incarnation>, spoken: Vec<Incarnation>) -> [usize;
     };
     let frame = RaftFrame::new(1, opening(&cx, spoken).id, true, heartbeat, &Tip::genesis()).unwrap();
     log.receive(&mut cx, 2, LogFrame::Raft(frame));
-    [before, log.node.window().seats.voters.len()]
+    [before, log.consensus.node.memory().seats.voters.len()]
 }
 
 #[test]

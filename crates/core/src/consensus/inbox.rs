@@ -1,0 +1,65 @@
+//! The batches that a leader has been sent. At each beat it makes an entry of them.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use super::node::Node;
+use crate::Seat;
+use crate::context::Context;
+
+const MAX_INBOX: usize = 8 << 20;
+const ENTRY_BYTES: usize = 256 << 10;
+
+#[derive(Default)]
+pub(super) struct Inbox {
+    batches: VecDeque<Bytes>,
+    bytes: usize,
+    next_entry: Duration,
+    /// The boxes of this site that had a batch in the last entry, and those that have one here.
+    regulars: BTreeSet<Seat>,
+    arrived: BTreeSet<Seat>,
+}
+
+impl Inbox {
+    /// A batch that does not fit is dropped, and its box sends it again.
+    pub fn receive(&mut self, cx: &Context, from: Seat, batch: Bytes) {
+        if cx.is_in_this_site(from) {
+            self.arrived.insert(from);
+        }
+        if self.bytes + batch.len() <= MAX_INBOX && batch.len() <= ENTRY_BYTES {
+            self.bytes += batch.len();
+            self.batches.push_back(batch);
+        }
+    }
+
+    pub fn wake_at(&self, cx: &Context) -> Option<Duration> {
+        (!self.batches.is_empty()).then(|| self.cuts_at(cx))
+    }
+
+    /// A neighbour's batch that just missed an entry would wait a whole beat, so a regular is given a little longer.
+    fn cuts_at(&self, cx: &Context) -> Duration {
+        self.next_entry
+            + if self.regulars.is_subset(&self.arrived) { Duration::ZERO } else { cx.pace.batch / 4 }
+    }
+
+    pub fn cut_entries(&mut self, cx: &Context, node: &mut Node) {
+        if self.cuts_at(cx) > cx.now {
+            return;
+        }
+        self.next_entry = cx.next_beat(Duration::ZERO);
+        self.regulars = std::mem::take(&mut self.arrived);
+        while !self.batches.is_empty() && node.raw.raft.lead_transferee.is_none() && !node.is_choked() {
+            let mut entry = Vec::with_capacity(self.bytes.min(ENTRY_BYTES));
+            while let Some(batch) =
+                self.batches.pop_front_if(|batch| entry.len() + batch.len() <= ENTRY_BYTES)
+            {
+                entry.extend_from_slice(&batch);
+            }
+            self.bytes -= entry.len();
+            // Raft drops it when too much is uncommitted. The boxes then send their batches again.
+            let _ = node.raw.propose(Vec::new(), entry);
+        }
+    }
+}

@@ -1,0 +1,83 @@
+//! What a node keeps while it leads, and its duties at each tick. Each duty has a file of its own.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use raft::ProgressState;
+
+use super::inbox::Inbox;
+use super::node::Node;
+use super::pacing::{Pacing, is_presumed};
+use super::seats::{Joiners, succession};
+use super::touch::{Heard, Touch};
+use crate::amendment::InForce;
+use crate::context::Context;
+use crate::order::Incarnation;
+use crate::{LOGS, Notice, Seat};
+
+/// It lasts for one term.
+pub(super) struct Leader {
+    pub log: usize,
+    pub term: u64,
+    pub inbox: Inbox,
+    pub heard: Heard,
+    pub last_handover: Duration,
+    pub snapshots_sent: BTreeMap<u64, Duration>,
+    pacing: Pacing,
+    /// The box that each log would most like as its leader.
+    pub favourites: [Seat; LOGS],
+}
+
+impl Leader {
+    pub fn new(cx: &mut Context, log: usize, term: u64) -> Self {
+        cx.notice(Notice::Leading { log, term });
+        Self {
+            log,
+            term,
+            inbox: Inbox::default(),
+            heard: Heard::new(cx.now),
+            last_handover: cx.now,
+            snapshots_sent: BTreeMap::new(),
+            pacing: Pacing::default(),
+            favourites: std::array::from_fn(|log| succession(&cx.charter, log)[0]),
+        }
+    }
+
+    pub fn tick(
+        &mut self,
+        cx: &mut Context,
+        node: &mut Node,
+        joiners: &Joiners,
+        succession: &[Seat],
+        in_force: &InForce,
+    ) {
+        self.heard.forget_the_removed(node);
+        self.retry_snapshots(cx, node);
+        if Touch::since(cx, self.heard.elected) != Touch::Close {
+            node.doubt_the_silent();
+        }
+        self.heard.bear_with_silence(cx, node);
+        let committed = node.raw.raft.raft_log.committed;
+        self.pacing.tick(
+            cx,
+            committed,
+            node.raw.raft.mut_prs().iter_mut().filter(|(_, at)| !is_presumed(at)),
+        );
+        if cx.pace.relays {
+            self.choose_routes(cx, node, joiners);
+        }
+        if node.raw.raft.lead_transferee.is_none() && !self.hand_over(cx, node, joiners, succession) {
+            self.seat_newcomers(cx, node, joiners, in_force);
+        }
+    }
+
+    pub fn keeps_up(&self, cx: &Context, node: &Node, one: Incarnation) -> bool {
+        let (raft, id) = (&node.raw.raft, one.raft_id());
+        let close = raft.prs().get(id).is_some_and(|progress| {
+            // After a snapshot Raft probes until the next entry, which in an idle log never comes.
+            let slack = if progress.state == ProgressState::Replicate { 64 } else { 0 };
+            progress.matched + slack >= raft.raft_log.committed
+        });
+        close && self.heard.is_close(cx, id)
+    }
+}

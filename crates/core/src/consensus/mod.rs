@@ -1,0 +1,348 @@
+//! Raft, for one log. Nothing outside this folder uses the `raft` crate, and only this folder makes a [`Committed`].
+//!
+//! | for safety | |
+//! |---|---|
+//! | `commit` | what counts as committed |
+//! | `node` | nothing is acknowledged before it is synced; how a log begins from a copy |
+//! | `seats` | a new incarnation takes its box's seat by joint consensus |
+//! | `elections` | who may stand in a new era; the order of candidates is only for speed |
+//! | `message`, `memory_log` | what Raft is given to read |
+//!
+//! | only for speed | |
+//! |---|---|
+//! | `touch` | whether a leader or a follower is there |
+//! | `beat`, `inbox` | when a leader cuts an entry |
+//! | `routes`, `relay` | how it reaches 44 followers with few packets |
+//! | `leader`, `pacing`, `handover` | a leader's other duties |
+
+mod beat;
+mod commit;
+mod elections;
+mod handover;
+mod inbox;
+mod leader;
+mod memory_log;
+mod message;
+mod node;
+mod pacing;
+mod relay;
+mod routes;
+mod seats;
+#[cfg(test)]
+mod tests;
+mod touch;
+
+use std::time::Duration;
+
+use bytes::Bytes;
+
+pub(crate) use self::beat::Beat;
+#[cfg(feature = "replay")]
+pub use self::commit::replay;
+pub(crate) use self::commit::{Committed, CommittedCommand, CommittedEntry};
+use self::elections::Candidates;
+use self::leader::Leader;
+use self::memory_log::MemoryLog;
+pub(crate) use self::message::{Kind, RaftFrame};
+use self::node::Node;
+pub(crate) use self::relay::Relay;
+pub(crate) use self::seats::Joiners;
+pub(crate) use self::touch::Touch;
+use crate::amendment::{InForce, Tenure};
+use crate::context::Context;
+use crate::frame::{Checkpoint, Entry, Frame, LogFrame};
+use crate::hardware::{Position, first_term};
+use crate::journal::{Edit, LogCopy};
+use crate::ledger::blocks::Tip;
+use crate::opening::Opening;
+use crate::{Notice, Seat};
+
+/// How soon a log could commit something for this box, soonest first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Reach {
+    LedInThisSite,
+    /// In this site too, but only until its home site is fit again. The handover will hold it up.
+    LedHereForNow,
+    LedElsewhere,
+    Lost,
+}
+
+/// Where this box stands in a log.
+pub(crate) struct View {
+    pub term: u64,
+    pub leader: Option<Seat>,
+    pub committed: u64,
+    /// The last entry that is both committed and on this box's own disk.
+    pub applied: Position,
+    /// Seats are being swapped.
+    pub swapping: bool,
+    /// It has applied something that this era committed, and something that the present leader did.
+    pub has_this_era: bool,
+    pub is_current: bool,
+}
+
+pub(crate) struct Consensus {
+    log: usize,
+    succession: Vec<Seat>,
+    candidates: Candidates,
+    node: Node,
+    leader: Option<Leader>,
+    /// The last leader that was known to have a majority, and when.
+    contact: Option<(Seat, Duration)>,
+    was_seated: bool,
+}
+
+/// Events.
+impl Consensus {
+    pub fn new(cx: &Context, log: usize, era: u32) -> Self {
+        Self {
+            log,
+            succession: seats::succession(&cx.charter, log),
+            candidates: Candidates::default(),
+            node: Node::new(cx, log, era, MemoryLog::default()),
+            leader: None,
+            contact: None,
+            was_seated: false,
+        }
+    }
+
+    /// Leaves the old era's Raft state behind.
+    pub fn enter(&mut self, cx: &Context, era: u32) {
+        self.node = Node::new(cx, self.log, era, MemoryLog::default());
+        (self.leader, self.contact) = (None, None);
+    }
+
+    /// Begins an era from a copy, which is the one that the custodians `named` or an older one.
+    pub fn open(&mut self, cx: &mut Context, copy: LogCopy, opening: &Opening, named: bool) {
+        self.node.open(cx, copy, opening, named);
+    }
+
+    /// Raft may panic on a frame that fails this.
+    pub fn could_get(&self, frame: &RaftFrame) -> bool {
+        frame.is_possible(self.node.raw.raft.term, self.node.raw.raft.raft_log.last_index())
+    }
+
+    /// Takes any message but a snapshot. `sender` may be a relay.
+    pub fn receive(&mut self, cx: &Context, sender: Seat, frame: RaftFrame) {
+        let Some(frame) = self.node.unless_handing_over(cx, frame) else { return };
+        if self.node.is_choked() || self.node.repeats_a_gap(cx, &frame) {
+            return;
+        }
+        let (from, backed) = (frame.from, frame.backed);
+        let follows = matches!(frame.kind, Kind::AppendResponse { .. } | Kind::HeartbeatResponse);
+        if matches!(frame.kind, Kind::Append(_)) {
+            self.node.fed_by = (sender != from.seat()).then_some(sender);
+        }
+        self.node.step(frame);
+        if let Some(leader) = self.leader.as_mut().filter(|_| follows) {
+            leader.heard.note(cx, from.raft_id());
+        }
+        if self.node.raw.raft.leader_id == from.raft_id() && backed {
+            self.contact = Some((from.seat(), cx.now));
+        }
+    }
+
+    /// Takes a snapshot, whose ledger and records must be on the disk by now.
+    pub fn restore(&mut self, snapshot: RaftFrame) {
+        self.node.step(snapshot);
+    }
+
+    pub fn hear_of_commit(&mut self, at: Position) {
+        self.node.learn_commit(at);
+    }
+
+    /// That box misses its leader, and its log ends there.
+    pub fn hear_of_candidate(&mut self, cx: &Context, from: Seat, end: Position) {
+        self.candidates.heard(cx, from, end);
+    }
+
+    /// Takes a batch for the next entry. A box that does not lead drops it.
+    pub fn propose(&mut self, cx: &Context, from: Seat, batch: Bytes) {
+        if let Some(leader) = &mut self.leader {
+            leader.inbox.receive(cx, from, batch);
+        }
+    }
+
+    pub fn unlinked(&mut self, seat: Seat) {
+        if self.node.leader() == Some(seat) {
+            self.node.hurry();
+        }
+    }
+}
+
+/// Work. Whoever calls [`Self::advance`] must apply all that is then committed before any further event, since a
+/// snapshot promises a ledger that reaches it.
+impl Consensus {
+    pub fn tick(&mut self, cx: &mut Context, joiners: &Joiners) {
+        let rank = self.node.is_overdue().then(|| self.offer_to_stand(cx, joiners));
+        self.node.tick(rank);
+    }
+
+    /// The rest of a tick, once its first part has been carried out.
+    pub fn tick_as_leader(&mut self, cx: &mut Context, joiners: &Joiners, in_force: &InForce) {
+        let Some(leader) = &mut self.leader else { return };
+        let contact = leader.heard.majority(cx, &self.node);
+        self.contact = Some((cx.me.seat(), contact));
+        // A leader that has lost its majority goes on for a second or more. Its followers must not count on it, or
+        // they would take commands all that while which they ought to refuse.
+        self.node.backed = Touch::since(cx, contact) == Touch::Close;
+        leader.tick(cx, &mut self.node, joiners, &self.succession, in_force);
+    }
+
+    /// Forgets old entries, and tells the operator of a seat.
+    pub fn end_tick(&mut self, cx: &mut Context) {
+        let saved = self.node.saved.as_ref().map_or(0, |saved| saved.at.index);
+        self.node.raw.mut_store().trim(saved, cx.pace.window_bytes);
+        if self.node.is_seated() && !self.was_seated {
+            cx.notice(Notice::Seated(self.log));
+        }
+        self.was_seated = self.node.is_seated();
+    }
+
+    pub fn begin_poll(&mut self, cx: &Context) {
+        self.node.vote_for_heir_if_due(cx);
+        // A leader may die before this box has heard of a commit that others have. Right tries wait for every commit
+        // that their lane has heard of, and would wait for the election.
+        let elsewhere = cx.seen_elsewhere[self.log];
+        if elsewhere.term > first_term(self.node.era) {
+            self.node.learn_commit(elsewhere);
+        }
+    }
+
+    pub fn cut_entries(&mut self, cx: &Context) {
+        if let Some(leader) = &mut self.leader {
+            leader.inbox.cut_entries(cx, &mut self.node);
+        }
+    }
+
+    /// Carries out all that Raft has decided. `tip` completes a snapshot.
+    pub fn advance(&mut self, cx: &mut Context, tip: &Tip) {
+        self.node.advance(cx, tip);
+        let term = self.node.leads().then_some(self.node.raw.raft.term);
+        if self.leader.as_ref().map(|leader| leader.term) != term {
+            self.leader = term.map(|term| Leader::new(cx, self.log, term));
+            if self.leads() {
+                self.node.presume_followers_are_level();
+            }
+        }
+    }
+
+    /// A leader tells these boxes of its commit, sooner than the next entry would.
+    pub fn announce_commit(&self, cx: &mut Context, mut waiting: Vec<Seat>) {
+        if self.leads() && !waiting.is_empty() {
+            waiting.sort_unstable();
+            waiting.dedup();
+            let (index, term) = self.node.raw.raft.raft_log.commit_info();
+            let frame = Frame::Log(self.log as u8, LogFrame::Committed(Position { term, index }));
+            waiting.into_iter().for_each(|seat| cx.send(seat, &frame));
+        }
+    }
+
+    /// The next poll applies a postponed commit, at once, but after this one's effects have been carried out.
+    pub fn end_poll(&mut self) {
+        if let Some(at) = self.node.postponed_commit.take() {
+            self.node.learn_commit(at);
+        }
+    }
+
+    pub fn wake_at(&self, cx: &Context) -> Option<Duration> {
+        let ready = self.node.raw.has_ready().then_some(cx.now);
+        ready.into_iter().chain(self.leader.as_ref().and_then(|leader| leader.inbox.wake_at(cx))).min()
+    }
+
+    /// Returns this box's rank among the candidates.
+    fn offer_to_stand(&mut self, cx: &mut Context, joiners: &Joiners) -> usize {
+        let (end, lost) = (self.node.memory().last(), self.contact.map(|(leader, _)| leader));
+        if self.candidates.should_tell(cx, end) {
+            cx.broadcast(&Frame::Log(self.log as u8, LogFrame::Leaderless(end)));
+        }
+        self.candidates.rank(cx, &self.node, &self.succession, joiners, lost)
+    }
+}
+
+/// The disk.
+impl Consensus {
+    /// When its edits should be synced. A leader's own can wait for a round of the relay to bring company, since its
+    /// distant followers take far longer to answer.
+    pub fn sync_at(&self, cx: &Context) -> Option<Duration> {
+        let since = self.node.unsynced_since().filter(|_| !self.node.edits.is_empty())?;
+        Some(if self.leads() { since + 3 * cx.pace.batch } else { since })
+    }
+
+    /// This log's edits for the journal, and the number to pass to `synced` afterwards.
+    pub fn take_edits(&mut self, edits: &mut Vec<Edit>) -> u64 {
+        edits.append(&mut self.node.edits);
+        self.node.edits_made
+    }
+
+    pub fn synced(&mut self, cx: &mut Context, edits: u64, tip: &Tip) {
+        self.node.synced(cx, edits, tip);
+    }
+
+    /// The ledger and its records are durable up to here, so the journal and the memory need no earlier entries.
+    pub fn checkpoint(&mut self, durable: Checkpoint) {
+        let applied = self.node.memory().applied.index;
+        if let Some(saved) = &mut self.node.saved
+            && (saved.at.index..=applied).contains(&durable.at.index)
+        {
+            *saved = durable;
+        }
+    }
+
+    /// The whole log, to begin a segment with.
+    pub fn whole_copy(&self) -> Option<Edit> {
+        let base = self.node.saved.clone()?;
+        let entries = self.node.memory().after(base.at.index).map(Entry::from).collect();
+        Some(Edit { log: self.log as u8, base: Some(base), entries })
+    }
+}
+
+/// Questions.
+impl Consensus {
+    pub fn view(&self) -> View {
+        let (raft, memory) = (&self.node.raw.raft, self.node.memory());
+        View {
+            term: raft.term,
+            leader: self.node.leader(),
+            committed: raft.raft_log.committed,
+            applied: memory.applied,
+            swapping: !memory.seats.voters_outgoing.is_empty(),
+            has_this_era: self.node.has_this_era(),
+            is_current: self.node.is_current(),
+        }
+    }
+
+    pub fn leads(&self) -> bool {
+        self.leader.is_some()
+    }
+
+    pub fn is_seated(&self) -> bool {
+        self.node.is_seated() && self.node.has_this_era()
+    }
+
+    /// Whether that chip holds its seat, with no swap under way.
+    pub fn has_voter(&self, tenure: Tenure) -> bool {
+        let seats = &self.node.memory().seats;
+        let voter = seats::holder(&seats.voters, tenure.seat);
+        seats.voters_outgoing.is_empty() && voter.is_some_and(|voter| voter.tenure() == tenure)
+    }
+
+    /// With a leader that has a majority.
+    pub fn touch(&self, cx: &Context, now: Duration) -> Touch {
+        self.contact.map_or(Touch::Gone, |(_, at)| Touch::after(cx, now.saturating_sub(at)))
+    }
+
+    pub fn reach(&self, cx: &Context) -> Reach {
+        let linked = |leader: &Seat| *leader == cx.me.seat() || cx.linked.contains(leader);
+        let leader =
+            self.node.leader_or_heir().filter(linked).filter(|_| self.touch(cx, cx.now) == Touch::Close);
+        match leader {
+            None => Reach::Lost,
+            Some(leader) if !cx.is_in_this_site(leader) => Reach::LedElsewhere,
+            Some(leader) if cx.charter.site_of(leader) == Some(seats::home(&cx.charter, self.log)) => {
+                Reach::LedInThisSite
+            }
+            Some(_) => Reach::LedHereForNow,
+        }
+    }
+}

@@ -1,0 +1,221 @@
+//! This box's replica of one log: its consensus, the proposer that feeds it, and the ledger and store that it feeds.
+
+mod apply;
+mod orders;
+mod proposer;
+
+use std::time::Duration;
+
+pub(crate) use self::orders::Reopened;
+use self::proposer::Proposer;
+use crate::command::Batch;
+use crate::consensus::{Consensus, Joiners, Kind, RaftFrame, Touch};
+use crate::context::Context;
+use crate::frame::{Frame, LogFrame};
+use crate::hardware::Position;
+use crate::ledger::blocks::Tip;
+use crate::record::Locator;
+use crate::status::Objection;
+use crate::stock::Stock;
+use crate::{Ledger, LogStatus, Notice, Seat, Ticket, shelf};
+
+/// A new start for the node. It waits until the shelf durably holds the ledger and records that it
+/// stands on, or the node would acknowledge enrollments that it does not have.
+enum PendingRestore {
+    Snapshot(Box<RaftFrame>, Tip),
+    Copy(Box<Reopened>),
+}
+
+impl PendingRestore {
+    fn tip(&self) -> &Tip {
+        match self {
+            Self::Snapshot(_, tip) => tip,
+            Self::Copy(reopened) => &reopened.copy.base.tip,
+        }
+    }
+}
+
+pub(crate) struct Replica {
+    log: usize,
+    pub consensus: Consensus,
+    pending: Option<PendingRestore>,
+    older_copy: Option<Box<Reopened>>,
+    objection: Option<Objection>,
+    /// As leader of this term, it proposes no more articles until then.
+    next_articles: (u64, Duration),
+    pub proposer: Proposer,
+    /// The term whose leader the proposer has been sending to.
+    proposer_term: u64,
+    pub ledger: Ledger,
+    stock: Stock,
+}
+
+impl Replica {
+    pub fn new(cx: &mut Context, log: usize, era: u32, ledger: Ledger) -> Self {
+        if ledger.found_damage {
+            cx.notice(Notice::DamagedLedger(log));
+        }
+        Self {
+            log,
+            consensus: Consensus::new(cx, log, era),
+            pending: None,
+            older_copy: None,
+            objection: None,
+            next_articles: Default::default(),
+            proposer: Proposer::default(),
+            proposer_term: 0,
+            stock: Stock::new(cx, log, &ledger),
+            ledger,
+        }
+    }
+
+    /// The ledger stays from one era to the next: it holds only what was committed.
+    pub fn enter(&mut self, cx: &Context, era: u32) {
+        self.consensus.enter(cx, era);
+        (self.pending, self.older_copy) = (None, None);
+    }
+
+    pub fn open(&mut self, reopened: Reopened) {
+        self.pending.get_or_insert(PendingRestore::Copy(reopened.into()));
+    }
+
+    pub fn fetch_record(&mut self, cx: &mut Context, ticket: Ticket, locator: Locator) {
+        self.stock.fetch_for(cx, &self.ledger, ticket, locator);
+    }
+
+    pub fn receive(&mut self, cx: &mut Context, from: Seat, frame: LogFrame) {
+        match frame {
+            LogFrame::Raft(frame) if self.consensus.could_get(&frame) => self.receive_raft(cx, from, frame),
+            LogFrame::Raft(_) => cx.notice(Notice::BadFrame(from)),
+            // Once committed, an entry that does not parse would stop the log at every box, and for good.
+            LogFrame::Propose(batch) if !Batch::is_whole(&batch) => cx.notice(Notice::BadFrame(from)),
+            LogFrame::Propose(batch) => self.consensus.propose(cx, from, batch),
+            LogFrame::Committed(at) => self.consensus.hear_of_commit(at),
+            LogFrame::Leaderless(end) => self.consensus.hear_of_candidate(cx, from, end),
+            other => self.stock.receive(cx, &mut self.ledger, from, other),
+        }
+    }
+
+    fn receive_raft(&mut self, cx: &mut Context, sender: Seat, frame: RaftFrame) {
+        self.open_older_copy(cx, &frame);
+        let Kind::Snapshot(snapshot) = &frame.kind else { return self.consensus.receive(cx, sender, frame) };
+        let tip = snapshot.checkpoint.tip.clone();
+        // A copy, or a dead leader's snapshot, may stand on blocks that no peer can write until this node
+        // helps to commit them.
+        self.pending.take_if(|pending| match pending {
+            PendingRestore::Snapshot(held, _) => held.term < frame.term,
+            PendingRestore::Copy(_) => true,
+        });
+        // Keeping a leader's first makes sure that fetching ends, however fast the ledger grows.
+        self.pending.get_or_insert(PendingRestore::Snapshot(frame.into(), tip));
+    }
+
+    pub fn shelf_done(&mut self, cx: &mut Context, done: shelf::Done) {
+        if let Some(flushed) = self.stock.done(cx, &mut self.ledger, done) {
+            self.consensus.checkpoint(flushed);
+        }
+    }
+
+    pub fn synced(&mut self, cx: &mut Context, edits: u64) {
+        self.consensus.synced(cx, edits, self.ledger.tip());
+    }
+
+    pub fn tick(&mut self, cx: &mut Context, joiners: &Joiners) {
+        self.consensus.tick(cx, joiners);
+        self.advance(cx);
+        self.consensus.tick_as_leader(cx, joiners, self.ledger.in_force());
+        self.send_batches(cx);
+        let view = self.consensus.view();
+        self.stock.tick(cx, &self.ledger, view.is_current);
+        self.consensus.end_tick(cx);
+        self.objection.take_if(|_| view.has_this_era);
+    }
+
+    pub fn poll(&mut self, cx: &mut Context) {
+        match self.pending.take_if(|pending| self.stock.holds(pending.tip())) {
+            Some(PendingRestore::Snapshot(frame, _)) => self.consensus.restore(*frame),
+            Some(PendingRestore::Copy(reopened)) => self.judge_copy(cx, reopened),
+            None => {}
+        }
+        self.consensus.begin_poll(cx);
+        self.advance(cx);
+        let view = self.consensus.view();
+        let term = view.leader.map_or(0, |_| view.term);
+        if self.proposer.close_if_due(cx) | (std::mem::replace(&mut self.proposer_term, term) != term) {
+            self.send_batches(cx);
+        }
+        self.consensus.cut_entries(cx);
+        self.advance(cx);
+        let goal = self.pending.as_ref().map(PendingRestore::tip);
+        self.stock.poll(cx, &mut self.ledger, goal, self.consensus.view().applied);
+        self.consensus.end_poll();
+    }
+
+    fn send_batches(&mut self, cx: &mut Context) {
+        let view = self.consensus.view();
+        let Some(to) = view.leader else { return };
+        for batch in self.proposer.unsent(cx, view.term) {
+            if self.consensus.leads() {
+                self.consensus.propose(cx, to, batch);
+            } else {
+                cx.send(to, &Frame::Log(self.log as u8, LogFrame::Propose(batch)));
+            }
+        }
+    }
+
+    fn advance(&mut self, cx: &mut Context) {
+        self.consensus.advance(cx, self.ledger.tip());
+        let waiting = self.apply(cx);
+        self.consensus.announce_commit(cx, waiting);
+    }
+
+    pub fn wake_at(&self, cx: &Context) -> Option<Duration> {
+        self.consensus.wake_at(cx).into_iter().chain(self.proposer.wake_at()).min()
+    }
+
+    pub fn give_up(&mut self, cx: &mut Context, serving: bool) {
+        self.proposer.tick(cx, serving);
+        self.stock.give_up(cx, serving);
+    }
+
+    /// A new chip is seated only once it would also count in a reopening.
+    pub fn is_seated(&self, cx: &Context) -> bool {
+        self.consensus.is_seated() && self.ledger.in_force().counts(cx.me.tenure())
+    }
+
+    /// It has caught up, records included, and may be given its seat.
+    pub fn is_fit(&self) -> bool {
+        self.consensus.view().is_current && self.stock.is_whole()
+    }
+
+    pub fn status(&self, cx: &Context, now: Duration, copy: Position) -> LogStatus {
+        let (view, totals) = (self.consensus.view(), self.ledger.totals);
+        // If damage took the only blocks that this copy stands on, the next order must name another copy.
+        let baseless = matches!(&self.pending, Some(pending @ PendingRestore::Copy(_))
+            if pending.tip().head.offset > self.ledger.head().offset);
+        LogStatus {
+            seated: self.is_seated(cx),
+            swapping: view.swapping,
+            leader: view.leader.filter(|_| self.consensus.touch(cx, now) <= Touch::Interrupted),
+            term: view.term,
+            committed: view.committed,
+            applied: view.applied.index,
+            copy: if baseless { Position::GENESIS } else { copy },
+            missing_records: self.stock.missing() as u64,
+            missing_ledger_bytes: self.stock.missing_bytes(&self.ledger),
+            ledger_bytes: self.ledger.head().offset,
+            rebuild_seconds_left: self.stock.seconds_left(&self.ledger),
+            enrollments: totals.enrollments,
+            wrong_guesses: totals.wrong_guesses,
+            lockouts: totals.lockouts,
+            objection: self.objection.clone(),
+            allowance_granted: self.ledger.allowance(),
+            allowance_spent: self.ledger.allowance_spent(),
+            refunds: totals.refunded,
+            deletions_granted: self.ledger.deletions_granted(),
+            deletions: totals.deletions,
+            amendments: self.ledger.in_force().serial(),
+            ledger_digest: (self.ledger.through(), self.ledger.digest()),
+        }
+    }
+}
