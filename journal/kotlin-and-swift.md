@@ -44,6 +44,9 @@ On a shared and busy x86-64 Linux machine of 32 cores:
 | the library as it would be packaged, built for x86-64 Linux | 5.5 MB stripped, and 2.3 MB with gzip |
 | Swift's compiler on disk | 1.3 GB, from 2.4 GB with its debugger, editor tools and static libraries |
 
+With no compiler cached and the Rust dependencies already built, `.ci/clients` took 2 min 31 s for all three languages and the type-check.
+We planted three bugs, and the case meant for each failed: a trimmed password, an inverted `mayBeCommitted`, and a preparation that does not give way.
+
 The vectors that cross the boundary are those from a password to the stored verifier and wrapped key. The rest never leave Rust, and its tests run them.
 
 **Nothing has run on a phone, and nothing has been linked for one.** We had no Android NDK and no Apple SDK. The Gradle files, `cargo ndk` and
