@@ -47,6 +47,9 @@ very busy, so compare only within a row.
 | Queue the edits, sort them by shard, and prefetch 32 at a time | 82, 83 | 48, 48 | kept; `b48f462` is the code without it |
 | Queue 262,144 edits, and not just those of one megabyte of the file | 48, 50 | 43, 43 | dropped: more memory, and a mode for loading |
 
+At 600 million the kept change took the load from 26 minutes of CPU to 19, and from 762 s to 273, though the machine was twice as busy the first time.
+In that first run 2.2% of the recoveries failed, most of them dropped by the starved load generator. In the second none did.
+
 A queued tally cannot say that it is the tenth, so a lockout became a fact of its own. A typo now takes about 1.9 µs of CPU to load, with its refund,
 where the old tables took about 1 without one. A flat table for accounts with exactly one wrong try might win that back, but would use
 up the margin to 32 bytes. Neither would keep a restart short for ten years. That takes a snapshot of the tables, and buckets that are plain bytes suit one.
