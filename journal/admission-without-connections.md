@@ -49,6 +49,14 @@ that one delivery, and tells the fleet nothing. In the other direction a box fla
 gateway can hold them against the pass. A first draft also flagged repeats. Anyone who overhears a packet can repeat it, so that would
 have let an eavesdropper starve the pass's owner.
 
+## Bursts are not load
+
+On 45 virtual machines, with one site's boxes killed, the next site's boxes refused 2,000 honest calls a second while two thirds idle,
+and each refusal cost a phone another 80 ms. The gates were made for connections, which arrive one by one. A narrowed gate kept no
+unused room, and counted each refusal as a reason to stay narrow. Gateways deliver in bursts, and all eight of the dead site's had
+chosen the same distant box first. So a gate that one crowd had narrowed went on refusing. The honest gates now keep up to 256 calls of
+unused room while nothing queues, and each gateway starts at a distant box of its own.
+
 ## Not solved
 
 - A flood with a fresh pass and a fresh port for every call, and few calls on each token, looks like people.

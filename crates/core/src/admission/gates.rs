@@ -49,6 +49,8 @@ struct Rules {
     grace: f32,
     /// How many may pass in each of those rounds. With no bound, a flood would make each longer than the last.
     burst: f32,
+    /// How much unused room a narrowed gate keeps. Gateways deliver in bursts, which are no reason to refuse.
+    saved: f32,
     /// How much wider it gets in a round with no delay.
     growth: f32,
     /// However long the delay, it lets through so many a round, and this share of those who ask.
@@ -77,11 +79,19 @@ impl Rank {
             backlog,
             grace: 3.0,
             burst: 32.0,
+            saved: 1.0,
             growth: 0.01,
             least: 0.0,
             least_share: 0.0,
         };
-        let honest = Rules { grace: 4.0, burst: 64.0, growth: 0.05, least: 1.0, ..suspect(50.0, 400.0, 1.0) };
+        let honest = Rules {
+            grace: 4.0,
+            burst: 64.0,
+            saved: OPEN_ROOM,
+            growth: 0.05,
+            least: 1.0,
+            ..suspect(50.0, 400.0, 1.0)
+        };
         match self {
             Self::Finishing => {
                 Rules { threads_ms: 200.0, log_ms: 1000.0, backlog: 2.0, burst: OPEN_ROOM, ..honest }
@@ -213,8 +223,8 @@ impl Gate {
         };
         self.width = width.map(|width| width.max(rules.least));
         self.room = match self.width {
-            // A fraction of a request carries over, and little more, so that no burst can be saved up.
-            Some(width) => self.room.clamp(0.0, 1.0) + width,
+            // While work queues, only a fraction of a call carries over.
+            Some(width) => self.room.clamp(0.0, if late { 1.0 } else { rules.saved }) + width,
             None if self.late_rounds > 0.0 => rules.burst.max(passed as f32 / strain.max(1.0)),
             None => OPEN_ROOM.max(2.0 * passed as f32),
         };
@@ -284,6 +294,16 @@ mod tests {
             let [share] = model.offer([(Opening, rate)]);
             assert!(share * rate > 1900.0, "{share}");
             assert!(model.queue < Duration::from_millis(100));
+        }
+    }
+
+    #[test]
+    fn a_gate_that_a_crowd_has_narrowed_takes_bursts_again_once_nothing_queues() {
+        let (mut model, calm) = (Model::default(), Pressure { serving: true, ..Pressure::default() });
+        model.offer([(Opening, 40_000.0)]);
+        for _ in 0..10 {
+            (0..20).for_each(|_| _ = model.gates.next_round(calm));
+            assert!((0..100).all(|_| model.gates.admit(Opening)));
         }
     }
 

@@ -94,7 +94,7 @@ impl<W> Policy<W> {
     /// `seed` must be secret and random.
     pub fn new(site: u8, boxes: usize, seed: u64, now: Instant) -> Self {
         Self {
-            boxes: Boxes::new(site, boxes),
+            boxes: Boxes::new(site, boxes, seed),
             suspects: Suspects::new(seed, now),
             incomplete: Expiring::new(PIECES_KEPT, MAX_INCOMPLETE),
             under_way: HashMap::new(),

@@ -13,6 +13,8 @@ pub type Seat = u8;
 
 pub struct Boxes {
     site: u8,
+    /// Where this gateway starts among the boxes of other sites.
+    first_far: usize,
     /// `None` while there is no link.
     links: Vec<Option<Health>>,
     /// The last choice, and how many more calls it stands for.
@@ -20,8 +22,9 @@ pub struct Boxes {
 }
 
 impl Boxes {
-    pub fn new(site: u8, count: usize) -> Self {
-        Self { site, links: (0..count).map(|_| None).collect(), run: (0, 0) }
+    pub fn new(site: u8, count: usize, seed: u64) -> Self {
+        let first_far = (seed % count as u64) as usize;
+        Self { site, first_far, links: (0..count).map(|_| None).collect(), run: (0, 0) }
     }
 
     pub fn set(&mut self, seat: Seat, health: Option<Health>) {
@@ -81,10 +84,10 @@ impl Boxes {
 
     /// Breaks ties, the same way at all gateways of a site, so that light traffic meets at few boxes and is
     /// batched there. A site's last seats come first, since its first ones lead logs and relay them.
-    /// Elsewhere each site starts from a seat of its own, to stay out of the others' way.
+    /// Elsewhere each gateway starts from a seat of its own. They all turn there at the same moment, when their site
+    /// fails or fills, and a distant box's queue shows too late for them to make way for each other.
     fn turn(&self, seat: Seat) -> usize {
-        let (count, place) = (self.links.len(), usize::from(seat));
-        let start = (11 + 19 * usize::from(self.site)) % count;
+        let (count, place, start) = (self.links.len(), usize::from(seat), self.first_far);
         if self.is_near(seat) { count - place } else { count + 1 + (place + count - start) % count }
     }
 
