@@ -65,6 +65,8 @@ enum Command {
     /// Fetch or verify the fleet's signed statement of its seats, orders and totals.
     #[command(subcommand)]
     Statement(orders::StatementCommand),
+    /// Fetch the signed fleet file that the custodians last ordered, for gateways to serve to phones.
+    FleetFile(orders::FleetFileArgs),
     /// Measure a release, or have a TPM chip prove itself.
     #[command(subcommand)]
     Tpm(tpm::Command),
@@ -106,6 +108,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Reopen(args) => ceremony::reopen(args),
         Command::Order(command) => orders::order(command),
         Command::Statement(command) => orders::statement(command),
+        Command::FleetFile(args) => orders::fleet_file(args),
         Command::Tpm(command) => tpm::run(command),
         Command::Fleet(command) => operate::run(command),
         Command::Tethered(args) => up::tethered(&args),

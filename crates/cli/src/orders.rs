@@ -1,11 +1,14 @@
-//! `hushvault order` and `hushvault statement`: what custodians do, and how anyone can see what they did.
+//! `hushvault order`, `statement` and `fleet-file`: what custodians do, and how anyone can see what they did.
 
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
+use hushvault_client::Client;
+use hushvault_client::transport::System;
 use hushvault_core::amendment::Change;
 use hushvault_core::charter::PublicKey;
+use hushvault_core::edition::Edition;
 use hushvault_ops::admin::{Admin, Admins};
 use hushvault_ops::ceremony::{OrderFile, Words, vouch_for};
 use hushvault_ops::files;
@@ -101,6 +104,28 @@ pub enum Proposal {
         #[arg(long)]
         deletions: u64,
     },
+    /// Give phones other gateways, or another cost for new records.
+    FleetFile {
+        /// A copy of fleet.json, edited. Only `stretching`, `sites`, `nearest` and `gateway_roots` are taken.
+        #[arg(long, value_name = "FILE")]
+        like: PathBuf,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct FleetFileArgs {
+    /// Any box's admin address.
+    #[arg(long)]
+    admin: String,
+    /// Your own copy of the fleet file. Only what its root has signed is believed, and nothing older.
+    #[arg(long, default_value = "fleet.json")]
+    fleet: PathBuf,
+    /// Where to write the signed file, which gateways serve.
+    #[arg(long, value_name = "FILE")]
+    out: PathBuf,
+    /// Where to write the same as a plain fleet.json, for scripts and the app's next release.
+    #[arg(long, value_name = "FILE")]
+    plain: Option<PathBuf>,
 }
 
 #[derive(clap::Subcommand)]
@@ -163,6 +188,11 @@ async fn propose(admins: &Admins, proposal: Proposal) -> Result<OrderFile> {
         Proposal::Releases { releases, least_version } => {
             Change::Releases(crate::tpm::approvals(releases, least_version))
         }
+        Proposal::FleetFile { like } => {
+            let file: FleetFile = files::read(&like)?;
+            Client::allowing_test_fleets(file.clone(), System).context("no client could use this file")?;
+            Change::FleetFile(Edition::of(file))
+        }
         Proposal::TopUp { guesses } => Change::TopUp { guesses },
         Proposal::TopUpDeletions { deletions } => Change::TopUpDeletions { deletions },
     };
@@ -190,8 +220,29 @@ pub async fn statement(command: StatementCommand) -> Result<ExitCode> {
             let fresh = nonce.is_none_or(|nonce| nonce == statement.nonce);
             ensure!(fresh, "the statement is genuine but has another nonce, so it may be old");
             print!("{}", Words(&statement));
-            println!("It vouches for all of the fleet file but its addresses, which only say where to look.");
+            let serial = files::read::<FleetFile>(&fleet)?.serial;
+            let but = if serial == 0 { " but its addresses, which only say where to look" } else { "" };
+            println!("It vouches for all of the fleet file{but}.");
+            if let Some((latest, _)) = statement.in_force.editions().next_back().filter(|it| it.0 > serial) {
+                println!(
+                    "Amendment {latest} has replaced that file. Ship the one from `hushvault fleet-file`."
+                );
+            }
         }
     }
+    Ok(ExitCode::SUCCESS)
+}
+
+#[tokio::main(flavor = "current_thread")]
+pub async fn fleet_file(args: FleetFileArgs) -> Result<ExitCode> {
+    let signed = Admin(args.admin).fleet_file().await.context("the box gave no fleet file")?;
+    let file = signed.verify(&files::read(&args.fleet)?).context("the box's fleet file is no good")?;
+    files::publish(&args.out, &signed)?;
+    args.plain.iter().try_for_each(|plain| files::publish(plain, &file))?;
+    println!(
+        "this is the fleet file of amendment {}; copy {} to every gateway",
+        file.serial,
+        args.out.display()
+    );
     Ok(ExitCode::SUCCESS)
 }

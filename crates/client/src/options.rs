@@ -31,7 +31,7 @@ impl Default for Options {
             deadline: Duration::from_secs(10),
             least_strength: Strength::default(),
             least_cost: Stretching::CHEAP,
-            most_cost: Stretching { memory_kib: 256 * 1024, passes: 12, lanes: 255 },
+            most_cost: Stretching::MOST,
             https_only: false,
             copies: 2,
             only_box: None,
@@ -41,9 +41,6 @@ impl Default for Options {
 
 impl Options {
     pub(crate) fn accepts(&self, cost: Stretching) -> bool {
-        let (least, most) = (self.least_cost, self.most_cost);
-        cost.validate().is_ok()
-            && (least.memory_kib..=most.memory_kib).contains(&cost.memory_kib)
-            && (least.passes..=most.passes).contains(&cost.passes)
+        cost.validate().is_ok() && cost.lies_within(self.least_cost, self.most_cost)
     }
 }

@@ -63,7 +63,8 @@ fn salt(fleet: &FleetId, account: &AccountId) -> [u8; 32] {
 #[derive(Clone, Debug)]
 pub enum Secret {
     Typed(Password),
-    /// Stretched at the fleet file's cost. Whoever enrolls with this must have checked its strength first.
+    /// For load tests. It must be stretched at the cost of the very file that the account was made with, or it
+    /// counts as wrong. So an app that takes later files passes only typed passwords. Its strength is not checked.
     Stretched(Stretched),
 }
 

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Seat;
 use crate::charter::{Charter, PublicKey};
+use crate::edition::Edition;
 use crate::order::{Order, OrderError, Signed};
 use crate::releases::Approvals;
 
@@ -48,6 +49,8 @@ pub enum Change {
     TopUpDeletions {
         deletions: u64,
     },
+    /// Replaces the gateways and the cost in the file that the fleet signs for phones.
+    FleetFile(Edition),
 }
 
 impl Order for Amendment {
@@ -144,6 +147,9 @@ impl InForce {
         if let Change::Releases(approvals) = &amendment.change {
             approvals.may_follow(self.charter.tpm.as_ref())?;
         }
+        if let Change::FleetFile(edition) = &amendment.change {
+            edition.may_follow(self)?;
+        }
         let mut next = self.clone();
         next.apply(&Article::Amend(Signed { order: amendment.clone(), signatures: Vec::new() }));
         next.charter.validate()?;
@@ -186,6 +192,8 @@ impl InForce {
             Change::Releases(approvals) => {
                 charter.tpm.iter_mut().for_each(|it| it.approvals = approvals.clone())
             }
+            // The charter keeps the founders' cost, which is the floor for every edition.
+            Change::FleetFile(_) => {}
             Change::NewChip { seat, chip } => {
                 // A ledger's facts are believed without `allows`, and even a false one must not crash the box.
                 let Some(holder) = charter.seats.get_mut(usize::from(*seat)) else { return };

@@ -8,6 +8,7 @@ pub mod admission;
 pub mod amendment;
 pub mod calls;
 pub mod charter;
+pub mod edition;
 pub mod hardware;
 pub mod keys;
 pub mod order;

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use crate::LOGS;
 use crate::amendment::{Amendment, InForce, Tenure};
 use crate::charter::{BadCharter, Charter, PublicKey, Signature};
+use crate::edition::BadEdition;
 use crate::hardware::Position;
 use crate::keys::Keys;
 
@@ -120,6 +121,8 @@ pub enum OrderError {
     BadReleases,
     #[error(transparent)]
     BadCharter(#[from] BadCharter),
+    #[error(transparent)]
+    BadEdition(#[from] BadEdition),
     #[error("too many seats would be changing hands at once; let the new chips take theirs first")]
     TooManyNewChips,
     #[error("only a box that is ready takes an amendment; try another, or reopen the vault first")]

@@ -36,8 +36,16 @@ fn main() -> Result<()> {
     std::fs::write(&pass_secrets, serde_json::to_vec(&[PassSecret::new(SECRET)])?)?;
     let boxes = (0..9).map(start_box).collect::<Result<_>>()?;
     let listen = Listen { https: None, http: None, datagrams: Some(GATEWAY.into()), admin: ADMIN.into() };
-    let config =
-        Config { site: 0, boxes, pass_secrets, site_delay_ms: 0, workers: Some(4), listen, tls: None };
+    let config = Config {
+        site: 0,
+        boxes,
+        pass_secrets,
+        fleet_file: None,
+        site_delay_ms: 0,
+        workers: Some(4),
+        listen,
+        tls: None,
+    };
     std::fs::write(&path, config.to_toml()?)?;
     let mut gateway = Command::new(program).arg("--config").arg(path).spawn()?;
     sleep(Duration::from_secs(1));

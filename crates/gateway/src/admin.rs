@@ -21,7 +21,7 @@ use tokio::sync::watch;
 
 use crate::hub::Hub;
 use crate::reload::Reloaded;
-use crate::web::{Connections, Response, accept, text};
+use crate::web::{Connections, FleetFile, Response, accept, text};
 
 pub const MAX_CONNECTIONS: usize = 64;
 const REQUEST_WITHIN: Duration = Duration::from_secs(5);
@@ -39,6 +39,7 @@ pub struct Admin {
     pub hub: Arc<Hub>,
     pub connections: Arc<Connections>,
     pub tls: Option<Arc<Reloaded<ServerConfig>>>,
+    pub fleet_file: FleetFile,
     pub leaving: watch::Receiver<bool>,
 }
 
@@ -88,7 +89,9 @@ impl Admin {
     fn metrics(&self) -> String {
         let snapshot = self.hub.policy().0.snapshot();
         let (open, accepted, evicted) = self.connections.counts();
-        let stale = self.hub.passes.is_stale() || self.tls.as_ref().is_some_and(|tls| tls.is_stale());
+        let stale = self.hub.passes.is_stale()
+            || self.fleet_file.is_stale()
+            || self.tls.as_ref().is_some_and(|tls| tls.is_stale());
         let mut all = Registry::default();
         add_process(all.sub_registry_with_prefix("process"));
         let registry = all.sub_registry_with_prefix("hushvault_gateway");
@@ -114,7 +117,7 @@ impl Admin {
             ("ready", "Whether /ready says so", self.why_not_ready().is_none().into()),
             (
                 "reload_failed",
-                "Whether the certificate or the pass secrets on disk are unusable",
+                "Whether the certificate, the pass secrets or the fleet file on disk are unusable",
                 stale.into(),
             ),
             ("connections", "Open connections from phones", open),

@@ -15,6 +15,8 @@ pub struct Config {
     pub boxes: Vec<String>,
     /// A JSON list of the secrets that passes may be made with. It is read again when it changes.
     pub pass_secrets: PathBuf,
+    /// The signed fleet file to serve to phones. It need not exist yet, and is read again when it changes.
+    pub fleet_file: Option<PathBuf>,
     /// A one-way delay, in both directions, on links to boxes of other sites: for rehearsals on one machine.
     #[serde(default)]
     pub site_delay_ms: u64,
@@ -54,7 +56,7 @@ impl Config {
             format!("cannot use the config {} (see docs/configuration.md)", path.display())
         })?;
         let of_tls = config.tls.iter_mut().flat_map(|tls| [&mut tls.certificate, &mut tls.key]);
-        for named in of_tls.chain([&mut config.pass_secrets]) {
+        for named in of_tls.chain([&mut config.pass_secrets]).chain(&mut config.fleet_file) {
             *named = path.with_file_name(&named);
         }
         Ok(config)

@@ -34,7 +34,7 @@ use self::passes::Passes;
 use self::policy::Policy;
 use self::pump::Pump;
 use self::reload::Reloaded;
-use self::web::{Connections, Door};
+use self::web::{Connections, Door, FleetFile};
 
 /// Each connection may hold some tens of kilobytes, however many files the system allows.
 const MAX_CONNECTIONS: usize = 100_000;
@@ -56,17 +56,23 @@ async fn serve(config: &Config, notice: Duration) -> anyhow::Result<()> {
     let tls =
         config.tls.clone().map(|tls| Reloaded::watch([tls.certificate, tls.key], web::tls::server_config));
     let tls = tls.transpose()?;
+    let fleet_file = FleetFile::watch(config.fleet_file.clone())?;
     let hub = start_pump(config)?;
 
     let (leaving, stopping) = (watch::Sender::new(false), watch::Sender::new(false));
     let listen = |address| web::listen(address).with_context(|| cannot_listen(address));
     for (address, tls) in [(config.listen.https, tls.clone()), (config.listen.http, None)] {
         let Some(address) = address else { continue };
-        let door =
-            Door { hub: hub.clone(), connections: connections.clone(), tls, stopping: stopping.subscribe() };
+        let door = Door {
+            hub: hub.clone(),
+            fleet_file: fleet_file.clone(),
+            connections: connections.clone(),
+            tls,
+            stopping: stopping.subscribe(),
+        };
         tokio::spawn(door.serve(listen(address)?));
     }
-    let admin = Admin { hub: hub.clone(), connections, tls, leaving: leaving.subscribe() };
+    let admin = Admin { hub: hub.clone(), connections, tls, fleet_file, leaving: leaving.subscribe() };
     tokio::spawn(admin.serve(listen(config.listen.admin)?));
     tracing::info!(site = config.site, listen = ?config.listen, "serving");
 

@@ -1,5 +1,6 @@
 //! Files that are read again when they change.
 
+use std::io::ErrorKind;
 use std::path::PathBuf;
 use std::sync::{Arc, RwLock};
 use std::time::Duration;
@@ -15,6 +16,26 @@ impl<T: Send + Sync + 'static> Reloaded<T> {
     /// Fails if the files are bad now. If they go bad later, the old value stays.
     pub fn watch<const N: usize>(
         paths: [PathBuf; N],
+        parse: fn(&[Vec<u8>; N]) -> anyhow::Result<T>,
+    ) -> anyhow::Result<Arc<Self>> {
+        Self::start(paths, read, parse)
+    }
+
+    /// The same for one file, which counts as empty while it does not exist.
+    pub fn await_file(
+        path: PathBuf,
+        parse: fn(&[Vec<u8>; 1]) -> anyhow::Result<T>,
+    ) -> anyhow::Result<Arc<Self>> {
+        let read = |[path]: &[PathBuf; 1]| match std::fs::read(path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok([Vec::new()]),
+            contents => Ok([contents?]),
+        };
+        Self::start([path], read, parse)
+    }
+
+    fn start<const N: usize>(
+        paths: [PathBuf; N],
+        read: fn(&[PathBuf; N]) -> anyhow::Result<[Vec<u8>; N]>,
         parse: fn(&[Vec<u8>; N]) -> anyhow::Result<T>,
     ) -> anyhow::Result<Arc<Self>> {
         let names = paths.each_ref().map(|path| path.display().to_string()).join(" and ");

@@ -12,13 +12,14 @@ use hushvault_core::charter::Charter;
 use hushvault_core::order::{Signed, SignedOrder};
 use hushvault_core::{Seat, Status};
 use hushvault_protocol::FleetId;
+use hushvault_protocol::signed_file::SignedFile;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
 const PATIENCE: Duration = Duration::from_secs(2);
-const MAX_ANSWER: u64 = 1 << 20;
+const MAX_ANSWER: u64 = 4 << 20;
 /// How many characters of a refusal are shown to a person.
 const MAX_REASON: usize = 200;
 
@@ -103,6 +104,10 @@ impl Admin {
 
     pub async fn fleet(&self) -> Result<SignedFleet, AdminError> {
         self.get("/fleet").await
+    }
+
+    pub async fn fleet_file(&self) -> Result<SignedFile, AdminError> {
+        self.get("/fleet-file").await
     }
 
     pub async fn found(&self, charter: &Charter) -> Result<(), AdminError> {

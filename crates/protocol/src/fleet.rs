@@ -2,14 +2,25 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::FleetId;
 use crate::envelope::FleetKey;
 use crate::format::Format;
+use crate::{FleetId, public_bytes};
+
+public_bytes! {
+    /// The Ed25519 key that signs for the whole fleet.
+    RootKey, 32
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FleetFile {
     pub version: Format<2>,
     pub fleet: FleetId,
+    /// It signs later files. Without it, this file is never replaced.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub root: Option<RootKey>,
+    /// Of the amendment that made this file. The founders' has 0.
+    #[serde(default)]
+    pub serial: u32,
     /// Calls are sealed to this key, so it is what tells the fleet from an impostor.
     pub key: FleetKey,
     /// The cost for new records, and the one to try first for others.
@@ -49,6 +60,8 @@ impl Stretching {
     pub const STANDARD: Self = Self { memory_kib: 64 * 1024, passes: 3, lanes: 4 };
     /// The least that Argon2id allows, for load tests.
     pub const CHEAP: Self = Self { memory_kib: 8, passes: 1, lanes: 1 };
+    /// The most that a client accepts unless its app says otherwise, so that no record can exhaust a phone.
+    pub const MOST: Self = Self { memory_kib: 256 * 1024, passes: 12, lanes: 255 };
 
     const MAX_MEMORY_KIB: u32 = 4 * 1024 * 1024;
 
@@ -57,6 +70,12 @@ impl Stretching {
             && (1..=255).contains(&self.lanes)
             && (8 * self.lanes..=Self::MAX_MEMORY_KIB).contains(&self.memory_kib);
         valid.then_some(()).ok_or(BadStretching)
+    }
+
+    /// In memory and in passes.
+    pub fn lies_within(self, least: Self, most: Self) -> bool {
+        (least.memory_kib..=most.memory_kib).contains(&self.memory_kib)
+            && (least.passes..=most.passes).contains(&self.passes)
     }
 }
 

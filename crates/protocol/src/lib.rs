@@ -20,6 +20,7 @@ pub mod packet;
 pub mod pass;
 pub mod password;
 pub mod reset;
+pub mod signed_file;
 mod symmetric;
 pub mod token;
 pub mod wire;

@@ -82,6 +82,8 @@ impl Apps {
         let file = FleetFile {
             version: Default::default(),
             fleet: keys.fleet(),
+            root: None,
+            serial: 0,
             key: keys.public_key(),
             stretching: Stretching::CHEAP,
             test_fleet: false,

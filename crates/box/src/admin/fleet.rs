@@ -1,12 +1,14 @@
 //! A box's signed word on which fleet it belongs to.
 
+use hushvault_core::amendment::InForce;
 use hushvault_core::charter::{Charter, PublicKey, Signature};
 use hushvault_core::hardware::Chip;
 use hushvault_core::keys::{Keys, fleet_id};
 use hushvault_protocol::FleetId;
 use hushvault_protocol::envelope::FleetKey;
-use hushvault_protocol::fleet::{FleetFile, Gateway};
+use hushvault_protocol::fleet::{FleetFile, Gateway, RootKey};
 use hushvault_protocol::format::Format;
+use hushvault_protocol::signed_file::SignedFile;
 use serde::{Deserialize, Serialize};
 
 use crate::any_chip::AnyChip;
@@ -42,6 +44,8 @@ impl Fleet {
         FleetFile {
             version: Format,
             fleet: self.id,
+            root: Some(RootKey(self.root_key.0)),
+            serial: 0,
             key: self.key,
             stretching: self.charter.stretching,
             test_fleet: self.charter.test_fleet,
@@ -49,6 +53,19 @@ impl Fleet {
             nearest: None,
             gateway_roots: None,
         }
+    }
+
+    /// The file that the amendment with that serial ordered.
+    pub fn later_file(&self, in_force: &InForce, serial: u32) -> Option<FleetFile> {
+        let (_, edition) = in_force.editions().find(|(its, _)| *its == serial)?;
+        Some(edition.replacing(self.file(Vec::new()), serial))
+    }
+
+    /// Nothing in it is the caller's, and so the founders' file, whose addresses nobody ordered, is never signed.
+    /// A box that lags signs an older file, which the fleet has ordered too, and which phones have got past.
+    pub(super) fn sign_latest_file(&self, keys: &Keys, committed: &InForce) -> Option<SignedFile> {
+        let file = self.later_file(committed, committed.editions().next_back()?.0)?;
+        Some(SignedFile::new(&file, |digest| Authority::of_fleet(keys).sign(digest).0))
     }
 
     /// Whether this is the fleet with that `id`, and its root made the signature.

@@ -8,6 +8,7 @@
 //! | `POST /report` | a nonce, as a string | the same as a [`SignedReport`], which a host cannot alter |
 //! | `POST /found` | a `Charter` | a [`SignedFleet`] if the box now belongs to a fleet with that charter, else 400 or 409 |
 //! | `GET /fleet` | | a [`SignedFleet`]; 503 while the box is unfounded |
+//! | `GET /fleet-file` | | the `SignedFile` that the latest such amendment ordered; 409 if none has |
 //! | `POST /order` | a `SignedOrder` | 200 if the vault took it, 400 if not, 503 while unfounded or loading |
 //! | `POST /amendment` | a signed `Amendment` | as for an order |
 //! | `POST /statement` | a nonce, as a string | a [`SignedStatement`]; 503 unless the box is ready |

@@ -53,6 +53,7 @@ pub enum Call {
     Report(String),
     Found(Charter),
     Fleet,
+    FleetFile,
     Order(Box<SignedOrder>),
     Amendment(Box<Signed<Amendment>>),
     Statement(String),
@@ -94,6 +95,14 @@ impl Admin {
             }
             Call::Found(charter) => self.found(charter).await,
             Call::Fleet => self.fleet.get().map(json).ok_or_else(|| self.not_running()),
+            Call::FleetFile => {
+                let (committed, fleet) = (self.status().await?.in_force, &self.fleet.wait().await.fleet);
+                let signed = fleet.sign_latest_file(self.keys.wait().await, &committed);
+                signed
+                    .as_ref()
+                    .map(json)
+                    .ok_or(Problem(CONFLICT, "the custodians have ordered no fleet file".into()))
+            }
             Call::Order(order) => self.submit(|reply| Input::Order(order, reply)).await,
             Call::Amendment(signed) => {
                 tpm::can_amend(self.tpm.as_deref(), &signed.order)
@@ -201,12 +210,13 @@ pub fn decode(request: Result<Request, BadRequest>) -> Result<Call, Problem> {
         ("GET", "/evidence") => Ok(Call::Evidence),
         ("POST", "/challenge") => body(&request).map(Call::Challenge),
         ("GET", "/fleet") => Ok(Call::Fleet),
+        ("GET", "/fleet-file") => Ok(Call::FleetFile),
         ("POST", "/amendment") => body(&request).map(Call::Amendment),
         ("POST", "/statement") => body(&request).map(Call::Statement),
         ("POST", "/order") => body(&request).map(Call::Order),
         _ => Err(Problem(
             "404 Not Found",
-            "try GET /ready, /metrics, /status, /fleet or POST /report, /found, /order, /amendment, /statement".into(),
+            "try GET /ready, /metrics, /status, /fleet, /fleet-file or POST /report, /found, /order, /amendment, /statement".into(),
         )),
     }
 }

@@ -10,6 +10,7 @@ mod commands;
 mod custodians;
 mod disks;
 mod filled;
+mod fleet_file;
 mod forty_five;
 mod hostile;
 mod life;

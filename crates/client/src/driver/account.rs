@@ -9,7 +9,6 @@ use std::time::Duration;
 
 use tokio::time::{Instant, Sleep, sleep};
 
-use super::Client;
 use super::wires::Wires;
 use crate::machine::{Effect, Event, Request, Session, StretchResult};
 use crate::{BackupKey, BadAccount, Credentials, Obstacle, Outcome, Secret};
@@ -47,8 +46,8 @@ impl Watch {
 type Stretching = Pin<Box<dyn Future<Output = StretchResult> + Send>>;
 
 impl Account {
-    pub(super) fn new(client: Client, session: Session, site: Option<usize>) -> Self {
-        Self { session, wires: Wires::new(client, site), epoch: Instant::now(), watch: None, tell: None }
+    pub(super) fn new(session: Session, wires: Wires) -> Self {
+        Self { session, wires, epoch: Instant::now(), watch: None, tell: None }
     }
 
     pub fn watch(&mut self) -> Watch {

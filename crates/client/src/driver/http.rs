@@ -10,7 +10,8 @@ use std::task::Poll;
 
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full, Limited};
-use hushvault_protocol::packet::{MAX_DATAGRAM, PATH};
+use hushvault_protocol::packet::{self, MAX_DATAGRAM};
+use hushvault_protocol::signed_file;
 use hyper::client::conn::http1;
 use hyper::header::{CONTENT_TYPE, HOST};
 use hyper::{Request, StatusCode, Uri};
@@ -70,18 +71,36 @@ impl Http {
     }
 
     pub async fn post(&self, line: Line, to: GatewayId, body: Vec<u8>) -> io::Result<(Line, Vec<u8>)> {
+        self.post_to(packet::PATH, MAX_DATAGRAM, line, to, body).await
+    }
+
+    /// Gateways take an empty POST for a GET, so an app's own stack needs no second method.
+    pub async fn fleet_file(&self, line: Line, from: GatewayId) -> io::Result<Vec<u8>> {
+        Ok(self.post_to(signed_file::PATH, signed_file::MAX_LEN, line, from, Vec::new()).await?.1)
+    }
+
+    async fn post_to(
+        &self,
+        path: &str,
+        longest_reply: usize,
+        line: Line,
+        to: GatewayId,
+        body: Vec<u8>,
+    ) -> io::Result<(Line, Vec<u8>)> {
         let origin = &self.origins[to.site][to.number];
         let mut exchanger = match line {
-            Line::New(Connection::Stack(stack)) => return by_stack(stack, &origin.url, body).await,
+            Line::New(Connection::Stack(stack)) => {
+                return by_stack(stack, &(origin.url.clone() + path), body).await;
+            }
             Line::New(Connection::Stream(stream)) => self.handshake(stream, origin).await?,
             Line::Used(exchanger) => exchanger,
         };
-        let request = Request::post(PATH)
+        let request = Request::post(path)
             .header(HOST, &origin.authority)
             .header(CONTENT_TYPE, "application/octet-stream")
             .body(Full::new(body.into()))
             .map_err(io::Error::other)?;
-        let reply = exchanger.exchange(request).await?;
+        let reply = exchanger.exchange(request, longest_reply).await?;
         Ok((Line::Used(exchanger), reply))
     }
 
@@ -103,7 +122,7 @@ async fn by_stack(mut stack: Box<dyn Post>, url: &str, body: Vec<u8>) -> io::Res
 }
 
 impl Exchanger {
-    async fn exchange(&mut self, request: Request<Full<Bytes>>) -> io::Result<Vec<u8>> {
+    async fn exchange(&mut self, request: Request<Full<Bytes>>, longest_reply: usize) -> io::Result<Vec<u8>> {
         let Self { sender, connection } = self;
         let mut exchange = pin!(async {
             sender.ready().await.map_err(io::Error::other)?;
@@ -111,7 +130,7 @@ impl Exchanger {
             if response.status() != StatusCode::OK {
                 return Err(io::Error::other("the gateway did not answer 200"));
             }
-            let body = Limited::new(response.into_body(), MAX_DATAGRAM).collect().await;
+            let body = Limited::new(response.into_body(), longest_reply).collect().await;
             Ok(body.map_err(io::Error::other)?.to_bytes().into())
         });
         poll_fn(|context| {
@@ -136,7 +155,7 @@ impl Origin {
             _ => return None,
         };
         let address = format!("{host}:{}", uri.port_u16().unwrap_or(port));
-        Some(Self { url: format!("{scheme}://{authority}{PATH}"), authority, address, tls_name })
+        Some(Self { url: format!("{scheme}://{authority}"), authority, address, tls_name })
     }
 }
 

@@ -2,18 +2,19 @@
 
 mod account;
 mod http;
+mod refresh;
 pub mod transport;
 mod wires;
 
-use std::sync::Arc;
+use std::sync::{Arc, PoisonError, RwLock};
 
-use hushvault_protocol::AccountId;
 use tokio::sync::Semaphore;
 
 use crate::machine::{Fleet, Session};
-use crate::{BadAccount, BadFleet, Credentials, FleetFile, Options, Password, Stretched, Stretching};
+use crate::{BadAccount, BadFleet, Credentials, FleetFile, Options, Stretching};
 use http::Http;
 use transport::{System, Transport};
+use wires::Wires;
 
 pub use account::{Account, Watch};
 
@@ -28,10 +29,21 @@ const MAX_STRETCHES: usize = 16;
 pub struct Client(Arc<Shared>);
 
 struct Shared {
-    fleet: Arc<Fleet>,
-    http: Http,
+    edition: RwLock<Arc<Edition>>,
     transport: Box<dyn Transport>,
     stretches: Arc<Semaphore>,
+}
+
+/// All that follows from one fleet file.
+struct Edition {
+    fleet: Arc<Fleet>,
+    http: Http,
+}
+
+impl Edition {
+    fn of(fleet: Fleet) -> Result<Self, BadFleet> {
+        Ok(Self { http: Http::new(fleet.file())?, fleet: fleet.into() })
+    }
 }
 
 impl Client {
@@ -54,16 +66,16 @@ impl Client {
     fn of(fleet: Fleet, transport: Box<dyn Transport>) -> Result<Self, BadFleet> {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let stretches = Arc::new(Semaphore::new(cores.min(MAX_STRETCHES)));
-        Ok(Self(Arc::new(Shared {
-            http: Http::new(fleet.file())?,
-            fleet: fleet.into(),
-            transport,
-            stretches,
-        })))
+        Ok(Self(Arc::new(Shared { edition: RwLock::new(Edition::of(fleet)?.into()), transport, stretches })))
     }
 
-    pub fn fleet(&self) -> &FleetFile {
-        self.0.fleet.file()
+    /// The file in use. [`Client::refresh`] and [`Client::adopt`] replace it, for all clones.
+    pub fn fleet(&self) -> Arc<FleetFile> {
+        self.edition().fleet.file().clone()
+    }
+
+    fn edition(&self) -> Arc<Edition> {
+        self.0.edition.read().unwrap_or_else(PoisonError::into_inner).clone()
     }
 
     /// Sends nothing. Credentials for another account or fleet are an error.
@@ -76,18 +88,12 @@ impl Client {
         credentials: Credentials,
         options: Options,
     ) -> Result<Account, BadAccount> {
-        let site = options.site;
-        let session = Session::new(self.0.fleet.clone(), name, credentials, options, &mut rand::rng())?;
-        Ok(Account::new(self.clone(), session, site))
+        let (site, edition) = (options.site, self.edition());
+        let session = Session::new(edition.fleet.clone(), name, credentials, options, &mut rand::rng())?;
+        Ok(Account::new(session, Wires::new(self.clone(), edition, site)))
     }
 
-    /// Runs Argon2id at the fleet file's cost, without holding up the async threads.
-    pub async fn stretch(&self, account: &AccountId, password: Password) -> Stretched {
-        let (fleet, cost, account) = (self.fleet().fleet, self.fleet().stretching, account.clone());
-        let stretch = move || password.stretch(&fleet, &account, cost).expect("the cost was validated");
-        self.clone().off_thread(cost, stretch).await
-    }
-
+    /// Runs Argon2id without holding up the async threads.
     async fn off_thread<T: Send + 'static>(
         self,
         cost: Stretching,

@@ -1,13 +1,14 @@
 //! One account's sockets and connections. Nothing here runs unless the account's call is being polled.
 
 use std::io;
+use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
 use hushvault_protocol::packet::MAX_DATAGRAM;
 
-use super::Client;
 use super::http::{Line, is_bad_certificate};
 use super::transport::{Connection, Datagrams, Pending, Route};
+use super::{Client, Edition};
 use crate::machine::{ConnectionId, Event, GatewayId};
 
 /// A name that is slow to resolve must not let datagrams pile up.
@@ -15,6 +16,7 @@ const MOST_WAITING: usize = 8;
 
 pub struct Wires {
     pub client: Client,
+    edition: Arc<Edition>,
     site: Option<usize>,
     sockets: Vec<(GatewayId, Socket)>,
     connections: Vec<(ConnectionId, GatewayId, Stage)>,
@@ -33,13 +35,13 @@ enum Stage {
 }
 
 impl Wires {
-    pub fn new(client: Client, site: Option<usize>) -> Self {
-        Self { client, site, sockets: Vec::new(), connections: Vec::new() }
+    pub fn new(client: Client, edition: Arc<Edition>, site: Option<usize>) -> Self {
+        Self { client, edition, site, sockets: Vec::new(), connections: Vec::new() }
     }
 
     pub fn send(&mut self, gateway: GatewayId, datagram: Vec<u8>) {
         let Some((_, socket)) = self.sockets.iter_mut().find(|(to, _)| *to == gateway) else {
-            let address = self.client.0.fleet.gateway(gateway).datagrams.as_deref().unwrap_or_default();
+            let address = self.edition.fleet.gateway(gateway).datagrams.as_deref().unwrap_or_default();
             let opening = self.client.0.transport.datagrams(self.route(gateway, address));
             return self.sockets.push((gateway, Socket::Opening { opening, waiting: vec![datagram] }));
         };
@@ -59,7 +61,7 @@ impl Wires {
     }
 
     pub fn connect(&mut self, id: ConnectionId, gateway: GatewayId) {
-        let route = self.route(gateway, self.client.0.http.address(gateway));
+        let route = self.route(gateway, self.edition.http.address(gateway));
         let connecting = self.client.0.transport.connect(route);
         self.connections.push((id, gateway, Stage::Connecting(connecting)));
     }
@@ -67,8 +69,8 @@ impl Wires {
     pub fn post(&mut self, id: ConnectionId, body: Vec<u8>) {
         let found = self.connections.extract_if(.., |connection| connection.0 == id).next();
         if let Some((_, gateway, Stage::Idle(line))) = found {
-            let client = self.client.clone();
-            let posting = Box::pin(async move { client.0.http.post(line, gateway, body).await });
+            let edition = self.edition.clone();
+            let posting = Box::pin(async move { edition.http.post(line, gateway, body).await });
             self.connections.push((id, gateway, Stage::Posting(posting)));
         }
     }
@@ -124,7 +126,7 @@ impl Wires {
     }
 
     fn route<'a>(&self, gateway: GatewayId, address: &'a str) -> Route<'a> {
-        let to_site = (gateway.site < self.client.fleet().sites.len()).then_some(gateway.site);
+        let to_site = (gateway.site < self.edition.fleet.file().sites.len()).then_some(gateway.site);
         Route { from_site: self.site, to_site, address }
     }
 }

@@ -1,13 +1,16 @@
 //! The fleet file, checked once and shared by every session.
 
+use std::sync::Arc;
+
 use hushvault_protocol::FleetId;
 use hushvault_protocol::envelope::{BadFleetKey, Recipient};
 use hushvault_protocol::fleet::BadStretching;
+use hushvault_protocol::signed_file::Unfit;
 
 use crate::{FleetFile, Gateway};
 
 pub struct Fleet {
-    file: FleetFile,
+    file: Arc<FleetFile>,
     pub(super) recipient: Recipient,
 }
 
@@ -27,6 +30,8 @@ pub enum BadFleet {
     Key(#[from] BadFleetKey),
     #[error(transparent)]
     Stretching(#[from] BadStretching),
+    #[error("the signed fleet file was not taken: {0}")]
+    Unfit(#[from] Unfit),
 }
 
 /// One gateway of the fleet file. The file's `nearest` counts as a site after the last.
@@ -47,10 +52,10 @@ impl Fleet {
         if file.sites.iter().all(Vec::is_empty) && file.nearest.is_none() {
             return Err(BadFleet::NoGateways);
         }
-        Ok(Self { recipient: Recipient::new(file.fleet, &file.key)?, file })
+        Ok(Self { recipient: Recipient::new(file.fleet, &file.key)?, file: file.into() })
     }
 
-    pub fn file(&self) -> &FleetFile {
+    pub fn file(&self) -> &Arc<FleetFile> {
         &self.file
     }
 
@@ -60,6 +65,11 @@ impl Fleet {
 
     pub fn gateway(&self, id: GatewayId) -> &Gateway {
         &self.site(id.site)[id.number]
+    }
+
+    pub fn gateways(&self) -> impl Iterator<Item = GatewayId> {
+        (0..=self.file.sites.len())
+            .flat_map(|site| (0..self.site(site).len()).map(move |number| GatewayId { site, number }))
     }
 
     pub(super) fn site(&self, site: usize) -> &[Gateway] {

@@ -134,6 +134,8 @@ pub fn fleet_file() -> FleetFile {
     FleetFile {
         version: Format,
         fleet: FLEET,
+        root: None,
+        serial: 0,
         key: unsealer(1).public_key(),
         stretching: Stretching::CHEAP,
         test_fleet: false,

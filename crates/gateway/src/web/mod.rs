@@ -1,6 +1,7 @@
 //! HTTP/1.1 and HTTP/2, with TLS or behind a proxy.
 
 mod connections;
+mod fleet_file;
 mod requests;
 pub mod tls;
 
@@ -21,6 +22,7 @@ use tokio::sync::watch;
 use tokio_rustls::TlsAcceptor;
 
 pub use self::connections::Connections;
+pub use self::fleet_file::FleetFile;
 use self::requests::Visitor;
 pub use self::requests::{Response, text};
 use crate::hub::Hub;
@@ -58,6 +60,7 @@ pub async fn accept(listener: &TcpListener) -> TcpStream {
 #[derive(Clone)]
 pub struct Door {
     pub hub: Arc<Hub>,
+    pub fleet_file: FleetFile,
     pub connections: Arc<Connections>,
     /// `None` behind a proxy.
     pub tls: Option<Arc<Reloaded<ServerConfig>>>,
@@ -73,7 +76,8 @@ impl Door {
             };
             let slot = self.connections.admit();
             let source = if self.tls.is_some() { Source::Connection(slot.number()) } else { Source::Proxy };
-            let visitor = Arc::new(Visitor { hub: self.hub.clone(), slot, source, mistakes: 0.into() });
+            let (hub, fleet_file) = (self.hub.clone(), self.fleet_file.clone());
+            let visitor = Arc::new(Visitor { hub, fleet_file, slot, source, mistakes: 0.into() });
             let door = self.clone();
             tokio::spawn(async move {
                 tokio::select! {

@@ -7,11 +7,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full, Limited};
 use hushvault_protocol::packet::{MAX_PACKET, PATH};
+use hushvault_protocol::signed_file;
 use hyper::body::Incoming;
 use hyper::header::{self, HeaderValue};
 use hyper::{Method, Request, StatusCode};
 use tokio::sync::oneshot;
 
+use super::FleetFile;
 use super::connections::Slot;
 use crate::hub::{Hub, Way, unix_s};
 use crate::passes::Checked;
@@ -28,6 +30,7 @@ pub type Response = hyper::Response<Full<Bytes>>;
 /// What the requests of one connection share.
 pub struct Visitor {
     pub hub: Arc<Hub>,
+    pub fleet_file: FleetFile,
     pub slot: Slot,
     pub source: Source,
     pub mistakes: AtomicU32,
@@ -38,6 +41,9 @@ impl Visitor {
         let mistakes = self.mistakes.fetch_add(1, Ordering::Relaxed);
         let response = match (request.method(), request.uri().path()) {
             (&Method::POST, PATH) => self.call(request.into_body()).await,
+            (&Method::GET | &Method::POST, signed_file::PATH) => {
+                with(Response::new(self.fleet_file.bytes().into()), header::CONTENT_TYPE, "application/json")
+            }
             (&Method::OPTIONS, PATH) => preflight(),
             (_, PATH) => {
                 with(text(StatusCode::METHOD_NOT_ALLOWED, "use POST\n"), header::ALLOW, "POST, OPTIONS")

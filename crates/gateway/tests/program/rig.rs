@@ -87,6 +87,7 @@ impl Rig {
             site: 0,
             boxes: addresses,
             pass_secrets: "passes.json".into(),
+            fleet_file: None,
             site_delay_ms: 0,
             workers: Some(2),
             listen,

@@ -33,7 +33,7 @@ pub struct Driver {
 }
 
 impl Driver {
-    pub fn fleet(&self) -> &FleetFile {
+    pub fn fleet(&self) -> Arc<FleetFile> {
         self.clients[&0].fleet()
     }
 

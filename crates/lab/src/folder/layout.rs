@@ -171,6 +171,7 @@ impl Layout {
             site: u8::try_from(place.site).unwrap_or(u8::MAX),
             boxes: self.boxes.iter().map(Place::calls).collect(),
             pass_secrets: PASS_SECRETS.into(),
+            fleet_file: Some("signed-fleet.json".into()),
             site_delay_ms: self.rtt_ms.div_ceil(2),
             workers: None,
             listen: hushvault_gateway::Listen { https: calls, http, datagrams: calls, admin },

@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use hushvault_box::admin::{SignedStatement, Statement};
 use hushvault_protocol::fleet::FleetFile;
 use serde_json::{Map, Value};
@@ -20,9 +20,16 @@ pub fn vouch_for(fleet_file: &Path, signed: SignedStatement) -> Result<Statement
         !statement.fleet.charter.test_fleet,
         "this is a test fleet, so anyone could have signed the statement; ship the file in no app"
     );
-    // These three only say how to reach a gateway, which is trusted with nothing.
-    let FleetFile { sites, nearest, gateway_roots, .. } = given.clone();
-    let genuine = FleetFile { nearest, gateway_roots, ..statement.fleet.file(sites) };
+    let genuine = match given.clone() {
+        // The founders ordered no addresses. These only say how to reach a gateway, which is trusted with nothing.
+        FleetFile { serial: 0, sites, nearest, gateway_roots, .. } => {
+            FleetFile { nearest, gateway_roots, ..statement.fleet.file(sites) }
+        }
+        // An app that shipped a false serial would refuse every true file up to it.
+        FleetFile { serial, .. } => (statement.fleet.later_file(&statement.in_force, serial)).context(
+            "the fleet did not sign the field `serial` of this fleet file; ship the file in no app",
+        )?,
+    };
 
     // As plain JSON too, since an app may trust a field that this release has never heard of.
     let (fields, genuine_fields): (Map<String, Value>, _) =

@@ -7,8 +7,10 @@ use aws_lc_rs::digest::{SHA256, digest};
 use hushvault_box::admin::Statement;
 use hushvault_core::amendment::{Amendment, Change};
 use hushvault_core::charter::PublicKey;
+use hushvault_core::edition::{Address, Edition};
 use hushvault_core::order::Reopening;
 use hushvault_core::releases::{Approvals, TpmTerms};
+use hushvault_protocol::fleet::Stretching;
 use hushvault_protocol::token::Issuers;
 
 use super::{OrderFile, Paper};
@@ -47,6 +49,10 @@ fn caution(change: &Change) -> &'static str {
         Change::Releases(_) => {
             "Each can read the fleet's secrets, and could export them. Review its source, and rebuild it yourself."
         }
+        Change::FleetFile(_) => {
+            "Phones that take it stop using any address not listed, and records keep its cost for life. Confirm \
+             who owns each name, and that the slowest phone can afford the cost."
+        }
         Change::NewChip { .. } => {
             "That chip gets the fleet's secrets. Confirm its identity with the factory."
         }
@@ -73,10 +79,38 @@ impl Display for Words<'_, Amendment> {
                 write!(f, "from now on, accept tokens from these issuers only.\n{}", Words(issuers))
             }
             Change::Releases(approvals) => write!(f, "from now on, {}", Words(approvals)),
+            Change::FleetFile(edition) => write!(f, "give phones a new fleet file.\n{}", Words(edition)),
             Change::NewChip { seat, chip } => {
                 writeln!(f, "retire the chip in seat {seat} for good, and give the seat to\n  {chip}")
             }
         }
+    }
+}
+
+impl Display for Words<'_, Edition> {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let Edition { stretching: Stretching { memory_kib, passes, lanes }, sites, nearest, gateway_roots } =
+            self.0;
+        writeln!(f, "  Argon2id for new records: {memory_kib} KiB, {passes} passes, {lanes} lanes")?;
+        for (site, addresses) in sites.iter().enumerate() {
+            addresses.iter().try_for_each(|address| writeln!(f, "  site {site}: {}", Words(address)))?;
+        }
+        nearest.iter().try_for_each(|address| writeln!(f, "  nearest: {}", Words(address)))?;
+        match gateway_roots.as_ref().map(|pem| hex::encode(digest(&SHA256, pem.as_bytes()))) {
+            Some(digest) => writeln!(f, "  certificates under the PEM file with the SHA-256 digest {digest}"),
+            None => writeln!(f, "  certificates under the web's usual roots"),
+        }
+    }
+}
+
+/// Escaped, since an order is shown before any box has checked it.
+impl Display for Words<'_, Address> {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        write!(f, "{}", self.0.url.escape_default())?;
+        self.0
+            .datagrams
+            .iter()
+            .try_for_each(|address| write!(f, ", datagrams to {}", address.escape_default()))
     }
 }
 

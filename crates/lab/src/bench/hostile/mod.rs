@@ -70,7 +70,7 @@ impl Hostile {
     ) -> Result<Arc<Self>> {
         let fleet = driver.fleet();
         let (lines, recipient) =
-            (Lines::new(&driver.layout, fleet)?, Recipient::new(fleet.fleet, &fleet.key)?);
+            (Lines::new(&driver.layout, &fleet)?, Recipient::new(fleet.fleet, &fleet.key)?);
         let expiry = Duration::from_secs(start_unix_ms / 1000 + driver.workload.seconds() as u64 + 600);
         Ok(Arc::new(Self { driver, clock, room, lines, recipient, expiry }))
     }

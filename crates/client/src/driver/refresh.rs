@@ -1,0 +1,89 @@
+//! Taking a later fleet file. Nothing here is on a call's path: an `Account` keeps the file that it was made with.
+
+use std::sync::{Arc, PoisonError};
+use std::time::Duration;
+
+use hushvault_protocol::signed_file::SignedFile;
+use rand::seq::SliceRandom;
+
+use super::http::Line;
+use super::transport::Route;
+use super::{Client, Edition};
+use crate::machine::{Fleet, GatewayId};
+use crate::{BadFleet, FleetFile};
+
+/// For one gateway. A fetch takes three round trips, and nobody is waiting for it.
+const FETCH_WITHIN: Duration = Duration::from_secs(5);
+
+impl Client {
+    /// Asks the gateways for a later fleet file. If there is one, accounts that are made from now on use it, and
+    /// this gives its bytes: keep them, and give them to [`Client::adopt`] at the app's next start.
+    ///
+    /// Spawn it when the app starts, and at most daily after that. Never make a call wait for it.
+    pub async fn refresh(&self) -> Option<Vec<u8>> {
+        let in_use = self.edition();
+        in_use.fleet.file().root?;
+        for gateway in in_any_order(&in_use.fleet) {
+            let Some((file, signed)) = self.fetch(&in_use, gateway).await else { continue };
+            if file.serial == in_use.fleet.file().serial {
+                return None;
+            }
+            let later = Edition::of(Fleet::allowing_test_fleets(file).ok()?).ok()?;
+            // A file whose addresses are all mistyped or dead could never be replaced, since the next comes from them.
+            return (self.is_served(&later).await && self.advance_to(later)).then_some(signed);
+        }
+        None
+    }
+
+    /// Takes what [`Client::refresh`] gave earlier, or a signed file that came any other way. It is checked anew, so
+    /// it may be kept anywhere. After an error the client goes on as before. It sends nothing.
+    pub fn adopt(&self, signed: &[u8]) -> Result<(), BadFleet> {
+        let file = SignedFile::parse(signed)?.verify(&self.fleet())?;
+        // `verify` has seen to it that only a test fleet's file follows a test fleet's.
+        self.advance_to(Edition::of(Fleet::allowing_test_fleets(file)?)?);
+        Ok(())
+    }
+
+    /// The serials are compared under the lock, or two refreshes at once could end on the older file.
+    fn advance_to(&self, later: Edition) -> bool {
+        let mut in_use = self.0.edition.write().unwrap_or_else(PoisonError::into_inner);
+        let is_later = later.fleet.file().serial > in_use.fleet.file().serial;
+        if is_later {
+            *in_use = Arc::new(later);
+        }
+        is_later
+    }
+
+    async fn is_served(&self, edition: &Edition) -> bool {
+        for gateway in in_any_order(&edition.fleet) {
+            if self.fetch(edition, gateway).await.is_some() {
+                return true;
+            }
+        }
+        false
+    }
+
+    /// The gateway's file and its bytes, if it is genuine and no older than `edition`.
+    async fn fetch(&self, edition: &Edition, gateway: GatewayId) -> Option<(FleetFile, Vec<u8>)> {
+        let (in_use, address) = (edition.fleet.file(), edition.http.address(gateway));
+        let to_site = (gateway.site < in_use.sites.len()).then_some(gateway.site);
+        let fetch = async {
+            let connection = self.0.transport.connect(Route { from_site: None, to_site, address }).await?;
+            edition.http.fleet_file(Line::New(connection), gateway).await
+        };
+        let signed = tokio::time::timeout(FETCH_WITHIN, fetch).await.ok()?.ok()?;
+        let file = match &signed[..] {
+            // The gateway has only ever heard of the founders' file, which nobody signs.
+            [] if in_use.serial == 0 => Ok(FleetFile::clone(in_use)),
+            signed => SignedFile::parse(signed).and_then(|signed| signed.verify(in_use)),
+        };
+        Some((file.ok()?, signed))
+    }
+}
+
+/// So no one gateway can keep a phone on an old file for long, and none gets all the requests.
+fn in_any_order(fleet: &Fleet) -> Vec<GatewayId> {
+    let mut gateways: Vec<_> = fleet.gateways().collect();
+    gateways.shuffle(&mut rand::rng());
+    gateways
+}

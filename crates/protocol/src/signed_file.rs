@@ -1,0 +1,67 @@
+//! A later `fleet.json`, which the fleet's root has signed so that anyone may carry it to a phone.
+
+use ed25519_dalek::VerifyingKey;
+use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
+
+use crate::fleet::FleetFile;
+
+/// Where a gateway serves it.
+pub const PATH: &str = "/v2/fleet";
+/// The most bytes of a signed file.
+pub const MAX_LEN: usize = 64 << 10;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SignedFile {
+    /// Signed as text, so that an old app can check a file with fields that it has never heard of.
+    file: String,
+    #[serde(with = "crate::bytes")]
+    signature: [u8; 64],
+}
+
+/// Why a file was not taken. The one in use stays as it is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Unfit {
+    #[error("the fleet file in use names no root, so nothing can replace it; ship a newer one")]
+    NoRoot,
+    #[error("it is not a signed fleet file that this release can read")]
+    Unreadable,
+    #[error("this fleet's root did not sign it; distrust whoever served it")]
+    Forged,
+    #[error("it is older than the fleet file in use")]
+    Older,
+}
+
+impl SignedFile {
+    /// `root` signs a digest with Ed25519.
+    pub fn new(file: &FleetFile, root: impl FnOnce(&[u8; 32]) -> [u8; 64]) -> Self {
+        let file = serde_json::to_string(file).expect("our own types always serialize");
+        Self { signature: root(&digest(&file)), file }
+    }
+
+    /// Checks only the shape.
+    pub fn parse(bytes: &[u8]) -> Result<Self, Unfit> {
+        if bytes.len() > MAX_LEN {
+            return Err(Unfit::Unreadable);
+        }
+        serde_json::from_slice(bytes).map_err(|_| Unfit::Unreadable)
+    }
+
+    /// The file, if it is the one `in_use` or a later one of the same fleet.
+    pub fn verify(&self, in_use: &FleetFile) -> Result<FleetFile, Unfit> {
+        let root = in_use.root.ok_or(Unfit::NoRoot)?;
+        VerifyingKey::from_bytes(&root.0)
+            .and_then(|root| root.verify_strict(&digest(&self.file), &self.signature.into()))
+            .map_err(|_| Unfit::Forged)?;
+        let file: FleetFile = serde_json::from_str(&self.file).map_err(|_| Unfit::Unreadable)?;
+        // All test fleets have one root, since they have one seed.
+        if (file.fleet, file.root, file.test_fleet) != (in_use.fleet, in_use.root, in_use.test_fleet) {
+            return Err(Unfit::Forged);
+        }
+        if file.serial < in_use.serial { Err(Unfit::Older) } else { Ok(file) }
+    }
+}
+
+fn digest(file: &str) -> [u8; 32] {
+    Sha256::new().chain_update("hushvault v2 fleet file").chain_update(file).finalize().into()
+}
