@@ -53,6 +53,7 @@ In reading order:
 
 - [Stopping and restarting boxes](graceful-stop.md)
 - [Moving a box to another address](moving-a-box.md)
+- [The fleet's file over the air](fleet-file-over-the-air.md): signing only what was ordered
 - [Versions of formats](versions.md)
 - [A reproducible build, and an upgrade across formats](releases.md)
 - [Checking what operators use](operations-checks.md)

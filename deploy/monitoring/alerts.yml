@@ -121,5 +121,5 @@ groups:
         for: 10m
         labels: {severity: ticket}
         annotations:
-          summary: A gateway's certificate or pass secrets on disk are unusable. It runs on the old ones, and would not start again.
+          summary: A gateway's certificate, pass secrets or fleet file on disk are unusable. It runs on the old ones, and would not start again.
           runbook: docs/runbook.md#gateways

@@ -13,7 +13,7 @@ use http_body_util::{BodyExt, Full, Limited};
 use hushvault_protocol::packet::{self, MAX_DATAGRAM};
 use hushvault_protocol::signed_file;
 use hyper::client::conn::http1;
-use hyper::header::{CONTENT_TYPE, HOST};
+use hyper::header::{CONTENT_LENGTH, CONTENT_TYPE, HOST};
 use hyper::{Request, StatusCode, Uri};
 use hyper_util::rt::TokioIo;
 use rustls::client::Resumption;
@@ -98,6 +98,8 @@ impl Http {
         let request = Request::post(path)
             .header(HOST, &origin.authority)
             .header(CONTENT_TYPE, "application/octet-stream")
+            // Hyper would leave out a length of 0, and some proxies refuse such a POST.
+            .header(CONTENT_LENGTH, body.len())
             .body(Full::new(body.into()))
             .map_err(io::Error::other)?;
         let reply = exchanger.exchange(request, longest_reply).await?;
