@@ -1,5 +1,6 @@
 """Which of a workload's faults fall on which machine, and the cutting of links."""
 
+import operator
 import random
 import shutil
 import subprocess
@@ -9,8 +10,12 @@ from collections import Counter, namedtuple
 from contextlib import contextmanager
 
 Member = namedtuple("Member", "role number site host")
-Fault = namedtuple("Fault", "kind start_s end_s")
-Cut = namedtuple("Cut", "hosts start_s end_s")
+Fault = namedtuple("Fault", "number kind target islands start_s end_s ahead_s")
+Cut = namedtuple("Cut", "number hosts start_s end_s")
+
+KILLS = ("kill", "restore", "wipe", "power_cut")
+# Whether each stops a packet, by whether its sender and its receiver are on the island.
+CUTS = {"cut": operator.ne, "mute": operator.gt, "deafen": operator.lt}
 
 # A box's clock is not a load machine's, so an outage is claimed only from this much later, and ends as much earlier.
 OUTAGE_MARGIN_S = 1
@@ -24,33 +29,57 @@ def members_of(sites):
         yield from (Member(role, number, *place) for number, place in enumerate(placed))
 
 
-def plan(me, members, workload):
-    """What befalls this member's process, and the hosts that it cannot reach and when."""
-    dice, phase_start, faults, cuts = random.Random(workload["seed"]), 0, [], []
+def script(workload, members):
+    """Every fault, timed on the run's clock, with the islands that it hits."""
+    dice, phase_start, planned = random.Random(workload["seed"]), 0, []
+    run_s = sum(phase["seconds"] for phase in workload["phase"])
     for phase in workload["phase"]:
         for fault in phase.get("fault", []):
-            kind, start_s = fault["kind"], phase_start + fault.get("at", 0)
-            end_s = start_s + fault["seconds"]
-            islands = targets(fault["target"], members, dice)
-            hit = [member for island in islands for member in island]
-            if kind == "cut":
-                apart = {one.host for one in members for island in islands if (me in island) != (one in island)}
-                cuts.append(Cut(apart, start_s, end_s))
-            elif me in hit and kind == "restart":
-                turn_s = start_s + fault["seconds"] * in_turn(hit, members).index(me) / len(hit)
-                faults.append(Fault(kind, turn_s, turn_s))
-            elif me in hit:
-                faults.append(Fault(kind, start_s, end_s))
+            start_s = phase_start + fault.get("at", 0)
+            end_s, islands = min(start_s + fault["seconds"], run_s), targets(fault["target"], members, dice)
+            planned.append(Fault(len(planned), fault["kind"], fault["target"], islands, start_s, end_s, fault.get("ahead_s")))
         phase_start += phase["seconds"]
-    faults.sort(key=lambda fault: fault.start_s)
-    if any(later.start_s < earlier.end_s for earlier, later in zip(faults, faults[1:])):
-        raise ValueError(f"faults overlap on {me.host}; run this workload on one machine")
-    return [fault._replace(end_s=min(fault.end_s, phase_start)) for fault in faults], cuts
+    return planned
+
+
+def hit_by(fault):
+    return [member for island in fault.islands for member in island]
+
+
+def plan(me, members, planned):
+    """What befalls this member's process, and the hosts that it cannot reach and when."""
+    faults, cuts = [], []
+    for fault in planned:
+        hit = hit_by(fault)
+        if fault.kind in CUTS:
+            stops = CUTS[fault.kind]
+            apart = {one.host for one in members for island in fault.islands if stops(me in island, one in island)}
+            cuts += [Cut(fault.number, apart, fault.start_s, fault.end_s)] if apart else []
+        elif me in hit and fault.kind == "restart":
+            turn_s = fault.start_s + (fault.end_s - fault.start_s) * in_turn(hit, members).index(me) / len(hit)
+            faults.append(fault._replace(start_s=turn_s, end_s=turn_s))
+        elif me in hit:
+            faults.append(fault)
+    return faults, cuts
+
+
+def closes_the_vault(fault, members):
+    boxes = lambda among: sum(member.role == "boxes" for member in among)
+    return fault.kind in KILLS and 2 * boxes(hit_by(fault)) >= boxes(members)
+
+
+def marks(planned, times, start):
+    """As report.json has them. A fault lasts from the first machine's beginning it to the last one's ending it."""
+    for fault in planned:
+        spans = [(began - start, ended - start) for number, began, ended in times if number == fault.number]
+        moments = [moment for span in spans for moment in span] or [fault.start_s, fault.end_s]
+        members = [{"box" if it.role == "boxes" else "gateway": it.number} for it in hit_by(fault)] if spans else None
+        yield {"kind": fault.kind, "target": fault.target, "members": members, "start_s": min(moments), "end_s": max(moments)}
 
 
 def left_to_operator(workload, can_cut):
     faults = [fault for phase in workload["phase"] for fault in phase.get("fault", [])]
-    return [it for it in faults if it["target"].startswith("leaders") or (it["kind"] == "cut" and not can_cut)]
+    return [it for it in faults if it["target"].startswith("leaders") or (it["kind"] in CUTS and not can_cut)]
 
 
 def targets(target, members, dice):
@@ -61,7 +90,7 @@ def targets(target, members, dice):
         case "site" | "boxes":
             return [[member for member in (members if aim == "site" else boxes) if member.site == int(count)]]
         case "box" | "gateway":
-            return [[(boxes if aim == "box" else members[len(boxes):])[int(count)]]]
+            return [[(boxes if aim == "box" else members[len(boxes):])[int(number)]] for number in count.split(",")]
         case "random" | "all":
             return [[member] for member in (members if aim == "all" else dice.sample(boxes, int(count)))]
     return []
@@ -108,19 +137,24 @@ def route(verb, addresses):
 
 
 @contextmanager
-def cutting(cuts, start, addresses):
-    """The machines on both sides drop what they would send across. No route outlives this."""
-    changes = [(at, step, cut.hosts) for cut in cuts for at, step in ((cut.start_s, 1), (cut.end_s, -1))]
-    over, depth, failed = threading.Event(), Counter(), []
+def cutting(cuts, start, addresses, times):
+    """The machines on both sides drop what they would send across. No route outlives this.
+
+    Adds to `times` when each cut began and ended."""
+    changes = [(at, step, cut) for cut in cuts for at, step in ((cut.start_s, 1), (cut.end_s, -1))]
+    over, depth, failed, began = threading.Event(), Counter(), [], {}
 
     def play():
-        for at, step, hosts in sorted(changes, key=lambda change: change[:2]):
+        for at, step, (number, hosts, *_) in sorted(changes, key=lambda change: (change[0], -change[1])):
             if over.wait(max(0, start + at - time.time())):
                 return
+            began.setdefault(number, time.time())
             depth.update({addresses[host]: step for host in hosts})
             changed = [addresses[host] for host in hosts if depth[addresses[host]] == max(step, 0)]
             if not route("replace" if step > 0 else "del", changed):
                 failed.append(at)
+            if step < 0:
+                times.append((number, began[number], time.time()))
 
     thread = threading.Thread(target=play, daemon=True)
     thread.start()

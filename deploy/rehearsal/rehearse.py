@@ -17,6 +17,7 @@ from pathlib import Path
 
 import clocks
 import faults
+import host as bad_host
 import meters
 from board import Board
 from server import Server
@@ -44,6 +45,7 @@ class Run:
         self.addresses = {host: socket.gethostbyname(host) for host in self.servers}
         self.workload = tomllib.loads(options.workload.read_text())
         self.seconds = sum(phase["seconds"] for phase in self.workload["phase"])
+        self.faults = faults.script(self.workload, self.members)
         self.work, self.reports = options.work / options.name, options.reports / options.name
         self.work.mkdir(parents=True, exist_ok=options.resume)
         self.on_loopback = options.me.startswith("127.")
@@ -77,7 +79,7 @@ def be_server(run):
     me = run.members[run.servers.index(options.me)]
     is_box, fleet = me.role == "boxes", options.disk / options.name
     program = f"{options.binary}-{'box' if is_box else 'gateway'}"
-    mine, cuts = ([], []) if options.resume else faults.plan(me, run.members, run.workload)
+    mine, cuts = ([], []) if options.resume else faults.plan(me, run.members, run.faults)
     with Server(program, fleet / me.role / str(me.number), board.folder / "log") as server:
         if not options.resume:
             run.unpack("laid-out.tar", fleet)
@@ -86,8 +88,11 @@ def be_server(run):
             elif not run.on_loopback:
                 allow_large_socket_buffers()
             server.configure(options.set if is_box else options.set_gateway)
+        if any(fault.kind in bad_host.FAULTS for fault in mine):
+            server.host = bad_host.Host(server.folder)
         server.start()
-        board.post("started", bool(cuts) and not run.on_loopback and faults.can_cut())
+        has_cuts = any(fault.kind in faults.CUTS for fault in run.faults)
+        board.post("started", has_cuts and not run.on_loopback and faults.can_cut())
         can_cut = run.hear("founded")
         if not options.resume:
             server.await_ready(options.patience)
@@ -97,10 +102,16 @@ def be_server(run):
             drop_page_cache(server.disk)
         board.post("prepared")
         start = run.hear("start")
-        with faults.cutting(cuts if can_cut else [], start, run.addresses):
+        with faults.cutting(cuts if can_cut else [], start, run.addresses, server.times):
             with meters.recording(board.folder / "meters.jsonl", start, run.seconds, server):
                 server.suffer(mine, start)
         board.post("loaded", server.absences)
+        board.post("times", server.times)
+        if run.workload.get("soak"):
+            try:
+                server.await_ready(10)
+            except RuntimeError as error:
+                server.crashes.append(f"none, but after the soak {error}")
         run.hear("audited")
         server.notice_crash()
         board.post("crashes", server.crashes)
@@ -170,6 +181,8 @@ def be_judge(run):
     start = int(time.time()) + LEAD_S
     board.post("start", start)
     run.tell(f"the load starts at {start} and lasts {run.seconds} s")
+    closing = [fault for fault in run.faults if run.workload.get("soak") and faults.closes_the_vault(fault, run.members)]
+    reopenings = [reopen(run, fleet, start, fault) for fault in closing]
     faults.sleep_until(start + run.seconds)
     absences = board.read_all(run.servers + run.generators, "loaded")
     outages = list(faults.outages([spans for it, spans in zip(run.members, absences) if it.role == "boxes"]))
@@ -183,16 +196,26 @@ def be_judge(run):
     board.post("audited", [{"op": "clock", "slack_us": slack_ms * 1000}, *outages])
     run.tell(f"checking, with {slack_ms} ms of slack for clocks and {len(outages)} spans without a majority")
     crashes = dict(zip(run.servers, board.read_all(run.servers, "crashes")))
+    times = [span for spans in board.read_all(run.servers, "times") for span in spans]
+    died = [f"the server on {host} died unprovoked, with status {it}" for host in crashes for it in crashes[host]]
+    applied = {"faults": list(faults.marks(run.faults, times, start)), "reopenings": reopenings, "crashes": died}
+    board.post("applied.json", applied)
     collect(run)
     board.post("collected")
     collected = time.time()
     passed = conclude(run, slack_ms)
-    for host, statuses in crashes.items():
-        if statuses:
-            print(f"The server on {host} died unprovoked, with status {statuses}. The figures do not count.")
     # Long enough for the others to read the last post.
     faults.sleep_until(collected + 5)
-    return passed and not any(crashes.values())
+    return passed
+
+
+def reopen(run, fleet, start, fault):
+    """A soak's custodians hold their ceremony as soon as a majority is back from a restart."""
+    faults.sleep_until(start + fault.end_s)
+    asked_s = time.time() - start
+    done = run.hushvault("reopen", "--dir", fleet, check=False, stderr=subprocess.PIPE, text=True)
+    granted = done.returncode == 0
+    return {"asked_s": asked_s, "answered_s": time.time() - start, "granted": granted, "reason": None if granted else done.stderr}
 
 
 def found(run, fleet):
@@ -231,7 +254,7 @@ def conclude(run, slack_ms):
                 for group, hosts in (hosts | {"load": run.generators}).items()}
     meters.save(run.reports, machines, slack_ms)
     parts = sorted((run.work / "parts").iterdir())
-    words = [*parts, "--out", run.reports, "--checked-apart"]
+    words = [*parts, "--out", run.reports, "--checked-apart", "--applied", run.board.folder / "applied.json"]
     merged = run.hushvault("merge", *words, check=False, stdout=subprocess.PIPE, text=True)
     (run.reports / "report.txt").write_text(merged.stdout)
     print(meters.by_phase(run.workload["phase"], machines))

@@ -1,15 +1,20 @@
 """The process of one box or gateway, and the faults that its own machine applies to it."""
 
 import os
+import random
 import shutil
 import signal
 import subprocess
+import threading
 import time
 import tomllib
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from urllib.request import urlopen
 
-from faults import sleep_until
+import host
+from faults import KILLS, sleep_until
 
 STOP_PATIENCE_S = 10
 
@@ -18,9 +23,12 @@ class Server:
     def __init__(self, program, folder, log):
         self.program, self.folder, self.log = program, folder, log
         self.config, self.disk = folder / "config.toml", folder / "disk"
-        self.process = self.image = None
+        self.process = self.image = self.host = self.absent_since = None
+        self.lock, self.holds, self.stopped = threading.Lock(), Counter(), False
         # The exit statuses of unprovoked deaths, and the spans in which it was certainly dead or frozen.
         self.crashes, self.absences = [], []
+        # Each fault's number, and when it truly began and ended here.
+        self.times = []
 
     def __enter__(self):
         return self
@@ -40,7 +48,8 @@ class Server:
 
     def start(self):
         with self.log.open("a") as log:
-            self.process = subprocess.Popen([self.program, "--config", self.config], stdout=log, stderr=log)
+            command, environment = [self.program, "--config", self.config], self.host and self.host.environment
+            self.process, self.stopped = subprocess.Popen(command, stdout=log, stderr=log, env=environment), False
 
     def await_ready(self, patience_s):
         deadline = time.monotonic() + patience_s
@@ -60,23 +69,51 @@ class Server:
         self.image = image
 
     def suffer(self, faults, start):
-        for kind, start_s, end_s in faults:
-            sleep_until(start + start_s)
-            if kind == "pause":
-                self.process.send_signal(signal.SIGSTOP)
-            else:
-                self.stop(gracefully=kind == "restart")
-            since = time.time()
-            if kind in ("wipe", "restore") and self.disk.exists():
-                shutil.rmtree(self.disk)
+        with ThreadPoolExecutor(len(faults) + 1) as pool:
+            list(pool.map(lambda fault: self.suffer_one(fault, start), faults))
+
+    def suffer_one(self, fault, start):
+        sleep_until(start + fault.start_s)
+        began = time.time()
+        self.change(fault, 1)
+        sleep_until(start + fault.end_s)
+        self.change(fault, -1)
+        self.times.append((fault.number, began, time.time()))
+
+    def change(self, fault, step):
+        """Begins or ends a fault. They add up, so the server returns only when the last one that holds it ends."""
+        with self.lock:
+            kind, holds = fault.kind, self.holds
+            dice = random.Random(f"{fault.number} {self.folder.name}")
+            if kind in (*KILLS, "restart") and step > 0 or kind == "full_disk" and step < 0:
+                self.stop(gracefully=kind == "restart" and not holds["pause"])
+            holds[kind] += step * (fault.ahead_s if kind == "skew" else 1)
+            if kind in ("skew", "full_disk"):
+                self.host.set(host.CLOCK_AHEAD_S if kind == "skew" else host.DISK_IS_FULL, holds[kind])
+            elif step > 0 and kind == "power_cut":
+                self.host.set(host.POWER_WAS_CUT, dice.randrange(1, 1 << 32))
+            elif step > 0 and self.disk.exists():
+                self.change_disk(kind, dice)
+            held_dead = any(holds[kind] for kind in (*KILLS, "restart"))
+            if not (held_dead or holds["pause"]) and self.absent_since:
+                self.absences.append((self.absent_since, time.time()))
+                self.absent_since = None
+            if self.stopped and not held_dead:
+                self.start()
+            self.process.send_signal(signal.SIGSTOP if holds["pause"] else signal.SIGCONT)
+            if held_dead or holds["pause"]:
+                self.absent_since = self.absent_since or time.time()
+
+    def change_disk(self, kind, dice):
+        if kind == "damage":
+            for path in sorted(self.disk.iterdir()):
+                damage(path, dice)
+        elif kind in ("wipe", "restore"):
+            shutil.rmtree(self.disk)
+            if self.host:
+                self.host.forget_writes()
             if kind == "restore" and self.image:
                 shutil.copytree(self.image, self.disk)
-            sleep_until(start + end_s)
-            self.absences.append((since, time.time()))
-            if kind == "pause":
-                self.process.send_signal(signal.SIGCONT)
-            else:
-                self.start()
 
     def stop(self, gracefully):
         self.notice_crash()
@@ -86,7 +123,20 @@ class Server:
                 self.process.wait(STOP_PATIENCE_S)
         self.process.kill()
         self.process.wait()
+        self.stopped = True
 
     def notice_crash(self):
-        if self.process.poll() is not None:
+        """A box may refuse to start on a full disk."""
+        if self.process.poll() is not None and not self.stopped and not self.holds["full_disk"]:
             self.crashes.append(self.process.returncode)
+
+
+def damage(path, dice):
+    """Overwrites a random stretch in half of the files, and cuts one in twenty short."""
+    with suppress(FileNotFoundError), path.open("r+b") as file:
+        size, draw = file.seek(0, os.SEEK_END), dice.randrange(20)
+        at = file.seek(dice.randint(0, size))
+        if draw == 0:
+            file.truncate()
+        elif draw <= 10:
+            file.write(dice.randbytes(min(dice.randrange(1, 4096), size - at)))

@@ -94,10 +94,11 @@ impl Metrics {
 /// Under the names that Prometheus gives them for every program.
 fn process() -> Registry {
     let mut registry = Registry::with_prefix("process");
-    if let Some(Usage { cpu, resident_bytes }) = Usage::of(std::process::id()) {
+    if let Some(Usage { cpu, resident_bytes, open_files }) = Usage::of(std::process::id()) {
         add::<Counter<f64>>(&mut registry, "cpu_seconds", "User and system CPU time")
             .inc_by(cpu.as_secs_f64());
         add::<Gauge>(&mut registry, "resident_memory_bytes", "Resident memory").set(resident_bytes as i64);
+        add::<Gauge>(&mut registry, "open_fds", "Open files and sockets").set(open_files as i64);
     }
     registry
 }

@@ -39,6 +39,8 @@ pub fn lower_thread_priority() {
 pub struct Usage {
     pub cpu: Duration,
     pub resident_bytes: u64,
+    /// 0 if the system does not tell, as of a box that is not this process.
+    pub open_files: u64,
 }
 
 impl Usage {
@@ -52,6 +54,7 @@ impl Usage {
         Some(Self {
             cpu: Duration::from_micros(ticks * 1_000_000 / rustix::param::clock_ticks_per_second()),
             resident_bytes: pages * rustix::param::page_size() as u64,
+            open_files: std::fs::read_dir(format!("/proc/{pid}/fd")).map_or(0, Iterator::count) as u64,
         })
     }
 }

@@ -1,10 +1,10 @@
-//! Load and faults: `bench`, `merge` and `fill`.
+//! Load and faults: `bench`, `soak`, `merge` and `fill`.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result};
-use hushvault_lab::bench::{self, Bench, Filling, Histories, Part, Remote, Report, Step, Workload};
+use hushvault_lab::bench::{self, Bench, Filling, Histories, Part, Plan, Remote, Report, Step, Workload};
 use hushvault_lab::folder::Folder;
 
 use crate::up::Shape;
@@ -61,6 +61,35 @@ struct Elsewhere {
 }
 
 #[derive(clap::Args)]
+#[command(mut_arg("rtt_ms", |arg| arg.help("The round trip to add between sites [default: 80]")))]
+#[command(mut_arg("gateways_per_site", |arg| arg.default_value("2")))]
+pub struct Soak {
+    /// The folder for workload.toml, history.jsonl, report.json and report.html.
+    #[arg(long)]
+    out: PathBuf,
+    /// Decides the faults and the traffic.
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+    /// How many faults there are.
+    #[arg(long, default_value_t = 1000)]
+    faults: usize,
+    /// The time over which they are spread. Calms of 45 s in all surround it.
+    #[arg(long, default_value_t = 600)]
+    seconds: usize,
+    /// The load, as a share of peak.
+    #[arg(long, default_value_t = 0.05)]
+    rate_scale: f64,
+    /// The accounts, as a share of peak's five million.
+    #[arg(long, default_value_t = 0.02)]
+    account_scale: f64,
+    /// Only write workload.toml, for a fleet of this shape on other machines.
+    #[arg(long)]
+    plan_only: bool,
+    #[command(flatten)]
+    shape: Shape,
+}
+
+#[derive(clap::Args)]
 pub struct Merge {
     /// The --out folders of the run's machines.
     #[arg(required = true)]
@@ -77,6 +106,9 @@ pub struct Merge {
     /// Each folder holds a findings.json, from `check --json` on one shard of all the histories.
     #[arg(long, conflicts_with_all = ["clock_slack_ms", "timing_only"])]
     checked_apart: bool,
+    /// The `faults` with their true times, the `reopenings` and the `crashes`, in JSON as report.json has them.
+    #[arg(long, value_name = "FILE")]
+    applied: Option<PathBuf>,
 }
 
 #[derive(clap::Args)]
@@ -112,7 +144,7 @@ pub fn run(args: &Args) -> Result<ExitCode> {
     std::fs::create_dir_all(&args.out).with_context(|| format!("cannot create {}", args.out.display()))?;
     let Elsewhere { remote, site, part, steps, start_at, shards } = &args.elsewhere;
     let report = match remote {
-        None => Some(run_local(&bench, args)?),
+        None => Some(run_local(&bench, &args.shape, args.dir.as_deref())?),
         Some(dir) => bench.run_remote(&Remote {
             folder: Folder::at(dir)?,
             part: Part::parse(part, *site)?,
@@ -128,9 +160,22 @@ pub fn run(args: &Args) -> Result<ExitCode> {
     Ok(show(&report))
 }
 
-fn run_local(bench: &Bench, args: &Args) -> Result<Report> {
-    let scratch = tempfile::TempDir::with_prefix_in("fleet-", &args.out)?;
-    let mut options = args.shape.options(args.dir.as_deref().unwrap_or(scratch.path()))?;
+pub fn soak(args: &Soak) -> Result<ExitCode> {
+    let Soak { out, shape, .. } = args;
+    std::fs::create_dir_all(out).with_context(|| format!("cannot create {}", out.display()))?;
+    let plan = Plan { seed: args.seed, faults: args.faults, seconds: args.seconds };
+    let workload =
+        plan.workload(&shape.options(out)?.layout()?)?.scaled(args.rate_scale, args.account_scale)?;
+    std::fs::write(out.join("workload.toml"), workload.to_toml()?)?;
+    if args.plan_only {
+        return Ok(ExitCode::SUCCESS);
+    }
+    Ok(show(&run_local(&Bench { workload, out: out.clone(), first_account: 0 }, shape, None)?))
+}
+
+fn run_local(bench: &Bench, shape: &Shape, dir: Option<&Path>) -> Result<Report> {
+    let scratch = tempfile::TempDir::with_prefix_in("fleet-", &bench.out)?;
+    let mut options = shape.options(dir.unwrap_or(scratch.path()))?;
     options.rtt_ms.get_or_insert(USUAL_RTT_MS);
     bench.run_local(options)
 }
@@ -144,7 +189,7 @@ pub fn merge(args: &Merge) -> Result<ExitCode> {
     } else {
         Histories::Check { slack_us }
     };
-    Ok(show(&bench::merge(&args.parts, &args.out, histories)?))
+    Ok(show(&bench::merge(&args.parts, &args.out, histories, args.applied.as_deref())?))
 }
 
 pub fn fill(args: Fill) -> Result<ExitCode> {

@@ -78,6 +78,8 @@ enum Command {
     Tethered(up::Tethered),
     /// Run a workload with its attacks and faults, check every answer, and report the waits.
     Bench(bench::Args),
+    /// Run a thousand random faults, and check the answers, the service, memory and open files.
+    Soak(bench::Soak),
     /// Merge the records of several load machines, check them, and report.
     Merge(bench::Merge),
     /// Write many accounts straight onto the disks of a new test fleet.
@@ -113,6 +115,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Fleet(command) => operate::run(command),
         Command::Tethered(args) => up::tethered(&args),
         Command::Bench(args) => bench::run(&args),
+        Command::Soak(args) => bench::soak(&args),
         Command::Merge(args) => bench::merge(&args),
         Command::Fill(args) => bench::fill(args),
         Command::Check(args) => check::run(&args),

@@ -143,4 +143,7 @@ fn add_process(registry: &mut Registry) {
         let bytes = pages * rustix::param::page_size() as i64;
         registry.register("resident_memory_bytes", "Resident memory", ConstGauge::new(bytes));
     }
+    if let Ok(files) = std::fs::read_dir("/proc/self/fd") {
+        registry.register("open_fds", "Open files and sockets", ConstGauge::new(files.count() as i64));
+    }
 }

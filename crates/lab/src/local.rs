@@ -1,6 +1,7 @@
 //! A fleet on one machine: one real process for each box and gateway, and the means to mistreat them.
 
 mod arrange;
+mod host;
 mod image;
 mod ports;
 mod process;
@@ -19,6 +20,7 @@ use rustix::process::{Pid, test_kill_process};
 
 use self::arrange::Arrangement;
 pub use self::arrange::Options;
+pub use self::host::Host;
 pub use self::image::Image;
 pub use self::ports::Lease;
 pub use self::process::run_tethered;
@@ -56,7 +58,11 @@ impl LocalFleet {
         let lock = lock(&folder)?;
         let arrangement = Arrangement::make(&folder, options)?;
         let layout = &arrangement.layout;
-        let start = |member| Server::start(&options.program, &folder, member, layout.place(member));
+        let library = options.bad_hosts.then(|| host::build(folder.path())).transpose()?;
+        let start = |member| {
+            let host = library.as_ref().map(|library| Host::new(library, folder.home_of(member)));
+            Server::start(&options.program, &folder, member, layout.place(member), host.transpose()?)
+        };
         let mut boxes = layout.members().map(start).collect::<Result<Vec<_>>>()?;
         let gateways = boxes.split_off(layout.boxes.len());
         let fleet = Self { boxes, gateways, folder, arrangement, _lock: lock };

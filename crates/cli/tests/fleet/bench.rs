@@ -82,19 +82,19 @@ fault = [
 ]
 "#;
 
-fn bench(dir: &Path, out: &str) -> Command {
+pub fn bench(dir: &Path, out: &str) -> Command {
     let mut command = hushvault(["bench", "workload.toml", "--out", out]);
     command.current_dir(dir);
     command
 }
 
-fn folder_with(workload: &str) -> TempDir {
+pub fn folder_with(workload: &str) -> TempDir {
     let dir = TempDir::new().unwrap();
     fs::write(dir.path().join("workload.toml"), workload).unwrap();
     dir
 }
 
-fn report(out: &Path) -> Value {
+pub fn report(out: &Path) -> Value {
     serde_json::from_slice(&fs::read(out.join("report.json")).unwrap()).unwrap()
 }
 

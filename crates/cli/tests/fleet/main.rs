@@ -19,4 +19,5 @@ mod operator;
 mod rig;
 mod running_box;
 mod small;
+mod soak;
 mod upkeep;

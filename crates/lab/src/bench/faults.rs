@@ -2,8 +2,10 @@
 
 use std::collections::BTreeMap;
 use std::sync::Mutex;
+use std::time::Duration;
 
 use anyhow::Result;
+use rand::{Rng, RngExt};
 use tokio::runtime::Handle;
 
 use super::driver::Driver;
@@ -31,7 +33,7 @@ pub struct Script {
 }
 
 /// What the faults came to.
-#[derive(Default)]
+#[derive(Default, serde::Deserialize)]
 pub struct Aftermath {
     pub faults: Vec<FaultMark>,
     pub reopenings: Vec<Reopening>,
@@ -44,6 +46,8 @@ pub struct Aftermath {
 struct Holds {
     dead: u32,
     paused: u32,
+    full_disks: u32,
+    clock_ahead_s: i64,
 }
 
 /// Which boxes are certainly out of action.
@@ -114,6 +118,10 @@ impl<'a> Conductor<'a> {
         self.clock.sleep_until(self.driver.workload.seconds() as f64);
         self.fleet.servers().for_each(|one| self.notice_crash(one));
         let mut aftermath = std::mem::take(&mut *lock(&self.aftermath));
+        if self.driver.workload.soak {
+            let ready = self.runtime.block_on(self.fleet.wait_until_ready(Duration::from_secs(10)));
+            aftermath.crashes.extend(ready.err().map(|why| format!("after the soak, {why}")));
+        }
         aftermath.faults.sort_by(|one, other| one.start_s.total_cmp(&other.start_s));
         Ok(aftermath)
     }
@@ -126,43 +134,78 @@ impl<'a> Conductor<'a> {
         members.sort_unstable();
         let start_s = self.clock.now();
         let end_s = match kind {
-            FaultKind::Cut => self.cut(fault, &members)?,
+            FaultKind::Cut => self.cut(fault, &members, Cut::Island)?,
+            FaultKind::Mute => self.cut(fault, &members, Cut::Outbound)?,
+            FaultKind::Deafen => self.cut(fault, &members, Cut::Inbound)?,
+            FaultKind::FullDisk | FaultKind::Damage | FaultKind::Skew => self.hamper(fault, &members)?,
             FaultKind::Restart => self.restart_in_turn(fault, &members)?,
-            FaultKind::Kill | FaultKind::Pause | FaultKind::Restore | FaultKind::Wipe => {
-                self.hold(fault, &members)?
-            }
+            FaultKind::Kill
+            | FaultKind::Pause
+            | FaultKind::Restore
+            | FaultKind::Wipe
+            | FaultKind::PowerCut => self.hold(fault, &members)?,
         };
         lock(&self.aftermath).faults.push(FaultMark { kind, target, members: Some(members), start_s, end_s });
         self.reopen_if_closed();
         Ok(())
     }
 
-    /// This and the next two return the time at which the fault ended.
-    fn cut(&self, fault: &Fault, members: &[Member]) -> Result<f64> {
+    /// This and the next three return the time at which the fault ended.
+    fn cut(&self, fault: &Fault, members: &[Member], cut: fn(Vec<Member>) -> Cut) -> Result<f64> {
         let islands = fault.target.islands(members);
-        islands.iter().try_for_each(|island| self.fleet.begin_cut(Cut::Island(island.clone())))?;
-        // An island that holds a majority is not silenced.
+        islands.iter().try_for_each(|island| self.fleet.begin_cut(cut(island.clone())))?;
+        // An island that holds a majority is not silenced, and one that is cut in one direction is not certainly so.
         let is_minority = |island: &&Vec<Member>| boxes_of(island).count() <= self.fleet.boxes().len() / 2;
-        let silenced: Vec<_> = islands.iter().filter(is_minority).flatten().copied().collect();
+        let silenced = islands.iter().filter(is_minority).filter(|_| fault.kind == FaultKind::Cut);
+        let silenced: Vec<_> = silenced.flatten().copied().collect();
         self.count_outage(&silenced, 1);
         self.clock.sleep_until(fault.at + fault.seconds);
         self.count_outage(&silenced, -1);
         let end_s = self.clock.now();
-        islands.into_iter().try_for_each(|island| self.fleet.end_cut(&Cut::Island(island))).map(|()| end_s)
+        islands.into_iter().try_for_each(|island| self.fleet.end_cut(&cut(island))).map(|()| end_s)
     }
 
     fn hold(&self, fault: &Fault, members: &[Member]) -> Result<f64> {
         let servers: Vec<_> = members.iter().map(|member| self.fleet.server(*member)).collect();
         self.begin(fault.kind, &servers);
         self.count_outage(members, 1);
-        servers
-            .iter()
-            .filter(|one| one.member.is_box())
-            .try_for_each(|one| self.change_disk(fault.kind, one))?;
+        servers.iter().filter(|one| one.member.is_box()).try_for_each(|one| self.change_disk(fault, one))?;
         self.clock.sleep_until(fault.at + fault.seconds);
         self.count_outage(members, -1);
-        let end_s = self.clock.now();
-        servers.iter().try_for_each(|one| self.end(fault.kind, one)).map(|()| end_s)
+        servers.iter().try_for_each(|one| self.end(fault.kind, one)).map(|()| self.clock.now())
+    }
+
+    /// The faults that leave a server running.
+    fn hamper(&self, fault: &Fault, members: &[Member]) -> Result<f64> {
+        let servers = || members.iter().map(|member| self.fleet.server(*member));
+        let change = |one: &Server, step: i32| {
+            let mut holds = lock(&self.holds[&one.member]);
+            match fault.kind {
+                FaultKind::Skew => {
+                    holds.clock_ahead_s += i64::from(step) * fault.ahead_s.unwrap_or(0);
+                    one.host()?.set_clock(holds.clock_ahead_s)
+                }
+                FaultKind::FullDisk => {
+                    if step < 0 {
+                        self.doom(one, &mut holds);
+                        one.kill();
+                    }
+                    holds.full_disks = holds.full_disks.saturating_add_signed(step);
+                    one.host()?.set_disk_full(holds.full_disks > 0)
+                }
+                _ if step > 0 && one.member.is_box() => one.damage(&mut self.dice(fault, one)),
+                _ => Ok(()),
+            }
+        };
+        servers().try_for_each(|one| change(one, 1))?;
+        self.clock.sleep_until(fault.at + fault.seconds);
+        servers().try_for_each(|one| change(one, -1))?;
+        servers().filter(|_| fault.kind.restarts()).try_for_each(|one| self.end(fault.kind, one))?;
+        Ok(self.clock.now())
+    }
+
+    fn dice(&self, fault: &Fault, one: &Server) -> impl Rng + use<> {
+        stream(self.driver.workload.seed, &format!("{} {} {}", fault.kind, fault.at, one.member))
     }
 
     /// The turns are spread evenly over the fault's time, whether or not the last server is back.
@@ -218,16 +261,20 @@ impl<'a> Conductor<'a> {
 
     /// Call it before a server is killed or stopped.
     fn doom(&self, one: &Server, holds: &mut Holds) {
-        if holds.dead == 0 {
+        // A box may refuse to start on a full disk.
+        if holds.dead == 0 && holds.full_disks == 0 {
             self.notice_crash(one);
         }
         holds.dead += 1;
-        self.meter.read_process(one, self.clock.now());
+        if !self.driver.workload.soak {
+            self.meter.read_process(one, self.clock.now());
+        }
     }
 
-    fn change_disk(&self, kind: FaultKind, one: &Server) -> Result<()> {
+    fn change_disk(&self, fault: &Fault, one: &Server) -> Result<()> {
         let _holds = lock(&self.holds[&one.member]);
-        match kind {
+        match fault.kind {
+            FaultKind::PowerCut => one.host()?.cut_power(self.dice(fault, one).random()),
             FaultKind::Restore => one.restore(&self.script.images[&one.member]),
             FaultKind::Wipe => one.wipe(),
             _ => Ok(()),

@@ -134,7 +134,8 @@ impl Load<'_> {
                 clock.sleep_until(end as f64);
                 let time = end as f64 - 0.5;
                 meter.read_generator(time);
-                match self.fleet {
+                // Only a box itself may count its open files.
+                match self.fleet.filter(|_| !workload.soak) {
                     Some(fleet) => fleet.servers().for_each(|one| meter.read_process(one, time)),
                     // A silent box must not hold up the next reading of the others.
                     None => drop(
@@ -148,6 +149,6 @@ impl Load<'_> {
     }
 }
 
-fn left_to_operator(Fault { at, kind, target, seconds }: Fault) -> FaultMark {
+fn left_to_operator(Fault { at, kind, target, seconds, .. }: Fault) -> FaultMark {
     FaultMark { kind, target, members: None, start_s: at, end_s: at + seconds }
 }

@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 
 use super::audit::Audit;
+use super::faults::Aftermath;
 use super::page::Page;
 use super::part::Part;
 use super::recorder::write_line;
@@ -29,13 +30,23 @@ pub enum Histories {
 }
 
 /// A folder with a history but no timing, such as that of a separate enroll step, adds its history alone.
-pub fn merge(folders: &[PathBuf], out: &Path, histories: Histories) -> Result<Report> {
+/// `applied` is a file that says what became of the faults, from whoever applied them.
+pub fn merge(
+    folders: &[PathBuf],
+    out: &Path,
+    histories: Histories,
+    applied: Option<&Path>,
+) -> Result<Report> {
     fs::create_dir_all(out).with_context(|| format!("cannot create {}", out.display()))?;
     for folder in folders {
         let found = fs::canonicalize(folder).with_context(|| format!("cannot open {}", folder.display()))?;
         ensure!(found != fs::canonicalize(out)?, "--out must not be one of the parts' folders");
     }
-    let timing = merge_timings(read_each(folders, TIMING)?)?;
+    let mut timing = merge_timings(read_each(folders, TIMING)?)?;
+    if let Some(path) = applied {
+        let Aftermath { faults, reopenings, crashes } = files::read(path)?;
+        timing = Timing { faults, reopenings, crashes, ..timing };
+    }
     let audits: Vec<Audit> = read_each(folders, AUDIT)?;
     if let Histories::Check { slack_us } = histories {
         let mut whole = File::create(out.join(HISTORY))?;

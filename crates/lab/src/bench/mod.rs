@@ -19,6 +19,7 @@ mod people;
 mod recorder;
 mod report;
 mod schedule;
+mod soak;
 mod sockets;
 mod summary;
 mod target;
@@ -46,9 +47,9 @@ pub use self::part::Part;
 use self::people::People;
 use self::recorder::Recorder;
 pub use self::report::Report;
+pub use self::soak::Plan;
 use self::sockets::ManyPhones;
 use self::timing::Timing;
-use self::workload::FaultKind;
 pub use self::workload::Workload;
 use crate::distance::Distance;
 use crate::folder::Folder;
@@ -93,10 +94,12 @@ impl Bench {
     /// Starts a fleet on this machine, runs the whole workload with its faults, and stops the fleet.
     pub fn run_local(&self, options: local::Options) -> Result<Report> {
         self.workload.fits(&options.layout()?)?;
-        let cuttable = self.workload.faults().any(|fault| fault.kind == FaultKind::Cut);
+        let cuttable = self.workload.faults().any(|fault| fault.kind.cuts());
+        let bad_hosts = self.workload.faults().any(|fault| fault.kind.needs_bad_host());
         // Half the cores at most, so that the generator cannot starve the boxes.
         let runtime = runtime("honest", machine::cores().div_ceil(2), 0)?;
-        let fleet = runtime.block_on(LocalFleet::start(&local::Options { cuttable, ..options }))?;
+        let fleet =
+            runtime.block_on(LocalFleet::start(&local::Options { cuttable, bad_hosts, ..options }))?;
         fs::create_dir_all(self.out.join("logs"))
             .with_context(|| format!("cannot create {}", self.out.display()))?;
         fs::write(self.out.join(HISTORY), "")?;

@@ -6,6 +6,7 @@ use std::fmt;
 use serde::Serialize;
 
 use super::audit::Audit;
+use super::soak::Soak;
 use super::summary::Summary;
 use super::timing::{Conditions, Counts, DROPPED, FaultMark, Reopening, Second, Timing};
 use super::waits::{Waits, worst_window_p99_ms};
@@ -21,6 +22,7 @@ pub struct Report {
     pub faults: Vec<FaultMark>,
     pub reopenings: Vec<Reopening>,
     pub audit: Option<Audit>,
+    pub soak: Option<Soak>,
     pub conditions: Conditions,
     pub workload: Workload,
     pub series: Vec<Point>,
@@ -114,13 +116,18 @@ pub struct Point {
 
 impl Report {
     pub fn new(timing: Timing, audit: Option<Audit>, checked: Option<Checked>) -> Self {
+        let soak = timing.workload.soak.then(|| Soak::of(&timing));
         let Timing { workload, conditions, crypto_floor_us, seconds, faults, reopenings, crashes, .. } =
             timing;
         let unanswered = audit.iter().filter(|audit| audit.unanswered > 0);
         let unanswered =
             unanswered.map(|audit| format!("the audit got no answer on {} accounts", audit.unanswered));
         let in_history = checked.iter().flat_map(|checked| &checked.violations).cloned();
-        let violations: Vec<_> = in_history.chain(crashes).chain(unanswered).collect();
+        let violations: Vec<_> = in_history
+            .chain(crashes)
+            .chain(unanswered)
+            .chain(soak.iter().flat_map(Soak::violations))
+            .collect();
         let violations = (checked.is_some() || !violations.is_empty()).then_some(violations);
         let sites = conditions.sites;
         let phases = workload
@@ -136,6 +143,7 @@ impl Report {
             faults,
             reopenings,
             audit,
+            soak,
             conditions,
             workload,
             series,
@@ -326,6 +334,7 @@ impl fmt::Display for Report {
         writeln!(f, "Cryptography alone: {} µs a try.", self.crypto_floor_us)?;
         self.reopenings.iter().try_for_each(|reopening| writeln!(f, "{reopening}"))?;
         self.audit.iter().try_for_each(|audit| writeln!(f, "{audit}"))?;
+        self.soak.iter().try_for_each(|soak| write!(f, "{soak}"))?;
         self.violations.iter().flatten().take(10).try_for_each(|violation| writeln!(f, "  {violation}"))?;
         f.write_str(&self.verdict())
     }

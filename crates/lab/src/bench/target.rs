@@ -17,6 +17,8 @@ pub enum Target {
     /// Of one site.
     Boxes(usize),
     Box(usize),
+    /// Several boxes, with a bit for each.
+    These(u128),
     Gateway(usize),
     Random(usize),
     Leaders(usize),
@@ -25,10 +27,16 @@ pub enum Target {
 }
 
 impl Target {
+    /// Each number must be below 128.
+    pub fn these(boxes: impl IntoIterator<Item = usize>) -> Self {
+        Self::These(boxes.into_iter().fold(0, |bits, number| bits | 1 << number))
+    }
+
     pub fn fits(self, layout: &Layout) -> bool {
         match self {
             Self::Site(site) | Self::Boxes(site) => site < layout.sites(),
             Self::Box(number) => number < layout.boxes.len(),
+            Self::These(bits) => numbers(bits).all(|number| number < layout.boxes.len()),
             Self::Gateway(number) => number < layout.gateways.len(),
             Self::Random(count) | Self::Leaders(count) => count <= layout.boxes.len(),
             Self::All => true,
@@ -43,6 +51,7 @@ impl Target {
             }
             Self::Boxes(site) => layout.boxes_in(site..site + 1).map(Member::Box).collect(),
             Self::Box(number) => vec![Member::Box(number)],
+            Self::These(bits) => numbers(bits).map(Member::Box).collect(),
             Self::Gateway(number) => vec![Member::Gateway(number)],
             Self::Random(count) => {
                 sample(random, layout.boxes.len(), count).iter().map(Member::Box).collect()
@@ -61,6 +70,10 @@ impl Target {
     }
 }
 
+fn numbers(bits: u128) -> impl Iterator<Item = usize> {
+    (0..128).filter(move |number| bits >> number & 1 == 1)
+}
+
 /// An order for planned restarts, in which a site's boxes, and its gateways, are as far apart as they can be.
 pub fn in_turn(members: &[Member], layout: &Layout) -> Vec<Member> {
     let progress = |member: &Member| {
@@ -77,6 +90,11 @@ impl TryFrom<String> for Target {
     type Error = anyhow::Error;
 
     fn try_from(text: String) -> Result<Self> {
+        let number = |text: &str| text.parse().ok().filter(|number| *number < 128);
+        let list = text.strip_prefix("box:").filter(|list| list.contains(','));
+        if let Some(boxes) = list.and_then(|list| list.split(',').map(number).collect::<Option<Vec<_>>>()) {
+            return Ok(Self::these(boxes));
+        }
         Ok(match text.split_once(':').map(|(kind, number)| (kind, number.parse())) {
             Some(("site", Ok(site))) => Self::Site(site),
             Some(("boxes", Ok(site))) => Self::Boxes(site),
@@ -86,7 +104,7 @@ impl TryFrom<String> for Target {
             Some(("leaders", Ok(count @ 1..))) => Self::Leaders(count),
             None if text == "all" => Self::All,
             _ => bail!(
-                "\"{text}\" is no target; write site:N, boxes:N, box:N, gateway:N, random:COUNT, leaders:COUNT or all"
+                "\"{text}\" is no target; write site:N, boxes:N, box:N, box:N,M, gateway:N, random:COUNT, leaders:COUNT or all"
             ),
         })
     }
@@ -104,6 +122,9 @@ impl fmt::Display for Target {
             Self::Site(site) => write!(f, "site:{site}"),
             Self::Boxes(site) => write!(f, "boxes:{site}"),
             Self::Box(number) => write!(f, "box:{number}"),
+            Self::These(bits) => {
+                write!(f, "box:{}", Vec::from_iter(numbers(*bits).map(|it| it.to_string())).join(","))
+            }
             Self::Gateway(number) => write!(f, "gateway:{number}"),
             Self::Random(count) => write!(f, "random:{count}"),
             Self::Leaders(count) => write!(f, "leaders:{count}"),

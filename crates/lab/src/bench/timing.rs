@@ -75,8 +75,11 @@ pub struct Second {
     pub box_cpu_us: u64,
     /// The resident memory of the largest box.
     pub box_memory: u64,
+    /// The most files that any box had open.
+    pub box_files: u64,
     pub gateway_cpu_us: u64,
     pub gateway_memory: u64,
+    pub gateway_files: u64,
     pub generator_cpu_us: u64,
 }
 
@@ -152,6 +155,8 @@ impl AddAssign<&Second> for Second {
         self.hostile_opens += other.hostile_opens;
         self.gateway_cpu_us += other.gateway_cpu_us;
         self.gateway_memory = self.gateway_memory.max(other.gateway_memory);
+        self.gateway_files = self.gateway_files.max(other.gateway_files);
+        self.box_files = self.box_files.max(other.box_files);
         self.box_cpu_us += other.box_cpu_us;
         self.box_memory = self.box_memory.max(other.box_memory);
         self.generator_cpu_us += other.generator_cpu_us;

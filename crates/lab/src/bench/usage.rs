@@ -48,21 +48,24 @@ impl<'a> Meter<'a> {
     }
 
     fn note(&self, source: Source, usage: Option<Usage>, time: f64) {
-        let Some(Usage { cpu, resident_bytes }) = usage else { return };
+        let Some(Usage { cpu, resident_bytes, open_files }) = usage else { return };
         let cpu_us = cpu.as_micros() as u64;
         let before = lock(&self.totals).insert(source, cpu_us);
         // A total that has gone down is a new process's.
         let used = cpu_us.checked_sub(before.unwrap_or(0)).unwrap_or(cpu_us);
         self.clock.note(time, |second| {
-            let (total, memory) = match source {
+            let (total, memory, files) = match source {
                 Source::Generator => return second.generator_cpu_us += used,
-                Source::Server(Member::Box(_), _) => (&mut second.box_cpu_us, &mut second.box_memory),
+                Source::Server(Member::Box(_), _) => {
+                    (&mut second.box_cpu_us, &mut second.box_memory, &mut second.box_files)
+                }
                 Source::Server(Member::Gateway(_), _) => {
-                    (&mut second.gateway_cpu_us, &mut second.gateway_memory)
+                    (&mut second.gateway_cpu_us, &mut second.gateway_memory, &mut second.gateway_files)
                 }
             };
             *total += used;
             *memory = resident_bytes.max(*memory);
+            *files = open_files.max(*files);
         });
     }
 }
@@ -72,6 +75,7 @@ fn from_metrics(text: &str) -> Option<Usage> {
     Some(Usage {
         cpu: Duration::try_from_secs_f64(value("process_cpu_seconds_total")?).ok()?,
         resident_bytes: value("process_resident_memory_bytes")? as u64,
+        open_files: value("process_open_fds").unwrap_or(0.0) as u64,
     })
 }
 

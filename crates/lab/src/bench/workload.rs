@@ -15,6 +15,9 @@ pub struct Workload {
     pub seed: u64,
     /// Enrolled before the clock starts.
     pub accounts: u64,
+    /// Also check service, memory and open files. The first and the last phase must be alike, and calm.
+    #[serde(default)]
+    pub soak: bool,
     #[serde(rename = "phase")]
     pub phases: Vec<Phase>,
 }
@@ -129,6 +132,8 @@ pub struct Fault {
     pub kind: FaultKind,
     pub target: Target,
     pub seconds: f64,
+    /// How far a `skew` sets the clock ahead, or back.
+    pub ahead_s: Option<i64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, strum::Display)]
@@ -142,6 +147,36 @@ pub enum FaultKind {
     Wipe,
     /// Each of its targets in turn is stopped gracefully, and started again at once.
     Restart,
+    /// A kill that loses unsynced writes.
+    PowerCut,
+    /// No file can grow. At the end the box is restarted, as the runbook says.
+    FullDisk,
+    /// Files are spoiled under the running box.
+    Damage,
+    /// A cut of only what its targets send.
+    Mute,
+    /// A cut of only what is sent to them.
+    Deafen,
+    Skew,
+}
+
+impl FaultKind {
+    pub fn cuts(self) -> bool {
+        matches!(self, Self::Cut | Self::Mute | Self::Deafen)
+    }
+
+    pub fn needs_bad_host(self) -> bool {
+        matches!(self, Self::PowerCut | Self::FullDisk | Self::Skew)
+    }
+
+    /// A server with damaged files or a wrong clock is still connected.
+    pub fn disconnects(self) -> bool {
+        !matches!(self, Self::Damage | Self::Skew)
+    }
+
+    pub fn restarts(self) -> bool {
+        self.disconnects() && !self.cuts() && self != Self::Pause
+    }
 }
 
 impl Workload {
@@ -155,6 +190,10 @@ impl Workload {
         let workload: Self = toml::from_str(text)?;
         workload.validate()?;
         Ok(workload)
+    }
+
+    pub fn to_toml(&self) -> Result<String> {
+        Ok(toml::to_string(self)?)
     }
 
     /// Multiplies every rate, and every number of accounts.
@@ -275,6 +314,11 @@ impl Phase {
         }
         for fault in &self.faults {
             not_negative("seconds", fault.seconds)?;
+            let is_skew = fault.kind == FaultKind::Skew;
+            ensure!(
+                fault.ahead_s.is_some() == is_skew,
+                "a `skew` needs `ahead_s`, and no other fault takes it"
+            );
             let (at, seconds) = (fault.at, self.seconds);
             ensure!(
                 (0.0..seconds as f64).contains(&at),

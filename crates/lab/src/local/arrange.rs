@@ -31,6 +31,8 @@ pub struct Options {
     pub stretching: Stretching,
     /// Sends every link to a box through a relay, so that `cut` works. It costs CPU.
     pub cuttable: bool,
+    /// Preloads the library that [`Host`](super::Host) controls into every box and gateway.
+    pub bad_hosts: bool,
     /// A new fleet gets software TPMs in place of stand-in files.
     pub tpms: bool,
 }
@@ -47,6 +49,7 @@ impl Options {
             rtt_ms: None,
             stretching: Stretching::STANDARD,
             cuttable: false,
+            bad_hosts: false,
             tpms: false,
         }
     }

@@ -1,8 +1,10 @@
-//! Copies of a box's disk, as an operator could make them.
+//! Copies of a box's disk, as an operator could make them, and damage to it.
 
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::{fs, io};
 
+use rand::{Rng, RngExt};
 use tempfile::TempDir;
 
 /// A disk as it once was. It is deleted when dropped.
@@ -25,6 +27,25 @@ impl Image {
 pub(super) fn empty(disk: &Path) -> io::Result<()> {
     unless_gone(fs::remove_dir_all(disk))?;
     fs::create_dir(disk)
+}
+
+/// Overwrites a random stretch in half of the files, and cuts one in twenty short.
+pub(super) fn damage(disk: &Path, random: &mut impl Rng) -> io::Result<()> {
+    let mut paths = fs::read_dir(disk)?.map(|file| Ok(file?.path())).collect::<io::Result<Vec<_>>>()?;
+    paths.sort();
+    let mut spoil = |path| {
+        let file = fs::File::options().write(true).open(path)?;
+        let size = file.metadata()?.len();
+        let at = random.random_range(0..=size);
+        let noise: Vec<u8> =
+            (0..random.random_range(1..4096).min(size - at)).map(|_| random.random()).collect();
+        match random.random_range(0..20) {
+            0 => file.set_len(at),
+            1..=10 => file.write_all_at(&noise, at),
+            _ => Ok(()),
+        }
+    };
+    paths.into_iter().try_for_each(|path| unless_gone(spoil(path)))
 }
 
 fn copy_files(from: &Path, to: &Path) -> io::Result<()> {

@@ -25,13 +25,22 @@ pub enum Cut {
     FromPeers(usize),
     /// These from all other boxes and gateways. They still reach one another.
     Island(Vec<Member>),
+    /// Only what such an island sends.
+    Outbound(Vec<Member>),
+    /// Only what is sent to it.
+    Inbound(Vec<Member>),
 }
 
 impl Cut {
+    /// Whether it stops what the first sends to the second.
     fn parts(&self, [from, to]: [Member; 2]) -> bool {
         match self {
-            Self::FromPeers(number) => from.is_box() && [from, to].contains(&Member::Box(*number)),
+            Self::FromPeers(number) => {
+                from.is_box() && to.is_box() && [from, to].contains(&Member::Box(*number))
+            }
             Self::Island(inside) => inside.contains(&from) != inside.contains(&to),
+            Self::Outbound(inside) => inside.contains(&from) && !inside.contains(&to),
+            Self::Inbound(inside) => !inside.contains(&from) && inside.contains(&to),
         }
     }
 }
@@ -109,14 +118,17 @@ impl Wire {
     }
 
     async fn carry(mut self, mut near: TcpStream, target: String) -> io::Result<()> {
+        // Connecting takes both directions.
+        let mut back = Self { ends: [self.ends[1], self.ends[0]], cuts: self.cuts.clone() };
         self.whole().await?;
+        back.whole().await?;
         let mut far = TcpStream::connect(target).await?;
         near.set_nodelay(true)?;
         far.set_nodelay(true)?;
         let ((from_near, to_near), (from_far, to_far)) = (near.split(), far.split());
         tokio::select! {
-            ended = self.clone().pump(from_near, to_far) => ended,
-            ended = self.pump(from_far, to_near) => ended,
+            ended = self.pump(from_near, to_far) => ended,
+            ended = back.pump(from_far, to_near) => ended,
         }
     }
 

@@ -8,10 +8,12 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use hushvault_core::Status;
+use rand::Rng;
 use rustix::process::Signal;
 use serde::{Deserialize, Serialize};
 
 use super::GLANCE;
+use super::host::Host;
 use super::image::{self, Image};
 use super::process::Process;
 use crate::admin::{Admin, AdminError};
@@ -60,17 +62,24 @@ pub struct Server {
     /// The `hushvault` command, through which the server is started.
     tether: PathBuf,
     command: Vec<PathBuf>,
+    host: Option<Host>,
     process: Mutex<Process>,
 }
 
 impl Server {
-    pub(super) fn start(tether: &Path, folder: &Folder, member: Member, place: &Place) -> Result<Self> {
+    pub(super) fn start(
+        tether: &Path,
+        folder: &Folder,
+        member: Member,
+        place: &Place,
+        host: Option<Host>,
+    ) -> Result<Self> {
         let program = sibling(tether, if member.is_box() { "hushvault-box" } else { "hushvault-gateway" })?;
         let boots = member.is_box() && tpm::is_on_tpms(folder);
         let mut command =
             if boots { tpm::boot_command(tether, folder, member.number()) } else { vec![program] };
         command.extend(["--config".into(), folder.config_of(member)]);
-        let process = Mutex::new(spawn(tether, &command, &log_path(folder, member))?);
+        let process = Mutex::new(spawn(tether, &command, host.as_ref(), &log_path(folder, member))?);
         Ok(Self {
             member,
             number: member.number(),
@@ -80,6 +89,7 @@ impl Server {
             folder: folder.clone(),
             tether: tether.into(),
             command,
+            host,
             process,
         })
     }
@@ -133,13 +143,14 @@ impl Server {
     pub fn restart(&self) -> Result<()> {
         let mut process = self.process();
         process.kill();
-        *process = spawn(&self.tether, &self.command, &log_path(&self.folder, self.member))?;
+        *process =
+            spawn(&self.tether, &self.command, self.host.as_ref(), &log_path(&self.folder, self.member))?;
         Ok(())
     }
 
     /// Kills the box and empties its disk.
     pub fn wipe(&self) -> Result<()> {
-        self.kill();
+        self.take_disk_out()?;
         image::empty(&self.disk()).context("cannot empty the disk")
     }
 
@@ -149,8 +160,22 @@ impl Server {
 
     /// Kills the box and gives it an old disk, which may be another box's.
     pub fn restore(&self, image: &Image) -> Result<()> {
-        self.kill();
+        self.take_disk_out()?;
         image.write_to(&self.disk()).context("cannot restore the disk")
+    }
+
+    fn take_disk_out(&self) -> Result<()> {
+        self.kill();
+        self.host.iter().try_for_each(Host::forget_writes)
+    }
+
+    /// Spoils some of the disk's files, under the running box.
+    pub fn damage(&self, random: &mut impl Rng) -> Result<()> {
+        image::damage(&self.disk(), random).context("cannot damage the disk")
+    }
+
+    pub fn host(&self) -> Result<&Host> {
+        self.host.as_ref().context("this fleet was not started with bad hosts")
     }
 
     pub(super) fn listing(&self) -> Listing {
@@ -177,7 +202,7 @@ fn log_path(folder: &Folder, member: Member) -> PathBuf {
     folder.home_of(member).join("log")
 }
 
-fn spawn(tether: &Path, command: &[PathBuf], log: &Path) -> Result<Process> {
+fn spawn(tether: &Path, command: &[PathBuf], host: Option<&Host>, log: &Path) -> Result<Process> {
     let log = File::options()
         .create(true)
         .append(true)
@@ -185,6 +210,7 @@ fn spawn(tether: &Path, command: &[PathBuf], log: &Path) -> Result<Process> {
         .with_context(|| format!("cannot open {}", log.display()))?;
     let mut tethered = Command::new(tether);
     tethered.args(["tethered", &std::process::id().to_string(), "--"]).args(command);
+    host.inspect(|host| host.preload(&mut tethered));
     tethered.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
     Process::spawn(tethered).with_context(|| format!("cannot run {}", command[0].display()))
 }

@@ -1,0 +1,44 @@
+//! A soak: a workload of many random faults, and two checks beyond the history's. See `docs/soak.md`.
+
+mod leaks;
+mod plan;
+mod service;
+
+use std::fmt;
+
+use serde::Serialize;
+
+use self::leaks::Level;
+pub use self::plan::Plan;
+use self::service::Service;
+use super::timing::Timing;
+
+#[derive(Debug, Serialize)]
+pub struct Soak {
+    pub faults: usize,
+    pub service: Service,
+    pub levels: Vec<Level>,
+}
+
+impl Soak {
+    pub fn of(timing: &Timing) -> Self {
+        let levels = leaks::levels(&timing.seconds, timing.workload.phases[0].seconds);
+        Self { faults: timing.faults.len(), service: Service::of(timing), levels }
+    }
+
+    pub fn violations(&self) -> impl Iterator<Item = String> {
+        let leaks = self.levels.iter().filter(|level| !level.holds());
+        self.service
+            .violations
+            .iter()
+            .cloned()
+            .chain(leaks.map(|level| format!("did not end as it began: {level}")))
+    }
+}
+
+impl fmt::Display for Soak {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(f, "Soak: {} faults. {}", self.faults, self.service)?;
+        self.levels.iter().try_for_each(|level| writeln!(f, "  {level}"))
+    }
+}

@@ -1,0 +1,123 @@
+//! The controls of `deploy/rehearsal/host.c`, which gives a server a wrong clock, a full disk or a power cut.
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use anyhow::{Context, Result, ensure};
+
+use super::image;
+
+/// Builds the library in `folder`, and returns its path.
+pub(super) fn build(folder: &Path) -> Result<PathBuf> {
+    ensure!(cfg!(target_os = "linux"), "power cuts, full disks and skewed clocks need Linux");
+    let (source, library) = (folder.join("host.c"), folder.join("host.so"));
+    fs::write(&source, include_str!("../../../../deploy/rehearsal/host.c"))?;
+    let mut cc = Command::new("cc");
+    cc.args(["-O2", "-shared", "-fPIC", "-o"]).args([&library, &source]).arg("-ldl");
+    let built = cc.output().context("cannot run cc; install a C compiler")?;
+    ensure!(built.status.success(), "cc failed: {}", String::from_utf8_lossy(&built.stderr));
+    Ok(library)
+}
+
+pub struct Host {
+    library: PathBuf,
+    home: PathBuf,
+    settings: File,
+}
+
+/// In the order of `struct host`.
+enum Setting {
+    ClockAheadS,
+    DiskIsFull,
+    PowerWasCut,
+}
+
+impl Host {
+    pub(super) fn new(library: &Path, home: PathBuf) -> Result<Self> {
+        let settings = File::create(home.join("host"))?;
+        settings.set_len(3 * 8)?;
+        let host = Self { library: library.into(), home, settings };
+        host.forget_writes().map(|()| host)
+    }
+
+    pub(super) fn preload(&self, command: &mut Command) {
+        command.env("LD_PRELOAD", &self.library).env("BAD_HOST", &self.home);
+    }
+
+    /// Only the time of day moves. Timers run as before.
+    pub fn set_clock(&self, ahead_s: i64) -> Result<()> {
+        self.set(Setting::ClockAheadS, ahead_s)
+    }
+
+    /// No file on a full disk can grow.
+    pub fn set_disk_full(&self, full: bool) -> Result<()> {
+        self.set(Setting::DiskIsFull, full.into())
+    }
+
+    /// Call it while the server is dead. Its next start finds unsynced writes undone, on the chip too.
+    pub fn cut_power(&self, seed: u32) -> Result<()> {
+        self.set(Setting::PowerWasCut, i64::from(seed) + 1)
+    }
+
+    /// Call it when the disk is replaced, so that no later power cut undoes the old disk's writes on the new one.
+    pub(super) fn forget_writes(&self) -> Result<()> {
+        Ok(image::empty(&self.home.join("unsynced"))?)
+    }
+
+    fn set(&self, setting: Setting, value: i64) -> Result<()> {
+        Ok(self.settings.write_all_at(&value.to_ne_bytes(), 8 * setting as u64)?)
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    /// Writes its argument at the start of a file and syncs it, unless it begins with a dash. Prints the time.
+    const WRITER: &str = r#"
+        #define _GNU_SOURCE
+        #include <fcntl.h>
+        #include <stdio.h>
+        #include <string.h>
+        #include <time.h>
+        #include <unistd.h>
+        int main(int count, char **words) {
+            struct timespec now;
+            clock_gettime(CLOCK_REALTIME, &now);
+            printf("%ld", (long)now.tv_sec);
+            if (count < 2) return 0;
+            int fd = open("disk/file", O_RDWR | O_CREAT, 0600);
+            return pwrite64(fd, words[1], strlen(words[1]), 0) < 0 || (*words[1] != '-' && fdatasync(fd));
+        }"#;
+
+    #[test]
+    fn unsynced_writes_are_lost_a_full_disk_refuses_and_the_clock_moves() {
+        let dir = tempfile::TempDir::new().unwrap();
+        let path = |name| dir.path().join(name);
+        let host = Host::new(&build(dir.path()).unwrap(), dir.path().into()).unwrap();
+        fs::create_dir(path("disk")).and_then(|()| fs::write(path("writer.c"), WRITER)).unwrap();
+        assert!(Command::new("cc").arg("writer.c").current_dir(&dir).status().unwrap().success());
+        let run = |words: &[&str]| {
+            let mut writer = Command::new(path("a.out"));
+            host.preload(writer.args(words).current_dir(&dir));
+            writer.output().unwrap()
+        };
+
+        let after_a_power_cut = |seed| {
+            assert!(["synced", "-and not synced"].iter().all(|text| run(&[text]).status.success()));
+            host.cut_power(seed).unwrap();
+            run(&[]);
+            let left = fs::read_to_string(path("disk/file")).unwrap();
+            fs::remove_file(path("disk/file")).map(|()| left).unwrap()
+        };
+        let left: std::collections::BTreeSet<_> = (0..30).map(after_a_power_cut).collect();
+        assert_eq!(Vec::from_iter(left), ["-and not synced", "synced"]);
+
+        host.set_disk_full(true).unwrap();
+        assert!(!run(&["more"]).status.success());
+        host.set_clock(1 << 40).unwrap();
+        assert!(String::from_utf8(run(&[]).stdout).unwrap().parse::<i64>().unwrap() > 1 << 40);
+    }
+}
