@@ -8,11 +8,13 @@ use hushvault_core::Vault;
 use hushvault_core::admission::{MAX_SIGHTINGS, Pressure, Recent, Sighting};
 use tokio::time::Instant;
 
+use crate::clock::FleetClock;
 use crate::lock;
 
 pub struct Board {
     /// When the vault's clock read zero.
     pub epoch: Instant,
+    pub clock: FleetClock,
     pub recent: Recent,
     era: AtomicU32,
     longest_wait_us: AtomicU64,
@@ -28,7 +30,7 @@ struct Notes {
 impl Board {
     pub fn new() -> Self {
         let (recent, era, longest_wait_us, notes) = Default::default();
-        Self { epoch: Instant::now(), recent, era, longest_wait_us, notes }
+        Self { epoch: Instant::now(), clock: FleetClock::new(), recent, era, longest_wait_us, notes }
     }
 
     pub fn now(&self) -> Duration {

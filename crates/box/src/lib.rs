@@ -15,6 +15,7 @@ mod boot;
 mod calls;
 pub mod certificates;
 pub mod chip;
+mod clock;
 mod config;
 mod disk;
 mod disk_format;

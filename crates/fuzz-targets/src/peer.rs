@@ -48,7 +48,7 @@ impl Target for Links {
 
     fn run(&mut self, mut input: &[u8]) -> bool {
         let mut valid = false;
-        while let Ok(frame) = self.0.0.block_on(parsers::frame(&mut input)) {
+        while let Ok(frame) = self.0.0.block_on(parsers::frame(&mut input, drop)) {
             assert!((1..=MAX_FRAME).contains(&frame.len()));
             valid = true;
         }

@@ -8,7 +8,7 @@ use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use futures_util::future::join_all;
 use hushvault_core::admission::{Caller, Rank};
@@ -97,7 +97,7 @@ impl Calls {
     async fn serve(self: Arc<Self>, vault: VaultHandle, batch: Vec<Delivery>) {
         let (in_force, mut news) = (vault.in_force(), Vec::new());
         let issuers = &in_force.charter.issuers;
-        let circumstances = Circumstances { now: SystemTime::now(), era: vault.board.era(), issuers };
+        let circumstances = Circumstances { now: vault.board.clock.now(), era: vault.board.era(), issuers };
         let (now, recent) = (vault.board.now(), &vault.board.recent);
         let mut started = Vec::with_capacity(batch.len());
         for mut delivery in batch {

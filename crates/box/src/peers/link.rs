@@ -1,4 +1,4 @@
-//! One authenticated link. A frame is a 32-bit length and that many bytes; an empty one is a ping.
+//! One authenticated link. A frame is a 32-bit length and that many bytes; a ping is a length of 0 and the time.
 
 use std::convert::Infallible;
 use std::io::{self, ErrorKind};
@@ -9,7 +9,9 @@ use bytes::Bytes;
 use hushvault_core::MAX_FRAME;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep_until, timeout, timeout_at};
+
+use crate::clock;
 
 const PING_AFTER: Duration = Duration::from_secs(1);
 
@@ -51,7 +53,7 @@ impl Outbox {
 
     /// Never waits: a slow peer loses frames, and slows nobody else.
     pub fn post(&self, now: Instant, frame: Bytes) -> Result<(), NoRoom> {
-        if frame.len() > MAX_FRAME {
+        if frame.is_empty() || frame.len() > MAX_FRAME {
             return Err(NoRoom);
         }
         let size = frame.len() + size_of::<Queued>();
@@ -73,18 +75,24 @@ pub async fn send(
 ) -> io::Result<Infallible> {
     let Queue(mut queue) = queue;
     let (mut next, mut buffer) = (None, Vec::new());
+    let mut ping_due = Instant::now();
     loop {
         if next.is_none() {
-            match timeout(PING_AFTER, queue.recv()).await {
+            match timeout_at(ping_due, queue.recv()).await {
                 Ok(None) => return Err(io::Error::other("a newer link replaced it")),
                 Ok(queued) => next = queued,
-                Err(_idle) => append(&mut buffer, &[]),
+                Err(_idle) => {}
             }
         }
         if let Some(first) = next.as_ref().filter(|first| first.due > Instant::now()) {
             sleep_until(first.due).await;
         }
         let now = Instant::now();
+        // A busy link pings too, so that the peer keeps hearing the time.
+        if now >= ping_due {
+            buffer.extend([0, clock::unix_s()].map(u32::to_be_bytes).as_flattened());
+            ping_due = now + PING_AFTER;
+        }
         while let Some(queued) = next.take_if(|queued| queued.due <= now && buffer.len() < WRITE_BYTES) {
             append(&mut buffer, &queued.frame);
             next = queue.try_recv().ok();
@@ -102,13 +110,14 @@ fn append(buffer: &mut Vec<u8>, frame: &[u8]) {
     buffer.extend_from_slice(frame);
 }
 
-/// Reads the next frame that is not a ping.
-pub async fn receive(stream: &mut (impl AsyncRead + Unpin)) -> io::Result<Bytes> {
-    let mut len = [0; 4];
-    while len == [0; 4] {
-        fill(stream, &mut len).await?;
-    }
-    let len = u32::from_be_bytes(len) as usize;
+/// Reads the next frame that is not a ping, and reports the time in each ping before it.
+pub async fn receive(stream: &mut (impl AsyncRead + Unpin), pinged: impl Fn(u32)) -> io::Result<Bytes> {
+    let len = loop {
+        match read_u32(stream).await? {
+            0 => pinged(read_u32(stream).await?),
+            len => break len as usize,
+        }
+    };
     if len > MAX_FRAME {
         return Err(io::Error::other("the peer sent too large a frame"));
     }
@@ -116,6 +125,11 @@ pub async fn receive(stream: &mut (impl AsyncRead + Unpin)) -> io::Result<Bytes>
     let mut frame = vec![0; len];
     fill(stream, &mut frame).await?;
     Ok(frame.into())
+}
+
+async fn read_u32(stream: &mut (impl AsyncRead + Unpin)) -> io::Result<u32> {
+    let mut bytes = [0; 4];
+    fill(stream, &mut bytes).await.map(|()| u32::from_be_bytes(bytes))
 }
 
 /// A large frame on a slow path may take any time, so long as bytes keep coming.
@@ -147,7 +161,7 @@ mod tests {
         let posted = Instant::now();
         frames.iter().for_each(|frame| outbox.post(posted, frame.clone()).unwrap());
         for frame in frames {
-            assert!(receive(&mut far).await.unwrap() == frame);
+            assert!(receive(&mut far, drop).await.unwrap() == frame);
             assert!((39..=41).contains(&posted.elapsed().as_millis()));
         }
     }
@@ -155,9 +169,9 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn pings_keep_an_idle_link_up_and_silence_ends_it() {
         let (_outbox, mut far) = link(Duration::ZERO);
-        assert!(timeout(10 * SILENCE, receive(&mut far)).await.is_err());
+        assert!(timeout(10 * SILENCE, receive(&mut far, drop)).await.is_err());
         let (_near, mut silent) = tokio::io::duplex(1);
-        assert!(timeout(2 * SILENCE, receive(&mut silent)).await.unwrap().is_err());
+        assert!(timeout(2 * SILENCE, receive(&mut silent, drop)).await.unwrap().is_err());
     }
 
     #[test]
@@ -172,6 +186,6 @@ mod tests {
     async fn too_large_a_frame_ends_the_link() {
         let mut bytes = Vec::new();
         append(&mut bytes, &vec![0; MAX_FRAME + 1]);
-        assert!(receive(&mut &bytes[..]).await.is_err());
+        assert!(receive(&mut &bytes[..], drop).await.is_err());
     }
 }

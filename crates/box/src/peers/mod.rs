@@ -140,7 +140,8 @@ impl Peers {
         mut reader: tokio::io::ReadHalf<tls::Stream>,
     ) -> io::Result<Infallible> {
         loop {
-            let frame = link::receive(&mut reader).await?;
+            let frame =
+                link::receive(&mut reader, |unix_s| self.vault.board.clock.heard(from, unix_s)).await?;
             self.vault.tell(Input::Event(Event::Frame { from, frame })).await;
         }
     }
