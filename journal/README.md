@@ -64,6 +64,7 @@ In reading order:
 - [The load generator](load-generator.md), and [the same through gateways](load-through-gateways.md)
 - [The history checker](history-checker.md)
 - [Bugs found by simulation](bugs-found-by-simulation.md)
+- [A hostile gateway in the simulator](a-hostile-gateway.md), and [load in it](load-in-the-simulator.md)
 - [A model of seats, marks and reopening](model.md)
 - [A model of lanes](model-of-lanes.md)
 - [Fuzzing](fuzzing.md)

@@ -2,7 +2,7 @@
 
 **The problem.** The [audit](../docs/audit.md) runs faults one after another at peak on 45 machines. Twice no rule of safety broke,
 but a majority stayed connected and served almost nobody for half a minute. The simulator never showed it: its logs are quiet, and
-it has no bandwidth and no CPU.
+it has no bandwidth and no CPU. ([Some seeds now do](load-in-the-simulator.md), and catch both.)
 
 | commit | recoveries that failed, planned outages included | calls that had to be served and were not |
 |---|---|---|

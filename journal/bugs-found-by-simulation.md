@@ -34,6 +34,8 @@ changes it is another run of the same plan, so the list is a weaker guard than a
 9. **A box that lagged called itself ready** (seed 60683), and left a call `unknown`. The seed passed again when the timing changed,
    and we let it go. It was the only sign that the simulator gave of [a far worse fault](after-an-outage.md). Such a box now refuses.
 
+Those found since calls are sealed are in [a hostile gateway](a-hostile-gateway.md#what-it-found).
+
 ## In the checks
 
 - The history checker did not allow that an enrollment is committed, loses its answer, and finds on its retry that guesses

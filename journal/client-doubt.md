@@ -16,6 +16,8 @@ true of one copy and false of another.
 | `Again`, or a higher version in the next `open` | no | the version may have risen because of this very attempt |
 | any hint | no | anyone can forge it |
 
+A `Locked` in answer to an `open` clears no try's doubt by itself: [that try may have been the tenth](a-hostile-gateway.md#what-it-found).
+
 **What was given up.** The old rule that a rise in version clears all doubt rested on `begin`, which saw the phone's share and could say what had
 become of it. `open` sees no share. So a change of password that another device overtakes now ends as `unknown`, where it was `refused`. Sending the old
 `finish` once more might often settle it, but a lagging box could still say `Again`, and the case is rare.

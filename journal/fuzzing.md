@@ -1,8 +1,8 @@
 # Fuzzing
 
-No bytes from a socket or a disk may crash a box. `fuzz/run` drives libFuzzer over eleven targets, with overflow checks
+No bytes from a socket or a disk may crash a box. `fuzz/run` drives libFuzzer over the targets, with overflow checks
 on, and keeps a minimised corpus. The targets are plain Rust in `crates/fuzz-targets`, so `cargo test` replays the corpus
-(about 2,200 inputs) on a stable compiler. A box has no switch for any of this: the targets call its own parsers.
+(about 2,100 inputs) on a stable compiler. A box has no switch for any of this: the targets call its own parsers.
 
 Each target's last whole run, none of which failed:
 
@@ -19,6 +19,17 @@ Each target's last whole run, none of which failed:
 | journal | a segment, raw or sealed by the target | | 10 million | 555 |
 | record | a slot | only the real bytes are believed | 10 million | 435 |
 | chip | a chip file, damaged or given checksums | damage never frees a chip from its fleet | 10 million | 500 |
+
+That table is from before calls were sealed. `request` and `conversation` have given way to `gateway-link` and `call`. The second seals the
+fuzzer's bytes as an `Open`, or as a `Finish` under a real ticket, so that they reach the inside. These shorter runs refreshed the corpus, and none failed:
+
+| target | input | beyond not crashing | inputs | edges |
+|---|---|---|---|---|
+| gateway-link | a gateway's frames, and the outside of each call | never waits with a full buffer | 3 million | 106 |
+| call | a call, raw or sealed by the target, into a live fleet of three | only what was sealed opens; nothing is released or changed without its password | 1.5 million | 10,565 |
+| token | as above, now EdDSA | | 3 million | 1,910 |
+| frame, record | as above | | 500,000 each | 10,085 and 1,778 |
+| ledger, journal, admin, hello | as above | | 300,000 each | 1,316, 934, 2,545 and 843 |
 
 ## Bugs
 
