@@ -15,6 +15,7 @@ use super::timing::Timing;
 
 #[derive(Debug, Serialize)]
 pub struct Soak {
+    /// Those that are known to have been applied.
     pub faults: usize,
     pub service: Service,
     pub levels: Vec<Level>,
@@ -22,8 +23,9 @@ pub struct Soak {
 
 impl Soak {
     pub fn of(timing: &Timing) -> Self {
+        let faults = timing.faults.iter().filter(|fault| fault.members.is_some()).count();
         let levels = leaks::levels(&timing.seconds, timing.workload.phases[0].seconds);
-        Self { faults: timing.faults.len(), service: Service::of(timing), levels }
+        Self { faults, service: Service::of(timing), levels }
     }
 
     pub fn violations(&self) -> impl Iterator<Item = String> {
