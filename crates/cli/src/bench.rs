@@ -73,14 +73,14 @@ pub struct Soak {
     /// How many faults there are.
     #[arg(long, default_value_t = 1000)]
     faults: usize,
-    /// The time over which they are spread. Calms of 45 s in all surround it.
+    /// The time over which they are spread. A calm of 30 s comes before it, and one after.
     #[arg(long, default_value_t = 600)]
     seconds: usize,
     /// The load, as a share of peak.
     #[arg(long, default_value_t = 0.05)]
     rate_scale: f64,
-    /// The accounts, as a share of peak's five million.
-    #[arg(long, default_value_t = 0.02)]
+    /// The accounts, as a share of peak's five million. Far fewer leave the logs' memory to fill during the storm.
+    #[arg(long, default_value_t = 0.1)]
     account_scale: f64,
     /// Only write workload.toml, for a fleet of this shape on other machines.
     #[arg(long)]

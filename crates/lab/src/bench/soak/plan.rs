@@ -14,8 +14,8 @@ use crate::bench::workload::{Fault, Phase, Workload};
 use crate::folder::{Layout, Member};
 
 const PEAK: &str = include_str!("../../../../../workloads/peak.toml");
-const CALM_BEFORE_S: usize = 15;
-const CALM_AFTER_S: usize = 30;
+/// At peak, long enough to fill what the logs keep in memory. At less, enrolling the accounts has to do that.
+const CALM_S: usize = 30;
 /// On average this many faults are in force at once.
 const OVERLAP: f64 = 4.0;
 /// A fault ends a little later than planned, which must not take the majority away.
@@ -59,9 +59,9 @@ impl Plan {
             ..peak.phases[0].clone()
         };
         let phases = vec![
-            phase("before", CALM_BEFORE_S, Vec::new()),
+            phase("before", CALM_S, Vec::new()),
             phase("storm", self.seconds, self.storm(layout)),
-            phase("after", CALM_AFTER_S, Vec::new()),
+            phase("after", CALM_S, Vec::new()),
         ];
         Ok(Workload { seed: self.seed, soak: true, phases, ..peak })
     }
