@@ -6,7 +6,7 @@ programs that came before this repository, and "the starting design" is the plan
 
 In reading order:
 
-**The guess**
+## The guess
 
 - [How others count guesses](counting-guesses.md), and why we do not use OPAQUE
 - [The exchange's suite](exchange-suite.md), key wrapping and normalisation
@@ -17,7 +17,7 @@ In reading order:
 - [Typos must not spend the allowance](refunds.md)
 - [Sealed calls](sealed-calls.md): the channel moves from the connection into the message
 
-**No disk is believed**
+## No disk is believed
 
 - [Using Raft](raft.md)
 - [The ledger is a list of facts](ledger-as-facts.md)
@@ -29,7 +29,7 @@ In reading order:
 - [No way out of a chip](no-way-out-of-a-chip.md): test fleets, and the box as a program of its own
 - [A minority must refuse](a-minority-refuses.md)
 
-**Speed, floods and size**
+## Speed, floods and size
 
 - [A box's threads and links](box-threads.md)
 - [A gateway's threads](gateway-threads.md): one pump, in rounds
@@ -49,7 +49,7 @@ In reading order:
 - [A wrong guess in 30 bytes](memory-for-wrong-guesses.md)
 - [Fetching records in stretches](fetching-in-stretches.md)
 
-**Running a fleet**
+## Running a fleet
 
 - [Stopping and restarting boxes](graceful-stop.md)
 - [Moving a box to another address](moving-a-box.md)
@@ -58,7 +58,7 @@ In reading order:
 - [A reproducible build, and an upgrade across formats](releases.md)
 - [Checking what operators use](operations-checks.md)
 
-**How we know**
+## How we know
 
 - [A fleet on one machine](local-fleet.md)
 - [The load generator](load-generator.md), and [the same through gateways](load-through-gateways.md)
@@ -77,3 +77,4 @@ In reading order:
 - [The audit's client, for sealed calls](audit-of-sealed-calls.md), and what its first run found
 - [Sealed calls, reviewed](sealed-calls-reviewed.md): what an attacker with every gateway could and could not do
 - [Changed fault tests, reviewed](test-changes-reviewed.md)
+- The first version's [runs](first-version-runs.md), [reviews](first-reviews.md) and [audits](first-audits.md)

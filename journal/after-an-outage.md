@@ -1,6 +1,6 @@
 # What kept the fleet down after an outage
 
-**The problem.** The [audit](../docs/audit.md) runs faults one after another at peak on 45 machines. Twice no rule of safety broke,
+**The problem.** The [audit](first-audits.md) runs faults one after another at peak on 45 machines. Twice no rule of safety broke,
 but a majority stayed connected and served almost nobody for half a minute. The simulator never showed it: its logs are quiet, and
 it has no bandwidth and no CPU. ([Some seeds now do](load-in-the-simulator.md), and catch both.)
 

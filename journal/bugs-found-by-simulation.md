@@ -70,3 +70,17 @@ Each bug was planted by hand, before tries were judged in lanes, and run on seed
 | `no_account` without a barrier | 942 | an answer needs a majority of marks beyond its request |
 | an error on the identity point | 514 | no error to a well-formed request |
 | a right proof makes its command a byte longer | 108 | the twin run with the opposite password |
+
+## The first version's seeds
+
+| what | size | result | record |
+|---|---|---|---|
+| simulator, 5 boxes, at `6758e66`'s core | 100,000 seeds, 708 simulated hours, 1,139,198 faults | none failed | |
+| 45 boxes, likewise | 1,000 seeds, 7.5 hours, 12,323 faults | none failed | |
+| with amendments, likewise | 20,000 seeds, 162 hours, 230,488 faults | none failed | |
+| simulator, 5 boxes, at `2cf9e5a` | 10,000 seeds | a late handover crashed a box; fixed | [bugs found](bugs-found-by-simulation.md) |
+| the same at `4e6bf93` | 100,000 seeds | one failed: a lagging box left a call `unknown`. Such a box now refuses | [after an outage](after-an-outage.md) |
+| simulator, 5 boxes, with the checks above | 25,000 seeds, 174 simulated hours, 281,456 faults | none failed | [review](test-changes-reviewed.md) |
+| the same, with amendments | 1,000 seeds, 9 hours, 11,377 faults | none failed | |
+| simulator, 5 boxes, before lanes' comparisons were counted | 100,000 seeds, 632 hours, 1,132,308 faults | one failed, by a mistake in the ending | [bugs found](bugs-found-by-simulation.md) |
+| simulator, 45 boxes, likewise | 1,000 seeds, 7 hours, 12,189 faults | none failed | |

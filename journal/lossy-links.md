@@ -16,7 +16,7 @@ of 30 or 50 s each, and two for the last row under loss. Round trips in ms, p50 
 first pause. If CUBIC fails again soon, the next is twice as long. A setting would have been simpler, but paths start to lose packets
 without notice. We did not try several connections for each link.
 
-On 45 machines with that loss, peak was served with [no failure](../docs/performance.md#a-bad-network-and-slow-disks). We did not pay to see it fail without.
+On 45 machines with that loss, peak was served with [no failure](first-version-runs.md#a-bad-network-and-slow-disks). We did not pay to see it fail without.
 
 **A mistake.** At first any slow write prolonged the spell. A review saw that BBR's own pauses would then keep it for ever.
 

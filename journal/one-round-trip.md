@@ -54,7 +54,7 @@ where they are, one in each lane, needs none.
 ## Measured
 
 On 45 virtual machines; p99 in the worst 10 s, in ms. The baseline's machines were at least as quick as the others'. Every run is in
-[docs/performance.md](../docs/performance.md).
+[the first version's runs](first-version-runs.md).
 
 | | two round trips (`764d33a`) | lanes |
 |---|---|---|

@@ -1,7 +1,7 @@
-# An independent review
+# Independent reviews of the first version
 
 Someone who wrote none of the code read all that a box runs (`crates/protocol`, `crates/core`, `crates/box`), looking for
-ways to break [the promises](promises.md). It was one short reading by one person, from inside the project. It is not an
+ways to break [the promises](../docs/promises.md). It was one short reading by one person, from inside the project. It is not an
 outside audit, and "nothing found" below means that an argument held, not that it was proved. It covers the code
 up to `da0071d`; [three later readings](#later-readings) cover the rest.
 
@@ -23,7 +23,7 @@ own order. `crates/core/src/consensus/tests/retired.rs` now has a test for each,
 
 ## Left as they are
 
-These come from reading, not from a test. The [threat model](threat-model.md) states them.
+These come from reading, not from a test. The [threat model](../docs/threat-model.md) states them.
 
 - A try that is sent to all five lanes at once is one guess, but is charged to the allowance five times. An account can
   spend at most 40, and 10 in one lane. So five million accounts in an attacker's hands can spend one lane's default share,
@@ -62,11 +62,11 @@ After the fixes the simulator passed 500 seeds, and 1,000 more with amendments.
 
 Three more people, who wrote none of the code either, read it again from `b557bfd` on. The first read the core and the clients' path, with
 an eye to load; the second that one's fixes, and the chip, links, orders and amendments; the third what came after. They too found no
-uncounted oracle, eleventh guess, early lockout or exported secret. Three small fixes came after the third: the last row, the client's shorter backoff, and [a crash that fuzzing found](../journal/fuzzing.md#bugs).
+uncounted oracle, eleventh guess, early lockout or exported secret. Three small fixes came after the third: the last row, the client's shorter backoff, and [a crash that fuzzing found](fuzzing.md#bugs).
 
 | finding | how known | outcome |
 |---|---|---|
-| One short stall of the relays' links began a storm of resends that never ended. | a model, now `consensus/tests` | [fixed](../journal/relays.md#the-storm) |
+| One short stall of the relays' links began a storm of resends that never ended. | a model, now `consensus/tests` | [fixed](relays.md#the-storm) |
 | A laggard that could not hear its relay never caught up. A far site never regained its relay. A slow relay held nine boxes back. | the model | fixed |
 | A leader that was cut off kept a few followers from voting for 2 s. | the model | fixed |
 | A batch that was sent again in vain made all the others look lost. | a test | fixed |
