@@ -82,6 +82,17 @@ tests:
       - {expr: *firing, eval_time: 2m, exp_samples: [{labels: '{alertname="DeletionsHalfSpent"}', value: 1}]}
       - {expr: *firing, eval_time: 4m, exp_samples: []}
 
+  - name: the budget for writes is nearly spent, and then raised
+    interval: 1m
+    input_series:
+      - {series: 'hushvault_ready{instance="a"}', values: 1x4}
+      - {series: 'hushvault_log_writes{instance="a", log="3"}', values: 0 949 950 950 950}
+      - {series: 'hushvault_log_writes_granted{instance="a", log="3"}', values: 1000 1000 1000 1000 2000}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 1m, exp_samples: []}
+      - {expr: *firing, eval_time: 2m, exp_samples: [{labels: '{alertname="WritesRunningOut"}', value: 1}]}
+      - {expr: *firing, eval_time: 4m, exp_samples: []}
+
   - name: shedding attackers raises nothing, but shedding calls with nothing against them does
     interval: 1m
     input_series:

@@ -77,6 +77,13 @@ groups:
           summary: Half the budget for deletions is spent. When all is, deletions are refused.
           runbook: docs/custodians.md#the-budget-for-deletions
 
+      - alert: WritesRunningOut
+        expr: max(hushvault_log_writes / hushvault_log_writes_granted and on (instance) hushvault_ready == 1) >= 0.95
+        labels: {severity: ticket}
+        annotations:
+          summary: A twentieth of the budget for writes is left. When none is, enrollments and changes are refused.
+          runbook: docs/custodians.md#the-budget-for-writes
+
       - alert: ShuttingOutHonestCalls
         expr: sum(rate(hushvault_shed_total{rank="opening"}[5m])) > 1
         for: 5m

@@ -105,7 +105,7 @@ fn process() -> Registry {
 
 type Reading = fn(&LogStatus) -> i64;
 
-const FOR_EACH_LOG: [(&str, &str, Reading); 17] = [
+const FOR_EACH_LOG: [(&str, &str, Reading); 19] = [
     ("log_leader", "The leader's seat, or -1", |log| log.leader.map_or(-1, i64::from)),
     ("log_seated", "Whether this box has a vote", |log| log.seated.into()),
     ("log_swapping", "Whether a change of seats is unfinished", |log| log.swapping.into()),
@@ -123,6 +123,8 @@ const FOR_EACH_LOG: [(&str, &str, Reading); 17] = [
         log.allowance_spent as i64
     }),
     ("log_allowance_granted", "This log's part of the allowance", |log| log.allowance_granted as i64),
+    ("log_writes", "Enrollments and changes since founding", |log| log.writes as i64),
+    ("log_writes_granted", "This log's part of the budget for writes", |log| log.writes_granted as i64),
     ("log_deletions", "Accounts deleted since founding", |log| log.deletions as i64),
     ("log_deletions_granted", "This log's part of the budget for deletions", |log| {
         log.deletions_granted as i64

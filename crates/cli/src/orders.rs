@@ -104,6 +104,11 @@ pub enum Proposal {
         #[arg(long)]
         deletions: u64,
     },
+    /// Set how many enrollments and changes the fleet takes in all, counted from its founding.
+    WriteBudget {
+        #[arg(long)]
+        writes: u64,
+    },
     /// Give phones other gateways, or another cost for new records.
     FleetFile {
         /// A copy of fleet.json, edited. Only `stretching`, `sites`, `nearest` and `gateway_roots` are taken.
@@ -195,6 +200,7 @@ async fn propose(admins: &Admins, proposal: Proposal) -> Result<OrderFile> {
         }
         Proposal::TopUp { guesses } => Change::TopUp { guesses },
         Proposal::TopUpDeletions { deletions } => Change::TopUpDeletions { deletions },
+        Proposal::WriteBudget { writes } => Change::WriteBudget { writes },
     };
     OrderFile::propose_amendment(admins, change).await
 }

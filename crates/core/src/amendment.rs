@@ -51,6 +51,10 @@ pub enum Change {
     },
     /// Replaces the gateways and the cost in the file that the fleet signs for phones.
     FleetFile(Edition),
+    /// Sets the budget for writes, counted from founding. It may be lower than before.
+    WriteBudget {
+        writes: u64,
+    },
 }
 
 impl Order for Amendment {
@@ -178,6 +182,15 @@ impl InForce {
         }
     }
 
+    /// How many enrollments and changes the fleet takes in all. Each uses memory and disk on every box for good.
+    pub fn write_budget(&self) -> u64 {
+        let set = self.amendments.iter().rev().find_map(|signed| match signed.order.change {
+            Change::WriteBudget { writes } => Some(writes),
+            _ => None,
+        });
+        set.unwrap_or(Charter::WRITES)
+    }
+
     fn change(&mut self, change: &Change) {
         let charter = &mut self.charter;
         match change {
@@ -185,6 +198,8 @@ impl InForce {
             Change::TopUpDeletions { deletions } => {
                 charter.deletions = charter.deletions.saturating_add(*deletions)
             }
+            // `write_budget` reads it from the list of amendments.
+            Change::WriteBudget { .. } => {}
             Change::Custodians { custodians, threshold } => {
                 (charter.custodians, charter.threshold) = (custodians.clone(), *threshold);
             }

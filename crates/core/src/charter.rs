@@ -75,6 +75,8 @@ impl Charter {
     pub const ALLOWANCE: u64 = 250_000_000;
     /// A 60th of 600 million accounts.
     pub const DELETIONS: u64 = 10_000_000;
+    /// The budget for writes until an amendment sets another: 600 million accounts, and three years of honest use.
+    pub const WRITES: u64 = 750_000_000;
 
     pub fn validate(&self) -> Result<(), BadCharter> {
         let rule = |holds, otherwise| if holds { Ok(()) } else { Err(BadCharter(otherwise)) };

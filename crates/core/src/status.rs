@@ -71,6 +71,9 @@ pub struct LogStatus {
     /// This log's part of the budget for deletions, and how many it has made.
     pub deletions_granted: u64,
     pub deletions: u64,
+    /// Likewise for enrollments and changes.
+    pub writes_granted: u64,
+    pub writes: u64,
     /// How many this log has carried out.
     pub amendments: u32,
     pub objection: Option<Objection>,

@@ -136,7 +136,7 @@ pub enum Answer {
     NoAccount,
     /// The ticket is out of date. Open again, and keep the share or id.
     Again,
-    /// The fleet has judged all the wrong guesses, or made all the deletions, that its custodians allow.
+    /// The fleet has judged all the wrong guesses, or made all the deletions or writes, that its custodians allow.
     AllowanceSpent,
     Denied(Denial),
     Invalid(Objection),

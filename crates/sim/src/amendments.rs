@@ -3,7 +3,7 @@
 //!
 //! They come on top of a seed's other faults, and only in runs that ask for them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use hushvault_core::amendment::{Amendment, Change, InForce};
 use hushvault_core::hardware::Chip;
@@ -27,6 +27,8 @@ pub struct Amendments {
     pub latest: InForce,
     /// The founding allowance, with every top-up that was signed.
     pub ever_allowed: u64,
+    /// By log and by how many amendments it had carried out, the fewest and the most writes seen.
+    writes: BTreeMap<(usize, u32), (u64, u64)>,
     genuine: Vec<Signed<Amendment>>,
     /// New chips whose amendments are undecided, with the serials and the seats.
     crates: Vec<(u32, Seat, Hardware)>,
@@ -41,6 +43,7 @@ impl Amendments {
         Self {
             ever_allowed: latest.charter.allowance,
             latest,
+            writes: BTreeMap::new(),
             genuine,
             crates,
             retired_custodians,
@@ -71,6 +74,7 @@ impl World {
     fn amend(&mut self) {
         let change = match self.dice.below(6) {
             0 if self.dice.chance(0.2) => Change::TopUpDeletions { deletions: 5 },
+            0 if self.dice.chance(0.3) => Change::WriteBudget { writes: self.dice.pick(&[0, 5, 10, 500]) },
             0 => Change::TopUp { guesses: self.dice.pick(&[1, 5, 10]) },
             1 => {
                 let heir = Custodian::new(self.dice.bytes());
@@ -229,6 +233,15 @@ impl World {
         }
         if status.logs.iter().any(|log| log.deletions > log.deletions_granted) {
             return Err("has deleted more than its budget".into());
+        }
+        for (number, log) in status.logs.iter().enumerate() {
+            // The budget may have been set below what was written already.
+            let (least, most) =
+                self.amendments.writes.entry((number, log.amendments)).or_insert((u64::MAX, 0));
+            (*least, *most) = (log.writes.min(*least), log.writes.max(*most));
+            if *most > log.writes_granted.max(*least) {
+                return Err("has written more than its budget".into());
+            }
         }
         if self.amendments.usurped_eras.contains(&((status.logs[0].term >> 32) as u32)) {
             return Err("has opened log 0 for retired custodians".into());

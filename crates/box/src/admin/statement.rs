@@ -24,6 +24,8 @@ pub struct Statement {
     /// By ten wrong guesses.
     pub lockouts: u64,
     pub deletions: u64,
+    /// Enrollments and changes.
+    pub writes: u64,
     pub allowance_spent: u64,
 }
 
@@ -55,6 +57,7 @@ impl SignedStatement {
             wrong_guesses: status.total(|log| log.wrong_guesses),
             lockouts: status.total(|log| log.lockouts),
             deletions: status.total(|log| log.deletions),
+            writes: status.total(|log| log.writes),
             allowance_spent: status.total(|log| log.allowance_spent),
             in_force: status.in_force,
         };

@@ -108,3 +108,34 @@ async fn the_end_of_the_budget_refuses_only_deletions_until_a_top_up() {
     eventually("it is deleted", async || people.ask_one(delete(0))["result"] == "locked").await;
     assert_says(&statement(&rig, 0), "Deletions: 1 of 50 made");
 }
+
+#[tokio::test]
+async fn the_end_of_the_budget_for_writes_refuses_only_enrollments_and_changes_until_it_is_raised() {
+    let rig = Rig::five().await;
+    let people = rig.people();
+    people.enroll(0..3);
+    stdout_of(order(&rig, "write-budget --writes 0", &FOUNDERS));
+    eventually("every log has carried it out", async || {
+        rig.boxes()[0].status().await.unwrap().total(|log| log.writes_granted) == 0
+    })
+    .await;
+    let change = with(with(recover(1), "op", "change_password"), "new_password", NEW);
+    for write in [enroll(3), change.clone(), reset(2, key(2))] {
+        eventually("a write is turned down for this very reason", async || {
+            let answer = people.ask_one(with(write.clone(), "deadline_ms", BRIEF_MS));
+            assert!(answer["result"] == "refused" || answer["result"] == "unknown", "{answer}");
+            answer["reason"].as_str().is_some_and(|why| why.contains("allow"))
+        })
+        .await;
+    }
+    people.recover(0..3, 10, None);
+    assert_eq!(people.ask_one(with(recover(0), "op", "erase"))["result"], "erased");
+
+    stdout_of(order(&rig, "write-budget --writes 50", &FOUNDERS));
+    eventually("every log has carried it out", async || {
+        rig.boxes()[0].status().await.unwrap().total(|log| log.writes_granted) == 50
+    })
+    .await;
+    eventually("it is changed", async || people.ask_one(change.clone())["result"] == "changed").await;
+    assert_says(&statement(&rig, 0), "Writes: 4 of 50 made");
+}

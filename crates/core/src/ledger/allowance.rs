@@ -22,6 +22,20 @@ impl Ledger {
         self.in_force.charter.deletions / LOGS as u64
     }
 
+    /// So have writes, or an insider could enroll names and change records until every box was out of memory.
+    pub(crate) fn writes_granted(&self) -> u64 {
+        self.in_force.write_budget() / LOGS as u64
+    }
+
+    /// Enrollments, changes and resets. An erasure needs no budget, since each follows an enrollment.
+    pub(crate) fn writes(&self) -> u64 {
+        self.totals.enrollments + self.totals.changes
+    }
+
+    pub(crate) fn is_full(&self) -> bool {
+        self.writes() >= self.writes_granted()
+    }
+
     pub(crate) fn allowance_spent(&self) -> u64 {
         self.totals.held.saturating_sub(self.totals.refunded)
     }

@@ -98,6 +98,7 @@ pub struct Ledger {
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Totals {
     pub enrollments: u64,
+    pub changes: u64,
     pub wrong_guesses: u64,
     pub lockouts: u64,
     pub deletions: u64,
@@ -173,6 +174,7 @@ impl Ledger {
                 self.accounts.remove(account).map(SlotChange::Freed)
             }
             Fact::Changed { account, by } => {
+                self.totals.changes += 1;
                 let slot = self.accounts.supersede(account, by)?;
                 self.locator(slot).map(SlotChange::Filled)
             }

@@ -28,6 +28,8 @@ pub(crate) enum Enrolling {
     Vacant(Version),
     /// The account is locked, or a change is under way.
     Barred(NoRecord),
+    /// The budget for writes is spent.
+    Full,
     /// The proposed record did not open.
     Unreadable,
 }

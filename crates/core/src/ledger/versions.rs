@@ -56,6 +56,7 @@ impl Ledger {
             Ok(first) => Enrolling::Taken(first),
             // An enrollment that lost its race long ago must not win after an erasure.
             Err(NoRecord::NoAccount) if new.version != version => Enrolling::Vacant(version),
+            Err(NoRecord::NoAccount) if self.is_full() => Enrolling::Full,
             // The lanes need no new fence, since no try was ever made against an erasure.
             Err(NoRecord::NoAccount) => {
                 self.store(Fact::Enrolled(new.account), &record, keys, puts);
@@ -74,6 +75,7 @@ impl Ledger {
             return Ruling::Passed;
         };
         match &change.successor {
+            Successor::Record(_) if self.is_full() => {}
             Successor::Record(sealed) => {
                 if let Some(record) = sealed.open(keys, account, NO_VERSION) {
                     self.store(Fact::Changed { account, by }, &record, keys, puts);

@@ -214,6 +214,8 @@ impl Replica {
             refunds: totals.refunded,
             deletions_granted: self.ledger.deletions_granted(),
             deletions: totals.deletions,
+            writes_granted: self.ledger.writes_granted(),
+            writes: self.ledger.writes(),
             amendments: self.ledger.in_force().serial(),
             ledger_digest: (self.ledger.through(), self.ledger.digest()),
         }

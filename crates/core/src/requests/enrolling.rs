@@ -24,6 +24,7 @@ pub(super) fn ruled(enrollment: &Enrollment, scene: &mut Scene, ruling: Ruling) 
         Enrolling::Taken(first) => Next::Decide(Outcome::Located(first)),
         Enrolling::Vacant(version) => Answer::Vacant { version }.into(),
         Enrolling::Barred(why) => why.into(),
+        Enrolling::Full => Answer::AllowanceSpent.into(),
         Enrolling::Unreadable => Next::Reply(Outcome::Hint(Hint::GaveUp)),
     }
 }

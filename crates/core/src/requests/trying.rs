@@ -19,7 +19,11 @@ pub(crate) struct Trying {
 impl Trying {
     /// The ticket may come from a box that was ahead of this one. `place` then waits for a barrier.
     pub(super) fn begin(&self, scene: &mut Scene) -> Next {
-        if is_out_of_allowance(scene.logs, scene.account) && !is_judged(scene.logs, &self.attempt) {
+        let writes = matches!(self.successor, Some(Successor::Record(_)));
+        let no_room = writes && scene.home().is_full() && scene.home().review(&self.attempt).is_ok();
+        if (no_room || is_out_of_allowance(scene.logs, scene.account))
+            && !is_judged(scene.logs, &self.attempt)
+        {
             return Next::Reply(Outcome::Answer(Answer::AllowanceSpent));
         }
         Next::Await(place(scene.cx, scene.logs, scene.ticket, &self.attempt))

@@ -40,6 +40,9 @@ fn caution(change: &Change) -> &'static str {
         Change::TopUpDeletions { .. } => {
             "Each can destroy one person's key. Check the last ones against the account service's own count."
         }
+        Change::WriteBudget { .. } => {
+            "Each takes memory and disk on every box for good. Check that they have room."
+        }
         Change::Custodians { .. } => {
             "Anyone not listed loses their say for good. Confirm each key with its owner."
         }
@@ -66,6 +69,9 @@ impl Display for Words<'_, Amendment> {
             Change::TopUp { guesses } => writeln!(f, "allow {guesses} more wrong guesses, across the fleet."),
             Change::TopUpDeletions { deletions } => {
                 writeln!(f, "allow {deletions} more deletions, across the fleet.")
+            }
+            Change::WriteBudget { writes } => {
+                writeln!(f, "allow {writes} enrollments and changes in all, counted from the founding.")
             }
             Change::Custodians { custodians, threshold } => {
                 let all = custodians.len();
@@ -144,6 +150,7 @@ impl Display for Words<'_, Statement> {
         )?;
         writeln!(f, "Allowance: {allowance_spent} of {} spent.", charter.allowance)?;
         writeln!(f, "Deletions: {} of {} made.", self.0.deletions, charter.deletions)?;
+        writeln!(f, "Writes: {} of {} made.", self.0.writes, self.0.in_force.write_budget())?;
         writeln!(f, "Last reopened in era {era}.")?;
         match &charter.tpm {
             None => {
