@@ -5,10 +5,10 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use hushvault_core::keys::{Keys, Seed};
-use hushvault_core::{Journal, LOGS, Ledger, Shelf, Start, Vault};
+use hushvault_core::{Journal, Shelf, Start, Vault};
 use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
@@ -24,7 +24,7 @@ use crate::metrics::Metrics;
 use crate::peers::{self, Addresses, ChipTls, Member, Peers};
 use crate::sockets::Port;
 use crate::tpm::{self, TpmError};
-use crate::{ChipError, Config, FileDisk, disk_format, process, random};
+use crate::{ChipError, Config, FileDisk, disk_format, ledgers, process, random};
 
 const CHIP_PATIENCE: Duration = Duration::from_secs(5);
 /// Ports close a moment after the chip is free, when a predecessor is still dying.
@@ -50,6 +50,8 @@ pub enum BoxError {
         "the config lists {peers} peers, but the fleet has {seats} seats; list one address for each seat"
     )]
     Peers { peers: usize, seats: usize },
+    #[error("this chip belongs to no fleet yet, so there are no tables to save")]
+    NoFleet,
     #[error("cannot listen on {0}: {1}")]
     Listen(SocketAddr, io::Error),
     #[error("cannot use the disk {0}: {1}")]
@@ -91,6 +93,15 @@ pub fn run(config: Config, config_file: PathBuf) -> Result<(), BoxError> {
         }
         Ok(())
     })
+}
+
+/// Loads the ledgers, saves their tables and returns. Holding the chip makes sure that the box is not running.
+pub fn save_tables(config: &Config) -> Result<(), BoxError> {
+    process::harden()?;
+    let chip = AnyChip::hold(config, CHIP_PATIENCE)?;
+    let keys = Keys::new(chip.membership().ok_or(BoxError::NoFleet)?);
+    let saved = open_disk(&config.disk).and_then(|mut disk| ledgers::save(&mut disk, &keys));
+    saved.map_err(|error| BoxError::Disk(config.disk.clone(), error))
 }
 
 /// A box whose config has proved sound.
@@ -158,7 +169,7 @@ impl Booting {
 
         let (driver, vault) = {
             let Member { keys, membership, .. } = &member;
-            let ledgers = load_ledgers(&disk, keys);
+            let ledgers = ledgers::load(&disk, keys);
             let (journal, found) = Journal::open(disk.view(), chip, keys, random());
             let (tenure, pace) = (membership.tenure, config.pace());
             let start = Start { keys: keys.clone(), tenure, entropy: random(), pace, found, ledgers };
@@ -227,16 +238,6 @@ fn open_disk(folder: &Path) -> io::Result<FileDisk> {
     let mut disk = FileDisk::open(folder)?;
     disk_format::claim(&mut disk).map_err(io::Error::other)?;
     Ok(disk)
-}
-
-fn load_ledgers(disk: &FileDisk, keys: &Keys) -> [Ledger; LOGS] {
-    let started = Instant::now();
-    let ledgers = thread::scope(|scope| {
-        let loading = Ledger::for_each_log(keys).map(|ledger| scope.spawn(|| ledger.load(disk, keys)));
-        loading.map(|thread| thread.join().expect("a panic ends the process"))
-    });
-    tracing::info!(seconds = started.elapsed().as_secs_f32(), "loaded the ledger");
-    ledgers
 }
 
 /// Gateways get the file descriptors that nothing else can need, so they cannot starve peers or the disk.

@@ -23,6 +23,7 @@ mod driver;
 #[cfg(test)]
 mod fixtures;
 pub mod http;
+mod ledgers;
 mod lobby;
 mod metrics;
 mod peers;
@@ -30,7 +31,7 @@ mod process;
 mod sockets;
 pub mod tpm;
 
-pub use boot::{BoxError, run};
+pub use boot::{BoxError, run, save_tables};
 pub use chip::{ChipError, FileChip};
 pub use config::{Config, ConfigError, Listen};
 pub use disk::FileDisk;

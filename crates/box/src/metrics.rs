@@ -144,6 +144,11 @@ fn gauges(status: Option<&Status>) -> Registry {
     gauge("allowance_spent", "Wrong guesses counted against the allowance", total(|log| log.allowance_spent));
     let left = status.rebuild_seconds_left().map_or(0, |seconds| seconds.try_into().unwrap_or(i64::MAX));
     gauge("rebuild_seconds_left", "How long a long catching up will still take, or 0", left);
+    gauge(
+        "unsaved_ledger_bytes",
+        "Ledger that a restart would replay",
+        total(|log| log.unsaved_ledger_bytes),
+    );
     gauge("amendments", "Amendments to the charter", status.in_force.serial().into());
     for (name, help, read) in FOR_EACH_LOG {
         let family: Family<[(&str, usize); 1], Gauge> = add(&mut registry, name, help);

@@ -1,5 +1,7 @@
 //! What several unit tests start from.
 
+use std::collections::BTreeMap;
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,6 +11,7 @@ use hushvault_protocol::token::Issuer;
 use crate::amendment::Tenure;
 use crate::charter::{Charter, PublicKey, SeatHolder};
 use crate::context::Context;
+use crate::hardware::Disk;
 use crate::keys::{Keys, Membership, Seed};
 use crate::order::Incarnation;
 use crate::{Pace, Seat};
@@ -37,4 +40,41 @@ pub fn context(boxes: u8) -> Context {
     let mut cx = Context::new(Duration::ZERO, incarnation(0, 0, 0), Pace::default(), keys);
     cx.linked.extend(1..boxes);
     cx
+}
+
+/// A disk on which every write is durable at once.
+#[derive(Clone, Default)]
+pub struct MemoryDisk(pub BTreeMap<String, Vec<u8>>);
+
+impl MemoryDisk {
+    pub fn file(&mut self, name: &str) -> &mut Vec<u8> {
+        self.0.entry(name.into()).or_default()
+    }
+}
+
+impl Disk for MemoryDisk {
+    fn list(&self) -> io::Result<Vec<String>> {
+        Ok(self.0.keys().cloned().collect())
+    }
+
+    fn read(&self, file: &str, offset: u64, len: usize) -> io::Result<Vec<u8>> {
+        let rest = self.0.get(file).and_then(|bytes| bytes.get(offset as usize..)).unwrap_or_default();
+        Ok(rest[..len.min(rest.len())].to_vec())
+    }
+
+    fn write(&mut self, file: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        let (file, place) = (self.file(file), offset as usize..offset as usize + bytes.len());
+        file.resize(file.len().max(place.end), 0);
+        file[place].copy_from_slice(bytes);
+        Ok(())
+    }
+
+    fn sync(&mut self, _: &str) -> io::Result<()> {
+        Ok(())
+    }
+
+    fn remove(&mut self, file: &str) -> io::Result<()> {
+        self.0.remove(file);
+        Ok(())
+    }
 }

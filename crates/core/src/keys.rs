@@ -69,6 +69,7 @@ pub struct Keys {
     pub(crate) envelopes: Unsealer,
     pub(crate) records: Sealer,
     pub(crate) blocks: Sealer,
+    pub(crate) tables: Sealer,
 }
 
 impl Keys {
@@ -92,6 +93,8 @@ impl Keys {
             tries: derive("hushvault 1 try id", &seed),
             records: Sealer::new(&derive("hushvault 1 records", &seed)),
             blocks: Sealer::new(&derive("hushvault 1 ledger blocks", &seed)),
+            // The number must rise with any change to how a ledger lies in memory. Older tables then fail to open.
+            tables: Sealer::new(&derive("hushvault 1 saved tables", &seed)),
             seed,
         }
     }

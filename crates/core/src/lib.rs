@@ -44,6 +44,7 @@ pub use journal::{Found, Journal, JournalDone, JournalJob};
 pub use ledger::Ledger;
 #[cfg(feature = "fill")]
 pub use ledger::fill;
+pub use ledger::saved::{Restored, SavedTables};
 pub use notice::Notice;
 pub use record::Locator;
 pub use requests::{Answer, Ask};

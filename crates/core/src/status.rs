@@ -59,6 +59,8 @@ pub struct LogStatus {
     pub missing_ledger_bytes: u64,
     /// The bytes that it has.
     pub ledger_bytes: u64,
+    /// Those of them that a restart would replay, since the saved tables do not cover them.
+    pub unsaved_ledger_bytes: u64,
     /// How long the missing bytes will take, at the rate of the last few seconds.
     pub rebuild_seconds_left: Option<u64>,
     pub enrollments: u64,

@@ -4,7 +4,8 @@ use std::fmt::Write;
 
 use hushvault_core::amendment::Tenure;
 use hushvault_core::hardware::Chip;
-use hushvault_core::{Journal, Ledger, Seat, Shelf, Start, Status, Vault};
+use hushvault_core::keys::Keys;
+use hushvault_core::{Journal, LOGS, Ledger, SavedTables, Seat, Shelf, Start, Status, Vault};
 
 use super::agenda::{millis, seconds};
 use super::hardware::Hardware;
@@ -109,13 +110,18 @@ impl World {
         hardware.mend();
         let (journal, found) =
             Journal::open(hardware.clone(), hardware.clone(), &self.keys, self.dice.bytes());
+        if self.plan.amendments && self.dice.chance(0.3) {
+            let ledgers = load_ledgers(&hardware, &self.keys);
+            SavedTables::save(&ledgers, &mut hardware.clone(), &self.keys, self.dice.bytes())
+                .expect("it was mended");
+        }
         let start = Start {
             keys: self.keys.clone(),
             tenure: Tenure { seat: machine.seat, generation: machine.generation },
             entropy: self.dice.bytes(),
             pace: self.plan.pace,
             found,
-            ledgers: Ledger::for_each_log(&self.keys).map(|ledger| ledger.load(&hardware, &self.keys)),
+            ledgers: load_ledgers(&hardware, &self.keys),
         };
         let clock_offset = self.dice.up_to(seconds(1000));
         let vault = Vault::new(start, now + clock_offset);
@@ -175,4 +181,11 @@ impl World {
         }
         text
     }
+}
+
+fn load_ledgers(disk: &Hardware, keys: &Keys) -> [Ledger; LOGS] {
+    let restored = SavedTables::find(disk).and_then(|saved| {
+        SavedTables::all_or_none(Ledger::for_each_log(keys).map(|empty| saved.restore(empty, disk, keys)))
+    });
+    restored.unwrap_or_else(|| Ledger::for_each_log(keys)).map(|ledger| ledger.load(disk, keys))
 }

@@ -8,6 +8,7 @@ use hushvault_core::Locator;
 use hushvault_lab::local::{Image, LocalBox};
 use serde_json::json;
 
+use crate::custodians::{FOUNDERS, order};
 use crate::rig::*;
 
 /// Enough to close a block of each log's ledger, so that there is a file of every kind to harm.
@@ -178,4 +179,30 @@ async fn an_erased_slot_is_overwritten_and_used_again() {
     })
     .await;
     assert_eq!(slots(one).len(), 100 * Locator::LEN);
+}
+
+#[tokio::test]
+async fn a_box_starts_from_its_saved_tables_and_keeps_every_count() {
+    let rig = Rig::five().await;
+    let (people, one) = (rig.people(), &rig.boxes()[4]);
+    people.enroll(0..40);
+    people.mistype(0..20, 9);
+    people.lock(20);
+    // An amendment closes a block in every log, so that the files hold all of the above.
+    stdout_of(order(&rig, "top-up --guesses 5", &FOUNDERS));
+    let written = |log| one.disk().join(format!("ledger-{log}")).exists();
+    eventually("the blocks are written", async || (0..5).all(written)).await;
+    one.stop().await;
+    let config = one.disk().with_file_name("config.toml");
+    succeed(&mut hushvault_box(["--config", config.to_str().unwrap(), "--save-tables"]), "");
+
+    people.mistype(0..10, 8);
+    one.restart().unwrap();
+    rig.all_seated().await;
+    let status = one.status().await.unwrap();
+    assert!(status.logs.iter().all(|log| log.unsaved_ledger_bytes < log.ledger_bytes));
+    for (person, guesses_left) in [(0, 8), (10, 9), (30, 10)] {
+        assert_eq!(people.ask_one(with(recover(person), "box", 4)), key_answer(person, guesses_left));
+    }
+    assert_eq!(people.ask_one(with(recover(20), "box", 4))["result"], "locked");
 }

@@ -1,13 +1,22 @@
 //! A log's own accounts, laid out for 600 million accounts: a 14-byte row each, and an index of 4-byte slots.
 
+use std::io;
+
 use hashbrown::HashTable;
 use hushvault_protocol::Version;
+use serde::{Deserialize, Serialize};
 
+use super::saved::Parts;
 use super::versions::{Maker, Past};
+use crate::hardware::Disk;
 use crate::keys::{AccountHash, TryId};
 use crate::record::{NO_VERSION, Slot};
 
-#[derive(Clone, Copy)]
+/// How many rows or free slots are saved in one part.
+const PART: usize = 1 << 16;
+const SHARDS_IN_A_PART: usize = 32;
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct Row {
     pub account: AccountHash,
     pub version: Version,
@@ -45,9 +54,13 @@ impl Accounts {
             Some(freed) => *freed = row,
             None => self.rows.push(row),
         }
+        self.add_to_index(account, slot);
+        slot
+    }
+
+    fn add_to_index(&mut self, account: AccountHash, slot: Slot) {
         let rehash = |slot: &Slot| spread(self.rows[*slot as usize].account);
         self.index.of_mut(account).insert_unique(spread(account), slot, rehash);
-        slot
     }
 
     /// Its slot looks free to the scrub and to a rebuild, but is never given to another account.
@@ -84,6 +97,41 @@ impl Accounts {
         let past = self.past_mut(account);
         past.version = past.version.saturating_add(1);
         past.version
+    }
+
+    /// Of the index only the sizes are saved. That spares it all growing, which is most of what it costs to build.
+    pub fn save(&self, parts: &mut Parts<&mut impl Disk>) -> io::Result<()> {
+        let index: Vec<_> = self.index.0.iter().map(HashTable::len).collect();
+        parts.write(&(self.rows.len(), self.free.len(), index))?;
+        self.rows.chunks(PART).try_for_each(|rows| parts.write(rows))?;
+        self.free.chunks(PART).try_for_each(|free| parts.write(free))?;
+        self.pasts
+            .0
+            .chunks(SHARDS_IN_A_PART)
+            .try_for_each(|shards| parts.write(&Vec::from_iter(shards.iter().flatten())))
+    }
+
+    pub fn restore(&mut self, parts: &mut Parts<&impl Disk>) -> Option<()> {
+        let (rows, free, index): (usize, usize, Vec<usize>) = parts.read()?;
+        while self.rows.len() < rows {
+            self.rows.append(&mut parts.read()?);
+        }
+        while self.free.len() < free {
+            self.free.append(&mut parts.read()?);
+        }
+        for _ in 0..SHARDS / SHARDS_IN_A_PART {
+            for (account, past) in parts.read::<Vec<(AccountHash, Past)>>()? {
+                self.pasts.get_or(account, past);
+            }
+        }
+        self.index = Shards(index.into_iter().map(HashTable::with_capacity).collect());
+        let mut free = self.free.clone();
+        free.sort_unstable();
+        let mut free = free.into_iter().peekable();
+        for slot in (0..self.slots()).filter(|slot| free.next_if_eq(slot).is_none()) {
+            self.add_to_index(self.rows[slot as usize].account, slot);
+        }
+        Some(())
     }
 }
 

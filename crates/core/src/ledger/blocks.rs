@@ -77,6 +77,12 @@ impl Head {
         Some(block)
     }
 
+    /// Whether the block that ends at this head is in the log's ledger file.
+    pub(super) fn is_on(&self, disk: &impl Disk, log: usize) -> bool {
+        let Some(tag_at) = self.offset.checked_sub(TAG as u64) else { return true };
+        disk.read(LEDGER_FILES[log], tag_at, TAG).is_ok_and(|tag| tag == self.tag)
+    }
+
     /// The head after all the valid blocks that `bytes` begins with.
     pub fn verify(mut self, keys: &Keys, log: usize, mut bytes: &[u8]) -> Self {
         while self.next(keys, log as u8, &mut bytes).is_some() {}

@@ -7,6 +7,7 @@
 //! Only the bytes are shared. Every method here reads or writes just the part that belongs to its own log, so a
 //! ledger still follows from its own log alone, however far ahead or behind the other four are.
 
+use std::io;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use hushvault_protocol::Version;
@@ -14,7 +15,9 @@ use tinyvec::ArrayVec;
 
 use super::packed::PackedMap;
 use super::rule::WrongTry;
+use super::saved::Parts;
 use crate::LOGS;
+use crate::hardware::Disk;
 use crate::keys::{AccountHash, TryId};
 
 /// The ledgers load in parallel. With this many locks they seldom meet.
@@ -104,6 +107,20 @@ impl Guesses {
         }
     }
 
+    /// Unlike all else here, these two take a fifth of the shards, with every log's part of their entries.
+    pub fn save(&self, parts: &mut Parts<&mut impl Disk>) -> io::Result<()> {
+        self.fifth().try_for_each(|shard| shard.save(parts))
+    }
+
+    pub fn restore(&mut self, parts: &mut Parts<&impl Disk>) -> Option<()> {
+        self.fifth().try_for_each(|mut shard| PackedMap::restore(parts).map(|saved| *shard = saved))
+    }
+
+    fn fifth(&self) -> impl Iterator<Item = MutexGuard<'_, PackedMap>> {
+        let shards = self.shards.iter().skip(self.log).step_by(LOGS);
+        shards.map(|shard| shard.lock().expect("a panic ends the process"))
+    }
+
     fn read(&self, account: AccountHash) -> Entry {
         assert!(self.unwritten.is_empty(), "a ledger that misses a hold could compare an eleventh guess");
         self.shard(account).get(account).map_or_else(Entry::default, Entry::unpack)
@@ -191,7 +208,7 @@ impl Entry {
         bytes
     }
 
-    /// The bytes never leave memory, so they are exactly what [`Self::pack`] made.
+    /// The bytes leave memory only under seal, so they are exactly what [`Self::pack`] made.
     fn unpack(bytes: &[u8]) -> Self {
         let number = |at: usize| usize::from(bytes[at / 2] >> (at % 2 * 4) & 15);
         let (tries, fences) = bytes[3..].split_at(9 * number(LOGS));

@@ -14,6 +14,7 @@ mod last_tallies;
 mod packed;
 pub(crate) mod rule;
 pub(crate) mod rulings;
+pub(crate) mod saved;
 #[cfg(test)]
 mod tests;
 mod versions;
@@ -93,9 +94,11 @@ pub struct Ledger {
     pub(crate) newly_held: VecDeque<(AccountHash, TryId)>,
     /// Loading stopped before the end of the file.
     pub(crate) found_damage: bool,
+    /// How much of the file the saved tables spared this start from replaying.
+    pub(crate) saved_bytes: u64,
 }
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub(crate) struct Totals {
     pub enrollments: u64,
     pub changes: u64,
@@ -121,6 +124,7 @@ impl Ledger {
             totals: Totals::default(),
             newly_held: VecDeque::new(),
             found_damage: false,
+            saved_bytes: 0,
         })
     }
 

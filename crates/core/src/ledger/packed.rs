@@ -4,14 +4,18 @@
 //! own. Here a bucket is one allocation, with its entries end to end: the account, a byte of length, and the value.
 //! It grows by linear hashing, one bucket at a time, so it never pauses to double.
 
+use std::io;
 use std::ops::Range;
 
 use super::accounts::spread;
+use super::saved::Parts;
+use crate::hardware::Disk;
 use crate::keys::AccountHash;
 
 const KEY: usize = size_of::<AccountHash>();
 /// The mean size of a bucket. Larger ones take longer to search, and smaller ones waste more on their pointers.
 const BUCKET_BYTES: usize = 512;
+const BUCKETS_IN_A_PART: usize = 2048;
 
 #[derive(Default)]
 pub(super) struct PackedMap {
@@ -50,6 +54,20 @@ impl PackedMap {
         let len = u8::try_from(value.len()).expect("a value is short");
         self.bytes = self.bytes - old.len() + KEY + 1 + value.len();
         *bucket = [&bucket[..old.start], &account.0, &[len], value, &bucket[old.end..]].concat().into();
+    }
+
+    pub fn save(&self, parts: &mut Parts<&mut impl Disk>) -> io::Result<()> {
+        parts.write(&(self.buckets.len(), self.bytes))?;
+        self.buckets.chunks(BUCKETS_IN_A_PART).try_for_each(|buckets| parts.write(buckets))
+    }
+
+    pub fn restore(parts: &mut Parts<&impl Disk>) -> Option<Self> {
+        let (count, bytes) = parts.read()?;
+        let mut buckets = Vec::with_capacity(count);
+        while buckets.len() < count {
+            buckets.extend(parts.read::<Vec<&[u8]>>()?.into_iter().map(Box::from));
+        }
+        Some(Self { buckets, bytes })
     }
 
     /// The low bits of the hash, less the highest of them if that bucket has yet to be added.

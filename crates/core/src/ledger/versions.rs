@@ -14,6 +14,7 @@
 //! version [`DELETED`], which has no record and no successor.
 
 use hushvault_protocol::Version;
+use serde::{Deserialize, Serialize};
 
 use super::rulings::{Enrolling, Known, NoRecord, Ruling};
 use super::{Fact, Ledger, Put, SlotChange};
@@ -26,6 +27,7 @@ use crate::record::{NO_VERSION, Record, Sealed};
 pub(super) const DELETED: Version = Version::MAX;
 
 /// What the home log remembers of an account that has been changed, erased or deleted.
+#[derive(Serialize, Deserialize)]
 pub(super) struct Past {
     /// The latest. An erasure takes a version too.
     pub version: Version,
@@ -36,6 +38,7 @@ pub(super) struct Past {
     pub done: Vec<TryId>,
 }
 
+#[derive(Serialize, Deserialize)]
 pub(super) enum Maker {
     /// Or a reset.
     Try(TryId),

@@ -204,6 +204,7 @@ impl Replica {
             missing_records: self.stock.missing() as u64,
             missing_ledger_bytes: self.stock.missing_bytes(&self.ledger),
             ledger_bytes: self.ledger.head().offset,
+            unsaved_ledger_bytes: self.ledger.head().offset - self.ledger.saved_bytes,
             rebuild_seconds_left: self.stock.seconds_left(&self.ledger),
             enrollments: totals.enrollments,
             wrong_guesses: totals.wrong_guesses,

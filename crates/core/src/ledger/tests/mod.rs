@@ -4,6 +4,7 @@ mod allowance;
 mod deletion;
 mod memory;
 mod rule;
+mod saved;
 
 use std::sync::Arc;
 

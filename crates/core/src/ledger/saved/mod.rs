@@ -1,0 +1,111 @@
+//! Saved tables: the ledgers as they lie in memory, so that a start need replay only the blocks that came later.
+//!
+//! They are only a short cut. The ledger files stay whole, and a box that cannot use its saved tables replays those.
+//! They are written from ledgers that have just been loaded and that no log is feeding, so they hold exactly the
+//! facts of a prefix of each file. Putting back old ones, or another box's, therefore gains an operator nothing.
+
+mod parts;
+
+use std::collections::VecDeque;
+use std::io;
+
+use serde::{Deserialize, Serialize};
+
+pub(super) use self::parts::Parts;
+use super::articles::Enacted;
+use super::blocks::Tip;
+use super::{Ledger, Totals};
+use crate::LOGS;
+use crate::hardware::Disk;
+use crate::keys::{AccountHash, Keys, TryId};
+
+const FILES: [&str; LOGS] = ["tables-0", "tables-1", "tables-2", "tables-3", "tables-4"];
+
+/// Each file begins with it.
+type Salt = [u8; 32];
+
+/// One saving of all five ledgers.
+pub struct SavedTables(Salt);
+
+/// The five ledgers share one table of guesses, of which each file has a fifth. So one that was restored is of no
+/// use, and would miss wrong guesses, unless all five were. Only [`SavedTables::all_or_none`] takes it out.
+pub struct Restored(Option<Ledger>);
+
+/// The first part of a file.
+#[derive(Serialize, Deserialize)]
+struct Summary {
+    tip: Tip,
+    articles: Vec<Enacted>,
+    totals: Totals,
+    newly_held: VecDeque<(AccountHash, TryId)>,
+}
+
+impl SavedTables {
+    /// Replaces the disk's saved tables. `entropy` must be fresh, or parts of two savings could be mixed.
+    pub fn save(
+        ledgers: &[Ledger; LOGS],
+        disk: &mut impl Disk,
+        keys: &Keys,
+        entropy: [u8; 32],
+    ) -> io::Result<()> {
+        FILES.iter().try_for_each(|file| disk.remove(file))?;
+        for (log, ledger) in ledgers.iter().enumerate() {
+            assert!(ledger.tip.tail.is_empty(), "only a block on the disk vouches for a fact's record");
+            disk.write(FILES[log], 0, &entropy)?;
+            ledger.save(&mut Parts::new(&mut *disk, keys, entropy, log))?;
+            disk.sync(FILES[log])?;
+        }
+        Ok(())
+    }
+
+    pub fn find(disk: &impl Disk) -> Option<Self> {
+        Some(Self(disk.read(FILES[0], 0, size_of::<Salt>()).ok()?.try_into().ok()?))
+    }
+
+    /// For each ledger of one `Ledger::for_each_log`. They may be restored in parallel.
+    pub fn restore(&self, empty: Ledger, disk: &impl Disk, keys: &Keys) -> Restored {
+        let mut parts = Parts::new(disk, keys, self.0, empty.log.into());
+        Restored(empty.restore(&mut parts, disk))
+    }
+
+    /// The ledgers have yet to `load` the blocks that follow.
+    pub fn all_or_none(restored: [Restored; LOGS]) -> Option<[Ledger; LOGS]> {
+        restored.into_iter().map(|Restored(ledger)| ledger).collect::<Option<Vec<_>>>()?.try_into().ok()
+    }
+}
+
+impl Ledger {
+    fn save(&self, parts: &mut Parts<&mut impl Disk>) -> io::Result<()> {
+        // A new field must be saved, or be named here as one that follows from the others.
+        let Self {
+            accounts,
+            guesses,
+            tip,
+            articles,
+            totals,
+            newly_held,
+            log: _,
+            in_force: _,
+            last_tallies: _,
+            found_damage: _,
+            saved_bytes: _,
+        } = self;
+        let (tip, articles, newly_held) = (tip.clone(), articles.clone(), newly_held.clone());
+        parts.write(&Summary { tip, articles, totals: *totals, newly_held })?;
+        accounts.save(parts)?;
+        guesses.save(parts)
+    }
+
+    fn restore<D: Disk>(mut self, parts: &mut Parts<&D>, disk: &D) -> Option<Self> {
+        let Summary { tip, articles, totals, newly_held } = parts.read()?;
+        // A box that is ahead of its own ledger file would leave a gap in it, and could not lend those blocks.
+        if !tip.head.is_on(disk, self.log.into()) {
+            return None;
+        }
+        articles.iter().for_each(|(_, article)| self.in_force.apply(article));
+        self.last_tallies.forget_through(tip.through);
+        self.accounts.restore(parts)?;
+        self.guesses.restore(parts)?;
+        Some(Self { saved_bytes: tip.head.offset, tip, articles, totals, newly_held, ..self })
+    }
+}
