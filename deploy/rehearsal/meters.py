@@ -38,7 +38,7 @@ def record(path, start, seconds, server):
             stall_s = nap_until(start + end)
             now = dict([*machine(), *processes(), *(of_server(server) if server else [])])
             if before:
-                figures = {**gains(before, now), LONGEST_STALL: round(stall_s * 1000, 1)}
+                figures = {**gains(before, now), LONGEST_STALL: round(stall_s * 1000, 1), **(dict(held(server)) if server else {})}
                 print(json.dumps({"second": end - 1, "figures": figures}), file=file)
             before = now
 
@@ -93,6 +93,13 @@ def of_server(server):
     with suppress(OSError, HTTPException), urlopen(f"{server.admin_url()}/metrics", timeout=0.5) as answer:
         for name, total in SERVER_COUNTS.findall(answer.read().decode()):
             yield (name, pid), float(total)
+
+
+def held(server):
+    with suppress(OSError):
+        process = Path(f"/proc/{server.process.pid}")
+        yield "resident MiB", int((process / "statm").read_text().split()[1]) * os.sysconf("SC_PAGE_SIZE") >> 20
+        yield "open files", len(os.listdir(process / "fd"))
 
 
 def load(path):
