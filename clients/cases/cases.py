@@ -222,6 +222,29 @@ def a_false_fleet_is_refused_and_gets_no_proof(stage):
 
 
 @case
+def a_later_fleet_file_is_taken_and_kept_and_a_false_or_older_one_is_not(stage):
+    stage.enroll()
+    old, moved = stage.relay(), stage.relay()
+    nowhere = {**old.file, "sites": [[{"url": "http://127.0.0.1:1"}]] * 3}
+    older = stage.fleet.issue(nowhere)
+    latest = stage.fleet.issue({**moved.file, "stretching": {"memory_kib": 64, "passes": 2, "lanes": 1}})
+    stage.new_phone(old.file)
+    stage.expect("none", "refresh")
+    stage.fleet.serve(latest)
+    wait_until(lambda: stage.phone.ask("refresh") == latest.hex(), "the phone took the file")
+    stage.new_screen()
+    stage.expect(f"key {stage.key} 10", "recover", PASSWORD)
+    assert moved.finishes and not old.finishes
+
+    stage.new_phone(nowhere)
+    stage.expect("ok", "adopt", latest.hex())
+    for bad in (older, older.replace(b'serial\\":', b'serial\\":9'), b"junk"):
+        stage.expect("invalid", "adopt", bad.hex())
+    stage.new_screen()
+    stage.expect(f"key {stage.key} 10", "recover", PASSWORD)
+
+
+@case
 def no_majority_is_told_before_the_deadline_and_costs_nothing(stage):
     stage.enroll()
     stage.pause(*stage.fleet.boxes[1:])

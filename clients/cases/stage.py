@@ -4,6 +4,7 @@ import contextlib
 import functools
 import json
 import os
+import shutil
 import signal
 import subprocess
 import tempfile
@@ -24,7 +25,7 @@ PASSWORD = "plum-tree-41"
 @functools.cache
 def hushvault():
     if "HUSHVAULT" in os.environ:
-        return os.environ["HUSHVAULT"]
+        return os.path.abspath(shutil.which(os.environ["HUSHVAULT"]))
     subprocess.run(["cargo", "build", "--locked"], cwd=WORKSPACE, check=True)
     return WORKSPACE / os.environ.get("CARGO_TARGET_DIR", "target") / "debug/hushvault"
 
@@ -65,6 +66,28 @@ class Fleet:
         """The outcome that the Rust client gets, in the phone's words."""
         answer = json.loads(self._run("batch", text=json.dumps({"id": 1, "op": op, "account": account, **fields})))
         return " ".join(str(answer[field]) for field in ("result", "key", "guesses_left") if field in answer)
+
+    def issue(self, like):
+        """Has the custodians order a later fleet file, and gives it as the fleet signs it."""
+        run = functools.partial(subprocess.run, cwd=self.folder, stdout=subprocess.DEVNULL, check=True)
+        (self.folder / "like.json").write_text(json.dumps(like))
+        run([hushvault(), *"order propose --dir . --out order fleet-file --like like.json".split()])
+        for custodian in range(3):
+            run([hushvault(), *f"order sign --fleet fleet.json --key custodians/{custodian}.key order".split()])
+        run([hushvault(), *"order submit --dir . order".split()])
+        serial = json.loads((self.folder / "order").read_text())["amendment"]["order"]["serial"]
+
+        def is_signed():
+            run([hushvault(), "fleet-file", "--admin", self.boxes[0]["admin"], "--out", "signed"], check=False)
+            signed = self.folder / "signed"
+            return signed.exists() and json.loads(json.loads(signed.read_text())["file"])["serial"] == serial
+
+        wait_until(is_signed, "the first box signed the file")
+        return (self.folder / "signed").read_bytes()
+
+    def serve(self, signed):
+        for gateway in self.gateways:
+            (self.folder / f"gateways/{gateway['gateway']}/signed-fleet.json").write_bytes(signed)
 
     def serves(self, site):
         direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
@@ -117,6 +140,10 @@ class Stage(contextlib.ExitStack):
         """A short deadline is for a case that can end no other way."""
         credentials = credentials or self.fleet.credentials(self.name)
         self.expect(outcome, "account", json.dumps(file or self.fleet.file), self.name, credentials, deadline_ms)
+
+    def new_screen(self):
+        """A new account, from the client that the phone has."""
+        self.expect("ok", "account", "", self.name, self.fleet.credentials(self.name), 60_000)
 
     def enroll(self):
         self.new_phone()

@@ -6,8 +6,8 @@ import kotlinx.coroutines.withContext
 
 /** An app's own stack, here that of the JVM and of Android 13 or later. Pass it as `Client(fleet, PlatformHttp)`. */
 object PlatformHttp : HttpStack {
-    /** No gateway's reply is longer. */
-    private const val LONGEST_REPLY = 1200
+    /** No gateway's reply is longer, not even a fleet file. */
+    private const val LONGEST_REPLY = 64 * 1024
 
     override suspend fun post(url: String, body: ByteArray): ByteArray = withContext(Dispatchers.IO) {
         with(URI(url).toURL().openConnection() as HttpURLConnection) {

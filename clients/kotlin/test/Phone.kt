@@ -3,6 +3,7 @@
 import hushvault.*
 import kotlinx.coroutines.*
 
+private lateinit var client: Client
 private lateinit var account: Account
 private lateinit var started: Job
 private var latest: Outcome? = null
@@ -32,6 +33,8 @@ private suspend fun CoroutineScope.obey(fields: List<String>): List<Any> {
         "erase" -> fieldsOf(account.erase(first))
         "reset_password" -> fieldsOf(account.resetPassword(first.hexToByteArray(), second))
         "delete" -> fieldsOf(account.delete())
+        "refresh" -> listOf(client.refresh()?.toHexString() ?: "none")
+        "adopt" -> listOf(orObjection { client.adopt(first.hexToByteArray()) })
         "told" -> listOf("told") + told.map { it.name.lowercase() }
         "renew" -> listOf(orObjection { account.renew(first) })
         "start" -> ok.also { started = launch(start = CoroutineStart.UNDISPATCHED) { obey(fields.drop(1)) } }
@@ -56,9 +59,8 @@ private fun signIn(fields: List<String>) = orObjection {
     if (::account.isInitialized) account.close()
     told = listOf()
     val options = Options(site = 0u, deadlineMs = deadlineMs.toUInt())
-    account = Client(fleet, stack, allowTestFleets = true).use { client ->
-        Account(client, name, credentials, options) { told += it }
-    }
+    if (fleet.isNotEmpty()) client = Client(fleet, stack, allowTestFleets = true)
+    account = Account(client, name, credentials, options) { told += it }
 }
 
 private inline fun orObjection(step: () -> Unit) = try {

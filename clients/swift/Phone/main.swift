@@ -15,6 +15,7 @@ final class Unmasking: HttpStack {
 }
 
 actor Phone {
+    var client: Client!
     var account: Account!
     var started: Task<[String], Error>!
     var latest: Outcome!
@@ -35,6 +36,8 @@ actor Phone {
         case "erase": return show(try await account.erase(password: first))
         case "reset_password": return show(try await account.resetPassword(key: bytes(first), new: second))
         case "delete": return show(try await account.delete())
+        case "refresh": return [await client.refresh().map(hex) ?? "none"]
+        case "adopt": try client.adopt(kept: bytes(first))
         case "told": return ["told"] + told.obstacles.withLock { $0.map(snakeCase) }
         case "renew": try await account.renew(credentials: first)
         case "start": started = Task { try await obey(Array(fields.dropFirst())) }
@@ -56,7 +59,7 @@ actor Phone {
 
     func signIn(fleet: String, name: String, credentials: String, deadlineMs: String) throws {
         told = Told()
-        let client = try Client(fleetJson: fleet, http: stack, allowTestFleets: true)
+        if !fleet.isEmpty { client = try Client(fleetJson: fleet, http: stack, allowTestFleets: true) }
         let options = Options(site: 0, deadlineMs: UInt32(deadlineMs)!)
         account = try Account(client: client, name: name, credentials: credentials, options: options) {
             [told] obstacle in told.obstacles.withLock { $0.append(obstacle) }
@@ -70,7 +73,7 @@ actor Phone {
         case .exists: ["exists"]
         case .changed: ["changed"]
         case .erased: ["erased"]
-        case .key(let key, let left): ["key", key.map { String(format: "%02x", $0) }.joined(), "\(left)"]
+        case .key(let key, let left): ["key", hex(key), "\(left)"]
         case .wrong(let left): ["wrong", "\(left)"]
         case .active(let left): ["active", "\(left)"]
         case .locked: ["locked"]
@@ -85,6 +88,10 @@ actor Phone {
 
 func bytes(_ hex: String) -> Data {
     Data(stride(from: 0, to: hex.count, by: 2).map { UInt8(hex.dropFirst($0).prefix(2), radix: 16)! })
+}
+
+func hex(_ bytes: Data) -> String {
+    bytes.map { String(format: "%02x", $0) }.joined()
 }
 
 func snakeCase(_ obstacle: Obstacle) -> String {

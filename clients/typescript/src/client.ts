@@ -2,17 +2,37 @@ import { platformFor } from "#platform";
 import { Account } from "./account.js";
 import { withDefaults, type Options } from "./options.js";
 import type { Platform } from "./platform/platform.js";
-import type { Fleet } from "./protocol/fleet.js";
+import { laterFleet, type Fleet } from "./protocol/fleet.js";
+import { fetchFleet } from "./refresh.js";
 
 /** An app's way to one fleet. */
 export class Client {
-  readonly #fleet: Fleet;
-  readonly #platform: Platform;
+  readonly #own: Partial<Platform>;
+  #fleet: Fleet;
+  #platform: Platform;
 
   /** `own` may bring the app's own `fetch`, or its own way to stretch. */
   constructor(fleet: Fleet, own: Partial<Platform> = {}) {
+    this.#own = own;
     this.#fleet = fleet;
-    this.#platform = { ...platformFor(fleet.gatewayRoots), ...own };
+    this.#platform = this.#platformFor(fleet);
+  }
+
+  /**
+   * Asks the gateways for a later fleet file. If there is one, accounts that are made from now on use it, and this
+   * gives its bytes, to keep for `adopt`. Start it when the app starts, and never make a call wait for it.
+   */
+  async refresh(): Promise<Uint8Array | undefined> {
+    const found = this.#fleet.root && (await fetchFleet(this.#platform, this.#fleet));
+    if (!found || found.fleet.serial <= this.#fleet.serial) return undefined;
+    // A file whose addresses are all mistyped or dead could never be replaced, since the next comes from them.
+    const isServed = await fetchFleet(this.#platformFor(found.fleet), found.fleet);
+    return isServed && this.#advanceTo(found.fleet) ? found.signed : undefined;
+  }
+
+  /** Takes what `refresh` gave earlier. It throws for a false or an older file, and then changes nothing. */
+  adopt(signed: Uint8Array): void {
+    this.#advanceTo(laterFleet(signed, this.#fleet));
   }
 
   /**
@@ -23,5 +43,16 @@ export class Client {
    */
   account(name: string, credentials: string, options: Options = {}): Account {
     return new Account(this.#platform, this.#fleet, name, credentials, withDefaults(options));
+  }
+
+  #advanceTo(later: Fleet): boolean {
+    if (later.serial <= this.#fleet.serial) return false;
+    this.#fleet = later;
+    this.#platform = this.#platformFor(later);
+    return true;
+  }
+
+  #platformFor(fleet: Fleet): Platform {
+    return { ...platformFor(fleet.gatewayRoots), ...this.#own };
   }
 }

@@ -181,7 +181,7 @@ function read(sealed: SealedCall, bytes: Uint8Array): Answer | Obstacle {
 }
 
 /** A hostile gateway could send a body without end. */
-async function readAtMost(most: number, response: Response): Promise<Uint8Array> {
+export async function readAtMost(most: number, response: Response): Promise<Uint8Array> {
   const reader = response.body!.getReader();
   for (let bytes: Uint8Array = new Uint8Array(); bytes.length <= most;) {
     const { done, value } = await reader.read();

@@ -59,7 +59,7 @@ export class FakeFleet {
 
   account(options: Options = {}) {
     const sites = this.scripts.map((_, site) => [`http://site${site}`]);
-    const fleet: Fleet = { id: FLEET_ID, key: PUBLIC_KEY, stretching: COST, sites };
+    const fleet: Fleet = { id: FLEET_ID, serial: 0, key: PUBLIC_KEY, stretching: COST, sites };
     const claims = Buffer.from(JSON.stringify({ sub: "ana", aud: bytesToHex(FLEET_ID) })).toString(
       "base64url",
     );

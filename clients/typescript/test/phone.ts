@@ -3,6 +3,7 @@
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import { BadAccount, Client, parseFleet, type Account, type Outcome } from "../src/index.js";
 
+let client: Client;
 let account: Account;
 let told: string[] = [];
 
@@ -19,6 +20,8 @@ export async function obey(line: string): Promise<string> {
     erase: () => account.erase(first),
     reset_password: () => account.resetPassword(hexToBytes(first), second),
     delete: () => account.delete(),
+    refresh: () => client.refresh().then((signed) => (signed ? bytesToHex(signed) : "none")),
+    adopt: async () => adopt(hexToBytes(first)),
     told: async () => ["told", ...told].join("\t"),
   };
   const reply = await calls[request!]!();
@@ -33,11 +36,21 @@ function signIn(file: string, name: string, credentials = "", deadlineMs = ""): 
       deadlineMs: Number(deadlineMs),
       onObstacle: (obstacle: string) => told.push(obstacle),
     };
-    account = new Client(parseFleet(file, { allowTestFleets: true })).account(name, credentials, options);
+    if (file) client = new Client(parseFleet(file, { allowTestFleets: true }));
+    account = client.account(name, credentials, options);
     return "ok";
   } catch (error) {
     if (error instanceof BadAccount) return error.outcome.result;
     throw error;
+  }
+}
+
+function adopt(signed: Uint8Array): string {
+  try {
+    client.adopt(signed);
+    return "ok";
+  } catch {
+    return "invalid";
   }
 }
 

@@ -12,7 +12,7 @@ use crate::stack::{HttpStack, ThroughStack};
 #[derive(uniffi::Object)]
 pub struct Client(pub rust::Client);
 
-#[uniffi::export]
+#[uniffi::export(async_runtime = "tokio")]
 impl Client {
     /// Takes the text of `fleet.json`, and sends nothing.
     ///
@@ -31,7 +31,18 @@ impl Client {
             Some(stack) => client(fleet, ThroughStack(stack), allow_test_fleets),
             None => client(fleet, System, allow_test_fleets),
         };
-        client.map(Self).map_err(|error| SetupError::BadFleet(error.to_string()))
+        Ok(Self(client?))
+    }
+
+    /// Asks the gateways for a later fleet file. If there is one, accounts that are made from now on use it, and this
+    /// gives its bytes, to keep for `adopt`. Launch it when the app starts, and never make a call wait for it.
+    pub async fn refresh(&self) -> Option<Vec<u8>> {
+        self.0.refresh().await
+    }
+
+    /// Takes what `refresh` gave earlier. It throws for a false or an older file, and then changes nothing.
+    pub fn adopt(&self, kept: Vec<u8>) -> Result<(), SetupError> {
+        Ok(self.0.adopt(&kept)?)
     }
 }
 
@@ -59,6 +70,12 @@ pub enum SetupError {
     /// There can be no such name, or there is no such site.
     #[error("{0}")]
     Invalid(String),
+}
+
+impl From<BadFleet> for SetupError {
+    fn from(error: BadFleet) -> Self {
+        Self::BadFleet(error.to_string())
+    }
 }
 
 impl From<BadAccount> for SetupError {

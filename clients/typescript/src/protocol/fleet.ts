@@ -1,11 +1,22 @@
 // Section 1 of docs/protocol.md: the fleet file.
 
+import { ed25519 } from "@noble/curves/ed25519.js";
+import { equalBytes } from "@noble/curves/utils.js";
+import { sha256 } from "@noble/hashes/sha2.js";
 import { hexToBytes } from "@noble/hashes/utils.js";
+import { join } from "./primitives.js";
+
+export const SIGNED_FILE_PATH = "/v2/fleet";
+export const MAX_SIGNED_FILE = 64 * 1024;
 
 export type Stretching = { memory_kib: number; passes: number; lanes: number };
 
 export type Fleet = {
   id: Uint8Array;
+  /** The Ed25519 key that signs later files. Without it, this one is never replaced. */
+  root?: Uint8Array;
+  serial: number;
+  isTest?: boolean;
   /** The X-Wing public key. It alone tells the fleet from an impostor. */
   key: Uint8Array;
   stretching: Stretching;
@@ -31,7 +42,8 @@ export const isSameCost = (a: Stretching, b: Stretching): boolean =>
 /** Reads the text of `fleet.json`, and throws if it cannot be used. No app may allow test fleets. */
 export function parseFleet(text: string, { allowTestFleets = false } = {}): Fleet {
   try {
-    const { version, fleet, key, stretching, sites, nearest, gateway_roots, test_fleet } = JSON.parse(text);
+    const { version, fleet, root, serial = 0, key, test_fleet, ...rest } = JSON.parse(text);
+    const { stretching, sites, nearest, gateway_roots } = rest;
     if (version !== 2) throw new Error(`it has version ${version}, and this client knows version 2`);
     if (test_fleet && !allowTestFleets) throw new Error("it is a test fleet's, whose secrets are public");
     if (!/^[0-9a-f]{64}$/i.test(fleet)) throw new Error("its id is not 32 bytes");
@@ -40,6 +52,9 @@ export function parseFleet(text: string, { allowTestFleets = false } = {}): Flee
     if (sites.flat().length === 0) throw new Error("it lists no gateway");
     return {
       id: hexToBytes(fleet),
+      root: root ? hexToBytes(root) : undefined,
+      serial,
+      isTest: Boolean(test_fleet),
       key: hexToBytes(key),
       stretching,
       sites: sites.map((site: { url: string }[]) => site.map(urlOf)),
@@ -49,6 +64,24 @@ export function parseFleet(text: string, { allowTestFleets = false } = {}): Flee
   } catch (cause) {
     throw new Error("the fleet file cannot be used; ship the one that the fleet's founding wrote", { cause });
   }
+}
+
+/** Reads a signed file, and throws unless it is the one `inUse` or a later one of the same fleet. */
+export function laterFleet(signed: Uint8Array, inUse: Fleet): Fleet {
+  if (!inUse.root) throw new Error("the fleet file in use names no root, so nothing can replace it");
+  const { file, signature } = JSON.parse(new TextDecoder().decode(signed));
+  const isSigned =
+    typeof file === "string" &&
+    ed25519.verify(hexToBytes(signature), sha256(join("hushvault v2 fleet file", file)), inUse.root, {
+      zip215: false,
+    });
+  if (!isSigned) throw new Error("this fleet's root did not sign the file");
+  const later = parseFleet(file, { allowTestFleets: inUse.isTest });
+  // All test fleets have one root, since they have one seed.
+  const isOurs = equalBytes(later.id, inUse.id) && later.root && equalBytes(later.root, inUse.root);
+  if (!isOurs || later.isTest !== Boolean(inUse.isTest)) throw new Error("the file is another fleet's");
+  if (later.serial < inUse.serial) throw new Error("the file is older than the one in use");
+  return later;
 }
 
 function urlOf({ url }: { url: string }): string {
