@@ -56,6 +56,7 @@ In reading order:
 - [The fleet's file over the air](fleet-file-over-the-air.md): signing only what was ordered
 - [Versions of formats](versions.md)
 - [A reproducible build, and an upgrade across formats](releases.md)
+- [A prober](prober.md) that holds no key and spends no guess
 - [Checking what operators use](operations-checks.md)
 
 ## How we know

@@ -41,3 +41,7 @@ scrape_configs:
         targets: ["d-gw1.vault.example:7002", "d-gw2.vault.example:7002"]
       - labels: {site: "4"}
         targets: ["e-gw1.vault.example:7002", "e-gw2.vault.example:7002"]
+  # A prober labels each probe with the site that it went through, so these targets have no `site`.
+  - job_name: hushvault-prober
+    static_configs:
+      - targets: ["probe1.vault.example:7002", "probe2.vault.example:7002"]

@@ -126,3 +126,50 @@ tests:
       - {expr: *firing, eval_time: 15m, exp_samples: []}
       - {expr: *firing, eval_time: 26m, exp_samples: [{labels: '{alertname="GatewayFailingCalls"}', value: 1}]}
       - {expr: *firing, eval_time: 40m, exp_samples: [{labels: '{alertname="GatewayCannotReload"}', value: 1}]}
+
+  - name: a minute of failed probes raises nothing, nor does one prober of two, but a site that fails both does
+    interval: 30s
+    input_series:
+      - {series: 'hushvault_prober_probes_total{instance="a", site="0", way="https", result="key"}', values: 0+3x9 27 27 30+3x8 54x40}
+      - {series: 'hushvault_prober_probes_total{instance="a", site="0", way="https", result="refused"}', values: 0x9 3 6x9 9+3x40}
+      - {series: 'hushvault_prober_probes_total{instance="b", site="0", way="https", result="key"}', values: 0+3x9 27 27 30+3x28 114x20}
+      - {series: 'hushvault_prober_probes_total{instance="b", site="0", way="https", result="unknown"}', values: 0x9 3 6x29 9+3x20}
+      - {series: 'hushvault_prober_probes_total{instance="b", site="1", way="https", result="key"}', values: 0+3x60}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 6m, exp_samples: []}
+      - {expr: *firing, eval_time: 7m, exp_samples: []}
+      - {expr: *firing, eval_time: 8m, exp_samples: []}
+      - {expr: *firing, eval_time: 19m, exp_samples: []}
+      - {expr: *firing, eval_time: 25m, exp_samples: [{labels: '{alertname="ProbesFailing"}', value: 1}]}
+
+  - name: one altered answer pages at once, and is not taken for an outage
+    interval: 30s
+    input_series:
+      - {series: 'hushvault_prober_probes_total{instance="a", site="0", way="https", result="key"}', values: 0+3x60}
+      - {series: 'hushvault_prober_probes_total{instance="a", site="0", way="https", result="altered"}', values: 0x9 1x50}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 4m, exp_samples: []}
+      - {expr: *firing, eval_time: 6m, exp_samples: [{labels: '{alertname="ProbeAccountAltered"}', value: 1}]}
+      - {expr: *firing, eval_time: 25m, exp_samples: []}
+
+  - name: probes that grow slow
+    interval: 1m
+    input_series:
+      - {series: 'hushvault_prober_recovery_seconds_bucket{site="0", le="0.5"}', values: 0+12x19 237+9x30}
+      - {series: 'hushvault_prober_recovery_seconds_bucket{site="0", le="1.0"}', values: 0+12x50}
+      - {series: 'hushvault_prober_recovery_seconds_bucket{site="0", le="+Inf"}', values: 0+12x50}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 25m, exp_samples: []}
+      - {expr: *firing, eval_time: 40m, exp_samples: [{labels: '{alertname="ProbesSlow"}', value: 1}]}
+
+  - name: a prober without credentials is blind and reports no outage, and so is one that is down
+    interval: 30s
+    input_series:
+      - {series: 'up{job="hushvault-prober", instance="a"}', values: 1x59 0x40}
+      - {series: 'hushvault_prober_probes_total{instance="a", site="0", way="https", result="key"}', values: 0+3x9 27x29 30+3x19 stale}
+      - {series: 'hushvault_prober_probes_total{instance="a", site="0", way="https", result="no_credentials"}', values: 0x9 3+3x29 90x19 stale}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 14m, exp_samples: []}
+      - {expr: *firing, eval_time: 18m, exp_samples: [{labels: '{alertname="ProberBlind"}', value: 1}]}
+      - {expr: *firing, eval_time: 28m, exp_samples: []}
+      - {expr: *firing, eval_time: 45m, exp_samples: [{labels: '{alertname="ProberBlind"}', value: 1}]}

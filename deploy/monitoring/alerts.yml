@@ -1,5 +1,5 @@
-# For a Prometheus that scrapes one fleet, its boxes as the job `hushvault` and its gateways as `hushvault-gateway`.
-# alerts.test.yml tests these.
+# For a Prometheus that scrapes one fleet, its boxes as the job `hushvault`, its gateways as `hushvault-gateway`
+# and its probers as `hushvault-prober`. alerts.test.yml tests these.
 groups:
   - name: hushvault
     rules:
@@ -130,3 +130,43 @@ groups:
         annotations:
           summary: A gateway's certificate, pass secrets or fleet file on disk are unusable. It runs on the old ones, and would not start again.
           runbook: docs/runbook.md#gateways
+
+  # The boxes and gateways report on themselves. Only these rules say what a phone gets.
+  - name: hushvault-prober
+    rules:
+      - record: hushvault_prober:probes:rate1m
+        expr: sum by (site, way, result) (rate(hushvault_prober_probes_total[1m]))
+
+      # Of two probers, one whose own network is down fails no more than half of the probes.
+      - alert: ProbesFailing
+        expr: sum by (site, way) (hushvault_prober:probes:rate1m{result=~"refused|unknown|denied"})
+          > sum by (site, way) (hushvault_prober:probes:rate1m{result="key"})
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: Most recoveries of a test account through a site's gateways fail.
+          runbook: docs/runbook.md#the-prober
+
+      - alert: ProbeAccountAltered
+        expr: sum by (site) (increase(hushvault_prober_probes_total{result="altered"}[15m])) > 0
+        labels: {severity: page}
+        annotations:
+          summary: A test account is missing or locked, has lost a guess, or gave another key.
+          runbook: docs/runbook.md#the-prober
+
+      - alert: ProbesSlow
+        expr: histogram_quantile(0.9, sum by (site, le) (rate(hushvault_prober_recovery_seconds_bucket[10m]))) > 0.5
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: One in ten recoveries of a test account through a site takes over half a second.
+          runbook: docs/runbook.md#the-prober
+
+      - alert: ProberBlind
+        expr: up{job="hushvault-prober"}
+          unless on (instance) (rate(hushvault_prober_probes_total{result!="no_credentials"}[2m]) > 0)
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: A prober is down or gets no credentials, so its silence means nothing.
+          runbook: docs/runbook.md#the-prober

@@ -8,6 +8,7 @@ mod many;
 mod operate;
 mod orders;
 mod person;
+mod probe;
 mod simulate;
 mod tpm;
 mod up;
@@ -73,6 +74,8 @@ enum Command {
     /// See how a running fleet stands, or restart it.
     #[command(subcommand)]
     Fleet(operate::Command),
+    /// Recover a test account through each site all the time, and serve the results to Prometheus.
+    Probe(probe::Args),
     /// Run a command that dies with the given parent. `up` starts its boxes through this.
     #[command(hide = true)]
     Tethered(up::Tethered),
@@ -113,6 +116,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::FleetFile(args) => orders::fleet_file(args),
         Command::Tpm(command) => tpm::run(command),
         Command::Fleet(command) => operate::run(command),
+        Command::Probe(args) => probe::run(args),
         Command::Tethered(args) => up::tethered(&args),
         Command::Bench(args) => bench::run(&args),
         Command::Soak(args) => bench::soak(&args),

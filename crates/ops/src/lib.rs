@@ -6,3 +6,4 @@ pub mod ceremony;
 pub mod factory;
 pub mod files;
 pub mod operate;
+pub mod probe;

@@ -8,6 +8,7 @@ use hushvault_lab::files;
 use hushvault_lab::local::Lease;
 use serde_json::{Value, json};
 
+use crate::prober::{Prober, enroll_accounts};
 use crate::rig::*;
 
 pub fn deploy(path: &str) -> PathBuf {
@@ -20,13 +21,16 @@ struct Prometheus {
 }
 
 impl Prometheus {
-    fn watching(rig: &Rig) -> Self {
+    fn watching(rig: &Rig, prober: &Prober) -> Self {
         let targets =
             rig.boxes().iter().map(|one| json!({"targets": [one.admin.0], "labels": {"site": one.site}}));
         let config = json!({
             "global": {"scrape_interval": "1s", "evaluation_interval": "1s"},
             "rule_files": [deploy("monitoring/alerts.yml")],
-            "scrape_configs": [{"job_name": "hushvault", "static_configs": targets.collect::<Vec<_>>()}],
+            "scrape_configs": [
+                {"job_name": "hushvault", "static_configs": targets.collect::<Vec<_>>()},
+                {"job_name": "hushvault-prober", "static_configs": [{"targets": [prober.admin.0]}]},
+            ],
         });
         fs::write(rig.folder().path().join("prometheus.yml"), config.to_string()).unwrap();
         let lease = Lease::take(0).unwrap();
@@ -49,15 +53,17 @@ impl Prometheus {
 #[ignore = "needs prometheus and promtool"]
 async fn metrics_pass_promtool_every_panel_has_data_and_a_closed_vault_raises_its_alert() {
     let rig = Rig::five().await;
-    let prometheus = Prometheus::watching(&rig);
+    enroll_accounts(&rig);
+    let prober = Prober::start(&rig);
+    let prometheus = Prometheus::watching(&rig, &prober);
     rig.people().enroll(0..20);
     rig.people().mistype(1..20, 9);
     rig.people().lock(0);
     rig.people().recover(1..20, 9, Some(0));
-    succeed(
-        Command::new("promtool").args(["check", "metrics"]),
-        &rig.boxes()[0].admin.metrics().await.unwrap(),
-    );
+    prometheus.finds("count(hushvault_prober_recovery_seconds_count) == 10").await;
+    for admin in [&rig.boxes()[0].admin, &prober.admin] {
+        succeed(Command::new("promtool").args(["check", "metrics"]), &admin.metrics().await.unwrap());
+    }
 
     let dashboard: Value = files::read(&deploy("monitoring/dashboard.json")).unwrap();
     let panels = dashboard["panels"].as_array().unwrap();
@@ -71,4 +77,5 @@ async fn metrics_pass_promtool_every_panel_has_data_and_a_closed_vault_raises_it
     prometheus.finds(r#"ALERTS{alertname="MajorityAtRisk"}"#).await;
     rig.boxes()[2].kill();
     prometheus.finds(r#"ALERTS{alertname="VaultClosed"}"#).await;
+    prometheus.finds(r#"ALERTS{alertname="ProbesFailing", site="4"}"#).await;
 }

@@ -1,0 +1,148 @@
+//! The prober: recovers a test account through each site's gateways, as a phone would, and counts how that goes.
+//!
+//! Its accounts guard nothing, so their password and keys are public. It therefore keeps no secret and no state,
+//! and has no password to get wrong. As with any account, only a token can touch them.
+
+mod metrics;
+
+use std::process::Stdio;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use futures_util::future::join_all;
+use hushvault_client::{Account, BackupKey, Client, FleetFile, Options, Outcome, Password, Stretching};
+use hushvault_protocol::GUESSES;
+use tokio::net::TcpListener;
+use tokio::process::Command;
+use tokio::time::MissedTickBehavior;
+
+use self::metrics::{Metrics, Verdict, Way};
+
+const PASSWORD: &str = "the prober's public password";
+
+pub struct Prober {
+    sites: Vec<Site>,
+    /// A shell command that prints credentials for `$ACCOUNT`, so that the issuer's key stays with the account service.
+    sign_in: String,
+    deadline: Duration,
+}
+
+struct Site {
+    number: usize,
+    account: String,
+    /// It knows no other site's gateways, or it would fail over and hide the fault.
+    client: Client,
+}
+
+impl Prober {
+    pub fn new(fleet: &FleetFile, name: &str, sign_in: String, deadline: Duration) -> Result<Self> {
+        let site = |(number, gateways): (usize, &Vec<_>)| {
+            // The boxes' work is the same at any cost, and the time that is measured should be theirs.
+            let (sites, stretching) = (vec![gateways.clone()], Stretching::CHEAP);
+            let client = Client::new(FleetFile { sites, stretching, nearest: None, ..fleet.clone() })?;
+            Ok(Site { number, account: format!("hushvault-prober/{name}/{number}"), client })
+        };
+        let served = fleet.sites.iter().enumerate().filter(|(_, gateways)| !gateways.is_empty());
+        let sites: Vec<Site> = served.map(site).collect::<Result<_>>()?;
+        ensure!(!sites.is_empty(), "the fleet file lists no gateway in any site");
+        Ok(Self { sites, sign_in, deadline })
+    }
+
+    /// Repeating it is harmless. `run` never enrolls, since that would hide a record that the fleet has lost.
+    pub async fn enroll(&self) -> Result<()> {
+        for site in &self.sites {
+            let mut account = self.account(site, Way::Usual).await?;
+            match account.enroll(Password::new(PASSWORD), &site.key()).await {
+                Outcome::Enrolled | Outcome::Exists => {}
+                other => bail!("{} is not enrolled: {other}", site.account),
+            }
+        }
+        Ok(())
+    }
+
+    /// Probes each site in each way once in `every`, and serves `/metrics`. It never returns.
+    pub async fn run(&self, every: Duration, listener: TcpListener) {
+        let metrics = Metrics::new(self.sites.iter().map(|site| site.number));
+        let each = self.sites.iter().map(|site| self.repeat(site, every, &metrics));
+        tokio::join!(join_all(each), metrics.serve(listener));
+    }
+
+    /// The ways take turns, so that each probe's status shows what the one before it has cost.
+    async fn repeat(&self, site: &Site, every: Duration, metrics: &Metrics) {
+        let (mut turns, mut last) = (tokio::time::interval(every / 2), Way::ALL.map(|_| String::new()));
+        turns.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        for way in Way::ALL.into_iter().cycle() {
+            turns.tick().await;
+            let probed = match self.account(site, way).await {
+                Ok(account) => site.probe(account).await,
+                Err(error) => Err((Verdict::NoCredentials, format!("{error:#}"))),
+            };
+            let (verdict, words) = match probed {
+                Ok(wait) => {
+                    metrics.time(site.number, way, wait);
+                    (Verdict::Key, "the key came back".into())
+                }
+                Err(failure) => failure,
+            };
+            metrics.count(site.number, way, verdict);
+            if last[way as usize] != words {
+                eprintln!("site {}, {way}: {verdict}: {words}", site.number);
+                last[way as usize] = words;
+            }
+        }
+    }
+
+    /// A new phone with new credentials each time, since much-used ones are the first to be refused in a flood.
+    async fn account(&self, site: &Site, way: Way) -> Result<Account> {
+        let mut command = Command::new("sh");
+        command
+            .args(["-c", &self.sign_in])
+            .env("ACCOUNT", &site.account)
+            .stdin(Stdio::null())
+            .kill_on_drop(true);
+        let output = tokio::time::timeout(self.deadline, command.output()).await;
+        let output = output.context("the command for credentials did not end in time")??;
+        let why = String::from_utf8_lossy(&output.stderr);
+        ensure!(output.status.success(), "the command for credentials failed: {}", why.trim());
+        let credentials = String::from_utf8_lossy(&output.stdout).trim().parse()?;
+        let (https_only, deadline) = (way == Way::Https, self.deadline);
+        let options = Options { site: Some(0), https_only, deadline, ..Options::default() };
+        Ok(site.client.account(&site.account, credentials, options)?)
+    }
+}
+
+impl Site {
+    /// Each account has its own, so that another's key cannot pass for it.
+    fn key(&self) -> BackupKey {
+        let digest = aws_lc_rs::digest::digest(&aws_lc_rs::digest::SHA256, self.account.as_bytes());
+        BackupKey::new(digest.as_ref().try_into().expect("SHA-256 has 32 bytes"))
+    }
+
+    /// Gives the time that a person would have waited after typing.
+    async fn probe(&self, mut account: Account) -> Result<Duration, (Verdict, String)> {
+        // If someone has changed the password, this keeps the prober from guessing on until the account locks.
+        match account.status().await {
+            Outcome::Active { guesses_left: GUESSES } => {}
+            other => return Err(failure(&other)),
+        }
+        account.prepare().await;
+        let typed = Instant::now();
+        match account.recover(Password::new(PASSWORD)).await {
+            Outcome::Key { key, .. } if key.expose() != self.key().expose() => {
+                Err((Verdict::Altered, "the account holds another key".into()))
+            }
+            Outcome::Key { guesses_left: GUESSES, .. } => Ok(typed.elapsed()),
+            other => Err(failure(&other)),
+        }
+    }
+}
+
+fn failure(outcome: &Outcome) -> (Verdict, String) {
+    let verdict = match outcome {
+        Outcome::Refused { .. } => Verdict::Refused,
+        Outcome::Unknown { .. } => Verdict::Unknown,
+        Outcome::Denied { .. } => Verdict::Denied,
+        _ => Verdict::Altered,
+    };
+    (verdict, outcome.to_string())
+}
