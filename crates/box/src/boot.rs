@@ -8,7 +8,7 @@ use std::thread;
 use std::time::Duration;
 
 use hushvault_core::keys::{Keys, Seed};
-use hushvault_core::{Journal, Shelf, Start, Vault};
+use hushvault_core::{Journal, Start, Store, Vault};
 use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
@@ -176,7 +176,7 @@ impl Booting {
             Driver::new(
                 Vault::new(start, Duration::ZERO),
                 journal,
-                std::array::from_fn(|_| Shelf::new(disk.view(), keys.clone())),
+                std::array::from_fn(|_| Store::new(disk.view(), keys.clone())),
                 metrics.clone(),
             )?
         };

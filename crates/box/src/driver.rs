@@ -10,7 +10,7 @@ use hushvault_core::admission::Sighting;
 use hushvault_core::amendment::{Amendment, InForce};
 use hushvault_core::order::{OrderError, Signed, SignedOrder};
 use hushvault_core::{
-    Answer, Ask, Effect, Event, Journal, JournalJob, LOGS, Notice, Seat, Shelf, ShelfJob, Status, Ticket,
+    Answer, Ask, Effect, Event, Journal, JournalJob, LOGS, Notice, Seat, Status, Store, StoreJob, Ticket,
     Vault,
 };
 use tokio::sync::{mpsc, oneshot, watch};
@@ -102,7 +102,7 @@ pub struct Driver {
     asks: mpsc::Receiver<Asked>,
     journal: mpsc::UnboundedSender<JournalJob>,
     /// By log, so that a rebuild opens records on five cores, and one log's sync holds up no other.
-    shelves: Vec<mpsc::UnboundedSender<ShelfJob>>,
+    stores: Vec<mpsc::UnboundedSender<StoreJob>>,
     links: HashMap<Seat, Outbox>,
     waiting: HashMap<Ticket, oneshot::Sender<Answer>>,
     last_ticket: Ticket,
@@ -118,7 +118,7 @@ impl Driver {
     pub fn new(
         vault: Vault,
         mut journal: Journal<FileDisk, AnyChip>,
-        shelves: [Shelf<FileDisk>; LOGS],
+        stores: [Store<FileDisk>; LOGS],
         metrics: Arc<Metrics>,
     ) -> io::Result<(Self, VaultHandle)> {
         let (input_sender, inputs) = mpsc::channel(QUEUE);
@@ -138,8 +138,8 @@ impl Driver {
             seconds.observe(started.elapsed().as_secs_f64());
             Event::Journal(done)
         })?;
-        let start = |mut shelf: Shelf<_>| handle.worker("shelf", move |job| Event::Shelf(shelf.run(job)));
-        let shelves = shelves.into_iter().map(start).collect::<io::Result<_>>()?;
+        let start = |mut store: Store<_>| handle.worker("store", move |job| Event::Store(store.run(job)));
+        let stores = stores.into_iter().map(start).collect::<io::Result<_>>()?;
         let (links, waiting) = (HashMap::new(), HashMap::new());
         Ok((
             Self {
@@ -148,7 +148,7 @@ impl Driver {
                 inputs,
                 asks,
                 journal,
-                shelves,
+                stores,
                 links,
                 waiting,
                 last_ticket: 0,
@@ -240,7 +240,7 @@ impl Driver {
             }
             Effect::Answer { ticket, answer } => drop(self.waiting.remove(&ticket).map(|to| to.send(answer))),
             Effect::Journal(job) => drop(self.journal.send(job)),
-            Effect::Shelf(job) => drop(self.shelves[job.log()].send(job)),
+            Effect::Store(job) => drop(self.stores[job.log()].send(job)),
             Effect::Notice(notice) => self.report(&notice),
             Effect::Seen(sightings) => self.seen.extend(sightings),
         }

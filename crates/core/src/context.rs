@@ -14,9 +14,9 @@ use crate::hardware::Position;
 use crate::keys::Keys;
 use crate::order::Incarnation;
 use crate::requests::{Answer, Outcome};
-use crate::shelf::Task;
-use crate::stock::Duty;
-use crate::{JournalJob, LOGS, Notice, Seat, ShelfJob};
+use crate::storage::Duty;
+use crate::storage::store::Task;
+use crate::{JournalJob, LOGS, Notice, Seat, StoreJob};
 
 /// Timing and sizes. None of them matters for safety.
 #[derive(Clone, Copy, Debug)]
@@ -70,8 +70,8 @@ pub enum Effect {
     },
     /// Run it with `Journal::run`. Only one is under way at a time.
     Journal(JournalJob),
-    /// Run these with `Shelf::run`, in order. The core bounds how many wait.
-    Shelf(ShelfJob),
+    /// Run these with `Store::run`, in order. The core bounds how many wait.
+    Store(StoreJob),
     /// For the operator's log. It names no account.
     Notice(Notice),
     /// Give these to `Recent::note_all`.
@@ -95,8 +95,8 @@ pub(crate) struct Context {
     pub seen: [Position; LOGS],
     /// For each log, the furthest entry that a committed batch says its box had applied.
     pub seen_elsewhere: [Position; LOGS],
-    /// Shelf jobs that are not yet done.
-    pub shelf_backlog: usize,
+    /// Store jobs that are not yet done.
+    pub store_backlog: usize,
     /// They ride on the next batch, to whichever log.
     pub sightings: Vec<Sighting>,
     pub effects: Vec<Effect>,
@@ -117,7 +117,7 @@ impl Context {
             duty: Duty::Nothing,
             seen: Default::default(),
             seen_elsewhere: Default::default(),
-            shelf_backlog: 0,
+            store_backlog: 0,
             sightings: Vec::new(),
             effects: Vec::new(),
         }
@@ -151,14 +151,14 @@ impl Context {
         self.effects.push(Effect::Answer { ticket, answer: Answer(outcome) });
     }
 
-    pub fn shelve(&mut self, log: usize, task: Task) {
-        self.shelf_backlog += 1;
-        self.effects.push(Effect::Shelf(ShelfJob { log, task }));
+    pub fn store(&mut self, log: usize, task: Task) {
+        self.store_backlog += 1;
+        self.effects.push(Effect::Store(StoreJob { log, task }));
     }
 
     /// Work that can wait does so while this is true.
-    pub fn shelf_is_busy(&self) -> bool {
-        self.shelf_backlog > 64
+    pub fn store_is_busy(&self) -> bool {
+        self.store_backlog > 64
     }
 
     pub fn notice(&mut self, notice: Notice) {

@@ -78,12 +78,12 @@ pub(crate) enum LogFrame {
         wanted: Vec<Locator>,
     },
     Records(Records),
-    WantStretch {
+    WantRange {
         first: Slot,
         slots: u32,
     },
     /// Consecutive slots, straight from the sender's disk, so the receiver verifies them.
-    Stretch {
+    Range {
         first: Slot,
         bytes: Bytes,
     },

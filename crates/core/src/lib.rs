@@ -23,7 +23,6 @@ mod fixtures;
 #[path = "../tests/forgeries/attempts.rs"]
 mod forgeries;
 mod frame;
-mod journal;
 mod lanes;
 mod ledger;
 mod notice;
@@ -31,16 +30,14 @@ mod opening;
 mod record;
 mod replica;
 mod requests;
-mod shelf;
 mod status;
-mod stock;
+mod storage;
 mod vault;
 
 #[cfg(feature = "replay")]
 pub use consensus::replay;
 pub use context::{Effect, Pace, Ticket};
 pub use frame::MAX_FRAME;
-pub use journal::{Found, Journal, JournalDone, JournalJob};
 pub use ledger::Ledger;
 #[cfg(feature = "fill")]
 pub use ledger::fill;
@@ -48,8 +45,9 @@ pub use ledger::saved::{Restored, SavedTables};
 pub use notice::Notice;
 pub use record::Locator;
 pub use requests::{Answer, Ask};
-pub use shelf::{Shelf, ShelfDone, ShelfJob};
 pub use status::{LogStatus, Objection, Status};
+pub use storage::journal::{Found, Journal, JournalDone, JournalJob};
+pub use storage::store::{Store, StoreDone, StoreJob};
 pub use vault::{Event, Start, Vault};
 
 /// How many logs a fleet has. Every log spans every box.

@@ -11,8 +11,8 @@ use crate::charter::Signature;
 use crate::command::{Batch, Command};
 use crate::context::Context;
 use crate::frame::Frame;
-use crate::journal::LogCopy;
 use crate::order::{Incarnation, OrderError, OrderId, SignedOrder};
+use crate::storage::journal::LogCopy;
 use crate::{Ledger, Seat};
 
 #[derive(Clone)]

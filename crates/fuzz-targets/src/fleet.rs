@@ -12,7 +12,7 @@ use hushvault_core::hardware::{Chip, Disk, Position};
 use hushvault_core::keys::{Keys, Membership, Seed};
 use hushvault_core::order::{Order, Reopening, SignedOrder};
 use hushvault_core::{
-    Answer, Ask, Effect, Event, Journal, LOGS, Ledger, Locator, Pace, Seat, Shelf, Start, Vault,
+    Answer, Ask, Effect, Event, Journal, LOGS, Ledger, Locator, Pace, Seat, Start, Store, Vault,
 };
 use hushvault_protocol::GUESSES;
 use hushvault_protocol::envelope::{SealedCall, Ticket};
@@ -56,7 +56,7 @@ pub static KEYS: LazyLock<Arc<Keys>> = LazyLock::new(|| Keys::new(&MEMBERSHIP).i
 struct Machine {
     vault: Vault,
     journal: Journal<Files, NumberedChip>,
-    shelf: Shelf<Files>,
+    store: Store<Files>,
     disk: Files,
 }
 
@@ -74,8 +74,8 @@ impl Machine {
             found,
             ledgers,
         };
-        let shelf = Shelf::new(disk.clone(), KEYS.clone());
-        Self { vault: Vault::new(start, Duration::ZERO), journal, shelf, disk }
+        let store = Store::new(disk.clone(), KEYS.clone());
+        Self { vault: Vault::new(start, Duration::ZERO), journal, store, disk }
     }
 }
 
@@ -177,7 +177,7 @@ impl Fleet {
                 Effect::Journal(job) => {
                     self.events.push_back((seat, Event::Journal(machine.journal.run(job))))
                 }
-                Effect::Shelf(job) => self.events.push_back((seat, Event::Shelf(machine.shelf.run(job)))),
+                Effect::Store(job) => self.events.push_back((seat, Event::Store(machine.store.run(job)))),
                 Effect::Notice(notice) => self.bad_frames += usize::from(notice.kind() == "bad_frame"),
                 Effect::Seen(_) => {}
             }

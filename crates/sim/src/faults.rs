@@ -48,7 +48,7 @@ pub enum Fault {
 pub enum Moment {
     Proposal,
     JournalJob,
-    ShelfJob,
+    StoreJob,
     Answer,
     /// Elections, seat swaps, snapshots and the steps of a reopening all give notice.
     Notice,
@@ -171,7 +171,7 @@ impl World {
         }
         let fault = self.dice.pick(&self.plan.faults);
         if self.dice.chance(0.5) {
-            let moment = self.dice.pick(&[Proposal, JournalJob, ShelfJob, Answer, Notice, Notice, Order]);
+            let moment = self.dice.pick(&[Proposal, JournalJob, StoreJob, Answer, Notice, Notice, Order]);
             self.operator.traps.push((moment, fault));
         } else {
             let victims = self.choose_victims();

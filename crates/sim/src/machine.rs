@@ -5,7 +5,7 @@ use std::fmt::Write;
 use hushvault_core::amendment::Tenure;
 use hushvault_core::hardware::Chip;
 use hushvault_core::keys::Keys;
-use hushvault_core::{Journal, LOGS, Ledger, SavedTables, Seat, Shelf, Start, Status, Vault};
+use hushvault_core::{Journal, LOGS, Ledger, SavedTables, Seat, Start, Status, Store, Vault};
 
 use super::agenda::{millis, seconds};
 use super::hardware::Hardware;
@@ -125,8 +125,8 @@ impl World {
         };
         let clock_offset = self.dice.up_to(seconds(1000));
         let vault = Vault::new(start, now + clock_offset);
-        let shelf = Shelf::new(hardware, self.keys.clone());
-        machine.process = Some(Process::new(vault, journal, shelf, clock_offset, self.plan.boxes));
+        let store = Store::new(hardware, self.keys.clone());
+        machine.process = Some(Process::new(vault, journal, store, clock_offset, self.plan.boxes));
         machine.life += 1;
         let address = Address { machine: index, life: machine.life };
         self.trace(format_args!("starts: {}", self.describe(index)));

@@ -9,7 +9,7 @@ use hushvault_core::calls::{Asking, Call, Circumstances, Reading, Step};
 use hushvault_core::hardware::Disk;
 use hushvault_core::order::{Signed, SignedOrder};
 use hushvault_core::{
-    Answer, Effect, Event, Journal, JournalJob, Locator, Notice, Seat, Shelf, ShelfJob, Ticket, Vault,
+    Answer, Effect, Event, Journal, JournalJob, Locator, Notice, Seat, Store, StoreJob, Ticket, Vault,
 };
 use hushvault_protocol::wire::Hint;
 
@@ -31,9 +31,9 @@ const RUNNING: &str = "only a running box is given work";
 pub struct Process {
     pub vault: Vault,
     journal: Journal<Hardware, Hardware>,
-    shelf: Shelf<Hardware>,
+    store: Store<Hardware>,
     journal_job: Option<JournalJob>,
-    shelf_jobs: VecDeque<ShelfJob>,
+    store_jobs: VecDeque<StoreJob>,
     /// The delivery behind each open ask, and when it was asked.
     asks: BTreeMap<Ticket, (usize, Asking, Duration)>,
     last_ticket: Ticket,
@@ -66,7 +66,7 @@ pub enum Input {
     Unlinked(Seat),
     Frame(Seat, Bytes),
     RunJournalJob,
-    RunShelfJob,
+    RunStoreJob,
     /// This delivery from a gateway.
     Call(usize),
     Read(usize, Locator, Box<Reading>),
@@ -78,16 +78,16 @@ impl Process {
     pub fn new(
         vault: Vault,
         journal: Journal<Hardware, Hardware>,
-        shelf: Shelf<Hardware>,
+        store: Store<Hardware>,
         clock_offset: Duration,
         seats: usize,
     ) -> Self {
         Self {
             vault,
             journal,
-            shelf,
+            store,
             journal_job: None,
-            shelf_jobs: VecDeque::new(),
+            store_jobs: VecDeque::new(),
             asks: BTreeMap::new(),
             last_ticket: 0,
             wake_at: None,
@@ -110,15 +110,15 @@ impl Process {
 
     /// Runs the first few disk and chip operations of the jobs under way. Returns whether there were any.
     pub fn interrupt_jobs(&mut self, hardware: &Hardware, dice: &mut Dice) -> bool {
-        let (journal_job, shelf_job) = (self.journal_job.take(), self.shelf_jobs.pop_front());
-        let any = journal_job.is_some() || shelf_job.is_some();
+        let (journal_job, store_job) = (self.journal_job.take(), self.store_jobs.pop_front());
+        let any = journal_job.is_some() || store_job.is_some();
         if let Some(job) = journal_job {
             hardware.fail_after(dice.below(8));
             self.journal.run(job);
         }
-        if let Some(job) = shelf_job {
+        if let Some(job) = store_job {
             hardware.fail_after(dice.below(8));
-            self.shelf.run(job);
+            self.store.run(job);
         }
         any
     }
@@ -178,7 +178,7 @@ impl World {
                 self.hand(index, Event::Frame { from, frame })
             }
             Input::RunJournalJob => self.run_journal_job(index),
-            Input::RunShelfJob => self.run_shelf_job(address),
+            Input::RunStoreJob => self.run_store_job(address),
             Input::Call(delivery) => self.take_call(address, delivery)?,
             Input::Read(delivery, locator, reading) => self.read(address, delivery, &locator, *reading)?,
             Input::Amendment(signed) => {
@@ -238,13 +238,13 @@ impl World {
                 self.after_disk(address, Input::RunJournalJob);
                 self.reach(Moment::JournalJob, index);
             }
-            Effect::Shelf(job) => {
-                let jobs = &mut self.process(index).shelf_jobs;
+            Effect::Store(job) => {
+                let jobs = &mut self.process(index).store_jobs;
                 jobs.push_back(job);
                 if jobs.len() == 1 {
-                    self.after_disk(address, Input::RunShelfJob);
+                    self.after_disk(address, Input::RunStoreJob);
                 }
-                self.reach(Moment::ShelfJob, index);
+                self.reach(Moment::StoreJob, index);
             }
             // The simulated network damages no frame, so either the sender or the check is wrong.
             Effect::Notice(notice @ Notice::BadFrame(_)) => return Err(format!("box {index}: {notice}")),
@@ -276,14 +276,14 @@ impl World {
         self.hand(index, Event::Journal(done));
     }
 
-    fn run_shelf_job(&mut self, address: Address) {
+    fn run_store_job(&mut self, address: Address) {
         let process = self.process(address.machine);
-        let Some(job) = process.shelf_jobs.pop_front() else { return };
-        let done = process.shelf.run(job);
-        if !process.shelf_jobs.is_empty() {
-            self.after_disk(address, Input::RunShelfJob);
+        let Some(job) = process.store_jobs.pop_front() else { return };
+        let done = process.store.run(job);
+        if !process.store_jobs.is_empty() {
+            self.after_disk(address, Input::RunStoreJob);
         }
-        self.hand(address.machine, Event::Shelf(done));
+        self.hand(address.machine, Event::Store(done));
     }
 
     fn take_call(&mut self, address: Address, delivery: usize) -> Checked {

@@ -52,9 +52,9 @@ use crate::amendment::{InForce, Tenure};
 use crate::context::Context;
 use crate::frame::{Checkpoint, Entry, Frame, LogFrame};
 use crate::hardware::{Position, first_term};
-use crate::journal::{Edit, LogCopy};
 use crate::ledger::blocks::Tip;
 use crate::opening::Opening;
+use crate::storage::journal::{Edit, LogCopy};
 use crate::{Notice, Seat};
 
 /// How soon a log could commit something for this box, soonest first.

@@ -15,10 +15,10 @@ use super::seats::SeatChange;
 use crate::context::Context;
 use crate::frame::{Checkpoint, Entry, Frame, LogFrame, Parcel, Payload};
 use crate::hardware::{Position, first_term};
-use crate::journal::{Edit, LogCopy};
 use crate::ledger::blocks::Tip;
 use crate::opening::Opening;
 use crate::order::{Incarnation, OrderId};
+use crate::storage::journal::{Edit, LogCopy};
 use crate::{Notice, Seat};
 
 const HEARTBEAT_TICKS: usize = 5;
@@ -55,7 +55,7 @@ pub(super) struct Node {
     pub routes: Routes,
     /// The relay that brought the last append, if one did. Acknowledgements go back the same way.
     pub fed_by: Option<Seat>,
-    /// The newest checkpoint that the shelf has made durable. A segment starts from it.
+    /// The newest checkpoint that the store has made durable. A segment starts from it.
     pub saved: Option<Checkpoint>,
     /// The snapshot that Raft is restoring.
     restoring: Option<Checkpoint>,

@@ -12,11 +12,11 @@ use super::rule::WrongTry;
 use super::{Fact, Ledger, SlotChange};
 use crate::frame::Checkpoint;
 use crate::hardware::{Chip, Disk, Position};
-use crate::journal::{Edit, Job};
 use crate::keys::{AccountHash, Keys, TryId};
 use crate::record::Record;
-use crate::shelf::Task;
-use crate::{Journal, JournalJob, LOGS, Shelf, ShelfJob};
+use crate::storage::journal::{Edit, Job};
+use crate::storage::store::Task;
+use crate::{Journal, JournalJob, LOGS, Store, StoreJob};
 
 /// An account as it is to be found on the disks.
 pub struct Account<'a> {
@@ -32,15 +32,15 @@ pub struct Fill<D> {
     keys: Arc<Keys>,
     block_facts: u32,
     ledger: Ledger,
-    shelves: Vec<Shelf<D>>,
+    stores: Vec<Store<D>>,
 }
 
 impl<D: Disk> Fill<D> {
     /// `disks` must be empty, and there must be at least one.
     pub fn for_each_log(keys: &Arc<Keys>, block_facts: u32, disks: impl Fn() -> Vec<D>) -> [Self; LOGS] {
         Ledger::for_each_log(keys).map(|ledger| {
-            let shelves = disks().into_iter().map(|disk| Shelf::new(disk, keys.clone())).collect();
-            Self { keys: keys.clone(), block_facts, ledger, shelves }
+            let stores = disks().into_iter().map(|disk| Store::new(disk, keys.clone())).collect();
+            Self { keys: keys.clone(), block_facts, ledger, stores }
         })
     }
 
@@ -60,9 +60,9 @@ impl<D: Disk> Fill<D> {
             self.guess_wrong(hash, wrong_tries);
             pieces.extend(self.ledger.end_entry(&self.keys, self.block_facts));
         }
-        for shelf in &mut self.shelves {
+        for store in &mut self.stores {
             for task in [Task::Put(puts.clone()), Task::Flush(pieces.clone())] {
-                shelf.run(ShelfJob { log, task }).result?;
+                store.run(StoreJob { log, task }).result?;
             }
         }
         Ok(())

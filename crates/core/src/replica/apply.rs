@@ -22,7 +22,7 @@ impl Replica {
             self.ledger.prefetch(&commands.filter_map(|command| command.usual_account()).collect::<Vec<_>>());
             self.ledger.begin_entry(at.index);
             for Batch { origin, number, seen, commands, sightings } in batches {
-                let (ledger, puts) = (&mut self.ledger, &mut self.stock.puts);
+                let (ledger, puts) = (&mut self.ledger, self.storage.puts());
                 ledger.widen_horizon(seen.map(|at| at.index));
                 cx.seen_elsewhere = std::array::from_fn(|log| cx.seen_elsewhere[log].max(seen[log]));
                 let rulings = commands.into_iter().map(|command| ledger.rule_on(command, &cx.keys, puts));
@@ -37,7 +37,7 @@ impl Replica {
                 origins.push(origin.seat());
             }
             let block = self.ledger.end_entry(&cx.keys, cx.charter.block_facts);
-            self.stock.applied(weight, block);
+            self.storage.applied(weight, block);
             cx.seen[self.log] = at;
         }
         // The ledger also grows by blocks from peers, which name no term.

@@ -16,10 +16,10 @@ use crate::hardware::Position;
 use crate::ledger::blocks::Tip;
 use crate::record::Locator;
 use crate::status::Objection;
-use crate::stock::Stock;
-use crate::{Ledger, LogStatus, Notice, Seat, Ticket, shelf};
+use crate::storage::{Storage, store};
+use crate::{Ledger, LogStatus, Notice, Seat, Ticket};
 
-/// A new start for the node. It waits until the shelf durably holds the ledger and records that it
+/// A new start for the node. It waits until the store durably holds the ledger and records that it
 /// stands on, or the node would acknowledge enrollments that it does not have.
 enum PendingRestore {
     Snapshot(Box<RaftFrame>, Tip),
@@ -47,7 +47,7 @@ pub(crate) struct Replica {
     /// The term whose leader the proposer has been sending to.
     proposer_term: u64,
     pub ledger: Ledger,
-    stock: Stock,
+    storage: Storage,
 }
 
 impl Replica {
@@ -64,7 +64,7 @@ impl Replica {
             next_articles: Default::default(),
             proposer: Proposer::default(),
             proposer_term: 0,
-            stock: Stock::new(cx, log, &ledger),
+            storage: Storage::new(cx, log, &ledger),
             ledger,
         }
     }
@@ -80,7 +80,7 @@ impl Replica {
     }
 
     pub fn fetch_record(&mut self, cx: &mut Context, ticket: Ticket, locator: Locator) {
-        self.stock.fetch_for(cx, &self.ledger, ticket, locator);
+        self.storage.fetch_for(cx, &self.ledger, ticket, locator);
     }
 
     pub fn receive(&mut self, cx: &mut Context, from: Seat, frame: LogFrame) {
@@ -92,7 +92,7 @@ impl Replica {
             LogFrame::Propose(batch) => self.consensus.propose(cx, from, batch),
             LogFrame::Committed(at) => self.consensus.hear_of_commit(at),
             LogFrame::Leaderless(end) => self.consensus.hear_of_candidate(cx, from, end),
-            other => self.stock.receive(cx, &mut self.ledger, from, other),
+            other => self.storage.receive(cx, &mut self.ledger, from, other),
         }
     }
 
@@ -110,8 +110,8 @@ impl Replica {
         self.pending.get_or_insert(PendingRestore::Snapshot(frame.into(), tip));
     }
 
-    pub fn shelf_done(&mut self, cx: &mut Context, done: shelf::Done) {
-        if let Some(flushed) = self.stock.done(cx, &mut self.ledger, done) {
+    pub fn store_done(&mut self, cx: &mut Context, done: store::Done) {
+        if let Some(flushed) = self.storage.done(cx, &mut self.ledger, done) {
             self.consensus.checkpoint(flushed);
         }
     }
@@ -126,13 +126,13 @@ impl Replica {
         self.consensus.tick_as_leader(cx, joiners, self.ledger.in_force());
         self.send_batches(cx);
         let view = self.consensus.view();
-        self.stock.tick(cx, &self.ledger, view.is_current);
+        self.storage.tick(cx, &self.ledger, view.is_current);
         self.consensus.end_tick(cx);
         self.objection.take_if(|_| view.has_this_era);
     }
 
     pub fn poll(&mut self, cx: &mut Context) {
-        match self.pending.take_if(|pending| self.stock.holds(pending.tip())) {
+        match self.pending.take_if(|pending| self.storage.holds(pending.tip())) {
             Some(PendingRestore::Snapshot(frame, _)) => self.consensus.restore(*frame),
             Some(PendingRestore::Copy(reopened)) => self.judge_copy(cx, reopened),
             None => {}
@@ -147,7 +147,7 @@ impl Replica {
         self.consensus.cut_entries(cx);
         self.advance(cx);
         let goal = self.pending.as_ref().map(PendingRestore::tip);
-        self.stock.poll(cx, &mut self.ledger, goal, self.consensus.view().applied);
+        self.storage.poll(cx, &mut self.ledger, goal, self.consensus.view().applied);
         self.consensus.end_poll();
     }
 
@@ -175,7 +175,7 @@ impl Replica {
 
     pub fn give_up(&mut self, cx: &mut Context, serving: bool) {
         self.proposer.tick(cx, serving);
-        self.stock.give_up(cx, serving);
+        self.storage.give_up(cx, serving);
     }
 
     /// A new chip is seated only once it would also count in a reopening.
@@ -185,7 +185,7 @@ impl Replica {
 
     /// It has caught up, records included, and may be given its seat.
     pub fn is_fit(&self) -> bool {
-        self.consensus.view().is_current && self.stock.is_whole()
+        self.consensus.view().is_current && self.storage.is_whole()
     }
 
     pub fn status(&self, cx: &Context, now: Duration, copy: Position) -> LogStatus {
@@ -201,11 +201,11 @@ impl Replica {
             committed: view.committed,
             applied: view.applied.index,
             copy: if baseless { Position::GENESIS } else { copy },
-            missing_records: self.stock.missing() as u64,
-            missing_ledger_bytes: self.stock.missing_bytes(&self.ledger),
+            missing_records: self.storage.missing_records() as u64,
+            missing_ledger_bytes: self.storage.missing_bytes(&self.ledger),
             ledger_bytes: self.ledger.head().offset,
             unsaved_ledger_bytes: self.ledger.head().offset - self.ledger.saved_bytes,
-            rebuild_seconds_left: self.stock.seconds_left(&self.ledger),
+            rebuild_seconds_left: self.storage.seconds_left(&self.ledger),
             enrollments: totals.enrollments,
             wrong_guesses: totals.wrong_guesses,
             lockouts: totals.lockouts,

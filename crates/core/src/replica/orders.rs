@@ -5,9 +5,9 @@ use crate::amendment::{Article, InForce};
 use crate::command::{Batch, Command};
 use crate::consensus::RaftFrame;
 use crate::context::Context;
-use crate::journal::LogCopy;
 use crate::opening::Opening;
 use crate::status::Objection;
+use crate::storage::journal::LogCopy;
 use crate::{Notice, encode};
 
 const ARTICLE_TICKS: u32 = 10;

@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use super::Vault;
-use crate::journal::{Done, Job};
 use crate::opening::Opening;
 use crate::replica::Reopened;
+use crate::storage::journal::{Done, Job};
 use crate::{Effect, Found, JournalDone, JournalJob, LOGS, Notice};
 
 pub(super) struct Journaling {
@@ -48,7 +48,7 @@ impl Vault {
         } else if let Some(opening) = &mut self.opening
             && let Some(log) = opening.to_open.pop()
         {
-            // An older copy matters too: it may hold enrollments that only a damaged shelf has taken in.
+            // An older copy matters too: it may hold enrollments that only a damaged store has taken in.
             Job::Read { log, at: opening.signed.order.copies[log].min(self.journal.found.copies[log]) }
         } else if self.sync_at().is_none_or(|at| at > self.cx.now) {
             return;

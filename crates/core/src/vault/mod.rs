@@ -21,8 +21,8 @@ use crate::opening::Opening;
 use crate::order::{Incarnation, OrderError, SignedOrder};
 use crate::replica::Replica;
 use crate::requests::{Outcome, Requests};
-use crate::stock::Duty;
-use crate::{Ask, Effect, Found, JournalDone, LOGS, Ledger, Notice, Pace, Seat, ShelfDone, Status, Ticket};
+use crate::storage::Duty;
+use crate::{Ask, Effect, Found, JournalDone, LOGS, Ledger, Notice, Pace, Seat, Status, StoreDone, Ticket};
 
 /// A box that has had a call within this time counts as one that gateways are using.
 const CALLS_TICKS: u32 = 2;
@@ -56,7 +56,7 @@ pub enum Event {
         ask: Ask,
     },
     Journal(JournalDone),
-    Shelf(ShelfDone),
+    Store(StoreDone),
     /// The box is about to stop. It goes on voting and answering, but hands over its logs.
     Leave,
 }
@@ -135,10 +135,10 @@ impl Vault {
                 None => self.cx.notice(Notice::BadFrame(from)),
             },
             Event::Journal(done) => self.end_journal_job(done),
-            Event::Shelf(ShelfDone { log, result }) => {
-                self.cx.shelf_backlog -= 1;
+            Event::Store(StoreDone { log, result }) => {
+                self.cx.store_backlog -= 1;
                 match result {
-                    Ok(done) => self.logs[log].shelf_done(&mut self.cx, done),
+                    Ok(done) => self.logs[log].store_done(&mut self.cx, done),
                     Err(error) => self.halt(&error),
                 }
             }

@@ -8,10 +8,10 @@ use crate::consensus::*;
 use crate::fixtures::{context, incarnation};
 use crate::frame::{Checkpoint, Join};
 use crate::hardware::first_term;
-use crate::journal::LogCopy;
 use crate::opening::Opening;
 use crate::order::{Incarnation, Reopening, Signed};
 use crate::replica::{Reopened, Replica};
+use crate::storage::journal::LogCopy;
 use crate::{LOGS, Ledger};
 
 fn founders() -> Vec<Incarnation> {

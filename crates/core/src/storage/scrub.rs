@@ -1,4 +1,4 @@
-//! The scrub reads the shelf over and over, so that damage is found before anyone needs what it hit.
+//! The scrub reads the store over and over, so that damage is found before anyone needs what it hit.
 //!
 //! A pass goes through the records from the newest down, and then through the ledger file. The newest come
 //! first because an old, truncated or missing file lacks those. While the scrub keeps finding damage it
@@ -6,10 +6,10 @@
 
 use std::time::Duration;
 
+use super::Task;
 use crate::context::Context;
 use crate::ledger::blocks::Head;
 use crate::record::Slot;
-use crate::shelf::Task;
 use crate::{Ledger, Notice};
 
 /// At the default pace, a pass over 600 million accounts takes about a day.
@@ -29,7 +29,7 @@ pub(super) struct Scrub {
     log: usize,
     place: Place,
     urgent: bool,
-    /// `None` while the shelf is checking.
+    /// `None` while the store is checking.
     next_step: Option<Duration>,
 }
 
@@ -54,14 +54,14 @@ impl Scrub {
             Place::Records(end) => {
                 let start = end.saturating_sub(cx.pace.chunk_records as Slot);
                 (self.place, self.next_step) = (Place::Records(start), None);
-                cx.shelve(
+                cx.store(
                     self.log,
                     Task::CheckRecords((start..end).filter_map(|slot| ledger.locator(slot)).collect()),
                 );
             }
             Place::Blocks(head) if head.offset < flushed => {
                 self.next_step = None;
-                cx.shelve(self.log, Task::CheckBlocks(head));
+                cx.store(self.log, Task::CheckBlocks(head));
             }
             Place::Blocks(_) => {
                 (self.place, self.next_step) = (Place::Resting, Some(cx.now + cx.ticks(PASS_TICKS)))

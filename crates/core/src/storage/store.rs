@@ -1,4 +1,4 @@
-//! The shelf: the record files and the ledger files. Nothing read from it is believed until it opens.
+//! The store: the record files and the ledger files. Nothing read from it is believed until it opens.
 
 use std::io;
 use std::sync::Arc;
@@ -13,13 +13,13 @@ use crate::ledger::Put;
 use crate::ledger::blocks::{CHUNK, Head, LEDGER_FILES, Piece};
 use crate::record::{Locator, NO_VERSION, RECORD_FILES, Sealed, Slot, slot_offset};
 
-pub struct ShelfJob {
+pub struct StoreJob {
     pub(crate) log: usize,
     pub(crate) task: Task,
 }
 
-impl ShelfJob {
-    /// Only the jobs of one log need to run in order, so each log may have a shelf of its own.
+impl StoreJob {
+    /// Only the jobs of one log need to run in order, so each log may have a store of its own.
     pub fn log(&self) -> usize {
         self.log
     }
@@ -39,15 +39,15 @@ pub(crate) enum Task {
         asker: Seat,
         offset: u64,
     },
-    ReadStretch {
+    ReadRange {
         asker: Seat,
         first: Slot,
         slots: usize,
     },
     /// Finds out which of these records this disk lacks.
-    Seek(Vec<Locator>),
+    FindMissing(Vec<Locator>),
     /// Writes those of the wanted records that open. `bytes` are a peer's slots, from `first` on.
-    Stow {
+    PutRange {
         wanted: Vec<Locator>,
         first: Slot,
         bytes: Bytes,
@@ -56,7 +56,7 @@ pub(crate) enum Task {
     CheckBlocks(Head),
 }
 
-pub struct ShelfDone {
+pub struct StoreDone {
     pub(crate) log: usize,
     pub(crate) result: io::Result<Done>,
 }
@@ -68,28 +68,28 @@ pub(crate) enum Done {
         asker: Seat,
         reply: LogFrame,
     },
-    /// Both with the records that are still lacking.
-    Sought(Vec<Locator>),
-    Stowed(Vec<Locator>),
+    /// Both with the records that are still missing.
+    FoundMissing(Vec<Locator>),
+    PutRange(Vec<Locator>),
     DamagedRecords(Vec<Locator>),
     /// How far the chain holds, within one chunk.
     CheckedBlocks(Head),
 }
 
 /// Reads and writes the record files and ledger files. It blocks, so a box gives it a thread.
-pub struct Shelf<D> {
+pub struct Store<D> {
     disk: D,
     keys: Arc<Keys>,
     /// After a failed write, a flush would vouch for records that are not there.
     failed: bool,
 }
 
-impl<D: Disk> Shelf<D> {
+impl<D: Disk> Store<D> {
     pub fn new(disk: D, keys: Arc<Keys>) -> Self {
         Self { disk, keys, failed: false }
     }
 
-    pub fn run(&mut self, ShelfJob { log, task }: ShelfJob) -> ShelfDone {
+    pub fn run(&mut self, StoreJob { log, task }: StoreJob) -> StoreDone {
         let result = match task {
             _ if self.failed => Err(io::Error::other("an earlier write failed")),
             Task::Put(puts) => self.put(log, &puts).map(|()| Done::Put),
@@ -103,20 +103,22 @@ impl<D: Disk> Shelf<D> {
                 let bytes = self.read_blocks(log, offset).into();
                 Ok(Done::Read { asker, reply: LogFrame::Blocks { offset, bytes } })
             }
-            Task::ReadStretch { asker, first, slots } => {
+            Task::ReadRange { asker, first, slots } => {
                 let bytes = self.disk.read(RECORD_FILES[log], slot_offset(first), slots * Locator::LEN);
-                let reply = LogFrame::Stretch { first, bytes: bytes.unwrap_or_default().into() };
+                let reply = LogFrame::Range { first, bytes: bytes.unwrap_or_default().into() };
                 Ok(Done::Read { asker, reply })
             }
-            Task::Seek(wanted) => Ok(Done::Sought(self.seek(log, &wanted))),
-            Task::Stow { wanted, first, bytes } => self.stow(log, wanted, first, &bytes).map(Done::Stowed),
+            Task::FindMissing(wanted) => Ok(Done::FoundMissing(self.find_missing(log, &wanted))),
+            Task::PutRange { wanted, first, bytes } => {
+                self.put_range(log, wanted, first, &bytes).map(Done::PutRange)
+            }
             Task::CheckRecords(locators) => self.check_records(log, &locators).map(Done::DamagedRecords),
             Task::CheckBlocks(from) => {
                 Ok(Done::CheckedBlocks(from.verify(&self.keys, log, &self.read_blocks(log, from.offset))))
             }
         };
         self.failed = result.is_err();
-        ShelfDone { log, result }
+        StoreDone { log, result }
     }
 
     fn put(&mut self, log: usize, puts: &[Put]) -> io::Result<()> {
@@ -147,14 +149,14 @@ impl<D: Disk> Shelf<D> {
         self.disk.read(LEDGER_FILES[log], offset, CHUNK).unwrap_or_default()
     }
 
-    fn seek(&self, log: usize, wanted: &[Locator]) -> Vec<Locator> {
+    fn find_missing(&self, log: usize, wanted: &[Locator]) -> Vec<Locator> {
         let found = wanted.iter().zip(self.read_records(log, wanted));
-        let lacking =
+        let missing =
             found.filter(|(at, sealed)| *sealed == Sealed::ERASED || at.open(&self.keys, sealed).is_none());
-        lacking.map(|(at, _)| *at).collect()
+        missing.map(|(at, _)| *at).collect()
     }
 
-    fn stow(
+    fn put_range(
         &mut self,
         log: usize,
         mut wanted: Vec<Locator>,

@@ -6,6 +6,9 @@
 //! are numbered by their nonces. So frames cannot be spliced or reordered, and no rollback repeats a nonce.
 //! All that an operator can do to a segment is cut it short, which leaves an older copy.
 
+#[cfg(test)]
+mod tests;
+
 use std::io;
 
 use hushvault_protocol::FleetId;

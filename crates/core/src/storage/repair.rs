@@ -1,16 +1,15 @@
-//! Records that the ledger names and this disk may lack. Each is sought on this disk, then at one peer
+//! Repairs single records that the ledger names and this disk may lack. Each is sought on this disk, then at one peer
 //! after another, and at last at all of them.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::{REPLY_TICKS, Source};
+use super::{REPLY_TICKS, Source, Task};
 use crate::context::Context;
 use crate::frame::{Frame, LogFrame, Records};
 use crate::ledger::{Put, SlotChange};
 use crate::record::{Locator, Sealed, Slot};
 use crate::requests::Outcome;
-use crate::shelf::Task;
 use crate::{Ledger, Notice, Ticket};
 
 /// Round 0 asks this disk, the rounds before `ASK_ALL` one peer each, and the rest everyone.
@@ -20,7 +19,7 @@ const ASK_ALL_TICKS: u32 = 15;
 const MAX_CLIENTS: usize = 10_000;
 const CLIENT_TICKS: u32 = 70;
 
-struct Want {
+struct Missing {
     locator: Locator,
     round: u8,
     /// Its fact came from a peer, so no block with that fact is on this disk yet.
@@ -35,22 +34,22 @@ struct Request {
     deadline: Duration,
 }
 
-pub(super) struct Wants {
+pub(super) struct Repair {
     log: usize,
-    wants: BTreeMap<Slot, Want>,
+    missing: BTreeMap<Slot, Missing>,
     new: usize,
     clients: BTreeMap<(Slot, Ticket), Duration>,
     requests: u64,
     request: Option<Request>,
 }
 
-impl Wants {
+impl Repair {
     pub fn new(log: usize) -> Self {
-        Self { log, wants: BTreeMap::new(), new: 0, clients: BTreeMap::new(), requests: 0, request: None }
+        Self { log, missing: BTreeMap::new(), new: 0, clients: BTreeMap::new(), requests: 0, request: None }
     }
 
     pub fn len(&self) -> usize {
-        self.wants.len()
+        self.missing.len()
     }
 
     pub fn holds_up_blocks(&self) -> bool {
@@ -62,15 +61,22 @@ impl Wants {
         match change {
             SlotChange::Filled(locator) => {
                 self.remove(locator.slot);
-                self.wants.insert(locator.slot, Want { locator, round: 0, new: true });
+                self.missing.insert(locator.slot, Missing { locator, round: 0, new: true });
                 self.new += 1;
             }
             SlotChange::Freed(slot) => self.remove(slot),
         }
     }
 
+    /// The records that a range fetch did not get.
+    pub fn take_over(&mut self, ledger: &Ledger, left_over: Vec<Locator>) {
+        for locator in left_over.into_iter().filter(|locator| ledger.holds(locator)) {
+            self.absorbed(SlotChange::Filled(locator));
+        }
+    }
+
     pub fn damaged(&mut self, locator: Locator) {
-        self.wants.entry(locator.slot).or_insert(Want { locator, round: 1, new: false });
+        self.missing.entry(locator.slot).or_insert(Missing { locator, round: 1, new: false });
     }
 
     /// The disk is asked first, since the record may have been on its way there.
@@ -78,12 +84,12 @@ impl Wants {
         if !ledger.holds(&locator) || self.clients.len() >= MAX_CLIENTS {
             return cx.answer(ticket, Outcome::Fetched(None));
         }
-        self.wants.entry(locator.slot).or_insert(Want { locator, round: 0, new: false });
+        self.missing.entry(locator.slot).or_insert(Missing { locator, round: 0, new: false });
         self.clients.insert((locator.slot, ticket), cx.now);
     }
 
     fn remove(&mut self, slot: Slot) {
-        self.new -= usize::from(self.wants.remove(&slot).is_some_and(|want| want.new));
+        self.new -= usize::from(self.missing.remove(&slot).is_some_and(|one| one.new));
     }
 
     fn settle(&mut self, cx: &mut Context, slot: Slot, sealed: Option<Sealed>) {
@@ -94,7 +100,7 @@ impl Wants {
     }
 
     fn is_wanted(&self, locator: &Locator) -> bool {
-        self.wants.get(&locator.slot).is_some_and(|want| want.locator == *locator)
+        self.missing.get(&locator.slot).is_some_and(|one| one.locator == *locator)
     }
 
     pub fn give_up(&mut self, cx: &mut Context, serving: bool) {
@@ -105,16 +111,16 @@ impl Wants {
     }
 
     pub fn is_due(&self, cx: &Context) -> bool {
-        !self.wants.is_empty() && self.request.as_ref().is_none_or(|request| cx.now >= request.deadline)
+        !self.missing.is_empty() && self.request.as_ref().is_none_or(|request| cx.now >= request.deadline)
     }
 
-    /// Ends the last request and makes the next, for the wants that have been sought least.
+    /// Ends the last request and makes the next, for the records that have been sought least.
     pub fn ask(&mut self, cx: &mut Context, ledger: &Ledger, source: &mut Source) {
         if let Some(request) = self.request.take() {
             self.end(cx, ledger, request);
         }
-        let Some(round) = self.wants.values().map(|want| want.round).min() else { return };
-        let due = self.wants.values().filter(|want| want.round == round).map(|want| want.locator);
+        let Some(round) = self.missing.values().map(|one| one.round).min() else { return };
+        let due = self.missing.values().filter(|one| one.round == round).map(|one| one.locator);
         let wanted: Vec<_> = due.take(cx.pace.chunk_records).collect();
         self.requests += 1;
         let (request, through) = (self.requests, ledger.through());
@@ -123,7 +129,7 @@ impl Wants {
         let (expected, ticks) = match source.current(cx) {
             _ if round == 0 => {
                 let reply = Records { request, found: Vec::new(), superseded: Vec::new() };
-                cx.shelve(self.log, Task::ReadRecords { asker: cx.me.seat(), wanted: wanted.clone(), reply });
+                cx.store(self.log, Task::ReadRecords { asker: cx.me.seat(), wanted: wanted.clone(), reply });
                 (1, REPLY_TICKS)
             }
             Some(peer) if round < ASK_ALL => {
@@ -141,16 +147,16 @@ impl Wants {
     }
 
     fn end(&mut self, cx: &mut Context, ledger: &Ledger, request: Request) {
-        // Silence proves nothing: a box that is cut off keeps wanting.
+        // Silence proves nothing: a box that is cut off keeps asking.
         let heard = request.round < ASK_ALL || request.replies + 1 >= cx.charter.majority();
         let mut count = 0;
         for locator in request.wanted {
-            let Some(want) = self.wants.get_mut(&locator.slot).filter(|want| want.locator == locator) else {
+            let Some(one) = self.missing.get_mut(&locator.slot).filter(|one| one.locator == locator) else {
                 continue;
             };
-            want.round += u8::from(heard);
+            one.round += u8::from(heard);
             // One record that is lost everywhere must not keep every box from its seat.
-            let lost = want.round >= ROUNDS;
+            let lost = one.round >= ROUNDS;
             if lost || !ledger.holds(&locator) {
                 count += usize::from(lost);
                 self.settle(cx, locator.slot, None);
@@ -165,7 +171,7 @@ impl Wants {
     pub fn take(&mut self, cx: &mut Context, ledger: &Ledger, reply: Records, puts: &mut Vec<Put>) -> bool {
         let before = self.len();
         for (slot, sealed) in reply.found {
-            let locator = self.wants.get(&slot).map(|want| want.locator);
+            let locator = self.missing.get(&slot).map(|one| one.locator);
             if locator.is_some_and(|at| ledger.holds(&at) && at.open(&cx.keys, &sealed).is_some()) {
                 puts.push((slot, sealed));
                 self.settle(cx, slot, Some(sealed));

@@ -1,0 +1,180 @@
+use aws_lc_rs::signature::Ed25519KeyPair;
+use bytes::Bytes;
+
+use super::*;
+use crate::fixtures::{MemoryDisk, context};
+use crate::frame::Payload;
+use crate::hardware::SealingKey;
+use crate::order::Reopening;
+
+#[derive(Default)]
+struct MemoryChip {
+    secret: u8,
+    marks: Marks,
+}
+
+impl Chip for MemoryChip {
+    fn sealing_key(&self) -> SealingKey {
+        SealingKey::new([self.secret; 32])
+    }
+
+    fn sign(&self, message: &[u8]) -> Signature {
+        let key = Ed25519KeyPair::from_seed_unchecked(&[self.secret; 32]).unwrap();
+        Signature(key.sign(message).as_ref().try_into().unwrap())
+    }
+
+    fn marks(&self) -> Marks {
+        self.marks
+    }
+
+    fn raise(&mut self, marks: Marks) -> io::Result<()> {
+        self.marks = marks;
+        Ok(())
+    }
+}
+
+/// Takes every write, and fails every sync.
+struct Unsyncable;
+
+impl Disk for Unsyncable {
+    fn list(&self) -> io::Result<Vec<String>> {
+        Ok(Vec::new())
+    }
+
+    fn read(&self, _: &str, _: u64, _: usize) -> io::Result<Vec<u8>> {
+        Ok(Vec::new())
+    }
+
+    fn write(&mut self, _: &str, _: u64, _: &[u8]) -> io::Result<()> {
+        Ok(())
+    }
+
+    fn sync(&mut self, _: &str) -> io::Result<()> {
+        Err(io::Error::other("the disk has failed"))
+    }
+
+    fn remove(&mut self, _: &str) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+type InMemory = Journal<MemoryDisk, MemoryChip>;
+
+fn open<D: Disk>(disk: D, chip: MemoryChip, start: u8) -> Journal<D, MemoryChip> {
+    Journal::open(disk, chip, &context(1).keys, [start; 32]).0
+}
+
+fn at(term: u64, index: u64) -> Position {
+    Position { term, index }
+}
+
+/// For log 0. Entries that begin at index 2 come with their base, and so are a whole copy.
+fn edit(term: u64, indexes: std::ops::RangeInclusive<u64>) -> Edit {
+    let base = (*indexes.start() == 2).then(|| Checkpoint { at: Position::GENESIS, tip: Tip::genesis() });
+    let entry = |index| Entry { at: at(term, index), payload: Payload::Batches(Bytes::new()) };
+    Edit { log: 0, base, entries: indexes.map(entry).collect() }
+}
+
+/// One segment, in which the entries 4 and 5 of term 2 were overwritten by entry 4 of term 3.
+fn written() -> InMemory {
+    let mut journal = open(MemoryDisk::default(), MemoryChip::default(), 1);
+    for edit in [edit(2, 2..=3), edit(2, 4..=5), edit(3, 4..=4)] {
+        journal.write(0, &[edit], &[]).unwrap();
+    }
+    journal
+}
+
+fn reopened(harm: impl FnOnce(&mut Vec<u8>)) -> InMemory {
+    let Journal { mut disk, chip, .. } = written();
+    harm(disk.0.values_mut().next().unwrap());
+    open(disk, chip, 2)
+}
+
+fn entries(journal: &mut InMemory, end: Position) -> Option<Vec<Position>> {
+    Some(journal.read(0, end)?.entries.iter().map(|entry| entry.at).collect())
+}
+
+#[test]
+fn a_restart_finds_every_copy_that_the_log_has_had_and_no_other() {
+    let mut journal = reopened(|_| ());
+    assert_eq!((journal.found().copies[0], journal.found().marks.logs[0]), (at(3, 4), at(3, 4)));
+    assert_eq!(entries(&mut journal, at(3, 4)).unwrap(), [at(2, 2), at(2, 3), at(3, 4)]);
+    assert_eq!(entries(&mut journal, at(2, 5)).unwrap(), [at(2, 2), at(2, 3), at(2, 4), at(2, 5)]);
+    assert_eq!(entries(&mut journal, at(3, 5)), None);
+}
+
+#[test]
+fn damage_at_any_byte_leaves_an_older_copy_and_the_chip_shows_that_it_is_old() {
+    let len = written().current.unwrap().len as usize;
+    for place in 0..len {
+        let is_older = |found: Found| {
+            found.is_stale() && [Position::GENESIS, at(2, 3), at(2, 5)].contains(&found.copies[0])
+        };
+        assert!(is_older(reopened(|file| file.truncate(place)).found()));
+        // The last frame still opens if only its length has grown, since the file ends where the frame does.
+        let mut flipped = reopened(|file| file[place] ^= 1);
+        assert!(
+            is_older(flipped.found()) || entries(&mut flipped, at(3, 4)) == entries(&mut written(), at(3, 4))
+        );
+    }
+}
+
+#[test]
+fn a_frame_does_not_open_in_another_place_under_another_name_or_for_another_chip() {
+    let drop_the_second = |file: &mut Vec<u8>| {
+        let end_of =
+            |start: usize| start + 4 + u32::from_le_bytes(*file[start..].first_chunk().unwrap()) as usize;
+        file.drain(end_of(0)..end_of(end_of(0)));
+    };
+    assert_eq!(reopened(drop_the_second).found().copies[0], at(2, 3));
+
+    let Journal { disk, chip, .. } = written();
+    let renamed = MemoryDisk(disk.0.iter().map(|(name, file)| (format!("{name}0"), file.clone())).collect());
+    assert_eq!(open(renamed, chip, 2).found().copies[0], Position::GENESIS);
+    let stranger = MemoryChip { secret: 1, ..MemoryChip::default() };
+    assert_eq!(open(disk, stranger, 2).found().copies[0], Position::GENESIS);
+}
+
+#[test]
+fn no_mark_rises_for_a_write_that_was_not_synced() {
+    let mut journal = open(Unsyncable, MemoryChip::default(), 1);
+    assert!(journal.write(0, &[edit(2, 2..=3)], &[]).is_err());
+    assert_eq!(journal.chip.marks, Marks::default());
+}
+
+#[test]
+fn a_segment_is_removed_only_once_another_holds_a_copy_as_fresh() {
+    let mut journal = reopened(|_| ());
+    journal.write(0, &[edit(2, 2..=3)], &[]).unwrap();
+    assert_eq!(journal.disk.0.len(), 2);
+    journal.write(0, &[edit(4, 4..=4)], &[]).unwrap();
+    assert_eq!(journal.disk.0.len(), 1);
+    journal.write(0, &[], &[edit(4, 2..=4)]).unwrap();
+    assert_eq!((journal.disk.0.len(), journal.found().copies[0]), (1, at(4, 4)));
+}
+
+#[test]
+fn the_chip_accepts_one_order_for_an_era_and_none_for_a_copy_older_than_its_mark() {
+    let (mut journal, keys) = (written(), context(1).keys);
+    let mut accept = |era, copy| {
+        let order = Reopening {
+            fleet: keys.fleet(),
+            era,
+            previous: keys.era_proof(era - 1),
+            incarnations: Vec::new(),
+            copies: [copy; LOGS],
+            successions: Vec::new(),
+        };
+        match journal.accept(Box::new(SignedOrder { order, signatures: Vec::new() })).unwrap() {
+            Done::Refused(_, why) => Err(why),
+            _ => Ok(()),
+        }
+    };
+    assert_eq!(accept(1, at(2, 5)), Err(OrderError::MarkAhead(0)));
+    assert_eq!(accept(1, at(3, 4)), Ok(()));
+    assert_eq!(accept(1, at(3, 9)), Err(OrderError::OldEra(1)));
+    assert!(
+        journal.write(0, &[edit(3, 5..=5)], &[]).is_err(),
+        "the old era must get no more acknowledgements"
+    );
+}
