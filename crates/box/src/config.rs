@@ -62,7 +62,9 @@ impl Config {
         for path in [&mut config.chip, &mut config.disk] {
             *path = folder.join(&path);
         }
-        if let Some(path) = config.tpm.as_mut().and_then(|tpm| tpm.intermediates.as_mut()) {
+        for path in
+            config.tpm.iter_mut().flat_map(|tpm| tpm.certificate.iter_mut().chain(&mut tpm.intermediates))
+        {
             *path = folder.join(&path);
         }
         config.validate().map_err(wrong)?;

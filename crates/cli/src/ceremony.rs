@@ -106,7 +106,8 @@ impl FoundParts {
         let nearest = self.nearest.as_deref().map(|url| self.gateway(url)).transpose()?;
         let roots = self.gateway_roots.as_ref().map(std::fs::read_to_string).transpose();
         let gateway_roots = roots.context("cannot read --gateway-roots")?;
-        let file = ceremony::found(&files::read(&self.charter)?, &Admin(self.admin.clone()), sites).await?;
+        let file =
+            ceremony::found(&files::read(&self.charter)?, &Admin(self.admin.clone()), sites, None).await?;
         Ok(FleetFile { nearest, gateway_roots, ..file })
     }
 

@@ -40,6 +40,9 @@ pub enum OrderCommand {
         /// The custodian's own copy of the fleet file.
         #[arg(long)]
         fleet: PathBuf,
+        /// The latest statement that the custodian has verified. No reopening from before it is signed.
+        #[arg(long, value_name = "STATEMENT")]
+        since: Option<PathBuf>,
         file: PathBuf,
     },
     /// Gather the signatures from copies of one order, and have the fleet carry it out.
@@ -163,10 +166,11 @@ pub async fn order(command: OrderCommand) -> Result<ExitCode> {
             publish(&out, &propose(&boxes.admins()?, proposal).await?)?;
         }
         OrderCommand::Inspect { file } => print!("{}", Words(&files::read::<OrderFile>(&file)?)),
-        OrderCommand::Sign { key, fleet, file } => {
+        OrderCommand::Sign { key, fleet, since, file } => {
             let mut order: OrderFile = files::read(&file)?;
             let ours = files::read::<FleetFile>(&fleet)?.fleet;
             ensure!(order.fleet() == ours, "the order is for another fleet; do not sign it");
+            since.iter().try_for_each(|statement| order.check_against(files::read(statement)?))?;
             order.sign(&files::read(&key)?);
             publish(&file, &order)?;
         }

@@ -90,7 +90,8 @@ impl Folder {
         let first = layout.boxes.first().context("the layout names no box")?.admin();
         let roots =
             fs::read_to_string(self.gateway_roots_path()).context("cannot read the gateways' root")?;
-        let fleet = ceremony::found(&self.charter()?, &first, layout.gateways_by_site()).await?;
+        let proven = self.fleet_file().ok().map(|file| file.fleet);
+        let fleet = ceremony::found(&self.charter()?, &first, layout.gateways_by_site(), proven).await?;
         let fleet = FleetFile { gateway_roots: Some(roots), ..fleet };
         files::publish(&self.fleet_path(), &fleet)?;
         Ok(fleet)

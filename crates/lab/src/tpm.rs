@@ -98,7 +98,12 @@ impl Emulator {
     /// For a box that reaches it at `port`.
     pub fn config(&self, port: u16) -> TpmConfig {
         let connection = format!("swtpm:host=127.0.0.1,port={port}");
-        TpmConfig { connection, intermediates: Some(self.intermediates()), advance_ms: None }
+        TpmConfig {
+            connection,
+            certificate: None,
+            intermediates: Some(self.intermediates()),
+            advance_ms: None,
+        }
     }
 
     pub fn is_on(&self) -> bool {

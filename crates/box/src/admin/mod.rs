@@ -12,7 +12,7 @@
 //! | `POST /order` | a `SignedOrder` | 200 if the vault took it, 400 if not, 503 while unfounded or loading |
 //! | `POST /amendment` | a signed `Amendment` | as for an order |
 //! | `POST /statement` | a nonce, as a string | a [`SignedStatement`]; 503 unless the box is ready |
-//! | `GET /evidence` | | a blank TPM chip's `Evidence`, else 409 |
+//! | `GET /evidence` | | the `Evidence` of a TPM chip that is blank, or founded its fleet in this boot, else 409 |
 //! | `POST /challenge` | a `Challenge` | its TPM's `Answer`, else 409 |
 //!
 //! Bodies are JSON. Every answer other than a 200 is one line of plain text that says why.

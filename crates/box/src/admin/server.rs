@@ -19,8 +19,8 @@ use crate::driver::{Input, VaultHandle};
 use crate::http::{BadRequest, Connection, Request};
 use crate::lobby::{Guest, Lobby};
 use crate::metrics::Metrics;
-use crate::tpm::evidence::{Challenge, Evidence};
-use crate::tpm::{self, TpmHandle};
+use crate::tpm::evidence::{Challenge, Claim, Evidence};
+use crate::tpm::{self, TpmError, TpmHandle};
 
 pub const CONNECTIONS: usize = 64;
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -109,9 +109,10 @@ impl Admin {
                     .map_err(|why| Problem(BAD_REQUEST, why))?;
                 self.submit(|reply| Input::Amendment(signed, reply)).await
             }
-            Call::Evidence => Ok(json(self.blank_tpm()?.1)),
+            Call::Evidence => Ok(json(self.witness()?.1)),
             Call::Challenge(challenge) => {
-                let answer = self.blank_tpm()?.0.answer(challenge).await;
+                let (tpm, _, claim) = self.witness()?;
+                let answer = tpm.answer(challenge, claim).await;
                 Ok(json(&answer.map_err(|error| Problem(UNAVAILABLE, error.to_string()))?))
             }
             Call::Statement(nonce) => {
@@ -177,9 +178,17 @@ impl Admin {
         Ok(json(signed))
     }
 
-    fn blank_tpm(&self) -> Result<(&TpmHandle, &Evidence), Problem> {
-        let blank = self.tpm.as_deref().and_then(|tpm| Some((tpm, tpm.evidence()?)));
-        blank.ok_or_else(|| Problem(CONFLICT, "only a TPM that has joined no fleet gives evidence".into()))
+    /// A chip that booted blank, and what it can truly claim now.
+    fn witness(&self) -> Result<(&TpmHandle, &Evidence, Claim), Problem> {
+        let claim = match self.fleet.get() {
+            None => Some(Claim::Blank),
+            // Seat 0 takes no offer, so a box that belongs to the charter that it was asked to found made the seed.
+            Some(SignedFleet { fleet, .. }) => {
+                (self.founding.get() == Some(&fleet.charter)).then_some(Claim::Founded(fleet.id))
+            }
+        };
+        let witness = self.tpm.as_deref().and_then(|tpm| Some((tpm, tpm.evidence()?, claim?)));
+        witness.ok_or_else(|| Problem(CONFLICT, TpmError::NotBlank.to_string()))
     }
 
     async fn status(&self) -> Result<Status, Problem> {

@@ -1,9 +1,10 @@
 //! The fleet's signed word on who holds its seats, which orders it has carried out, and its totals.
 
-use hushvault_core::Status;
 use hushvault_core::amendment::InForce;
 use hushvault_core::charter::Signature;
+use hushvault_core::hardware::Position;
 use hushvault_core::keys::Keys;
+use hushvault_core::{LOGS, Status};
 use hushvault_protocol::FleetId;
 use serde::{Deserialize, Serialize};
 
@@ -19,6 +20,8 @@ pub struct Statement {
     pub in_force: InForce,
     /// Of the last reopening.
     pub era: u32,
+    /// How far each log had come. A reopening from an older copy would undo something.
+    pub committed: [Position; LOGS],
     pub enrollments: u64,
     pub wrong_guesses: u64,
     /// By ten wrong guesses.
@@ -53,6 +56,7 @@ impl SignedStatement {
             nonce,
             fleet,
             era: status.era,
+            committed: status.logs.each_ref().map(|log| Position { term: log.term, index: log.committed }),
             enrollments: status.total(|log| log.enrollments),
             wrong_guesses: status.total(|log| log.wrong_guesses),
             lockouts: status.total(|log| log.lockouts),

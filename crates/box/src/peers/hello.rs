@@ -18,7 +18,7 @@ use zeroize::Zeroizing;
 use super::tls::{Certified, ChipTls, Stream};
 use crate::any_chip::Offer;
 use crate::chip::encode_secret;
-use crate::tpm::evidence::{Answer, Challenge, Evidence, Unproven};
+use crate::tpm::evidence::{Answer, Challenge, Claim, Evidence, Unproven};
 use crate::tpm::{TpmError, TpmHandle};
 
 /// Boxes link only if they agree on this. It covers the hello and every frame after it.
@@ -145,7 +145,7 @@ impl Member {
         let pending = evidence.check(makers, &approved.approvals)?;
         say(peer, &Hello::Challenge(pending.challenge.clone())).await?;
         let Hello::Answer(answer) = hear(&mut peer.stream).await? else { return Err(LinkError::Unexpected) };
-        pending.conclude(answer)?;
+        pending.conclude(answer, Claim::Asking(peer.channel))?;
         Ok(say(peer, &Hello::Approved(approved)).await?)
     }
 
@@ -197,7 +197,8 @@ async fn attest(peer: &mut Certified, tpm: &TpmHandle) -> Result<DatedApprovals,
     let Hello::Challenge(challenge) = hear(&mut peer.stream).await? else {
         return Err(LinkError::Unexpected);
     };
-    say(peer, &Hello::Answer(tpm.answer(challenge).await?)).await?;
+    let answer = tpm.answer(challenge, Claim::Asking(peer.channel)).await?;
+    say(peer, &Hello::Answer(answer)).await?;
     match hear(&mut peer.stream).await? {
         Hello::Approved(it) if it.approvals.is_valid() && it.approvals.cover(tpm.measurement()) => Ok(it),
         _ => Err(LinkError::BadOffer),

@@ -9,7 +9,7 @@ use hushvault_core::releases::{Approvals, Measurement};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
-use super::evidence::{Answer, Challenge, Quote};
+use super::evidence::{Challenge, Opened, Quote};
 use super::{Root, TpmError};
 use crate::lock;
 
@@ -31,6 +31,8 @@ pub const LONGEST_PERIOD: Duration = Duration::from_secs(20 * 60);
 #[serde(deny_unknown_fields)]
 pub struct TpmConfig {
     pub connection: String,
+    /// Another certificate for the endorsement key, in PEM, to show in place of the one in the TPM.
+    pub certificate: Option<PathBuf>,
     /// The maker's certificates between its root and this TPM's own, in PEM.
     pub intermediates: Option<PathBuf>,
     /// It can only shorten the period, since that bounds what an operator can undo.
@@ -82,7 +84,7 @@ pub(super) trait Tpm {
 
     fn endorsement_certificate(&mut self) -> Result<Vec<u8>, TpmError>;
     fn quote(&mut self, about: &[u8; 32]) -> Result<Quote, TpmError>;
-    fn activate(&mut self, challenge: &Challenge) -> Result<Answer, TpmError>;
+    fn activate(&mut self, challenge: &Challenge) -> Result<Opened, TpmError>;
 }
 
 /// Lets one thread at a time talk to the TPM, on a connection of its own.

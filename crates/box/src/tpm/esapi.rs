@@ -25,7 +25,7 @@ use tss_esapi::{Context, Error};
 use zeroize::Zeroizing;
 
 use super::bus::{PCR, SLOTS, Slot, Tpm, extended, policy, sha256};
-use super::evidence::{ATTESTATION_KEY, Answer, AttestationKey, Challenge, Quote};
+use super::evidence::{ATTESTATION_KEY, AttestationKey, Challenge, Opened, Quote};
 use super::{Root, TpmError};
 
 /// Our places in the TPM's non-volatile memory, in the range that is the owner's.
@@ -342,7 +342,7 @@ impl Tpm for Esapi<'_> {
         })
     }
 
-    fn activate(&mut self, Challenge { credential, secret }: &Challenge) -> Result<Answer> {
+    fn activate(&mut self, Challenge { credential, secret }: &Challenge) -> Result<Opened> {
         let (credential, secret) = (credential[..].try_into()?, secret[..].try_into()?);
         let (key, endorsement) = (self.attestation_key()?.0, self.handle(ENDORSEMENT_KEY)?);
         let (session, hierarchy) = (self.start(SessionType::Policy, None)?, AuthHandle::Endorsement);
@@ -357,7 +357,7 @@ impl Tpm for Esapi<'_> {
         )?;
         let answer =
             self.under(PASSWORD, Some(session)).activate_credential(key, endorsement, credential, secret)?;
-        exactly(&answer).map(Answer)
+        exactly(&answer).map(Opened)
     }
 }
 

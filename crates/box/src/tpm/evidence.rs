@@ -3,10 +3,14 @@
 //! 1. The maker's certificate vouches for the TPM's *endorsement key*.
 //! 2. That key can only decrypt. So the verifier encrypts a challenge to it, which a TPM opens only if it also
 //!    holds the *attestation key* that the challenge names (`TPM2_MakeCredential`).
-//! 3. The attestation key signs only what the TPM itself says. It has quoted the measurement, with the identity.
+//! 3. The attestation key signs only what the TPM itself says. It has quoted the measurement, with the identity
+//!    and a *witness*: a key that the release made in this boot, and never stores.
+//! 4. The witness signs what the challenge held, with a [`Claim`].
 //!
-//! The quote is made once, before the chip caps the register. It needs no nonce: it says that only this release
-//! on this TPM can derive the identity key, which stays true, and TLS shows that the caller has that key now.
+//! The quote is made once, before the chip caps the register, so it has no nonce, and the witness supplies the
+//! freshness. The identity's key cannot. An operator can have a blank chip join a fleet of their own, which approves
+//! a release that gives that key away, and any program on the host can have the TPM open a challenge.
+//!
 //! Checking takes no TPM, so a custodian's laptop can do it.
 
 use aws_lc_rs::cipher::{AES_128, EncryptingKey, EncryptionContext, UnboundCipherKey};
@@ -15,7 +19,7 @@ use aws_lc_rs::rsa::{OAEP_SHA256_MGF1SHA256, OaepPublicEncryptingKey, PublicEncr
 use aws_lc_rs::signature::{ECDSA_P256_SHA256_FIXED, UnparsedPublicKey};
 use hushvault_core::charter::{PublicKey, Signature};
 use hushvault_core::releases::{Approvals, Measurement};
-use hushvault_protocol::public_bytes;
+use hushvault_protocol::{FleetId, public_bytes};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, UnixTime};
 use serde::{Deserialize, Serialize};
@@ -43,7 +47,31 @@ public_bytes! {
 
 public_bytes! {
     /// What a challenge held.
-    Answer, 32
+    Opened, 32
+}
+
+/// What the release that was quoted says, in the very boot that was quoted.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub enum Claim {
+    /// "I have joined no fleet."
+    Blank,
+    /// "I have joined no fleet, and the TLS connection with this channel binding ends in me."
+    Asking([u8; 32]),
+    /// "I have made this fleet's secrets."
+    Founded(FleetId),
+}
+
+impl Claim {
+    pub fn digest(&self, opened: &Opened) -> [u8; 32] {
+        blake3::derive_key("hushvault 1 witness", &hushvault_core::encode(&(self, opened)))
+    }
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Answer {
+    pub opened: Opened,
+    /// The witness's, on a claim.
+    pub signature: Signature,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -58,6 +86,7 @@ pub struct Quote {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Evidence {
     pub identity: PublicKey,
+    pub witness: PublicKey,
     pub measurement: Measurement,
     /// In DER: the endorsement key's, then any between it and the maker's root.
     pub certificates: Vec<Vec<u8>>,
@@ -82,19 +111,26 @@ pub enum Unproven {
     OtherChip,
     #[error("the quote does not come from the TPM that the maker vouched for")]
     Answer,
+    #[error("the evidence is replayed or relayed, or the chip has joined a fleet since it was made")]
+    Witness,
 }
 
 /// Evidence that holds if the chip can answer the challenge.
 pub struct Pending {
     pub challenge: Challenge,
     identity: PublicKey,
+    witness: PublicKey,
     expected: blake3::Hash,
 }
 
 impl Pending {
     /// The identity that is now proven.
-    pub fn conclude(self, answer: Answer) -> Result<PublicKey, Unproven> {
-        if self.expected == answer.0 { Ok(self.identity) } else { Err(Unproven::Answer) }
+    pub fn conclude(&self, answer: Answer, claim: Claim) -> Result<PublicKey, Unproven> {
+        if self.expected != answer.opened.0 {
+            return Err(Unproven::Answer);
+        }
+        let is_witnessed = self.witness.signed(&claim.digest(&answer.opened), &answer.signature);
+        if is_witnessed { Ok(self.identity) } else { Err(Unproven::Witness) }
     }
 }
 
@@ -102,16 +138,21 @@ impl Evidence {
     pub(super) fn gather(
         tpm: &mut dyn Tpm,
         identity: PublicKey,
+        witness: PublicKey,
         measurement: Measurement,
         config: &TpmConfig,
     ) -> Result<Self, TpmError> {
-        let mut certificates = vec![tpm.endorsement_certificate()?];
-        if let Some(path) = &config.intermediates {
+        // A maker vouches for every TPM that it sold, even one on a workbench, which quotes whatever it is told. So a
+        // charter may name instead those who inspect hosts, and their certificate is not in the TPM.
+        let own = tpm.endorsement_certificate()?;
+        let mut certificates = Vec::from_iter(config.certificate.is_none().then_some(own));
+        for path in config.certificate.iter().chain(&config.intermediates) {
             let read = CertificateDer::pem_file_iter(path).and_then(Iterator::collect::<Result<Vec<_>, _>>);
             let read = read.map_err(|error| TpmError::Io(path.clone(), std::io::Error::other(error)))?;
             certificates.extend(read.iter().map(|certificate| certificate.to_vec()));
         }
-        Ok(Self { identity, measurement, certificates, quote: tpm.quote(&subject(&identity))? })
+        let quote = tpm.quote(&subject(&identity, &witness))?;
+        Ok(Self { identity, witness, measurement, certificates, quote })
     }
 
     /// `makers` are root certificates in PEM.
@@ -124,7 +165,7 @@ impl Evidence {
         let secret = crate::random();
         let challenge = make_credential(&endorsement, &self.quote.key, &secret);
         let challenge = challenge.ok_or_else(|| Unproven::Maker("its key is not RSA".into()))?;
-        Ok(Pending { challenge, identity: self.identity, expected: secret.into() })
+        Ok(Pending { challenge, identity: self.identity, witness: self.witness, expected: secret.into() })
     }
 
     fn check_quote(&self) -> Option<()> {
@@ -133,7 +174,7 @@ impl Evidence {
         key.verify(attest, &signature.0).ok()?;
         let (signer, rest) = attest.strip_prefix(&QUOTE_HEAD)?.split_first_chunk()?;
         let rest = rest.get(u16::from_be_bytes(*signer).into()..)?;
-        let rest = rest.strip_prefix(&sized(&subject(&self.identity))[..])?;
+        let rest = rest.strip_prefix(&sized(&subject(&self.identity, &self.witness))[..])?;
         // After the TPM's clock and the version of its firmware come the registers, and nothing else.
         (*rest.get(17 + 8..)? == [&SELECTION[..], &sized(&sha256(&[&self.measurement.0]))].concat())
             .then_some(())
@@ -154,8 +195,8 @@ impl Evidence {
     }
 }
 
-fn subject(identity: &PublicKey) -> [u8; 32] {
-    blake3::derive_key("hushvault 1 quoted identity", &identity.0)
+fn subject(identity: &PublicKey, witness: &PublicKey) -> [u8; 32] {
+    blake3::derive_key("hushvault 1 quoted identity", &[identity.0, witness.0].concat())
 }
 
 /// A `TPM2B`.

@@ -34,7 +34,7 @@ use zeroize::Zeroizing;
 pub use self::anchor::Anchor;
 use self::bus::{Bus, Tpm};
 pub use self::bus::{LONGEST_PERIOD, PCR, TpmConfig, extended};
-use self::evidence::{Answer, Challenge, Evidence};
+use self::evidence::{Answer, Challenge, Claim, Evidence};
 pub(crate) use self::keeper::keep;
 use crate::certificates::{Authority, SigningKey, forever};
 use crate::chip::{CHIP_NAME, Device, OurFormat, create_private, encode_secret, pack, unpack};
@@ -77,6 +77,8 @@ pub enum TpmError {
         "{0} is missing, damaged or another TPM's; put back a copy of this chip's own, which never changes"
     )]
     Damaged(PathBuf),
+    #[error("only a blank TPM chip gives evidence, and a fleet's founder until it restarts")]
+    NotBlank,
     #[error("another program has changed the TPM's {0}; reboot this machine")]
     Disturbed(&'static str),
     #[error("cannot use {0}: {1}")]
@@ -106,7 +108,8 @@ pub struct TpmHandle {
     path: PathBuf,
     /// Of the running release.
     measurement: Measurement,
-    evidence: Option<Evidence>,
+    /// With the witness's key, if the chip was blank as this boot began.
+    evidence: Option<(Evidence, SigningKey)>,
     anchor: std::sync::OnceLock<Anchor>,
 }
 
@@ -120,7 +123,7 @@ impl TpmChip {
             tpm.cap(measurement).and(found).map(|found| (measurement, found))
         })?;
         let (device, membership, evidence, anchor) = match found {
-            Found::Blank(device, evidence) => (*device, None, Some(*evidence), None),
+            Found::Blank(device, evidence, witness) => (*device, None, Some((*evidence, witness)), None),
             Found::Member(root) => {
                 let (device, membership) = read(path, &root).ok_or_else(|| TpmError::Damaged(path.into()))?;
                 (device, Some(membership), None, Some(Anchor::resume(bus.clone(), path, root, measurement)?))
@@ -191,15 +194,19 @@ impl TpmHandle {
         self.measurement
     }
 
-    /// Only a blank chip has any.
+    /// Only a chip that booted blank has any.
     pub fn evidence(&self) -> Option<&Evidence> {
-        self.evidence.as_ref().filter(|_| self.anchor().is_none())
+        self.evidence.as_ref().map(|(evidence, _)| evidence)
     }
 
-    pub async fn answer(&self, challenge: Challenge) -> Result<Answer, TpmError> {
+    /// The caller answers for the truth of a `Claim::Founded`.
+    pub async fn answer(&self, challenge: Challenge, claim: Claim) -> Result<Answer, TpmError> {
+        let is_true = matches!(claim, Claim::Founded(_)) || self.anchor().is_none();
+        let (_, witness) = self.evidence.as_ref().filter(|_| is_true).ok_or(TpmError::NotBlank)?;
         let bus = self.bus.clone();
-        let answer = tokio::task::spawn_blocking(move || bus.try_with(|tpm| tpm.activate(&challenge)));
-        answer.await.map_err(|error| TpmError::Failed(error.to_string()))?
+        let opened = tokio::task::spawn_blocking(move || bus.try_with(|tpm| tpm.activate(&challenge)));
+        let opened = opened.await.map_err(|error| TpmError::Failed(error.to_string()))??;
+        Ok(Answer { opened, signature: witness.sign(&claim.digest(&opened)) })
     }
 
     /// How often this process has written the TPM's non-volatile memory, which wears out.
@@ -231,7 +238,7 @@ pub(crate) fn can_amend(tpm: Option<&TpmHandle>, amendment: &Amendment) -> Resul
 }
 
 enum Found {
-    Blank(Box<Device>, Box<Evidence>),
+    Blank(Box<Device>, Box<Evidence>, SigningKey),
     Member(Root),
 }
 
@@ -253,8 +260,9 @@ fn look(tpm: &mut dyn Tpm, path: &Path, config: &TpmConfig, running: Measurement
     if stored(path).is_some_and(|stored| stored.identity != identity) {
         return Err(TpmError::Cleared(path.into()));
     }
-    let evidence = Evidence::gather(tpm, identity, running, config)?;
-    Ok(Found::Blank(device.into(), evidence.into()))
+    let witness = SigningKey::generate();
+    let evidence = Evidence::gather(tpm, identity, witness.public(), running, config)?;
+    Ok(Found::Blank(device.into(), evidence.into(), witness))
 }
 
 /// TLS between boxes wants a certificate from a common root. No factory vouches for these keys, so that root's

@@ -190,6 +190,8 @@ async fn a_fleet_outlives_every_one_of_its_chips_and_the_retired_ones_get_nowher
     let seated = Copied::chip(rig.folder(), 0);
     retired.put(rig.folder(), 0);
     one.restart().unwrap();
+    // A box that failed to start would refuse too.
+    eventually("the retired chip's box runs", async || one.status().await.is_ok()).await;
     let at_the_retired = with(with(recover(1), "box", 0), "deadline_ms", 2 * BRIEF_MS);
     assert_eq!(people.ask_one(at_the_retired)["result"], "refused");
     one.kill();

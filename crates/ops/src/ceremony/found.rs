@@ -5,12 +5,14 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use futures_util::TryFutureExt;
 use hushvault_box::admin::SignedFleet;
+use hushvault_box::tpm::evidence::Claim;
 use hushvault_core::charter::{Charter, PublicKey, SeatHolder};
-use hushvault_protocol::GUESSES;
 use hushvault_protocol::fleet::{FleetFile, Gateway, Stretching};
 use hushvault_protocol::token::Issuers;
+use hushvault_protocol::{FleetId, GUESSES};
 
 use crate::admin::{Admin, AdminError};
+use crate::attest::prove;
 
 const PATIENCE: Duration = Duration::from_secs(60);
 
@@ -47,7 +49,15 @@ pub fn charter(
 
 /// Founds the fleet in the box of seat 0, from which the others fetch their membership. Repeating it is
 /// harmless. `sites` are the gateways that clients will use.
-pub async fn found(charter: &Charter, first: &Admin, sites: Vec<Vec<Gateway>>) -> Result<FleetFile> {
+///
+/// On TPMs that box must prove that it made the secrets, which it can until it restarts. `proven` is the id that an
+/// earlier call returned, if any.
+pub async fn found(
+    charter: &Charter,
+    first: &Admin,
+    sites: Vec<Vec<Gateway>>,
+    proven: Option<FleetId>,
+) -> Result<FleetFile> {
     charter.validate()?;
     let count = charter.seats.iter().map(|seat| usize::from(seat.site) + 1).max().unwrap_or(0);
     ensure!(sites.len() == count, "give the gateways of each of the charter's {count} sites");
@@ -59,6 +69,13 @@ pub async fn found(charter: &Charter, first: &Admin, sites: Vec<Vec<Gateway>>) -
         fleet.charter == *charter,
         "the box belongs to a fleet with another charter; do not ship its key"
     );
+    // The signature is not enough: the identity may be a software key, or one that was stolen after `attest`.
+    if let Some(terms) = charter.tpm.as_ref().filter(|_| proven != Some(fleet.id)) {
+        let founder = prove(first, terms, Claim::Founded(fleet.id)).await;
+        let founder =
+            founder.context("seat 0 has not proved that it made the secrets; do not ship its key")?;
+        ensure!(founder == charter.seats[0].chip, "another chip made the secrets; do not ship its key");
+    }
     Ok(fleet.file(sites))
 }
 

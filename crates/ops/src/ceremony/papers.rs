@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::join_all;
+use hushvault_box::admin::SignedStatement;
 use hushvault_core::amendment::{Amendment, Change, InForce};
 use hushvault_core::charter::{PublicKey, Signature};
 use hushvault_core::order::{Order, Signed, SignedOrder};
@@ -83,6 +84,19 @@ impl OrderFile {
         let (Paper::Reopening(Signed { signatures, .. }) | Paper::Amendment(Signed { signatures, .. })) =
             &self.paper;
         signatures.iter().copied().filter(|(key, signature)| key.signed(&self.digest(), signature)).collect()
+    }
+
+    /// Fails if this would reopen the vault from before the statement. Chips whose marks were put back cannot tell.
+    pub fn check_against(&self, statement: SignedStatement) -> Result<()> {
+        let committed = statement.verify(self.fleet())?.committed;
+        let Paper::Reopening(signed) = &self.paper else { return Ok(()) };
+        match signed.order.copies.iter().zip(committed).position(|(copy, committed)| *copy < committed) {
+            Some(log) => bail!(
+                "the order would undo part of log {log} that your statement shows as committed. Do not sign it; \
+                 find out where the latest disks are"
+            ),
+            None => Ok(()),
+        }
     }
 
     pub fn sign(&mut self, custodian: &Custodian) {

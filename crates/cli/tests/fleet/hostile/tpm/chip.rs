@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use hushvault_box::tpm::evidence::{Evidence, Unproven};
+use hushvault_box::tpm::evidence::{Answer, Claim, Evidence, Unproven};
 use hushvault_box::tpm::{TpmChip, TpmError, extended};
 use hushvault_core::hardware::{Chip, Marks, Position};
 use hushvault_core::keys::{Membership, Seed};
@@ -257,6 +257,7 @@ async fn evidence_holds_only_for_its_own_maker_release_identity_and_tpm() {
     assert!(matches!(refusal(unapproved.clone()), Unproven::Release(_)));
     assert_eq!(refusal(Evidence { measurement: genuine.measurement, ..unapproved }), Unproven::Quote);
     assert_eq!(refusal(Evidence { identity: foreign.identity, ..genuine.clone() }), Unproven::Quote);
+    assert_eq!(refusal(Evidence { witness: foreign.witness, ..genuine.clone() }), Unproven::Quote);
     let mut edited = genuine.clone();
     edited.quote.attest[80] ^= 1;
     assert_eq!(refusal(edited), Unproven::Quote);
@@ -265,13 +266,97 @@ async fn evidence_holds_only_for_its_own_maker_release_identity_and_tpm() {
     let borrowed = Evidence { certificates: genuine.certificates.clone(), ..foreign };
     let pending = borrowed.check(&makers, &approvals).unwrap();
     for asked in [&impostor, &chip] {
-        assert!(asked.handle().answer(pending.challenge.clone()).await.is_err());
+        assert!(asked.handle().answer(pending.challenge.clone(), Claim::Blank).await.is_err());
     }
 
     let [pending, later] = [(); 2].map(|()| genuine.check(&makers, &approvals).unwrap());
-    let answer = chip.handle().answer(pending.challenge.clone()).await.unwrap();
-    assert_eq!(later.conclude(answer), Err(Unproven::Answer));
-    assert_eq!(pending.conclude(answer), Ok(genuine.identity));
+    let answer = chip.handle().answer(pending.challenge.clone(), Claim::Asking([1; 32])).await.unwrap();
+    assert_eq!(later.conclude(answer, Claim::Asking([1; 32])), Err(Unproven::Answer));
+    assert_eq!(pending.conclude(answer, Claim::Asking([1; 32])), Ok(genuine.identity));
+    // An answer that is passed on does not fit the connection of whoever passes it on, nor a fleet of theirs.
+    for claim in [Claim::Asking([2; 32]), Claim::Blank, Claim::Founded(hushvault_protocol::FleetId([1; 32]))]
+    {
+        assert_eq!(pending.conclude(answer, claim), Err(Unproven::Witness));
+    }
+}
+
+#[tokio::test]
+async fn evidence_is_worthless_once_the_chip_has_joined_a_fleet_of_the_operators() {
+    let mut bench = Workbench::new();
+    let (mut chip, recorded) = bench.evidence(1);
+    // That fleet approves release 9, which gives the identity's key away.
+    chip.join(bench.membership.clone(), approved(0, &[1, 9])).unwrap();
+    let pending = recorded.check(&[bench.maker.clone()], &approved(0, &[1]).approvals).unwrap();
+    let (challenge, claim) = (|| pending.challenge.clone(), Claim::Asking([1; 32]));
+    assert!(matches!(chip.handle().answer(challenge(), claim).await, Err(TpmError::NotBlank)));
+    let thief = bench.boot(9).unwrap();
+    assert!(recorded.identity.signed(b"anything", &thief.sign(b"anything")));
+
+    // The TPM opens a challenge for anyone. Here the approved release asks it to, on the wiped chip.
+    stdout_of(tool(&bench.emulator, "clear"));
+    fs::remove_file(bench.file("chip")).unwrap();
+    let answer = bench.boot(1).unwrap().handle().answer(challenge(), claim).await.unwrap();
+    let with_the_stolen_key = Answer { signature: thief.sign(&claim.digest(&answer.opened)), ..answer };
+    for answer in [answer, with_the_stolen_key] {
+        assert_eq!(pending.conclude(answer, claim), Err(Unproven::Witness));
+    }
+}
+
+/// A workbench tells its TPM what it likes about the release, and so could an operator.
+#[tokio::test]
+async fn a_maker_vouches_for_a_tpm_on_a_workbench_and_an_inspector_only_for_those_inspected() {
+    let (mut host, mut bought) = (Workbench::new(), Workbench::new());
+    let approvals = approved(0, &[1]).approvals;
+    let (chip, evidence) = bought.evidence(1);
+    let pending = evidence.check(&[bought.maker.clone()], &approvals).unwrap();
+    let answer = chip.handle().answer(pending.challenge.clone(), Claim::Blank).await.unwrap();
+    assert!(pending.conclude(answer, Claim::Blank).is_ok());
+
+    // The commands of `docs/tpm.md`.
+    host.power_on(1);
+    stdout_of(tool(
+        &host.emulator,
+        &format!("readpublic -c 0x81010001 -f pem -o {}", host.file("ek.pem").display()),
+    ));
+    for line in [
+        "req -x509 -newkey ed25519 -nodes -keyout inspectors.key -subj /CN=inspectors -out inspectors.pem",
+        "x509 -new -force_pubkey ek.pem -subj /CN=host -CA inspectors.pem -CAkey inspectors.key -out host.pem -extfile /dev/stdin",
+    ] {
+        succeed(
+            Command::new("openssl").args(line.split(' ')).current_dir(host.file("")),
+            "keyUsage=keyEncipherment",
+        );
+    }
+    let (inspectors, certificate) =
+        ([fs::read_to_string(host.file("inspectors.pem")).unwrap()], host.file("host.pem"));
+    assert!(matches!(evidence.check(&inspectors, &approvals), Err(Unproven::Maker(_))));
+    for (bench, is_inspected) in [(&mut host, true), (&mut bought, false)] {
+        bench.power_on(1);
+        let mut config = bench.emulator.config(bench.tap.port);
+        config.certificate = Some(certificate.clone());
+        let chip = TpmChip::open(&bench.file("chip"), &config).unwrap();
+        let pending = chip.handle().evidence().unwrap().check(&inspectors, &approvals).unwrap();
+        let answer = chip.handle().answer(pending.challenge.clone(), Claim::Blank).await;
+        assert_eq!(answer.is_ok_and(|answer| pending.conclude(answer, Claim::Blank).is_ok()), is_inspected);
+    }
+}
+
+#[tokio::test]
+async fn challenges_from_strangers_neither_wear_a_tpm_nor_lock_it() {
+    let mut bench = Workbench::new();
+    let (chip, evidence) = bench.evidence(1);
+    let pending = evidence.check(&[bench.maker.clone()], &approved(0, &[1]).approvals).unwrap();
+    let before = fs::read(bench.file("tpm/tpm2-00.permall")).unwrap();
+    // This TPM locks after three failed authorizations, and has room for three objects and three sessions.
+    for byte in 0..20 {
+        let mut challenge = pending.challenge.clone();
+        *[&mut challenge.credential, &mut challenge.secret][byte % 2].get_mut(byte).unwrap() ^= 1;
+        assert!(chip.handle().answer(challenge, Claim::Blank).await.is_err());
+    }
+    let answer = chip.handle().answer(pending.challenge.clone(), Claim::Blank).await.unwrap();
+    assert_eq!(pending.conclude(answer, Claim::Blank), Ok(evidence.identity));
+    assert_says(&stdout_of(tool(&bench.emulator, "getcap properties-variable")), "LOCKOUT_COUNTER: 0x0\n");
+    assert!(fs::read(bench.file("tpm/tpm2-00.permall")).unwrap() == before, "its memory was written");
 }
 
 #[test]

@@ -21,13 +21,10 @@ impl Machines {
     }
 }
 
-async fn advance_each_tpm(rig: &Rig) {
-    for one in rig.boxes() {
-        let before = metric(&one.admin, "tpm_writes").await;
-        // The advance that is under way may have begun earlier.
-        eventually("the TPM has advanced", async || metric(&one.admin, "tpm_writes").await >= before + 3)
-            .await;
-    }
+async fn advance(one: &LocalBox) {
+    let before = metric(&one.admin, "tpm_writes").await;
+    // The advance that is under way may have begun earlier.
+    eventually("the TPM has advanced", async || metric(&one.admin, "tpm_writes").await >= before + 3).await;
 }
 
 /// This is weaker than promises 1, 3 and 5.
@@ -56,8 +53,90 @@ async fn the_limit_an_operator_who_obtains_a_reopening_undoes_all_since_the_last
     assert_closed(&people);
 }
 
+/// A start believes marks that were put back, and ties them to the new count. So they never grow old.
 #[tokio::test]
-async fn nothing_from_before_the_last_advance_can_be_undone_even_if_the_custodians_sign() {
+async fn the_limit_marks_that_are_put_back_at_every_restart_outlast_any_number_of_advances() {
+    let rig = Rig::five().await;
+    let (people, folder) = (rig.people(), rig.folder());
+    people.enroll(0..1);
+    (0..5).for_each(|number| people.recover(0..1, 10, Some(number)));
+    let mut old = Machines::copy(&rig);
+
+    for guesses_left in [9, 8, 7] {
+        people.mistype(0..1, guesses_left);
+        for one in rig.boxes() {
+            one.kill();
+            old.1[one.number].put(folder, one.number);
+            rig.cut(one.number).unwrap();
+            one.restart().unwrap();
+            statuses(std::slice::from_ref(&one.admin)).await;
+            old.1[one.number] = Copied::files(folder, one.number, &["chip.marks"]);
+            rig.heal(one.number).unwrap();
+            rig.all_seated().await;
+        }
+    }
+    old.put_back(&rig).await;
+    stdout_of(rig.run_reopen());
+    people.recover(0..1, 10, None);
+}
+
+/// A chip that is out of touch advances with the marks that it has, and a commit needs only one of those that reopen.
+#[tokio::test]
+async fn the_limit_chips_that_are_used_in_turn_each_add_a_window() {
+    let rig = Rig::five().await;
+    let (people, boxes) = (rig.people(), rig.boxes());
+    let taps = super::slow::slowed(&rig, Some(100)).await;
+    people.enroll(0..1);
+    (0..5).for_each(|number| people.recover(0..1, 10, Some(number)));
+    let mut old = Machines::copy(&rig);
+
+    // Boxes 3 and 4 see everything. The others wait for their turns, and each turn lasts for one advance.
+    (1..3).for_each(|number| rig.cut(number).unwrap());
+    for (one, guesses_left) in boxes.iter().zip([9, 8, 7]) {
+        if one.number > 0 {
+            advance(one).await;
+        }
+        taps[one.number].hang().await;
+        (old.0[one.number], old.1[one.number]) =
+            (one.image().unwrap(), Copied::files(rig.folder(), one.number, &["chip.marks"]));
+        rig.heal(one.number).unwrap();
+        people.mistype(0..1, guesses_left);
+        one.kill();
+        // A tap that hangs is of no further use.
+        let emulator = Emulator::of_box(rig.folder(), one.number);
+        edit_config(&rig, one.number, |tpm| *tpm = emulator.config(emulator.port().unwrap()));
+    }
+    old.put_back(&rig).await;
+    stdout_of(rig.run_reopen());
+    people.recover(0..1, 10, None);
+}
+
+#[tokio::test]
+async fn a_custodian_who_keeps_a_statement_signs_no_reopening_from_before_it() {
+    let rig = Rig::five().await;
+    let people = rig.people();
+    people.enroll(0..1);
+    statement(&rig, 0);
+    let sign = || {
+        say(&rig, "order propose --dir . --out order reopen");
+        let line = "order sign --fleet fleet.json --key custodians/0.key --since statement order";
+        crate::custodians::command(&rig, line)
+    };
+
+    crate::custodians::power_cut(&rig).await;
+    stdout_of(sign());
+    stdout_of(rig.run_reopen());
+    rig.all_seated().await;
+
+    let old = Machines::copy(&rig);
+    people.mistype(0..1, 9);
+    statement(&rig, 0);
+    old.put_back(&rig).await;
+    assert_fails(&sign(), "would undo part of log");
+}
+
+#[tokio::test]
+async fn marks_from_before_the_last_advance_reopen_nothing_even_if_the_custodians_sign() {
     let rig = Rig::five().await;
     for number in 0..5 {
         reconfigure(&rig, number, |tpm| tpm.advance_ms = Some(100));
@@ -67,7 +146,9 @@ async fn nothing_from_before_the_last_advance_can_be_undone_even_if_the_custodia
     people.enroll(0..1);
     let old = Machines::copy(&rig);
     people.lock(0);
-    advance_each_tpm(&rig).await;
+    for one in rig.boxes() {
+        advance(one).await;
+    }
 
     old.put_back(&rig).await;
     assert_fails(&rig.run_reopen(), "have lost their marks");
@@ -85,7 +166,10 @@ async fn a_box_without_marks_counts_in_no_reopening_until_it_has_served_again() 
     boxes.iter().for_each(LocalBox::kill);
     (0..2).for_each(|number| fs::remove_file(rig.folder().home(number).join("chip.marks")).unwrap());
     crate::custodians::power_cut(&rig).await;
-    force_reopening(&rig).await;
+    // A box that has joined the new era looks like one that accepted, so these two are kept out until the count.
+    (0..2).for_each(|number| rig.cut(number).unwrap());
+    assert_eq!(force_reopening(&rig).await, 3);
+    (0..2).for_each(|number| rig.heal(number).unwrap());
     rig.all_seated().await;
     for one in &boxes[..2] {
         assert!(!one.log().contains("accepted the order for era 2"));

@@ -1,6 +1,7 @@
 //! The same operator, against chips made of TPMs. They also own each TPM, and may boot what they like.
 
 mod chip;
+mod founding;
 mod limit;
 mod releases;
 mod slow;
@@ -23,11 +24,15 @@ async fn assert_stops_saying(one: &LocalBox, words: &str) {
     assert_says(one.log().lines().rfind(|line| line.starts_with("error:")).unwrap(), words);
 }
 
-/// Restarts one box on an edited config.
-fn reconfigure(rig: &Rig, number: usize, edit: impl FnOnce(&mut hushvault_box::tpm::TpmConfig)) {
+fn edit_config(rig: &Rig, number: usize, edit: impl FnOnce(&mut hushvault_box::tpm::TpmConfig)) {
     let mut config = Config::load(&rig.folder().config(number)).unwrap();
     edit(config.tpm.as_mut().unwrap());
     fs::write(rig.folder().config(number), config.to_toml().unwrap()).unwrap();
+}
+
+/// Restarts one box on an edited config.
+fn reconfigure(rig: &Rig, number: usize, edit: impl FnOnce(&mut hushvault_box::tpm::TpmConfig)) {
+    edit_config(rig, number, edit);
     rig.boxes()[number].restart().unwrap();
 }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::*;
 
 /// Puts a tap before each TPM, one box at a time.
-async fn slowed(rig: &Rig, advance_ms: Option<u64>) -> Vec<Tap> {
+pub async fn slowed(rig: &Rig, advance_ms: Option<u64>) -> Vec<Tap> {
     let mut taps = Vec::new();
     for number in 0..5 {
         let emulator = Emulator::of_box(rig.folder(), number);
@@ -25,14 +25,7 @@ async fn tries_go_on_while_every_tpm_is_stuck_in_an_advance() {
     let rig = Rig::five().await;
     let (people, taps) = (rig.people(), slowed(&rig, Some(10)).await);
     for tap in &taps {
-        let before = std::mem::replace(&mut tap.traffic().delay, Duration::from_secs(3600));
-        assert!(!before.is_zero());
-        // An odd count is a command that has no answer yet, and the one after it is never answered.
-        let messages = tap.traffic().messages;
-        eventually("a command hangs", async || {
-            tap.traffic().messages > messages && tap.traffic().messages % 2 == 1
-        })
-        .await;
+        tap.hang().await;
     }
     let messages = || Vec::from_iter(taps.iter().map(|tap| tap.traffic().messages));
     let stuck = messages();

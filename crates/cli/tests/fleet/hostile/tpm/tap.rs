@@ -7,6 +7,8 @@ use std::time::Duration;
 
 use hushvault_lab::local::Lease;
 
+use crate::rig::eventually;
+
 /// `EvictControl`, `NV_UndefineSpace`, `NV_DefineSpace`, `NV_Increment` and `NV_Write`.
 const WRITES: [u32; 5] = [0x120, 0x122, 0x12a, 0x134, 0x137];
 
@@ -43,6 +45,18 @@ impl Tap {
 
     pub fn traffic(&self) -> std::sync::MutexGuard<'_, Traffic> {
         self.traffic.lock().unwrap()
+    }
+
+    /// Returns once a slowed TPM hangs in a command, for good.
+    pub async fn hang(&self) {
+        let before = std::mem::replace(&mut self.traffic().delay, Duration::from_secs(3600));
+        assert!(!before.is_zero());
+        // An odd count is a command that has no answer yet, and the one after it is never answered.
+        let messages = self.traffic().messages;
+        eventually("a command hangs", async || {
+            self.traffic().messages > messages && self.traffic().messages % 2 == 1
+        })
+        .await;
     }
 }
 

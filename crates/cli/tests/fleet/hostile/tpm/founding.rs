@@ -1,0 +1,31 @@
+//! A fleet around a seat of the operator's own. Whoever makes the seed has every key.
+
+use hushvault_ops::ceremony::found;
+
+use super::*;
+
+#[tokio::test]
+async fn no_fleet_is_founded_unless_seat_0_proves_that_it_made_the_secrets() {
+    let rig = Rig::five().await;
+    let (folder, one) = (rig.folder(), &rig.boxes()[4]);
+    for (maker, is_genuine) in [("forger", false), ("tpm-maker", true)] {
+        one.wipe().unwrap();
+        fs::remove_file(folder.chip(4)).unwrap();
+        new_tpm(folder, 4, maker);
+        let earlier = one.log().len();
+        one.restart().unwrap();
+        eventually("the box waits", async || one.log()[earlier..].contains("chip=")).await;
+
+        // The charter names the true maker, and an identity that the founder took from the host's log.
+        let mut charter = folder.charter().unwrap();
+        let chip = one.log().rsplit_once("chip=").unwrap().1[..64].to_owned();
+        charter.seats[0].chip = serde_json::from_value(chip.into()).unwrap();
+        // Each custodian repeats it for themselves.
+        for _ in 0..2 {
+            match found(&charter, &one.admin, rig.layout().gateways_by_site(), None).await {
+                Ok(_) => assert!(is_genuine, "the operator's own TPM made the fleet's secrets"),
+                Err(error) => assert!(!is_genuine && format!("{error:#}").contains("no maker"), "{error:#}"),
+            }
+        }
+    }
+}
