@@ -69,6 +69,20 @@ that is gone, so they had to be replaced. Someone who wrote neither compared bot
 | Simulator: commits, barriers, existence, eleven comparisons, the twin run, the ending, and 21 kinds of fault. | Kept, and more added. | Nothing. |
 | Simulator: seeds that once failed. | The numbers are kept, but new draws give them other histories. | **Not restored.** They now guard their old bugs no better than other seeds do. |
 
+## The tests that now run on either chip
+
+The changes of `ee3c6fa`, checked by someone who did not make them. The run on stand-in files is as strict as before in every row.
+
+| test | change | as strict on TPMs? | done about it |
+|---|---|---|---|
+| `hostile/rollback.rs` | A copy of a chip includes its marks and the inside of its TPM. | Yes. It demands the same refusal by its words, and that the restored chips then reopen. | Nothing. |
+| `hostile/strangers.rs` | Boxes start through the stand-in for measured boot, and the twins get copies of the TPMs. | Yes. Each must answer with its status before it is attacked, so none passes by failing to start. | Nothing. |
+| `hostile/wire.rs` | The search need not find the sealing key in the chip's file. | **No.** That was the only proof that it can find a chip's secret. | It must find that key on both chips. |
+| `custodians.rs` | Box 0 is killed first, and the retired chip comes back from a copy. | **No.** A box that a bad copy kept from starting would refuse too. | The retired chip's box must be running. |
+| Tests that start a box by hand | The same program, through the stand-in, which keeps the process id. | Yes: no check changed. | Nothing. |
+| `a_wrong_config_is_explained…` and `hostile/export.rs` | They always use stand-in files. | They do not run on TPMs. Both open a chip in a way that only a file allows. | Nothing. |
+| `a_box_without_marks…` | Before it landed, "exactly 3 chips accept" failed, and gave way to lines in three boxes' logs. | The old count was wrong, since a box that has joined the new era looks like one that accepted. But **no:** it no longer asked the chips. | The exact count is back, taken while the two boxes are cut off. The lines are still checked. |
+
 ## The verdict that nobody sends
 
 With lanes, a right password is answered when its lane rules, so silence from then on says "wrong". The simulator counted only

@@ -34,7 +34,7 @@ A TPM has no Ed25519, and no factory certifies these keys, so TLS between such b
 in a charter could then have welcomed seat 0 into a fleet with a known seed. Seat 0 now takes no offer, on either kind of chip.
 
 The quote has no nonce. With one it would have to be made after the box has capped the register, and anything else on the host could then make
-one too. It states a lasting fact, and the challenge and TLS supply the freshness. The verifier's half of `MakeCredential` is twenty lines, so that a
+one too. We thought that it stated a lasting fact, and that the challenge and TLS supplied the freshness. [That was wrong](tpm-attacked.md). The verifier's half of `MakeCredential` is twenty lines, so that a
 custodian needs no TPM.
 
 ## "Accept n or n+1" is not enough
@@ -48,7 +48,7 @@ order's copy lacks. So the era is in the TPM, in two copies, since a power cut m
 this one at the same moment.
 
 **We had the limit wrong.** We first wrote that an operator can undo 22 minutes. That is one chip's window. Every commit needs only one of
-the 23 chips that will later reopen, so they can be used in turn, for 23 windows. This is reasoning, and no test runs that long.
+the 23 chips that will later reopen, so they can be used in turn, for 23 windows. That was wrong too: [there is no limit in time](tpm-attacked.md).
 
 ## What was measured
 
