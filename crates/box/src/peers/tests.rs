@@ -176,7 +176,7 @@ async fn a_fleet_on_tpms_gives_nothing_to_a_seated_key_with_no_evidence_or_anoth
 
     for (identity, why) in [(genuine.identity, Unproven::OtherChip), (operators.identity, Unproven::Quote)] {
         let quote = Quote { key: AttestationKey([0; 64]), attest: Vec::new(), signature: Signature([0; 64]) };
-        let evidence = Evidence { identity, measurement, certificates: Vec::new(), quote };
+        let evidence = Evidence { identity, witness: identity, measurement, certificates: Vec::new(), quote };
         let (heard, answered) = meet(member(&host, &fleet), async |at| {
             let mut peer = tls(&operators).connect(at).await?;
             hello::say(&mut peer, &hello::Hello::Attested(evidence.clone().into())).await?;
