@@ -10,6 +10,9 @@ use crate::Seat;
 use crate::context::Context;
 
 const MAX_INBOX: usize = 8 << 20;
+/// Two round trips of the busiest log at ten times peak. Beyond that, batches wait here, where they are one copy.
+/// As entries they might be 44 on the links, with heartbeats behind them, and all sent again at the first trouble.
+const MAX_UNCOMMITTED: usize = 3 << 20;
 const ENTRY_BYTES: usize = 256 << 10;
 
 #[derive(Default)]
@@ -50,7 +53,8 @@ impl Inbox {
         }
         self.next_entry = cx.next_beat(Duration::ZERO);
         self.regulars = std::mem::take(&mut self.arrived);
-        while !self.batches.is_empty() && node.raw.raft.lead_transferee.is_none() && !node.is_choked() {
+        let has_room = |node: &Node| node.raw.raft.uncommitted_size() < MAX_UNCOMMITTED && !node.is_choked();
+        while !self.batches.is_empty() && node.raw.raft.lead_transferee.is_none() && has_room(node) {
             let mut entry = Vec::with_capacity(self.bytes.min(ENTRY_BYTES));
             while let Some(batch) =
                 self.batches.pop_front_if(|batch| entry.len() + batch.len() <= ENTRY_BYTES)
@@ -58,7 +62,7 @@ impl Inbox {
                 entry.extend_from_slice(&batch);
             }
             self.bytes -= entry.len();
-            // Raft drops it when too much is uncommitted. The boxes then send their batches again.
+            // If Raft drops it, the boxes send their batches again.
             let _ = node.raw.propose(Vec::new(), entry);
         }
     }

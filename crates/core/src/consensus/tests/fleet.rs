@@ -121,6 +121,10 @@ impl Fleet {
         seen
     }
 
+    pub fn batch(&self) -> Bytes {
+        self.entry.clone().into()
+    }
+
     pub fn lose_what_is_on_its_way(&mut self) {
         self.links.clear();
     }

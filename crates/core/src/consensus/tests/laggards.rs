@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use super::fleet::{Fate, Fleet, SECOND, Shape};
+use super::fleet::{Fate, Fleet, Member, SECOND, Shape};
 use crate::Seat;
 use crate::consensus::node::ELECTION_TICKS;
 
@@ -54,6 +54,18 @@ fn a_follower_that_is_far_behind_counts_its_log_as_lost() {
     }
     fleet.run(SECOND);
     assert!(heard_while_behind && !fleet.is_lost(1));
+}
+
+#[test]
+fn a_leader_whose_commits_stall_keeps_a_crowd_off_its_links_and_loses_none_of_it() {
+    let mut fleet = Fleet::new(Shape { entries_a_batch: 0, entry_bytes: 200_000, ..SMALL });
+    let (before, batch) = (fleet.log(0).ledger.through(), fleet.batch());
+    let Member { cx, log } = &mut fleet.members[0];
+    (0..40).for_each(|_| log.consensus.propose(cx, 0, batch.clone()));
+    let seen = fleet.run_with(10, Fate::Stalled, |_, to| to == 0);
+    assert!(seen.bytes_to_other_sites < 20 * batch.len() * usize::from(BOXES - 1), "{seen:?}");
+    fleet.run(SECOND);
+    assert_eq!(fleet.log(0).ledger.through(), before + 40);
 }
 
 /// Raft counts its followers every 20 ticks, so it matters when in that round the silence begins.
