@@ -1,0 +1,36 @@
+# The soak, and what it found
+
+**The problem.** Our fault runs were short and scripted. None had a full disk, a one-way cut, a wrong clock or a power cut under load, and
+none asked whether people were *served*: the history checker is content with a vault that refuses everyone. [docs/soak.md](../docs/soak.md) says
+what the soak does now.
+
+## Choices
+
+**A soak is a workload.** The command only draws a file. So `bench` and the rehearsal run the same faults, and one piece of code judges both.
+
+**Power cuts come from a preloaded library.** SIGKILL keeps the page cache, so it tests no sync. A switch in the box would put test code into
+the program that auditors read. A file system of our own, or a device that drops writes, would need root. The library is 160 lines of C, and also gives one
+process a full disk or a wrong clock. In the first run single cuts lost from 0 to 132 writes. We built none of the alternatives.
+
+**"23 boxes connected for 5 s" may be other boxes from one moment to the next.** Asking for the same 23 over a call's whole 15 s would excuse most
+of a storm. We also do not ask the boxes whether they are seated or ready, or a slow rejoining would excuse itself.
+
+**The baseline for memory needs full logs.** Each log keeps its last 16 MiB in memory, and a new fleet has yet to fill that. Before the first full run we
+lengthened the first calm from 15 s to 30 s and raised the accounts from 100,000 to 500,000, where we could have raised the limit.
+
+## What it found
+
+**One wrong clock turned a site's people away.** The first run had 15 boxes and 150 faults, and 727 of its 33,604 owed calls failed; 703 calls were `denied`. A box whose clock is past
+a token's expiry denies it. That answer is sealed and comes from the fleet, so a phone believes it, and gateways go on choosing the box.
+
+| option | |
+|---|---|
+| A phone asks a second site before it believes a denial. | Every client changes, and every real expiry costs a trip to another site. |
+| A box with a wrong clock stops serving. | It needs its peers' time all the same, and loses a box. |
+| **A box goes by the median of its peers' clocks.** | Chosen. Pings carry the time, and are now sent on busy links too: 8 bytes a second. |
+
+A box keeps its own clock while that is within 10 s of the median, since pings tell whole seconds and come late. The same seed then had no failure in
+30,293 owed calls. This is no defence against an attacker, who has every host. A gateway has no peers to ask. With a wrong clock it refuses passes, and phones go to another.
+
+**The check of service fails when it should.** Besides that run, a test pauses three of five boxes behind the soak's back. So does a starved machine: with a load average of 150 on
+32 cores, and no fault in force, 45 boxes failed 4,150 of 63,468 calls.
