@@ -19,7 +19,7 @@ In reading order:
 
 ## No disk is believed
 
-- [Using Raft](raft.md)
+- [Using Raft](raft.md), and [keeping it in one folder](consensus-in-one-folder.md)
 - [The ledger is a list of facts](ledger-as-facts.md)
 - [A reopening names positions](reopening-by-position.md)
 - [Amendments](amendments.md), and whose chip counts
@@ -38,6 +38,9 @@ In reading order:
 - [Floods at a gateway](gateway-floods.md): a million passes, each used seldom
 - [CPU for each try](cpu-per-try.md): what helped, what did not, and the miss
 - [Sending each entry once to a site](relays.md)
+- [A common beat](a-common-beat.md), and half a site at a time
+- [What applying a try costs](applying-a-try.md)
+- [Shorter pauses](short-pauses.md) when a leader or a site goes
 - [Wide links that lose packets](lossy-links.md)
 - [Bounding connections](connection-limits.md)
 - [Admission](admission.md), and [the same without connections](admission-without-connections.md)

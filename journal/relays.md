@@ -19,7 +19,8 @@ cryptography alone took 145 to 165 µs there, against 133. Admission also change
 | peak's worst 10 s, p99 | 109 ms | 120 and 171 ms |
 
 We kept relays for the bytes, which no difference of machines explains. We did not get to run both ways on the same
-machines, so **whether relays cost some of those milliseconds at peak is not known**.
+machines, so **whether relays cost some of those milliseconds at peak is not known**. They were
+[timed later](a-common-beat.md#measured), after a redesign.
 
 **The price.** A relay that stalls holds up one log for a whole site, until the leader has missed it for 160 ms. A neighbour that
 a relay cannot reach is sent to directly for ten seconds. With one box in a site it saves nothing.
