@@ -10,9 +10,10 @@ use hushvault_core::hardware::{Chip, Marks, SealingKey};
 use hushvault_core::keys::{Membership, Seed};
 use hushvault_core::releases::DatedApprovals;
 
-use crate::chip::Device;
+use crate::chip::{Device, FileChip};
+use crate::config::Config;
+use crate::error::BoxError;
 use crate::tpm::{TpmChip, TpmHandle};
-use crate::{BoxError, Config, FileChip};
 
 #[allow(clippy::large_enum_variant, reason = "a process has one")]
 pub enum AnyChip {

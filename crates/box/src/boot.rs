@@ -1,7 +1,6 @@
 //! A box's life: take the chip, belong to a fleet, read the disk, then serve until told to stop.
 
 use std::io;
-use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::thread;
@@ -19,12 +18,15 @@ use crate::admin::SignedFleet;
 use crate::admin::server::{self, Admin};
 use crate::any_chip::{AnyChip, Offer};
 use crate::calls::Calls;
-use crate::driver::{Driver, Input};
+use crate::config::Config;
+use crate::disk::FileDisk;
+use crate::driver::Driver;
+use crate::error::BoxError;
+use crate::handle::Input;
 use crate::metrics::Metrics;
 use crate::peers::{self, Addresses, ChipTls, Member, Peers};
 use crate::sockets::Port;
-use crate::tpm::{self, TpmError};
-use crate::{ChipError, Config, FileDisk, disk_format, ledgers, process, random};
+use crate::{disk_format, ledgers, process, random, tpm};
 
 const CHIP_PATIENCE: Duration = Duration::from_secs(5);
 /// Ports close a moment after the chip is free, when a predecessor is still dying.
@@ -37,30 +39,6 @@ const OWN_FILES: usize = 160;
 /// Links from gateways, and from strangers. This bounds their memory where the limit on open files does not.
 const MAX_LINKS: usize = 2048;
 const MIN_LINKS: usize = 64;
-
-#[derive(Debug, thiserror::Error)]
-pub enum BoxError {
-    #[error(transparent)]
-    Chip(#[from] ChipError),
-    #[error(transparent)]
-    Tpm(#[from] TpmError),
-    #[error("the chip's certificate is not usable: {0}")]
-    Certificate(#[from] rustls::Error),
-    #[error(
-        "the config lists {peers} peers, but the fleet has {seats} seats; list one address for each seat"
-    )]
-    Peers { peers: usize, seats: usize },
-    #[error("this chip belongs to no fleet yet, so there are no tables to save")]
-    NoFleet,
-    #[error("cannot listen on {0}: {1}")]
-    Listen(SocketAddr, io::Error),
-    #[error("cannot use the disk {0}: {1}")]
-    Disk(PathBuf, io::Error),
-    #[error("the limit of {0} open files is too low; raise it with `ulimit -n`")]
-    FileLimit(usize),
-    #[error("the operating system refused something that a box needs")]
-    System(#[from] io::Error),
-}
 
 /// Runs a box until SIGTERM, which stops it gracefully, or SIGINT, which stops it at once. It takes over the
 /// process, which must exit when this returns.

@@ -40,7 +40,7 @@ mod tests {
     use std::fs;
 
     use super::*;
-    use crate::FileDisk;
+    use crate::disk::FileDisk;
 
     /// Whether a disk with this marker is taken, and what its marker says afterwards.
     fn claim_with(bytes: &[u8]) -> (bool, Option<u16>) {

@@ -7,93 +7,23 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hushvault_core::admission::Sighting;
-use hushvault_core::amendment::{Amendment, InForce};
-use hushvault_core::order::{OrderError, Signed, SignedOrder};
+use hushvault_core::amendment::InForce;
 use hushvault_core::{
-    Answer, Ask, Effect, Event, Journal, JournalJob, LOGS, Notice, Seat, Status, Store, StoreJob, Ticket,
-    Vault,
+    Effect, Event, Journal, JournalJob, LOGS, Notice, Outcome, Seat, Store, StoreJob, Ticket, Vault,
 };
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::Instant;
 
-use crate::FileDisk;
 use crate::alarm::Alarm;
 use crate::any_chip::AnyChip;
 use crate::board::Board;
+use crate::disk::FileDisk;
+use crate::handle::{Asked, Input, VaultHandle};
 use crate::metrics::Metrics;
-use crate::peers::Outbox;
+use crate::outbox::Outbox;
 
 /// How many inputs, and how many asks, may wait for the vault. Past that their senders wait.
 const QUEUE: usize = 1024;
-
-/// All that reaches the vault, asks aside.
-#[allow(
-    clippy::large_enum_variant,
-    reason = "nearly all are events, and boxing would cost each an allocation"
-)]
-pub enum Input {
-    Event(Event),
-    LinkUp(Seat, Outbox),
-    LinkDown(Seat),
-    Links(oneshot::Sender<Vec<Seat>>),
-    Status(oneshot::Sender<Status>),
-    /// Answered once this box leads no log.
-    Leave(oneshot::Sender<()>),
-    Order(Box<SignedOrder>, oneshot::Sender<Result<(), OrderError>>),
-    Amendment(Box<Signed<Amendment>>, oneshot::Sender<Result<(), OrderError>>),
-}
-
-type Asked = (Ask, Instant, oneshot::Sender<Answer>);
-
-/// How other tasks and threads reach the vault. `None` means that the box is stopping.
-#[derive(Clone)]
-pub struct VaultHandle {
-    inputs: mpsc::Sender<Input>,
-    /// A queue of its own, so that no number of clients can keep a peer's frame waiting.
-    asks: mpsc::Sender<Asked>,
-    pub board: Arc<Board>,
-    in_force: watch::Receiver<Arc<InForce>>,
-}
-
-impl VaultHandle {
-    /// As of the last amendment that this box knows to be committed.
-    pub fn in_force(&self) -> Arc<InForce> {
-        self.in_force.borrow().clone()
-    }
-
-    pub async fn tell(&self, input: Input) -> Option<()> {
-        self.inputs.send(input).await.ok()
-    }
-
-    pub async fn ask(&self, ask: Ask) -> Option<Answer> {
-        let (reply, answer) = oneshot::channel();
-        self.asks.send((ask, Instant::now(), reply)).await.ok()?;
-        answer.await.ok()
-    }
-
-    pub async fn call<T>(&self, input: impl FnOnce(oneshot::Sender<T>) -> Input) -> Option<T> {
-        let (reply, answer) = oneshot::channel();
-        self.tell(input(reply)).await?;
-        answer.await.ok()
-    }
-
-    /// Starts a thread that runs blocking jobs in order, and tells the vault of each.
-    fn worker<J: Send + 'static>(
-        &self,
-        name: &str,
-        mut run: impl FnMut(J) -> Event + Send + 'static,
-    ) -> io::Result<mpsc::UnboundedSender<J>> {
-        // The core bounds how many jobs it has under way.
-        let (sender, mut jobs) = mpsc::unbounded_channel();
-        let inputs = self.inputs.clone();
-        std::thread::Builder::new().name(name.into()).spawn(move || {
-            while let Some(job) = jobs.blocking_recv() {
-                inputs.blocking_send(Input::Event(run(job))).ok();
-            }
-        })?;
-        Ok(sender)
-    }
-}
 
 pub struct Driver {
     vault: Vault,
@@ -104,7 +34,7 @@ pub struct Driver {
     /// By log, so that a rebuild opens records on five cores, and one log's sync holds up no other.
     stores: Vec<mpsc::UnboundedSender<StoreJob>>,
     links: HashMap<Seat, Outbox>,
-    waiting: HashMap<Ticket, oneshot::Sender<Answer>>,
+    waiting: HashMap<Ticket, oneshot::Sender<Outcome>>,
     last_ticket: Ticket,
     /// Noted after the other effects, and all together.
     seen: Vec<Sighting>,
@@ -125,12 +55,7 @@ impl Driver {
         let (ask_sender, asks) = mpsc::channel(QUEUE);
         let in_force = watch::Sender::new(Arc::new(vault.in_force().clone()));
         let board = Arc::new(Board::new());
-        let handle = VaultHandle {
-            inputs: input_sender,
-            asks: ask_sender,
-            board: board.clone(),
-            in_force: in_force.subscribe(),
-        };
+        let handle = VaultHandle::new(input_sender, ask_sender, board.clone(), in_force.subscribe());
         let seconds = metrics.journal_seconds.clone();
         let journal = handle.worker("journal", move |job| {
             let started = Instant::now();
@@ -238,7 +163,9 @@ impl Driver {
                     self.metrics.dropped_frames.inc();
                 }
             }
-            Effect::Answer { ticket, answer } => drop(self.waiting.remove(&ticket).map(|to| to.send(answer))),
+            Effect::Outcome { ticket, outcome } => {
+                drop(self.waiting.remove(&ticket).map(|to| to.send(outcome)))
+            }
             Effect::Journal(job) => drop(self.journal.send(job)),
             Effect::Store(job) => drop(self.stores[job.log()].send(job)),
             Effect::Notice(notice) => self.report(&notice),

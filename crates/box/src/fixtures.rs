@@ -11,7 +11,7 @@ use hushvault_protocol::fleet::Stretching;
 use hushvault_protocol::token::Issuer;
 use tempfile::TempDir;
 
-use crate::{ChipError, FileChip};
+use crate::chip::{ChipError, FileChip};
 
 pub struct TestChip {
     pub path: PathBuf,

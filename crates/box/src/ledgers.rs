@@ -6,7 +6,8 @@ use std::{io, thread};
 use hushvault_core::keys::Keys;
 use hushvault_core::{LOGS, Ledger, SavedTables};
 
-use crate::{FileDisk, random};
+use crate::disk::FileDisk;
+use crate::random;
 
 pub fn load(disk: &FileDisk, keys: &Keys) -> [Ledger; LOGS] {
     let started = Instant::now();

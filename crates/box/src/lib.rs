@@ -20,21 +20,25 @@ mod config;
 mod disk;
 mod disk_format;
 mod driver;
+mod error;
 #[cfg(test)]
 mod fixtures;
+mod handle;
 pub mod http;
 mod ledgers;
 mod lobby;
 mod metrics;
+mod outbox;
 mod peers;
 mod process;
 mod sockets;
 pub mod tpm;
 
-pub use boot::{BoxError, run, save_tables};
+pub use boot::{run, save_tables};
 pub use chip::{ChipError, FileChip};
 pub use config::{Config, ConfigError, Listen};
 pub use disk::FileDisk;
+pub use error::BoxError;
 pub use process::Usage;
 
 /// What first touches the bytes from each port, so that it can be fuzzed without a socket.

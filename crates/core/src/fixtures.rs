@@ -8,13 +8,14 @@ use std::time::Duration;
 use hushvault_protocol::fleet::Stretching;
 use hushvault_protocol::token::Issuer;
 
-use crate::amendment::Tenure;
-use crate::charter::{Charter, PublicKey, SeatHolder};
+use crate::base::hardware::Disk;
+use crate::base::tuning::Pace;
+use crate::base::{PublicKey, Seat};
+use crate::charter::amendment::Tenure;
+use crate::charter::order::Incarnation;
+use crate::charter::{Charter, SeatHolder};
 use crate::context::Context;
-use crate::hardware::Disk;
 use crate::keys::{Keys, Membership, Seed};
-use crate::order::Incarnation;
-use crate::{Pace, Seat};
 
 pub fn incarnation(seat: Seat, generation: u8, start: u8) -> Incarnation {
     Incarnation::new(Tenure { seat, generation }, &[start; 32])

@@ -10,10 +10,10 @@ use serde::{Deserialize, Serialize};
 use subtle::ConstantTimeEq;
 use zeroize::Zeroizing;
 
-use crate::LOGS;
-use crate::amendment::{InForce, Tenure};
-use crate::charter::{Charter, PublicKey};
-use crate::order::EraProof;
+use crate::base::{LOGS, PublicKey};
+use crate::charter::Charter;
+use crate::charter::amendment::{InForce, Tenure};
+use crate::charter::order::{EraProof, Reopening};
 
 secret_bytes! {
     /// The root of all the fleet's secrets.
@@ -130,6 +130,17 @@ impl Keys {
         EraProof(blake3::keyed_hash(&derive("hushvault 1 era proof", &self.seed), &era.to_be_bytes()).into())
     }
 
+    /// A chip's era never goes down, so one leap to the last would close the vault for good at the next power
+    /// cut. Signatures cannot prevent that: custodians sign what they are handed, and a box with an old disk still
+    /// obeys retired ones.
+    pub(crate) fn would_skip_eras(&self, order: &Reopening) -> bool {
+        // Hashes compare in constant time.
+        order
+            .era
+            .checked_sub(1)
+            .is_none_or(|era| blake3::Hash::from(self.era_proof(era).0) != order.previous.0)
+    }
+
     /// The key matters: whoever could search offline for two shares with one id would have a free guess.
     pub fn try_id(&self, account: AccountHash, share: &Share) -> TryId {
         self.name(account, &share.0)
@@ -179,7 +190,7 @@ const ROOT: &str = "hushvault 1 root key";
 
 /// Whoever knows the root key and the founding charter can check that they are the fleet's.
 pub fn fleet_id(root: &PublicKey, charter: &Charter) -> FleetId {
-    FleetId(blake3::derive_key("hushvault 1 fleet id", &crate::encode(&(root, charter))))
+    FleetId(blake3::derive_key("hushvault 1 fleet id", &crate::base::encode(&(root, charter))))
 }
 
 fn derive(purpose: &str, seed: &Seed) -> Zeroizing<[u8; 32]> {

@@ -3,60 +3,64 @@
 //! A try travels forward only: [`calls`] runs the exchange, a request picks its log, the proposer batches
 //! it, the log commits it, and the ledger judges it. **The rule "count, then compare" is `ledger/rule.rs`.**
 //! [`Vault`] ties these together: events go in and effects come out.
+//!
+//! Each of these may use only those above it, and `tests/layers.rs` keeps it so.
+//!
+//! | | |
+//! |---|---|
+//! | `base` | ids, signatures, the hardware's traits, the tuning |
+//! | `charter` | who is in the fleet, and the custodians' orders |
+//! | `keys` | the fleet's secrets |
+//! | `ledger` | commands, records and the whole rule |
+//! | `admission` | who is served first |
+//! | `frames` | what boxes say to each other |
+//! | `operator` | what a box tells its operator |
+//! | `disk` | the journal and the store, which block on the disk |
+//! | `fill` | writes the disks of a test fleet |
+//! | `context` | the time, the links and the effects |
+//! | `storage` | keeps the store in step with the ledger: flushing, fetching, repair, scrub |
+//! | `consensus` | Raft |
+//! | `replica` | one log: its consensus, proposer, ledger and storage |
+//! | `requests` | what each kind of call asks of the logs, and the choice of lane |
+//! | `calls` | sealed calls, and their cryptography |
+//! | `vault` | events in, effects out |
 
 pub mod admission;
-pub mod amendment;
 pub mod calls;
 pub mod charter;
-pub mod edition;
-pub mod hardware;
+#[cfg(feature = "fill")]
+pub mod fill;
 pub mod keys;
-pub mod order;
-pub mod releases;
 
-mod command;
+mod base;
 mod consensus;
 mod context;
+mod disk;
 #[cfg(test)]
 mod fixtures;
 #[cfg(forgeries)]
 #[path = "../tests/forgeries/attempts.rs"]
 mod forgeries;
-mod frame;
-mod lanes;
+mod frames;
 mod ledger;
-mod notice;
-mod opening;
-mod record;
+mod operator;
 mod replica;
 mod requests;
-mod status;
 mod storage;
 mod vault;
 
+pub use base::tuning::Pace;
+pub use base::{LOGS, Seat, Ticket, encode, hardware};
+pub use charter::{amendment, edition, order, releases};
 #[cfg(feature = "replay")]
 pub use consensus::replay;
-pub use context::{Effect, Pace, Ticket};
-pub use frame::MAX_FRAME;
+pub use context::{Effect, Outcome};
+pub use disk::journal::{Found, Journal, JournalDone, JournalJob};
+pub use disk::store::{Store, StoreDone, StoreJob};
+pub use frames::MAX_FRAME;
 pub use ledger::Ledger;
-#[cfg(feature = "fill")]
-pub use ledger::fill;
+pub use ledger::record::Locator;
 pub use ledger::saved::{Restored, SavedTables};
-pub use notice::Notice;
-pub use record::Locator;
-pub use requests::{Answer, Ask};
-pub use status::{LogStatus, Objection, Status};
-pub use storage::journal::{Found, Journal, JournalDone, JournalJob};
-pub use storage::store::{Store, StoreDone, StoreJob};
+pub use operator::{LogStatus, Notice, Objection, Status};
+pub use requests::Ask;
 pub use vault::{Event, Start, Vault};
-
-/// How many logs a fleet has. Every log spans every box.
-pub const LOGS: usize = 5;
-
-/// A box's place in the fleet, from 0. Only an order can give it to another chip.
-pub type Seat = u8;
-
-/// The binary form of everything that boxes store, sign or send to each other.
-pub fn encode(value: &impl serde::Serialize) -> Vec<u8> {
-    postcard::to_stdvec(value).expect("our own types always serialize")
-}

@@ -12,7 +12,7 @@ use hushvault_core::hardware::{Chip, Disk, Position};
 use hushvault_core::keys::{Keys, Membership, Seed};
 use hushvault_core::order::{Order, Reopening, SignedOrder};
 use hushvault_core::{
-    Answer, Ask, Effect, Event, Journal, LOGS, Ledger, Locator, Pace, Seat, Start, Store, Vault,
+    Ask, Effect, Event, Journal, LOGS, Ledger, Locator, Outcome, Pace, Seat, Start, Store, Vault,
 };
 use hushvault_protocol::GUESSES;
 use hushvault_protocol::envelope::{SealedCall, Ticket};
@@ -83,7 +83,7 @@ pub struct Fleet {
     machines: Vec<Machine>,
     now: Duration,
     events: VecDeque<(Seat, Event)>,
-    answer: Option<Answer>,
+    answer: Option<Outcome>,
     pub order: SignedOrder,
     /// Each frame so far, from and to.
     pub sent: Vec<(Seat, Seat, Bytes)>,
@@ -173,7 +173,7 @@ impl Fleet {
                     self.sent.push((seat, to, frame.clone()));
                     self.events.push_back((to, Event::Frame { from: seat, frame }));
                 }
-                Effect::Answer { answer, .. } => self.answer = Some(answer),
+                Effect::Outcome { outcome, .. } => self.answer = Some(outcome),
                 Effect::Journal(job) => {
                     self.events.push_back((seat, Event::Journal(machine.journal.run(job))))
                 }
@@ -203,7 +203,7 @@ impl Fleet {
         }
     }
 
-    pub fn ask(&mut self, ask: Ask) -> Answer {
+    pub fn ask(&mut self, ask: Ask) -> Outcome {
         self.deliver(0, Event::Ask { ticket: 0, ask });
         for _ in 0..MAX_TICKS {
             match self.answer.take() {

@@ -9,7 +9,7 @@ use hushvault_core::calls::{Asking, Call, Circumstances, Reading, Step};
 use hushvault_core::hardware::Disk;
 use hushvault_core::order::{Signed, SignedOrder};
 use hushvault_core::{
-    Answer, Effect, Event, Journal, JournalJob, Locator, Notice, Seat, Store, StoreJob, Ticket, Vault,
+    Effect, Event, Journal, JournalJob, Locator, Notice, Outcome, Seat, Store, StoreJob, Ticket, Vault,
 };
 use hushvault_protocol::wire::Hint;
 
@@ -229,8 +229,8 @@ impl World {
         let index = address.machine;
         match effect {
             Effect::Send { to, frame } => self.send(index, to, frame),
-            Effect::Answer { ticket, ref answer } if self.answer_crowd(index, ticket, answer) => {}
-            Effect::Answer { ticket, answer } => return self.answer(address, ticket, answer),
+            Effect::Outcome { ticket, ref outcome } if self.answer_crowd(index, ticket, outcome) => {}
+            Effect::Outcome { ticket, outcome } => return self.answer(address, ticket, outcome),
             Effect::Journal(job) => {
                 if self.process(index).journal_job.replace(job).is_some() {
                     return Err(format!("box {index} has two journal jobs under way"));
@@ -315,12 +315,12 @@ impl World {
         self.take_step(address, delivery, step)
     }
 
-    fn answer(&mut self, address: Address, ticket: Ticket, answer: Answer) -> Checked {
+    fn answer(&mut self, address: Address, ticket: Ticket, outcome: Outcome) -> Checked {
         let index = address.machine;
         let open = self.process(index).asks.remove(&ticket);
         let (delivery, asking, _) = open.ok_or_else(|| format!("box {index} answered an ask twice"))?;
         self.reach(Moment::Answer, index);
-        self.take_step(address, delivery, asking.answered(answer))
+        self.take_step(address, delivery, asking.answered(outcome))
     }
 
     fn read(&mut self, address: Address, delivery: usize, locator: &Locator, reading: Reading) -> Checked {

@@ -15,7 +15,7 @@ use tokio::sync::{SetOnce, oneshot};
 use tokio::task::JoinSet;
 
 use super::{SignedFleet, SignedReport, SignedStatement};
-use crate::driver::{Input, VaultHandle};
+use crate::handle::{Input, VaultHandle};
 use crate::http::{BadRequest, Connection, Request};
 use crate::lobby::{Guest, Lobby};
 use crate::metrics::Metrics;

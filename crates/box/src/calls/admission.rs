@@ -12,7 +12,7 @@ use tokio::runtime::Handle;
 use tokio::sync::{SetOnce, watch};
 use tokio::time::{Instant, sleep};
 
-use crate::driver::VaultHandle;
+use crate::handle::VaultHandle;
 use crate::lock;
 use crate::metrics::Metrics;
 

@@ -25,7 +25,7 @@ use tokio::time::sleep;
 use self::admission::Admission;
 use self::link::Delivery;
 use self::records::Records;
-use crate::driver::VaultHandle;
+use crate::handle::VaultHandle;
 use crate::lobby::Lobby;
 use crate::metrics::Metrics;
 use crate::process;
@@ -126,7 +126,7 @@ impl Calls {
             step = match step {
                 Step::End(ending) => break ending,
                 Step::Ask(ask, asking) => match vault.ask(ask).await {
-                    Some(answer) => asking.answered(answer),
+                    Some(outcome) => asking.answered(outcome),
                     None => break Ending::from(Hint::GaveUp),
                 },
                 Step::Read(at, reading) => {

@@ -8,7 +8,7 @@ use std::time::Duration;
 use hushvault_core::Seat;
 use tokio::sync::watch;
 
-use crate::Config;
+use crate::config::Config;
 
 const GLANCE: Duration = Duration::from_secs(1);
 

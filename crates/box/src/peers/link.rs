@@ -2,70 +2,23 @@
 
 use std::convert::Infallible;
 use std::io::{self, ErrorKind};
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use hushvault_core::MAX_FRAME;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
 use crate::clock;
+use crate::outbox::Queue;
 
 const PING_AFTER: Duration = Duration::from_secs(1);
 
 /// TCP would retry a dead path for minutes, and ever more slowly.
 const SILENCE: Duration = Duration::from_secs(3);
 
-const QUEUE_BYTES: usize = 4 * MAX_FRAME;
-
 /// Frames are gathered into one write until it is this large.
 const WRITE_BYTES: usize = 64 << 10;
-
-/// The runtime's timers fire up to 2 ms late, and by this much on average.
-const TIMER_LATENESS: Duration = Duration::from_millis(1);
-
-/// The vault's end of a link's queue. Dropping it ends the link.
-pub struct Outbox {
-    queue: mpsc::UnboundedSender<Queued>,
-    room: Arc<Semaphore>,
-    delay: Duration,
-}
-
-pub struct Queue(mpsc::UnboundedReceiver<Queued>);
-
-struct Queued {
-    due: Instant,
-    frame: Bytes,
-    _room: OwnedSemaphorePermit,
-}
-
-#[derive(Debug)]
-pub struct NoRoom;
-
-impl Outbox {
-    pub fn new(delay: Duration) -> (Self, Queue) {
-        let (queue, receiver) = mpsc::unbounded_channel();
-        let delay = delay.saturating_sub(TIMER_LATENESS);
-        (Self { queue, room: Arc::new(Semaphore::new(QUEUE_BYTES)), delay }, Queue(receiver))
-    }
-
-    /// Never waits: a slow peer loses frames, and slows nobody else.
-    pub fn post(&self, now: Instant, frame: Bytes) -> Result<(), NoRoom> {
-        if frame.is_empty() || frame.len() > MAX_FRAME {
-            return Err(NoRoom);
-        }
-        let size = frame.len() + size_of::<Queued>();
-        let room = self.room.clone().try_acquire_many_owned(size as u32).map_err(|_| NoRoom)?;
-        self.queue.send(Queued { due: now + self.delay, frame, _room: room }).ok();
-        Ok(())
-    }
-
-    pub fn is_closed(&self) -> bool {
-        self.queue.is_closed()
-    }
-}
 
 /// Writes what is posted until the link fails or is replaced, and reports each write's bytes and time.
 pub async fn send(
@@ -146,6 +99,7 @@ async fn fill(stream: &mut (impl AsyncRead + Unpin), mut buffer: &mut [u8]) -> i
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::outbox::{Outbox, QUEUE_BYTES};
 
     fn link(delay: Duration) -> (Outbox, tokio::io::DuplexStream) {
         let (near, far) = tokio::io::duplex(1000);

@@ -21,15 +21,15 @@ use tokio::time::{sleep, timeout};
 
 pub use addresses::Addresses;
 pub use hello::Member;
-pub use link::Outbox;
 pub use tls::ChipTls;
 
 use self::congestion::Congestion;
 use self::hello::LinkError;
 use crate::any_chip::Offer;
-use crate::driver::{Input, VaultHandle};
+use crate::handle::{Input, VaultHandle};
 use crate::lobby::{Guest, Lobby};
 use crate::metrics::Metrics;
+use crate::outbox::Outbox;
 
 /// How many callers may be in the middle of a handshake.
 pub const HANDSHAKES: usize = 128;

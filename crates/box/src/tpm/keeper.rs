@@ -9,7 +9,7 @@ use prometheus_client::metrics::counter::Counter;
 use tokio::time::sleep;
 
 use super::{Anchor, TpmError, TpmHandle};
-use crate::driver::{Input, VaultHandle};
+use crate::handle::{Input, VaultHandle};
 
 const GLANCE: Duration = Duration::from_millis(100);
 

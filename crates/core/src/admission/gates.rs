@@ -9,7 +9,7 @@ use std::time::Duration;
 use hushvault_protocol::link::Room;
 use strum::{EnumCount, IntoStaticStr, VariantArray};
 
-use crate::LOGS;
+use crate::base::LOGS;
 
 /// Best first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, EnumCount, IntoStaticStr, VariantArray)]

@@ -6,9 +6,9 @@ use hushvault_protocol::{EnrollmentId, MAX_VERSION, Version};
 
 use super::ticket::{Opened, Ticket};
 use super::{Line, Reader, Step, Waiting};
-use crate::command::{Attempt, Change, Enrollment, Matched, Milestone, Successor};
 use crate::keys::{AccountHash, Keys};
-use crate::record::{NO_VERSION, Record, Sealed};
+use crate::ledger::command::{Attempt, Change, Enrollment, Matched, Milestone, Successor};
+use crate::ledger::record::{NO_VERSION, Record, Sealed};
 use crate::requests::{Operation, Read, Resetting, Trying};
 
 pub(super) fn start(line: Line, ticket: Ticket, finish: Finish, current: bool) -> Step {

@@ -6,9 +6,10 @@ use hushvault_protocol::exchange::Proof;
 use hushvault_protocol::wire::Finish;
 
 use super::ticket::Ticket;
-use crate::command::Attempt;
+use crate::context::Outcome;
 use crate::keys::{AccountHash, Keys, TryId};
-use crate::requests::{Answer, Ask, Operation, Outcome, Trying};
+use crate::ledger::command::Attempt;
+use crate::requests::{Ask, Operation, Trying};
 
 /// The key of a call's answers, and its message if it is a `Finish`.
 pub fn look_inside(keys: &Keys, call: &[u8]) -> Option<(AnswerKey, Option<Finish>)> {
@@ -38,7 +39,7 @@ impl Rehearsal {
         }
     }
 
-    pub fn succeeded(answer: &Answer) -> bool {
-        matches!(answer.0, Outcome::Right { .. })
+    pub fn succeeded(outcome: &Outcome) -> bool {
+        matches!(outcome, Outcome::Right { .. })
     }
 }

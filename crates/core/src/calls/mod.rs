@@ -27,9 +27,10 @@ use self::finish::Unjudged;
 pub use self::inside::{Rehearsal, look_inside};
 use self::ticket::Ticket;
 use crate::admission::Caller;
+use crate::context::Outcome;
 use crate::keys::{AccountHash, Keys};
-use crate::record::{Locator, Record, Sealed};
-use crate::requests::{Ask, Operation, Outcome};
+use crate::ledger::record::{Locator, Record, Sealed};
+use crate::requests::{Ask, Operation};
 
 /// What a call is checked against. None of it matters for the count, so it may be slightly out of date.
 #[derive(Clone, Copy)]
@@ -65,10 +66,10 @@ pub enum Step {
 pub struct Call {
     pub caller: Caller,
     line: Line,
-    request: Request,
+    content: Content,
 }
 
-enum Request {
+enum Content {
     Open(Ticket, Purpose),
     Finish { ticket: Ticket, finish: Box<Finish>, current: bool },
 }
@@ -89,7 +90,7 @@ impl Call {
         entropy: [u8; 32],
     ) -> Result<Self, Ending> {
         let line = |answers| Line { keys: keys.clone(), answers, entropy: Zeroizing::new(entropy) };
-        let (line, request) = match Envelope::of(bytes).ok_or(Hint::Unreadable)? {
+        let (line, content) = match Envelope::of(bytes).ok_or(Hint::Unreadable)? {
             Envelope::Open(envelope) => {
                 let Unsealed { message, answers } = keys.envelopes.open(envelope).ok_or(Hint::Unreadable)?;
                 (line(answers), message.map(|open| check_token(keys, circumstances, &open)))
@@ -98,36 +99,36 @@ impl Call {
                 let (ticket, Unsealed { message, answers }) =
                     keys.envelopes.finish::<Ticket>(envelope).ok_or(Hint::Unreadable)?;
                 let current = ticket.is_current(circumstances);
-                let finish = |finish| Ok(Request::Finish { ticket, finish: Box::new(finish), current });
+                let finish = |finish| Ok(Content::Finish { ticket, finish: Box::new(finish), current });
                 (line(answers), message.map(finish))
             }
         };
-        match request {
+        match content {
             None => Err(line.ending(Answer::Invalid(Objection::Malformed))),
             Some(Err(denial)) => Err(line.ending(Answer::Denied(denial))),
-            Some(Ok(request)) => Ok(Self { caller: request.caller(keys, bytes), line, request }),
+            Some(Ok(content)) => Ok(Self { caller: content.caller(keys, bytes), line, content }),
         }
     }
 
     pub fn start(self) -> Step {
-        match self.request {
-            Request::Open(ticket, purpose) => open::start(self.line, ticket, purpose),
-            Request::Finish { ticket, finish, current } => finish::start(self.line, ticket, *finish, current),
+        match self.content {
+            Content::Open(ticket, purpose) => open::start(self.line, ticket, purpose),
+            Content::Finish { ticket, finish, current } => finish::start(self.line, ticket, *finish, current),
         }
     }
 }
 
-fn check_token(keys: &Keys, circumstances: Circumstances, open: &Open) -> Result<Request, Denial> {
+fn check_token(keys: &Keys, circumstances: Circumstances, open: &Open) -> Result<Content, Denial> {
     let bearer = circumstances.issuers.verify(&open.token, &keys.fleet(), circumstances.now)?;
     // The name is the app's. Whoever could choose it by choosing the token would get ten guesses for each.
     if bearer.account != open.account {
         return Err(Denial::OtherAccount);
     }
     let ticket = Ticket::new(circumstances, keys.hash(&open.account), &bearer);
-    Ok(Request::Open(ticket, open.purpose))
+    Ok(Content::Open(ticket, open.purpose))
 }
 
-impl Request {
+impl Content {
     fn caller(&self, keys: &Keys, bytes: &[u8]) -> Caller {
         let (Self::Open(ticket, _) | Self::Finish { ticket, .. }) = self;
         let finishing = matches!(self, Self::Finish { .. });
@@ -188,7 +189,7 @@ enum Reader {
 }
 
 impl Asking {
-    pub fn answered(self, crate::Answer(outcome): crate::Answer) -> Step {
+    pub fn answered(self, outcome: Outcome) -> Step {
         let (line, waiting) = *self.0;
         match (waiting, outcome) {
             (Waiting::Verdict(unjudged), Outcome::Right { matched, guesses_left }) => {

@@ -7,7 +7,7 @@ use hushvault_protocol::wire::{Answer, Purpose};
 
 use super::ticket::{Opened, Ticket};
 use super::{Line, Reader, Step, Waiting};
-use crate::record::Record;
+use crate::ledger::record::Record;
 use crate::requests::{Operation, Read};
 
 pub(super) fn start(line: Line, ticket: Ticket, purpose: Purpose) -> Step {

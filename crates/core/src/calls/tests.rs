@@ -100,7 +100,7 @@ impl Scene {
     fn open(&self, call: &SealedCall, number: u8, version: Version) -> Opened {
         let Step::Ask(ask, asking) = self.deliver(&call.bytes) else { panic!("the box did not look") };
         let at = Locator { log: 0, slot: 0, account: ask.account, version };
-        let Step::Read(_, reading) = asking.answered(crate::Answer(Outcome::Located(at))) else { panic!() };
+        let Step::Read(_, reading) = asking.answered(Outcome::Located(at)) else { panic!() };
         let record = Record::new(EnrollmentId([1; 16]), self.record(number));
         match answer(call, reading.read(&record.seal(&self.keys, at.account, version).0)) {
             Answer::Exchange { ticket, share, version: told, cost: COST } if told == version => {
@@ -169,7 +169,7 @@ fn an_answer_opens_only_for_its_own_call_even_under_the_same_ticket() {
     let (scene, open) = (Scene::new(), Scene::new().opened());
     let [first, second] = [WRONG, RIGHT].map(|number| scene.finishing(&open, &typed(number)));
     let Step::Ask(_, asking) = scene.deliver(&first.bytes) else { panic!() };
-    let wrong = crate::Answer(Outcome::Answer(Answer::Wrong { guesses_left: 9 }));
+    let wrong = Outcome::Answer(Answer::Wrong { guesses_left: 9 });
     let Step::End(Ending { reply: Reply::Answer(sealed), .. }) = asking.answered(wrong) else { panic!() };
     assert!(first.answers.open(&sealed).is_some() && second.answers.open(&sealed).is_none());
 }
@@ -182,7 +182,8 @@ fn right_and_wrong_passwords_and_every_aim_look_alike_until_the_commit() {
     for (number, aim) in [(RIGHT, Aim::Recover), (WRONG, Aim::Erase), (WRONG, Aim::Change(scene.record(3)))] {
         let call =
             opened.ticket.seal(&Finish::Try(Try { aim, ..scene.message(&opened, &typed(number)) }), [0; 16]);
-        sizes.push((call.bytes.len(), crate::encode(&trying(scene.deliver(&call.bytes)).attempt).len()));
+        sizes
+            .push((call.bytes.len(), crate::base::encode(&trying(scene.deliver(&call.bytes)).attempt).len()));
     }
     assert!(sizes.iter().all(|size| *size == sizes[0]), "{sizes:?}");
 }

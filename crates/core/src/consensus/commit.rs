@@ -1,23 +1,19 @@
-//! Where a command leaves the log. No other module can make a [`Committed`].
+//! Where a command leaves the log. No other module can make a [`Majority`], and so none can make a [`Committed`].
 
 #[cfg(feature = "replay")]
 pub mod replay;
 
 use super::{Consensus, memory_log};
-use crate::amendment::Article;
-use crate::command::{Attempt, Batch, Change, Command, Deletion, Enrollment, Milestone, Refund, Tally};
-use crate::frame::Entry;
-use crate::hardware::Position;
+use crate::base::hardware::Position;
+use crate::frames::{Batch, Entry};
+use crate::ledger::command::Command;
+use crate::ledger::{Committed, NeedsWitness};
 
-/// What a majority has synced. In a box, every one comes from [`Consensus::committed`].
-pub(crate) struct Committed<T>(T);
+/// The witness that a majority has synced a command.
+pub(crate) struct Majority(());
 
-impl<T> std::ops::Deref for Committed<T> {
-    type Target = T;
-
-    fn deref(&self) -> &T {
-        &self.0
-    }
+impl NeedsWitness for Committed<Command> {
+    type Witness = Majority;
 }
 
 pub(crate) struct CommittedEntry {
@@ -43,40 +39,9 @@ impl Consensus {
 }
 
 fn mark(Batch { origin, number, seen, commands, sightings }: Batch) -> Batch<Committed<Command>> {
-    Batch { origin, number, seen, commands: commands.into_iter().map(Committed).collect(), sightings }
+    Batch { origin, number, seen, commands: commands.into_iter().map(witnessed).collect(), sightings }
 }
 
-/// A committed [`Command`], with the proof moved inside.
-pub(crate) enum CommittedCommand {
-    Attempt(Committed<Attempt>),
-    Tally(Committed<Tally>),
-    Enroll(Committed<Enrollment>),
-    Change(Committed<Change>),
-    Fence(Committed<Milestone>),
-    Settle(Committed<Milestone>),
-    Enact(Committed<Box<Article>>),
-    Refund(Committed<Refund>),
-    Delete(Committed<Deletion>),
-}
-
-impl Committed<Command> {
-    pub fn into_kind(self) -> CommittedCommand {
-        match self.0 {
-            Command::Attempt(it) => CommittedCommand::Attempt(Committed(it)),
-            Command::Tally(it) => CommittedCommand::Tally(Committed(it)),
-            Command::Enroll(it) => CommittedCommand::Enroll(Committed(it)),
-            Command::Change(it) => CommittedCommand::Change(Committed(it)),
-            Command::Fence(it) => CommittedCommand::Fence(Committed(it)),
-            Command::Settle(it) => CommittedCommand::Settle(Committed(it)),
-            Command::Enact(it) => CommittedCommand::Enact(Committed(it)),
-            Command::Refund(it) => CommittedCommand::Refund(Committed(it)),
-            Command::Delete(it) => CommittedCommand::Delete(Committed(it)),
-        }
-    }
-
-    /// Lets the ledger's unit tests do without a log.
-    #[cfg(test)]
-    pub fn assumed(command: Command) -> Self {
-        Self(command)
-    }
+fn witnessed(command: Command) -> Committed<Command> {
+    Committed::new(command, Majority(()))
 }

@@ -12,9 +12,9 @@ use raft::StateRole;
 
 use super::node::{ELECTION_TICKS, Node, RANK_TICKS};
 use super::seats::{Joiners, holder};
+use crate::base::hardware::{Position, first_term};
+use crate::base::{Seat, encode};
 use crate::context::Context;
-use crate::hardware::{Position, first_term};
-use crate::{Seat, encode};
 
 const REPEAT_TICKS: u32 = 15;
 

@@ -3,11 +3,12 @@
 use std::time::Duration;
 
 use super::leader::Leader;
-use super::message::{Kind, RaftFrame};
 use super::node::Node;
 use super::seats::{Joiners, SETTLE_TICKS, holder, home};
+use crate::base::Seat;
 use crate::context::Context;
-use crate::{Notice, Seat};
+use crate::frames::{Kind, RaftFrame};
+use crate::operator::Notice;
 
 const SLOW_DISK_TICKS: u32 = 50;
 /// How long a leader that is handing over waits for its last entries to commit.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use super::node::Node;
-use crate::Seat;
+use crate::base::Seat;
 use crate::context::Context;
 
 const MAX_INBOX: usize = 8 << 20;

@@ -10,10 +10,11 @@ use super::node::Node;
 use super::pacing::{Pacing, is_presumed};
 use super::seats::{Joiners, succession};
 use super::touch::{Heard, Touch};
-use crate::amendment::InForce;
+use crate::base::{LOGS, Seat};
+use crate::charter::amendment::InForce;
+use crate::charter::order::Incarnation;
 use crate::context::Context;
-use crate::order::Incarnation;
-use crate::{LOGS, Notice, Seat};
+use crate::operator::Notice;
 
 /// It lasts for one term.
 pub(super) struct Leader {

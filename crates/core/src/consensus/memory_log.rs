@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use raft::eraftpb::{ConfState, Entry, HardState, Snapshot};
 use raft::{GetEntriesContext, RaftState, Storage, StorageError};
 
-use crate::hardware::Position;
+use crate::base::hardware::Position;
 
 #[derive(Default)]
 pub(super) struct MemoryLog {

@@ -1,9 +1,10 @@
-//! Raft, for one log. Nothing outside this folder uses the `raft` crate, and only this folder makes a [`Committed`].
+//! Raft, for one log. Nothing outside this folder uses the `raft` crate, and only this folder makes a `Committed`.
 //!
 //! | for safety | |
 //! |---|---|
 //! | `commit` | what counts as committed |
 //! | `node` | nothing is acknowledged before it is synced; how a log begins from a copy |
+//! | `opening` | when the custodians' order has a majority |
 //! | `seats` | a new incarnation takes its box's seat by joint consensus |
 //! | `elections` | who may stand in a new era; the order of candidates is only for speed |
 //! | `message`, `memory_log` | what Raft is given to read |
@@ -11,11 +12,10 @@
 //! | only for speed | |
 //! |---|---|
 //! | `touch` | whether a leader or a follower is there |
-//! | `beat`, `inbox` | when a leader cuts an entry |
-//! | `routes`, `relay` | how it reaches 44 followers with few packets |
+//! | `inbox` | when a leader cuts an entry |
+//! | `routes` | which followers it reaches through their site's relay |
 //! | `leader`, `pacing`, `handover` | a leader's other duties |
 
-mod beat;
 mod commit;
 mod elections;
 mod handover;
@@ -24,8 +24,8 @@ mod leader;
 mod memory_log;
 mod message;
 mod node;
+pub(crate) mod opening;
 mod pacing;
-mod relay;
 mod routes;
 mod seats;
 #[cfg(test)]
@@ -36,26 +36,26 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-pub(crate) use self::beat::Beat;
+pub(crate) use self::commit::CommittedEntry;
+#[cfg(forgeries)]
+pub(crate) use self::commit::Majority;
 #[cfg(feature = "replay")]
 pub use self::commit::replay;
-pub(crate) use self::commit::{Committed, CommittedCommand, CommittedEntry};
 use self::elections::Candidates;
 use self::leader::Leader;
 use self::memory_log::MemoryLog;
-pub(crate) use self::message::{Kind, RaftFrame};
 use self::node::Node;
-pub(crate) use self::relay::Relay;
+use self::opening::Opening;
 pub(crate) use self::seats::Joiners;
 pub(crate) use self::touch::Touch;
-use crate::amendment::{InForce, Tenure};
+use crate::base::Seat;
+use crate::base::hardware::{Position, first_term};
+use crate::charter::amendment::{InForce, Tenure};
 use crate::context::Context;
-use crate::frame::{Checkpoint, Entry, Frame, LogFrame};
-use crate::hardware::{Position, first_term};
+use crate::disk::journal::{Edit, LogCopy};
+use crate::frames::{Checkpoint, Entry, Frame, Kind, LogFrame, RaftFrame};
 use crate::ledger::blocks::Tip;
-use crate::opening::Opening;
-use crate::storage::journal::{Edit, LogCopy};
-use crate::{Notice, Seat};
+use crate::operator::Notice;
 
 /// How soon a log could commit something for this box, soonest first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]

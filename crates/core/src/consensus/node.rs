@@ -8,18 +8,19 @@ use raft::{Progress, RawNode, StateRole};
 
 use super::handover::Handover;
 use super::memory_log::MemoryLog;
-use super::message::{Kind, RaftFrame};
+use super::message::frame_of;
 use super::pacing::IN_FLIGHT;
 use super::routes::{Relayed, Routes};
 use super::seats::SeatChange;
+use crate::base::Seat;
+use crate::base::hardware::{Position, first_term};
+use crate::charter::order::{Incarnation, OrderId};
+use crate::consensus::opening::Opening;
 use crate::context::Context;
-use crate::frame::{Checkpoint, Entry, Frame, LogFrame, Parcel, Payload};
-use crate::hardware::{Position, first_term};
+use crate::disk::journal::{Edit, LogCopy};
+use crate::frames::{Checkpoint, Entry, Frame, Kind, LogFrame, Parcel, Payload, RaftFrame};
 use crate::ledger::blocks::Tip;
-use crate::opening::Opening;
-use crate::order::{Incarnation, OrderId};
-use crate::storage::journal::{Edit, LogCopy};
-use crate::{Notice, Seat};
+use crate::operator::Notice;
 
 const HEARTBEAT_TICKS: usize = 5;
 /// A follower refuses other candidates for this long after it last heard its leader.
@@ -210,7 +211,7 @@ impl Node {
             _ => None,
         };
         // Raft reports messages from nodes that it no longer knows, which need nothing done.
-        let _ = self.raw.step(frame.into_message());
+        let _ = self.raw.step(frame.into());
         let taken = self.raw.snap().map(|snapshot| snapshot.get_metadata().index);
         if let Some(checkpoint) = offered.filter(|checkpoint| Some(checkpoint.at.index) == taken) {
             self.restoring = Some(checkpoint);
@@ -283,8 +284,7 @@ impl Node {
     fn send(&mut self, cx: &mut Context, mut messages: Vec<Message>, tip: &Tip) {
         let (log, me) = (self.log as u8, cx.me.seat());
         let relayed = self.routes.gather(cx, self.raw.raft.prs(), &mut messages);
-        let frame =
-            |message: Message| RaftFrame::new(self.era, self.order, self.backs(message.to), message, tip);
+        let frame = |message: Message| frame_of(self.era, self.order, self.backs(message.to), message, tip);
         for Relayed { relay, mut message, to } in relayed {
             message.commit_term = self.raw.raft.raft_log.term(message.commit).unwrap_or(0);
             match frame(message) {

@@ -10,9 +10,9 @@ use std::time::Duration;
 use raft::{Progress, ProgressState, SnapshotStatus};
 
 use super::leader::Leader;
-use super::message::{Kind, RaftFrame};
 use super::node::Node;
 use crate::context::Context;
+use crate::frames::{Kind, RaftFrame};
 
 /// How many appends may be on their way to a follower that keeps up, and to one whose turn it is.
 pub(super) const IN_FLIGHT: usize = 512;

@@ -13,9 +13,9 @@ use super::leader::Leader;
 use super::node::Node;
 use super::pacing::is_presumed;
 use super::seats::{Joiners, SETTLE_TICKS};
-use crate::Seat;
+use crate::base::Seat;
+use crate::charter::order::Incarnation;
 use crate::context::Context;
-use crate::order::Incarnation;
 
 /// How far a follower may be behind its relay to join it, and a relay behind its site's best to begin.
 const STEP_ENTRIES: u64 = 4;

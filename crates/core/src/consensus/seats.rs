@@ -10,12 +10,13 @@ use serde::{Deserialize, Serialize};
 use super::leader::Leader;
 use super::node::Node;
 use super::touch::Touch;
-use crate::amendment::InForce;
+use crate::base::{Seat, encode};
 use crate::charter::Charter;
+use crate::charter::amendment::InForce;
+use crate::charter::order::Incarnation;
 use crate::context::Context;
-use crate::frame::Join;
-use crate::order::Incarnation;
-use crate::{Notice, Seat, encode};
+use crate::frames::Join;
+use crate::operator::Notice;
 
 /// A box must have settled for this long before it is given a log or a relay's work, and so must a leader before
 /// it hands a log on.

@@ -8,9 +8,9 @@ use serde::{Deserialize, Serialize};
 
 use super::saved::Parts;
 use super::versions::{Maker, Past};
-use crate::hardware::Disk;
+use crate::base::hardware::Disk;
 use crate::keys::{AccountHash, TryId};
-use crate::record::{NO_VERSION, Slot};
+use crate::ledger::record::{NO_VERSION, Slot};
 
 /// How many rows or free slots are saved in one part.
 const PART: usize = 1 << 16;

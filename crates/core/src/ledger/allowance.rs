@@ -6,10 +6,10 @@
 
 use super::rulings::Ruling;
 use super::{Fact, Ledger};
-use crate::LOGS;
-use crate::command::Refund;
-use crate::consensus::Committed;
+use crate::base::LOGS;
 use crate::keys::{AccountHash, TryId};
+use crate::ledger::Committed;
+use crate::ledger::command::Refund;
 
 impl Ledger {
     /// How many charges this lane may carry. Each has a fifth, so that it need ask no other.

@@ -2,8 +2,8 @@
 
 use super::rulings::Ruling;
 use super::{Fact, Ledger};
-use crate::amendment::{Article, InForce};
-use crate::consensus::Committed;
+use crate::charter::amendment::{Article, InForce};
+use crate::ledger::Committed;
 
 /// An article, with the index of the entry that enacted it.
 pub(crate) type Enacted = (u64, Article);

@@ -7,9 +7,9 @@
 use serde::{Deserialize, Serialize};
 
 use super::{Fact, Ledger, SlotChange};
-use crate::hardware::{Disk, Position};
+use crate::base::hardware::{Disk, Position};
+use crate::base::{LOGS, encode};
 use crate::keys::{Keys, TAG};
-use crate::{LOGS, encode};
 
 pub(crate) const LEDGER_FILES: [&str; LOGS] = ["ledger-0", "ledger-1", "ledger-2", "ledger-3", "ledger-4"];
 

@@ -16,8 +16,8 @@ use tinyvec::ArrayVec;
 use super::packed::PackedMap;
 use super::rule::WrongTry;
 use super::saved::Parts;
-use crate::LOGS;
-use crate::hardware::Disk;
+use crate::base::LOGS;
+use crate::base::hardware::Disk;
 use crate::keys::{AccountHash, TryId};
 
 /// The ledgers load in parallel. With this many locks they seldom meet.

@@ -7,11 +7,14 @@ mod accounts;
 mod allowance;
 mod articles;
 pub(crate) mod blocks;
+pub(crate) mod command;
+mod committed;
 #[cfg(feature = "fill")]
-pub mod fill;
+pub(crate) mod fill;
 mod guesses;
 mod last_tallies;
 mod packed;
+pub(crate) mod record;
 pub(crate) mod rule;
 pub(crate) mod rulings;
 pub(crate) mod saved;
@@ -27,17 +30,18 @@ use serde::{Deserialize, Serialize};
 use self::accounts::Accounts;
 use self::articles::Enacted;
 use self::blocks::{Head, Tip};
+use self::committed::CommittedCommand;
+pub(crate) use self::committed::{Committed, NeedsWitness};
 use self::guesses::{Edit, Guesses};
 use self::last_tallies::LastTallies;
 use self::rule::WrongTry;
 use self::rulings::Ruling;
 use self::versions::{DELETED, Maker};
-use crate::LOGS;
-use crate::amendment::InForce;
-use crate::command::Command;
-use crate::consensus::{Committed, CommittedCommand};
+use crate::base::LOGS;
+use crate::charter::amendment::InForce;
 use crate::keys::{AccountHash, Keys, TryId};
-use crate::record::{Locator, Sealed, Slot};
+use crate::ledger::command::Command;
+use crate::ledger::record::{Locator, Sealed, Slot};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Fact {

@@ -9,7 +9,7 @@ use std::ops::Range;
 
 use super::accounts::spread;
 use super::saved::Parts;
-use crate::hardware::Disk;
+use crate::base::hardware::Disk;
 use crate::keys::AccountHash;
 
 const KEY: usize = size_of::<AccountHash>();

@@ -13,11 +13,11 @@ use serde::{Deserialize, Serialize};
 use super::rulings::{Known, NoRecord, Ruling};
 use super::versions::DELETED;
 use super::{Fact, Ledger, Put, SlotChange};
-use crate::LOGS;
-use crate::command::{Attempt, Tally};
-use crate::consensus::Committed;
+use crate::base::LOGS;
 use crate::keys::{AccountHash, TryId};
-use crate::record::{Locator, Sealed};
+use crate::ledger::Committed;
+use crate::ledger::command::{Attempt, Tally};
+use crate::ledger::record::{Locator, Sealed};
 
 const PARDONS: usize = GUESSES as usize - LOGS;
 

@@ -2,8 +2,8 @@
 
 use hushvault_protocol::Version;
 
-use crate::command::Matched;
-use crate::record::Locator;
+use crate::ledger::command::Matched;
+use crate::ledger::record::Locator;
 
 /// What became of a committed command.
 pub(crate) enum Ruling {

@@ -1,6 +1,6 @@
 //! How an account's record is changed or erased, while five lanes may be judging tries against it.
 //!
-//! A change takes three steps, and any box that finds one unfinished takes the rest ([`crate::lanes::settle`]).
+//! A change takes three steps, and any box that finds one unfinished takes the rest (`requests::lanes::settle`).
 //!
 //! 1. The home log *changes* the record, if it is still the version whose password was proved.
 //! 2. Every lane is *fenced*: it compares nothing more against an older version.
@@ -18,10 +18,10 @@ use serde::{Deserialize, Serialize};
 
 use super::rulings::{Enrolling, Known, NoRecord, Ruling};
 use super::{Fact, Ledger, Put, SlotChange};
-use crate::command::{Attempt, Change, Deletion, Enrollment, Milestone, Successor};
-use crate::consensus::Committed;
 use crate::keys::{AccountHash, Keys, TryId};
-use crate::record::{NO_VERSION, Record, Sealed};
+use crate::ledger::Committed;
+use crate::ledger::command::{Attempt, Change, Deletion, Enrollment, Milestone, Successor};
+use crate::ledger::record::{NO_VERSION, Record, Sealed};
 
 /// Above every version that a record can have, so a lane that is fenced at it compares nothing ever again.
 pub(super) const DELETED: Version = Version::MAX;

@@ -1,15 +1,16 @@
 //! Committed entries, on their way to the ledger.
 
-use super::Replica;
-use crate::command::Batch;
+use super::{Replica, Rulings};
+use crate::base::Seat;
+use crate::base::hardware::Position;
 use crate::consensus::CommittedEntry;
 use crate::context::{Context, Effect};
-use crate::hardware::Position;
-use crate::{Notice, Seat};
+use crate::frames::Batch;
+use crate::operator::Notice;
 
 impl Replica {
     /// Applies what is newly committed, and returns the boxes that it came from.
-    pub(super) fn apply(&mut self, cx: &mut Context) -> Vec<Seat> {
+    pub(super) fn apply(&mut self, cx: &mut Context, ruled: &mut Rulings) -> Vec<Seat> {
         let mut origins = Vec::new();
         while let Some(CommittedEntry { at, weight, batches }) =
             self.consensus.committed(self.ledger.through() + 1)
@@ -27,7 +28,7 @@ impl Replica {
                 cx.seen_elsewhere = std::array::from_fn(|log| cx.seen_elsewhere[log].max(seen[log]));
                 let rulings = commands.into_iter().map(|command| ledger.rule_on(command, &cx.keys, puts));
                 if origin == cx.me {
-                    self.proposer.committed(cx.now, number, rulings.collect());
+                    ruled.extend(self.proposer.committed(cx.now, number, rulings.collect()));
                 } else {
                     rulings.for_each(drop);
                 }

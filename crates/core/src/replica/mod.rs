@@ -8,16 +8,18 @@ use std::time::Duration;
 
 pub(crate) use self::orders::Reopened;
 use self::proposer::Proposer;
-use crate::command::Batch;
-use crate::consensus::{Consensus, Joiners, Kind, RaftFrame, Touch};
+pub(crate) use self::proposer::Rulings;
+use crate::base::hardware::Position;
+use crate::base::{Seat, Ticket};
+use crate::consensus::{Consensus, Joiners, Touch};
 use crate::context::Context;
-use crate::frame::{Frame, LogFrame};
-use crate::hardware::Position;
+use crate::disk::store;
+use crate::frames::{Batch, Frame, Kind, LogFrame, RaftFrame};
+use crate::ledger::Ledger;
 use crate::ledger::blocks::Tip;
-use crate::record::Locator;
-use crate::status::Objection;
-use crate::storage::{Storage, store};
-use crate::{Ledger, LogStatus, Notice, Seat, Ticket};
+use crate::ledger::record::Locator;
+use crate::operator::{LogStatus, Notice, Objection};
+use crate::storage::Storage;
 
 /// A new start for the node. It waits until the store durably holds the ledger and records that it
 /// stands on, or the node would acknowledge enrollments that it does not have.
@@ -120,9 +122,9 @@ impl Replica {
         self.consensus.synced(cx, edits, self.ledger.tip());
     }
 
-    pub fn tick(&mut self, cx: &mut Context, joiners: &Joiners) {
+    pub fn tick(&mut self, cx: &mut Context, joiners: &Joiners, ruled: &mut Rulings) {
         self.consensus.tick(cx, joiners);
-        self.advance(cx);
+        self.advance(cx, ruled);
         self.consensus.tick_as_leader(cx, joiners, self.ledger.in_force());
         self.send_batches(cx);
         let view = self.consensus.view();
@@ -131,21 +133,21 @@ impl Replica {
         self.objection.take_if(|_| view.has_this_era);
     }
 
-    pub fn poll(&mut self, cx: &mut Context) {
+    pub fn poll(&mut self, cx: &mut Context, ruled: &mut Rulings) {
         match self.pending.take_if(|pending| self.storage.holds(pending.tip())) {
             Some(PendingRestore::Snapshot(frame, _)) => self.consensus.restore(*frame),
             Some(PendingRestore::Copy(reopened)) => self.judge_copy(cx, reopened),
             None => {}
         }
         self.consensus.begin_poll(cx);
-        self.advance(cx);
+        self.advance(cx, ruled);
         let view = self.consensus.view();
         let term = view.leader.map_or(0, |_| view.term);
         if self.proposer.close_if_due(cx) | (std::mem::replace(&mut self.proposer_term, term) != term) {
             self.send_batches(cx);
         }
         self.consensus.cut_entries(cx);
-        self.advance(cx);
+        self.advance(cx, ruled);
         let goal = self.pending.as_ref().map(PendingRestore::tip);
         self.storage.poll(cx, &mut self.ledger, goal, self.consensus.view().applied);
         self.consensus.end_poll();
@@ -163,9 +165,9 @@ impl Replica {
         }
     }
 
-    fn advance(&mut self, cx: &mut Context) {
+    fn advance(&mut self, cx: &mut Context, ruled: &mut Rulings) {
         self.consensus.advance(cx, self.ledger.tip());
-        let waiting = self.apply(cx);
+        let waiting = self.apply(cx, ruled);
         self.consensus.announce_commit(cx, waiting);
     }
 

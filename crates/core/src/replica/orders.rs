@@ -1,14 +1,15 @@
 //! A log's part in the custodians' orders: opening from a copy, and carrying out amendments.
 
 use super::Replica;
-use crate::amendment::{Article, InForce};
-use crate::command::{Batch, Command};
-use crate::consensus::RaftFrame;
+use crate::base::encode;
+use crate::charter::amendment::{Article, InForce};
+use crate::consensus::opening::Opening;
 use crate::context::Context;
-use crate::opening::Opening;
-use crate::status::Objection;
-use crate::storage::journal::LogCopy;
-use crate::{Notice, encode};
+use crate::disk::journal::LogCopy;
+use crate::frames::{Batch, RaftFrame};
+use crate::ledger::Ledger;
+use crate::ledger::command::Command;
+use crate::operator::{Notice, Objection};
 
 const ARTICLE_TICKS: u32 = 10;
 
@@ -27,7 +28,7 @@ impl Replica {
             self.older_copy = Some(reopened);
             return;
         }
-        let Some(in_force) = reopened.copy.in_force(cx, &self.ledger) else {
+        let Some(in_force) = in_force_after(&reopened.copy, cx, &self.ledger) else {
             return cx.notice(Notice::BadEntry(self.log));
         };
         match reopened.opening.check(&in_force) {
@@ -70,4 +71,20 @@ impl Replica {
             self.consensus.propose(cx, cx.me.seat(), encode(&batch).into());
         }
     }
+}
+
+/// What is in force at the end of a copy. The ledger supplies only what precedes its checkpoint.
+fn in_force_after(copy: &LogCopy, cx: &Context, ledger: &Ledger) -> Option<InForce> {
+    let mut in_force = cx.keys.founding().clone();
+    ledger.articles_through(copy.base.at.index).for_each(|article| in_force.apply(article));
+    for entry in &copy.entries {
+        for command in Batch::all_in(entry)?.into_iter().flat_map(|batch| batch.commands) {
+            if let Command::Enact(article) = command
+                && in_force.allows(&article)
+            {
+                in_force.apply(&article);
+            }
+        }
+    }
+    Some(in_force)
 }

@@ -10,17 +10,21 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use crate::admission::{LogDelay, Sighting};
-use crate::command::{Batch, Command};
+use crate::base::tuning::PATIENCE_TICKS;
+use crate::base::{Ticket, encode};
 use crate::context::Context;
+use crate::frames::Batch;
+use crate::ledger::command::Command;
 use crate::ledger::rulings::Ruling;
-use crate::requests::PATIENCE_TICKS;
-use crate::{Ticket, encode};
 
 const MAX_BATCH: usize = 1024;
 const MAX_ENROLLMENTS: usize = 384;
 const RESEND_TICKS: u32 = 40;
 /// Even a distant lane has committed by now, unless it is queuing.
 const LATE_TICKS: u32 = 12;
+
+/// What became of the commands and barriers that requests wait for, in the log's order.
+pub(crate) type Rulings = Vec<(Ticket, Ruling)>;
 
 #[derive(Default)]
 struct Waiters {
@@ -58,8 +62,6 @@ pub(crate) struct Proposer {
     got_through: (Duration, u64),
     /// Attempts that should have committed by the last tick.
     pub late_attempts: usize,
-    /// For the requests to collect.
-    pub rulings: Vec<(Ticket, Ruling)>,
     pub delay: LogDelay,
 }
 
@@ -136,15 +138,17 @@ impl Proposer {
     }
 
     /// One of this box's batches has been applied, with these rulings on its commands.
-    pub fn committed(&mut self, now: Duration, number: u64, rulings: Vec<Ruling>) {
-        let Some(Pending { waiters, closed, sent, .. }) = self.pending.remove(&number) else { return };
+    pub fn committed(&mut self, now: Duration, number: u64, rulings: Vec<Ruling>) -> Rulings {
+        let Some(Pending { waiters, closed, sent, .. }) = self.pending.remove(&number) else {
+            return Vec::new();
+        };
         // It may be the first copy that has committed, so a later one proves nothing.
         self.got_through =
             self.got_through.max(sent.map_or_else(Default::default, |sent| (sent.first, number)));
         self.delay.committed(now, closed);
         let barriers = waiters.barriers.into_iter().map(|ticket| (ticket, Ruling::Passed));
         let all = waiters.commands.into_iter().zip(rulings).chain(barriers);
-        self.rulings.extend(all.filter_map(|(ticket, ruling)| Some((ticket?, ruling))));
+        all.filter_map(|(ticket, ruling)| Some((ticket?, ruling))).collect()
     }
 
     /// Stops sending the batches that nobody waits for any longer, and counts what is late.
@@ -160,10 +164,10 @@ mod tests {
     use hushvault_protocol::exchange::Proof;
 
     use super::*;
-    use crate::command::{Attempt, Enrollment};
     use crate::fixtures::context;
     use crate::keys::{AccountHash, TryId};
-    use crate::record::Sealed;
+    use crate::ledger::command::{Attempt, Enrollment};
+    use crate::ledger::record::Sealed;
 
     fn send_one(proposer: &mut Proposer, cx: &mut Context) {
         proposer.barrier(None);
@@ -231,7 +235,7 @@ mod tests {
             proposer.close_if_due(&mut cx);
             assert!(proposer.is_full_of_enrollments());
             if commits {
-                proposer.committed(cx.now, proposer.number, Vec::new())
+                proposer.committed(cx.now, proposer.number, Vec::new());
             } else {
                 proposer.tick(&cx, false)
             }

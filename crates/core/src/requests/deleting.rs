@@ -5,7 +5,7 @@
 use hushvault_protocol::wire::Answer;
 
 use super::{Next, Scene};
-use crate::command::{Command, Deletion};
+use crate::ledger::command::{Command, Deletion};
 use crate::ledger::rulings::NoRecord;
 
 pub(super) fn begin(scene: &mut Scene) -> Next {

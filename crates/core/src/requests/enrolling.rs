@@ -3,7 +3,7 @@
 use hushvault_protocol::wire::{Answer, Hint};
 
 use super::{Next, Outcome, Scene};
-use crate::command::{Command, Enrollment};
+use crate::ledger::command::{Command, Enrollment};
 use crate::ledger::rulings::{Enrolling, Ruling};
 
 pub(super) fn begin(enrollment: &Enrollment, scene: &mut Scene) -> Next {

@@ -12,6 +12,7 @@
 
 mod deleting;
 mod enrolling;
+mod lanes;
 mod reading;
 mod resetting;
 mod trying;
@@ -22,21 +23,23 @@ use std::time::Duration;
 use hushvault_protocol::Version;
 use hushvault_protocol::wire::{self, Hint};
 
+pub(crate) use self::lanes::Orphans;
+use self::lanes::settle;
 pub(crate) use self::reading::Read;
 pub(crate) use self::resetting::Resetting;
 pub(crate) use self::trying::Trying;
-use crate::command::{Enrollment, Matched, Milestone};
+use crate::base::tuning::PATIENCE_TICKS;
+use crate::base::{LOGS, Ticket};
 use crate::consensus::Reach;
-use crate::context::Context;
+use crate::context::{Context, Outcome};
 use crate::keys::AccountHash;
-use crate::lanes::settle;
+use crate::ledger::Ledger;
+use crate::ledger::command::{Enrollment, Matched, Milestone};
+use crate::ledger::record::Locator;
 use crate::ledger::rulings::{Known, NoRecord, Ruling};
-use crate::record::{Locator, Sealed};
-use crate::replica::Replica;
-use crate::{LOGS, Ledger, Ticket};
+use crate::replica::{Replica, Rulings};
 
 const MAX_REQUESTS: usize = 50_000;
-pub(crate) const PATIENCE_TICKS: u32 = 140;
 
 /// From a call to the vault.
 pub struct Ask {
@@ -60,28 +63,6 @@ pub(crate) enum Operation {
     Delete,
     /// The slot on this disk did not open.
     Fetch(Locator),
-}
-
-/// From the vault to a call.
-pub struct Answer(pub(crate) Outcome);
-
-impl Answer {
-    /// For one of [`Ask::barriers`]: this box has applied all that the log had committed when it was asked.
-    pub fn passed_barrier(&self) -> bool {
-        matches!(self.0, Outcome::Answer(wire::Answer::NoAccount))
-    }
-}
-
-pub(crate) enum Outcome {
-    Answer(wire::Answer),
-    Hint(Hint),
-    /// Where the record in force is.
-    Located(Locator),
-    Fetched(Option<Box<Sealed>>),
-    Right {
-        matched: Matched,
-        guesses_left: u8,
-    },
 }
 
 /// What a request does next.
@@ -154,13 +135,13 @@ impl Scene<'_> {
         Next::Await(self.account.home())
     }
 
-    fn propose_at_home(&mut self, command: crate::command::Command) -> Next {
+    fn propose_at_home(&mut self, command: crate::ledger::command::Command) -> Next {
         self.logs[self.account.home()].proposer.commit(self.cx, Some(self.ticket), command);
         Next::Await(self.account.home())
     }
 }
 
-struct Request {
+struct Open {
     ask: Ask,
     since: Duration,
     stage: Stage,
@@ -178,7 +159,7 @@ type Queues = [BTreeSet<(u64, Ticket)>; LOGS];
 
 #[derive(Default)]
 pub(crate) struct Requests {
-    open: BTreeMap<Ticket, Request>,
+    open: BTreeMap<Ticket, Open>,
     catching_up: Queues,
     decided: Queues,
 }
@@ -201,15 +182,15 @@ impl Requests {
     }
 
     /// Moves on every request that the logs have let through.
-    pub fn poll(&mut self, cx: &mut Context, logs: &mut [Replica; LOGS]) {
-        for log in 0..LOGS {
-            for (ticket, ruling) in std::mem::take(&mut logs[log].proposer.rulings) {
+    pub fn poll(&mut self, cx: &mut Context, logs: &mut [Replica; LOGS], ruled: [Rulings; LOGS]) {
+        for (log, rulings) in ruled.into_iter().enumerate() {
+            for (ticket, ruling) in rulings {
                 self.ruled(cx, logs, log, ticket, ruling);
             }
         }
         for home in 0..LOGS {
             while let Some(ticket) = pop_through(&mut self.catching_up[home], logs[home].ledger.through()) {
-                if let Some(Request { ask, since, stage: Stage::CatchingUp(matched) }) =
+                if let Some(Open { ask, since, stage: Stage::CatchingUp(matched) }) =
                     self.open.remove(&ticket)
                     && let Operation::Try(trying) = &ask.operation
                 {
@@ -221,7 +202,7 @@ impl Requests {
             let lanes = (0..LOGS).filter(|lane| *lane != home);
             let passed = lanes.map(|lane| logs[lane].ledger.horizon()[home]).min().unwrap_or(u64::MAX);
             while let Some(ticket) = pop_through(&mut self.decided[home], passed) {
-                if let Some(Request { stage: Stage::Decided(outcome), .. }) = self.open.remove(&ticket) {
+                if let Some(Open { stage: Stage::Decided(outcome), .. }) = self.open.remove(&ticket) {
                     cx.answer(ticket, outcome);
                 }
             }
@@ -238,9 +219,8 @@ impl Requests {
     ) {
         // An attempt may be in two lanes at once. Only a verdict matters from the one that it has left.
         let is_verdict = matches!(ruling, Ruling::Right(_) | Ruling::Held);
-        let awaited = |_: &Ticket, request: &mut Request| matches!(request.stage, Stage::Awaiting(awaited) if awaited == log || is_verdict);
-        let Some((_, Request { ask, since, .. })) = self.open.extract_if(ticket..=ticket, awaited).next()
-        else {
+        let awaited = |_: &Ticket, open: &mut Open| matches!(open.stage, Stage::Awaiting(awaited) if awaited == log || is_verdict);
+        let Some((_, Open { ask, since, .. })) = self.open.extract_if(ticket..=ticket, awaited).next() else {
             return;
         };
         let scene = &mut Scene { cx, logs, ticket, account: ask.account };
@@ -272,13 +252,13 @@ impl Requests {
             }
             Next::Reply(outcome) => return scene.cx.answer(ticket, outcome),
         };
-        self.open.insert(ticket, Request { ask, since, stage });
+        self.open.insert(ticket, Open { ask, since, stage });
     }
 
     pub fn tick(&mut self, cx: &mut Context, logs: &mut [Replica; LOGS]) {
-        self.give_up(cx, Hint::GaveUp, |cx, request| !cx.within(PATIENCE_TICKS, request.since));
+        self.give_up(cx, Hint::GaveUp, |cx, open| !cx.within(PATIENCE_TICKS, open.since));
         let lost = logs.each_ref().map(|log| log.consensus.reach(cx) == Reach::Lost);
-        for (&ticket, Request { ask, stage, .. }) in self.open.iter_mut().filter(|_| lost.contains(&true)) {
+        for (&ticket, Open { ask, stage, .. }) in self.open.iter_mut().filter(|_| lost.contains(&true)) {
             if let (Stage::Awaiting(lane), Operation::Try(trying)) = (stage, &ask.operation)
                 && lost[*lane]
                 && let Some(other) = trying.move_on(&mut Scene { cx, logs, ticket, account: ask.account })
@@ -302,8 +282,8 @@ impl Requests {
     }
 
     /// A command that has left this box may still commit. A hint promises nothing else.
-    fn give_up(&mut self, cx: &mut Context, why: Hint, over: impl Fn(&Context, &Request) -> bool) {
-        for (ticket, _) in self.open.extract_if(.., |_, request| over(cx, request)).collect::<Vec<_>>() {
+    fn give_up(&mut self, cx: &mut Context, why: Hint, over: impl Fn(&Context, &Open) -> bool) {
+        for (ticket, _) in self.open.extract_if(.., |_, open| over(cx, open)).collect::<Vec<_>>() {
             cx.answer(ticket, Outcome::Hint(why));
         }
     }

@@ -2,9 +2,9 @@
 
 use hushvault_protocol::wire::Answer;
 
+use super::lanes::is_out_of_allowance;
 use super::{Next, Outcome, Scene};
 use crate::keys::TryId;
-use crate::lanes::is_out_of_allowance;
 
 pub(crate) enum Read {
     /// Where the record is, to open an exchange.

@@ -3,8 +3,8 @@
 use hushvault_protocol::wire::{Answer, Objection};
 
 use super::{Next, Scene};
-use crate::command::{Change, Command, Milestone};
 use crate::keys::TryId;
+use crate::ledger::command::{Change, Command, Milestone};
 
 pub(crate) struct Resetting {
     /// The record that its ticket was for.

@@ -2,10 +2,10 @@
 
 use hushvault_protocol::wire::Answer;
 
+use super::lanes::{can_move, is_judged, is_out_of_allowance, place, refund};
 use super::{Next, Outcome, Scene};
-use crate::command::{Attempt, Change, Command, Matched, Successor};
 use crate::keys::TryId;
-use crate::lanes::{can_move, is_judged, is_out_of_allowance, place, refund};
+use crate::ledger::command::{Attempt, Change, Command, Matched, Successor};
 use crate::ledger::rulings::{Known, Ruling};
 
 pub(crate) struct Trying {

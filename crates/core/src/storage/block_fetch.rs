@@ -6,9 +6,10 @@ use std::time::Duration;
 use super::REPLY_TICKS;
 use super::progress::Progress;
 use super::source::Source;
+use crate::base::Seat;
 use crate::context::Context;
-use crate::frame::{Frame, LogFrame};
-use crate::{Ledger, Seat};
+use crate::frames::{Frame, LogFrame};
+use crate::ledger::Ledger;
 
 /// A box imports for itself once its neighbours have given it nothing for this long, and for a little longer
 /// with each that comes before it. They may be cut off or halted.

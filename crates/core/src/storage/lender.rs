@@ -5,10 +5,11 @@ use bytes::Bytes;
 use super::Task;
 use super::throttle::Throttle;
 use super::writer::Writer;
+use crate::base::Seat;
 use crate::context::Context;
-use crate::frame::{Frame, LogFrame, Records};
-use crate::record::Locator;
-use crate::{Ledger, Seat};
+use crate::frames::{Frame, LogFrame, Records};
+use crate::ledger::Ledger;
+use crate::ledger::record::Locator;
 
 const MAX_RECORDS: usize = 16_384;
 

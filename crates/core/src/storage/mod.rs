@@ -1,6 +1,6 @@
-//! All that a box keeps on its disk, and how it gets back what it lacks.
+//! What a box puts in its store, and how it gets back what it lacks.
 //!
-//! [`journal`] and [`store`] touch the disk, and block. The rest decide what the store does, one job each:
+//! The store itself is in `disk`. These decide what it does, one job each:
 //!
 //! | | |
 //! |---|---|
@@ -15,14 +15,12 @@
 //! vouches for its records.** That is what lets a box acknowledge from a flushed ledger, and a rebuild resume.
 
 mod block_fetch;
-pub(crate) mod journal;
 mod lender;
 mod progress;
 mod range_fetch;
 mod repair;
 mod scrub;
 mod source;
-pub(crate) mod store;
 mod throttle;
 mod writer;
 
@@ -32,17 +30,16 @@ use self::range_fetch::RangeFetch;
 use self::repair::Repair;
 use self::scrub::Scrub;
 use self::source::Source;
-use self::store::{Done, Task};
-pub(crate) use self::throttle::Duty;
 use self::throttle::Throttle;
 use self::writer::Writer;
+use crate::base::hardware::Position;
+use crate::base::{Seat, Ticket};
 use crate::context::Context;
-use crate::frame::{Checkpoint, LogFrame};
-use crate::hardware::Position;
+use crate::disk::store::{Done, Task};
+use crate::frames::{Checkpoint, LogFrame};
 use crate::ledger::blocks::{Piece, Tip};
-use crate::ledger::{Put, SlotChange};
-use crate::record::Locator;
-use crate::{Ledger, Seat, Ticket};
+use crate::ledger::record::Locator;
+use crate::ledger::{Ledger, Put, SlotChange};
 
 /// How long a peer has to answer a request.
 const REPLY_TICKS: u32 = 40;

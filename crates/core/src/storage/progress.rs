@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use crate::Notice;
 use crate::context::Context;
+use crate::operator::Notice;
 
 /// The rate is taken, and the operator told, this often.
 const REPORT_TICKS: u32 = 500;

@@ -10,10 +10,12 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use super::{REPLY_TICKS, Task, Throttle};
+use crate::base::Seat;
 use crate::context::Context;
-use crate::frame::{Frame, LogFrame};
-use crate::record::{Locator, NO_VERSION, Slot};
-use crate::{Ledger, Notice, Seat};
+use crate::frames::{Frame, LogFrame};
+use crate::ledger::Ledger;
+use crate::ledger::record::{Locator, NO_VERSION, Slot};
+use crate::operator::Notice;
 
 /// Ranges on their way at once. Those of all five logs fit in one link's queue.
 const WINDOW: usize = 4;

@@ -5,12 +5,12 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::{REPLY_TICKS, Source, Task};
-use crate::context::Context;
-use crate::frame::{Frame, LogFrame, Records};
-use crate::ledger::{Put, SlotChange};
-use crate::record::{Locator, Sealed, Slot};
-use crate::requests::Outcome;
-use crate::{Ledger, Notice, Ticket};
+use crate::base::Ticket;
+use crate::context::{Context, Outcome};
+use crate::frames::{Frame, LogFrame, Records};
+use crate::ledger::record::{Locator, Sealed, Slot};
+use crate::ledger::{Ledger, Put, SlotChange};
+use crate::operator::Notice;
 
 /// Round 0 asks this disk, the rounds before `ASK_ALL` one peer each, and the rest everyone.
 const ASK_ALL: u8 = 4;

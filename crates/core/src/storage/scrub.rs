@@ -8,9 +8,10 @@ use std::time::Duration;
 
 use super::Task;
 use crate::context::Context;
+use crate::ledger::Ledger;
 use crate::ledger::blocks::Head;
-use crate::record::Slot;
-use crate::{Ledger, Notice};
+use crate::ledger::record::Slot;
+use crate::operator::Notice;
 
 /// At the default pace, a pass over 600 million accounts takes about a day.
 const STEP_TICKS: u32 = 150;

@@ -3,7 +3,7 @@
 //! When a whole site has lost its disks, one of its boxes *imports* each log from another site, and the rest copy
 //! from their neighbours. So the wide area carries the data once.
 
-use crate::Seat;
+use crate::base::Seat;
 use crate::charter::Charter;
 use crate::context::Context;
 

@@ -2,21 +2,11 @@
 
 use std::time::Duration;
 
-use crate::LOGS;
-use crate::context::Context;
+use crate::base::LOGS;
+use crate::context::{Context, Duty};
 
 /// This much of the rate may be saved up, so a box that was only restarted is not held back at all.
 const BURST_TICKS: u32 = 10;
-
-/// What clients would lose if this box were slow. It decides how much the box lends to one that rebuilds.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Duty {
-    /// It does not serve, perhaps because it is rebuilding too.
-    Nothing,
-    Votes,
-    /// It leads a log, or is taking calls.
-    Clients,
-}
 
 #[derive(Default)]
 pub(super) struct Throttle {

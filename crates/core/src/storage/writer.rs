@@ -5,11 +5,10 @@
 use std::time::Duration;
 
 use super::Task;
-use crate::Ledger;
 use crate::context::Context;
-use crate::frame::Checkpoint;
-use crate::ledger::Put;
+use crate::frames::Checkpoint;
 use crate::ledger::blocks::{Piece, Tip};
+use crate::ledger::{Ledger, Put};
 
 /// New records wait this long for company, unless someone needs one. Each write wakes two threads.
 const WRITE_TICKS: u32 = 12;

@@ -3,10 +3,12 @@
 use std::time::Duration;
 
 use super::Vault;
-use crate::opening::Opening;
+use crate::base::LOGS;
+use crate::consensus::opening::Opening;
+use crate::context::Effect;
+use crate::disk::journal::{Done, Found, Job, JournalDone, JournalJob};
+use crate::operator::Notice;
 use crate::replica::Reopened;
-use crate::storage::journal::{Done, Job};
-use crate::{Effect, Found, JournalDone, JournalJob, LOGS, Notice};
 
 pub(super) struct Journaling {
     pub found: Found,

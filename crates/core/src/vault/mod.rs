@@ -11,18 +11,21 @@ use hushvault_protocol::wire::Hint;
 
 use self::journaling::Journaling;
 use crate::admission::{MAX_SIGHTINGS, Pressure, SIGHTINGS_FOR_A_BATCH, Sighting};
-use crate::amendment::Tenure;
+use crate::base::tuning::Pace;
+use crate::base::{LOGS, Seat, Ticket};
+use crate::charter::amendment::Tenure;
+use crate::charter::order::{Incarnation, OrderError, SignedOrder};
+use crate::consensus::opening::Opening;
 use crate::consensus::{Joiners, Reach, Touch};
-use crate::context::Context;
-use crate::frame::{Frame, Join, LogFrame, Parcel};
+use crate::context::{Context, Duty, Effect, Outcome};
+use crate::disk::journal::{Found, JournalDone};
+use crate::disk::store::StoreDone;
+use crate::frames::{Frame, Join, LogFrame, Parcel};
 use crate::keys::Keys;
-use crate::lanes::Orphans;
-use crate::opening::Opening;
-use crate::order::{Incarnation, OrderError, SignedOrder};
-use crate::replica::Replica;
-use crate::requests::{Outcome, Requests};
-use crate::storage::Duty;
-use crate::{Ask, Effect, Found, JournalDone, LOGS, Ledger, Notice, Pace, Seat, Status, StoreDone, Ticket};
+use crate::ledger::Ledger;
+use crate::operator::{Notice, Status};
+use crate::replica::{Replica, Rulings};
+use crate::requests::{Ask, Orphans, Requests};
 
 /// A box that has had a call within this time counts as one that gateways are using.
 const CALLS_TICKS: u32 = 2;
@@ -154,14 +157,17 @@ impl Vault {
             self.next_tick = (self.next_tick + self.cx.pace.tick).max(now + self.cx.pace.tick / 2);
         }
         if self.halted.is_none() {
+            let mut ruled: [Rulings; LOGS] = Default::default();
             if tick {
-                self.tick();
+                self.tick(&mut ruled);
             }
             let own = self.cx.feed_site();
             self.receive_parcels(self.cx.me.seat(), own);
-            self.logs.iter_mut().for_each(|log| log.poll(&mut self.cx));
+            for (log, ruled) in self.logs.iter_mut().zip(&mut ruled) {
+                log.poll(&mut self.cx, ruled);
+            }
             self.cx.send_acknowledgements();
-            self.requests.poll(&mut self.cx, &mut self.logs);
+            self.requests.poll(&mut self.cx, &mut self.logs, ruled);
             self.start_journal_job();
         }
         std::mem::take(&mut self.cx.effects)
@@ -251,9 +257,11 @@ impl Vault {
         self.logs.iter().all(|log| log.is_seated(&self.cx))
     }
 
-    fn tick(&mut self) {
+    fn tick(&mut self, ruled: &mut [Rulings; LOGS]) {
         self.cx.keep_the_beat();
-        self.logs.iter_mut().for_each(|log| log.tick(&mut self.cx, &self.joiners));
+        for (log, ruled) in self.logs.iter_mut().zip(ruled) {
+            log.tick(&mut self.cx, &self.joiners, ruled);
+        }
         let [first, others @ ..] = &mut self.logs;
         first.carry_out(&self.cx, self.cx.keys.founding());
         others.iter_mut().for_each(|log| log.carry_out(&self.cx, first.ledger.in_force()));

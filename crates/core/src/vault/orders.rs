@@ -1,12 +1,11 @@
 //! How the custodians' orders come into a vault.
 
 use super::Vault;
-use crate::amendment::{Amendment, Article, InForce, Tenure};
-use crate::charter::Signature;
-use crate::command::Command;
-use crate::opening::Opening;
-use crate::order::{OrderError, OrderId, Signed, SignedOrder};
-use crate::{LOGS, Seat};
+use crate::base::{LOGS, Seat, Signature};
+use crate::charter::amendment::{Amendment, Article, InForce, Tenure};
+use crate::charter::order::{OrderError, OrderId, Signed, SignedOrder};
+use crate::consensus::opening::Opening;
+use crate::ledger::command::Command;
 
 impl Vault {
     /// Takes an order. `Ok` means that it is well signed; `status` then shows what came of it.
@@ -17,7 +16,7 @@ impl Vault {
         if !signed.order.incarnations.contains(&self.cx.me) {
             return Err(OrderError::NotNamed);
         }
-        if signed.order.skips_eras(&self.cx.keys) {
+        if self.cx.keys.would_skip_eras(&signed.order) {
             return Err(OrderError::SkipsEras);
         }
         if signed.order.era <= self.era {

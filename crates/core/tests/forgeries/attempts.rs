@@ -2,11 +2,11 @@
 //!
 //! A line that ends in a comment must get that error, and no other line may get any.
 
-use crate::Ledger;
-use crate::command::{Attempt, Matched, Refund};
-use crate::consensus::Committed;
+use crate::consensus::Majority;
 use crate::keys::TryId;
+use crate::ledger::command::{Attempt, Command, Matched, Refund};
 use crate::ledger::rule::Pardon;
+use crate::ledger::{Committed, Ledger};
 
 fn honest_use_compiles(home: &Ledger, mut attempt: Attempt, committed: Committed<Attempt>, held: TryId) {
     attempt.pardon = home.pardon(attempt.account, 0, held).ok();
@@ -15,6 +15,11 @@ fn honest_use_compiles(home: &Ledger, mut attempt: Attempt, committed: Committed
 
 fn calling_an_attempt_committed(attempt: Attempt) {
     Committed(attempt); // E0423 cannot initialize a tuple struct which contains private fields
+}
+
+fn witnessing_a_commit(command: Command) {
+    Committed::new(command, ()); // E0308 expected `Majority`, found `()`
+    Majority(()); // E0423 cannot initialize a tuple struct which contains private fields
 }
 
 fn comparing_before_the_commit(attempt: Attempt, lane: &mut Ledger) {

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use hushvault_core::admission::{Gates, Rank};
 use hushvault_core::calls::Rehearsal;
-use hushvault_core::{Answer, Event, Ticket};
+use hushvault_core::{Event, Outcome, Ticket};
 use hushvault_protocol::exchange::{Proof, Share};
 use hushvault_protocol::link::Room;
 
@@ -159,10 +159,10 @@ impl World {
     }
 
     /// Says whether the answer was for one of the crowd.
-    pub fn answer_crowd(&mut self, machine: usize, ticket: Ticket, answer: &Answer) -> bool {
+    pub fn answer_crowd(&mut self, machine: usize, ticket: Ticket, outcome: &Outcome) -> bool {
         let Some(person) = self.process(machine).door.inside.remove(&ticket) else { return false };
         let now = self.now();
-        if !Rehearsal::succeeded(answer) {
+        if !Rehearsal::succeeded(outcome) {
             let pause = self.back_off();
             if self.crowd.waiting.contains_key(&person) {
                 self.crowd.retry_at(person, now + pause);

@@ -7,14 +7,14 @@ use std::sync::Arc;
 
 use hushvault_protocol::exchange::Proof;
 
-use super::Committed;
-use crate::command::{Attempt, Batch, Command};
-use crate::consensus::Kind;
-use crate::frame::{Entry, Frame, LogFrame};
-use crate::hardware::Position;
+use super::witnessed;
+use crate::base::hardware::Position;
+use crate::base::{LOGS, encode};
+use crate::frames::{Batch, Entry, Frame, Kind, LogFrame};
 use crate::keys::{Keys, TryId};
+use crate::ledger::Ledger;
+use crate::ledger::command::{Attempt, Command};
 use crate::ledger::rulings::Ruling;
-use crate::{LOGS, Ledger, encode};
 
 pub struct Replay {
     keys: Arc<Keys>,
@@ -111,7 +111,7 @@ fn apply(ledger: &mut Ledger, keys: &Keys, entry: &Entry) -> Applied {
         ledger.widen_horizon(batch.seen.map(|at| at.index));
         for command in batch.commands {
             let compared = match &command {
-                Command::Attempt(attempt) if would_match(ledger, attempt) => Some(encode(attempt)),
+                Command::Attempt(attempt) if would_match(ledger, keys, attempt) => Some(encode(attempt)),
                 _ => None,
             };
             let changing = match &command {
@@ -120,7 +120,7 @@ fn apply(ledger: &mut Ledger, keys: &Keys, entry: &Entry) -> Applied {
                 }
                 _ => None,
             };
-            match ledger.rule_on(Committed(command), keys, &mut Vec::new()) {
+            match ledger.rule_on(witnessed(command), keys, &mut Vec::new()) {
                 Ruling::Right(_) => found_right.extend(compared),
                 _ => found_wrong.extend(compared),
             }
@@ -134,9 +134,14 @@ fn apply(ledger: &mut Ledger, keys: &Keys, entry: &Entry) -> Applied {
 }
 
 /// Asks the real rule about the same attempt with a right password, which must leave the ledger as it is.
-fn would_match(ledger: &mut Ledger, &Attempt { account, version, try_id, pardon, .. }: &Attempt) -> bool {
+fn would_match(
+    ledger: &mut Ledger,
+    keys: &Keys,
+    &Attempt { account, version, try_id, pardon, .. }: &Attempt,
+) -> bool {
     let proof = Proof::new([0; _]);
     let mut right = Attempt::new(account, version, try_id, &proof, &proof);
     right.pardon = pardon;
-    matches!(ledger.judge(Committed(right)), Ruling::Right(_))
+    let ruling = ledger.rule_on(witnessed(Command::Attempt(right)), keys, &mut Vec::new());
+    matches!(ruling, Ruling::Right(_))
 }

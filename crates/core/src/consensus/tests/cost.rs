@@ -10,12 +10,13 @@ use hushvault_protocol::wire::NewRecord;
 
 use super::fleet::{Fleet, Member, Shape};
 use crate::admission::{Recent, Sighting};
-use crate::command::{Attempt, Batch, Command, Enrollment, Tally};
-use crate::context::Context;
+use crate::base::encode;
+use crate::context::{Context, Effect};
+use crate::frames::Batch;
 use crate::keys::{AccountHash, TryId};
+use crate::ledger::command::{Attempt, Command, Enrollment, Tally};
+use crate::ledger::record::{NO_VERSION, Record};
 use crate::ledger::rule::WrongTry;
-use crate::record::{NO_VERSION, Record};
-use crate::{Effect, encode};
 
 /// With two wrong tries in each 15, the last round meets a table of two million accounts.
 const ROUNDS: u64 = 15;
@@ -73,10 +74,10 @@ fn cost_of_applying_a_try() {
         for entry in entries {
             let started = Instant::now();
             log.consensus.node.raw.propose(Vec::new(), entry).unwrap();
-            log.poll(cx);
+            log.poll(cx, &mut Vec::new());
             let edits = log.consensus.take_edits(&mut Vec::new());
             log.synced(cx, edits);
-            log.poll(cx);
+            log.poll(cx, &mut Vec::new());
             let applied = Instant::now();
             for effect in cx.effects.drain(..) {
                 if let Effect::Seen(sightings) = effect {

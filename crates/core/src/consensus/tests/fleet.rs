@@ -8,11 +8,16 @@ use bytes::Bytes;
 use raft::eraftpb::ConfState;
 
 use crate::admission::Sighting;
-use crate::command::{Batch, Command};
+use crate::base::encode;
+use crate::base::tuning::Pace;
 use crate::consensus::*;
+use crate::context::Effect;
+use crate::context::Relay;
 use crate::fixtures::{context, incarnation};
+use crate::frames::Batch;
+use crate::ledger::Ledger;
+use crate::ledger::command::Command;
 use crate::replica::Replica;
-use crate::{Effect, Ledger, Pace, encode};
 
 /// In ticks.
 pub const SECOND: usize = 50;
@@ -266,12 +271,12 @@ impl Member {
     fn work(&mut self, ticks: bool, syncs: bool) -> Vec<(Seat, Bytes)> {
         let Self { cx, log } = self;
         if ticks {
-            log.tick(cx, &Joiners::default());
+            log.tick(cx, &Joiners::default(), &mut Vec::new());
         }
         for parcel in cx.feed_site() {
             log.receive(cx, cx.me.seat(), LogFrame::Raft(parcel.frame));
         }
-        log.poll(cx);
+        log.poll(cx, &mut Vec::new());
         if syncs {
             let edits = log.consensus.take_edits(&mut Vec::new());
             log.synced(cx, edits);

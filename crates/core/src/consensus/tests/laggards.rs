@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use super::fleet::{Fate, Fleet, Member, SECOND, Shape};
-use crate::Seat;
+use crate::base::Seat;
 use crate::consensus::node::ELECTION_TICKS;
 
 const BOXES: Seat = 11;

@@ -2,17 +2,18 @@
 
 use raft::eraftpb::{ConfState, Message, MessageType};
 
-use crate::amendment::{Amendment, Change};
-use crate::charter::PublicKey;
+use crate::base::hardware::first_term;
+use crate::base::{LOGS, PublicKey};
+use crate::charter::amendment::{Amendment, Change};
+use crate::charter::order::{Incarnation, Reopening, Signed};
+use crate::consensus::message::frame_of;
+use crate::consensus::opening::Opening;
 use crate::consensus::*;
+use crate::disk::journal::LogCopy;
 use crate::fixtures::{context, incarnation};
-use crate::frame::{Checkpoint, Join};
-use crate::hardware::first_term;
-use crate::opening::Opening;
-use crate::order::{Incarnation, Reopening, Signed};
+use crate::frames::{Checkpoint, Join};
+use crate::ledger::Ledger;
 use crate::replica::{Reopened, Replica};
-use crate::storage::journal::LogCopy;
-use crate::{LOGS, Ledger};
 
 fn founders() -> Vec<Incarnation> {
     (0..3).map(|seat| incarnation(seat, 0, 0)).collect()
@@ -66,7 +67,7 @@ fn voters_taken(accepted: Vec<Incarnation>, spoken: Vec<Incarnation>) -> [usize;
         term: first_term(1) + 1,
         ..Message::default()
     };
-    let frame = RaftFrame::new(1, opening(&cx, spoken).id, true, heartbeat, &Tip::genesis()).unwrap();
+    let frame = frame_of(1, opening(&cx, spoken).id, true, heartbeat, &Tip::genesis()).unwrap();
     log.receive(&mut cx, 2, LogFrame::Raft(frame));
     [before, log.consensus.node.memory().seats.voters.len()]
 }

@@ -1,7 +1,7 @@
 //! 45 boxes in five sites, 80 ms apart, at three times peak. Trouble with relays must end when its cause does.
 
 use super::fleet::{Fate, Fleet, SECOND, Shape};
-use crate::Seat;
+use crate::base::Seat;
 
 const WIDE: Shape = Shape {
     boxes: 45,

@@ -15,8 +15,8 @@ pub(super) use self::parts::Parts;
 use super::articles::Enacted;
 use super::blocks::Tip;
 use super::{Ledger, Totals};
-use crate::LOGS;
-use crate::hardware::Disk;
+use crate::base::LOGS;
+use crate::base::hardware::Disk;
 use crate::keys::{AccountHash, Keys, TryId};
 
 const FILES: [&str; LOGS] = ["tables-0", "tables-1", "tables-2", "tables-3", "tables-4"];

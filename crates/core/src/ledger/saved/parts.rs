@@ -7,8 +7,8 @@ use std::io;
 use serde::{Deserialize, Serialize};
 
 use super::{FILES, Salt};
-use crate::encode;
-use crate::hardware::Disk;
+use crate::base::encode;
+use crate::base::hardware::Disk;
 use crate::keys::{Keys, TAG};
 
 /// Far more than any part. The length comes from the disk, so it must not decide how much is allocated.

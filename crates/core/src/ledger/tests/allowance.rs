@@ -1,5 +1,5 @@
 use super::*;
-use crate::command::Refund;
+use crate::ledger::command::Refund;
 
 impl Ledgers {
     /// After a right try in lane 4.

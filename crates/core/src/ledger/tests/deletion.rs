@@ -1,5 +1,5 @@
 use super::*;
-use crate::command::{Change, Deletion, Milestone, Successor};
+use crate::ledger::command::{Change, Deletion, Milestone, Successor};
 use crate::ledger::rulings::{Known, NoRecord};
 use crate::ledger::versions::DELETED;
 

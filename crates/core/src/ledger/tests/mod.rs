@@ -13,12 +13,12 @@ use hushvault_protocol::exchange::Proof;
 use super::rule::WrongTry;
 use super::rulings::Ruling;
 use super::{Fact, Ledger};
-use crate::LOGS;
-use crate::command::{Attempt, Command, Tally};
-use crate::consensus::Committed;
+use crate::base::LOGS;
 use crate::fixtures::context;
 use crate::keys::{AccountHash, Keys, TryId};
-use crate::record::Locator;
+use crate::ledger::Committed;
+use crate::ledger::command::{Attempt, Command, Tally};
+use crate::ledger::record::Locator;
 
 /// The try with the right password. Every other number is a wrong one.
 const RIGHT: u64 = 1000;

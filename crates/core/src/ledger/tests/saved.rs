@@ -1,6 +1,6 @@
 use super::*;
+use crate::base::hardware::Disk;
 use crate::fixtures::MemoryDisk;
-use crate::hardware::Disk;
 use crate::ledger::blocks::LEDGER_FILES;
 use crate::ledger::saved::SavedTables;
 
@@ -62,7 +62,7 @@ fn saved_tables_and_the_blocks_after_them_give_the_ledgers_that_never_stopped() 
     let restored = restore(&disk, &ledgers.keys).unwrap().map(|ledger| ledger.load(&disk, &ledgers.keys));
     for (restored, kept) in restored.iter().zip(&ledgers.logs) {
         assert!((1..kept.head().offset).contains(&restored.saved_bytes));
-        let whole = |one: &Ledger| crate::encode(&(&one.tip, one.totals, &one.newly_held, one.slots()));
+        let whole = |one: &Ledger| crate::base::encode(&(&one.tip, one.totals, &one.newly_held, one.slots()));
         assert_eq!(whole(restored), whole(kept));
         for account in (0..3000).chain(1_000_000..1_003_000).map(account) {
             assert_eq!(view(restored, account), view(kept, account));

@@ -12,12 +12,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use super::message::RaftFrame;
+use crate::base::{LOGS, Seat};
 use crate::charter::Charter;
+use crate::charter::order::Incarnation;
 use crate::context::Context;
-use crate::frame::{Frame, MAX_FRAME, Parcel};
-use crate::order::Incarnation;
-use crate::{LOGS, Seat};
+use crate::frames::{Frame, MAX_FRAME, Parcel, RaftFrame};
 
 /// What is ready to leave, and for which box.
 type Bundles = Vec<(Seat, Vec<Parcel>)>;

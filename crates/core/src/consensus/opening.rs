@@ -6,14 +6,11 @@
 
 use std::collections::BTreeMap;
 
-use crate::amendment::{Article, InForce};
-use crate::charter::Signature;
-use crate::command::{Batch, Command};
+use crate::base::{Seat, Signature};
+use crate::charter::amendment::InForce;
+use crate::charter::order::{Incarnation, OrderError, OrderId, SignedOrder};
 use crate::context::Context;
-use crate::frame::Frame;
-use crate::order::{Incarnation, OrderError, OrderId, SignedOrder};
-use crate::storage::journal::LogCopy;
-use crate::{Ledger, Seat};
+use crate::frames::Frame;
 
 #[derive(Clone)]
 pub(crate) struct Opening {
@@ -73,27 +70,5 @@ impl Opening {
         } else {
             Err(OrderError::Uncounted)
         }
-    }
-}
-
-impl LogCopy {
-    /// What is in force at the end of this copy. The ledger supplies only what precedes its checkpoint.
-    pub(crate) fn in_force(&self, cx: &Context, ledger: &Ledger) -> Option<InForce> {
-        let mut in_force = cx.keys.founding().clone();
-        ledger.articles_through(self.base.at.index).for_each(|article| in_force.apply(article));
-        for entry in &self.entries {
-            for command in Batch::all_in(entry)?.into_iter().flat_map(|batch| batch.commands) {
-                if let Command::Enact(article) = command {
-                    enact(&mut in_force, &article);
-                }
-            }
-        }
-        Some(in_force)
-    }
-}
-
-fn enact(in_force: &mut InForce, article: &Article) {
-    if in_force.allows(article) {
-        in_force.apply(article);
     }
 }

@@ -8,7 +8,7 @@ use hushvault_protocol::{EnrollmentId, Version, public_bytes};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
-use crate::LOGS;
+use crate::base::LOGS;
 use crate::keys::{AccountHash, Keys, TAG};
 
 pub(crate) type Slot = u32;

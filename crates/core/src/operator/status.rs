@@ -2,10 +2,10 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::amendment::{InForce, Tenure};
-use crate::hardware::{Marks, Position};
-use crate::order::{EraProof, Incarnation};
-use crate::{LOGS, Seat};
+use crate::base::hardware::{Marks, Position};
+use crate::base::{LOGS, Seat};
+use crate::charter::amendment::{InForce, Tenure};
+use crate::charter::order::{EraProof, Incarnation};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Status {

@@ -9,11 +9,11 @@ use hushvault_protocol::FleetId;
 use hushvault_protocol::token::Issuers;
 use serde::{Deserialize, Serialize};
 
-use crate::Seat;
-use crate::charter::{Charter, PublicKey};
-use crate::edition::Edition;
-use crate::order::{Order, OrderError, Signed};
-use crate::releases::Approvals;
+use crate::base::{PublicKey, Seat};
+use crate::charter::Charter;
+use crate::charter::edition::Edition;
+use crate::charter::order::{Order, OrderError, Signed};
+use crate::charter::releases::Approvals;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Amendment {
@@ -246,7 +246,7 @@ mod tests {
     use hushvault_protocol::token::Issuer;
 
     use super::*;
-    use crate::charter::Signature;
+    use crate::base::Signature;
 
     fn custodian(number: u8) -> (PublicKey, Ed25519KeyPair) {
         let pair = Ed25519KeyPair::from_seed_unchecked(&[number; 32]).unwrap();

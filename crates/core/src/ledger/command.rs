@@ -6,48 +6,11 @@ use hushvault_protocol::{Version, secret_bytes};
 use serde::{Deserialize, Serialize};
 use subtle::ConstantTimeEq;
 
-use crate::LOGS;
-use crate::admission::Sighting;
-use crate::amendment::Article;
-use crate::consensus::Committed;
-use crate::frame::Entry;
-use crate::hardware::Position;
+use crate::charter::amendment::Article;
 use crate::keys::{AccountHash, TryId};
+use crate::ledger::Committed;
+use crate::ledger::record::Sealed;
 use crate::ledger::rule::{Pardon, WrongTry};
-use crate::order::Incarnation;
-use crate::record::Sealed;
-
-/// One box's commands, in the order of their arrival. A log entry is any number of batches, end to end.
-///
-/// A batch may be committed more than once, so every command must be harmless to repeat.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Batch<C = Command> {
-    /// With `number`, this finds the waiting exchanges. Both are the box's own choice, never a client's.
-    pub origin: Incarnation,
-    pub number: u64,
-    /// How far the box had applied each log. The term is 0 if the box did not know it.
-    pub seen: [Position; LOGS],
-    pub commands: Vec<C>,
-    /// For every box's admission. No ledger sees these.
-    pub sightings: Vec<Sighting>,
-}
-
-impl Batch {
-    /// Whether the bytes are exactly one batch.
-    pub fn is_whole(bytes: &[u8]) -> bool {
-        matches!(postcard::take_from_bytes::<Self>(bytes), Ok((_, [])))
-    }
-
-    pub fn all_in(entry: &Entry) -> Option<Vec<Self>> {
-        let (mut rest, mut batches) = (entry.batches(), Vec::new());
-        while !rest.is_empty() {
-            let (batch, after) = postcard::take_from_bytes(rest).ok()?;
-            batches.push(batch);
-            rest = after;
-        }
-        Some(batches)
-    }
-}
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Command {
@@ -200,7 +163,7 @@ impl Attempt {
 }
 
 /// Evidence that a committed attempt had the right password. Nothing else releases a key.
-pub(crate) struct Matched(());
+pub struct Matched(());
 
 impl Committed<Attempt> {
     /// The only place where a box learns anything about a typed password.

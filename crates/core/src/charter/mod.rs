@@ -1,36 +1,19 @@
 //! The charter: who is in the fleet and who may give it orders. It is sealed in at founding and never
 //! read from a config file.
 
-use aws_lc_rs::signature::{ED25519, UnparsedPublicKey};
-use curve25519_dalek::edwards::CompressedEdwardsY;
+pub mod amendment;
+pub mod edition;
+pub mod order;
+pub mod releases;
+
+use hushvault_protocol::GUESSES;
 use hushvault_protocol::fleet::Stretching;
 use hushvault_protocol::token::Issuers;
-use hushvault_protocol::{GUESSES, public_bytes};
 use serde::{Deserialize, Serialize};
 
-use crate::Seat;
-use crate::releases::TpmTerms;
-
-public_bytes! {
-    /// An Ed25519 public key: a chip's, a custodian's or the fleet's root.
-    PublicKey, 32
-}
-
-public_bytes! {
-    /// An Ed25519 signature.
-    Signature, 64
-}
-
-impl PublicKey {
-    pub fn signed(&self, message: &[u8], signature: &Signature) -> bool {
-        UnparsedPublicKey::new(&ED25519, &self.0).verify(message, &signature.0).is_ok()
-    }
-
-    /// Anyone can sign for a key of small order, such as a placeholder of zeros.
-    fn is_anyones(&self) -> bool {
-        CompressedEdwardsY(self.0).decompress().is_some_and(|point| point.is_small_order())
-    }
-}
+use self::releases::TpmTerms;
+use crate::base::Seat;
+pub use crate::base::{PublicKey, Signature};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Charter {

@@ -6,7 +6,7 @@
 use hushvault_protocol::fleet::{FleetFile, Gateway, Stretching};
 use serde::{Deserialize, Serialize};
 
-use crate::amendment::{Change, InForce};
+use crate::charter::amendment::{Change, InForce};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Edition {
@@ -77,7 +77,7 @@ impl Edition {
             addresses().all(Address::is_plain),
             "a gateway is not a plain address such as https://vault.example",
         )?;
-        let size = |edition: &Self| crate::encode(edition).len();
+        let size = |edition: &Self| crate::base::encode(edition).len();
         let earlier: usize = in_force.editions().map(|(_, edition)| size(edition)).sum();
         rule(size(self) <= Self::MAX_BYTES, "its addresses and roots take more than 8 KiB")?;
         rule(earlier + size(self) <= Self::MAX_BYTES_IN_ALL, "the fleet's files have taken 512 KiB in all")
@@ -108,8 +108,8 @@ impl InForce {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::amendment::Amendment;
-    use crate::order::OrderError;
+    use crate::charter::amendment::Amendment;
+    use crate::charter::order::OrderError;
 
     fn founding() -> (InForce, Edition) {
         let mut in_force = crate::fixtures::context(3).keys.founding().clone();
@@ -167,6 +167,6 @@ mod tests {
             in_force = next;
         }
         assert_eq!(in_force.editions().next_back().unwrap().0, 64);
-        assert_eq!(postcard::from_bytes(&crate::encode(&in_force)), Ok(in_force));
+        assert_eq!(postcard::from_bytes(&crate::base::encode(&in_force)), Ok(in_force));
     }
 }

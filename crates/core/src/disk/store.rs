@@ -5,13 +5,13 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-use crate::Seat;
-use crate::frame::{LogFrame, Records};
-use crate::hardware::Disk;
+use crate::base::Seat;
+use crate::base::hardware::Disk;
+use crate::frames::{LogFrame, Records};
 use crate::keys::Keys;
 use crate::ledger::Put;
 use crate::ledger::blocks::{CHUNK, Head, LEDGER_FILES, Piece};
-use crate::record::{Locator, NO_VERSION, RECORD_FILES, Sealed, Slot, slot_offset};
+use crate::ledger::record::{Locator, NO_VERSION, RECORD_FILES, Sealed, Slot, slot_offset};
 
 pub struct StoreJob {
     pub(crate) log: usize,

@@ -3,12 +3,11 @@
 use hushvault_protocol::{FleetId, public_bytes};
 use serde::{Deserialize, Serialize};
 
-use crate::LOGS;
-use crate::amendment::{Amendment, InForce, Tenure};
-use crate::charter::{BadCharter, Charter, PublicKey, Signature};
-use crate::edition::BadEdition;
-use crate::hardware::Position;
-use crate::keys::Keys;
+use crate::base::hardware::Position;
+use crate::base::{LOGS, PublicKey, Signature};
+use crate::charter::amendment::{Amendment, InForce, Tenure};
+use crate::charter::edition::BadEdition;
+use crate::charter::{BadCharter, Charter};
 
 public_bytes! {
     /// One start of one box. The last two bytes are its chip's tenure and the rest is random. It is also its Raft id.
@@ -26,7 +25,7 @@ public_bytes! {
 }
 
 impl Incarnation {
-    pub fn seat(self) -> crate::Seat {
+    pub fn seat(self) -> crate::base::Seat {
         self.0[7]
     }
 
@@ -42,7 +41,7 @@ impl Incarnation {
     }
 
     /// Holds a seat that an order gave to nobody, so that the quorum does not shrink. It never speaks.
-    pub(crate) fn vacancy(seat: crate::Seat) -> Self {
+    pub(crate) fn vacancy(seat: crate::base::Seat) -> Self {
         Self([0, 0, 0, 0, 0, 1, 0, seat])
     }
 
@@ -87,7 +86,7 @@ pub trait Order: Serialize {
     fn fleet(&self) -> FleetId;
 
     fn digest(&self) -> [u8; 32] {
-        blake3::derive_key(Self::PURPOSE, &crate::encode(&self))
+        blake3::derive_key(Self::PURPOSE, &crate::base::encode(&self))
     }
 }
 
@@ -141,14 +140,6 @@ impl Reopening {
     pub(crate) fn id(&self) -> OrderId {
         let digest = self.digest();
         OrderId(std::array::from_fn(|at| digest[at]))
-    }
-
-    /// A chip's era never goes down, so one leap to the last would close the vault for good at the next power
-    /// cut. Signatures cannot prevent that: custodians sign what they are handed, and a box with an old disk still
-    /// obeys retired ones.
-    pub(crate) fn skips_eras(&self, keys: &Keys) -> bool {
-        // Hashes compare in constant time.
-        self.era.checked_sub(1).is_none_or(|era| blake3::Hash::from(keys.era_proof(era).0) != self.previous.0)
     }
 
     /// What a chip signs when it accepts.

@@ -3,8 +3,8 @@
 use hushvault_protocol::public_bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::amendment::{Change, InForce};
-use crate::order::OrderError;
+use crate::charter::amendment::{Change, InForce};
+use crate::charter::order::OrderError;
 
 public_bytes! {
     /// The value that measured boot leaves in a TPM's register once it has started one release.
@@ -77,7 +77,7 @@ impl InForce {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::amendment::Amendment;
+    use crate::charter::amendment::Amendment;
 
     fn approvals(least_version: u32, versions: &[u8]) -> Approvals {
         let release = |&n| Release { version: u32::from(n), measurement: Measurement([n; 32]) };

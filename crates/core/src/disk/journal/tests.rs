@@ -2,10 +2,10 @@ use aws_lc_rs::signature::Ed25519KeyPair;
 use bytes::Bytes;
 
 use super::*;
+use crate::base::hardware::SealingKey;
+use crate::charter::order::Reopening;
 use crate::fixtures::{MemoryDisk, context};
-use crate::frame::Payload;
-use crate::hardware::SealingKey;
-use crate::order::Reopening;
+use crate::frames::Payload;
 
 #[derive(Default)]
 struct MemoryChip {

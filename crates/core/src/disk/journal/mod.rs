@@ -15,13 +15,12 @@ use hushvault_protocol::FleetId;
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
-use crate::charter::Signature;
-use crate::frame::{Checkpoint, Entry};
-use crate::hardware::{Chip, Disk, Marks, Position};
+use crate::base::hardware::{Chip, Disk, Marks, Position};
+use crate::base::{LOGS, Signature, encode};
+use crate::charter::order::{OrderError, SignedOrder};
+use crate::frames::{Checkpoint, Entry};
 use crate::keys::{Keys, Sealer, TAG};
 use crate::ledger::blocks::Tip;
-use crate::order::{OrderError, SignedOrder};
-use crate::{LOGS, encode};
 
 /// A segment's name is this and then its salt. The digit is the format's version.
 const PREFIX: &str = "journal-1-";

@@ -1,81 +1,37 @@
-//! What every part of the vault can see, and where it leaves its effects.
+//! What the parts of the vault above this folder share: the time, the links to peers, and the list of effects.
+//!
+//! `beat` and `relay` time and bundle what all five logs send. Neither matters for safety.
+
+mod beat;
+mod effects;
+mod relay;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
-
+use self::beat::Beat;
+pub use self::effects::{Effect, Outcome};
+pub(crate) use self::relay::Relay;
 use crate::admission::Sighting;
+use crate::base::hardware::Position;
+use crate::base::tuning::Pace;
+use crate::base::{LOGS, Seat, Ticket};
 use crate::charter::Charter;
-use crate::consensus::{Beat, Relay};
-use crate::frame::Frame;
-use crate::hardware::Position;
+use crate::charter::order::Incarnation;
+use crate::disk::store::{StoreJob, Task};
+use crate::frames::Frame;
 use crate::keys::Keys;
-use crate::order::Incarnation;
-use crate::requests::{Answer, Outcome};
-use crate::storage::Duty;
-use crate::storage::store::Task;
-use crate::{JournalJob, LOGS, Notice, Seat, StoreJob};
+use crate::operator::Notice;
 
-/// Timing and sizes. None of them matters for safety.
-#[derive(Clone, Copy, Debug)]
-pub struct Pace {
-    /// Every timeout is a number of ticks: heartbeats 5, elections from 20.
-    pub tick: Duration,
-    /// The beat: the time between two entries of one log.
-    pub batch: Duration,
-    /// Whether a leader sends through each site's relay, or straight to every follower.
-    pub relays: bool,
-    /// The journal starts a new segment after about this many bytes.
-    pub segment_bytes: usize,
-    /// How much of each log stays in memory for followers that lag.
-    pub window_bytes: usize,
-    /// The most that one append carries to a follower that lags.
-    pub append_bytes: usize,
-    /// How many records one request fetches or one step of the scrub checks.
-    pub chunk_records: usize,
-    /// How fast a box fetches a ledger and records that it lacks. What it lends is limited in proportion.
-    pub rebuild_bytes_per_s: u64,
-}
-
-impl Default for Pace {
-    fn default() -> Self {
-        Self {
-            tick: Duration::from_millis(20),
-            batch: Duration::from_millis(12),
-            relays: true,
-            segment_bytes: 32 << 20,
-            window_bytes: 16 << 20,
-            append_bytes: 64 << 10,
-            chunk_records: 4096,
-            rebuild_bytes_per_s: 100_000_000,
-        }
-    }
-}
-
-/// Chosen by the caller and never reused, to match an answer with its ask.
-/// Each ask gets exactly one answer, within 150 ticks.
-pub type Ticket = u64;
-
-pub enum Effect {
-    /// Frames may be lost, repeated or reordered.
-    Send {
-        to: Seat,
-        frame: Bytes,
-    },
-    Answer {
-        ticket: Ticket,
-        answer: Answer,
-    },
-    /// Run it with `Journal::run`. Only one is under way at a time.
-    Journal(JournalJob),
-    /// Run these with `Store::run`, in order. The core bounds how many wait.
-    Store(StoreJob),
-    /// For the operator's log. It names no account.
-    Notice(Notice),
-    /// Give these to `Recent::note_all`.
-    Seen(Vec<Sighting>),
+/// What clients would lose if this box were slow. It decides how much the box lends to one that rebuilds.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Duty {
+    /// It does not serve, perhaps because it is rebuilding too.
+    Nothing,
+    Votes,
+    /// It leads a log, or is taking calls.
+    Clients,
 }
 
 pub(crate) struct Context {
@@ -148,7 +104,7 @@ impl Context {
     }
 
     pub fn answer(&mut self, ticket: Ticket, outcome: Outcome) {
-        self.effects.push(Effect::Answer { ticket, answer: Answer(outcome) });
+        self.effects.push(Effect::Outcome { ticket, outcome });
     }
 
     pub fn store(&mut self, log: usize, task: Task) {

@@ -6,13 +6,13 @@
 
 use std::collections::VecDeque;
 
-use crate::command::{Attempt, Command, Matched, Milestone, Refund, Tally};
+use crate::base::{LOGS, Ticket};
 use crate::consensus::Reach;
 use crate::context::Context;
 use crate::keys::{AccountHash, TryId};
+use crate::ledger::command::{Attempt, Command, Matched, Milestone, Refund, Tally};
 use crate::ledger::rule::{Hold, Pardon, WrongTry};
 use crate::replica::Replica;
-use crate::{LOGS, Ticket};
 
 /// A held try that is not tallied by now has probably lost its box.
 const ORPHAN_TICKS: usize = 75;

@@ -6,9 +6,9 @@
 
 use std::time::Duration;
 
-use crate::Seat;
+use crate::base::Seat;
 use crate::context::Context;
-use crate::frame::Frame;
+use crate::frames::Frame;
 
 const ASK_TICKS: u32 = 25;
 /// The best reading is worth this much less at each new one, so that clocks which drift apart are followed.

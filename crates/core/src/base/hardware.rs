@@ -5,8 +5,7 @@ use std::io;
 use hushvault_protocol::secret_bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::LOGS;
-use crate::charter::Signature;
+use crate::base::{LOGS, Signature};
 
 secret_bytes! {
     /// Never leaves its chip's box.

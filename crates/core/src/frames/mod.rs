@@ -1,16 +1,19 @@
 //! What boxes say to each other.
 
+mod batch;
+mod raft_frame;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::LOGS;
-use crate::charter::Signature;
-use crate::consensus::RaftFrame;
-use crate::hardware::Position;
+pub(crate) use self::batch::Batch;
+pub(crate) use self::raft_frame::{Kind, RaftFrame, Snapshot};
+use crate::base::hardware::Position;
+use crate::base::{LOGS, Signature};
+use crate::charter::order::{Incarnation, OrderId};
 use crate::ledger::Put;
 use crate::ledger::blocks::Tip;
-use crate::order::{Incarnation, OrderId};
-use crate::record::{Locator, Slot};
+use crate::ledger::record::{Locator, Slot};
 
 /// The most bytes in a frame between boxes.
 pub const MAX_FRAME: usize = 4 << 20;
@@ -102,7 +105,7 @@ pub(crate) struct Records {
 
 impl Frame {
     pub fn encode(&self) -> Bytes {
-        crate::encode(self).into()
+        crate::base::encode(self).into()
     }
 
     pub fn decode(bytes: &[u8]) -> Option<Self> {

@@ -1,7 +1,7 @@
 //! What the core tells the operator. Each notice doubles as a metric, and none names an account.
 
-use crate::Seat;
-use crate::order::OrderError;
+use crate::base::Seat;
+use crate::charter::order::OrderError;
 
 #[derive(Clone, Debug, thiserror::Error, strum::IntoStaticStr)]
 #[strum(serialize_all = "snake_case")]

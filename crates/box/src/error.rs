@@ -1,0 +1,32 @@
+//! Why a box could not start, or has stopped.
+
+use std::io;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use crate::chip::ChipError;
+use crate::tpm::TpmError;
+
+#[derive(Debug, thiserror::Error)]
+pub enum BoxError {
+    #[error(transparent)]
+    Chip(#[from] ChipError),
+    #[error(transparent)]
+    Tpm(#[from] TpmError),
+    #[error("the chip's certificate is not usable: {0}")]
+    Certificate(#[from] rustls::Error),
+    #[error(
+        "the config lists {peers} peers, but the fleet has {seats} seats; list one address for each seat"
+    )]
+    Peers { peers: usize, seats: usize },
+    #[error("this chip belongs to no fleet yet, so there are no tables to save")]
+    NoFleet,
+    #[error("cannot listen on {0}: {1}")]
+    Listen(SocketAddr, io::Error),
+    #[error("cannot use the disk {0}: {1}")]
+    Disk(PathBuf, io::Error),
+    #[error("the limit of {0} open files is too low; raise it with `ulimit -n`")]
+    FileLimit(usize),
+    #[error("the operating system refused something that a box needs")]
+    System(#[from] io::Error),
+}

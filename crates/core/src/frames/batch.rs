@@ -1,0 +1,42 @@
+//! What a log's entry holds.
+
+use serde::{Deserialize, Serialize};
+
+use super::Entry;
+use crate::admission::Sighting;
+use crate::base::LOGS;
+use crate::base::hardware::Position;
+use crate::charter::order::Incarnation;
+use crate::ledger::command::Command;
+
+/// One box's commands, in the order of their arrival. A log entry is any number of batches, end to end.
+///
+/// A batch may be committed more than once, so every command must be harmless to repeat.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Batch<C = Command> {
+    /// With `number`, this finds the waiting exchanges. Both are the box's own choice, never a client's.
+    pub origin: Incarnation,
+    pub number: u64,
+    /// How far the box had applied each log. The term is 0 if the box did not know it.
+    pub seen: [Position; LOGS],
+    pub commands: Vec<C>,
+    /// For every box's admission. No ledger sees these.
+    pub sightings: Vec<Sighting>,
+}
+
+impl Batch {
+    /// Whether the bytes are exactly one batch.
+    pub fn is_whole(bytes: &[u8]) -> bool {
+        matches!(postcard::take_from_bytes::<Self>(bytes), Ok((_, [])))
+    }
+
+    pub fn all_in(entry: &Entry) -> Option<Vec<Self>> {
+        let (mut rest, mut batches) = (entry.batches(), Vec::new());
+        while !rest.is_empty() {
+            let (batch, after) = postcard::take_from_bytes(rest).ok()?;
+            batches.push(batch);
+            rest = after;
+        }
+        Some(batches)
+    }
+}

@@ -1,0 +1,60 @@
+//! The proof that a command is committed. Without it the ledger rules on nothing, and compares no password.
+
+use super::command::{Attempt, Change, Command, Deletion, Enrollment, Milestone, Refund, Tally};
+use crate::charter::amendment::Article;
+
+/// What a majority has synced.
+pub(crate) struct Committed<T>(T);
+
+/// The ledger knows nothing of Raft, so it leaves the witness of a commit for `consensus/commit.rs` to name. That file
+/// names a type which only it can make, and the compiler allows no second implementation.
+pub(crate) trait NeedsWitness {
+    type Witness;
+}
+
+impl<T> std::ops::Deref for Committed<T> {
+    type Target = T;
+
+    fn deref(&self) -> &T {
+        &self.0
+    }
+}
+
+/// A committed [`Command`], with the proof moved inside.
+pub(crate) enum CommittedCommand {
+    Attempt(Committed<Attempt>),
+    Tally(Committed<Tally>),
+    Enroll(Committed<Enrollment>),
+    Change(Committed<Change>),
+    Fence(Committed<Milestone>),
+    Settle(Committed<Milestone>),
+    Enact(Committed<Box<Article>>),
+    Refund(Committed<Refund>),
+    Delete(Committed<Deletion>),
+}
+
+impl Committed<Command> {
+    pub fn new(command: Command, _: <Self as NeedsWitness>::Witness) -> Self {
+        Self(command)
+    }
+
+    pub fn into_kind(self) -> CommittedCommand {
+        match self.0 {
+            Command::Attempt(it) => CommittedCommand::Attempt(Committed(it)),
+            Command::Tally(it) => CommittedCommand::Tally(Committed(it)),
+            Command::Enroll(it) => CommittedCommand::Enroll(Committed(it)),
+            Command::Change(it) => CommittedCommand::Change(Committed(it)),
+            Command::Fence(it) => CommittedCommand::Fence(Committed(it)),
+            Command::Settle(it) => CommittedCommand::Settle(Committed(it)),
+            Command::Enact(it) => CommittedCommand::Enact(Committed(it)),
+            Command::Refund(it) => CommittedCommand::Refund(Committed(it)),
+            Command::Delete(it) => CommittedCommand::Delete(Committed(it)),
+        }
+    }
+
+    /// Lets the ledger's unit tests do without a log.
+    #[cfg(test)]
+    pub fn assumed(command: Command) -> Self {
+        Self(command)
+    }
+}

@@ -1,0 +1,7 @@
+//! What a box tells its operator. Nothing here holds a secret or names an account.
+
+mod notice;
+mod status;
+
+pub use self::notice::Notice;
+pub use self::status::{LogStatus, Objection, Status};
