@@ -149,8 +149,8 @@ impl Booting {
             let Member { keys, membership, .. } = &member;
             let ledgers = ledgers::load(&disk, keys);
             let (journal, found) = Journal::open(disk.view(), chip, keys, random());
-            let (tenure, pace) = (membership.tenure, config.pace());
-            let start = Start { keys: keys.clone(), tenure, entropy: random(), pace, found, ledgers };
+            let (tenure, tuning) = (membership.tenure, config.tuning());
+            let start = Start { keys: keys.clone(), tenure, entropy: random(), tuning, found, ledgers };
             Driver::new(
                 Vault::new(start, Duration::ZERO),
                 journal,

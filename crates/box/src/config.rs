@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use hushvault_core::Pace;
+use hushvault_core::Tuning;
 use serde::{Deserialize, Serialize};
 
 use crate::tpm::TpmConfig;
@@ -75,9 +75,9 @@ impl Config {
         toml::to_string(self)
     }
 
-    pub(crate) fn pace(&self) -> Pace {
-        let usual = Pace::default();
-        Pace {
+    pub(crate) fn tuning(&self) -> Tuning {
+        let usual = Tuning::default();
+        Tuning {
             tick: self.tick_ms.map_or(usual.tick, Duration::from_millis),
             batch: self.batch_ms.map_or(usual.batch, Duration::from_millis),
             relays: self.relays.unwrap_or(usual.relays),

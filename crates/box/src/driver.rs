@@ -6,38 +6,38 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hushvault_core::admission::Sighting;
+use hushvault_core::admission::Usage;
 use hushvault_core::amendment::InForce;
 use hushvault_core::{
-    Effect, Event, Journal, JournalJob, LOGS, Notice, Outcome, Seat, Store, StoreJob, Ticket, Vault,
+    Effect, Event, Journal, JournalJob, LOGS, Notice, Outcome, RequestId, Seat, Store, StoreJob, Vault,
 };
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::Instant;
 
+use crate::admission_state::AdmissionState;
 use crate::alarm::Alarm;
 use crate::any_chip::AnyChip;
-use crate::board::Board;
 use crate::disk::FileDisk;
-use crate::handle::{Asked, Input, VaultHandle};
+use crate::handle::{Input, Requested, VaultHandle};
 use crate::metrics::Metrics;
 use crate::outbox::Outbox;
 
-/// How many inputs, and how many asks, may wait for the vault. Past that their senders wait.
+/// How many inputs, and how many requests, may wait for the vault. Past that their senders wait.
 const QUEUE: usize = 1024;
 
 pub struct Driver {
     vault: Vault,
-    board: Arc<Board>,
+    admission: Arc<AdmissionState>,
     inputs: mpsc::Receiver<Input>,
-    asks: mpsc::Receiver<Asked>,
+    requests: mpsc::Receiver<Requested>,
     journal: mpsc::UnboundedSender<JournalJob>,
     /// By log, so that a rebuild opens records on five cores, and one log's sync holds up no other.
     stores: Vec<mpsc::UnboundedSender<StoreJob>>,
     links: HashMap<Seat, Outbox>,
-    waiting: HashMap<Ticket, oneshot::Sender<Outcome>>,
-    last_ticket: Ticket,
+    waiting: HashMap<RequestId, oneshot::Sender<Outcome>>,
+    last_request_id: RequestId,
     /// Noted after the other effects, and all together.
-    seen: Vec<Sighting>,
+    seen: Vec<Usage>,
     leaving: Option<oneshot::Sender<()>>,
     in_force: watch::Sender<Arc<InForce>>,
     metrics: Arc<Metrics>,
@@ -52,10 +52,10 @@ impl Driver {
         metrics: Arc<Metrics>,
     ) -> io::Result<(Self, VaultHandle)> {
         let (input_sender, inputs) = mpsc::channel(QUEUE);
-        let (ask_sender, asks) = mpsc::channel(QUEUE);
+        let (request_sender, requests) = mpsc::channel(QUEUE);
         let in_force = watch::Sender::new(Arc::new(vault.in_force().clone()));
-        let board = Arc::new(Board::new());
-        let handle = VaultHandle::new(input_sender, ask_sender, board.clone(), in_force.subscribe());
+        let admission = Arc::new(AdmissionState::new());
+        let handle = VaultHandle::new(input_sender, request_sender, admission.clone(), in_force.subscribe());
         let seconds = metrics.journal_seconds.clone();
         let journal = handle.worker("journal", move |job| {
             let started = Instant::now();
@@ -69,14 +69,14 @@ impl Driver {
         Ok((
             Self {
                 vault,
-                board,
+                admission,
                 inputs,
-                asks,
+                requests,
                 journal,
                 stores,
                 links,
                 waiting,
-                last_ticket: 0,
+                last_request_id: 0,
                 seen: Vec::new(),
                 leaving: None,
                 in_force,
@@ -88,26 +88,26 @@ impl Driver {
 
     /// Runs for as long as the process does, unless the kernel refuses it a timer.
     pub async fn run(mut self) -> io::Result<Infallible> {
-        let (mut inputs, mut asks) = (Vec::new(), Vec::new());
+        let (mut inputs, mut requests) = (Vec::new(), Vec::new());
         let (alarm, mut set_for) = (Alarm::new()?, None);
         alarm.set(Duration::ZERO)?;
         loop {
             tokio::select! {
                 biased;
                 1.. = self.inputs.recv_many(&mut inputs, QUEUE) => {}
-                1.. = self.asks.recv_many(&mut asks, QUEUE) => {}
+                1.. = self.requests.recv_many(&mut requests, QUEUE) => {}
                 rung = alarm.rings() => set_for = rung.map(|()| None)?,
             }
             inputs.extend(std::iter::from_fn(|| self.inputs.try_recv().ok()).take(QUEUE));
-            asks.extend(std::iter::from_fn(|| self.asks.try_recv().ok()).take(QUEUE));
-            let now = self.board.now();
+            requests.extend(std::iter::from_fn(|| self.requests.try_recv().ok()).take(QUEUE));
+            let now = self.admission.now();
             inputs.drain(..).for_each(|input| self.take(now, input));
-            asks.drain(..).for_each(|asked| self.take_ask(now, asked));
-            self.board.exchange(now, &mut self.vault);
+            requests.drain(..).for_each(|request| self.take_request(now, request));
+            self.admission.exchange(now, &mut self.vault);
             let effects = self.vault.poll(now);
             let polled = Instant::now();
             effects.into_iter().for_each(|effect| self.carry_out(polled, effect));
-            self.board.recent.note_all(now, &std::mem::take(&mut self.seen));
+            self.admission.recent.note_all(now, &std::mem::take(&mut self.seen));
             if let Some(reply) = self.leaving.take_if(|_| self.vault.has_handed_over()) {
                 reply.send(()).ok();
             }
@@ -117,7 +117,7 @@ impl Driver {
             }
             let wake_at = self.vault.wake_at();
             if set_for.replace(wake_at) != Some(wake_at) {
-                alarm.set(wake_at.saturating_sub(self.board.now()))?;
+                alarm.set(wake_at.saturating_sub(self.admission.now()))?;
             }
         }
     }
@@ -149,11 +149,11 @@ impl Driver {
         }
     }
 
-    fn take_ask(&mut self, now: Duration, (ask, since, reply): Asked) {
-        self.board.ask_waited(self.board.epoch + now - since);
-        self.last_ticket += 1;
-        self.waiting.insert(self.last_ticket, reply);
-        self.vault.handle(now, Event::Ask { ticket: self.last_ticket, ask });
+    fn take_request(&mut self, now: Duration, (request, since, reply): Requested) {
+        self.admission.request_waited(self.admission.epoch + now - since);
+        self.last_request_id += 1;
+        self.waiting.insert(self.last_request_id, reply);
+        self.vault.handle(now, Event::Request { request_id: self.last_request_id, request });
     }
 
     fn carry_out(&mut self, now: Instant, effect: Effect) {
@@ -163,13 +163,13 @@ impl Driver {
                     self.metrics.dropped_frames.inc();
                 }
             }
-            Effect::Outcome { ticket, outcome } => {
-                drop(self.waiting.remove(&ticket).map(|to| to.send(outcome)))
+            Effect::Outcome { request_id, outcome } => {
+                drop(self.waiting.remove(&request_id).map(|to| to.send(outcome)))
             }
             Effect::Journal(job) => drop(self.journal.send(job)),
             Effect::Store(job) => drop(self.stores[job.log()].send(job)),
             Effect::Notice(notice) => self.report(&notice),
-            Effect::Seen(sightings) => self.seen.extend(sightings),
+            Effect::Usage(usages) => self.seen.extend(usages),
         }
     }
 

@@ -5,14 +5,14 @@ use std::sync::Arc;
 
 use hushvault_core::amendment::{Amendment, InForce};
 use hushvault_core::order::{OrderError, Signed, SignedOrder};
-use hushvault_core::{Ask, Event, Outcome, Seat, Status};
+use hushvault_core::{Event, Outcome, Request, Seat, Status};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::Instant;
 
-use crate::board::Board;
+use crate::admission_state::AdmissionState;
 use crate::outbox::Outbox;
 
-/// All that reaches the vault, asks aside.
+/// All that reaches the vault, requests aside.
 #[allow(
     clippy::large_enum_variant,
     reason = "nearly all are events, and boxing would cost each an allocation"
@@ -29,26 +29,26 @@ pub enum Input {
     Amendment(Box<Signed<Amendment>>, oneshot::Sender<Result<(), OrderError>>),
 }
 
-pub type Asked = (Ask, Instant, oneshot::Sender<Outcome>);
+pub type Requested = (Request, Instant, oneshot::Sender<Outcome>);
 
 /// `None` from any of its methods means that the box is stopping.
 #[derive(Clone)]
 pub struct VaultHandle {
     inputs: mpsc::Sender<Input>,
     /// A queue of its own, so that no number of clients can keep a peer's frame waiting.
-    asks: mpsc::Sender<Asked>,
-    pub board: Arc<Board>,
+    requests: mpsc::Sender<Requested>,
+    pub admission: Arc<AdmissionState>,
     in_force: watch::Receiver<Arc<InForce>>,
 }
 
 impl VaultHandle {
     pub fn new(
         inputs: mpsc::Sender<Input>,
-        asks: mpsc::Sender<Asked>,
-        board: Arc<Board>,
+        requests: mpsc::Sender<Requested>,
+        admission: Arc<AdmissionState>,
         in_force: watch::Receiver<Arc<InForce>>,
     ) -> Self {
-        Self { inputs, asks, board, in_force }
+        Self { inputs, requests, admission, in_force }
     }
 
     /// As of the last amendment that this box knows to be committed.
@@ -60,9 +60,9 @@ impl VaultHandle {
         self.inputs.send(input).await.ok()
     }
 
-    pub async fn ask(&self, ask: Ask) -> Option<Outcome> {
+    pub async fn request(&self, request: Request) -> Option<Outcome> {
         let (reply, answer) = oneshot::channel();
-        self.asks.send((ask, Instant::now(), reply)).await.ok()?;
+        self.requests.send((request, Instant::now(), reply)).await.ok()?;
         answer.await.ok()
     }
 

@@ -8,15 +8,16 @@
 //! | calls | links from gateways, and the cryptography of their calls, at a lower priority | `calls` |
 
 pub mod admin;
+mod admission_state;
 mod alarm;
 mod any_chip;
-mod board;
 mod boot;
 mod calls;
 pub mod certificates;
 pub mod chip;
 mod clock;
 mod config;
+mod connection_limit;
 mod disk;
 mod disk_format;
 mod driver;
@@ -26,7 +27,6 @@ mod fixtures;
 mod handle;
 pub mod http;
 mod ledgers;
-mod lobby;
 mod metrics;
 mod outbox;
 mod peers;
@@ -39,7 +39,7 @@ pub use chip::{ChipError, FileChip};
 pub use config::{Config, ConfigError, Listen};
 pub use disk::FileDisk;
 pub use error::BoxError;
-pub use process::Usage;
+pub use process::ProcessUsage;
 
 /// What first touches the bytes from each port, so that it can be fuzzed without a socket.
 pub mod parsers {

@@ -9,7 +9,7 @@ use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::{Metric, Registry};
 
-use crate::process::Usage;
+use crate::process::ProcessUsage;
 
 /// Counters told apart by one label.
 pub struct Counters {
@@ -94,7 +94,7 @@ impl Metrics {
 /// Under the names that Prometheus gives them for every program.
 fn process() -> Registry {
     let mut registry = Registry::with_prefix("process");
-    if let Some(Usage { cpu, resident_bytes, open_files }) = Usage::of(std::process::id()) {
+    if let Some(ProcessUsage { cpu, resident_bytes, open_files }) = ProcessUsage::of(std::process::id()) {
         add::<Counter<f64>>(&mut registry, "cpu_seconds", "User and system CPU time")
             .inc_by(cpu.as_secs_f64());
         add::<Gauge>(&mut registry, "resident_memory_bytes", "Resident memory").set(resident_bytes as i64);

@@ -36,14 +36,14 @@ pub fn lower_thread_priority() {
 }
 
 /// What a process has used, by the operating system's count.
-pub struct Usage {
+pub struct ProcessUsage {
     pub cpu: Duration,
     pub resident_bytes: u64,
     /// 0 if the system does not tell, as of a box that is not this process.
     pub open_files: u64,
 }
 
-impl Usage {
+impl ProcessUsage {
     /// `None` if the process is gone, or the system has no `/proc`.
     pub fn of(pid: u32) -> Option<Self> {
         let stat = std::fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;

@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use anyhow::{Context, Result, ensure};
 use hushvault_client::Client;
 use hushvault_client::transport::System;
-use hushvault_core::amendment::Change;
+use hushvault_core::amendment::Provision;
 use hushvault_core::charter::PublicKey;
 use hushvault_core::edition::Edition;
 use hushvault_ops::admin::{Admin, Admins};
@@ -191,20 +191,20 @@ async fn propose(admins: &Admins, proposal: Proposal) -> Result<OrderFile> {
             return OrderFile::propose_reopening(admins, read_all(&after)?, &without.into_iter().collect())
                 .await;
         }
-        Proposal::NewChip { seat, chip } => Change::NewChip { seat, chip },
-        Proposal::Custodians { keys, threshold } => Change::Custodians { custodians: keys, threshold },
-        Proposal::Issuers { keys } => Change::Issuers { issuers: keys.try_into()? },
+        Proposal::NewChip { seat, chip } => Provision::NewChip { seat, chip },
+        Proposal::Custodians { keys, threshold } => Provision::Custodians { custodians: keys, threshold },
+        Proposal::Issuers { keys } => Provision::Issuers { issuers: keys.try_into()? },
         Proposal::Releases { releases, least_version } => {
-            Change::Releases(crate::tpm::approvals(releases, least_version))
+            Provision::Releases(crate::tpm::approvals(releases, least_version))
         }
         Proposal::FleetFile { like } => {
             let file: FleetFile = files::read(&like)?;
             Client::allowing_test_fleets(file.clone(), System).context("no client could use this file")?;
-            Change::FleetFile(Edition::of(file))
+            Provision::FleetFile(Edition::of(file))
         }
-        Proposal::TopUp { guesses } => Change::TopUp { guesses },
-        Proposal::TopUpDeletions { deletions } => Change::TopUpDeletions { deletions },
-        Proposal::WriteBudget { writes } => Change::WriteBudget { writes },
+        Proposal::TopUp { guesses } => Provision::TopUp { guesses },
+        Proposal::TopUpDeletions { deletions } => Provision::TopUpDeletions { deletions },
+        Proposal::WriteBudget { writes } => Provision::WriteBudget { writes },
     };
     OrderFile::propose_amendment(admins, change).await
 }

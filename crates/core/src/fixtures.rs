@@ -9,7 +9,7 @@ use hushvault_protocol::fleet::Stretching;
 use hushvault_protocol::token::Issuer;
 
 use crate::base::hardware::Disk;
-use crate::base::tuning::Pace;
+use crate::base::tuning::Tuning;
 use crate::base::{PublicKey, Seat};
 use crate::charter::amendment::Tenure;
 use crate::charter::order::Incarnation;
@@ -38,7 +38,7 @@ pub fn context(boxes: u8) -> Context {
     };
     let membership = Membership { seed: Seed::new([0; 32]), charter, tenure: Tenure::default() };
     let keys = Arc::new(Keys::new(&membership));
-    let mut cx = Context::new(Duration::ZERO, incarnation(0, 0, 0), Pace::default(), keys);
+    let mut cx = Context::new(Duration::ZERO, incarnation(0, 0, 0), Tuning::default(), keys);
     cx.linked.extend(1..boxes);
     cx
 }

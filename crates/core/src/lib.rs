@@ -49,8 +49,8 @@ mod requests;
 mod storage;
 mod vault;
 
-pub use base::tuning::Pace;
-pub use base::{LOGS, Seat, Ticket, encode, hardware};
+pub use base::tuning::Tuning;
+pub use base::{LOGS, RequestId, Seat, encode, hardware};
 pub use charter::{amendment, edition, order, releases};
 #[cfg(feature = "replay")]
 pub use consensus::replay;
@@ -61,6 +61,6 @@ pub use frames::MAX_FRAME;
 pub use ledger::Ledger;
 pub use ledger::record::Locator;
 pub use ledger::saved::{Restored, SavedTables};
-pub use operator::{LogStatus, Notice, Objection, Status};
-pub use requests::Ask;
+pub use operator::{LogStatus, Notice, RefusedCopy, Status};
+pub use requests::Request;
 pub use vault::{Event, Start, Vault};

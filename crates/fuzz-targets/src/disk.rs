@@ -145,8 +145,12 @@ impl Default for Records {
 
 impl Records {
     fn open(&mut self) -> (Locator, Reading) {
-        let Step::Ask(ask, asking) = first_step(&self.open) else { panic!("the box did not look") };
-        let Step::Read(locator, reading) = asking.answered(self.fleet.ask(ask)) else { panic!("no record") };
+        let Step::Request(request, requesting) = first_step(&self.open) else {
+            panic!("the box did not look")
+        };
+        let Step::Read(locator, reading) = requesting.answered(self.fleet.request(request)) else {
+            panic!("no record")
+        };
         (locator, reading)
     }
 }

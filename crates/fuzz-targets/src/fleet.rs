@@ -12,7 +12,7 @@ use hushvault_core::hardware::{Chip, Disk, Position};
 use hushvault_core::keys::{Keys, Membership, Seed};
 use hushvault_core::order::{Order, Reopening, SignedOrder};
 use hushvault_core::{
-    Ask, Effect, Event, Journal, LOGS, Ledger, Locator, Outcome, Pace, Seat, Start, Store, Vault,
+    Effect, Event, Journal, LOGS, Ledger, Locator, Outcome, Request, Seat, Start, Store, Tuning, Vault,
 };
 use hushvault_protocol::GUESSES;
 use hushvault_protocol::envelope::{SealedCall, Ticket};
@@ -70,7 +70,7 @@ impl Machine {
             keys,
             tenure: Tenure { seat, generation: 0 },
             entropy,
-            pace: Pace::default(),
+            tuning: Tuning::default(),
             found,
             ledgers,
         };
@@ -147,7 +147,7 @@ impl Fleet {
     }
 
     pub fn tick(&mut self) {
-        self.now += Pace::default().tick;
+        self.now += Tuning::default().tick;
         (0..SEATS).for_each(|seat| self.poll(seat));
         self.settle();
     }
@@ -179,7 +179,7 @@ impl Fleet {
                 }
                 Effect::Store(job) => self.events.push_back((seat, Event::Store(machine.store.run(job)))),
                 Effect::Notice(notice) => self.bad_frames += usize::from(notice.kind() == "bad_frame"),
-                Effect::Seen(_) => {}
+                Effect::Usage(_) => {}
             }
         }
     }
@@ -197,21 +197,21 @@ impl Fleet {
         loop {
             step = match step {
                 Step::End(ending) => return ending,
-                Step::Ask(ask, asking) => asking.answered(self.ask(ask)),
+                Step::Request(request, requesting) => requesting.answered(self.request(request)),
                 Step::Read(locator, reading) => reading.read(&self.record(&locator)),
             };
         }
     }
 
-    pub fn ask(&mut self, ask: Ask) -> Outcome {
-        self.deliver(0, Event::Ask { ticket: 0, ask });
+    pub fn request(&mut self, request: Request) -> Outcome {
+        self.deliver(0, Event::Request { request_id: 0, request });
         for _ in 0..MAX_TICKS {
             match self.answer.take() {
                 Some(answer) => return answer,
                 None => self.tick(),
             }
         }
-        panic!("an ask was never answered");
+        panic!("a request was never answered");
     }
 
     pub fn record(&self, locator: &Locator) -> Vec<u8> {

@@ -48,7 +48,7 @@ impl Admin {
         let (admin, own_connections) = (Arc::new(self), Connections::new(MAX_CONNECTIONS));
         loop {
             let stream = TokioIo::new(accept(&listener).await);
-            let (admin, slot) = (admin.clone(), own_connections.admit());
+            let (admin, slot) = (admin.clone(), own_connections.take_slot());
             tokio::spawn(async move {
                 let service = service_fn(|request| {
                     std::future::ready(Ok::<_, Infallible>(admin.respond(request.uri().path())))

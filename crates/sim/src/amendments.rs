@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hushvault_core::amendment::{Amendment, Change, InForce};
+use hushvault_core::amendment::{Amendment, InForce, Provision};
 use hushvault_core::hardware::Chip;
 use hushvault_core::order::{Reopening, Signed};
 use hushvault_core::{Seat, Status};
@@ -73,16 +73,16 @@ impl World {
 
     fn amend(&mut self) {
         let change = match self.dice.below(6) {
-            0 if self.dice.chance(0.2) => Change::TopUpDeletions { deletions: 5 },
-            0 if self.dice.chance(0.3) => Change::WriteBudget { writes: self.dice.pick(&[0, 5, 10, 500]) },
-            0 => Change::TopUp { guesses: self.dice.pick(&[1, 5, 10]) },
+            0 if self.dice.chance(0.2) => Provision::TopUpDeletions { deletions: 5 },
+            0 if self.dice.chance(0.3) => Provision::WriteBudget { writes: self.dice.pick(&[0, 5, 10, 500]) },
+            0 => Provision::TopUp { guesses: self.dice.pick(&[1, 5, 10]) },
             1 => {
                 let heir = Custodian::new(self.dice.bytes());
                 let custodians = vec![heir.public_key()];
                 self.custodians.keys.push(heir);
-                Change::Custodians { custodians, threshold: 1 }
+                Provision::Custodians { custodians, threshold: 1 }
             }
-            2 => Change::Issuers { issuers: self.service.next_issuers(&mut self.dice) },
+            2 => Provision::Issuers { issuers: self.service.next_issuers(&mut self.dice) },
             _ => {
                 let Some(change) = self.order_chip() else { return };
                 change
@@ -91,8 +91,8 @@ impl World {
         self.sign_amendment(change);
     }
 
-    fn sign_amendment(&mut self, change: Change) {
-        if let Change::TopUp { guesses } = change {
+    fn sign_amendment(&mut self, change: Provision) {
+        if let Provision::TopUp { guesses } = change {
             self.amendments.ever_allowed += guesses;
         }
         let signed = ceremony::sign(self.next_amendment(change), &self.custodians.keys);
@@ -100,12 +100,12 @@ impl World {
         self.amendments.genuine.push(signed);
     }
 
-    fn next_amendment(&self, change: Change) -> Amendment {
+    fn next_amendment(&self, change: Provision) -> Amendment {
         Amendment { fleet: self.keys.fleet(), serial: self.amendments.latest.serial() + 1, change }
     }
 
     /// Replacing a chip loses a box with its disk, so it keeps to the same limits as that fault.
-    fn order_chip(&mut self) -> Option<Change> {
+    fn order_chip(&mut self) -> Option<Provision> {
         let room = self.machines.len() + self.amendments.crates.len() < 2 * self.plan.boxes;
         let in_office = (0..self.machines.len()).filter(|index| !self.machines[*index].superseded);
         let mut victims = self.dice.sample(in_office, 1);
@@ -114,13 +114,13 @@ impl World {
             &mut self.machines[victims.pop().filter(|_| room && self.plan.plot != Plot::CopiedChips)?];
         old.condemned = true;
         let (seat, hardware) = (old.seat, Hardware::new(&mut self.dice));
-        let change = Change::NewChip { seat, chip: hardware.public_key() };
+        let change = Provision::NewChip { seat, chip: hardware.public_key() };
         self.amendments.crates.push((self.amendments.latest.serial() + 1, seat, hardware));
         Some(change)
     }
 
     fn forge_amendment(&mut self) {
-        let forged = self.next_amendment(Change::TopUp { guesses: 666 });
+        let forged = self.next_amendment(Provision::TopUp { guesses: 666 });
         let mut forgers = self.amendments.retired_custodians.clone();
         forgers.push(Custodian::new(self.dice.bytes()));
         let mut signed = ceremony::sign(forged, &forgers);
@@ -222,7 +222,7 @@ impl World {
             return Err("has carried out a forged amendment".into());
         }
         let named = theirs.iter().rev().find_map(|one| match &one.order.change {
-            Change::Issuers { issuers } => Some(issuers),
+            Provision::Issuers { issuers } => Some(issuers),
             _ => None,
         });
         if status.in_force.charter.issuers != *named.unwrap_or(&self.charter.issuers) {
@@ -306,7 +306,7 @@ impl World {
         };
         // A reopening may just have committed an amendment, and the next inspection will show its serial.
         self.run_for(millis(100))?;
-        self.sign_amendment(Change::TopUp { guesses: 100_000 });
+        self.sign_amendment(Provision::TopUp { guesses: 100_000 });
         if owed { self.demand("a top-up did not reach every log", plenty) } else { self.run_for(seconds(1)) }
     }
 }

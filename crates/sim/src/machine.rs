@@ -119,7 +119,7 @@ impl World {
             keys: self.keys.clone(),
             tenure: Tenure { seat: machine.seat, generation: machine.generation },
             entropy: self.dice.bytes(),
-            pace: self.plan.pace,
+            tuning: self.plan.tuning,
             found,
             ledgers: load_ledgers(&hardware, &self.keys),
         };

@@ -126,7 +126,10 @@ impl World {
             let Machine { seat, generation, ref hardware, .. } = self.machines[peer.machine];
             self.machines[own.machine].process.as_ref().is_some_and(|process| {
                 process.links[usize::from(seat)] == Some(peer)
-                    || process.vault.in_force().admits(&hardware.public_key(), Tenure { seat, generation })
+                    || process
+                        .vault
+                        .in_force()
+                        .may_link_with(&hardware.public_key(), Tenure { seat, generation })
             })
         };
         admits(one, other) && admits(other, one)

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use hushvault_core::Pace;
+use hushvault_core::Tuning;
 
 use super::Options;
 use super::agenda::{millis, seconds};
@@ -39,7 +39,7 @@ pub struct Plan {
     pub bursts_of_changes: usize,
     /// Whether tries list earlier ones, for a refund.
     pub lists_typos: bool,
-    pub pace: Pace,
+    pub tuning: Tuning,
     pub block_facts: u32,
     /// One way, between sites.
     pub latency: Duration,
@@ -77,7 +77,7 @@ impl Plan {
             probe_at: None,
             // Those silence a box at times, which would be one more than a minority.
             bursts_of_changes: 0,
-            pace: load::pace(),
+            tuning: load::tuning(),
             latency: millis(40),
             disk_latency: millis(4),
             load: true,
@@ -107,11 +107,11 @@ impl Plan {
             real_clients: dice.pick(&[0.0, 0.2, 0.6]),
             calls: dice.within(20..=70),
             accounts: dice.within(2..=12),
-            pace: Pace {
+            tuning: Tuning {
                 segment_bytes: dice.pick(&[300, 2_000, 20_000, 1 << 20]),
-                window_bytes: dice.pick(&[100, 500, 3_000, 1 << 20]),
+                memory_log_bytes: dice.pick(&[100, 500, 3_000, 1 << 20]),
                 chunk_records: dice.pick(&[1, 2, 5, 256]),
-                ..Pace::default()
+                ..Tuning::default()
             },
             block_facts: dice.pick(&[1, 2, 3, 5, 16, 2048]),
             latency: millis(dice.pick(&[1, 10, 40, 40])),

@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use hushvault_core::amendment::Amendment;
-use hushvault_core::calls::{Asking, Call, Circumstances, Reading, Step};
+use hushvault_core::calls::{Call, Circumstances, Reading, Requesting, Step};
 use hushvault_core::hardware::Disk;
 use hushvault_core::order::{Signed, SignedOrder};
 use hushvault_core::{
-    Effect, Event, Journal, JournalJob, Locator, Notice, Outcome, Seat, Store, StoreJob, Ticket, Vault,
+    Effect, Event, Journal, JournalJob, Locator, Notice, Outcome, RequestId, Seat, Store, StoreJob, Vault,
 };
 use hushvault_protocol::wire::Hint;
 
@@ -23,7 +23,7 @@ use super::machine::Address;
 use super::totals::count;
 use super::world::{Checked, Happening, World};
 
-/// The core answers every ask within 150 ticks. The rest allows for rounding to a tick.
+/// The core answers every request within 150 ticks. The rest allows for rounding to a tick.
 const ANSWER_TICKS: u32 = 152;
 
 const RUNNING: &str = "only a running box is given work";
@@ -34,9 +34,9 @@ pub struct Process {
     store: Store<Hardware>,
     journal_job: Option<JournalJob>,
     store_jobs: VecDeque<StoreJob>,
-    /// The delivery behind each open ask, and when it was asked.
-    asks: BTreeMap<Ticket, (usize, Asking, Duration)>,
-    last_ticket: Ticket,
+    /// The delivery behind each open request, and when it was asked.
+    requests: BTreeMap<RequestId, (usize, Requesting, Duration)>,
+    last_request_id: RequestId,
     wake_at: Option<Duration>,
     /// While it is paused: all that waits for it.
     pub backlog: Option<Vec<Input>>,
@@ -88,8 +88,8 @@ impl Process {
             store,
             journal_job: None,
             store_jobs: VecDeque::new(),
-            asks: BTreeMap::new(),
-            last_ticket: 0,
+            requests: BTreeMap::new(),
+            last_request_id: 0,
             wake_at: None,
             backlog: None,
             resumed_at: Duration::ZERO,
@@ -103,9 +103,9 @@ impl Process {
         }
     }
 
-    pub fn next_ticket(&mut self) -> Ticket {
-        self.last_ticket += 1;
-        self.last_ticket
+    pub fn next_request_id(&mut self) -> RequestId {
+        self.last_request_id += 1;
+        self.last_request_id
     }
 
     /// Runs the first few disk and chip operations of the jobs under way. Returns whether there were any.
@@ -206,15 +206,15 @@ impl World {
     }
 
     fn poll(&mut self, address: Address) -> Checked {
-        let (now, index, patience) = (self.now(), address.machine, self.plan.pace.tick * ANSWER_TICKS);
+        let (now, index, patience) = (self.now(), address.machine, self.plan.tuning.tick * ANSWER_TICKS);
         let process = self.process(index);
         let effects = process.vault.poll(now + process.clock_offset);
         effects.into_iter().try_for_each(|effect| self.carry_out(address, effect))?;
         let process = self.process(index);
         let oldest_ask =
-            process.asks.first_key_value().map(|(_, (.., asked))| process.resumed_at.max(*asked));
+            process.requests.first_key_value().map(|(_, (.., asked))| process.resumed_at.max(*asked));
         if oldest_ask.is_some_and(|asked| now > asked + patience) {
-            return Err(format!("box {index} left an ask unanswered"));
+            return Err(format!("box {index} left a request unanswered"));
         }
         let wanted = process.vault.wake_at().saturating_sub(now + process.clock_offset);
         let delay = Duration::from_micros(wanted.as_micros() as u64 + 1);
@@ -229,8 +229,8 @@ impl World {
         let index = address.machine;
         match effect {
             Effect::Send { to, frame } => self.send(index, to, frame),
-            Effect::Outcome { ticket, ref outcome } if self.answer_crowd(index, ticket, outcome) => {}
-            Effect::Outcome { ticket, outcome } => return self.answer(address, ticket, outcome),
+            Effect::Outcome { request_id, ref outcome } if self.answer_crowd(index, request_id, outcome) => {}
+            Effect::Outcome { request_id, outcome } => return self.answer(address, request_id, outcome),
             Effect::Journal(job) => {
                 if self.process(index).journal_job.replace(job).is_some() {
                     return Err(format!("box {index} has two journal jobs under way"));
@@ -249,7 +249,7 @@ impl World {
             // The simulated network damages no frame, so either the sender or the check is wrong.
             Effect::Notice(notice @ Notice::BadFrame(_)) => return Err(format!("box {index}: {notice}")),
             // Nobody here floods, so admission needs no memory of tokens.
-            Effect::Seen(_) => {}
+            Effect::Usage(_) => {}
             Effect::Notice(notice) => {
                 self.trace(format_args!("box {index}: {notice}"));
                 count(&mut self.totals.notices, notice.kind());
@@ -315,12 +315,13 @@ impl World {
         self.take_step(address, delivery, step)
     }
 
-    fn answer(&mut self, address: Address, ticket: Ticket, outcome: Outcome) -> Checked {
+    fn answer(&mut self, address: Address, request_id: RequestId, outcome: Outcome) -> Checked {
         let index = address.machine;
-        let open = self.process(index).asks.remove(&ticket);
-        let (delivery, asking, _) = open.ok_or_else(|| format!("box {index} answered an ask twice"))?;
+        let open = self.process(index).requests.remove(&request_id);
+        let (delivery, requesting, _) =
+            open.ok_or_else(|| format!("box {index} answered a request twice"))?;
         self.reach(Moment::Answer, index);
-        self.take_step(address, delivery, asking.answered(outcome))
+        self.take_step(address, delivery, requesting.answered(outcome))
     }
 
     fn read(&mut self, address: Address, delivery: usize, locator: &Locator, reading: Reading) -> Checked {
@@ -336,11 +337,11 @@ impl World {
                 self.watch_reply(address.machine, delivery, &ending)?;
                 self.reply(delivery, ending.reply)?;
             }
-            Step::Ask(ask, asking) => {
+            Step::Request(request, requesting) => {
                 let process = self.process(address.machine);
-                let ticket = process.next_ticket();
-                process.asks.insert(ticket, (delivery, asking, now));
-                self.hand(address.machine, Event::Ask { ticket, ask });
+                let request_id = process.next_request_id();
+                process.requests.insert(request_id, (delivery, requesting, now));
+                self.hand(address.machine, Event::Request { request_id, request });
                 self.agenda.after(Duration::ZERO, Happening::Input(address, Input::Poll));
             }
             Step::Read(locator, reading) => {

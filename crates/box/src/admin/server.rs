@@ -3,11 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use hushvault_core::Status;
 use hushvault_core::amendment::Amendment;
 use hushvault_core::charter::{Charter, PublicKey};
 use hushvault_core::keys::Keys;
 use hushvault_core::order::{OrderError, Signed, SignedOrder};
-use hushvault_core::{Ask, Status};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::net::{TcpListener, TcpStream};
@@ -15,9 +15,9 @@ use tokio::sync::{SetOnce, oneshot};
 use tokio::task::JoinSet;
 
 use super::{SignedFleet, SignedReport, SignedStatement};
+use crate::connection_limit::{ConnectionLimit, Place};
 use crate::handle::{Input, VaultHandle};
 use crate::http::{BadRequest, Connection, Request};
-use crate::lobby::{Guest, Lobby};
 use crate::metrics::Metrics;
 use crate::tpm::evidence::{Challenge, Claim, Evidence};
 use crate::tpm::{self, TpmError, TpmHandle};
@@ -69,12 +69,15 @@ pub struct Problem(&'static str, String);
 
 impl Admin {
     pub async fn run(self: Arc<Self>, listener: TcpListener) {
-        Lobby::run(listener, CONNECTIONS, PATIENCE, move |tcp, guest| self.clone().serve(tcp, guest)).await;
+        ConnectionLimit::run(listener, CONNECTIONS, PATIENCE, move |tcp, place| {
+            self.clone().serve(tcp, place)
+        })
+        .await;
     }
 
-    async fn serve(self: Arc<Self>, tcp: TcpStream, guest: Guest) {
+    async fn serve(self: Arc<Self>, tcp: TcpStream, place: Place) {
         let mut connection = Connection::new(tcp, MAX_REQUEST);
-        while let Some(Some(call)) = guest.wait(connection.next(decode)).await {
+        while let Some(Some(call)) = place.wait(connection.next(decode)).await {
             match async { self.answer(call?).await }.await {
                 Ok((content_type, body)) => connection.respond("200 OK", content_type, body.as_bytes()),
                 Err(Problem(status, why)) => connection.respond(status, TEXT, format!("{why}\n").as_bytes()),
@@ -128,9 +131,9 @@ impl Admin {
     /// Readiness goes by this box's clock. With its links delayed, a ready box could be made to sign for the past.
     async fn catch_up(&self) -> Result<(), Problem> {
         let vault = self.vault()?;
-        let passes = Ask::barriers().map(|barrier| {
+        let passes = hushvault_core::Request::barriers().map(|barrier| {
             let vault = vault.clone();
-            async move { vault.ask(barrier).await.is_some_and(|answer| answer.passed_barrier()) }
+            async move { vault.request(barrier).await.is_some_and(|outcome| outcome.passed_barrier()) }
         });
         if JoinSet::from_iter(passes).join_all().await.contains(&false) {
             return Err(Problem(UNAVAILABLE, "no majority confirms that this box is up to date".into()));

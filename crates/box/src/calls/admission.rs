@@ -62,7 +62,7 @@ impl Admission {
             let due = Instant::now() + round + TIMER_SLACK;
             sleep(round).await;
             wait_in_line().await;
-            pressure = vault.get().map(|vault| vault.board.take_pressure()).unwrap_or_default();
+            pressure = vault.get().map(|vault| vault.admission.take_pressure()).unwrap_or_default();
             pressure.threads = pressure.threads.max(due.elapsed());
             self.metrics.queue_seconds.observe(pressure.threads.as_secs_f64());
         }

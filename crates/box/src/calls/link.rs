@@ -16,7 +16,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::Calls;
-use crate::lobby::Guest;
+use crate::connection_limit::Place;
 use crate::lock;
 
 /// Calls that one thread takes together: about a millisecond's work. A longer batch is spread over threads.
@@ -64,9 +64,9 @@ pub struct Delivery {
     suspect: bool,
 }
 
-pub async fn serve(calls: Arc<Calls>, mut tcp: TcpStream, guest: Guest) -> Option<()> {
+pub async fn serve(calls: Arc<Calls>, mut tcp: TcpStream, place: Place) -> Option<()> {
     let mut greeting = [0; GREETING.len()];
-    guest.wait(tcp.read_exact(&mut greeting)).await?.ok().filter(|_| greeting == *GREETING)?;
+    place.wait(tcp.read_exact(&mut greeting)).await?.ok().filter(|_| greeting == *GREETING)?;
     let (standing, under_way, unsent, posted, written, was_useful) = Default::default();
     let link = Arc::new(Link { calls, standing, under_way, unsent, posted, written, was_useful });
     let (reader, writer) = tcp.split();
@@ -76,7 +76,7 @@ pub async fn serve(calls: Arc<Calls>, mut tcp: TcpStream, guest: Guest) -> Optio
         biased;
         ended = link.write(writer) => ended,
         ended = link.read(reader) => ended,
-        ended = link.keep_place(&guest) => ended,
+        ended = link.keep_place(&place) => ended,
     };
     links.dec();
     ended
@@ -85,15 +85,15 @@ pub async fn serve(calls: Arc<Calls>, mut tcp: TcpStream, guest: Guest) -> Optio
 impl Link {
     /// A full port turns out the link that has gone longest without a good call. Going by its last byte instead
     /// would let a trickle of junk hold every place.
-    async fn keep_place(&self, guest: &Guest) -> Option<()> {
+    async fn keep_place(&self, place: &Place) -> Option<()> {
         loop {
             // No crowd of new connections can turn out a proven link, while there is a reservation for it.
-            if let Some(_reserved) = self.standing.is_proven().then(|| guest.reserve()).flatten() {
+            if let Some(_reserved) = self.standing.is_proven().then(|| place.reserve()).flatten() {
                 while self.standing.is_proven() {
                     sleep(Duration::from_secs(1)).await;
                 }
             }
-            guest.linger(self.was_useful.notified()).await?;
+            place.linger(self.was_useful.notified()).await?;
         }
     }
 
@@ -242,8 +242,8 @@ mod tests {
     use tokio::net::TcpListener;
 
     use super::*;
+    use crate::connection_limit::ConnectionLimit;
     use crate::fixtures::{TestChip, membership};
-    use crate::lobby::Lobby;
     use crate::metrics::Metrics;
 
     fn calls() -> Arc<Calls> {
@@ -259,11 +259,11 @@ mod tests {
     }
 
     async fn port_with_two_places<F: Future<Output: Send> + Send + 'static>(
-        serve: impl Fn(TcpStream, Guest) -> F + Send + Sync + 'static,
+        serve: impl Fn(TcpStream, Place) -> F + Send + Sync + 'static,
     ) -> SocketAddr {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap();
-        tokio::spawn(Lobby::run(listener, 2, Duration::from_secs(3600), serve));
+        tokio::spawn(ConnectionLimit::run(listener, 2, Duration::from_secs(3600), serve));
         address
     }
 
@@ -276,9 +276,9 @@ mod tests {
 
     #[tokio::test]
     async fn proven_links_cannot_hold_every_place() {
-        let address = port_with_two_places(|mut tcp, guest| async move {
+        let address = port_with_two_places(|mut tcp, place| async move {
             tcp.write_u8(0).await.unwrap();
-            proven_link().keep_place(&guest).await
+            proven_link().keep_place(&place).await
         })
         .await;
         let _all_let_in = [enter(address).await, enter(address).await, enter(address).await];
@@ -287,7 +287,7 @@ mod tests {
     #[tokio::test]
     async fn links_that_never_stop_sending_junk_make_way_for_a_gateway() {
         let calls = calls();
-        let address = port_with_two_places(move |tcp, guest| serve(calls.clone(), tcp, guest)).await;
+        let address = port_with_two_places(move |tcp, place| serve(calls.clone(), tcp, place)).await;
         let mut junk = Vec::new();
         link::write(&ToBox::Call { number: 0, suspect: false, call: &[0; 3000] }, &mut junk);
         for _ in 0..2 {

@@ -25,8 +25,8 @@ use tokio::time::sleep;
 use self::admission::Admission;
 use self::link::Delivery;
 use self::records::Records;
+use crate::connection_limit::ConnectionLimit;
 use crate::handle::VaultHandle;
-use crate::lobby::Lobby;
 use crate::metrics::Metrics;
 use crate::process;
 use crate::sockets::Port;
@@ -82,10 +82,12 @@ impl Calls {
             }
         });
         runtime.spawn(async move { measuring.admission.measure(&measuring.vault).await });
-        let accepting =
-            runtime.spawn(Lobby::run(listener, links, Duration::from_secs(SILENCE_S), move |tcp, guest| {
-                link::serve(serving.clone(), tcp, guest)
-            }));
+        let accepting = runtime.spawn(ConnectionLimit::run(
+            listener,
+            links,
+            Duration::from_secs(SILENCE_S),
+            move |tcp, place| link::serve(serving.clone(), tcp, place),
+        ));
         Ok(Serving { _runtime: runtime, accepting, calls })
     }
 
@@ -97,8 +99,9 @@ impl Calls {
     async fn serve(self: Arc<Self>, vault: VaultHandle, batch: Vec<Delivery>) {
         let (in_force, mut news) = (vault.in_force(), Vec::new());
         let issuers = &in_force.charter.issuers;
-        let circumstances = Circumstances { now: vault.board.clock.now(), era: vault.board.era(), issuers };
-        let (now, recent) = (vault.board.now(), &vault.board.recent);
+        let circumstances =
+            Circumstances { now: vault.admission.clock.now(), era: vault.admission.era(), issuers };
+        let (now, recent) = (vault.admission.now(), &vault.admission.recent);
         let mut started = Vec::with_capacity(batch.len());
         for mut delivery in batch {
             let unsealed = Call::unseal(&self.keys, circumstances, &delivery.take_bytes(), crate::random());
@@ -117,7 +120,7 @@ impl Calls {
                 if self.admission.passes(rank) { call.start() } else { Step::End(Hint::Overload.into()) };
             started.push(self.complete(&vault, delivery, caller, step));
         }
-        vault.board.report(news);
+        vault.admission.report(news);
         join_all(started).await;
     }
 
@@ -125,8 +128,8 @@ impl Calls {
         let ending = loop {
             step = match step {
                 Step::End(ending) => break ending,
-                Step::Ask(ask, asking) => match vault.ask(ask).await {
-                    Some(outcome) => asking.answered(outcome),
+                Step::Request(request, requesting) => match vault.request(request).await {
+                    Some(outcome) => requesting.answered(outcome),
                     None => break Ending::from(Hint::GaveUp),
                 },
                 Step::Read(at, reading) => {
@@ -135,7 +138,7 @@ impl Calls {
             };
         };
         if matches!(ending.reply, Reply::Hint(_)) {
-            caller.unserved(&vault.board.recent);
+            caller.unserved(&vault.admission.recent);
         }
         delivery.end(ending);
     }

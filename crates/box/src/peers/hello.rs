@@ -145,7 +145,7 @@ impl Member {
         let pending = evidence.check(makers, &approved.approvals)?;
         say(peer, &Hello::Challenge(pending.challenge.clone())).await?;
         let Hello::Answer(answer) = hear(&mut peer.stream).await? else { return Err(LinkError::Unexpected) };
-        pending.conclude(answer, Claim::Asking(peer.channel))?;
+        pending.conclude(answer, Claim::Requesting(peer.channel))?;
         Ok(say(peer, &Hello::Approved(approved)).await?)
     }
 
@@ -161,7 +161,7 @@ impl Member {
         tenure: Tenure,
         in_force: &InForce,
     ) -> Result<(), LinkError> {
-        if !in_force.admits(&peer.chip, tenure) {
+        if !in_force.may_link_with(&peer.chip, tenure) {
             return Err(LinkError::NoSeat(peer.chip));
         }
         if self.keys.link_proof(&peer.channel, &peer.chip) != proof {
@@ -197,7 +197,7 @@ async fn attest(peer: &mut Certified, tpm: &TpmHandle) -> Result<DatedApprovals,
     let Hello::Challenge(challenge) = hear(&mut peer.stream).await? else {
         return Err(LinkError::Unexpected);
     };
-    let answer = tpm.answer(challenge, Claim::Asking(peer.channel)).await?;
+    let answer = tpm.answer(challenge, Claim::Requesting(peer.channel)).await?;
     say(peer, &Hello::Answer(answer)).await?;
     match hear(&mut peer.stream).await? {
         Hello::Approved(it) if it.approvals.is_valid() && it.approvals.cover(tpm.measurement()) => Ok(it),

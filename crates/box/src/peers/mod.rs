@@ -26,8 +26,8 @@ pub use tls::ChipTls;
 use self::congestion::Congestion;
 use self::hello::LinkError;
 use crate::any_chip::Offer;
+use crate::connection_limit::{ConnectionLimit, Place};
 use crate::handle::{Input, VaultHandle};
-use crate::lobby::{Guest, Lobby};
 use crate::metrics::Metrics;
 use crate::outbox::Outbox;
 
@@ -53,8 +53,8 @@ impl Peers {
             tokio::spawn(peers.clone().keep_dialing(seat));
         }
         tokio::spawn(peers.clone().miss_callers());
-        let answer = move |tcp, guest| peers.clone().answer(tcp, guest);
-        tokio::spawn(Lobby::run(listener, HANDSHAKES, HANDSHAKE_PATIENCE, answer));
+        let answer = move |tcp, place| peers.clone().answer(tcp, place);
+        tokio::spawn(ConnectionLimit::run(listener, HANDSHAKES, HANDSHAKE_PATIENCE, answer));
     }
 
     async fn keep_dialing(self: Arc<Self>, seat: Seat) {
@@ -95,9 +95,9 @@ impl Peers {
         }
     }
 
-    async fn answer(self: Arc<Self>, tcp: TcpStream, guest: Guest) {
-        let outcome = guest.wait(self.member.answer(tcp, &self.vault.in_force())).await;
-        drop(guest);
+    async fn answer(self: Arc<Self>, tcp: TcpStream, place: Place) {
+        let outcome = place.wait(self.member.answer(tcp, &self.vault.in_force())).await;
+        drop(place);
         match outcome {
             Some(Ok(Some((seat, stream)))) => self.carry(seat, stream).await,
             Some(Ok(None)) => {}
@@ -141,7 +141,7 @@ impl Peers {
     ) -> io::Result<Infallible> {
         loop {
             let frame =
-                link::receive(&mut reader, |unix_s| self.vault.board.clock.heard(from, unix_s)).await?;
+                link::receive(&mut reader, |unix_s| self.vault.admission.clock.heard(from, unix_s)).await?;
             self.vault.tell(Input::Event(Event::Frame { from, frame })).await;
         }
     }

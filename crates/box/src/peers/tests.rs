@@ -1,6 +1,6 @@
 //! Who gets a link, and who gets the fleet's secrets, over real TLS.
 
-use hushvault_core::amendment::{Amendment, Change, InForce, Tenure};
+use hushvault_core::amendment::{Amendment, InForce, Provision, Tenure};
 use hushvault_core::keys::Keys;
 use hushvault_core::keys::Membership;
 use hushvault_ops::factory::Factory;
@@ -134,7 +134,7 @@ async fn a_peer_that_speaks_another_version_is_told_ours_and_gets_no_link() {
 async fn a_new_chip_gets_the_secrets_only_once_its_amendment_is_in_force_and_the_old_one_no_link() {
     let [old, host, new] = chips();
     let fleet = membership(&[&old, &host]);
-    let (keys, change) = (Keys::new(&fleet), Change::NewChip { seat: 0, chip: new.identity });
+    let (keys, change) = (Keys::new(&fleet), Provision::NewChip { seat: 0, chip: new.identity });
     let amended = keys.founding().preview(&Amendment { fleet: keys.fleet(), serial: 1, change }).unwrap();
     let join = async |at: &str| ask_to_join(&tls(&new), at).await;
     assert!(matches!(meet(member(&host, &fleet), join).await, (Err(_), Err(LinkError::NoSeat(_)))));

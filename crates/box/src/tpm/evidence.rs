@@ -56,7 +56,7 @@ pub enum Claim {
     /// "I have joined no fleet."
     Blank,
     /// "I have joined no fleet, and the TLS connection with this channel binding ends in me."
-    Asking([u8; 32]),
+    Requesting([u8; 32]),
     /// "I have made this fleet's secrets."
     Founded(FleetId),
 }

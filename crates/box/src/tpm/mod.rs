@@ -22,7 +22,7 @@ use std::sync::Arc;
 use std::{fs, io};
 
 use aws_lc_rs::aead::{AES_256_GCM_SIV, Aad, LessSafeKey, Nonce, UnboundKey};
-use hushvault_core::amendment::{Amendment, Change};
+use hushvault_core::amendment::{Amendment, Provision};
 use hushvault_core::charter::{Charter, PublicKey, Signature};
 use hushvault_core::hardware::{Chip, Marks, SealingKey};
 use hushvault_core::keys::Membership;
@@ -230,7 +230,7 @@ pub(crate) fn can_found(tpm: Option<&TpmHandle>, charter: &Charter) -> Result<()
 /// An amendment must come through a box whose release it keeps. So some box is known to run what is left.
 pub(crate) fn can_amend(tpm: Option<&TpmHandle>, amendment: &Amendment) -> Result<(), String> {
     match (tpm, &amendment.change) {
-        (Some(tpm), Change::Releases(approvals)) if !approvals.cover(tpm.measurement) => {
+        (Some(tpm), Provision::Releases(approvals)) if !approvals.cover(tpm.measurement) => {
             Err("the amendment retires the release that this box runs; upgrade the boxes first".into())
         }
         _ => Ok(()),

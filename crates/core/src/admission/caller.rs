@@ -5,7 +5,7 @@ use std::time::Duration;
 use hushvault_protocol::token::Fingerprint;
 
 use super::recent::Name;
-use super::{Rank, Recent, Sighting};
+use super::{Rank, Recent, Usage};
 use crate::keys::AccountHash;
 
 /// A person needs a token for an `open` and a few tries.
@@ -33,12 +33,12 @@ impl Caller {
     /// Notes the call, and adds what the other boxes should hear of it to `news`.
     ///
     /// An `open` with nothing against it has no rank: it has passed a gate already, and has cost the most.
-    pub fn arrive(&self, now: Duration, recent: &Recent, news: &mut Vec<Sighting>) -> Option<Rank> {
+    pub fn arrive(&self, now: Duration, recent: &Recent, news: &mut Vec<Usage>) -> Option<Rank> {
         let call = self.call as u8;
-        let mut note = |sighting| news.extend(recent.note(now, sighting).then_some(sighting));
-        note(Sighting::Token { name: self.token, call });
+        let mut note = |usage| news.extend(recent.note(now, usage).then_some(usage));
+        note(Usage::Token { name: self.token, call });
         if self.finishing {
-            note(Sighting::Account { name: self.account, call });
+            note(Usage::Account { name: self.account, call });
         }
         // A repeat sinks only itself, or a gateway could replay one call until its owner's token looked hostile.
         let (repeats, calls) = (recent.repeat(self.call), recent.calls(now, self.token));

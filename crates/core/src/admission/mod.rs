@@ -15,10 +15,10 @@ mod standing;
 pub use caller::Caller;
 pub use gates::{Gates, Pressure, Rank};
 pub(crate) use log_delay::LogDelay;
-pub use recent::{Recent, Sighting};
+pub use recent::{Recent, Usage};
 pub use standing::Standing;
 
-/// The most sightings that wait for a batch. Dropping one at worst spares an attacker's token once.
-pub const MAX_SIGHTINGS: usize = 4096;
+/// The most usages that wait for a batch. Dropping one at worst spares an attacker's token once.
+pub const MAX_USAGES: usize = 4096;
 /// Fewer than this are not worth a batch of their own.
-pub(crate) const SIGHTINGS_FOR_A_BATCH: usize = 256;
+pub(crate) const USAGES_FOR_A_BATCH: usize = 256;

@@ -27,7 +27,7 @@ pub(super) type Name = [u8; 5];
 
 /// What one box tells the others. `call` is a byte of a keyed hash of the call.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Sighting {
+pub enum Usage {
     Token {
         name: Name,
         call: u8,
@@ -39,7 +39,7 @@ pub enum Sighting {
     },
 }
 
-/// Any thread reads and writes it without a lock. A race can only lose a sighting.
+/// Any thread reads and writes it without a lock. A race can only lose a usage.
 pub struct Recent {
     names: Box<[AtomicU64]>,
     /// For the calls that this box has served: 30 bits of the hash, and in 2 bits how often.
@@ -65,20 +65,20 @@ impl Default for Recent {
 
 impl Recent {
     /// Nearly every bucket is a cache miss. Touching them all first lets the processor wait for many at once.
-    pub fn note_all(&self, now: Duration, sightings: &[Sighting]) {
-        for Sighting::Token { name, .. } | Sighting::Account { name, .. } in sightings {
+    pub fn note_all(&self, now: Duration, usages: &[Usage]) {
+        for Usage::Token { name, .. } | Usage::Account { name, .. } in usages {
             // A bucket may lie across two cache lines.
             let (bucket, _) = self.bucket(*name);
             std::hint::black_box(bucket[0].load(Relaxed) ^ bucket[WAYS - 1].load(Relaxed));
         }
-        sightings.iter().for_each(|sighting| _ = self.note(now, *sighting));
+        usages.iter().for_each(|usage| _ = self.note(now, *usage));
     }
 
-    /// Says whether the sighting was news.
-    pub(super) fn note(&self, now: Duration, sighting: Sighting) -> bool {
-        let (name, call, memory) = match sighting {
-            Sighting::Token { name, call } => (name, call, TOKEN_MEMORY),
-            Sighting::Account { name, call } => (name, call, ACCOUNT_MEMORY),
+    /// Says whether the usage was news.
+    pub(super) fn note(&self, now: Duration, usage: Usage) -> bool {
+        let (name, call, memory) = match usage {
+            Usage::Token { name, call } => (name, call, TOKEN_MEMORY),
+            Usage::Account { name, call } => (name, call, ACCOUNT_MEMORY),
         };
         let (bucket, tag) = self.bucket(name);
         let slots = bucket.iter().map(|cell| (cell, Slot::read(cell, now)));
@@ -158,7 +158,7 @@ mod tests {
     fn different_calls_add_up_and_are_forgotten_even_as_the_clock_wraps() {
         for start in [0, 65_500] {
             let (recent, at) = (Recent::default(), |seconds: u64| Duration::from_secs(start + seconds));
-            recent.note_all(at(0), &[0, 1, 1, 2, 0].map(|call| Sighting::Token { name: NAME, call }));
+            recent.note_all(at(0), &[0, 1, 1, 2, 0].map(|call| Usage::Token { name: NAME, call }));
             assert_eq!([0, 299, 300, 9999].map(|then| recent.calls(at(then), NAME)), [3, 3, 0, 0]);
         }
     }
@@ -166,15 +166,15 @@ mod tests {
     #[test]
     fn an_account_is_forgiven_soon_after_the_worst_flood() {
         let recent = Recent::default();
-        (0..=255).for_each(|call| _ = recent.note(Duration::ZERO, Sighting::Account { name: NAME, call }));
+        (0..=255).for_each(|call| _ = recent.note(Duration::ZERO, Usage::Account { name: NAME, call }));
         assert_eq!([0, 45].map(|then| recent.calls(Duration::from_secs(then), NAME)), [32, 0]);
     }
 
     #[test]
     fn a_flood_of_names_neither_hides_a_used_one_nor_uses_a_strangers() {
         let (recent, now) = (Recent::default(), Duration::ZERO);
-        (0..10).for_each(|call| _ = recent.note(now, Sighting::Token { name: NAME, call }));
-        (0..=255).for_each(|call| _ = recent.note(now, Sighting::Token { name: [1, 2, 3, call, 9], call }));
+        (0..10).for_each(|call| _ = recent.note(now, Usage::Token { name: NAME, call }));
+        (0..=255).for_each(|call| _ = recent.note(now, Usage::Token { name: [1, 2, 3, call, 9], call }));
         assert_eq!([NAME, [1, 2, 3, 7, 7]].map(|name| recent.calls(now, name)), [10, 0]);
     }
 }

@@ -13,7 +13,7 @@ pub const LOGS: usize = 5;
 pub type Seat = u8;
 
 /// Chosen by the caller and never reused, to match an outcome with its request.
-pub type Ticket = u64;
+pub type RequestId = u64;
 
 /// The binary form of everything that boxes store, sign or send to each other.
 pub fn encode(value: &impl serde::Serialize) -> Vec<u8> {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 /// Timing and sizes. None of them matters for safety.
 #[derive(Clone, Copy, Debug)]
-pub struct Pace {
+pub struct Tuning {
     /// Every timeout is a number of ticks: heartbeats 5, elections from 20.
     pub tick: Duration,
     /// The beat: the time between two entries of one log.
@@ -14,7 +14,7 @@ pub struct Pace {
     /// The journal starts a new segment after about this many bytes.
     pub segment_bytes: usize,
     /// How much of each log stays in memory for followers that lag.
-    pub window_bytes: usize,
+    pub memory_log_bytes: usize,
     /// The most that one append carries to a follower that lags.
     pub append_bytes: usize,
     /// How many records one request fetches or one step of the scrub checks.
@@ -23,14 +23,14 @@ pub struct Pace {
     pub rebuild_bytes_per_s: u64,
 }
 
-impl Default for Pace {
+impl Default for Tuning {
     fn default() -> Self {
         Self {
             tick: Duration::from_millis(20),
             batch: Duration::from_millis(12),
             relays: true,
             segment_bytes: 32 << 20,
-            window_bytes: 16 << 20,
+            memory_log_bytes: 16 << 20,
             append_bytes: 64 << 10,
             chunk_records: 4096,
             rebuild_bytes_per_s: 100_000_000,

@@ -25,7 +25,7 @@ pub(super) fn start(line: Line, ticket: Ticket, finish: Finish, current: bool) -
         Finish::Delete => Ok((Operation::Delete, Waiting::Answer)),
     };
     match request {
-        Ok((operation, waiting)) => line.ask(account, operation, waiting),
+        Ok((operation, waiting)) => line.request(account, operation, waiting),
         Err(objection) => line.answer(Answer::Invalid(objection)),
     }
 }

@@ -9,7 +9,7 @@ use super::ticket::Ticket;
 use crate::context::Outcome;
 use crate::keys::{AccountHash, Keys, TryId};
 use crate::ledger::command::Attempt;
-use crate::requests::{Ask, Operation, Trying};
+use crate::requests::{Operation, Request, Trying};
 
 /// The key of a call's answers, and its message if it is a `Finish`.
 pub fn look_inside(keys: &Keys, call: &[u8]) -> Option<(AnswerKey, Option<Finish>)> {
@@ -30,10 +30,10 @@ impl Rehearsal {
         Self(keys.hash(account), proof.clone())
     }
 
-    pub fn right_try(&self, number: u64) -> Ask {
+    pub fn right_try(&self, number: u64) -> Request {
         let Self(account, proof) = self;
         let attempt = Attempt::new(*account, 1, TryId(number.to_le_bytes()), proof, proof);
-        Ask {
+        Request {
             account: *account,
             operation: Operation::Try(Trying { attempt, successor: None, earlier: Vec::new() }),
         }

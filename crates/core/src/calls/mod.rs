@@ -30,7 +30,7 @@ use crate::admission::Caller;
 use crate::context::Outcome;
 use crate::keys::{AccountHash, Keys};
 use crate::ledger::record::{Locator, Record, Sealed};
-use crate::requests::{Ask, Operation};
+use crate::requests::{Operation, Request};
 
 /// What a call is checked against. None of it matters for the count, so it may be slightly out of date.
 #[derive(Clone, Copy)]
@@ -56,8 +56,8 @@ impl From<Hint> for Ending {
 /// What to do next for a call. Each step takes the call along, so none can be taken twice.
 pub enum Step {
     End(Ending),
-    /// Give this to the vault, and its answer to [`Asking::answered`].
-    Ask(Ask, Asking),
+    /// Give this to the vault, and its answer to [`Requesting::answered`].
+    Request(Request, Requesting),
     /// Read `Locator::LEN` bytes there, and give whatever comes, even nothing, to [`Reading::read`].
     Read(Locator, Reading),
 }
@@ -152,8 +152,8 @@ impl Line {
         Step::End(self.ending(answer))
     }
 
-    fn ask(self, account: AccountHash, operation: Operation, waiting: Waiting) -> Step {
-        Step::Ask(Ask { account, operation }, Asking(Box::new((self, waiting))))
+    fn request(self, account: AccountHash, operation: Operation, waiting: Waiting) -> Step {
+        Step::Request(Request { account, operation }, Requesting(Box::new((self, waiting))))
     }
 
     /// Passes on what the vault has decided.
@@ -170,7 +170,7 @@ impl Line {
 }
 
 /// A call that waits for the vault.
-pub struct Asking(Box<(Line, Waiting)>);
+pub struct Requesting(Box<(Line, Waiting)>);
 
 enum Waiting {
     /// For an answer that it only has to pass on.
@@ -188,7 +188,7 @@ enum Reader {
     Enrollment(hushvault_protocol::EnrollmentId),
 }
 
-impl Asking {
+impl Requesting {
     pub fn answered(self, outcome: Outcome) -> Step {
         let (line, waiting) = *self.0;
         match (waiting, outcome) {
@@ -219,7 +219,7 @@ impl Reading {
         let Self { line, at, reader } = self;
         match at.open(&line.keys, &Sealed::from_slice(bytes)) {
             Some(record) => reader.has(line, at, record),
-            None => line.ask(at.account, Operation::Fetch(at), Waiting::Record(at, reader)),
+            None => line.request(at.account, Operation::Fetch(at), Waiting::Record(at, reader)),
         }
     }
 }

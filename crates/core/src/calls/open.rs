@@ -12,10 +12,12 @@ use crate::requests::{Operation, Read};
 
 pub(super) fn start(line: Line, ticket: Ticket, purpose: Purpose) -> Step {
     match purpose {
-        Purpose::Exchange => {
-            line.ask(ticket.account, Operation::Read(Read::Locate), Waiting::Locator(Reader::Open(ticket)))
-        }
-        Purpose::Status => line.ask(ticket.account, Operation::Read(Read::Status), Waiting::Answer),
+        Purpose::Exchange => line.request(
+            ticket.account,
+            Operation::Read(Read::Locate),
+            Waiting::Locator(Reader::Open(ticket)),
+        ),
+        Purpose::Status => line.request(ticket.account, Operation::Read(Read::Status), Waiting::Answer),
         Purpose::Write => {
             let ticket = issue(&line, &ticket);
             line.answer(Answer::Ticket(ticket))

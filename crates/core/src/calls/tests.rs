@@ -56,8 +56,8 @@ fn is_unreadable(step: &Step) -> bool {
 }
 
 fn operation(step: Step) -> Operation {
-    let Step::Ask(ask, _) = step else { panic!("the call did not reach the vault") };
-    ask.operation
+    let Step::Request(request, _) = step else { panic!("the call did not reach the vault") };
+    request.operation
 }
 
 fn trying(step: Step) -> Trying {
@@ -98,9 +98,11 @@ impl Scene {
 
     /// Delivers an `open` while the account has this password at this version.
     fn open(&self, call: &SealedCall, number: u8, version: Version) -> Opened {
-        let Step::Ask(ask, asking) = self.deliver(&call.bytes) else { panic!("the box did not look") };
-        let at = Locator { log: 0, slot: 0, account: ask.account, version };
-        let Step::Read(_, reading) = asking.answered(Outcome::Located(at)) else { panic!() };
+        let Step::Request(request, requesting) = self.deliver(&call.bytes) else {
+            panic!("the box did not look")
+        };
+        let at = Locator { log: 0, slot: 0, account: request.account, version };
+        let Step::Read(_, reading) = requesting.answered(Outcome::Located(at)) else { panic!() };
         let record = Record::new(EnrollmentId([1; 16]), self.record(number));
         match answer(call, reading.read(&record.seal(&self.keys, at.account, version).0)) {
             Answer::Exchange { ticket, share, version: told, cost: COST } if told == version => {
@@ -168,9 +170,9 @@ fn no_bit_of_a_call_can_be_changed() {
 fn an_answer_opens_only_for_its_own_call_even_under_the_same_ticket() {
     let (scene, open) = (Scene::new(), Scene::new().opened());
     let [first, second] = [WRONG, RIGHT].map(|number| scene.finishing(&open, &typed(number)));
-    let Step::Ask(_, asking) = scene.deliver(&first.bytes) else { panic!() };
+    let Step::Request(_, requesting) = scene.deliver(&first.bytes) else { panic!() };
     let wrong = Outcome::Answer(Answer::Wrong { guesses_left: 9 });
-    let Step::End(Ending { reply: Reply::Answer(sealed), .. }) = asking.answered(wrong) else { panic!() };
+    let Step::End(Ending { reply: Reply::Answer(sealed), .. }) = requesting.answered(wrong) else { panic!() };
     assert!(first.answers.open(&sealed).is_some() && second.answers.open(&sealed).is_none());
 }
 

@@ -20,12 +20,12 @@ pub struct Amendment {
     pub fleet: FleetId,
     /// From 1, with no gaps. Each is used once, so an amendment cannot be replayed.
     pub serial: u32,
-    pub change: Change,
+    pub change: Provision,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-pub enum Change {
+pub enum Provision {
     /// Adds to the allowance of wrong guesses.
     TopUp {
         guesses: u64,
@@ -75,7 +75,7 @@ pub struct Tenure {
 
 /// A command that changes what is in force in one log.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum Article {
+pub(crate) enum CharterCommand {
     Amend(Signed<Amendment>),
     /// The log has swapped this new chip in. Only a leader that has applied the end of the swap appends this,
     /// so wherever it stands in a log, committed or not, the swap before it is committed.
@@ -117,7 +117,7 @@ impl InForce {
     ///
     /// A tenure from the future is believed, or a box with an empty disk could not reach peers with new chips.
     /// A link gives no vote: only a log does, by its own amendments.
-    pub fn admits(&self, chip: &PublicKey, tenure: Tenure) -> bool {
+    pub fn may_link_with(&self, chip: &PublicKey, tenure: Tenure) -> bool {
         let Some(holder) = self.charter.seats.get(usize::from(tenure.seat)) else { return false };
         match tenure.generation.cmp(&self.tenure(tenure.seat).generation) {
             Ordering::Less => false,
@@ -141,75 +141,75 @@ impl InForce {
         if amendment.serial != self.serial() + 1 {
             return Err(OrderError::OutOfTurn(self.serial() + 1));
         }
-        if let Change::NewChip { seat, chip } = &amendment.change
+        if let Provision::NewChip { seat, chip } = &amendment.change
             && (self.charter.site_of(*seat).is_none()
                 || self.tenure(*seat).generation == u8::MAX
                 || self.has_seated(chip))
         {
             return Err(OrderError::BadChip);
         }
-        if let Change::Releases(approvals) = &amendment.change {
+        if let Provision::Releases(approvals) = &amendment.change {
             approvals.may_follow(self.charter.tpm.as_ref())?;
         }
-        if let Change::FleetFile(edition) = &amendment.change {
+        if let Provision::FleetFile(edition) = &amendment.change {
             edition.may_follow(self)?;
         }
         let mut next = self.clone();
-        next.apply(&Article::Amend(Signed { order: amendment.clone(), signatures: Vec::new() }));
+        next.apply(&CharterCommand::Amend(Signed { order: amendment.clone(), signatures: Vec::new() }));
         next.charter.validate()?;
         Ok(next)
     }
 
-    pub(crate) fn allows(&self, article: &Article) -> bool {
-        match article {
-            Article::Amend(signed) => {
+    pub(crate) fn allows(&self, command: &CharterCommand) -> bool {
+        match command {
+            CharterCommand::Amend(signed) => {
                 self.preview(&signed.order).is_ok() && signed.check(self.fleet, &self.charter).is_ok()
             }
-            Article::Swapped(tenure) => {
+            CharterCommand::Swapped(tenure) => {
                 self.changing_hands.contains(&tenure.seat) && self.tenure(tenure.seat) == *tenure
             }
         }
     }
 
-    /// The article must be one that `allows` has passed.
-    pub(crate) fn apply(&mut self, article: &Article) {
-        match article {
-            Article::Amend(signed) => {
+    /// The charter command must be one that `allows` has passed.
+    pub(crate) fn apply(&mut self, command: &CharterCommand) {
+        match command {
+            CharterCommand::Amend(signed) => {
                 self.change(&signed.order.change);
                 self.amendments.push(signed.clone());
             }
-            Article::Swapped(tenure) => self.changing_hands.retain(|seat| *seat != tenure.seat),
+            CharterCommand::Swapped(tenure) => self.changing_hands.retain(|seat| *seat != tenure.seat),
         }
     }
 
     /// How many enrollments and changes the fleet takes in all. Each uses memory and disk on every box for good.
     pub fn write_budget(&self) -> u64 {
         let set = self.amendments.iter().rev().find_map(|signed| match signed.order.change {
-            Change::WriteBudget { writes } => Some(writes),
+            Provision::WriteBudget { writes } => Some(writes),
             _ => None,
         });
         set.unwrap_or(Charter::WRITES)
     }
 
-    fn change(&mut self, change: &Change) {
+    fn change(&mut self, change: &Provision) {
         let charter = &mut self.charter;
         match change {
-            Change::TopUp { guesses } => charter.allowance = charter.allowance.saturating_add(*guesses),
-            Change::TopUpDeletions { deletions } => {
+            Provision::TopUp { guesses } => charter.allowance = charter.allowance.saturating_add(*guesses),
+            Provision::TopUpDeletions { deletions } => {
                 charter.deletions = charter.deletions.saturating_add(*deletions)
             }
             // `write_budget` reads it from the list of amendments.
-            Change::WriteBudget { .. } => {}
-            Change::Custodians { custodians, threshold } => {
+            Provision::WriteBudget { .. } => {}
+            Provision::Custodians { custodians, threshold } => {
                 (charter.custodians, charter.threshold) = (custodians.clone(), *threshold);
             }
-            Change::Issuers { issuers } => charter.issuers = issuers.clone(),
-            Change::Releases(approvals) => {
+            Provision::Issuers { issuers } => charter.issuers = issuers.clone(),
+            Provision::Releases(approvals) => {
                 charter.tpm.iter_mut().for_each(|it| it.approvals = approvals.clone())
             }
             // The charter keeps the founders' cost, which is the floor for every edition.
-            Change::FleetFile(_) => {}
-            Change::NewChip { seat, chip } => {
+            Provision::FleetFile(_) => {}
+            Provision::NewChip { seat, chip } => {
                 // A ledger's facts are believed without `allows`, and even a false one must not crash the box.
                 let Some(holder) = charter.seats.get_mut(usize::from(*seat)) else { return };
                 self.retired.push((*seat, std::mem::replace(&mut holder.chip, *chip)));
@@ -224,7 +224,7 @@ impl InForce {
     pub(crate) fn after(&self, successions: &[Signed<Amendment>]) -> Charter {
         let (mut later, mut serial) = (self.clone(), self.serial());
         for signed in successions {
-            if let Change::Custodians { .. } = signed.order.change
+            if let Provision::Custodians { .. } = signed.order.change
                 && signed.order.serial > serial
                 && signed.check(self.fleet, &later.charter).is_ok()
             {
@@ -273,39 +273,43 @@ mod tests {
         InForce::at_founding(FleetId([7; 32]), charter)
     }
 
-    fn signed(by: u8, serial: u32, change: Change) -> Signed<Amendment> {
+    fn signed(by: u8, serial: u32, change: Provision) -> Signed<Amendment> {
         let (order, (key, pair)) = (Amendment { fleet: founding().fleet, serial, change }, custodian(by));
         let signature = Signature(pair.sign(&order.digest()).as_ref().try_into().unwrap());
         Signed { order, signatures: vec![(key, signature)] }
     }
 
     fn succession(by: u8, serial: u32, to: u8) -> Signed<Amendment> {
-        signed(by, serial, Change::Custodians { custodians: vec![custodian(to).0], threshold: 1 })
+        signed(by, serial, Provision::Custodians { custodians: vec![custodian(to).0], threshold: 1 })
     }
 
     #[test]
     fn retired_custodians_cannot_name_heirs_at_any_serial() {
         let mut in_force = founding();
         assert_eq!(in_force.after(&[succession(0, 4, 1), succession(1, 6, 2)]).custodians, [custodian(2).0]);
-        in_force.apply(&Article::Amend(succession(0, 1, 1)));
+        in_force.apply(&CharterCommand::Amend(succession(0, 1, 1)));
         for serial in 0..4 {
             assert_eq!(in_force.after(&[succession(0, serial, 9)]), in_force.charter);
-            assert!(!in_force.allows(&Article::Amend(succession(0, serial, 9))));
+            assert!(!in_force.allows(&CharterCommand::Amend(succession(0, serial, 9))));
         }
     }
 
     #[test]
     fn no_chip_counts_for_a_seat_until_the_latest_is_swapped_in_and_none_ever_returns() {
         let new_chip = |serial, chip| {
-            Article::Amend(signed(0, serial, Change::NewChip { seat: 1, chip: PublicKey([chip; 32]) }))
+            CharterCommand::Amend(signed(
+                0,
+                serial,
+                Provision::NewChip { seat: 1, chip: PublicKey([chip; 32]) },
+            ))
         };
         let tenure = |generation| Tenure { seat: 1, generation };
         let mut in_force = founding();
         in_force.apply(&new_chip(1, 11));
         in_force.apply(&new_chip(2, 12));
         assert!((0..3).all(|generation| !in_force.counts(tenure(generation))));
-        assert!(!in_force.allows(&Article::Swapped(tenure(1))));
-        in_force.apply(&Article::Swapped(tenure(2)));
+        assert!(!in_force.allows(&CharterCommand::Swapped(tenure(1))));
+        in_force.apply(&CharterCommand::Swapped(tenure(2)));
         assert_eq!([0, 1, 2].map(|generation| in_force.counts(tenure(generation))), [false, false, true]);
         assert_eq!(
             [0, 1, 11, 13].map(|chip| in_force.allows(&new_chip(3, chip))),

@@ -6,7 +6,7 @@
 use hushvault_protocol::fleet::{FleetFile, Gateway, Stretching};
 use serde::{Deserialize, Serialize};
 
-use crate::charter::amendment::{Change, InForce};
+use crate::charter::amendment::{InForce, Provision};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Edition {
@@ -99,7 +99,7 @@ impl InForce {
     /// With their serials, the oldest first.
     pub fn editions(&self) -> impl DoubleEndedIterator<Item = (u32, &Edition)> {
         self.amendments.iter().filter_map(|signed| match &signed.order.change {
-            Change::FleetFile(edition) => Some((signed.order.serial, edition)),
+            Provision::FleetFile(edition) => Some((signed.order.serial, edition)),
             _ => None,
         })
     }
@@ -120,7 +120,7 @@ mod tests {
     }
 
     fn amended(in_force: &InForce, edition: Edition) -> Result<InForce, OrderError> {
-        let change = Change::FleetFile(edition);
+        let change = Provision::FleetFile(edition);
         in_force.preview(&Amendment { fleet: in_force.fleet, serial: in_force.serial() + 1, change })
     }
 

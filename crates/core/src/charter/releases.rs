@@ -3,7 +3,7 @@
 use hushvault_protocol::public_bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::charter::amendment::{Change, InForce};
+use crate::charter::amendment::{InForce, Provision};
 use crate::charter::order::OrderError;
 
 public_bytes! {
@@ -68,7 +68,7 @@ impl InForce {
     /// `None` in a fleet of stand-in chips, where nothing could enforce them.
     pub fn approvals(&self) -> Option<DatedApprovals> {
         let mut orders = self.amendments.iter().map(|signed| &signed.order);
-        let latest = orders.rfind(|order| matches!(order.change, Change::Releases(_)));
+        let latest = orders.rfind(|order| matches!(order.change, Provision::Releases(_)));
         let approvals = self.charter.tpm.as_ref()?.approvals.clone();
         Some(DatedApprovals { serial: latest.map_or(0, |order| order.serial), approvals })
     }
@@ -85,7 +85,7 @@ mod tests {
     }
 
     fn amended(in_force: &InForce, approvals: Approvals) -> Result<InForce, OrderError> {
-        let change = Change::Releases(approvals);
+        let change = Provision::Releases(approvals);
         in_force.preview(&Amendment { fleet: in_force.fleet, serial: in_force.serial() + 1, change })
     }
 

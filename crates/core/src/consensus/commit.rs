@@ -38,8 +38,8 @@ impl Consensus {
     }
 }
 
-fn mark(Batch { origin, number, seen, commands, sightings }: Batch) -> Batch<Committed<Command>> {
-    Batch { origin, number, seen, commands: commands.into_iter().map(witnessed).collect(), sightings }
+fn mark(Batch { origin, number, seen, commands, usages }: Batch) -> Batch<Committed<Command>> {
+    Batch { origin, number, seen, commands: commands.into_iter().map(witnessed).collect(), usages }
 }
 
 fn witnessed(command: Command) -> Committed<Command> {

@@ -44,7 +44,7 @@ impl Inbox {
     /// A neighbour's batch that just missed an entry would wait a whole beat, so a regular is given a little longer.
     fn cuts_at(&self, cx: &Context) -> Duration {
         self.next_entry
-            + if self.regulars.is_subset(&self.arrived) { Duration::ZERO } else { cx.pace.batch / 4 }
+            + if self.regulars.is_subset(&self.arrived) { Duration::ZERO } else { cx.tuning.batch / 4 }
     }
 
     pub fn cut_entries(&mut self, cx: &Context, node: &mut Node) {

@@ -64,7 +64,7 @@ impl Leader {
             committed,
             node.raw.raft.mut_prs().iter_mut().filter(|(_, at)| !is_presumed(at)),
         );
-        if cx.pace.relays {
+        if cx.tuning.relays {
             self.choose_routes(cx, node, joiners);
         }
         if node.raw.raft.lead_transferee.is_none() && !self.hand_over(cx, node, joiners, succession) {

@@ -192,7 +192,7 @@ impl Consensus {
     /// Forgets old entries, and tells the operator of a seat.
     pub fn end_tick(&mut self, cx: &mut Context) {
         let saved = self.node.saved.as_ref().map_or(0, |saved| saved.at.index);
-        self.node.raw.mut_store().trim(saved, cx.pace.window_bytes);
+        self.node.raw.mut_store().trim(saved, cx.tuning.memory_log_bytes);
         if self.node.is_seated() && !self.was_seated {
             cx.notice(Notice::Seated(self.log));
         }
@@ -266,7 +266,7 @@ impl Consensus {
     /// distant followers take far longer to answer.
     pub fn sync_at(&self, cx: &Context) -> Option<Duration> {
         let since = self.node.unsynced_since().filter(|_| !self.node.edits.is_empty())?;
-        Some(if self.leads() { since + 3 * cx.pace.batch } else { since })
+        Some(if self.leads() { since + 3 * cx.tuning.batch } else { since })
     }
 
     /// This log's edits for the journal, and the number to pass to `synced` afterwards.

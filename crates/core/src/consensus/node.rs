@@ -85,7 +85,7 @@ impl Node {
             pre_vote: true,
             check_quorum: true,
             skip_bcast_commit: true,
-            max_size_per_msg: cx.pace.append_bytes as u64,
+            max_size_per_msg: cx.tuning.append_bytes as u64,
             max_inflight_msgs: IN_FLIGHT,
             max_uncommitted_size: 32 << 20,
             ..raft::Config::default()

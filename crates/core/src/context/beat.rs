@@ -62,7 +62,7 @@ impl Context {
     }
 
     fn beat_us(&self) -> u64 {
-        micros(self.pace.batch).max(1)
+        micros(self.tuning.batch).max(1)
     }
 }
 
@@ -96,7 +96,7 @@ mod tests {
         for (from, asked_us) in [(0, u64::MAX), (1, 0)] {
             cx.learn_phase(from, asked_us, u64::MAX);
             let next = cx.next_beat(Duration::ZERO);
-            assert!(cx.now < next && next <= cx.now + cx.pace.batch);
+            assert!(cx.now < next && next <= cx.now + cx.tuning.batch);
         }
     }
 }

@@ -3,8 +3,8 @@
 use bytes::Bytes;
 use hushvault_protocol::wire::{Answer, Hint};
 
-use crate::admission::Sighting;
-use crate::base::{Seat, Ticket};
+use crate::admission::Usage;
+use crate::base::{RequestId, Seat};
 use crate::disk::journal::JournalJob;
 use crate::disk::store::StoreJob;
 use crate::ledger::command::Matched;
@@ -15,7 +15,7 @@ pub enum Effect {
     /// Frames may be lost, repeated or reordered.
     Send { to: Seat, frame: Bytes },
     /// Each request gets exactly one, within 150 ticks.
-    Outcome { ticket: Ticket, outcome: Outcome },
+    Outcome { request_id: RequestId, outcome: Outcome },
     /// Run it with `Journal::run`. Only one is under way at a time.
     Journal(JournalJob),
     /// Run these with `Store::run`, in order. The core bounds how many wait.
@@ -23,7 +23,7 @@ pub enum Effect {
     /// For the operator's log. It names no account.
     Notice(Notice),
     /// Give these to `Recent::note_all`.
-    Seen(Vec<Sighting>),
+    Usage(Vec<Usage>),
 }
 
 /// How a request ends. It goes straight to the call that made the request.
@@ -40,7 +40,7 @@ pub enum Outcome {
 }
 
 impl Outcome {
-    /// For one of `Ask::barriers`: this box has applied all that the log had committed when it was asked.
+    /// For one of `Request::barriers`: this box has applied all that the log had committed when it was asked.
     pub fn passed_barrier(&self) -> bool {
         matches!(self, Self::Answer(Answer::NoAccount))
     }

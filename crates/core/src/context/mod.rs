@@ -13,10 +13,10 @@ use std::time::Duration;
 use self::beat::Beat;
 pub use self::effects::{Effect, Outcome};
 pub(crate) use self::relay::Relay;
-use crate::admission::Sighting;
+use crate::admission::Usage;
 use crate::base::hardware::Position;
-use crate::base::tuning::Pace;
-use crate::base::{LOGS, Seat, Ticket};
+use crate::base::tuning::Tuning;
+use crate::base::{LOGS, RequestId, Seat};
 use crate::charter::Charter;
 use crate::charter::order::Incarnation;
 use crate::disk::store::{StoreJob, Task};
@@ -37,7 +37,7 @@ pub(crate) enum Duty {
 pub(crate) struct Context {
     pub now: Duration,
     pub me: Incarnation,
-    pub pace: Pace,
+    pub tuning: Tuning,
     pub keys: Arc<Keys>,
     /// As at founding, for the seats' sites. Chips and custodians are in each ledger's `InForce`.
     pub charter: Charter,
@@ -54,19 +54,19 @@ pub(crate) struct Context {
     /// Store jobs that are not yet done.
     pub store_backlog: usize,
     /// They ride on the next batch, to whichever log.
-    pub sightings: Vec<Sighting>,
+    pub usages: Vec<Usage>,
     pub effects: Vec<Effect>,
 }
 
 impl Context {
-    pub fn new(now: Duration, me: Incarnation, pace: Pace, keys: Arc<Keys>) -> Self {
+    pub fn new(now: Duration, me: Incarnation, tuning: Tuning, keys: Arc<Keys>) -> Self {
         Self {
             now,
             me,
-            pace,
+            tuning,
             charter: keys.founding().charter.clone(),
             beat: Beat::default(),
-            relay: Relay::new(&keys.founding().charter, me.seat(), pace.batch),
+            relay: Relay::new(&keys.founding().charter, me.seat(), tuning.batch),
             keys,
             linked: BTreeSet::new(),
             leaving: false,
@@ -74,13 +74,13 @@ impl Context {
             seen: Default::default(),
             seen_elsewhere: Default::default(),
             store_backlog: 0,
-            sightings: Vec::new(),
+            usages: Vec::new(),
             effects: Vec::new(),
         }
     }
 
     pub fn ticks(&self, count: u32) -> Duration {
-        self.pace.tick * count
+        self.tuning.tick * count
     }
 
     /// Whether `then` was at most so many ticks ago.
@@ -103,8 +103,8 @@ impl Context {
         self.effects.extend(self.linked.iter().map(|&to| Effect::Send { to, frame: frame.clone() }));
     }
 
-    pub fn answer(&mut self, ticket: Ticket, outcome: Outcome) {
-        self.effects.push(Effect::Outcome { ticket, outcome });
+    pub fn answer(&mut self, request_id: RequestId, outcome: Outcome) {
+        self.effects.push(Effect::Outcome { request_id, outcome });
     }
 
     pub fn store(&mut self, log: usize, task: Task) {

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::Entry;
-use crate::admission::Sighting;
+use crate::admission::Usage;
 use crate::base::LOGS;
 use crate::base::hardware::Position;
 use crate::charter::order::Incarnation;
@@ -21,7 +21,7 @@ pub(crate) struct Batch<C = Command> {
     pub seen: [Position; LOGS],
     pub commands: Vec<C>,
     /// For every box's admission. No ledger sees these.
-    pub sightings: Vec<Sighting>,
+    pub usages: Vec<Usage>,
 }
 
 impl Batch {

@@ -111,9 +111,9 @@ impl Ledger {
         self.tip.through = index;
     }
 
-    /// Closes a block if enough facts have gathered. An article closes it at once, so that a restart finds it.
+    /// Closes a block if enough facts have gathered. A charter command closes it at once, so that a restart finds it.
     pub(crate) fn end_entry(&mut self, keys: &Keys, block_facts: u32) -> Option<Piece> {
-        let enacted = self.articles.last().is_some_and(|(index, _)| *index == self.tip.through);
+        let enacted = self.charter_commands.last().is_some_and(|(index, _)| *index == self.tip.through);
         if self.tip.tail.len() < block_facts as usize && !enacted {
             return None;
         }

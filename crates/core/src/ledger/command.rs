@@ -6,7 +6,7 @@ use hushvault_protocol::{Version, secret_bytes};
 use serde::{Deserialize, Serialize};
 use subtle::ConstantTimeEq;
 
-use crate::charter::amendment::Article;
+use crate::charter::amendment::CharterCommand;
 use crate::keys::{AccountHash, TryId};
 use crate::ledger::Committed;
 use crate::ledger::record::Sealed;
@@ -22,7 +22,7 @@ pub(crate) enum Command {
     Fence(Milestone),
     Settle(Milestone),
     /// To every log in the end.
-    Enact(Box<Article>),
+    Enact(Box<CharterCommand>),
     Refund(Refund),
     Delete(Deletion),
 }

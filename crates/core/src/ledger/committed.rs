@@ -1,7 +1,7 @@
 //! The proof that a command is committed. Without it the ledger rules on nothing, and compares no password.
 
 use super::command::{Attempt, Change, Command, Deletion, Enrollment, Milestone, Refund, Tally};
-use crate::charter::amendment::Article;
+use crate::charter::amendment::CharterCommand;
 
 /// What a majority has synced.
 pub(crate) struct Committed<T>(T);
@@ -28,7 +28,7 @@ pub(crate) enum CommittedCommand {
     Change(Committed<Change>),
     Fence(Committed<Milestone>),
     Settle(Committed<Milestone>),
-    Enact(Committed<Box<Article>>),
+    Enact(Committed<Box<CharterCommand>>),
     Refund(Committed<Refund>),
     Delete(Committed<Deletion>),
 }

@@ -5,8 +5,8 @@
 
 mod accounts;
 mod allowance;
-mod articles;
 pub(crate) mod blocks;
+mod charter_commands;
 pub(crate) mod command;
 mod committed;
 #[cfg(feature = "fill")]
@@ -28,8 +28,8 @@ use hushvault_protocol::Version;
 use serde::{Deserialize, Serialize};
 
 use self::accounts::Accounts;
-use self::articles::Enacted;
 use self::blocks::{Head, Tip};
+use self::charter_commands::Enacted;
 use self::committed::CommittedCommand;
 pub(crate) use self::committed::{Committed, NeedsWitness};
 use self::guesses::{Edit, Guesses};
@@ -91,7 +91,7 @@ pub struct Ledger {
     guesses: Guesses,
     last_tallies: LastTallies,
     tip: Tip,
-    articles: Vec<Enacted>,
+    charter_commands: Vec<Enacted>,
     in_force: InForce,
     pub(crate) totals: Totals,
     /// The latest tries that this lane has held, until someone takes them.
@@ -123,7 +123,7 @@ impl Ledger {
             guesses,
             last_tallies: LastTallies::default(),
             tip: Tip::genesis(),
-            articles: Vec::new(),
+            charter_commands: Vec::new(),
             in_force: keys.founding().clone(),
             totals: Totals::default(),
             newly_held: VecDeque::new(),
@@ -168,7 +168,7 @@ impl Ledger {
             }
             Fact::Enacted(enacted) => {
                 self.in_force.apply(&enacted.1);
-                self.articles.push(*enacted);
+                self.charter_commands.push(*enacted);
                 None
             }
             Fact::Wrong(account, wrong) => {
@@ -225,7 +225,7 @@ impl Ledger {
             CommittedCommand::Change(change) => self.change(change, keys, puts),
             CommittedCommand::Fence(fence) => self.raise_fence(fence),
             CommittedCommand::Settle(change) => self.settle(change),
-            CommittedCommand::Enact(article) => self.enact(article),
+            CommittedCommand::Enact(command) => self.enact(command),
             CommittedCommand::Refund(refund) => self.refund(refund),
             CommittedCommand::Delete(deletion) => self.delete(deletion, puts),
         }

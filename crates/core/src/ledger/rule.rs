@@ -98,7 +98,7 @@ impl Ledger {
     }
 
     /// The record that a try may be compared with, or the answer that it gets with no comparison.
-    pub(crate) fn admit(&self, account: AccountHash, try_id: TryId) -> Result<Locator, Known> {
+    pub(crate) fn comparable(&self, account: AccountHash, try_id: TryId) -> Result<Locator, Known> {
         match self.guesses.tallied(account).position(|wrong| wrong.id == try_id) {
             Some(earlier) => Err(Known::Wrong { guesses_left: GUESSES - earlier as u8 - 1 }),
             None if self.accounts.past(account).is_some_and(|past| past.done.contains(&try_id)) => {

@@ -74,7 +74,7 @@ impl Ledger {
     /// Nor does one that is done already. A reset that is retried under a new ticket names the version then in force.
     pub(crate) fn change(&mut self, change: Committed<Change>, keys: &Keys, puts: &mut Vec<Put>) -> Ruling {
         let (account, by) = (change.account, change.by);
-        let Some(old) = self.admit(account, by).ok().filter(|old| old.version == change.from) else {
+        let Some(old) = self.comparable(account, by).ok().filter(|old| old.version == change.from) else {
             return Ruling::Passed;
         };
         match &change.successor {
@@ -139,7 +139,7 @@ impl Ledger {
         Milestone { account, version }: Milestone,
         id: TryId,
     ) -> Result<u8, Known> {
-        match self.admit(account, id) {
+        match self.comparable(account, id) {
             Ok(record) if record.version == version => Ok(self.guesses_left(account)),
             // A later version is settled, and this try is neither tallied nor done. So it never will be.
             Ok(_) | Err(Known::NoRecord(NoRecord::NoAccount)) => Err(Known::Superseded),

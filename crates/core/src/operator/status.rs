@@ -78,14 +78,14 @@ pub struct LogStatus {
     pub writes: u64,
     /// How many this log has carried out.
     pub amendments: u32,
-    pub objection: Option<Objection>,
+    pub objection: Option<RefusedCopy>,
     /// A digest of the whole ledger, with the index that it is complete through. Boxes must agree on it.
     pub ledger_digest: (u64, u64),
 }
 
 /// Why this box would not open a log from its copy.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Objection {
+pub struct RefusedCopy {
     /// Of the order.
     pub era: u32,
     pub why: String,

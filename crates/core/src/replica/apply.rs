@@ -22,7 +22,7 @@ impl Replica {
             let commands = batches.iter().flat_map(|batch| &batch.commands);
             self.ledger.prefetch(&commands.filter_map(|command| command.usual_account()).collect::<Vec<_>>());
             self.ledger.begin_entry(at.index);
-            for Batch { origin, number, seen, commands, sightings } in batches {
+            for Batch { origin, number, seen, commands, usages } in batches {
                 let (ledger, puts) = (&mut self.ledger, self.storage.puts());
                 ledger.widen_horizon(seen.map(|at| at.index));
                 cx.seen_elsewhere = std::array::from_fn(|log| cx.seen_elsewhere[log].max(seen[log]));
@@ -32,8 +32,8 @@ impl Replica {
                 } else {
                     rulings.for_each(drop);
                 }
-                if !sightings.is_empty() {
-                    cx.effects.push(Effect::Seen(sightings));
+                if !usages.is_empty() {
+                    cx.effects.push(Effect::Usage(usages));
                 }
                 origins.push(origin.seat());
             }

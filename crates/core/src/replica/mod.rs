@@ -10,7 +10,7 @@ pub(crate) use self::orders::Reopened;
 use self::proposer::Proposer;
 pub(crate) use self::proposer::Rulings;
 use crate::base::hardware::Position;
-use crate::base::{Seat, Ticket};
+use crate::base::{RequestId, Seat};
 use crate::consensus::{Consensus, Joiners, Touch};
 use crate::context::Context;
 use crate::disk::store;
@@ -18,7 +18,7 @@ use crate::frames::{Batch, Frame, Kind, LogFrame, RaftFrame};
 use crate::ledger::Ledger;
 use crate::ledger::blocks::Tip;
 use crate::ledger::record::Locator;
-use crate::operator::{LogStatus, Notice, Objection};
+use crate::operator::{LogStatus, Notice, RefusedCopy};
 use crate::storage::Storage;
 
 /// A new start for the node. It waits until the store durably holds the ledger and records that it
@@ -42,9 +42,9 @@ pub(crate) struct Replica {
     pub consensus: Consensus,
     pending: Option<PendingRestore>,
     older_copy: Option<Box<Reopened>>,
-    objection: Option<Objection>,
-    /// As leader of this term, it proposes no more articles until then.
-    next_articles: (u64, Duration),
+    objection: Option<RefusedCopy>,
+    /// As leader of this term, it proposes no more charter commands until then.
+    next_charter_commands: (u64, Duration),
     pub proposer: Proposer,
     /// The term whose leader the proposer has been sending to.
     proposer_term: u64,
@@ -63,7 +63,7 @@ impl Replica {
             pending: None,
             older_copy: None,
             objection: None,
-            next_articles: Default::default(),
+            next_charter_commands: Default::default(),
             proposer: Proposer::default(),
             proposer_term: 0,
             storage: Storage::new(cx, log, &ledger),
@@ -81,8 +81,8 @@ impl Replica {
         self.pending.get_or_insert(PendingRestore::Copy(reopened.into()));
     }
 
-    pub fn fetch_record(&mut self, cx: &mut Context, ticket: Ticket, locator: Locator) {
-        self.storage.fetch_for(cx, &self.ledger, ticket, locator);
+    pub fn fetch_record(&mut self, cx: &mut Context, request_id: RequestId, locator: Locator) {
+        self.storage.fetch_for(cx, &self.ledger, request_id, locator);
     }
 
     pub fn receive(&mut self, cx: &mut Context, from: Seat, frame: LogFrame) {

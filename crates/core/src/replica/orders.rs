@@ -2,16 +2,16 @@
 
 use super::Replica;
 use crate::base::encode;
-use crate::charter::amendment::{Article, InForce};
+use crate::charter::amendment::{CharterCommand, InForce};
 use crate::consensus::opening::Opening;
 use crate::context::Context;
 use crate::disk::journal::LogCopy;
 use crate::frames::{Batch, RaftFrame};
 use crate::ledger::Ledger;
 use crate::ledger::command::Command;
-use crate::operator::{Notice, Objection};
+use crate::operator::{Notice, RefusedCopy};
 
-const ARTICLE_TICKS: u32 = 10;
+const CHARTER_COMMAND_TICKS: u32 = 10;
 
 /// What a node starts a new era with.
 pub(crate) struct Reopened {
@@ -36,7 +36,7 @@ impl Replica {
             Err(error) => {
                 cx.notice(Notice::RefusedOrder(error));
                 let (era, why) = (reopened.opening.era(), error.to_string());
-                self.objection = Some(Objection { era, why, counted: in_force.counted().collect() });
+                self.objection = Some(RefusedCopy { era, why, counted: in_force.counted().collect() });
             }
         }
     }
@@ -56,18 +56,18 @@ impl Replica {
     /// As leader, takes the next amendment that log 0 has `decided`, and records the swaps that have finished.
     pub fn carry_out(&mut self, cx: &Context, decided: &InForce) {
         let (view, in_force) = (self.consensus.view(), self.ledger.in_force());
-        if !self.consensus.leads() || !view.is_current || (view.term, cx.now) < self.next_articles {
+        if !self.consensus.leads() || !view.is_current || (view.term, cx.now) < self.next_charter_commands {
             return;
         }
-        let next = decided.amendments.get(in_force.amendments.len()).cloned().map(Article::Amend);
+        let next = decided.amendments.get(in_force.amendments.len()).cloned().map(CharterCommand::Amend);
         let tenures = in_force.changing_hands.iter().map(|seat| in_force.tenure(*seat));
-        let swapped = tenures.filter(|tenure| self.consensus.has_voter(*tenure)).map(Article::Swapped);
-        let commands: Vec<_> = swapped.chain(next).map(|article| Command::Enact(article.into())).collect();
+        let swapped = tenures.filter(|tenure| self.consensus.has_voter(*tenure)).map(CharterCommand::Swapped);
+        let commands: Vec<_> = swapped.chain(next).map(|command| Command::Enact(command.into())).collect();
         if !commands.is_empty() {
-            self.next_articles = (view.term, cx.now + cx.ticks(ARTICLE_TICKS));
-            // Articles go into this term's log or nowhere: a proposer might resend them to a leader with an older log.
+            self.next_charter_commands = (view.term, cx.now + cx.ticks(CHARTER_COMMAND_TICKS));
+            // Charter commands go into this term's log or nowhere: a proposer might resend them to a leader with an older log.
             // No proposer waits for a batch with the number 0.
-            let batch = Batch { origin: cx.me, number: 0, seen: cx.seen, commands, sightings: Vec::new() };
+            let batch = Batch { origin: cx.me, number: 0, seen: cx.seen, commands, usages: Vec::new() };
             self.consensus.propose(cx, cx.me.seat(), encode(&batch).into());
         }
     }
@@ -76,13 +76,13 @@ impl Replica {
 /// What is in force at the end of a copy. The ledger supplies only what precedes its checkpoint.
 fn in_force_after(copy: &LogCopy, cx: &Context, ledger: &Ledger) -> Option<InForce> {
     let mut in_force = cx.keys.founding().clone();
-    ledger.articles_through(copy.base.at.index).for_each(|article| in_force.apply(article));
+    ledger.charter_commands_through(copy.base.at.index).for_each(|command| in_force.apply(command));
     for entry in &copy.entries {
         for command in Batch::all_in(entry)?.into_iter().flat_map(|batch| batch.commands) {
-            if let Command::Enact(article) = command
-                && in_force.allows(&article)
+            if let Command::Enact(command) = command
+                && in_force.allows(&command)
             {
-                in_force.apply(&article);
+                in_force.apply(&command);
             }
         }
     }

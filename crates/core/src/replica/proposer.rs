@@ -9,9 +9,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use crate::admission::{LogDelay, Sighting};
+use crate::admission::{LogDelay, Usage};
 use crate::base::tuning::PATIENCE_TICKS;
-use crate::base::{Ticket, encode};
+use crate::base::{RequestId, encode};
 use crate::context::Context;
 use crate::frames::Batch;
 use crate::ledger::command::Command;
@@ -24,13 +24,13 @@ const RESEND_TICKS: u32 = 40;
 const LATE_TICKS: u32 = 12;
 
 /// What became of the commands and barriers that requests wait for, in the log's order.
-pub(crate) type Rulings = Vec<(Ticket, Ruling)>;
+pub(crate) type Rulings = Vec<(RequestId, Ruling)>;
 
 #[derive(Default)]
 struct Waiters {
     /// One for each of the batch's commands, in order.
-    commands: Vec<Option<Ticket>>,
-    barriers: Vec<Option<Ticket>>,
+    commands: Vec<Option<RequestId>>,
+    barriers: Vec<Option<RequestId>>,
     attempts: usize,
     enrollments: usize,
 }
@@ -66,18 +66,18 @@ pub(crate) struct Proposer {
 }
 
 impl Proposer {
-    pub fn commit(&mut self, cx: &Context, ticket: Option<Ticket>, command: Command) {
+    pub fn commit(&mut self, cx: &Context, request_id: Option<RequestId>, command: Command) {
         if self.commands.len() >= MAX_BATCH {
             self.close(cx, Vec::new());
         }
         self.waiters.attempts += usize::from(matches!(command, Command::Attempt(_)));
         self.waiters.enrollments += usize::from(matches!(command, Command::Enroll(_)));
         self.commands.push(command);
-        self.waiters.commands.push(ticket);
+        self.waiters.commands.push(request_id);
     }
 
-    pub fn barrier(&mut self, ticket: Option<Ticket>) {
-        self.waiters.barriers.push(ticket);
+    pub fn barrier(&mut self, request_id: Option<RequestId>) {
+        self.waiters.barriers.push(request_id);
     }
 
     /// Enrollments are large, and have only one log to go to. If it slows down, all who retry end up at it.
@@ -90,11 +90,11 @@ impl Proposer {
         self.pending.is_empty() && self.wake_at().is_none()
     }
 
-    fn close(&mut self, cx: &Context, sightings: Vec<Sighting>) {
+    fn close(&mut self, cx: &Context, usages: Vec<Usage>) {
         self.number += 1;
         let commands = std::mem::take(&mut self.commands);
         let batch =
-            encode(&Batch { origin: cx.me, number: self.number, seen: cx.seen, commands, sightings }).into();
+            encode(&Batch { origin: cx.me, number: self.number, seen: cx.seen, commands, usages }).into();
         let waiters = std::mem::take(&mut self.waiters);
         self.pending.insert(self.number, Pending { waiters, batch, closed: cx.now, sent: None });
     }
@@ -107,12 +107,12 @@ impl Proposer {
     pub fn close_if_due(&mut self, cx: &mut Context) -> bool {
         let due = self.wake_at().is_some_and(|at| at <= cx.now);
         if due {
-            let sightings = std::mem::take(&mut cx.sightings);
-            self.close(cx, sightings);
+            let usages = std::mem::take(&mut cx.usages);
+            self.close(cx, usages);
         }
         if self.closes <= cx.now {
             // Just in time for the next entry of a leader in this site.
-            self.closes = cx.next_beat(cx.pace.batch / 10);
+            self.closes = cx.next_beat(cx.tuning.batch / 10);
         }
         due
     }
@@ -146,9 +146,9 @@ impl Proposer {
         self.got_through =
             self.got_through.max(sent.map_or_else(Default::default, |sent| (sent.first, number)));
         self.delay.committed(now, closed);
-        let barriers = waiters.barriers.into_iter().map(|ticket| (ticket, Ruling::Passed));
+        let barriers = waiters.barriers.into_iter().map(|request_id| (request_id, Ruling::Passed));
         let all = waiters.commands.into_iter().zip(rulings).chain(barriers);
-        all.filter_map(|(ticket, ruling)| Some((ticket?, ruling))).collect()
+        all.filter_map(|(request_id, ruling)| Some((request_id?, ruling))).collect()
     }
 
     /// Stops sending the batches that nobody waits for any longer, and counts what is late.
@@ -171,7 +171,7 @@ mod tests {
 
     fn send_one(proposer: &mut Proposer, cx: &mut Context) {
         proposer.barrier(None);
-        cx.now += cx.pace.tick;
+        cx.now += cx.tuning.tick;
         proposer.close_if_due(cx);
         assert_eq!(proposer.unsent(cx, 1).len(), 1);
     }
@@ -231,7 +231,7 @@ mod tests {
                 assert!(!proposer.is_full_of_enrollments());
                 proposer.commit(&cx, None, Command::Enroll(enrollment.clone()));
             }
-            cx.now += cx.pace.tick;
+            cx.now += cx.tuning.tick;
             proposer.close_if_due(&mut cx);
             assert!(proposer.is_full_of_enrollments());
             if commits {

@@ -6,7 +6,7 @@
 
 use std::collections::VecDeque;
 
-use crate::base::{LOGS, Ticket};
+use crate::base::{LOGS, RequestId};
 use crate::consensus::Reach;
 use crate::context::Context;
 use crate::keys::{AccountHash, TryId};
@@ -21,7 +21,12 @@ const ORPHAN_TICKS: usize = 75;
 ///
 /// Tries that block nearer lanes are tallied on the way. If no lane is free, or the try is already known to be
 /// wrong, the wait is for a barrier behind those tallies, and then the request looks again.
-pub(crate) fn place(cx: &Context, logs: &mut [Replica; LOGS], ticket: Ticket, attempt: &Attempt) -> usize {
+pub(crate) fn place(
+    cx: &Context,
+    logs: &mut [Replica; LOGS],
+    request_id: RequestId,
+    attempt: &Attempt,
+) -> usize {
     let (account, home) = (attempt.account, attempt.account.home());
     let judged = is_judged(logs, attempt);
     let mut lanes: [usize; LOGS] = std::array::from_fn(|at| (home + at) % LOGS);
@@ -33,14 +38,14 @@ pub(crate) fn place(cx: &Context, logs: &mut [Replica; LOGS], ticket: Ticket, at
         {
             let mut attempt = attempt.clone();
             attempt.pardon = pardon;
-            logs[lane].proposer.commit(cx, Some(ticket), Command::Attempt(attempt));
+            logs[lane].proposer.commit(cx, Some(request_id), Command::Attempt(attempt));
             return lane;
         }
         if let Some(id) = logs[lane].ledger.held(account).filter(|id| !judged || *id == attempt.try_id) {
             tally(cx, logs, lane, account, id);
         }
     }
-    logs[home].proposer.barrier(Some(ticket));
+    logs[home].proposer.barrier(Some(request_id));
     home
 }
 
@@ -70,7 +75,12 @@ pub(crate) fn refund(
 /// Takes the next step of a change that is not yet settled, and returns the log to wait for.
 ///
 /// A fenced lane holds its last try against the old record, and any before that one was tallied to be pardoned.
-pub(crate) fn settle(cx: &Context, logs: &mut [Replica; LOGS], ticket: Ticket, change: Milestone) -> usize {
+pub(crate) fn settle(
+    cx: &Context,
+    logs: &mut [Replica; LOGS],
+    request_id: RequestId,
+    change: Milestone,
+) -> usize {
     let (account, home) = (change.account, change.account.home());
     let mut awaited = None;
     for lane in 0..LOGS {
@@ -82,8 +92,8 @@ pub(crate) fn settle(cx: &Context, logs: &mut [Replica; LOGS], ticket: Ticket, c
         }
     }
     match awaited {
-        Some(log) => logs[log].proposer.barrier(Some(ticket)),
-        None => logs[home].proposer.commit(cx, Some(ticket), Command::Settle(change)),
+        Some(log) => logs[log].proposer.barrier(Some(request_id)),
+        None => logs[home].proposer.commit(cx, Some(request_id), Command::Settle(change)),
     }
     awaited.unwrap_or(home)
 }

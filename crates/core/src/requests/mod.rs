@@ -29,7 +29,7 @@ pub(crate) use self::reading::Read;
 pub(crate) use self::resetting::Resetting;
 pub(crate) use self::trying::Trying;
 use crate::base::tuning::PATIENCE_TICKS;
-use crate::base::{LOGS, Ticket};
+use crate::base::{LOGS, RequestId};
 use crate::consensus::Reach;
 use crate::context::{Context, Outcome};
 use crate::keys::AccountHash;
@@ -42,12 +42,12 @@ use crate::replica::{Replica, Rulings};
 const MAX_REQUESTS: usize = 50_000;
 
 /// From a call to the vault.
-pub struct Ask {
+pub struct Request {
     pub(crate) account: AccountHash,
     pub(crate) operation: Operation,
 }
 
-impl Ask {
+impl Request {
     /// One for each log: the status of an account that nobody has.
     pub fn barriers() -> [Self; LOGS] {
         let operation = || Operation::Read(Read::Status);
@@ -110,7 +110,7 @@ impl From<Known> for Next {
 struct Scene<'a> {
     cx: &'a mut Context,
     logs: &'a mut [Replica; LOGS],
-    ticket: Ticket,
+    request_id: RequestId,
     account: AccountHash,
 }
 
@@ -131,18 +131,18 @@ impl Scene<'_> {
     }
 
     fn barrier_at_home(&mut self) -> Next {
-        self.logs[self.account.home()].proposer.barrier(Some(self.ticket));
+        self.logs[self.account.home()].proposer.barrier(Some(self.request_id));
         Next::Await(self.account.home())
     }
 
     fn propose_at_home(&mut self, command: crate::ledger::command::Command) -> Next {
-        self.logs[self.account.home()].proposer.commit(self.cx, Some(self.ticket), command);
+        self.logs[self.account.home()].proposer.commit(self.cx, Some(self.request_id), command);
         Next::Await(self.account.home())
     }
 }
 
 struct Open {
-    ask: Ask,
+    request: Request,
     since: Duration,
     stage: Stage,
 }
@@ -155,21 +155,27 @@ enum Stage {
 }
 
 /// For each home log, requests by the index of that log which they wait for.
-type Queues = [BTreeSet<(u64, Ticket)>; LOGS];
+type Queues = [BTreeSet<(u64, RequestId)>; LOGS];
 
 #[derive(Default)]
 pub(crate) struct Requests {
-    open: BTreeMap<Ticket, Open>,
+    open: BTreeMap<RequestId, Open>,
     catching_up: Queues,
     decided: Queues,
 }
 
 impl Requests {
-    pub fn ask(&mut self, cx: &mut Context, logs: &mut [Replica; LOGS], ticket: Ticket, ask: Ask) {
-        let (since, scene) = (cx.now, &mut Scene { cx, logs, ticket, account: ask.account });
-        let next = match &ask.operation {
+    pub fn request(
+        &mut self,
+        cx: &mut Context,
+        logs: &mut [Replica; LOGS],
+        request_id: RequestId,
+        request: Request,
+    ) {
+        let (since, scene) = (cx.now, &mut Scene { cx, logs, request_id, account: request.account });
+        let next = match &request.operation {
             Operation::Fetch(at) => {
-                return scene.logs[ask.account.home()].fetch_record(scene.cx, ticket, *at);
+                return scene.logs[request.account.home()].fetch_record(scene.cx, request_id, *at);
             }
             _ if self.open.len() >= MAX_REQUESTS => Next::Reply(Outcome::Hint(Hint::Overload)),
             Operation::Read(read) => read.begin(scene),
@@ -178,32 +184,33 @@ impl Requests {
             Operation::Reset(resetting) => resetting.begin(scene),
             Operation::Delete => deleting::begin(scene),
         };
-        self.go_on(scene, ask, since, next);
+        self.go_on(scene, request, since, next);
     }
 
     /// Moves on every request that the logs have let through.
     pub fn poll(&mut self, cx: &mut Context, logs: &mut [Replica; LOGS], ruled: [Rulings; LOGS]) {
         for (log, rulings) in ruled.into_iter().enumerate() {
-            for (ticket, ruling) in rulings {
-                self.ruled(cx, logs, log, ticket, ruling);
+            for (request_id, ruling) in rulings {
+                self.ruled(cx, logs, log, request_id, ruling);
             }
         }
         for home in 0..LOGS {
-            while let Some(ticket) = pop_through(&mut self.catching_up[home], logs[home].ledger.through()) {
-                if let Some(Open { ask, since, stage: Stage::CatchingUp(matched) }) =
-                    self.open.remove(&ticket)
-                    && let Operation::Try(trying) = &ask.operation
+            while let Some(request_id) = pop_through(&mut self.catching_up[home], logs[home].ledger.through())
+            {
+                if let Some(Open { request, since, stage: Stage::CatchingUp(matched) }) =
+                    self.open.remove(&request_id)
+                    && let Operation::Try(trying) = &request.operation
                 {
-                    let scene = &mut Scene { cx, logs, ticket, account: ask.account };
+                    let scene = &mut Scene { cx, logs, request_id, account: request.account };
                     let next = trying.caught_up(scene, matched);
-                    self.go_on(scene, ask, since, next);
+                    self.go_on(scene, request, since, next);
                 }
             }
             let lanes = (0..LOGS).filter(|lane| *lane != home);
             let passed = lanes.map(|lane| logs[lane].ledger.horizon()[home]).min().unwrap_or(u64::MAX);
-            while let Some(ticket) = pop_through(&mut self.decided[home], passed) {
-                if let Some(Open { stage: Stage::Decided(outcome), .. }) = self.open.remove(&ticket) {
-                    cx.answer(ticket, outcome);
+            while let Some(request_id) = pop_through(&mut self.decided[home], passed) {
+                if let Some(Open { stage: Stage::Decided(outcome), .. }) = self.open.remove(&request_id) {
+                    cx.answer(request_id, outcome);
                 }
             }
         }
@@ -214,17 +221,19 @@ impl Requests {
         cx: &mut Context,
         logs: &mut [Replica; LOGS],
         log: usize,
-        ticket: Ticket,
+        request_id: RequestId,
         ruling: Ruling,
     ) {
         // An attempt may be in two lanes at once. Only a verdict matters from the one that it has left.
         let is_verdict = matches!(ruling, Ruling::Right(_) | Ruling::Held);
-        let awaited = |_: &Ticket, open: &mut Open| matches!(open.stage, Stage::Awaiting(awaited) if awaited == log || is_verdict);
-        let Some((_, Open { ask, since, .. })) = self.open.extract_if(ticket..=ticket, awaited).next() else {
+        let awaited = |_: &RequestId, open: &mut Open| matches!(open.stage, Stage::Awaiting(awaited) if awaited == log || is_verdict);
+        let Some((_, Open { request, since, .. })) =
+            self.open.extract_if(request_id..=request_id, awaited).next()
+        else {
             return;
         };
-        let scene = &mut Scene { cx, logs, ticket, account: ask.account };
-        let next = match &ask.operation {
+        let scene = &mut Scene { cx, logs, request_id, account: request.account };
+        let next = match &request.operation {
             Operation::Read(read) => read.passed_barrier(scene),
             Operation::Enroll(enrollment) => enrolling::ruled(enrollment, scene, ruling),
             Operation::Try(trying) => trying.ruled(scene, log, ruling),
@@ -232,36 +241,39 @@ impl Requests {
             Operation::Delete => deleting::ruled(scene),
             Operation::Fetch(_) => unreachable!("a fetch waits in the store, never here"),
         };
-        self.go_on(scene, ask, since, next);
+        self.go_on(scene, request, since, next);
     }
 
-    fn go_on(&mut self, scene: &mut Scene, ask: Ask, since: Duration, next: Next) {
-        let (ticket, account, home) = (scene.ticket, ask.account, ask.account.home());
+    fn go_on(&mut self, scene: &mut Scene, request: Request, since: Duration, next: Next) {
+        let (request_id, account, home) = (scene.request_id, request.account, request.account.home());
         let stage = match next {
             Next::Await(log) => Stage::Awaiting(log),
             Next::Settle(version) => {
-                Stage::Awaiting(settle(scene.cx, scene.logs, ticket, Milestone { account, version }))
+                Stage::Awaiting(settle(scene.cx, scene.logs, request_id, Milestone { account, version }))
             }
             Next::CatchUp { lane, matched } => {
-                self.catching_up[home].insert((scene.logs[lane].ledger.horizon()[home], ticket));
+                self.catching_up[home].insert((scene.logs[lane].ledger.horizon()[home], request_id));
                 Stage::CatchingUp(matched)
             }
             Next::Decide(outcome) => {
-                self.decided[home].insert((scene.home().last_tally(account), ticket));
+                self.decided[home].insert((scene.home().last_tally(account), request_id));
                 Stage::Decided(outcome)
             }
-            Next::Reply(outcome) => return scene.cx.answer(ticket, outcome),
+            Next::Reply(outcome) => return scene.cx.answer(request_id, outcome),
         };
-        self.open.insert(ticket, Open { ask, since, stage });
+        self.open.insert(request_id, Open { request, since, stage });
     }
 
     pub fn tick(&mut self, cx: &mut Context, logs: &mut [Replica; LOGS]) {
         self.give_up(cx, Hint::GaveUp, |cx, open| !cx.within(PATIENCE_TICKS, open.since));
         let lost = logs.each_ref().map(|log| log.consensus.reach(cx) == Reach::Lost);
-        for (&ticket, Open { ask, stage, .. }) in self.open.iter_mut().filter(|_| lost.contains(&true)) {
-            if let (Stage::Awaiting(lane), Operation::Try(trying)) = (stage, &ask.operation)
+        for (&request_id, Open { request, stage, .. }) in
+            self.open.iter_mut().filter(|_| lost.contains(&true))
+        {
+            if let (Stage::Awaiting(lane), Operation::Try(trying)) = (stage, &request.operation)
                 && lost[*lane]
-                && let Some(other) = trying.move_on(&mut Scene { cx, logs, ticket, account: ask.account })
+                && let Some(other) =
+                    trying.move_on(&mut Scene { cx, logs, request_id, account: request.account })
             {
                 *lane = other;
             }
@@ -283,13 +295,13 @@ impl Requests {
 
     /// A command that has left this box may still commit. A hint promises nothing else.
     fn give_up(&mut self, cx: &mut Context, why: Hint, over: impl Fn(&Context, &Open) -> bool) {
-        for (ticket, _) in self.open.extract_if(.., |_, open| over(cx, open)).collect::<Vec<_>>() {
-            cx.answer(ticket, Outcome::Hint(why));
+        for (request_id, _) in self.open.extract_if(.., |_, open| over(cx, open)).collect::<Vec<_>>() {
+            cx.answer(request_id, Outcome::Hint(why));
         }
     }
 }
 
-fn pop_through(queue: &mut BTreeSet<(u64, Ticket)>, index: u64) -> Option<Ticket> {
+fn pop_through(queue: &mut BTreeSet<(u64, RequestId)>, index: u64) -> Option<RequestId> {
     queue.first().filter(|(awaited, _)| *awaited <= index)?;
-    queue.pop_first().map(|(_, ticket)| ticket)
+    queue.pop_first().map(|(_, request_id)| request_id)
 }

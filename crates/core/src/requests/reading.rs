@@ -38,7 +38,7 @@ impl Read {
                 .standing(account)
                 .map_or_else(Next::from, |guesses_left| Answer::Active { guesses_left }.into()),
             Self::Recall(try_id) => {
-                home.admit(account, *try_id).map_or_else(Next::from, |_| Answer::Again.into())
+                home.comparable(account, *try_id).map_or_else(Next::from, |_| Answer::Again.into())
             }
         }
     }

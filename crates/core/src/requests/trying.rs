@@ -26,7 +26,7 @@ impl Trying {
         {
             return Next::Reply(Outcome::Answer(Answer::AllowanceSpent));
         }
-        Next::Await(place(scene.cx, scene.logs, scene.ticket, &self.attempt))
+        Next::Await(place(scene.cx, scene.logs, scene.request_id, &self.attempt))
     }
 
     pub(super) fn ruled(&self, scene: &mut Scene, log: usize, ruling: Ruling) -> Next {
@@ -62,6 +62,6 @@ impl Trying {
     /// Its lane has lost its leader, which holds up nobody who can be judged elsewhere.
     pub(super) fn move_on(&self, scene: &mut Scene) -> Option<usize> {
         can_move(scene.cx, scene.logs, &self.attempt)
-            .then(|| place(scene.cx, scene.logs, scene.ticket, &self.attempt))
+            .then(|| place(scene.cx, scene.logs, scene.request_id, &self.attempt))
     }
 }

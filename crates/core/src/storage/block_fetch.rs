@@ -63,7 +63,7 @@ impl BlockFetch {
 
     /// A short gap is not worth waiting for a neighbour to import it.
     fn choose(&self, cx: &Context, ledger: &Ledger, source: &Source) -> Option<Seat> {
-        let is_long = self.missing_bytes(ledger) > cx.pace.segment_bytes as u64 / 32;
+        let is_long = self.missing_bytes(ledger) > cx.tuning.segment_bytes as u64 / 32;
         let ahead = source.importers_ahead(cx);
         if is_long && ahead > 0 && cx.within(IMPORT_TICKS + ahead * IMPORT_STAGGER_TICKS, self.waiting_since)
         {
@@ -74,7 +74,7 @@ impl BlockFetch {
     }
 
     pub fn got_nothing(&mut self, cx: &Context) {
-        self.next_request = self.next_request.min(cx.now + cx.pace.tick / 4);
+        self.next_request = self.next_request.min(cx.now + cx.tuning.tick / 4);
     }
 
     /// A reply held valid blocks, which end at `offset`.

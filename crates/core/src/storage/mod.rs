@@ -33,7 +33,7 @@ use self::source::Source;
 use self::throttle::Throttle;
 use self::writer::Writer;
 use crate::base::hardware::Position;
-use crate::base::{Seat, Ticket};
+use crate::base::{RequestId, Seat};
 use crate::context::Context;
 use crate::disk::store::{Done, Task};
 use crate::frames::{Checkpoint, LogFrame};
@@ -106,8 +106,8 @@ impl Storage {
         self.writer.add(log_bytes, block);
     }
 
-    pub fn fetch_for(&mut self, cx: &mut Context, ledger: &Ledger, ticket: Ticket, locator: Locator) {
-        self.repair.for_client(cx, ledger, ticket, locator);
+    pub fn fetch_for(&mut self, cx: &mut Context, ledger: &Ledger, request_id: RequestId, locator: Locator) {
+        self.repair.for_client(cx, ledger, request_id, locator);
     }
 
     pub fn give_up(&mut self, cx: &mut Context, serving: bool) {

@@ -52,7 +52,7 @@ impl RangeFetch {
 
     pub fn found_missing(&mut self, cx: &mut Context, missing: &[Locator]) {
         self.store_jobs -= 1;
-        let span = cx.pace.chunk_records as Slot;
+        let span = cx.tuning.chunk_records as Slot;
         self.unasked.extend(missing.chunk_by(|a, b| a.slot / span == b.slot / span).map(<[_]>::to_vec));
         if !missing.is_empty() {
             cx.notice(Notice::FetchingRecords { log: self.log, count: missing.len(), from: self.peer });

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::{REPLY_TICKS, Source, Task};
-use crate::base::Ticket;
+use crate::base::RequestId;
 use crate::context::{Context, Outcome};
 use crate::frames::{Frame, LogFrame, Records};
 use crate::ledger::record::{Locator, Sealed, Slot};
@@ -38,7 +38,7 @@ pub(super) struct Repair {
     log: usize,
     missing: BTreeMap<Slot, Missing>,
     new: usize,
-    clients: BTreeMap<(Slot, Ticket), Duration>,
+    clients: BTreeMap<(Slot, RequestId), Duration>,
     requests: u64,
     request: Option<Request>,
 }
@@ -80,12 +80,12 @@ impl Repair {
     }
 
     /// The disk is asked first, since the record may have been on its way there.
-    pub fn for_client(&mut self, cx: &mut Context, ledger: &Ledger, ticket: Ticket, locator: Locator) {
+    pub fn for_client(&mut self, cx: &mut Context, ledger: &Ledger, request_id: RequestId, locator: Locator) {
         if !ledger.holds(&locator) || self.clients.len() >= MAX_CLIENTS {
-            return cx.answer(ticket, Outcome::Fetched(None));
+            return cx.answer(request_id, Outcome::Fetched(None));
         }
         self.missing.entry(locator.slot).or_insert(Missing { locator, round: 0, new: false });
-        self.clients.insert((locator.slot, ticket), cx.now);
+        self.clients.insert((locator.slot, request_id), cx.now);
     }
 
     fn remove(&mut self, slot: Slot) {
@@ -94,8 +94,8 @@ impl Repair {
 
     fn settle(&mut self, cx: &mut Context, slot: Slot, sealed: Option<Sealed>) {
         self.remove(slot);
-        for ((_, ticket), _) in self.clients.extract_if((slot, 0)..=(slot, Ticket::MAX), |_, _| true) {
-            cx.answer(ticket, Outcome::Fetched(sealed.map(Box::new)));
+        for ((_, request_id), _) in self.clients.extract_if((slot, 0)..=(slot, RequestId::MAX), |_, _| true) {
+            cx.answer(request_id, Outcome::Fetched(sealed.map(Box::new)));
         }
     }
 
@@ -105,8 +105,8 @@ impl Repair {
 
     pub fn give_up(&mut self, cx: &mut Context, serving: bool) {
         let late = |_: &_, since: &mut Duration| !serving || !cx.within(CLIENT_TICKS, *since);
-        for ((_, ticket), _) in self.clients.extract_if(.., late).collect::<Vec<_>>() {
-            cx.answer(ticket, Outcome::Fetched(None));
+        for ((_, request_id), _) in self.clients.extract_if(.., late).collect::<Vec<_>>() {
+            cx.answer(request_id, Outcome::Fetched(None));
         }
     }
 
@@ -121,7 +121,7 @@ impl Repair {
         }
         let Some(round) = self.missing.values().map(|one| one.round).min() else { return };
         let due = self.missing.values().filter(|one| one.round == round).map(|one| one.locator);
-        let wanted: Vec<_> = due.take(cx.pace.chunk_records).collect();
+        let wanted: Vec<_> = due.take(cx.tuning.chunk_records).collect();
         self.requests += 1;
         let (request, through) = (self.requests, ledger.through());
         let frame =

@@ -53,7 +53,7 @@ impl Scrub {
         match self.place {
             Place::Records(0) => (self.place, self.urgent) = (Place::Blocks(Head::default()), false),
             Place::Records(end) => {
-                let start = end.saturating_sub(cx.pace.chunk_records as Slot);
+                let start = end.saturating_sub(cx.tuning.chunk_records as Slot);
                 (self.place, self.next_step) = (Place::Records(start), None);
                 cx.store(
                     self.log,

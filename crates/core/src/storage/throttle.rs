@@ -34,7 +34,7 @@ impl Throttle {
     }
 
     fn cost(cx: &Context, bytes: usize) -> Duration {
-        Duration::from_secs_f64((bytes * LOGS) as f64 / cx.pace.rebuild_bytes_per_s as f64)
+        Duration::from_secs_f64((bytes * LOGS) as f64 / cx.tuning.rebuild_bytes_per_s as f64)
     }
 
     fn charge(&mut self, cx: &Context, cost: Duration) {

@@ -77,7 +77,7 @@ impl Writer {
     /// `awaited` says that a restore waits for the ledger as it is now.
     pub fn is_flush_due(&self, cx: &Context, awaited: bool) -> bool {
         self.flushing.is_none()
-            && (awaited || self.has_blocks() || self.unflushed > cx.pace.segment_bytes / 16)
+            && (awaited || self.has_blocks() || self.unflushed > cx.tuning.segment_bytes / 16)
     }
 
     pub fn flush(&mut self, cx: &mut Context, checkpoint: Checkpoint) {

@@ -55,7 +55,7 @@ impl Vault {
         } else if self.sync_at().is_none_or(|at| at > self.cx.now) {
             return;
         } else {
-            self.journal.next_sync = self.cx.now + self.cx.pace.batch / 3;
+            self.journal.next_sync = self.cx.now + self.cx.tuning.batch / 3;
             let mut edits = Vec::new();
             underway.edits = self.logs.each_mut().map(|log| log.consensus.take_edits(&mut edits));
             let mut next_segment = Vec::new();
@@ -83,7 +83,7 @@ impl Vault {
         match done {
             Done::Written { segment_bytes } => {
                 // Boxes differ in how long their segments are, so that they do not all end one at once.
-                let room = self.cx.pace.segment_bytes as u64;
+                let room = self.cx.tuning.segment_bytes as u64;
                 let room = room * 3 / 4 + room / 512 * u64::from(self.cx.me.0[1]);
                 self.journal.segment_is_full =
                     segment_bytes >= *self.journal.segment_end.get_or_insert(segment_bytes + room);

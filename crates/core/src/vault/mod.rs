@@ -10,9 +10,9 @@ use bytes::Bytes;
 use hushvault_protocol::wire::Hint;
 
 use self::journaling::Journaling;
-use crate::admission::{MAX_SIGHTINGS, Pressure, SIGHTINGS_FOR_A_BATCH, Sighting};
-use crate::base::tuning::Pace;
-use crate::base::{LOGS, Seat, Ticket};
+use crate::admission::{MAX_USAGES, Pressure, USAGES_FOR_A_BATCH, Usage};
+use crate::base::tuning::Tuning;
+use crate::base::{LOGS, RequestId, Seat};
 use crate::charter::amendment::Tenure;
 use crate::charter::order::{Incarnation, OrderError, SignedOrder};
 use crate::consensus::opening::Opening;
@@ -25,7 +25,7 @@ use crate::keys::Keys;
 use crate::ledger::Ledger;
 use crate::operator::{Notice, Status};
 use crate::replica::{Replica, Rulings};
-use crate::requests::{Ask, Orphans, Requests};
+use crate::requests::{Orphans, Request, Requests};
 
 /// A box that has had a call within this time counts as one that gateways are using.
 const CALLS_TICKS: u32 = 2;
@@ -39,7 +39,7 @@ pub struct Start {
     pub tenure: Tenure,
     /// Fresh randomness, for the incarnation.
     pub entropy: [u8; 32],
-    pub pace: Pace,
+    pub tuning: Tuning,
     /// From `Journal::open`.
     pub found: Found,
     /// From `Ledger::for_each_log`, each after its `load`. They may be loaded in parallel.
@@ -54,9 +54,9 @@ pub enum Event {
         from: Seat,
         frame: Bytes,
     },
-    Ask {
-        ticket: Ticket,
-        ask: Ask,
+    Request {
+        request_id: RequestId,
+        request: Request,
     },
     Journal(JournalDone),
     Store(StoreDone),
@@ -69,7 +69,7 @@ pub struct Vault {
     era: u32,
     logs: [Replica; LOGS],
     requests: Requests,
-    last_ask: Option<Duration>,
+    last_request: Option<Duration>,
     orphans: Orphans,
     joiners: Joiners,
     /// What this box last asked of the leaders.
@@ -86,9 +86,9 @@ pub struct Vault {
 
 impl Vault {
     /// `now` is any monotonic clock, here and below.
-    pub fn new(Start { keys, tenure, entropy, pace, found, ledgers }: Start, now: Duration) -> Self {
+    pub fn new(Start { keys, tenure, entropy, tuning, found, ledgers }: Start, now: Duration) -> Self {
         let me = Incarnation::new(tenure, &entropy);
-        let mut cx = Context::new(now, me, pace, keys);
+        let mut cx = Context::new(now, me, tuning, keys);
         if found.is_stale() {
             cx.notice(Notice::StaleDisk);
         }
@@ -99,7 +99,7 @@ impl Vault {
             cx,
             era,
             requests: Requests::default(),
-            last_ask: None,
+            last_request: None,
             orphans: Orphans::default(),
             joiners: Joiners::default(),
             last_join: None,
@@ -116,11 +116,11 @@ impl Vault {
     pub fn handle(&mut self, now: Duration, event: Event) {
         self.cx.now = now;
         match event {
-            Event::Ask { ticket, ask } if self.serves() => {
-                self.last_ask = Some(now);
-                self.requests.ask(&mut self.cx, &mut self.logs, ticket, ask)
+            Event::Request { request_id, request } if self.serves() => {
+                self.last_request = Some(now);
+                self.requests.request(&mut self.cx, &mut self.logs, request_id, request)
             }
-            Event::Ask { ticket, .. } => self.cx.answer(ticket, Outcome::Hint(Hint::NoMajority)),
+            Event::Request { request_id, .. } => self.cx.answer(request_id, Outcome::Hint(Hint::NoMajority)),
             _ if self.halted.is_some() => {}
             Event::Leave => self.cx.leaving = true,
             Event::Linked(seat) => {
@@ -154,7 +154,7 @@ impl Vault {
         // Missed ticks are not made up, so a box that wakes from a pause listens before it suspects anyone.
         let tick = now >= self.next_tick;
         if tick {
-            self.next_tick = (self.next_tick + self.cx.pace.tick).max(now + self.cx.pace.tick / 2);
+            self.next_tick = (self.next_tick + self.cx.tuning.tick).max(now + self.cx.tuning.tick / 2);
         }
         if self.halted.is_none() {
             let mut ruled: [Rulings; LOGS] = Default::default();
@@ -173,10 +173,10 @@ impl Vault {
         std::mem::take(&mut self.cx.effects)
     }
 
-    /// Passes sightings to every box, this one included.
-    pub fn spread(&mut self, sightings: impl Iterator<Item = Sighting>) {
-        self.cx.sightings.extend(sightings.take(MAX_SIGHTINGS - self.cx.sightings.len()));
-        if self.cx.sightings.len() >= SIGHTINGS_FOR_A_BATCH
+    /// Passes usages to every box, this one included.
+    pub fn spread(&mut self, usages: impl Iterator<Item = Usage>) {
+        self.cx.usages.extend(usages.take(MAX_USAGES - self.cx.usages.len()));
+        if self.cx.usages.len() >= USAGES_FOR_A_BATCH
             && self.serves()
             && let Some(log) = self.logs.iter_mut().find(|log| log.proposer.is_idle())
         {
@@ -212,7 +212,7 @@ impl Vault {
 
     pub fn wake_at(&self) -> Duration {
         // A tick waits a little for other work, which spares a busy box a wake-up.
-        let tick = self.next_tick + self.cx.pace.tick / 2;
+        let tick = self.next_tick + self.cx.tuning.tick / 2;
         let work = self
             .logs
             .iter()
@@ -282,7 +282,7 @@ impl Vault {
     }
 
     fn duty(&self) -> Duty {
-        let takes_calls = self.last_ask.is_some_and(|at| self.cx.within(CALLS_TICKS, at));
+        let takes_calls = self.last_request.is_some_and(|at| self.cx.within(CALLS_TICKS, at));
         if takes_calls || self.logs.iter().any(|log| log.consensus.leads()) {
             Duty::Clients
         } else if self.serves() {

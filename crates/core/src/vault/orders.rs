@@ -2,7 +2,7 @@
 
 use super::Vault;
 use crate::base::{LOGS, Seat, Signature};
-use crate::charter::amendment::{Amendment, Article, InForce, Tenure};
+use crate::charter::amendment::{Amendment, CharterCommand, InForce, Tenure};
 use crate::charter::order::{OrderError, OrderId, Signed, SignedOrder};
 use crate::consensus::opening::Opening;
 use crate::ledger::command::Command;
@@ -42,8 +42,8 @@ impl Vault {
             return Err(OrderError::TooManyNewChips);
         }
         let signatures = signed.signers(&in_force.charter).collect();
-        let article = Article::Amend(Signed { signatures, ..signed });
-        self.logs[0].proposer.commit(&self.cx, None, Command::Enact(article.into()));
+        let command = CharterCommand::Amend(Signed { signatures, ..signed });
+        self.logs[0].proposer.commit(&self.cx, None, Command::Enact(command.into()));
         Ok(())
     }
 

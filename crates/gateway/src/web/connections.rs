@@ -41,7 +41,7 @@ impl Connections {
     }
 
     /// A newcomer always gets in, or whoever filled the table first would own it.
-    pub fn admit(self: &Arc<Self>) -> Slot {
+    pub fn take_slot(self: &Arc<Self>) -> Slot {
         let mut table = lock(&self.table);
         let [strangers, known] = &mut table.open;
         if strangers.len() + known.len() >= self.most {
@@ -123,8 +123,8 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn strangers_push_out_each_other_and_only_the_idlest_quarter_of_the_rest() {
         let connections = Connections::new(8);
-        let known: Vec<_> = (0..8).map(|_| connections.admit()).inspect(Slot::renew).collect();
-        let strangers: Vec<_> = (0..100).map(|_| connections.admit()).collect();
+        let known: Vec<_> = (0..8).map(|_| connections.take_slot()).inspect(Slot::renew).collect();
+        let strangers: Vec<_> = (0..100).map(|_| connections.take_slot()).collect();
         assert_eq!(connections.counts(), (8, 108, 100));
         assert!(is_evicted(&known[2]).await && !is_evicted(&known[3]).await);
         assert!(is_evicted(&strangers[96]).await && !is_evicted(&strangers[97]).await);
@@ -135,7 +135,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_pass_lengthens_a_connections_life() {
         let (connections, start) = (Connections::new(8), Instant::now());
-        let (stranger, known) = (connections.admit(), connections.admit());
+        let (stranger, known) = (connections.take_slot(), connections.take_slot());
         known.renew();
         stranger.expired().await;
         assert_eq!(start.elapsed(), STRANGER_KEPT);

@@ -74,7 +74,7 @@ impl Door {
                 stream = accept(&listener) => stream,
                 _ = self.stopping.changed() => return,
             };
-            let slot = self.connections.admit();
+            let slot = self.connections.take_slot();
             let source = if self.tls.is_some() { Source::Connection(slot.number()) } else { Source::Proxy };
             let (hub, fleet_file) = (self.hub.clone(), self.fleet_file.clone());
             let visitor = Arc::new(Visitor { hub, fleet_file, slot, source, mistakes: 0.into() });

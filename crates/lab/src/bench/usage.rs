@@ -5,7 +5,7 @@ use std::sync::Mutex;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use hushvault_box::Usage;
+use hushvault_box::ProcessUsage;
 
 use super::lock;
 use super::schedule::Clock;
@@ -31,12 +31,12 @@ impl<'a> Meter<'a> {
     }
 
     pub fn read_generator(&self, time: f64) {
-        self.note(Source::Generator, Usage::of(std::process::id()), time);
+        self.note(Source::Generator, ProcessUsage::of(std::process::id()), time);
     }
 
     pub fn read_process(&self, server: &Server, time: f64) {
         let pid = server.pid();
-        self.note(Source::Server(server.member, Some(pid)), Usage::of(pid), time);
+        self.note(Source::Server(server.member, Some(pid)), ProcessUsage::of(pid), time);
     }
 
     pub async fn read_remote(&self, layout: &Layout, members: &[Member], time: f64) {
@@ -47,8 +47,8 @@ impl<'a> Meter<'a> {
         join_all(members.iter().map(read)).await;
     }
 
-    fn note(&self, source: Source, usage: Option<Usage>, time: f64) {
-        let Some(Usage { cpu, resident_bytes, open_files }) = usage else { return };
+    fn note(&self, source: Source, usage: Option<ProcessUsage>, time: f64) {
+        let Some(ProcessUsage { cpu, resident_bytes, open_files }) = usage else { return };
         let cpu_us = cpu.as_micros() as u64;
         let before = lock(&self.totals).insert(source, cpu_us);
         // A total that has gone down is a new process's.
@@ -70,9 +70,9 @@ impl<'a> Meter<'a> {
     }
 }
 
-fn from_metrics(text: &str) -> Option<Usage> {
+fn from_metrics(text: &str) -> Option<ProcessUsage> {
     let value = |name| text.lines().find_map(|line| line.strip_prefix(name)?.trim().parse::<f64>().ok());
-    Some(Usage {
+    Some(ProcessUsage {
         cpu: Duration::try_from_secs_f64(value("process_cpu_seconds_total")?).ok()?,
         resident_bytes: value("process_resident_memory_bytes")? as u64,
         open_files: value("process_open_fds").unwrap_or(0.0) as u64,

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hushvault_core::amendment::{Amendment, Change, InForce};
+use hushvault_core::amendment::{Amendment, InForce, Provision};
 use hushvault_core::charter::Charter;
 use hushvault_core::hardware::Position;
 use hushvault_core::order::{Reopening, Signed};
@@ -118,7 +118,7 @@ fn draft_for(
 /// The amendments that changed the custodians.
 pub fn successions(in_force: &InForce) -> Vec<Signed<Amendment>> {
     let amendments = in_force.amendments.iter();
-    amendments.filter(|signed| matches!(signed.order.change, Change::Custodians { .. })).cloned().collect()
+    amendments.filter(|signed| matches!(signed.order.change, Provision::Custodians { .. })).cloned().collect()
 }
 
 /// Whether a live majority still votes in every log. Such a vault is at worst electing, and needs no order.

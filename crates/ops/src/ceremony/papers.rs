@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::join_all;
 use hushvault_box::admin::SignedStatement;
-use hushvault_core::amendment::{Amendment, Change, InForce};
+use hushvault_core::amendment::{Amendment, InForce, Provision};
 use hushvault_core::charter::{PublicKey, Signature};
 use hushvault_core::order::{Order, Signed, SignedOrder};
 use hushvault_core::{Seat, Status};
@@ -37,7 +37,7 @@ pub enum Paper {
 }
 
 impl OrderFile {
-    pub async fn propose_amendment(admins: &Admins, change: Change) -> Result<Self> {
+    pub async fn propose_amendment(admins: &Admins, change: Provision) -> Result<Self> {
         let (_, in_force) = look(admins).await?;
         let order = Amendment { fleet: in_force.fleet, serial: in_force.serial() + 1, change };
         in_force.preview(&order)?;

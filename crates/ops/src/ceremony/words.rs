@@ -5,7 +5,7 @@ use std::fmt::{self, Display, Formatter};
 
 use aws_lc_rs::digest::{SHA256, digest};
 use hushvault_box::admin::Statement;
-use hushvault_core::amendment::{Amendment, Change};
+use hushvault_core::amendment::{Amendment, Provision};
 use hushvault_core::charter::PublicKey;
 use hushvault_core::edition::{Address, Edition};
 use hushvault_core::order::Reopening;
@@ -32,31 +32,31 @@ impl Display for Words<'_, OrderFile> {
     }
 }
 
-fn caution(change: &Change) -> &'static str {
+fn caution(change: &Provision) -> &'static str {
     match change {
-        Change::TopUp { .. } => {
+        Provision::TopUp { .. } => {
             "Every ten of them can destroy one person's key. Find out what spent the last."
         }
-        Change::TopUpDeletions { .. } => {
+        Provision::TopUpDeletions { .. } => {
             "Each can destroy one person's key. Check the last ones against the account service's own count."
         }
-        Change::WriteBudget { .. } => {
+        Provision::WriteBudget { .. } => {
             "Each takes memory and disk on every box for good. Check that they have room."
         }
-        Change::Custodians { .. } => {
+        Provision::Custodians { .. } => {
             "Anyone not listed loses their say for good. Confirm each key with its owner."
         }
-        Change::Issuers { .. } => {
+        Provision::Issuers { .. } => {
             "Each can spend anyone's guesses. Confirm each key with the account service."
         }
-        Change::Releases(_) => {
+        Provision::Releases(_) => {
             "Each can read the fleet's secrets, and could export them. Review its source, and rebuild it yourself."
         }
-        Change::FleetFile(_) => {
+        Provision::FleetFile(_) => {
             "Phones that take it stop using any address not listed, and records keep its cost for life. Confirm \
              who owns each name, and that the slowest phone can afford the cost."
         }
-        Change::NewChip { .. } => {
+        Provision::NewChip { .. } => {
             "That chip gets the fleet's secrets. Confirm its identity with the factory."
         }
     }
@@ -66,14 +66,16 @@ impl Display for Words<'_, Amendment> {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
         write!(f, "Amendment {}: ", self.0.serial)?;
         match &self.0.change {
-            Change::TopUp { guesses } => writeln!(f, "allow {guesses} more wrong guesses, across the fleet."),
-            Change::TopUpDeletions { deletions } => {
+            Provision::TopUp { guesses } => {
+                writeln!(f, "allow {guesses} more wrong guesses, across the fleet.")
+            }
+            Provision::TopUpDeletions { deletions } => {
                 writeln!(f, "allow {deletions} more deletions, across the fleet.")
             }
-            Change::WriteBudget { writes } => {
+            Provision::WriteBudget { writes } => {
                 writeln!(f, "allow {writes} enrollments and changes in all, counted from the founding.")
             }
-            Change::Custodians { custodians, threshold } => {
+            Provision::Custodians { custodians, threshold } => {
                 let all = custodians.len();
                 write!(
                     f,
@@ -81,12 +83,12 @@ impl Display for Words<'_, Amendment> {
                     Words(custodians)
                 )
             }
-            Change::Issuers { issuers } => {
+            Provision::Issuers { issuers } => {
                 write!(f, "from now on, accept tokens from these issuers only.\n{}", Words(issuers))
             }
-            Change::Releases(approvals) => write!(f, "from now on, {}", Words(approvals)),
-            Change::FleetFile(edition) => write!(f, "give phones a new fleet file.\n{}", Words(edition)),
-            Change::NewChip { seat, chip } => {
+            Provision::Releases(approvals) => write!(f, "from now on, {}", Words(approvals)),
+            Provision::FleetFile(edition) => write!(f, "give phones a new fleet file.\n{}", Words(edition)),
+            Provision::NewChip { seat, chip } => {
                 writeln!(f, "retire the chip in seat {seat} for good, and give the seat to\n  {chip}")
             }
         }

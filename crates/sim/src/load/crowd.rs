@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use hushvault_core::admission::{Gates, Rank};
 use hushvault_core::calls::Rehearsal;
-use hushvault_core::{Event, Outcome, Ticket};
+use hushvault_core::{Event, Outcome, RequestId};
 use hushvault_protocol::exchange::{Proof, Share};
 use hushvault_protocol::link::Room;
 
@@ -51,7 +51,7 @@ pub struct Door {
     round_ends: Duration,
     /// Those whom the gates have passed, and who do not yet add up to a person.
     passed: usize,
-    inside: BTreeMap<Ticket, u64>,
+    inside: BTreeMap<RequestId, u64>,
 }
 
 impl Door {
@@ -150,17 +150,17 @@ impl World {
 
     pub fn take_try(&mut self, machine: usize, person: u64) {
         let accounts = &self.crowd.accounts;
-        let (now, ask) = (self.now(), accounts[person as usize % accounts.len()].right_try(person));
+        let (now, request) = (self.now(), accounts[person as usize % accounts.len()].right_try(person));
         let process = self.process(machine);
-        let ticket = process.next_ticket();
-        process.door.inside.insert(ticket, person);
+        let request_id = process.next_request_id();
+        process.door.inside.insert(request_id, person);
         process.processor.spend_on_try(now);
-        self.hand(machine, Event::Ask { ticket, ask });
+        self.hand(machine, Event::Request { request_id, request });
     }
 
     /// Says whether the answer was for one of the crowd.
-    pub fn answer_crowd(&mut self, machine: usize, ticket: Ticket, outcome: &Outcome) -> bool {
-        let Some(person) = self.process(machine).door.inside.remove(&ticket) else { return false };
+    pub fn answer_crowd(&mut self, machine: usize, request_id: RequestId, outcome: &Outcome) -> bool {
+        let Some(person) = self.process(machine).door.inside.remove(&request_id) else { return false };
         let now = self.now();
         if !Rehearsal::succeeded(outcome) {
             let pause = self.back_off();

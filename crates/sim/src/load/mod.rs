@@ -11,7 +11,7 @@ mod uplink;
 use std::time::Duration;
 
 use hushvault_check::history::Got;
-use hushvault_core::Pace;
+use hushvault_core::Tuning;
 
 pub use self::crowd::{Crowd, Door};
 pub use self::processor::Processor;
@@ -40,11 +40,11 @@ enum Outage {
 }
 
 /// The real sizes, in proportion.
-pub fn pace() -> Pace {
-    let real = Pace::default();
-    Pace {
+pub fn tuning() -> Tuning {
+    let real = Tuning::default();
+    Tuning {
         segment_bytes: real.segment_bytes / SCALE,
-        window_bytes: real.window_bytes / SCALE,
+        memory_log_bytes: real.memory_log_bytes / SCALE,
         append_bytes: real.append_bytes / SCALE,
         ..real
     }

@@ -141,7 +141,7 @@ impl Changes {
     }
 
     /// Whether a box with this prefix of home would begin an exchange.
-    fn admits(&self, home: &Home, id: Id) -> bool {
+    fn may_compare(&self, home: &Home, id: Id) -> bool {
         let forgotten = self.has(Flaw::OnlyTheLastChangeRemembered) && home.makers.last() != Some(&id);
         let settled = !home.unsettled || self.has(Flaw::BeginningBeforeItIsSettled);
         settled
@@ -217,7 +217,7 @@ impl Changes {
         let charged: BTreeSet<Id> = world.wrong.iter().map(|(id, _)| *id).collect();
         world.require(WITHIN_THE_LIMIT, charged.len() <= self.scope.limit.into());
         world.require(RETRIES_ARE_FREE, world.home.in_force().iter().all(|id| !charged.contains(id)));
-        let admitted = (0..TRIES.len() as Id).filter(|id| self.admits(&world.home, *id));
+        let admitted = (0..TRIES.len() as Id).filter(|id| self.may_compare(&world.home, *id));
         world.begun.extend(admitted.map(|id| (id, world.home.version())));
         // A ticket is issued for any settled record, whether or not the reset is done.
         if self.whole_life && !world.home.unsettled && !world.home.makers.contains(&NEW_KEY) {

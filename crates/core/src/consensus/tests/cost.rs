@@ -9,7 +9,7 @@ use hushvault_protocol::fleet::Stretching;
 use hushvault_protocol::wire::NewRecord;
 
 use super::fleet::{Fleet, Member, Shape};
-use crate::admission::{Recent, Sighting};
+use crate::admission::{Recent, Usage};
 use crate::base::encode;
 use crate::context::{Context, Effect};
 use crate::frames::Batch;
@@ -41,7 +41,7 @@ fn random<const N: usize>(number: u64) -> [u8; N] {
 }
 
 fn entry(cx: &Context, first: u64) -> Vec<u8> {
-    let (mut commands, mut sightings) = (Vec::new(), Vec::new());
+    let (mut commands, mut usages) = (Vec::new(), Vec::new());
     for number in first..first + TRIES {
         let account =
             (0..).map(|salt: u64| AccountHash(random(number | salt << 40))).find(|one| one.home() == 0);
@@ -56,10 +56,10 @@ fn entry(cx: &Context, first: u64) -> Vec<u8> {
             let record = record.seal(&cx.keys, account, NO_VERSION).into();
             commands.push(Command::Enroll(Enrollment { account, version: NO_VERSION, record }));
         }
-        sightings.extend([0, 1].map(|call| Sighting::Token { name: random(number), call }));
-        sightings.push(Sighting::Account { name: random(!number), call: 0 });
+        usages.extend([0, 1].map(|call| Usage::Token { name: random(number), call }));
+        usages.push(Usage::Account { name: random(!number), call: 0 });
     }
-    encode(&Batch { origin: cx.me, number: 0, seen: cx.seen, commands, sightings })
+    encode(&Batch { origin: cx.me, number: 0, seen: cx.seen, commands, usages })
 }
 
 #[test]
@@ -80,8 +80,8 @@ fn cost_of_applying_a_try() {
             log.poll(cx, &mut Vec::new());
             let applied = Instant::now();
             for effect in cx.effects.drain(..) {
-                if let Effect::Seen(sightings) = effect {
-                    recent.note_all(cx.now, &sightings);
+                if let Effect::Usage(usages) = effect {
+                    recent.note_all(cx.now, &usages);
                 }
             }
             (applying, noting) = (applying + (applied - started), noting + applied.elapsed());
@@ -89,7 +89,7 @@ fn cost_of_applying_a_try() {
         log.consensus.node.raw.mut_store().trim(log.ledger.through(), 0);
         let each = |time: Duration| time.as_nanos() as u64 / (ENTRIES * TRIES);
         println!(
-            "round {round}: {bytes} bytes, {} ns to apply, {} ns of sightings",
+            "round {round}: {bytes} bytes, {} ns to apply, {} ns of usages",
             each(applying),
             each(noting)
         );

@@ -7,9 +7,9 @@ use std::collections::{BTreeMap, VecDeque};
 use bytes::Bytes;
 use raft::eraftpb::ConfState;
 
-use crate::admission::Sighting;
+use crate::admission::Usage;
 use crate::base::encode;
-use crate::base::tuning::Pace;
+use crate::base::tuning::Tuning;
 use crate::consensus::*;
 use crate::context::Effect;
 use crate::context::Relay;
@@ -93,15 +93,10 @@ impl Fleet {
         let mut members: Vec<_> = (0..shape.boxes).map(|seat| Member::new(shape, seat)).collect();
         let Member { cx, log } = &mut members[0];
         log.consensus.node.raw.campaign().unwrap();
-        let filler = Sighting::Token { name: [0; _], call: 0 };
-        let sightings = vec![filler; shape.entry_bytes / encode(&filler).len()];
-        let entry = encode(&Batch::<Command> {
-            origin: cx.me,
-            number: 0,
-            seen: cx.seen,
-            commands: vec![],
-            sightings,
-        });
+        let filler = Usage::Token { name: [0; _], call: 0 };
+        let usages = vec![filler; shape.entry_bytes / encode(&filler).len()];
+        let entry =
+            encode(&Batch::<Command> { origin: cx.me, number: 0, seen: cx.seen, commands: vec![], usages });
         let (links, proposed) = Default::default();
         let mut fleet = Self { shape, members, links, now_ms: 0, entry, proposed };
         fleet.run(SECOND);
@@ -242,8 +237,8 @@ impl Member {
         let mut cx = context(shape.boxes);
         (0..).zip(&mut cx.charter.seats).for_each(|(seat, holder)| holder.site = shape.site(seat));
         cx.me = incarnation(seat, 0, 0);
-        cx.pace.batch = Duration::from_millis(shape.batch_ms as u64);
-        cx.relay = Relay::new(&cx.charter, seat, cx.pace.batch);
+        cx.tuning.batch = Duration::from_millis(shape.batch_ms as u64);
+        cx.relay = Relay::new(&cx.charter, seat, cx.tuning.batch);
         cx.linked = (0..shape.boxes).filter(|other| *other != seat).collect();
         let [ledger, ..] = Ledger::for_each_log(&cx.keys);
         let mut log = Replica::new(&mut cx, 0, 0, ledger);
@@ -293,5 +288,5 @@ impl Member {
 }
 
 fn tick_ms() -> usize {
-    Pace::default().tick.as_millis() as usize
+    Tuning::default().tick.as_millis() as usize
 }

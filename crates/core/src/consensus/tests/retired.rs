@@ -4,7 +4,7 @@ use raft::eraftpb::{ConfState, Message, MessageType};
 
 use crate::base::hardware::first_term;
 use crate::base::{LOGS, PublicKey};
-use crate::charter::amendment::{Amendment, Change};
+use crate::charter::amendment::{Amendment, Provision};
 use crate::charter::order::{Incarnation, Reopening, Signed};
 use crate::consensus::message::frame_of;
 use crate::consensus::opening::Opening;
@@ -22,7 +22,7 @@ fn founders() -> Vec<Incarnation> {
 /// Whether a leader begins to seat a box that asks for seat 1, once that seat has been given to a new chip.
 fn is_let_in(generation: u8) -> bool {
     let mut cx = context(3);
-    let change = Change::NewChip { seat: 1, chip: PublicKey([7; 32]) };
+    let change = Provision::NewChip { seat: 1, chip: PublicKey([7; 32]) };
     let in_force =
         cx.keys.founding().preview(&Amendment { fleet: cx.keys.fleet(), serial: 1, change }).unwrap();
     let voters = founders().into_iter().map(Incarnation::raft_id).collect();

@@ -12,8 +12,8 @@ use std::io;
 use serde::{Deserialize, Serialize};
 
 pub(super) use self::parts::Parts;
-use super::articles::Enacted;
 use super::blocks::Tip;
+use super::charter_commands::Enacted;
 use super::{Ledger, Totals};
 use crate::base::LOGS;
 use crate::base::hardware::Disk;
@@ -35,7 +35,7 @@ pub struct Restored(Option<Ledger>);
 #[derive(Serialize, Deserialize)]
 struct Summary {
     tip: Tip,
-    articles: Vec<Enacted>,
+    charter_commands: Vec<Enacted>,
     totals: Totals,
     newly_held: VecDeque<(AccountHash, TryId)>,
 }
@@ -81,7 +81,7 @@ impl Ledger {
             accounts,
             guesses,
             tip,
-            articles,
+            charter_commands,
             totals,
             newly_held,
             log: _,
@@ -90,22 +90,22 @@ impl Ledger {
             found_damage: _,
             saved_bytes: _,
         } = self;
-        let (tip, articles, newly_held) = (tip.clone(), articles.clone(), newly_held.clone());
-        parts.write(&Summary { tip, articles, totals: *totals, newly_held })?;
+        let (tip, charter_commands, newly_held) = (tip.clone(), charter_commands.clone(), newly_held.clone());
+        parts.write(&Summary { tip, charter_commands, totals: *totals, newly_held })?;
         accounts.save(parts)?;
         guesses.save(parts)
     }
 
     fn restore<D: Disk>(mut self, parts: &mut Parts<&D>, disk: &D) -> Option<Self> {
-        let Summary { tip, articles, totals, newly_held } = parts.read()?;
+        let Summary { tip, charter_commands, totals, newly_held } = parts.read()?;
         // A box that is ahead of its own ledger file would leave a gap in it, and could not lend those blocks.
         if !tip.head.is_on(disk, self.log.into()) {
             return None;
         }
-        articles.iter().for_each(|(_, article)| self.in_force.apply(article));
+        charter_commands.iter().for_each(|(_, command)| self.in_force.apply(command));
         self.last_tallies.forget_through(tip.through);
         self.accounts.restore(parts)?;
         self.guesses.restore(parts)?;
-        Some(Self { saved_bytes: tip.head.offset, tip, articles, totals, newly_held, ..self })
+        Some(Self { saved_bytes: tip.head.offset, tip, charter_commands, totals, newly_held, ..self })
     }
 }

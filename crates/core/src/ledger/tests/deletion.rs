@@ -37,7 +37,7 @@ fn a_deletion_shows_only_once_it_is_settled_and_a_late_wrong_try_keeps_its_answe
     ledgers.settle(DELETED);
     ledgers.delete();
     assert_eq!(ledgers.standing(), Err(NoRecord::Locked));
-    assert_eq!(ledgers.home().admit(ledgers.account, id(0)), Err(Known::Wrong { guesses_left: 9 }));
+    assert_eq!(ledgers.home().comparable(ledgers.account, id(0)), Err(Known::Wrong { guesses_left: 9 }));
     assert_eq!((ledgers.home().totals.deletions, ledgers.home().totals.lockouts), (1, 0));
 }
 
@@ -51,7 +51,7 @@ fn a_change_that_a_deletion_overtakes_never_takes_effect_and_does_not_settle_the
     ledgers.settle(2);
     assert_eq!(ledgers.standing(), Err(NoRecord::Unsettled(DELETED)));
     ledgers.settle(DELETED);
-    assert_eq!(ledgers.home().admit(ledgers.account, id(RIGHT)), Err(Known::NoRecord(NoRecord::Locked)));
+    assert_eq!(ledgers.home().comparable(ledgers.account, id(RIGHT)), Err(Known::NoRecord(NoRecord::Locked)));
 }
 
 #[test]

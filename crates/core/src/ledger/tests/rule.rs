@@ -25,7 +25,10 @@ fn after_ten_wrong_tries_every_lane_is_blocked_for_ever_and_each_retry_keeps_its
     for number in 0..10 {
         ledgers.tally(3, number);
         let guesses_left = 9 - number as u8;
-        assert_eq!(ledgers.home().admit(ledgers.account, id(number)), Err(Known::Wrong { guesses_left }));
+        assert_eq!(
+            ledgers.home().comparable(ledgers.account, id(number)),
+            Err(Known::Wrong { guesses_left })
+        );
     }
     assert_eq!(ledgers.home().standing(ledgers.account), Err(NoRecord::Locked));
     assert_eq!((ledgers.home().totals.wrong_guesses, ledgers.home().totals.lockouts), (10, 1));
@@ -38,7 +41,7 @@ fn tries_count_in_the_order_of_their_tallies_and_not_of_their_holds() {
     for (lane, guesses_left) in [(3, 9), (0, 8), (4, 7)] {
         ledgers.tally(lane, lane as u64);
         assert_eq!(
-            ledgers.home().admit(ledgers.account, id(lane as u64)),
+            ledgers.home().comparable(ledgers.account, id(lane as u64)),
             Err(Known::Wrong { guesses_left })
         );
     }
@@ -71,5 +74,5 @@ fn ledgers_that_are_loaded_from_their_blocks_in_any_order_rule_as_the_first_ones
     }
     assert!((0..LOGS).all(|lane| matches!(loaded.judge(lane, RIGHT), Ruling::Declined)));
     assert_eq!(loaded.home().standing(loaded.account), Err(NoRecord::Locked));
-    assert_eq!(loaded.home().admit(loaded.account, id(3)), Err(Known::Wrong { guesses_left: 6 }));
+    assert_eq!(loaded.home().comparable(loaded.account, id(3)), Err(Known::Wrong { guesses_left: 6 }));
 }

@@ -50,7 +50,7 @@ fn restore(disk: &MemoryDisk, keys: &Keys) -> Option<[Ledger; LOGS]> {
 /// All that the rule can ask about an account.
 fn view(ledger: &Ledger, account: AccountHash) -> String {
     let tries =
-        [1, 2, RIGHT].map(|one| (ledger.admit(account, id(one)), ledger.is_charged(account, id(one))));
+        [1, 2, RIGHT].map(|one| (ledger.comparable(account, id(one)), ledger.is_charged(account, id(one))));
     let version = ledger.accounts.past(account).map(|past| past.version);
     format!("{:?}", (tries, ledger.held(account), ledger.fence(account), version))
 }

@@ -5,13 +5,13 @@ use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use hushvault_core::Vault;
-use hushvault_core::admission::{MAX_SIGHTINGS, Pressure, Recent, Sighting};
+use hushvault_core::admission::{MAX_USAGES, Pressure, Recent, Usage};
 use tokio::time::Instant;
 
 use crate::clock::FleetClock;
 use crate::lock;
 
-pub struct Board {
+pub struct AdmissionState {
     /// When the vault's clock read zero.
     pub epoch: Instant,
     pub clock: FleetClock,
@@ -23,11 +23,11 @@ pub struct Board {
 
 #[derive(Default)]
 struct Notes {
-    sightings: Vec<Sighting>,
+    usages: Vec<Usage>,
     pressure: Pressure,
 }
 
-impl Board {
+impl AdmissionState {
     pub fn new() -> Self {
         let (recent, era, longest_wait_us, notes) = Default::default();
         Self { epoch: Instant::now(), clock: FleetClock::new(), recent, era, longest_wait_us, notes }
@@ -37,14 +37,14 @@ impl Board {
         self.epoch.elapsed()
     }
 
-    pub fn report(&self, sightings: Vec<Sighting>) {
-        if !sightings.is_empty() {
-            let posted = &mut lock(&self.notes).sightings;
-            posted.extend(sightings.into_iter().take(MAX_SIGHTINGS - posted.len()));
+    pub fn report(&self, usages: Vec<Usage>) {
+        if !usages.is_empty() {
+            let posted = &mut lock(&self.notes).usages;
+            posted.extend(usages.into_iter().take(MAX_USAGES - posted.len()));
         }
     }
 
-    /// The vault's pressure, with the longest that an ask has waited for its thread since the last call.
+    /// The vault's pressure, with the longest that a request has waited for its thread since the last call.
     pub fn take_pressure(&self) -> Pressure {
         let threads = Duration::from_micros(self.longest_wait_us.swap(0, Relaxed));
         Pressure { threads, ..lock(&self.notes).pressure }
@@ -54,7 +54,7 @@ impl Board {
         self.era.load(Relaxed)
     }
 
-    pub fn ask_waited(&self, wait: Duration) {
+    pub fn request_waited(&self, wait: Duration) {
         self.longest_wait_us.fetch_max(wait.as_micros() as u64, Relaxed);
     }
 
@@ -62,7 +62,7 @@ impl Board {
     pub fn exchange(&self, now: Duration, vault: &mut Vault) {
         self.era.store(vault.era(), Relaxed);
         if let Ok(mut notes) = self.notes.try_lock() {
-            vault.spread(notes.sightings.drain(..));
+            vault.spread(notes.usages.drain(..));
             notes.pressure = vault.pressure(now);
         }
     }

@@ -1,6 +1,6 @@
 //! A bound on the connections of one port, and on how long each may keep the box waiting.
 //!
-//! A full lobby turns out whoever has kept it waiting longest. Turning newcomers away instead would let
+//! A full port turns out whoever has kept it waiting longest. Turning newcomers away instead would let
 //! a few thousand silent connections lock everyone else out.
 
 use std::collections::BTreeMap;
@@ -17,7 +17,7 @@ use crate::lock;
 /// How long to wait for a place or a file descriptor before looking again.
 const PAUSE: Duration = Duration::from_millis(10);
 
-pub struct Lobby {
+pub struct ConnectionLimit {
     places: Arc<Semaphore>,
     /// Half of the places. Were it all of them, whoever earned them first would own the port.
     reservations: Semaphore,
@@ -32,34 +32,34 @@ struct Waits {
     by_age: BTreeMap<u64, (Option<Instant>, oneshot::Sender<()>)>,
 }
 
-/// One connection's place in the lobby.
-pub struct Guest {
-    lobby: Arc<Lobby>,
-    _place: OwnedSemaphorePermit,
+/// One connection's place in the port.
+pub struct Place {
+    limit: Arc<ConnectionLimit>,
+    _permit: OwnedSemaphorePermit,
 }
 
-impl Lobby {
+impl ConnectionLimit {
     /// Serves each connection in a task of its own, for ever.
     pub async fn run<F>(
         listener: TcpListener,
         places: usize,
         patience: Duration,
-        serve: impl Fn(TcpStream, Guest) -> F,
+        serve: impl Fn(TcpStream, Place) -> F,
     ) where
         F: Future<Output: Send> + Send + 'static,
     {
-        let lobby = Arc::new(Self {
+        let limit = Arc::new(Self {
             places: Arc::new(Semaphore::new(places)),
             reservations: Semaphore::new(places / 2),
             patience,
             waits: Mutex::default(),
         });
-        tokio::spawn(lobby.clone().sweep());
+        tokio::spawn(limit.clone().sweep());
         loop {
             // At the runtime's own 128 a turn, a crowd would queue in the kernel, where nobody can refuse it.
             for _ in 0..places.div_ceil(8) {
                 match unconstrained(listener.accept()).await {
-                    Ok((stream, _)) => drop(tokio::spawn(serve(stream, lobby.admit().await))),
+                    Ok((stream, _)) => drop(tokio::spawn(serve(stream, limit.enter().await))),
                     Err(_) => sleep(PAUSE).await,
                 }
             }
@@ -67,11 +67,11 @@ impl Lobby {
         }
     }
 
-    async fn admit(self: &Arc<Self>) -> Guest {
+    async fn enter(self: &Arc<Self>) -> Place {
         let mut place = self.places.clone().try_acquire_owned().ok();
         loop {
             if let Some(place) = place {
-                return Guest { lobby: self.clone(), _place: place };
+                return Place { limit: self.clone(), _permit: place };
             }
             lock(&self.waits).by_age.pop_first();
             place = timeout(PAUSE, self.places.clone().acquire_owned()).await.ok().and_then(Result::ok);
@@ -90,7 +90,7 @@ impl Lobby {
     }
 }
 
-impl Guest {
+impl Place {
     /// Waits for the other end to do its part. `None` means that it took too long and must now go.
     pub async fn wait<T>(&self, their_part: impl Future<Output = T>) -> Option<T> {
         self.wait_since(Some(Instant::now()), their_part).await
@@ -101,21 +101,21 @@ impl Guest {
         self.wait_since(None, their_part).await
     }
 
-    /// The right to stay without waiting in the lobby's sight, and so without being turned out.
+    /// The right to stay without waiting in the port's sight, and so without being turned out.
     pub fn reserve(&self) -> Option<SemaphorePermit<'_>> {
-        self.lobby.reservations.try_acquire().ok()
+        self.limit.reservations.try_acquire().ok()
     }
 
     async fn wait_since<T>(&self, since: Option<Instant>, their_part: impl Future<Output = T>) -> Option<T> {
         let (sender, turned_out) = oneshot::channel();
         let number = {
-            let mut waits = lock(&self.lobby.waits);
+            let mut waits = lock(&self.limit.waits);
             waits.started += 1;
             let number = waits.started;
             waits.by_age.insert(number, (since, sender));
             number
         };
-        let _listed = Listed(&self.lobby, number);
+        let _listed = Listed(&self.limit, number);
         tokio::select! {
             biased;
             done = their_part => Some(done),
@@ -125,7 +125,7 @@ impl Guest {
 }
 
 /// Takes a wait off the list, even if it is dropped before its end.
-struct Listed<'a>(&'a Lobby, u64);
+struct Listed<'a>(&'a ConnectionLimit, u64);
 
 impl Drop for Listed<'_> {
     fn drop(&mut self) {
@@ -142,8 +142,8 @@ mod tests {
     async fn echo_server(places: usize, patience: Duration) -> std::net::SocketAddr {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap();
-        tokio::spawn(Lobby::run(listener, places, patience, |mut stream, guest| async move {
-            while let Some(Ok(byte)) = guest.wait(stream.read_u8()).await {
+        tokio::spawn(ConnectionLimit::run(listener, places, patience, |mut stream, place| async move {
+            while let Some(Ok(byte)) = place.wait(stream.read_u8()).await {
                 stream.write_u8(byte).await.unwrap();
             }
         }));

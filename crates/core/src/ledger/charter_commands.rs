@@ -1,0 +1,26 @@
+//! What a ledger knows of the charter: the charter commands that its log has enacted.
+
+use super::rulings::Ruling;
+use super::{Fact, Ledger};
+use crate::charter::amendment::{CharterCommand, InForce};
+use crate::ledger::Committed;
+
+/// A charter command, with the index of the entry that enacted it.
+pub(crate) type Enacted = (u64, CharterCommand);
+
+impl Ledger {
+    pub(crate) fn enact(&mut self, command: Committed<Box<CharterCommand>>) -> Ruling {
+        if self.in_force.allows(&command) {
+            self.learn(Fact::Enacted(Box::new((self.through(), CharterCommand::clone(&command)))));
+        }
+        Ruling::Passed
+    }
+
+    pub(crate) fn in_force(&self) -> &InForce {
+        &self.in_force
+    }
+
+    pub(crate) fn charter_commands_through(&self, index: u64) -> impl Iterator<Item = &CharterCommand> {
+        self.charter_commands.iter().take_while(move |(at, _)| *at <= index).map(|(_, command)| command)
+    }
+}
