@@ -60,6 +60,14 @@ const OBJECTIONS: Record<Objection, string> = {
   other_key: "this is not the backup key that the account holds",
 };
 
+/** An app that logs its outcomes, with Node's `console.log` or as JSON, must not log the backup key. */
+export function recovered(key: Uint8Array, guessesLeft: number): Key {
+  const shown = { value: () => ({ result: "key", key: "(hidden)", guessesLeft }) };
+  const outcome: Key = { result: "key", key, guessesLeft };
+  const inspect = Symbol.for("nodejs.util.inspect.custom");
+  return Object.defineProperties(outcome, { toJSON: shown, [inspect]: shown });
+}
+
 export const denied = (denial: Denial): Failure => ({ result: "denied", reason: DENIALS[denial] });
 export const objected = (objection: Objection): Failure => ({
   result: "invalid",

@@ -6,7 +6,7 @@ import { Attempt, fromTrueFleet, type Sealed } from "./attempt.js";
 import type { Call } from "./call.js";
 import { Courier } from "./courier.js";
 import type { Settings } from "./options.js";
-import { OBSTACLES, Stop, objected, type Failure, type Outcome } from "./outcome.js";
+import { OBSTACLES, Stop, objected, recovered, type Failure, type Outcome } from "./outcome.js";
 import type { Platform } from "./platform/platform.js";
 import type { Credentials } from "./protocol/credentials.js";
 import { isSameCost, isValidCost, type Fleet, type Owner, type Stretching } from "./protocol/fleet.js";
@@ -192,7 +192,7 @@ export class Session {
       case "key":
         if (asked !== "recover") return undefined;
         this.#wrong = [];
-        return { result: "key", key: this.#keyIn(answer, proved), guessesLeft: answer.guessesLeft };
+        return recovered(this.#keyIn(answer, proved), answer.guessesLeft);
       case "wrong":
         if (deed.kind !== "try") return undefined;
         this.#wrong = [...this.#wrong, deed.exchange.share].slice(0, GUESSES - 1);
