@@ -4,7 +4,8 @@ use std::ffi::OsString;
 use std::path::{Path, PathBuf};
 use std::process::{Command, ExitCode};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
+use hushvault_box::tpm::TpmError;
 use hushvault_lab::local::{self, LocalFleet};
 use hushvault_lab::page::Page;
 use hushvault_protocol::fleet::Stretching;
@@ -46,12 +47,15 @@ pub struct Shape {
 
 impl Shape {
     pub fn options(&self, dir: &Path) -> Result<local::Options> {
+        let tpms = self.chip == "tpm";
+        // Failing later would leave a folder laid out, whose shape the next `up` would keep.
+        ensure!(!tpms || cfg!(feature = "tpm"), TpmError::NotBuilt);
         Ok(local::Options {
             sites: self.sites,
             boxes_per_site: self.boxes_per_site,
             gateways_per_site: self.gateways_per_site,
             rtt_ms: self.rtt_ms,
-            tpms: self.chip == "tpm",
+            tpms,
             stretching: self.cost.stretching(),
             ..local::Options::new(this_program()?, dir)
         })

@@ -71,10 +71,13 @@ pub fn runtime(name: &str, threads: usize, niceness: i32) -> Result<Runtime> {
     Ok(builder.worker_threads(threads).thread_name(name).on_thread_start(give_way).enable_all().build()?)
 }
 
-/// It draws on a terminal only.
+/// It draws on a terminal only. A script gets one line, or a step of many minutes would look like a hang.
 pub fn progress_bar(step: &'static str, length: u64) -> ProgressBar {
     let style = ProgressStyle::with_template("{prefix:10} {bar:30} {human_pos}/{human_len} {msg}");
     let bar = ProgressBar::new(length).with_style(style.expect("the template is a valid constant"));
+    if bar.is_hidden() {
+        eprintln!("{step}: {length} to go");
+    }
     bar.with_prefix(step).with_finish(indicatif::ProgressFinish::AndLeave)
 }
 
