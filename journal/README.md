@@ -80,6 +80,7 @@ In reading order:
 - [A second client](typescript-client.md), from the document alone, and [its port to sealed calls and browsers](browser-client.md)
 - [One script of cases for every client](script-of-cases.md)
 - [Kotlin and Swift over the Rust client](kotlin-and-swift.md)
+- [A trial by a newcomer](trial-by-a-newcomer.md), in five settings, and what tripped it
 - [The audit's client, for sealed calls](audit-of-sealed-calls.md), and what its first run found
 - [Sealed calls, reviewed](sealed-calls-reviewed.md): what an attacker with every gateway could and could not do
 - [Changed fault tests, reviewed](test-changes-reviewed.md)

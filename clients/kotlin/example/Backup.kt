@@ -8,7 +8,7 @@ import kotlinx.coroutines.runBlocking
 
 fun main(arguments: Array<String>) = runBlocking {
     val (fleetFile, name, credentials) = arguments
-    val client = Client(File(fleetFile).readText(), allowTestFleets = true)
+    val client = Client(File(fleetFile).readText())
     val key = ByteArray(32).also(SecureRandom()::nextBytes)
 
     println("4821: ${checkPassword("4821")?.reason}")

@@ -4,7 +4,7 @@ import Foundation
 import Hushvault
 
 let (fleetFile, name, credentials) = (CommandLine.arguments[1], CommandLine.arguments[2], CommandLine.arguments[3])
-let client = try Client(fleetJson: String(contentsOfFile: fleetFile, encoding: .utf8), allowTestFleets: true)
+let client = try Client(fleetJson: String(contentsOfFile: fleetFile, encoding: .utf8))
 let key = Data((0..<32).map { _ in UInt8.random(in: 0...255) })
 
 print("4821:", checkPassword(password: "4821")?.reason ?? "good")

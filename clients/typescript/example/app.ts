@@ -4,8 +4,8 @@ import { Client, parseFleet, weaknessOf, type Account, type Outcome } from "hush
 import { decrypt, encrypt } from "./backup.js";
 import * as view from "./view.js";
 
-// A real app ships its fleet file, and never allows test fleets.
-const fleet = parseFleet(await (await fetch("fleet.json")).text(), { allowTestFleets: true });
+// A real app ships its fleet file.
+const fleet = parseFleet(await (await fetch("fleet.json")).text());
 const client = new Client(fleet, { fetch: view.timedFetch });
 
 // The name is what the app itself knows. It never comes from the account service.
