@@ -86,11 +86,15 @@ def within(call, start, end):
     return start + FAULT_MARGIN_S < call["start"] and call["end"] < end - FAULT_MARGIN_S
 
 
+def says_overtaken(call):
+    return call["sent"]["op"] == "change_password" and call["got"].get("reason", "").startswith("another device")
+
+
 def was_overtaken(call, writes, slack_s):
     """By design, a change of password stops if another change lands between its two halves. It must say so, and be right."""
-    rivals = [write for write in writes if write is not call and write["start"] < call["end"] + slack_s
+    rivals = [write for write in writes if not says_overtaken(write) and write["start"] < call["end"] + slack_s
               and (result(write) == "unknown" or write["end"] > call["start"] - slack_s)]
-    return call["sent"]["op"] == "change_password" and call["got"].get("reason", "").startswith("another device") and bool(rivals)
+    return says_overtaken(call) and bool(rivals)
 
 
 def service_offences(calls, faults, tally, slack_s):

@@ -77,6 +77,12 @@ def an_overtaking_by_nobody(calls):
     final["got"] = {"result": "unknown", "reason": "another device changed the record at the same moment; try again"}
 
 
+def two_overtakings_that_blame_each_other(calls):
+    final = last(calls, "locked")
+    an_overtaking_by_nobody(calls)
+    calls.append(copy.deepcopy(final))
+
+
 def a_forged_token_served(calls):
     last(calls, "key")["sent"]["trick"] = "forged"
 
@@ -94,7 +100,7 @@ CASES = [
     (the_right_password_called_wrong, "nine", "7 the right"), (the_old_password_after_a_change, "changing", "5 no order"),
     (an_answer_without_a_majority, "nine", "6 an answer"), (a_refusal_with_a_majority, "nine", "5 not served"),
     (a_forged_token_served, "nine", "7 a forged"), (a_share_that_tells, "lawless", "4 the box"),
-    (an_overtaking_by_nobody, "nine", "5 not served"),
+    (an_overtaking_by_nobody, "nine", "5 not served"), (two_overtakings_that_blame_each_other, "nine", "5 not served"),
 ]
 
 

@@ -83,6 +83,23 @@ The changes of `ee3c6fa`, checked by someone who did not make them. The run on s
 | `a_wrong_config_is_explained…` and `hostile/export.rs` | They always use stand-in files. | They do not run on TPMs. Both open a chip in a way that only a file allows. | Nothing. |
 | `a_box_without_marks…` | Before it landed, "exactly 3 chips accept" failed, and gave way to lines in three boxes' logs. | The old count was wrong, since a box that has joined the new era looks like one that accepted. But **no:** it no longer asked the chips. | The exact count is back, taken while the two boxes are cut off. The lines are still checked. |
 
+## The reviewers' own edits, the audit and the TypeScript client
+
+Two of the reviews above changed tests themselves, and the audit and the TypeScript client were ported. Someone who wrote none of that read each change beside the old test.
+
+| change | was the old test wrong? | as strict? | done about it |
+|---|---|---|---|
+| `fa0d86f`: issuers, false names, a restart | No, only loose. | Stricter: five boxes for one, seven names for four, and one more refusal. | Nothing. |
+| `962691f`: a stopping box takes no new link | Yes: a port that closed with the process satisfied it. | **It could pass without checking.** Its one assertion ran only if a warning was read before a write failed, and nothing showed that a serving box would have failed it. | The warning must be heard, and the same probe must get a link before the signal. With the box's `abort` taken out, it fails. |
+| `d55e2a8`: the client in virtual time | No. | Stricter. It only adds tests, lowers a bound from 1,500 ms to 490 and 1,060, and names one outcome where two passed. | Nothing. |
+| `4e1aced`: the simulator's `watch.rs` and `wiretap.rs` | No. | Stricter: a narrower excuse, and one more bound. | Nothing. |
+| `2a67bb7`: `check.py` excuses an overtaken change of password. It was changed after a run had failed. | Yes: such a change has sent a `finish`, so it must now be `unknown`. | Stricter for `refused`, which any reason used to excuse. But **two changes that each claimed to be overtaken excused each other,** and one such claim excused all later ones on that account. | A change that says it was overtaken is nobody's rival, and `doctor.py` has the case. On made-up calls the old rule found 0 offences and the new one 2, and a true rival still excuses. **No recorded run has met the new rule yet.** |
+| `2a67bb7`: a hint after a proof is `unknown` | Yes: a hint is not sealed, and the protocol no longer promises anything by it. | Looser by just that promise. Such a try may count once. A sealed refusal is still held to no effect. | Nothing. |
+| `affa03b`: in `retry.test.ts`, a refusal and a higher version no longer end a doubt | Yes: a gateway can deliver a copy later, or may have done so before the version rose. | Yes. Both demand `unknown`, the first for nine kinds of refusal. Virtual time has the same 10 s, and exact waits. | Nothing. |
+| `affa03b`: `locked` no longer waits for a late `wrong` | Yes: every box now answers a counted try's `finish` with its verdict. | Yes, with the next row. | Nothing. |
+| `8f64622`: the script of "locked is reported even while a proof is in doubt", changed after it failed | Yes. Its box said `again` for ever about a locked account, and a true one answers `wrong` or `locked` there. The client had just learned to ask. | The outcome is the same, but the old script was dropped, and nothing checked what was sent again. | It must be one copy of the same `finish`. The old script is back, and demands `unknown` and no other proof. |
+| `affa03b`: "a key from an older version is never written back" | No. | **No.** It had run the retry loop, and now calls one method, so a session that passed no version would pass. | A case for every client replaces the key between the two halves, on a real fleet. With the check taken out of the TypeScript client, it fails. |
+
 ## The verdict that nobody sends
 
 With lanes, a right password is answered when its lane rules, so silence from then on says "wrong". The simulator counted only

@@ -107,6 +107,24 @@ def a_new_password_and_a_new_key_hold_and_the_count_stays(stage):
 
 
 @case
+def a_change_of_password_never_writes_back_a_key_that_has_been_replaced_meanwhile(stage):
+    stage.enroll()
+    relay, replaced = stage.relay(), []
+
+    def replace_key(answer):
+        replaced.append(stage.fleet.rust("replace_key", stage.name, password=PASSWORD, key=NEW_KEY))
+        return answer
+
+    relay.tamper = once(replace_key)
+    stage.new_phone(relay.file)
+    # While its first answer is held up, the phone may recover again, and then rightly carry the new key over.
+    password = NEW_PASSWORD if stage.phone.ask("change_password", PASSWORD, NEW_PASSWORD) == "changed" else PASSWORD
+    wait_until(lambda: replaced, "the other device had its answer")
+    key = NEW_KEY if replaced == ["changed"] else stage.key
+    same(stage.fleet.rust("recover", stage.name, password=password).split()[:2], ["key", key])
+
+
+@case
 def an_account_enrolls_again_only_after_its_erasure(stage):
     stage.enroll()
     stage.expect("exists", "enroll", NEW_PASSWORD, NEW_KEY)

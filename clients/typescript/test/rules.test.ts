@@ -57,7 +57,17 @@ test("locked is reported even while a proof is in doubt", async () => {
     (await recover(box(exchange(1), "silence"), box(ANSWER.locked, ANSWER.locked))).result,
     "locked",
   );
-  assert.equal((await recover(box([exchange(1), ANSWER.locked], again, ANSWER.locked))).result, "locked");
+  const { fleet, result } = await recover(box([exchange(1), ANSWER.locked], again, ANSWER.locked));
+  const [first, ...copies] = fleet.finishes.map(({ message }) => message);
+  assert.deepEqual([result, copies], ["locked", [first]]);
+});
+
+test("a locked account whose last try is never settled is unknown, and gets no other proof", async () => {
+  for (const reply of [again, "silence"] as const) {
+    const { fleet, result } = await recover(box([exchange(1), ANSWER.locked], again, reply));
+    assert.match(result, /^unknown/);
+    for (const { message } of fleet.finishes) assert.deepEqual(message, fleet.finishes[0]!.message);
+  }
 });
 
 test("the tenth wrong try hears its verdict, though the next open finds the account locked", async () => {

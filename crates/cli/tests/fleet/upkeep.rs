@@ -68,19 +68,29 @@ async fn a_stopping_box_takes_no_new_link_and_goes_though_calls_keep_coming() {
     let mut frame = Vec::new();
     link::write(&ToBox::Call { number: 0, suspect: false, call: &status.bytes }, &mut frame);
 
+    let takes_a_link = async || {
+        let Ok(mut newcomer) = TcpStream::connect(rig.layout().boxes[0].calls()).await else { return false };
+        newcomer.write_all(GREETING).await.is_ok() && newcomer.read_u8().await.is_ok()
+    };
+    assert!(takes_a_link().await, "a box that serves speaks first");
+
     // Each call waits for a barrier in other sites, and the next is sent long before that is back.
     kill_process(Pid::from_raw(first.pid() as i32).unwrap(), Signal::TERM).unwrap();
-    let deadline = Instant::now() + PATIENCE;
-    while link.stream.write_all(&frame).await.is_ok() {
+    let (deadline, mut was_warned) = (Instant::now() + PATIENCE, false);
+    // Reading goes on after the box has hung up, so a test that has fallen behind still finds the warning.
+    loop {
+        link.stream.write_all(&frame).await.ok();
         assert!(Instant::now() < deadline, "one link keeps the box from stopping");
-        if let Ok(Some(ToGateway::State { state, .. })) = timeout(Duration::from_millis(5), link.hear()).await
-            && state.room == Room::Leaving
-            && let Ok(mut newcomer) = TcpStream::connect(rig.layout().boxes[0].calls()).await
-        {
-            newcomer.write_all(GREETING).await.ok();
-            assert!(newcomer.read_u8().await.is_err(), "a box that is leaving took a new link");
+        match timeout(Duration::from_millis(5), link.hear()).await {
+            Ok(None) => break,
+            Ok(Some(ToGateway::State { state, .. })) if state.room == Room::Leaving => {
+                was_warned = true;
+                assert!(!takes_a_link().await, "a box that is leaving took a new link");
+            }
+            _ => {}
         }
     }
+    assert!(was_warned, "the box went without a warning, so nothing was checked");
     eventually("the box has gone", async || !first.is_alive()).await;
 }
 
