@@ -51,6 +51,6 @@ ten handshakes a day each. So one stale gateway can delay a file, until a later 
 ## Limits
 
 Files do not expire, because an expiry would let a late ceremony stop every phone. So gateways can withhold one. On TPMs a reopening can
-[undo recent amendments](../docs/tpm.md#the-limit), and then two ordered files could share a serial. Ordering the file once more mends that.
+[undo amendments](../docs/tpm.md#the-limit), and then two ordered files could share a serial. Ordering the file once more mends that.
 The simulator does not issue this amendment. `crates/cli/tests/fleet/fleet_file.rs` has the tests, on five boxes,
 and one case in `clients/cases` holds the other three clients to the same.
