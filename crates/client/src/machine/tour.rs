@@ -8,6 +8,8 @@ use crate::Gateway;
 
 /// After this many refusals a call has asked three sites, of which one is on the side of any majority.
 const FREE_REFUSALS: u32 = 2;
+/// A large site has many gateways, and to find each of them dead takes longer than to go elsewhere.
+const DEAD_TO_LEAVE_A_SITE: usize = 3;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Setback {
@@ -177,12 +179,14 @@ impl Tour {
         is_news
     }
 
-    /// One dead gateway says nothing against its site, which is still the nearest.
+    /// One dead gateway says nothing against its site, which is still the nearest. Several do.
     fn leave_the_dead(&mut self) {
         self.stops[0].dead = true;
         let site = self.current().site;
-        match self.stops.iter().find(|stop| !stop.dead && stop.gateway.site == site) {
-            Some(sibling) => self.go_to(sibling.gateway),
+        let dead_here = self.stops.iter().filter(|stop| stop.dead && stop.gateway.site == site).count();
+        let stay = dead_here < DEAD_TO_LEAVE_A_SITE;
+        match self.stops.iter().find(|stop| !stop.dead && (stop.gateway.site == site) == stay) {
+            Some(next) => self.go_to(next.gateway),
             None => self.move_on(),
         }
     }

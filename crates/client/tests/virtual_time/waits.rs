@@ -1,13 +1,19 @@
 //! What faults cost a person, and what retries cost the fleet.
 
+use std::sync::Arc;
 use std::time::Duration;
 
+use hushvault_client::machine::{Fleet, Session};
 use hushvault_client::{Obstacle, Options, Outcome};
 use hushvault_protocol::wire::Hint;
+use rand::SeedableRng;
+use rand::rngs::StdRng;
 
 use crate::requests::enroll;
 use crate::vault::{COMMIT, PASSWORD};
-use crate::world::{GOOD, HOME, Link, Mood, NONE, POOR, Udp, World, at_home, is_finish, ms};
+use crate::world::{
+    GOOD, HOME, Link, Mood, NONE, POOR, Udp, World, at_home, credentials, fleet_file, is_finish, ms,
+};
 
 /// The links at their slowest, without loss.
 fn steady() -> [(Link, Duration); 3] {
@@ -102,6 +108,22 @@ fn a_refused_connection_moves_the_datagrams_on_when_nothing_else_says_that_a_sit
         world.mood =
             Box::new(|gateway, _| if gateway.site == HOME { Mood::DeadInACrowd } else { Mood::Serving });
         assert!(world.wait_for_key() <= ms(300));
+    }
+}
+
+#[test]
+fn a_phone_does_not_knock_at_every_gateway_of_a_large_dead_site() {
+    let mut file = fleet_file();
+    file.sites[HOME] = vec![file.sites[HOME][0].clone(); 12];
+    let fleet = Arc::new(Fleet::new(file).unwrap());
+    for seed in 0..20 {
+        let mut world = World::new(seed, NONE, at_home());
+        let mut random = StdRng::seed_from_u64(seed);
+        world.session = Session::new(fleet.clone(), "ana", credentials(), at_home(), &mut random).unwrap();
+        world.mood =
+            Box::new(|gateway, _| if gateway.site == HOME { Mood::DeadInACrowd } else { Mood::Serving });
+        assert!(world.wait_for_key() <= ms(300));
+        assert!(world.seen.connections <= 4, "{}", world.seen.connections);
     }
 }
 
