@@ -5,7 +5,8 @@ use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use hushvault_core::Vault;
-use hushvault_core::admission::{MAX_USAGES, Pressure, Recent, Usage};
+use hushvault_core::admission::{Pressure, Recent, Usage};
+use hushvault_core::tuning::MAX_USAGES;
 use tokio::time::Instant;
 
 use crate::clock::FleetClock;

@@ -15,7 +15,7 @@ use tokio::sync::{SetOnce, oneshot};
 use tokio::time::timeout;
 
 use crate::admin::SignedFleet;
-use crate::admin::server::{self, Admin};
+use crate::admin::server::Admin;
 use crate::any_chip::{AnyChip, Offer};
 use crate::calls::Calls;
 use crate::config::Config;
@@ -26,19 +26,11 @@ use crate::handle::Input;
 use crate::metrics::Metrics;
 use crate::peers::{self, Addresses, ChipTls, Member, Peers};
 use crate::sockets::Port;
+use crate::tuning::{
+    ADMIN_CONNECTIONS, CHIP_PATIENCE, HANDSHAKES, MAX_LINKS, MIN_LINKS, OWN_FILES, PORT_PATIENCE,
+    STOP_PATIENCE,
+};
 use crate::{disk_format, ledgers, process, random, tpm};
-
-const CHIP_PATIENCE: Duration = Duration::from_secs(5);
-/// Ports close a moment after the chip is free, when a predecessor is still dying.
-const PORT_PATIENCE: Duration = Duration::from_secs(2);
-/// How long a graceful stop may take. It is more than the longest wait for a verdict, and leaves a busy
-/// machine a second to end the process within the five that operators are promised.
-const STOP_PATIENCE: Duration = Duration::from_secs(4);
-/// File descriptors kept for the disk and the runtimes.
-const OWN_FILES: usize = 160;
-/// Links from gateways, and from strangers. This bounds their memory where the limit on open files does not.
-const MAX_LINKS: usize = 2048;
-const MIN_LINKS: usize = 64;
 
 /// Runs a box until SIGTERM, which stops it gracefully, or SIGINT, which stops it at once. It takes over the
 /// process, which must exit when this returns.
@@ -221,7 +213,7 @@ fn open_disk(folder: &Path) -> io::Result<FileDisk> {
 /// Gateways get the file descriptors that nothing else can need, so they cannot starve peers or the disk.
 fn max_links(peers: usize) -> Result<usize, BoxError> {
     let limit = process::raise_file_limit();
-    let spare = limit.saturating_sub(OWN_FILES + 4 * peers + peers::HANDSHAKES + server::CONNECTIONS);
+    let spare = limit.saturating_sub(OWN_FILES + 4 * peers + HANDSHAKES + ADMIN_CONNECTIONS);
     if spare < MIN_LINKS { Err(BoxError::FileLimit(limit)) } else { Ok(spare.min(MAX_LINKS)) }
 }
 

@@ -10,9 +10,7 @@ use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 use hushvault_core::Seat;
 
 use crate::lock;
-
-/// Pings come late and tell whole seconds, so a clock that is nearly right is better than what they say.
-const TOLERANCE: Duration = Duration::from_secs(10);
+use crate::tuning::CLOCK_TOLERANCE;
 
 pub struct FleetClock {
     began: Instant,
@@ -54,7 +52,7 @@ impl FleetClock {
         // The median of all is this box's own time, unless that lies outside the middle of its peers'.
         let (low, high) = (peer(sorted.len().saturating_sub(1) / 2), peer(sorted.len() / 2));
         let median = own.max(low).min(high);
-        UNIX_EPOCH + if own.abs_diff(median) > TOLERANCE { median } else { own }
+        UNIX_EPOCH + if own.abs_diff(median) > CLOCK_TOLERANCE { median } else { own }
     }
 }
 

@@ -13,9 +13,7 @@ use tokio::task::{unconstrained, yield_now};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::lock;
-
-/// How long to wait for a place or a file descriptor before looking again.
-const PAUSE: Duration = Duration::from_millis(10);
+use crate::tuning::ACCEPT_PAUSE;
 
 pub struct ConnectionLimit {
     places: Arc<Semaphore>,
@@ -60,7 +58,7 @@ impl ConnectionLimit {
             for _ in 0..places.div_ceil(8) {
                 match unconstrained(listener.accept()).await {
                     Ok((stream, _)) => drop(tokio::spawn(serve(stream, limit.enter().await))),
-                    Err(_) => sleep(PAUSE).await,
+                    Err(_) => sleep(ACCEPT_PAUSE).await,
                 }
             }
             yield_now().await;
@@ -74,7 +72,8 @@ impl ConnectionLimit {
                 return Place { limit: self.clone(), _permit: place };
             }
             lock(&self.waits).by_age.pop_first();
-            place = timeout(PAUSE, self.places.clone().acquire_owned()).await.ok().and_then(Result::ok);
+            place =
+                timeout(ACCEPT_PAUSE, self.places.clone().acquire_owned()).await.ok().and_then(Result::ok);
         }
     }
 

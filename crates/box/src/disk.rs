@@ -8,8 +8,7 @@ use std::path::{Path, PathBuf};
 
 use hushvault_core::hardware::Disk;
 
-/// Past this many open files, those with nothing to sync are closed.
-const MAX_OPEN: usize = 32;
+use crate::tuning::MAX_OPEN_FILES;
 
 /// One thread's view of the folder.
 pub struct FileDisk {
@@ -38,7 +37,7 @@ impl FileDisk {
 
     fn for_writing(&mut self, name: &str) -> io::Result<&mut OpenFile> {
         if !self.open.contains_key(name) {
-            if self.open.len() >= MAX_OPEN {
+            if self.open.len() >= MAX_OPEN_FILES {
                 self.open.retain(|_, open| open.unsynced);
             }
             let mut options = OpenOptions::new();

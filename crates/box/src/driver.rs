@@ -21,9 +21,7 @@ use crate::disk::FileDisk;
 use crate::handle::{Input, Requested, VaultHandle};
 use crate::metrics::Metrics;
 use crate::outbox::Outbox;
-
-/// How many inputs, and how many requests, may wait for the vault. Past that their senders wait.
-const QUEUE: usize = 1024;
+use crate::tuning::VAULT_QUEUE;
 
 pub struct Driver {
     vault: Vault,
@@ -51,8 +49,8 @@ impl Driver {
         stores: [Store<FileDisk>; LOGS],
         metrics: Arc<Metrics>,
     ) -> io::Result<(Self, VaultHandle)> {
-        let (input_sender, inputs) = mpsc::channel(QUEUE);
-        let (request_sender, requests) = mpsc::channel(QUEUE);
+        let (input_sender, inputs) = mpsc::channel(VAULT_QUEUE);
+        let (request_sender, requests) = mpsc::channel(VAULT_QUEUE);
         let in_force = watch::Sender::new(Arc::new(vault.in_force().clone()));
         let admission = Arc::new(AdmissionState::new());
         let handle = VaultHandle::new(input_sender, request_sender, admission.clone(), in_force.subscribe());
@@ -94,12 +92,12 @@ impl Driver {
         loop {
             tokio::select! {
                 biased;
-                1.. = self.inputs.recv_many(&mut inputs, QUEUE) => {}
-                1.. = self.requests.recv_many(&mut requests, QUEUE) => {}
+                1.. = self.inputs.recv_many(&mut inputs, VAULT_QUEUE) => {}
+                1.. = self.requests.recv_many(&mut requests, VAULT_QUEUE) => {}
                 rung = alarm.rings() => set_for = rung.map(|()| None)?,
             }
-            inputs.extend(std::iter::from_fn(|| self.inputs.try_recv().ok()).take(QUEUE));
-            requests.extend(std::iter::from_fn(|| self.requests.try_recv().ok()).take(QUEUE));
+            inputs.extend(std::iter::from_fn(|| self.inputs.try_recv().ok()).take(VAULT_QUEUE));
+            requests.extend(std::iter::from_fn(|| self.requests.try_recv().ok()).take(VAULT_QUEUE));
             let now = self.admission.now();
             inputs.drain(..).for_each(|input| self.take(now, input));
             requests.drain(..).for_each(|request| self.take_request(now, request));

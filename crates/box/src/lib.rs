@@ -33,6 +33,7 @@ mod peers;
 mod process;
 mod sockets;
 pub mod tpm;
+mod tuning;
 
 pub use boot::{run, save_tables};
 pub use chip::{ChipError, FileChip};

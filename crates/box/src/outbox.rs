@@ -4,14 +4,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use hushvault_core::MAX_FRAME;
+use hushvault_core::tuning::{LINK_QUEUE_BYTES, MAX_FRAME};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::time::Instant;
 
-pub const QUEUE_BYTES: usize = 4 * MAX_FRAME;
-
-/// The runtime's timers fire up to 2 ms late, and by this much on average.
-const TIMER_LATENESS: Duration = Duration::from_millis(1);
+use crate::tuning::TIMER_LATENESS;
 
 /// The vault's end of a link's queue. Dropping it ends the link.
 pub struct Outbox {
@@ -35,7 +32,7 @@ impl Outbox {
     pub fn new(delay: Duration) -> (Self, Queue) {
         let (queue, receiver) = mpsc::unbounded_channel();
         let delay = delay.saturating_sub(TIMER_LATENESS);
-        (Self { queue, room: Arc::new(Semaphore::new(QUEUE_BYTES)), delay }, Queue(receiver))
+        (Self { queue, room: Arc::new(Semaphore::new(LINK_QUEUE_BYTES)), delay }, Queue(receiver))
     }
 
     /// Never waits: a slow peer loses frames, and slows nobody else.

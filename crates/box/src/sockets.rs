@@ -7,8 +7,7 @@ use std::time::{Duration, Instant};
 use socket2::{Domain, SockRef, Socket, Type};
 use tokio::net::{TcpListener, TcpStream};
 
-/// The kernel cuts this to `net.core.somaxconn`.
-const BACKLOG: i32 = 65_535;
+use crate::tuning::LISTEN_BACKLOG;
 
 pub const CUBIC: &[u8] = b"cubic";
 pub const BBR: &[u8] = b"bbr";
@@ -30,7 +29,7 @@ impl Port {
             }
             std::thread::sleep(Duration::from_millis(20));
         }
-        socket.listen(BACKLOG)?;
+        socket.listen(LISTEN_BACKLOG)?;
         // Acknowledgements ride on replies. Connections inherit this too, but only if it is set after listening.
         socket.set_tcp_quickack(false)?;
         Ok(Self(socket.into()))

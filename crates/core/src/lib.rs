@@ -49,15 +49,14 @@ mod requests;
 mod storage;
 mod vault;
 
-pub use base::tuning::Tuning;
-pub use base::{LOGS, RequestId, Seat, encode, hardware};
+pub use base::tuning::{MAX_FRAME, Tuning};
+pub use base::{LOGS, RequestId, Seat, encode, hardware, tuning};
 pub use charter::{amendment, edition, order, releases};
 #[cfg(feature = "replay")]
 pub use consensus::replay;
 pub use context::{Effect, Outcome};
 pub use disk::journal::{Found, Journal, JournalDone, JournalJob};
 pub use disk::store::{Store, StoreDone, StoreJob};
-pub use frames::MAX_FRAME;
 pub use ledger::Ledger;
 pub use ledger::record::Locator;
 pub use ledger::saved::{Restored, SavedTables};

@@ -1,7 +1,6 @@
 //! Answers the admin API's calls.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use hushvault_core::Status;
 use hushvault_core::amendment::Amendment;
@@ -21,11 +20,7 @@ use crate::http::{BadRequest, Connection, Request};
 use crate::metrics::Metrics;
 use crate::tpm::evidence::{Challenge, Claim, Evidence};
 use crate::tpm::{self, TpmError, TpmHandle};
-
-pub const CONNECTIONS: usize = 64;
-const PATIENCE: Duration = Duration::from_secs(10);
-/// Room for a charter of 255 seats.
-const MAX_REQUEST: usize = 64 << 10;
+use crate::tuning::{ADMIN_CONNECTIONS, ADMIN_PATIENCE, MAX_ADMIN_REQUEST_BYTES};
 
 const TEXT: &str = "text/plain; charset=utf-8";
 const BAD_REQUEST: &str = "400 Bad Request";
@@ -69,14 +64,14 @@ pub struct Problem(&'static str, String);
 
 impl Admin {
     pub async fn run(self: Arc<Self>, listener: TcpListener) {
-        ConnectionLimit::run(listener, CONNECTIONS, PATIENCE, move |tcp, place| {
+        ConnectionLimit::run(listener, ADMIN_CONNECTIONS, ADMIN_PATIENCE, move |tcp, place| {
             self.clone().serve(tcp, place)
         })
         .await;
     }
 
     async fn serve(self: Arc<Self>, tcp: TcpStream, place: Place) {
-        let mut connection = Connection::new(tcp, MAX_REQUEST);
+        let mut connection = Connection::new(tcp, MAX_ADMIN_REQUEST_BYTES);
         while let Some(Some(call)) = place.wait(connection.next(decode)).await {
             match async { self.answer(call?).await }.await {
                 Ok((content_type, body)) => connection.respond("200 OK", content_type, body.as_bytes()),

@@ -15,9 +15,7 @@ use tokio::time::{Instant, sleep};
 use crate::handle::VaultHandle;
 use crate::lock;
 use crate::metrics::Metrics;
-
-/// How late the runtime's timers are when it has nothing else to do.
-const TIMER_SLACK: Duration = Duration::from_millis(2);
+use crate::tuning::TIMER_SLACK;
 
 pub struct Admission {
     gates: Mutex<Gates>,

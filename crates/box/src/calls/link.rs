@@ -18,24 +18,10 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use super::Calls;
 use crate::connection_limit::Place;
 use crate::lock;
-
-/// Calls that one thread takes together: about a millisecond's work. A longer batch is spread over threads.
-const BATCH: usize = 8;
-/// On all links together. It bounds the memory that calls can hold.
-const MAX_UNDER_WAY_IN_ALL: usize = 4 * MAX_UNDER_WAY;
-const READ_BYTES: usize = 32 << 10;
-/// While this much waits to be written, nothing is read, so a sender that never reads piles nothing up.
-const MAX_UNSENT_BYTES: usize = 64 << 10;
-/// How long a stranger's link is left unread after a call of its own was refused. Even refusals cost time, and
-/// to close the link would only bring its sender back with another.
-const STRANGERS_PAUSE: Duration = Duration::from_millis(20);
-/// What a ping, or a frame that holds no envelope, costs its link in time unread. Neither meets a gate, and thousands
-/// fit in one read. A gateway sends no such scraps, and a ping at most every few milliseconds.
-const IDLE_FRAME: Duration = Duration::from_millis(2);
-/// So much of that time is forgiven, so that a gateway's link never waits.
-const IDLE_CREDIT: Duration = Duration::from_millis(500);
-/// The rest of a read waits until so many are paid for. Otherwise each new link would bring thousands for free.
-const IDLE_AT_ONCE: u32 = 32;
+use crate::tuning::{
+    CALLS_IN_A_BATCH, IDLE_AT_ONCE, IDLE_CREDIT, IDLE_FRAME, MAX_UNDER_WAY_IN_ALL, MAX_UNSENT_BYTES,
+    READ_BYTES, STRANGERS_PAUSE,
+};
 
 struct Link {
     calls: Arc<Calls>,
@@ -147,7 +133,7 @@ impl Link {
             }
         }
         while let Some(vault) = self.calls.vault.get().filter(|_| !admitted.is_empty()) {
-            let batch = admitted.drain(..admitted.len().min(BATCH)).collect();
+            let batch = admitted.drain(..admitted.len().min(CALLS_IN_A_BATCH)).collect();
             tokio::spawn(self.calls.clone().serve(vault.clone(), batch));
         }
         Ok(Taken { all_welcome, idle })

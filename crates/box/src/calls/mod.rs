@@ -30,13 +30,7 @@ use crate::handle::VaultHandle;
 use crate::metrics::Metrics;
 use crate::process;
 use crate::sockets::Port;
-
-/// Threads for reading records that are not in the page cache.
-const DISK_READERS: usize = 32;
-const REOPEN_FILES: Duration = Duration::from_secs(1);
-/// How long calls may go on arriving after the gateways have been told that this box is leaving.
-const LAST_ARRIVALS: Duration = Duration::from_millis(200);
-const DRAIN_POLL: Duration = Duration::from_millis(10);
+use crate::tuning::{DISK_READERS, DRAIN_POLL, LAST_ARRIVALS, REOPEN_FILES};
 
 pub struct Calls {
     keys: Arc<Keys>,

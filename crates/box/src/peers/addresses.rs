@@ -3,14 +3,12 @@
 
 use std::io;
 use std::path::PathBuf;
-use std::time::Duration;
 
 use hushvault_core::Seat;
 use tokio::sync::watch;
 
 use crate::config::Config;
-
-const GLANCE: Duration = Duration::from_secs(1);
+use crate::tuning::CONFIG_GLANCE;
 
 pub struct Addresses(watch::Receiver<Vec<String>>);
 
@@ -22,7 +20,7 @@ impl Addresses {
         std::thread::Builder::new().name("config".into()).spawn(move || {
             let mut was_sound = true;
             loop {
-                std::thread::sleep(GLANCE);
+                std::thread::sleep(CONFIG_GLANCE);
                 let sound = Config::load(&config).ok().filter(|config| config.peers.len() == seats);
                 if std::mem::replace(&mut was_sound, sound.is_some()) && sound.is_none() {
                     tracing::warn!(

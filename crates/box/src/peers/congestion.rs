@@ -13,18 +13,9 @@ use tokio::net::TcpStream;
 use tokio::time::Instant;
 
 use crate::sockets::{BBR, CUBIC};
-
-/// With no more than this left to the kernel, a link that backs up shows in the time that a write takes.
-const UNSENT_BYTES: u32 = 16 << 10;
-const SLOW_WRITE: Duration = Duration::from_millis(30);
-/// A single burst, such as a follower's catching up, is over before BBR's first pause.
-const FIRST_SPELL: Duration = Duration::from_secs(8);
-const LONGEST_SPELL: Duration = Duration::from_secs(600);
-/// If CUBIC fails again within this time, the next spell of BBR is twice as long.
-const RELAPSE: Duration = Duration::from_secs(30);
-/// A link is busy if it carried this much in its last such span. Even a lossy path gives CUBIC twice that.
-const BUSY_BYTES: usize = 128 << 10;
-const BUSY_SPAN: Duration = Duration::from_millis(500);
+use crate::tuning::{
+    BUSY_BYTES, BUSY_SPAN, FIRST_SPELL, KERNEL_UNSENT_BYTES, LONGEST_SPELL, RELAPSE, SLOW_WRITE,
+};
 
 pub struct Congestion {
     socket: Socket,
@@ -34,7 +25,7 @@ pub struct Congestion {
 impl Congestion {
     pub fn of(tcp: &TcpStream) -> io::Result<Self> {
         let socket = SockRef::from(tcp).try_clone()?;
-        socket.set_tcp_notsent_lowat(UNSENT_BYTES)?;
+        socket.set_tcp_notsent_lowat(KERNEL_UNSENT_BYTES)?;
         Ok(Self { socket, choice: Choice::default() })
     }
 

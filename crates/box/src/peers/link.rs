@@ -11,14 +11,7 @@ use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
 use crate::clock;
 use crate::outbox::Queue;
-
-const PING_AFTER: Duration = Duration::from_secs(1);
-
-/// TCP would retry a dead path for minutes, and ever more slowly.
-const SILENCE: Duration = Duration::from_secs(3);
-
-/// Frames are gathered into one write until it is this large.
-const WRITE_BYTES: usize = 64 << 10;
+use crate::tuning::{PEER_SILENCE, PING_AFTER, WRITE_BYTES};
 
 /// Writes what is posted until the link fails or is replaced, and reports each write's bytes and time.
 pub async fn send(
@@ -88,7 +81,7 @@ async fn read_u32(stream: &mut (impl AsyncRead + Unpin)) -> io::Result<u32> {
 /// A large frame on a slow path may take any time, so long as bytes keep coming.
 async fn fill(stream: &mut (impl AsyncRead + Unpin), mut buffer: &mut [u8]) -> io::Result<()> {
     while !buffer.is_empty() {
-        let read = timeout(SILENCE, stream.read_buf(&mut buffer)).await;
+        let read = timeout(PEER_SILENCE, stream.read_buf(&mut buffer)).await;
         if read.map_err(|_| io::Error::other("the peer fell silent"))?? == 0 {
             return Err(ErrorKind::UnexpectedEof.into());
         }
@@ -98,8 +91,10 @@ async fn fill(stream: &mut (impl AsyncRead + Unpin), mut buffer: &mut [u8]) -> i
 
 #[cfg(test)]
 mod tests {
+    use hushvault_core::tuning::LINK_QUEUE_BYTES;
+
     use super::*;
-    use crate::outbox::{Outbox, QUEUE_BYTES};
+    use crate::outbox::Outbox;
 
     fn link(delay: Duration) -> (Outbox, tokio::io::DuplexStream) {
         let (near, far) = tokio::io::duplex(1000);
@@ -123,9 +118,9 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn pings_keep_an_idle_link_up_and_silence_ends_it() {
         let (_outbox, mut far) = link(Duration::ZERO);
-        assert!(timeout(10 * SILENCE, receive(&mut far, drop)).await.is_err());
+        assert!(timeout(10 * PEER_SILENCE, receive(&mut far, drop)).await.is_err());
         let (_near, mut silent) = tokio::io::duplex(1);
-        assert!(timeout(2 * SILENCE, receive(&mut silent, drop)).await.unwrap().is_err());
+        assert!(timeout(2 * PEER_SILENCE, receive(&mut silent, drop)).await.unwrap().is_err());
     }
 
     #[test]
@@ -133,7 +128,7 @@ mod tests {
         let (outbox, _queue) = Outbox::new(Duration::ZERO);
         let frame = Bytes::from(vec![0; 1 << 20]);
         let taken = (0..100).filter(|_| outbox.post(Instant::now(), frame.clone()).is_ok()).count();
-        assert_eq!(taken, QUEUE_BYTES / frame.len() - 1);
+        assert_eq!(taken, LINK_QUEUE_BYTES / frame.len() - 1);
     }
 
     #[tokio::test]

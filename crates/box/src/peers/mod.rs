@@ -30,12 +30,7 @@ use crate::connection_limit::{ConnectionLimit, Place};
 use crate::handle::{Input, VaultHandle};
 use crate::metrics::Metrics;
 use crate::outbox::Outbox;
-
-/// How many callers may be in the middle of a handshake.
-pub const HANDSHAKES: usize = 128;
-const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(3);
-const FIRST_BACKOFF: Duration = Duration::from_millis(50);
-const LONGEST_BACKOFF: Duration = Duration::from_millis(400);
+use crate::tuning::{FIRST_BACKOFF, HANDSHAKE_PATIENCE, HANDSHAKES, LONGEST_BACKOFF};
 
 pub struct Peers {
     pub member: Member,

@@ -2,7 +2,6 @@
 
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
 
 use hushvault_core::charter::PublicKey;
 use rustls::crypto::{CryptoProvider, aws_lc_rs};
@@ -17,12 +16,7 @@ use crate::certificates::{ed25519_key, forbid_resumption};
 use crate::chip::{CHIP_NAME, Device};
 use crate::sockets;
 use crate::tpm::TpmHandle;
-
-/// Shorter than TCP's own backoff, so that a healed network is used at once.
-const CONNECT_PATIENCE: Duration = Duration::from_secs(1);
-
-/// rustls alone would make a system call for every 4 KiB.
-const READ_BUFFER: usize = 32 << 10;
+use crate::tuning::{CONNECT_PATIENCE, TLS_READ_BYTES};
 
 pub type Stream = TlsStream<BufReader<TcpStream>>;
 
@@ -76,13 +70,13 @@ impl ChipTls {
     pub async fn connect(&self, address: &str) -> io::Result<Certified> {
         let tcp = tokio::time::timeout(CONNECT_PATIENCE, sockets::connect(address)).await??;
         let name = ServerName::try_from(CHIP_NAME).map_err(io::Error::other)?;
-        let stream = self.connector.connect(name, BufReader::with_capacity(READ_BUFFER, tcp)).await?;
+        let stream = self.connector.connect(name, BufReader::with_capacity(TLS_READ_BYTES, tcp)).await?;
         let (chip, channel) = identify(stream.get_ref().1).map_err(io::Error::other)?;
         Ok(Certified { stream: stream.into(), chip, channel })
     }
 
     pub async fn accept(&self, tcp: TcpStream) -> io::Result<Certified> {
-        let stream = self.acceptor.accept(BufReader::with_capacity(READ_BUFFER, tcp)).await?;
+        let stream = self.acceptor.accept(BufReader::with_capacity(TLS_READ_BYTES, tcp)).await?;
         let (chip, channel) = identify(stream.get_ref().1).map_err(io::Error::other)?;
         Ok(Certified { stream: stream.into(), chip, channel })
     }

@@ -2,7 +2,6 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::time::Duration;
 
 use hushvault_core::hardware::Position;
 use prometheus_client::metrics::counter::Counter;
@@ -10,8 +9,7 @@ use tokio::time::sleep;
 
 use super::{Anchor, TpmError, TpmHandle};
 use crate::handle::{Input, VaultHandle};
-
-const GLANCE: Duration = Duration::from_millis(100);
+use crate::tuning::TPM_GLANCE;
 
 /// Ends only when the box must stop: its TPM has failed, or its release is retired. Without a TPM it never does.
 pub async fn keep(tpm: Option<Arc<TpmHandle>>, vault: &VaultHandle, writes: &Counter) -> TpmError {
@@ -20,7 +18,7 @@ pub async fn keep(tpm: Option<Arc<TpmHandle>>, vault: &VaultHandle, writes: &Cou
     let count_writes = async {
         loop {
             writes.inc_by(tpm.writes() - writes.get());
-            sleep(GLANCE).await;
+            sleep(TPM_GLANCE).await;
         }
     };
     tokio::select! {
@@ -51,7 +49,7 @@ async fn follow(tpm: &Arc<TpmHandle>, anchor: &Anchor, vault: &VaultHandle) -> R
             aside(tpm, |anchor| anchor.approve(next)).await?;
             tracing::info!(serial, "the TPM now unseals for the releases of this amendment, and no others");
         }
-        sleep(GLANCE).await;
+        sleep(TPM_GLANCE).await;
     }
 }
 
@@ -76,7 +74,7 @@ async fn regain(tpm: &Arc<TpmHandle>, anchor: &Anchor, vault: &VaultHandle) -> R
             tracing::info!("the chip has its marks again");
             return Ok(());
         }
-        sleep(GLANCE).await;
+        sleep(TPM_GLANCE).await;
     }
 }
 

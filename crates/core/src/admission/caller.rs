@@ -6,13 +6,8 @@ use hushvault_protocol::token::Fingerprint;
 
 use super::recent::Name;
 use super::{Rank, Recent, Usage};
+use crate::base::tuning::{BUSY_ACCOUNT_CALLS, HOSTILE_CALLS, REPEATED_CALLS};
 use crate::keys::AccountHash;
-
-/// A person needs a token for an `open` and a few tries.
-const REPEATED_CALLS: u32 = 7;
-/// More than an `open` and all ten guesses.
-const HOSTILE_CALLS: u32 = 13;
-const BUSY_ACCOUNT_CALLS: u32 = 4;
 
 /// Who sent a call, as far as a valid token says.
 #[derive(Clone, Copy)]

@@ -10,6 +10,9 @@ use hushvault_protocol::link::Room;
 use strum::{EnumCount, IntoStaticStr, VariantArray};
 
 use crate::base::LOGS;
+use crate::base::tuning::{
+    BUSY_ROUND, CALM_ROUND, FULL_BACKLOG, FULL_DELAY, HOSTILE_PER_SECOND, OPEN_ROOM_CALLS, QUIET_ROUNDS,
+};
 
 /// Best first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, EnumCount, IntoStaticStr, VariantArray)]
@@ -58,19 +61,6 @@ struct Rules {
     least_share: f32,
 }
 
-const CALM_ROUND: Duration = Duration::from_millis(20);
-const BUSY_ROUND: Duration = Duration::from_millis(5);
-/// Even an open gate takes no sudden crowd at once, such as all who gathered while the box was frozen.
-const OPEN_ROOM: f32 = 256.0;
-/// What a box admits is work for all 45. Its own spare time therefore says too little, and a quiet site would
-/// flood a busy one through the logs. So no box serves more hostile requests in a second than this.
-const HOSTILE_PER_SECOND: f32 = 1000.0;
-/// When calls wait this long for a thread, another box would serve them sooner, even one in another site.
-const FULL_DELAY: Duration = Duration::from_millis(10);
-const FULL_BACKLOG: f32 = 0.8;
-/// A gate opens fully after so many rounds in which it refused nobody.
-const QUIET_ROUNDS: u32 = 200;
-
 impl Rank {
     fn rules(self) -> Rules {
         let suspect = |threads_ms, log_ms, backlog| Rules {
@@ -87,14 +77,14 @@ impl Rank {
         let honest = Rules {
             grace: 4.0,
             burst: 64.0,
-            saved: OPEN_ROOM,
+            saved: OPEN_ROOM_CALLS,
             growth: 0.05,
             least: 1.0,
             ..suspect(50.0, 400.0, 1.0)
         };
         match self {
             Self::Finishing => {
-                Rules { threads_ms: 200.0, log_ms: 1000.0, backlog: 2.0, burst: OPEN_ROOM, ..honest }
+                Rules { threads_ms: 200.0, log_ms: 1000.0, backlog: 2.0, burst: OPEN_ROOM_CALLS, ..honest }
             }
             Self::Opening => honest,
             // Its owner must get through by retrying, even if an insider's flood looks just the same.
@@ -140,7 +130,7 @@ struct Gate {
 
 impl Default for Gate {
     fn default() -> Self {
-        Self { width: None, room: OPEN_ROOM, asked: 0, passed: 0, late_rounds: 0.0, quiet_rounds: 0 }
+        Self { width: None, room: OPEN_ROOM_CALLS, asked: 0, passed: 0, late_rounds: 0.0, quiet_rounds: 0 }
     }
 }
 
@@ -226,7 +216,7 @@ impl Gate {
             // While work queues, only a fraction of a call carries over.
             Some(width) => self.room.clamp(0.0, if late { 1.0 } else { rules.saved }) + width,
             None if self.late_rounds > 0.0 => rules.burst.max(passed as f32 / strain.max(1.0)),
-            None => OPEN_ROOM.max(2.0 * passed as f32),
+            None => OPEN_ROOM_CALLS.max(2.0 * passed as f32),
         };
     }
 }

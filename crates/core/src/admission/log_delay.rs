@@ -2,10 +2,7 @@
 
 use std::time::Duration;
 
-/// The quickest commit of the last two such spans is the usual one. So a leader's move is soon forgotten.
-const SPAN: Duration = Duration::from_secs(4);
-/// A delay that no commit has confirmed for this long is forgotten, or refusing everyone would keep it up.
-const FRESH: Duration = Duration::from_millis(250);
+use crate::base::tuning::{LOG_DELAY_FRESH, LOG_DELAY_SPAN};
 
 #[derive(Default)]
 pub(crate) struct LogDelay {
@@ -19,7 +16,7 @@ pub(crate) struct LogDelay {
 impl LogDelay {
     pub fn committed(&mut self, now: Duration, closed: Duration) {
         if now >= self.span_ends {
-            (self.quickest, self.span_ends) = ([self.quickest[1], None], now + SPAN);
+            (self.quickest, self.span_ends) = ([self.quickest[1], None], now + LOG_DELAY_SPAN);
         }
         let took = now.saturating_sub(closed);
         self.quickest[1] = Some(self.quickest[1].map_or(took, |quickest| quickest.min(took)));
@@ -28,7 +25,7 @@ impl LogDelay {
 
     pub fn at(&self, now: Duration) -> Duration {
         let (delay, seen) = self.last;
-        if now <= seen + FRESH { delay } else { Duration::ZERO }
+        if now <= seen + LOG_DELAY_FRESH { delay } else { Duration::ZERO }
     }
 }
 

@@ -17,8 +17,3 @@ pub use gates::{Gates, Pressure, Rank};
 pub(crate) use log_delay::LogDelay;
 pub use recent::{Recent, Usage};
 pub use standing::Standing;
-
-/// The most usages that wait for a batch. Dropping one at worst spares an attacker's token once.
-pub const MAX_USAGES: usize = 4096;
-/// Fewer than this are not worth a batch of their own.
-pub(crate) const USAGES_FOR_A_BATCH: usize = 256;

@@ -12,15 +12,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-/// Two million names, in 16 MiB.
-const BUCKETS: usize = 1 << 19;
-const WAYS: usize = 4;
-/// How many calls are remembered by their bytes: at least the last 20 seconds of a busy box.
-const CALLS: usize = 1 << 19;
-/// A name is forgotten so many seconds after its last new call. A token is one person's for minutes, but an
-/// account is for life.
-const TOKEN_MEMORY: u16 = 300;
-const ACCOUNT_MEMORY: u16 = 45;
+use crate::base::tuning::{ACCOUNT_MEMORY_S, RECENT_BUCKETS, RECENT_CALLS, RECENT_WAYS, TOKEN_MEMORY_S};
 
 /// The start of a hash that only its owner knows, so nobody can aim at someone else's place in the table.
 pub(super) type Name = [u8; 5];
@@ -57,8 +49,8 @@ struct Slot {
 impl Default for Recent {
     fn default() -> Self {
         Self {
-            names: (0..BUCKETS * WAYS).map(|_| AtomicU64::new(0)).collect(),
-            served: (0..CALLS).map(|_| AtomicU32::new(0)).collect(),
+            names: (0..RECENT_BUCKETS * RECENT_WAYS).map(|_| AtomicU64::new(0)).collect(),
+            served: (0..RECENT_CALLS).map(|_| AtomicU32::new(0)).collect(),
         }
     }
 }
@@ -69,7 +61,7 @@ impl Recent {
         for Usage::Token { name, .. } | Usage::Account { name, .. } in usages {
             // A bucket may lie across two cache lines.
             let (bucket, _) = self.bucket(*name);
-            std::hint::black_box(bucket[0].load(Relaxed) ^ bucket[WAYS - 1].load(Relaxed));
+            std::hint::black_box(bucket[0].load(Relaxed) ^ bucket[RECENT_WAYS - 1].load(Relaxed));
         }
         usages.iter().for_each(|usage| _ = self.note(now, *usage));
     }
@@ -77,8 +69,8 @@ impl Recent {
     /// Says whether the usage was news.
     pub(super) fn note(&self, now: Duration, usage: Usage) -> bool {
         let (name, call, memory) = match usage {
-            Usage::Token { name, call } => (name, call, TOKEN_MEMORY),
-            Usage::Account { name, call } => (name, call, ACCOUNT_MEMORY),
+            Usage::Token { name, call } => (name, call, TOKEN_MEMORY_S),
+            Usage::Account { name, call } => (name, call, ACCOUNT_MEMORY_S),
         };
         let (bucket, tag) = self.bucket(name);
         let slots = bucket.iter().map(|cell| (cell, Slot::read(cell, now)));
@@ -111,12 +103,15 @@ impl Recent {
     fn recount(&self, call: u64, change: impl Fn(u32) -> u32) -> u32 {
         let tag = (call >> 32) as u32 & !3;
         let count = |bits: u32| if bits & !3 == tag { bits & 3 } else { 0 };
-        count(self.served[call as usize % CALLS].update(Relaxed, Relaxed, |bits| tag | change(count(bits))))
+        count(
+            self.served[call as usize % RECENT_CALLS]
+                .update(Relaxed, Relaxed, |bits| tag | change(count(bits))),
+        )
     }
 
     fn bucket(&self, [a, b, c, d, e]: Name) -> (&[AtomicU64], u16) {
-        let bucket = u32::from_le_bytes([a, b, c, 0]) as usize % BUCKETS;
-        (&self.names[bucket * WAYS..][..WAYS], u16::from_le_bytes([d, e]))
+        let bucket = u32::from_le_bytes([a, b, c, 0]) as usize % RECENT_BUCKETS;
+        (&self.names[bucket * RECENT_WAYS..][..RECENT_WAYS], u16::from_le_bytes([d, e]))
     }
 }
 
@@ -125,7 +120,7 @@ impl Slot {
         let bits = cell.load(Relaxed);
         let slot = Self { tag: (bits >> 48) as u16, forget_at: (bits >> 32) as u16, calls: bits as u32 };
         // A time that has passed looks further ahead than any that is written.
-        if (1..=TOKEN_MEMORY + 1).contains(&slot.seconds_left(now)) {
+        if (1..=TOKEN_MEMORY_S + 1).contains(&slot.seconds_left(now)) {
             slot
         } else {
             Self { calls: 0, ..slot }

@@ -6,11 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use hushvault_protocol::envelope::Envelope;
 
 use super::Rank;
-
-/// So many more good calls than bad ones show a link to be worth the cost of opening its calls.
-const PROVEN: i32 = 32;
-/// A gateway may deliver a long run of junk before it has learnt who sends it.
-const MOST_CREDIT: i32 = 1024;
+use crate::base::tuning::{MOST_CREDIT_CALLS, PROVEN_CALLS};
 
 #[derive(Default)]
 pub struct Standing {
@@ -19,7 +15,7 @@ pub struct Standing {
 
 impl Standing {
     pub fn is_proven(&self) -> bool {
-        self.credit.load(Relaxed) >= PROVEN
+        self.credit.load(Relaxed) >= PROVEN_CALLS
     }
 
     /// The rank of a call that has cost nothing yet. A `finish` opens almost for free, so it needs none.
@@ -37,7 +33,7 @@ impl Standing {
     /// Call for each call that the link delivered as unsuspected, once it has opened or failed to.
     pub fn carried(&self, good: bool) {
         let step = if good { 1 } else { -1 };
-        self.credit.update(Relaxed, Relaxed, |credit| (credit + step).clamp(0, MOST_CREDIT));
+        self.credit.update(Relaxed, Relaxed, |credit| (credit + step).clamp(0, MOST_CREDIT_CALLS));
     }
 }
 
@@ -52,7 +48,7 @@ mod tests {
         assert!(!link.is_proven());
         (0..10_000).for_each(|call| link.carried(call % 3 != 0));
         assert!(link.is_proven());
-        (0..MOST_CREDIT).for_each(|_| link.carried(false));
+        (0..MOST_CREDIT_CALLS).for_each(|_| link.carried(false));
         assert!(!link.is_proven());
     }
 }

@@ -1,6 +1,6 @@
 //! What a box puts into a ticket, in place of remembering it.
 
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::{SystemTime, UNIX_EPOCH};
 
 use hushvault_protocol::exchange::{BoxExchange, WrappedKey};
 use hushvault_protocol::reset::ResetCheck;
@@ -9,10 +9,8 @@ use hushvault_protocol::{EnrollmentId, Version};
 use serde::{Deserialize, Serialize};
 
 use super::Circumstances;
+use crate::base::tuning::TICKET_LIFETIME;
 use crate::keys::AccountHash;
-
-/// Time enough to type ten passwords. Expiry is only hygiene: the lanes judge every try, however old its ticket.
-const LIFETIME: Duration = Duration::from_secs(600);
 
 /// Sealed under a key of this fleet alone.
 #[derive(Serialize, Deserialize)]
@@ -42,7 +40,7 @@ pub(super) struct Opened {
 impl Ticket {
     pub fn new(Circumstances { now, era, .. }: Circumstances, account: AccountHash, bearer: &Bearer) -> Self {
         let (issuer, token) = (bearer.issuer, bearer.fingerprint);
-        Self { era, expiry: seconds(now + LIFETIME), issuer, account, token, record: None }
+        Self { era, expiry: seconds(now + TICKET_LIFETIME), issuer, account, token, record: None }
     }
 
     pub fn is_current(&self, Circumstances { now, era, issuers }: Circumstances) -> bool {

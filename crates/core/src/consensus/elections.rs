@@ -10,13 +10,12 @@ use std::time::Duration;
 
 use raft::StateRole;
 
-use super::node::{ELECTION_TICKS, Node, RANK_TICKS};
+use super::node::Node;
 use super::seats::{Joiners, holder};
 use crate::base::hardware::{Position, first_term};
+use crate::base::tuning::{CANDIDACY_TICKS, ELECTION_TICKS, JOIN_MEMORY_TICKS, RANK_TICKS};
 use crate::base::{Seat, encode};
 use crate::context::Context;
-
-const REPEAT_TICKS: u32 = 15;
 
 /// Where each box without a leader last said that its log ends, and when. This box is among them.
 #[derive(Default)]
@@ -29,7 +28,7 @@ impl Candidates {
 
     /// Whether this box should now tell the others that its log ends there.
     pub fn should_tell(&mut self, cx: &Context, end: Position) -> bool {
-        let due = self.end_of(cx, cx.me.seat(), REPEAT_TICKS) != Some(end);
+        let due = self.end_of(cx, cx.me.seat(), CANDIDACY_TICKS) != Some(end);
         if due {
             self.heard(cx, cx.me.seat(), end);
         }
@@ -52,12 +51,15 @@ impl Candidates {
         let (me, mine) = (cx.me.seat(), node.memory().last());
         let could_stand = |seat: &Seat| {
             let voter = holder(&node.memory().seats.voters, *seat);
-            let restarted = joiners.recent(cx, *seat, 50).is_some_and(|join| Some(join.incarnation) != voter);
+            let restarted = joiners
+                .recent(cx, *seat, JOIN_MEMORY_TICKS)
+                .is_some_and(|join| Some(join.incarnation) != voter);
             *seat == me || (cx.linked.contains(seat) && !restarted && Some(*seat) != lost)
         };
         let mut field: Vec<_> = succession.iter().copied().filter(could_stand).collect();
         // The sort is stable, so the succession decides between equals, and for those who have said nothing.
-        let end = |seat: Seat| self.end_of(cx, seat, 2 * REPEAT_TICKS).filter(|_| seat != me).unwrap_or(mine);
+        let end =
+            |seat: Seat| self.end_of(cx, seat, 2 * CANDIDACY_TICKS).filter(|_| seat != me).unwrap_or(mine);
         field[1..].sort_by_key(|seat| Reverse(end(*seat)));
         field.iter().take_while(|seat| **seat != me).count()
     }

@@ -4,15 +4,12 @@ use std::time::Duration;
 
 use super::leader::Leader;
 use super::node::Node;
-use super::seats::{Joiners, SETTLE_TICKS, holder, home};
+use super::seats::{Joiners, holder, home};
 use crate::base::Seat;
+use crate::base::tuning::{LINGER_TICKS, SETTLE_TICKS, SLOW_DISK_TICKS};
 use crate::context::Context;
 use crate::frames::{Kind, RaftFrame};
 use crate::operator::Notice;
-
-const SLOW_DISK_TICKS: u32 = 50;
-/// How long a leader that is handing over waits for its last entries to commit.
-const LINGER_TICKS: u32 = 6;
 
 /// What a node knows of a handover that is under way.
 #[derive(Default)]

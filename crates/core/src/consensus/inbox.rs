@@ -7,13 +7,8 @@ use bytes::Bytes;
 
 use super::node::Node;
 use crate::base::Seat;
+use crate::base::tuning::{ENTRY_BYTES, MAX_INBOX_BYTES, MAX_UNCOMMITTED_BYTES};
 use crate::context::Context;
-
-const MAX_INBOX: usize = 8 << 20;
-/// Two round trips of the busiest log at ten times peak. Beyond that, batches wait here, where they are one copy.
-/// As entries they might be 44 on the links, with heartbeats behind them, and all sent again at the first trouble.
-const MAX_UNCOMMITTED: usize = 3 << 20;
-const ENTRY_BYTES: usize = 256 << 10;
 
 #[derive(Default)]
 pub(super) struct Inbox {
@@ -31,7 +26,7 @@ impl Inbox {
         if cx.is_in_this_site(from) {
             self.arrived.insert(from);
         }
-        if self.bytes + batch.len() <= MAX_INBOX && batch.len() <= ENTRY_BYTES {
+        if self.bytes + batch.len() <= MAX_INBOX_BYTES && batch.len() <= ENTRY_BYTES {
             self.bytes += batch.len();
             self.batches.push_back(batch);
         }
@@ -53,7 +48,8 @@ impl Inbox {
         }
         self.next_entry = cx.next_beat(Duration::ZERO);
         self.regulars = std::mem::take(&mut self.arrived);
-        let has_room = |node: &Node| node.raw.raft.uncommitted_size() < MAX_UNCOMMITTED && !node.is_choked();
+        let has_room =
+            |node: &Node| node.raw.raft.uncommitted_size() < MAX_UNCOMMITTED_BYTES && !node.is_choked();
         while !self.batches.is_empty() && node.raw.raft.lead_transferee.is_none() && has_room(node) {
             let mut entry = Vec::with_capacity(self.bytes.min(ENTRY_BYTES));
             while let Some(batch) =

@@ -9,11 +9,14 @@ use raft::{Progress, RawNode, StateRole};
 use super::handover::Handover;
 use super::memory_log::MemoryLog;
 use super::message::frame_of;
-use super::pacing::IN_FLIGHT;
 use super::routes::{Relayed, Routes};
 use super::seats::SeatChange;
 use crate::base::Seat;
 use crate::base::hardware::{Position, first_term};
+use crate::base::tuning::{
+    APPENDS_IN_FLIGHT, BEHIND_ENTRIES, ELECTION_TICKS, HEARTBEAT_TICKS, MAX_HELD_READIES, MAX_LOG_BYTES,
+    RAFT_UNCOMMITTED_BYTES, RANK_TICKS,
+};
 use crate::charter::order::{Incarnation, OrderId};
 use crate::consensus::opening::Opening;
 use crate::context::Context;
@@ -21,19 +24,6 @@ use crate::disk::journal::{Edit, LogCopy};
 use crate::frames::{Checkpoint, Entry, Frame, Kind, LogFrame, Parcel, Payload, RaftFrame};
 use crate::ledger::blocks::Tip;
 use crate::operator::Notice;
-
-const HEARTBEAT_TICKS: usize = 5;
-/// A follower refuses other candidates for this long after it last heard its leader.
-pub(super) const ELECTION_TICKS: usize = 20;
-/// Long enough for one candidate to ask twice across the wide area before the next begins.
-pub(super) const RANK_TICKS: usize = 7;
-
-/// A follower that has yet to be sent this many committed entries would only keep its clients waiting.
-const BEHIND_ENTRIES: u64 = 32;
-
-/// A node that holds more than this is not getting it onto its disk, and takes no more for now.
-const MAX_BYTES: usize = 256 << 20;
-const MAX_HELD: usize = 10_000;
 
 /// What Raft wants to say once the journal has caught up with it.
 struct Held {
@@ -86,8 +76,8 @@ impl Node {
             check_quorum: true,
             skip_bcast_commit: true,
             max_size_per_msg: cx.tuning.append_bytes as u64,
-            max_inflight_msgs: IN_FLIGHT,
-            max_uncommitted_size: 32 << 20,
+            max_inflight_msgs: APPENDS_IN_FLIGHT,
+            max_uncommitted_size: RAFT_UNCOMMITTED_BYTES as u64,
             ..raft::Config::default()
         };
         let logger = slog::Logger::root(slog::Discard, slog::o!());
@@ -172,7 +162,7 @@ impl Node {
     }
 
     pub fn is_choked(&self) -> bool {
-        self.memory().bytes > MAX_BYTES || self.held.len() > MAX_HELD
+        self.memory().bytes > MAX_LOG_BYTES || self.held.len() > MAX_HELD_READIES
     }
 
     /// Since when the journal has kept this node waiting.
@@ -260,6 +250,7 @@ impl Node {
 
     /// The journal has synced this many of the node's edits.
     pub fn synced(&mut self, cx: &mut Context, edits: u64, tip: &Tip) {
+        assert!(edits <= self.edits_made, "a sync covers only edits that this node has made");
         self.edits_synced = edits;
         let mut messages = Vec::new();
         while let Some(held) = self.held.pop_front_if(|held| held.edits <= edits) {

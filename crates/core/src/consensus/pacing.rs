@@ -11,21 +11,11 @@ use raft::{Progress, ProgressState, SnapshotStatus};
 
 use super::leader::Leader;
 use super::node::Node;
+use crate::base::tuning::{
+    APPENDS_IN_FLIGHT, APPENDS_IN_TURN, GAP_TICKS, LAG_ENTRIES, LAGGARDS_IN_TURN, SNAPSHOT_TICKS, STALL_TICKS,
+};
 use crate::context::Context;
 use crate::frames::{Kind, RaftFrame};
-
-/// How many appends may be on their way to a follower that keeps up, and to one whose turn it is.
-pub(super) const IN_FLIGHT: usize = 512;
-const IN_FLIGHT_IN_TURN: usize = 24;
-const TURNS: usize = 3;
-/// Behind the commit, so that a majority never lags.
-const LAG_ENTRIES: u64 = 256;
-/// What a lagging follower has not acknowledged by now is lost. Raft would write off one append with each
-/// heartbeat, and send nothing until they had fallen below the new bound: 25 s for a follower that was cut off.
-const STALL_TICKS: u32 = 25;
-const SNAPSHOT_TICKS: u32 = 75;
-/// How long a follower that has reported a gap says nothing of further ones.
-const GAP_TICKS: u32 = 15;
 
 /// For each lagging follower, how far it has got and since when.
 #[derive(Default)]
@@ -41,7 +31,7 @@ impl Pacing {
         let (before, mut queue) = (std::mem::take(&mut self.0), Vec::new());
         for (&id, follower) in followers {
             if follower.matched + LAG_ENTRIES >= committed {
-                follower.ins.set_cap(IN_FLIGHT);
+                follower.ins.set_cap(APPENDS_IN_FLIGHT);
             } else if follower.state != ProgressState::Replicate {
                 follower.ins.set_cap(1);
             } else {
@@ -57,7 +47,7 @@ impl Pacing {
         }
         queue.sort_unstable_by_key(|(id, follower)| Reverse((follower.matched, *id)));
         for (turn, (_, follower)) in queue.into_iter().enumerate() {
-            follower.ins.set_cap(if turn < TURNS { IN_FLIGHT_IN_TURN } else { 1 });
+            follower.ins.set_cap(if turn < LAGGARDS_IN_TURN { APPENDS_IN_TURN } else { 1 });
         }
     }
 }

@@ -12,24 +12,14 @@ use raft::{Progress, ProgressState, ProgressTracker};
 use super::leader::Leader;
 use super::node::Node;
 use super::pacing::is_presumed;
-use super::seats::{Joiners, SETTLE_TICKS};
+use super::seats::Joiners;
 use crate::base::Seat;
+use crate::base::tuning::{
+    RELAY_BEGIN_ENTRIES, RELAY_LONG_REST_TICKS, RELAY_MOVE_TICKS, RELAY_REST_TICKS, RELAY_SLOW_ENTRIES,
+    RELAY_STEP_ENTRIES, RELAY_TRAIL_TICKS, SETTLE_TICKS,
+};
 use crate::charter::order::Incarnation;
 use crate::context::Context;
-
-/// How far a follower may be behind its relay to join it, and a relay behind its site's best to begin.
-const STEP_ENTRIES: u64 = 4;
-/// How far a relay may be behind the commit, which the nearest sites decide, to begin and to go on.
-const BEGIN_ENTRIES: u64 = 32;
-const SLOW_ENTRIES: u64 = 64;
-/// How long a follower is sent to directly after it has left its relay.
-const REST_TICKS: u32 = 50;
-/// One that trails its relay by this long, or falls silent while the relay goes on, may be out of its reach. It
-/// rests for longer.
-const TRAIL_TICKS: u32 = 25;
-const LONG_REST_TICKS: u32 = 500;
-/// Between one relay and a better one, so that the new stream cannot overtake what was sent again.
-const MOVE_TICKS: u32 = 10;
 
 #[derive(Default)]
 pub(super) struct Routes {
@@ -101,12 +91,13 @@ impl Routes {
         let mut left = Vec::new();
         for site in 0..=cx.charter.seats.last().map_or(0, |seat| seat.site) {
             let here = || streaming.iter().filter(|(one, _)| cx.charter.site_of(one.seat()) == Some(site));
-            let best = here().map(|(_, at)| *at).fold(committed.saturating_sub(BEGIN_ENTRIES), u64::max);
+            let best =
+                here().map(|(_, at)| *at).fold(committed.saturating_sub(RELAY_BEGIN_ENTRIES), u64::max);
             let fit = here().filter(|(one, at)| self.is_in_step(**one, **at, best)).map(|(one, _)| *one);
             let first = fit.min_by_key(|one| rank(one.seat()));
             let route = match self.by_site.remove(&site) {
                 Some(route) if first.is_some_and(|first| rank(first.seat()) < rank(route.relay.seat())) => {
-                    let until = cx.now + cx.ticks(MOVE_TICKS);
+                    let until = cx.now + cx.ticks(RELAY_MOVE_TICKS);
                     self.resting_until.extend(route.members.keys().map(|one| (*one, until)));
                     left.extend(route.members.into_keys());
                     None
@@ -145,23 +136,23 @@ impl Routes {
             self.resting_until.insert(one, cx.now + cx.ticks(ticks));
             left.push(one);
         };
-        let relayed = streaming.get(&route.relay).copied().filter(|at| at + SLOW_ENTRIES >= committed);
+        let relayed = streaming.get(&route.relay).copied().filter(|at| at + RELAY_SLOW_ENTRIES >= committed);
         let troubled = |one: &_, _: &mut _| relayed.is_none() || !streaming.contains_key(one);
         for (one, at) in route.members.extract_if(.., troubled) {
-            let alone = relayed.is_some_and(|relayed| at + STEP_ENTRIES < relayed);
-            rest(one, if alone { LONG_REST_TICKS } else { REST_TICKS });
+            let alone = relayed.is_some_and(|relayed| at + RELAY_STEP_ENTRIES < relayed);
+            rest(one, if alone { RELAY_LONG_REST_TICKS } else { RELAY_REST_TICKS });
         }
         let relayed = relayed?;
-        if !cx.within(TRAIL_TICKS, route.checked.1) {
+        if !cx.within(RELAY_TRAIL_TICKS, route.checked.1) {
             let trailing = route.members.extract_if(.., |one, _| streaming[one] < route.checked.0);
-            trailing.for_each(|(one, _)| rest(one, LONG_REST_TICKS));
+            trailing.for_each(|(one, _)| rest(one, RELAY_LONG_REST_TICKS));
             route.checked = (relayed, cx.now);
         }
         Some(relayed)
     }
 
     fn is_in_step(&self, one: Incarnation, matched: u64, with: u64) -> bool {
-        matched + STEP_ENTRIES >= with && !self.resting_until.contains_key(&one)
+        matched + RELAY_STEP_ENTRIES >= with && !self.resting_until.contains_key(&one)
     }
 
     /// Takes out the messages that go by a relay. Every append of a stream must, or one would overtake another.

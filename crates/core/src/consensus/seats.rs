@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::leader::Leader;
 use super::node::Node;
 use super::touch::Touch;
+use crate::base::tuning::JOIN_MEMORY_TICKS;
 use crate::base::{Seat, encode};
 use crate::charter::Charter;
 use crate::charter::amendment::InForce;
@@ -17,10 +18,6 @@ use crate::charter::order::Incarnation;
 use crate::context::Context;
 use crate::frames::Join;
 use crate::operator::Notice;
-
-/// A box must have settled for this long before it is given a log or a relay's work, and so must a leader before
-/// it hands a log on.
-pub(super) const SETTLE_TICKS: u32 = 100;
 
 /// One step of joint consensus. One that changes nothing ends the joint state.
 #[derive(Default, PartialEq, Serialize, Deserialize)]
@@ -74,7 +71,7 @@ impl Leader {
         }
         let mut change = SeatChange::default();
         if node.memory().seats.voters_outgoing.is_empty() {
-            let joins = cx.charter.all_seats().filter_map(|seat| joiners.recent(cx, seat, 50));
+            let joins = cx.charter.all_seats().filter_map(|seat| joiners.recent(cx, seat, JOIN_MEMORY_TICKS));
             // A seat goes only to the chip that this log's own amendments give it to.
             let rightful =
                 |join: &&Join| join.incarnation.tenure() == in_force.tenure(join.incarnation.seat());

@@ -6,12 +6,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::node::{ELECTION_TICKS, Node};
+use super::node::Node;
+use crate::base::tuning::{CLOSE_TICKS, ELECTION_TICKS, HICCUP_TICKS, INTERRUPTED_TICKS, OUT_TICKS};
 use crate::context::Context;
-
-/// How much longer than Raft's own 20 to 40 ticks a leader waits for the last few of its majority. With 23 boxes
-/// left any one of them can silence it, and every hiccup would cost five elections.
-const HICCUP_TICKS: u32 = 40;
 
 /// Best first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -30,8 +27,12 @@ pub(crate) enum Touch {
 
 impl Touch {
     /// The longest silence, in ticks, that each allows.
-    const SILENCES: [(Self, u32); 4] =
-        [(Self::Close, 8), (Self::Late, ELECTION_TICKS as u32), (Self::Interrupted, 50), (Self::Out, 150)];
+    const SILENCES: [(Self, u32); 4] = [
+        (Self::Close, CLOSE_TICKS),
+        (Self::Late, ELECTION_TICKS as u32),
+        (Self::Interrupted, INTERRUPTED_TICKS),
+        (Self::Out, OUT_TICKS),
+    ];
 
     pub(super) fn since(cx: &Context, heard: Duration) -> Self {
         Self::after(cx, cx.now.saturating_sub(heard))

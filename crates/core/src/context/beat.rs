@@ -7,12 +7,9 @@
 use std::time::Duration;
 
 use crate::base::Seat;
+use crate::base::tuning::{PHASE_AGING, PHASE_READING_TICKS};
 use crate::context::Context;
 use crate::frames::Frame;
-
-const ASK_TICKS: u32 = 25;
-/// The best reading is worth this much less at each new one, so that clocks which drift apart are followed.
-const AGING: Duration = Duration::from_micros(100);
 
 #[derive(Default)]
 pub(crate) struct Beat {
@@ -35,7 +32,7 @@ impl Context {
         let earlier = || self.linked.range(..self.me.seat()).copied();
         let source = earlier().find(|seat| self.is_in_this_site(*seat)).or(earlier().next());
         if let Some(source) = source.filter(|_| self.now >= self.beat.next_ask) {
-            self.beat.next_ask = self.now + self.ticks(ASK_TICKS);
+            self.beat.next_ask = self.now + self.ticks(PHASE_READING_TICKS);
             self.send(source, &Frame::AskPhase { asked_us: micros(self.now) });
         }
     }
@@ -48,11 +45,11 @@ impl Context {
     pub fn learn_phase(&mut self, from: Seat, asked_us: u64, phase_us: u64) {
         let Some(round_trip) = self.now.checked_sub(Duration::from_micros(asked_us)) else { return };
         match &mut self.beat.source {
-            Some((source, best)) if *source == from && round_trip > *best => *best += AGING,
+            Some((source, best)) if *source == from && round_trip > *best => *best += PHASE_AGING,
             _ => {
                 let (beat, read_at) = (self.beat_us(), micros(self.now - round_trip / 2));
                 self.beat.offset_us = phase_us % beat + beat - read_at % beat;
-                self.beat.source = Some((from, round_trip + AGING));
+                self.beat.source = Some((from, round_trip + PHASE_AGING));
             }
         }
     }

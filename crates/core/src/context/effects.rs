@@ -14,7 +14,7 @@ use crate::operator::Notice;
 pub enum Effect {
     /// Frames may be lost, repeated or reordered.
     Send { to: Seat, frame: Bytes },
-    /// Each request gets exactly one, within 150 ticks.
+    /// Each request gets exactly one, within `tuning::OUTCOME_TICKS`.
     Outcome { request_id: RequestId, outcome: Outcome },
     /// Run it with `Journal::run`. Only one is under way at a time.
     Journal(JournalJob),

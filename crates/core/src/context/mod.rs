@@ -15,7 +15,7 @@ pub use self::effects::{Effect, Outcome};
 pub(crate) use self::relay::Relay;
 use crate::admission::Usage;
 use crate::base::hardware::Position;
-use crate::base::tuning::Tuning;
+use crate::base::tuning::{BUSY_STORE_JOBS, LONGEST_WAIT_WHEN_LEAVING, Tuning};
 use crate::base::{LOGS, RequestId, Seat};
 use crate::charter::Charter;
 use crate::charter::order::Incarnation;
@@ -88,6 +88,13 @@ impl Context {
         self.now.saturating_sub(then) <= self.ticks(ticks)
     }
 
+    /// Whether a request that came then, and may wait so many ticks, must be given up at this tick.
+    pub fn is_out_of_patience(&self, ticks: u32, then: Duration) -> bool {
+        // The next tick may be up to two ticks away.
+        let wait_by_next_tick = self.now.saturating_sub(then) + self.ticks(2);
+        !self.within(ticks, then) || (self.leaving && wait_by_next_tick > LONGEST_WAIT_WHEN_LEAVING)
+    }
+
     pub fn is_in_this_site(&self, seat: Seat) -> bool {
         self.charter.site_of(seat) == self.charter.site_of(self.me.seat())
     }
@@ -114,7 +121,7 @@ impl Context {
 
     /// Work that can wait does so while this is true.
     pub fn store_is_busy(&self) -> bool {
-        self.store_backlog > 64
+        self.store_backlog > BUSY_STORE_JOBS
     }
 
     pub fn notice(&mut self, notice: Notice) {

@@ -12,11 +12,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use crate::base::tuning::MAX_FRAME;
 use crate::base::{LOGS, Seat};
 use crate::charter::Charter;
 use crate::charter::order::Incarnation;
 use crate::context::Context;
-use crate::frames::{Frame, MAX_FRAME, Parcel, RaftFrame};
+use crate::frames::{Frame, Parcel, RaftFrame};
 
 /// What is ready to leave, and for which box.
 type Bundles = Vec<(Seat, Vec<Parcel>)>;

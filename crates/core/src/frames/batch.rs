@@ -40,3 +40,25 @@ impl Batch {
         Some(batches)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use hushvault_protocol::Version;
+    use hushvault_protocol::reset::ResetSecret;
+
+    use super::*;
+    use crate::base::encode;
+    use crate::base::tuning::COMMAND_BYTES;
+    use crate::keys::{AccountHash, TryId};
+    use crate::ledger::command::{Change, Milestone};
+    use crate::ledger::record::Sealed;
+
+    #[test]
+    fn the_largest_command_and_a_usage_are_no_larger_than_the_tuning_assumes() {
+        let (of, secret) =
+            (Milestone { account: AccountHash::unused(0), version: Version::MAX }, ResetSecret::new([1; _]));
+        let change = Change::reset(of, TryId([0; _]), (&secret.check(), &secret), Sealed::ERASED.into());
+        assert!(encode(&Command::Change(change.unwrap())).len() <= COMMAND_BYTES);
+        assert_eq!(encode(&Usage::Token { name: [255; _], call: 255 }).len(), 7);
+    }
+}

@@ -15,9 +15,6 @@ use crate::ledger::Put;
 use crate::ledger::blocks::Tip;
 use crate::ledger::record::{Locator, Slot};
 
-/// The most bytes in a frame between boxes.
-pub const MAX_FRAME: usize = 4 << 20;
-
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Frame {
     Log(u8, LogFrame),

@@ -108,6 +108,7 @@ impl Ledger {
     }
 
     pub(crate) fn begin_entry(&mut self, index: u64) {
+        assert_eq!(index, self.tip.through + 1, "entries are applied in order, and each once");
         self.tip.through = index;
     }
 

@@ -38,6 +38,7 @@ use self::rule::WrongTry;
 use self::rulings::Ruling;
 use self::versions::{DELETED, Maker};
 use crate::base::LOGS;
+use crate::base::tuning::MAX_NEWLY_HELD;
 use crate::charter::amendment::InForce;
 use crate::keys::{AccountHash, Keys, TryId};
 use crate::ledger::command::Command;
@@ -81,8 +82,6 @@ pub(crate) enum SlotChange {
 
 /// Bytes for the record file.
 pub(crate) type Put = (Slot, Sealed);
-
-const MAX_NEWLY_HELD: usize = 1 << 15;
 
 /// One log's accounts.
 pub struct Ledger {

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 use crate::base::LOGS;
+use crate::base::tuning::RECORD_BYTES;
 use crate::keys::{AccountHash, Keys, TAG};
 
 pub(crate) type Slot = u32;
@@ -92,3 +93,5 @@ impl Locator {
 pub(crate) fn slot_offset(slot: Slot) -> u64 {
     u64::from(slot) * Locator::LEN as u64
 }
+
+const _: () = assert!(Locator::LEN == RECORD_BYTES && size_of::<Sealed>() == Locator::LEN);

@@ -2,6 +2,7 @@
 
 use super::Replica;
 use crate::base::encode;
+use crate::base::tuning::CHARTER_COMMAND_TICKS;
 use crate::charter::amendment::{CharterCommand, InForce};
 use crate::consensus::opening::Opening;
 use crate::context::Context;
@@ -10,8 +11,6 @@ use crate::frames::{Batch, RaftFrame};
 use crate::ledger::Ledger;
 use crate::ledger::command::Command;
 use crate::operator::{Notice, RefusedCopy};
-
-const CHARTER_COMMAND_TICKS: u32 = 10;
 
 /// What a node starts a new era with.
 pub(crate) struct Reopened {

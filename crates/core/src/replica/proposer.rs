@@ -10,18 +10,12 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use crate::admission::{LogDelay, Usage};
-use crate::base::tuning::PATIENCE_TICKS;
+use crate::base::tuning::{LATE_TICKS, MAX_BATCH_COMMANDS, MAX_ENROLLMENTS, PATIENCE_TICKS, RESEND_TICKS};
 use crate::base::{RequestId, encode};
 use crate::context::Context;
 use crate::frames::Batch;
 use crate::ledger::command::Command;
 use crate::ledger::rulings::Ruling;
-
-const MAX_BATCH: usize = 1024;
-const MAX_ENROLLMENTS: usize = 384;
-const RESEND_TICKS: u32 = 40;
-/// Even a distant lane has committed by now, unless it is queuing.
-const LATE_TICKS: u32 = 12;
 
 /// What became of the commands and barriers that requests wait for, in the log's order.
 pub(crate) type Rulings = Vec<(RequestId, Ruling)>;
@@ -67,7 +61,7 @@ pub(crate) struct Proposer {
 
 impl Proposer {
     pub fn commit(&mut self, cx: &Context, request_id: Option<RequestId>, command: Command) {
-        if self.commands.len() >= MAX_BATCH {
+        if self.commands.len() >= MAX_BATCH_COMMANDS {
             self.close(cx, Vec::new());
         }
         self.waiters.attempts += usize::from(matches!(command, Command::Attempt(_)));

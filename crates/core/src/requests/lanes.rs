@@ -6,6 +6,7 @@
 
 use std::collections::VecDeque;
 
+use crate::base::tuning::ORPHAN_TICKS;
 use crate::base::{LOGS, RequestId};
 use crate::consensus::Reach;
 use crate::context::Context;
@@ -13,9 +14,6 @@ use crate::keys::{AccountHash, TryId};
 use crate::ledger::command::{Attempt, Command, Matched, Milestone, Refund, Tally};
 use crate::ledger::rule::{Hold, Pardon, WrongTry};
 use crate::replica::Replica;
-
-/// A held try that is not tallied by now has probably lost its box.
-const ORPHAN_TICKS: usize = 75;
 
 /// Sends an attempt to the nearest lane that may compare it, and returns the log to wait for.
 ///

@@ -15,6 +15,8 @@ mod enrolling;
 mod lanes;
 mod reading;
 mod resetting;
+#[cfg(test)]
+mod tests;
 mod trying;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -28,7 +30,7 @@ use self::lanes::settle;
 pub(crate) use self::reading::Read;
 pub(crate) use self::resetting::Resetting;
 pub(crate) use self::trying::Trying;
-use crate::base::tuning::PATIENCE_TICKS;
+use crate::base::tuning::{MAX_REQUESTS, PATIENCE_TICKS};
 use crate::base::{LOGS, RequestId};
 use crate::consensus::Reach;
 use crate::context::{Context, Outcome};
@@ -38,8 +40,6 @@ use crate::ledger::command::{Enrollment, Matched, Milestone};
 use crate::ledger::record::Locator;
 use crate::ledger::rulings::{Known, NoRecord, Ruling};
 use crate::replica::{Replica, Rulings};
-
-const MAX_REQUESTS: usize = 50_000;
 
 /// From a call to the vault.
 pub struct Request {
@@ -261,11 +261,12 @@ impl Requests {
             }
             Next::Reply(outcome) => return scene.cx.answer(request_id, outcome),
         };
-        self.open.insert(request_id, Open { request, since, stage });
+        let earlier = self.open.insert(request_id, Open { request, since, stage });
+        assert!(earlier.is_none(), "a request's id is never reused");
     }
 
     pub fn tick(&mut self, cx: &mut Context, logs: &mut [Replica; LOGS]) {
-        self.give_up(cx, Hint::GaveUp, |cx, open| !cx.within(PATIENCE_TICKS, open.since));
+        self.give_up(cx, Hint::GaveUp, |cx, open| cx.is_out_of_patience(PATIENCE_TICKS, open.since));
         let lost = logs.each_ref().map(|log| log.consensus.reach(cx) == Reach::Lost);
         for (&request_id, Open { request, stage, .. }) in
             self.open.iter_mut().filter(|_| lost.contains(&true))

@@ -3,18 +3,13 @@
 
 use std::time::Duration;
 
-use super::REPLY_TICKS;
 use super::progress::Progress;
 use super::source::Source;
 use crate::base::Seat;
+use crate::base::tuning::{IMPORT_STAGGER_TICKS, IMPORT_TICKS, REPLY_TICKS};
 use crate::context::Context;
 use crate::frames::{Frame, LogFrame};
 use crate::ledger::Ledger;
-
-/// A box imports for itself once its neighbours have given it nothing for this long, and for a little longer
-/// with each that comes before it. They may be cut off or halted.
-const IMPORT_TICKS: u32 = 200;
-const IMPORT_STAGGER_TICKS: u32 = 25;
 
 pub(super) struct BlockFetch {
     log: usize,

@@ -6,12 +6,11 @@ use super::Task;
 use super::throttle::Throttle;
 use super::writer::Writer;
 use crate::base::Seat;
+use crate::base::tuning::MAX_LENT_RECORDS;
 use crate::context::Context;
 use crate::frames::{Frame, LogFrame, Records};
 use crate::ledger::Ledger;
 use crate::ledger::record::Locator;
-
-const MAX_RECORDS: usize = 16_384;
 
 pub(super) struct Lender {
     log: usize,
@@ -40,11 +39,14 @@ impl Lender {
             LogFrame::WantBlocks { offset } => cx.store(self.log, Task::ReadBlocks { asker, offset }),
             LogFrame::WantRange { first, slots } => {
                 writer.write_records(cx);
-                cx.store(self.log, Task::ReadRange { asker, first, slots: MAX_RECORDS.min(slots as usize) });
+                cx.store(
+                    self.log,
+                    Task::ReadRange { asker, first, slots: MAX_LENT_RECORDS.min(slots as usize) },
+                );
             }
             LogFrame::WantRecords { request, through, wanted } => {
                 let superseded = |locator: &Locator| ledger.through() >= through && !ledger.holds(locator);
-                let (superseded, wanted) = wanted.into_iter().take(MAX_RECORDS).partition(superseded);
+                let (superseded, wanted) = wanted.into_iter().take(MAX_LENT_RECORDS).partition(superseded);
                 let reply = Records { request, found: Vec::new(), superseded };
                 writer.write_records(cx);
                 cx.store(self.log, Task::ReadRecords { asker, wanted, reply });

@@ -41,9 +41,6 @@ use crate::ledger::blocks::{Piece, Tip};
 use crate::ledger::record::Locator;
 use crate::ledger::{Ledger, Put, SlotChange};
 
-/// How long a peer has to answer a request.
-const REPLY_TICKS: u32 = 40;
-
 /// Keeps one log's files in step with its ledger.
 pub(crate) struct Storage {
     writer: Writer,

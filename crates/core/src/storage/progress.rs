@@ -2,11 +2,9 @@
 
 use std::time::Duration;
 
+use crate::base::tuning::REPORT_TICKS;
 use crate::context::Context;
 use crate::operator::Notice;
-
-/// The rate is taken, and the operator told, this often.
-const REPORT_TICKS: u32 = 500;
 
 #[derive(Default)]
 pub(super) struct Progress {

@@ -9,16 +9,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use super::{REPLY_TICKS, Task, Throttle};
+use super::{Task, Throttle};
 use crate::base::Seat;
+use crate::base::tuning::{RANGES_IN_FLIGHT, REPLY_TICKS};
 use crate::context::Context;
 use crate::frames::{Frame, LogFrame};
 use crate::ledger::Ledger;
 use crate::ledger::record::{Locator, NO_VERSION, Slot};
 use crate::operator::Notice;
-
-/// Ranges on their way at once. Those of all five logs fit in one link's queue.
-const WINDOW: usize = 4;
 
 /// The records that are missing in one range of the file, by rising slot. It is never empty.
 type Missing = Vec<Locator>;
@@ -64,7 +62,7 @@ impl RangeFetch {
         if self.asked.is_empty() {
             self.last_progress = cx.now;
         }
-        while self.asked.len() < WINDOW
+        while self.asked.len() < RANGES_IN_FLIGHT
             && throttle.is_open(cx)
             && let Some(range) = self.unasked.pop_front()
         {

@@ -4,20 +4,16 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::{REPLY_TICKS, Source, Task};
+use super::{Source, Task};
 use crate::base::RequestId;
+use crate::base::tuning::{
+    ASK_ALL_ROUND, ASK_ALL_TICKS, MAX_REPAIR_REQUESTS, REPAIR_PATIENCE_TICKS, REPAIR_ROUNDS, REPLY_TICKS,
+};
 use crate::context::{Context, Outcome};
 use crate::frames::{Frame, LogFrame, Records};
 use crate::ledger::record::{Locator, Sealed, Slot};
 use crate::ledger::{Ledger, Put, SlotChange};
 use crate::operator::Notice;
-
-/// Round 0 asks this disk, the rounds before `ASK_ALL` one peer each, and the rest everyone.
-const ASK_ALL: u8 = 4;
-const ROUNDS: u8 = ASK_ALL + 3;
-const ASK_ALL_TICKS: u32 = 15;
-const MAX_CLIENTS: usize = 10_000;
-const CLIENT_TICKS: u32 = 70;
 
 struct Missing {
     locator: Locator,
@@ -81,7 +77,7 @@ impl Repair {
 
     /// The disk is asked first, since the record may have been on its way there.
     pub fn for_client(&mut self, cx: &mut Context, ledger: &Ledger, request_id: RequestId, locator: Locator) {
-        if !ledger.holds(&locator) || self.clients.len() >= MAX_CLIENTS {
+        if !ledger.holds(&locator) || self.clients.len() >= MAX_REPAIR_REQUESTS {
             return cx.answer(request_id, Outcome::Fetched(None));
         }
         self.missing.entry(locator.slot).or_insert(Missing { locator, round: 0, new: false });
@@ -104,7 +100,8 @@ impl Repair {
     }
 
     pub fn give_up(&mut self, cx: &mut Context, serving: bool) {
-        let late = |_: &_, since: &mut Duration| !serving || !cx.within(CLIENT_TICKS, *since);
+        let late =
+            |_: &_, since: &mut Duration| !serving || cx.is_out_of_patience(REPAIR_PATIENCE_TICKS, *since);
         for ((_, request_id), _) in self.clients.extract_if(.., late).collect::<Vec<_>>() {
             cx.answer(request_id, Outcome::Fetched(None));
         }
@@ -132,14 +129,14 @@ impl Repair {
                 cx.store(self.log, Task::ReadRecords { asker: cx.me.seat(), wanted: wanted.clone(), reply });
                 (1, REPLY_TICKS)
             }
-            Some(peer) if round < ASK_ALL => {
+            Some(peer) if round < ASK_ALL_ROUND => {
                 source.pass_over(peer);
                 cx.send(peer, &frame());
                 (1, REPLY_TICKS)
             }
             _ => {
                 cx.broadcast(&frame());
-                (usize::MAX, ASK_ALL_TICKS << round.saturating_sub(ASK_ALL + 1))
+                (usize::MAX, ASK_ALL_TICKS << round.saturating_sub(ASK_ALL_ROUND + 1))
             }
         };
         self.request =
@@ -148,7 +145,7 @@ impl Repair {
 
     fn end(&mut self, cx: &mut Context, ledger: &Ledger, request: Request) {
         // Silence proves nothing: a box that is cut off keeps asking.
-        let heard = request.round < ASK_ALL || request.replies + 1 >= cx.charter.majority();
+        let heard = request.round < ASK_ALL_ROUND || request.replies + 1 >= cx.charter.majority();
         let mut count = 0;
         for locator in request.wanted {
             let Some(one) = self.missing.get_mut(&locator.slot).filter(|one| one.locator == locator) else {
@@ -156,7 +153,7 @@ impl Repair {
             };
             one.round += u8::from(heard);
             // One record that is lost everywhere must not keep every box from its seat.
-            let lost = one.round >= ROUNDS;
+            let lost = one.round >= REPAIR_ROUNDS;
             if lost || !ledger.holds(&locator) {
                 count += usize::from(lost);
                 self.settle(cx, locator.slot, None);

@@ -7,15 +7,12 @@
 use std::time::Duration;
 
 use super::Task;
+use crate::base::tuning::{SCRUB_PASS_TICKS, SCRUB_STEP_TICKS};
 use crate::context::Context;
 use crate::ledger::Ledger;
 use crate::ledger::blocks::Head;
 use crate::ledger::record::Slot;
 use crate::operator::Notice;
-
-/// At the default pace, a pass over 600 million accounts takes about a day.
-const STEP_TICKS: u32 = 150;
-const PASS_TICKS: u32 = 500;
 
 enum Place {
     /// The slots below this one are still to check.
@@ -65,7 +62,7 @@ impl Scrub {
                 cx.store(self.log, Task::CheckBlocks(head));
             }
             Place::Blocks(_) => {
-                (self.place, self.next_step) = (Place::Resting, Some(cx.now + cx.ticks(PASS_TICKS)))
+                (self.place, self.next_step) = (Place::Resting, Some(cx.now + cx.ticks(SCRUB_PASS_TICKS)))
             }
             Place::Broken(_) => {}
             Place::Resting => self.place = Place::Records(ledger.slots()),
@@ -74,14 +71,14 @@ impl Scrub {
 
     pub fn checked_records(&mut self, cx: &mut Context, damaged: usize) {
         self.urgent = damaged > 0;
-        self.next_step = Some(cx.now + cx.ticks(if self.urgent { 0 } else { STEP_TICKS }));
+        self.next_step = Some(cx.now + cx.ticks(if self.urgent { 0 } else { SCRUB_STEP_TICKS }));
         if self.urgent {
             cx.notice(Notice::DamagedRecords { log: self.log, count: damaged });
         }
     }
 
     pub fn checked_blocks(&mut self, cx: &mut Context, reached: Head) {
-        self.next_step = Some(cx.now + cx.ticks(STEP_TICKS));
+        self.next_step = Some(cx.now + cx.ticks(SCRUB_STEP_TICKS));
         if matches!(self.place, Place::Blocks(from) if from == reached) {
             self.place = Place::Broken(reached);
             cx.notice(Notice::DamagedLedger(self.log));

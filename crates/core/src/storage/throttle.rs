@@ -3,10 +3,8 @@
 use std::time::Duration;
 
 use crate::base::LOGS;
+use crate::base::tuning::BURST_TICKS;
 use crate::context::{Context, Duty};
-
-/// This much of the rate may be saved up, so a box that was only restarted is not held back at all.
-const BURST_TICKS: u32 = 10;
 
 #[derive(Default)]
 pub(super) struct Throttle {

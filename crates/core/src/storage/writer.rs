@@ -5,13 +5,11 @@
 use std::time::Duration;
 
 use super::Task;
+use crate::base::tuning::WRITE_TICKS;
 use crate::context::Context;
 use crate::frames::Checkpoint;
 use crate::ledger::blocks::{Piece, Tip};
 use crate::ledger::{Ledger, Put};
-
-/// New records wait this long for company, unless someone needs one. Each write wakes two threads.
-const WRITE_TICKS: u32 = 12;
 
 pub(super) struct Writer {
     log: usize,

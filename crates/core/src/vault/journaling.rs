@@ -72,10 +72,10 @@ impl Vault {
 
     pub(super) fn end_journal_job(&mut self, JournalDone { result, found }: JournalDone) {
         self.journal.found = found;
-        match (result, self.journal.underway.take()) {
-            (Ok(done), Some(job)) => self.journal_done(done, &job),
-            (Ok(_), None) => {}
-            (Err(error), _) => self.halt(&error),
+        let job = self.journal.underway.take().expect("the journal ends only the job that it was given");
+        match result {
+            Ok(done) => self.journal_done(done, &job),
+            Err(error) => self.halt(&error),
         }
     }
 

@@ -10,8 +10,10 @@ use bytes::Bytes;
 use hushvault_protocol::wire::Hint;
 
 use self::journaling::Journaling;
-use crate::admission::{MAX_USAGES, Pressure, USAGES_FOR_A_BATCH, Usage};
-use crate::base::tuning::Tuning;
+use crate::admission::{Pressure, Usage};
+use crate::base::tuning::{
+    ANNOUNCE_TICKS, CALLS_TICKS, FLEET_BACKLOG_ATTEMPTS, MAX_USAGES, Tuning, USAGES_FOR_A_BATCH,
+};
 use crate::base::{LOGS, RequestId, Seat};
 use crate::charter::amendment::Tenure;
 use crate::charter::order::{Incarnation, OrderError, SignedOrder};
@@ -26,13 +28,6 @@ use crate::ledger::Ledger;
 use crate::operator::{Notice, Status};
 use crate::replica::{Replica, Rulings};
 use crate::requests::{Orphans, Request, Requests};
-
-/// A box that has had a call within this time counts as one that gateways are using.
-const CALLS_TICKS: u32 = 2;
-const ANNOUNCE_TICKS: u32 = 15;
-/// How many attempts may be late in the whole fleet, each box having an equal share: half a second of peak.
-/// More would commit no sooner, and would keep heartbeats waiting behind them.
-const FLEET_BACKLOG: usize = 16_384;
 
 pub struct Start {
     pub keys: Arc<Keys>,
@@ -139,7 +134,7 @@ impl Vault {
             },
             Event::Journal(done) => self.end_journal_job(done),
             Event::Store(StoreDone { log, result }) => {
-                self.cx.store_backlog -= 1;
+                self.cx.store_backlog = self.cx.store_backlog.checked_sub(1).expect("each job ends once");
                 match result {
                     Ok(done) => self.logs[log].store_done(&mut self.cx, done),
                     Err(error) => self.halt(&error),
@@ -197,7 +192,7 @@ impl Vault {
             serving: self.serves(),
             threads: Duration::ZERO,
             logs: self.logs.each_ref().map(|log| log.proposer.delay.at(now)),
-            backlog: (attempts * (self.cx.linked.len() + 1)) as f32 / FLEET_BACKLOG as f32,
+            backlog: (attempts * (self.cx.linked.len() + 1)) as f32 / FLEET_BACKLOG_ATTEMPTS as f32,
         }
     }
 

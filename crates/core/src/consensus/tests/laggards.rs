@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use super::fleet::{Fate, Fleet, Member, SECOND, Shape};
 use crate::base::Seat;
-use crate::consensus::node::ELECTION_TICKS;
+use crate::base::tuning::ELECTION_TICKS;
 
 const BOXES: Seat = 11;
 const SMALL: Shape = Shape {

@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 use crate::base::hardware::{Chip, Disk, Marks, Position};
+use crate::base::tuning::MAX_JOURNAL_FRAME_BYTES;
 use crate::base::{LOGS, Signature, encode};
 use crate::charter::order::{OrderError, SignedOrder};
 use crate::frames::{Checkpoint, Entry};
@@ -24,9 +25,6 @@ use crate::ledger::blocks::Tip;
 
 /// A segment's name is this and then its salt. The digit is the format's version.
 const PREFIX: &str = "journal-1-";
-
-/// More than a log can hold in memory, and so more than any frame.
-const MAX_FRAME: usize = 512 << 20;
 
 /// One frame. With a base it replaces the log's copy. Without, it continues or overwrites the copy's tail.
 #[derive(Serialize, Deserialize)]
@@ -266,7 +264,8 @@ impl Segment {
         let mut offset = 0;
         (0..).map_while(move |number| {
             let len = u32::from_le_bytes(disk.read(&self.name, offset, 4).ok()?.try_into().ok()?) as usize;
-            let mut frame = Zeroizing::new(disk.read(&self.name, offset + 4, len.min(MAX_FRAME)).ok()?);
+            let mut frame =
+                Zeroizing::new(disk.read(&self.name, offset + 4, len.min(MAX_JOURNAL_FRAME_BYTES)).ok()?);
             offset += 4 + len as u64;
             let edit: Edit = postcard::from_bytes(self.sealer.open(nonce(number), &[], &mut frame)?).ok()?;
             (usize::from(edit.log) < LOGS).then_some(edit)
