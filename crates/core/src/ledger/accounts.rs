@@ -14,7 +14,6 @@ use crate::ledger::record::{NO_VERSION, Slot};
 
 /// How many rows or free slots are saved in one part.
 const PART: usize = 1 << 16;
-const SHARDS_IN_A_PART: usize = 32;
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct Row {
@@ -54,13 +53,9 @@ impl Accounts {
             Some(freed) => *freed = row,
             None => self.rows.push(row),
         }
-        self.add_to_index(account, slot);
-        slot
-    }
-
-    fn add_to_index(&mut self, account: AccountHash, slot: Slot) {
         let rehash = |slot: &Slot| spread(self.rows[*slot as usize].account);
         self.index.of_mut(account).insert_unique(spread(account), slot, rehash);
+        slot
     }
 
     /// Its slot looks free to the scrub and to a rebuild, but is never given to another account.
@@ -99,37 +94,38 @@ impl Accounts {
         past.version
     }
 
-    /// Of the index only the sizes are saved. That spares it all growing, which is most of what it costs to build.
     pub fn save(&self, parts: &mut Parts<&mut impl Disk>) -> io::Result<()> {
-        let index: Vec<_> = self.index.0.iter().map(HashTable::len).collect();
-        parts.write(&(self.rows.len(), self.free.len(), index))?;
+        parts.write(&(self.rows.len(), self.free.len()))?;
         self.rows.chunks(PART).try_for_each(|rows| parts.write(rows))?;
         self.free.chunks(PART).try_for_each(|free| parts.write(free))?;
-        self.pasts
-            .0
-            .chunks(SHARDS_IN_A_PART)
-            .try_for_each(|shards| parts.write(&Vec::from_iter(shards.iter().flatten())))
+        self.index.0.iter().zip(&self.pasts.0).try_for_each(|(index, pasts)| {
+            let mut slots = Vec::from_iter(index.iter().copied());
+            slots.sort_unstable();
+            parts.write(&(slots, Vec::from_iter(pasts)))
+        })
     }
 
+    /// The index is built one shard at a time, at its final size, so that the shard stays in the processor's cache.
     pub fn restore(&mut self, parts: &mut Parts<&impl Disk>) -> Option<()> {
-        let (rows, free, index): (usize, usize, Vec<usize>) = parts.read()?;
+        let (rows, free): (usize, usize) = parts.read()?;
         while self.rows.len() < rows {
             self.rows.append(&mut parts.read()?);
         }
         while self.free.len() < free {
             self.free.append(&mut parts.read()?);
         }
-        for _ in 0..SHARDS / SHARDS_IN_A_PART {
-            for (account, past) in parts.read::<Vec<(AccountHash, Past)>>()? {
+        let hash = |slot: &Slot| spread(self.rows[*slot as usize].account);
+        for index in &mut self.index.0 {
+            let (slots, pasts): (Vec<Slot>, Vec<(AccountHash, Past)>) = parts.read()?;
+            // Apart from the inserts, these reads overlap their waits for memory.
+            let hashes: Vec<_> = slots.iter().map(hash).collect();
+            *index = HashTable::with_capacity(slots.len());
+            for (slot, its_hash) in slots.into_iter().zip(hashes) {
+                index.insert_unique(its_hash, slot, hash);
+            }
+            for (account, past) in pasts {
                 self.pasts.get_or(account, past);
             }
-        }
-        self.index = Shards(index.into_iter().map(HashTable::with_capacity).collect());
-        let mut free = self.free.clone();
-        free.sort_unstable();
-        let mut free = free.into_iter().peekable();
-        for slot in (0..self.slots()).filter(|slot| free.next_if_eq(slot).is_none()) {
-            self.add_to_index(self.rows[slot as usize].account, slot);
         }
         Some(())
     }

@@ -100,5 +100,5 @@ fn the_layout_changes_only_with_the_number_in_the_key_of_the_tables() {
     let (_, disk) = saved(100);
     let mut hasher = blake3::Hasher::new();
     disk.0.values().for_each(|file| _ = hasher.update(file));
-    assert_eq!(&hasher.finalize().to_hex()[..16], "2f4688dc7260ff90");
+    assert_eq!(&hasher.finalize().to_hex()[..16], "cd74614243c428f1");
 }
