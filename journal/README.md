@@ -52,6 +52,9 @@ In reading order:
 - [Filling a fleet](filling-a-fleet.md), and loading its ledger
 - [A wrong guess in 30 bytes](memory-for-wrong-guesses.md)
 - [Fetching records in stretches](fetching-in-stretches.md)
+- [A rebuild that yields](pacing-a-rebuild.md), and crosses the wide area once
+- [Ten years of ledger](ten-years-of-ledger.md): saved tables, and a budget for writes
+- [Taking the storage apart](storage-in-parts.md)
 
 ## Running a fleet
 

@@ -93,6 +93,16 @@ tests:
       - {expr: *firing, eval_time: 2m, exp_samples: [{labels: '{alertname="WritesRunningOut"}', value: 1}]}
       - {expr: *firing, eval_time: 4m, exp_samples: []}
 
+  - name: the ledger outgrows the saved tables, and they are saved again
+    interval: 1m
+    input_series:
+      - {series: 'hushvault_ready{instance="a"}', values: 1x4}
+      - {series: 'hushvault_unsaved_ledger_bytes{instance="a"}', values: 0 1999999999 2000000000 2000000000 0}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 1m, exp_samples: []}
+      - {expr: *firing, eval_time: 2m, exp_samples: [{labels: '{alertname="RestartGettingSlow"}', value: 1}]}
+      - {expr: *firing, eval_time: 4m, exp_samples: []}
+
   - name: shedding attackers raises nothing, but shedding calls with nothing against them does
     interval: 1m
     input_series:

@@ -84,6 +84,13 @@ groups:
           summary: A twentieth of the budget for writes is left. When none is, enrollments and changes are refused.
           runbook: docs/custodians.md#the-budget-for-writes
 
+      - alert: RestartGettingSlow
+        expr: max(hushvault_unsaved_ledger_bytes and on (instance) hushvault_ready == 1) >= 2e9
+        labels: {severity: ticket}
+        annotations:
+          summary: A box would replay over 2 GB of ledger at its next start. Save its tables.
+          runbook: docs/runbook.md#keeping-restarts-short
+
       - alert: ShuttingOutHonestCalls
         expr: sum(rate(hushvault_shed_total{rank="opening"}[5m])) > 1
         for: 5m

@@ -21,6 +21,8 @@ mod range_fetch;
 mod repair;
 mod scrub;
 mod source;
+#[cfg(test)]
+mod tests;
 mod throttle;
 mod writer;
 
@@ -50,7 +52,7 @@ pub(crate) struct Storage {
     scrub: Scrub,
     lender: Lender,
     source: Source,
-    /// For blocks and ranges together.
+    /// All that a rebuild fetches is charged to it, and blocks and ranges wait for it.
     throttle: Throttle,
 }
 
@@ -173,6 +175,9 @@ impl Storage {
             LogFrame::Blocks { offset, bytes } => self.take_blocks(cx, ledger, from, offset, &bytes),
             LogFrame::Range { first, bytes } => self.ranges.take(cx, ledger, first, bytes),
             LogFrame::Records(reply) => {
+                if from != cx.me.seat() && self.missing_bytes(ledger) > 0 {
+                    self.throttle.fetched(cx, reply.found.len() * Locator::LEN);
+                }
                 if self.repair.take(cx, ledger, reply, &mut self.writer.records) {
                     self.source.prefer(from);
                 }

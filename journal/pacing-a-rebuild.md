@@ -1,0 +1,40 @@
+# A rebuild that yields
+
+**Problem.** A rebuild ran flat out from whichever neighbour a hash chose, and added 11 to 44% to p99 on five machines. From reading the
+code we also knew that each box of a wiped site would find its neighbours empty and go to another site, so nine copies would cross the wide area.
+
+## Who holds back
+
+These were weighed on paper, and only the last was built.
+
+| option | why not |
+|---|---|
+| The lender queues requests behind a rate | Eight askers' windows are over a second of queue, and an asker gives up after 0.8 s and falls back on the slow path. |
+| Only the asker keeps to a rate | It does not know that its source leads a log, or that three others use it too. |
+| Only the lender refuses | An asker would go round all 44 peers, and take the sum of their rates. |
+| Slow down when clients' waits rise | The box that rebuilds has no clients, and a lender's waits are a late and noisy signal. |
+| **The asker keeps to a rate, and a lender that is over its own answers "nothing"** | chosen |
+
+"Nothing" is what a peer that lacks the blocks already said, and the asker already moved on from it. So no frame is new, and older boxes understand it.
+Only requests for blocks are refused. The records that go with them are always sent, and put the lender in debt. A box that leads or has had a
+call in the last 40 ms lends a quarter of the rate, one that only votes twice it, and one that does not serve all that it can. Askers begin with each
+site's middle seats, since leaders and relays come from the first and gateways fill a site from the last.
+
+## Once across the wide area
+
+For each log a site's seats have an order, turned by the log's number. The first that is linked imports. The others ask only their neighbours, and
+copy from any that has the next blocks. A box that gets nothing for 4 s, and half a second more for each seat before it, imports for itself, so
+a stuck importer costs time and nothing else. A gap under 1 MiB skips all this, which leaves an ordinary restart as it was. We considered electing
+an importer, but that needs frames and can fail in more ways than a fixed order.
+
+With 12 boxes in three sites on one busy machine, a wiped site of four fetched 6.0 million records, and 1.5 million of them from other sites. That is one
+copy. At a setting of 20 MB/s it fetched its 430 MB and was seated in 25 s. That machine could say nothing about p99.
+[docs/scale.md](../docs/scale.md#rebuild) has the later figures.
+
+## A ledger larger than the disks
+
+`fill` used to leave fillers' records as holes, which a box takes for damage. A wiped site would have asked all 44 peers, three times, for each of
+520 million records. We gave the ledger a fact, `Placeholder`, which only `fill` writes. It takes an account's room in memory and in the file, and its slot looks free.
+A field of the charter would have done too, but would have changed every fleet's id.
+
+**A wrong guess.** We expected a fill of 600 million to take five minutes on four cores. It took 1,170 s of CPU, and 11 minutes on a machine where it got 1.7 cores.
