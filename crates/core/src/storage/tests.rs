@@ -23,7 +23,7 @@ fn asked(mut cx: Context, log: usize, seconds: u64) -> Vec<Seat> {
     while cx.now < Duration::from_secs(seconds) {
         blocks.ask(&mut cx, &ledger, &mut source, 0);
         blocks.got_nothing(&cx);
-        cx.now += cx.pace.tick;
+        cx.now += cx.tuning.tick;
     }
     cx.effects
         .iter()
@@ -70,7 +70,7 @@ fn a_box_with_clients_lends_an_eighth_of_what_a_voter_does() {
                 }
             }
             cx.effects.clear();
-            (cx.now, cx.store_backlog) = (cx.now + cx.pace.tick, 0);
+            (cx.now, cx.store_backlog) = (cx.now + cx.tuning.tick, 0);
         }
         lent
     };
