@@ -32,3 +32,8 @@ followed now ends as `unknown`. The cap of four shares is for each call. A cap f
 `unknown` if a `finish` has left, and otherwise nothing could have been counted. Waiting out the deadline would only delay the app's renewal of its credentials.
 
 **The cost's lower bound** is off by default. A false box that names a low cost gains nothing offline: it still gets one guess for each share.
+
+**A reset that was overtaken.** The independent audit found 18 resets in 29,362 calls that ended as `unknown` with a majority up and time to spare.
+Each had been told `again`, because another write came first, and then `invalid`, because its key was not that of the new record. The rule was that `invalid` speaks for one
+`finish` alone. But a box says "another key" only after a barrier, when the ticket's version is in force and the reset's id is not done, and no earlier
+copy can then take effect. So that answer now clears the doubt.

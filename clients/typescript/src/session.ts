@@ -209,6 +209,8 @@ export class Session {
       case "no_account":
       case "invalid":
         this.#tickets.drop();
+        // No copy of this reset has taken effect, and each names this version or one that is gone.
+        if (answer.kind === "invalid" && answer.objection === "other_key") return objected(answer.objection);
         // These speak for this `Finish` alone. An earlier one, under another ticket, may have done more.
         if (inDoubt > 1) throw new Stop("overtaken");
         if (answer.kind === "invalid") return objected(answer.objection);

@@ -36,6 +36,7 @@ export const ANSWER = {
   allowanceSpent: join(12),
   expired: join(13, 6),
   invalid: join(14, 3),
+  otherKey: join(14, 6),
 };
 export const HINT = { working: 0, noMajority: 1, overload: 2, unreadable: 4, badPass: 5 };
 

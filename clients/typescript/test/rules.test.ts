@@ -48,6 +48,12 @@ test("a higher version does not end the doubt either", async () => {
   assert.equal(result, "unknown no_majority");
 });
 
+test("a reset with another key is invalid, even if it had to open again", async () => {
+  const fleet = new FakeFleet([box([exchange(1), exchange(2)], again, ANSWER.otherKey)]);
+  assert.equal(said(await fleet.run(fleet.account().resetPassword(KEY, PASSWORD))), "invalid");
+  assert.equal(fleet.finishes.length, 2);
+});
+
 test("a key that does not open is no answer", async () => {
   assert.equal((await recover(box(exchange(1), ANSWER.forgedKey))).result, "unknown false_fleet");
 });

@@ -143,6 +143,17 @@ fn a_sealed_refusal_from_one_box_does_not_speak_for_a_copy_at_another() {
 }
 
 #[test]
+fn a_reset_with_another_key_is_invalid_even_if_it_had_to_open_again() {
+    let mut world = World::usual();
+    world.conduct = at_finish(|vault, call, earlier| {
+        vault.say = (earlier == 0).then_some(Answer::Again);
+        Some(vault.serve(call).1)
+    });
+    let reset = Request::ResetPassword { key: BackupKey::new([6; 32]), new: typed("medlar-row-9") };
+    assert_eq!(world.call(reset).name(), "invalid");
+}
+
+#[test]
 fn an_erasure_hidden_behind_another_boxs_again_is_not_reported_as_no_account() {
     let mut world = World::usual();
     world.conduct = at_finish(|vault, call, _| {

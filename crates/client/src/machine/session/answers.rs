@@ -6,7 +6,7 @@
 
 use hushvault_protocol::envelope::{SealedCall, Ticket};
 use hushvault_protocol::exchange::ClientExchange;
-use hushvault_protocol::wire::{Aim, Answer, MAX_EARLIER, Purpose};
+use hushvault_protocol::wire::{Aim, Answer, MAX_EARLIER, Objection, Purpose};
 
 use super::{Asked, Ending, Held, State};
 use crate::machine::Turn;
@@ -112,6 +112,12 @@ impl State {
             (Deed::Enroll(enroll), Answer::Vacant { version }) if version > enroll.version => {
                 (enroll.version, *unsettled, running.finishes) = (version, 0, 0);
                 None
+            }
+            // The box has seen that this reset is not done, and that the ticket's version is in force. Every copy
+            // names that version, and has the same mismatch, or an earlier one, which nothing can replace any more.
+            (Deed::Reset(_), Answer::Invalid(flaw @ Objection::OtherKey)) => {
+                self.ticket = None;
+                self.settle(Outcome::Invalid { reason: flaw.to_string() })
             }
             // These two speak for this `Finish` alone. An earlier one, under another ticket, may have done more.
             (_, Answer::NoAccount | Answer::Invalid(_)) if *unsettled > 1 => {
