@@ -34,3 +34,31 @@ A box keeps its own clock while that is within 10 s of the median, since pings t
 
 **The check of service fails when it should.** Besides that run, a test pauses three of five boxes behind the soak's back. So does a starved machine: with a load average of 150 on
 32 cores, and no fault in force, 45 boxes failed 4,150 of 63,468 calls.
+
+**The power cuts bite.** We took the sync of its files out of a box's disk, and left the chip's. After one power cut of five boxes the reopening was
+refused, because the chips had acknowledged more than any disk held, and the soak failed.
+
+## The full runs
+
+Each had 45 boxes, 10 gateways, 1,000 faults in 600 s, 1,600 honest calls a second and a real disk. Each seed ran once. The machine had 32 cores and was
+shared, with a load average of 40 to 250. After the starved run above, we gave the soak's processes a higher share of the CPU than the rest (a
+scheduling group at nice -10), and left its load as it was.
+
+| | seed 1, at 37fe747 | seed 2, at 974b6e5 |
+|---|---|---|
+| calls checked, and violations | 1,637,879, none | 1,644,382, none |
+| seconds in which answers were owed, of 660 | 538 | 541 |
+| owed calls, and those that failed | 771,170, none | 776,320, none |
+| the slowest owed call | 3.14 s | 3.18 s |
+| other calls, and those that failed | 174,592 and 18,686 | 171,060 and 14,869 |
+| the three reopenings | 3.2 to 6.3 s | 2.4 to 8.3 s |
+| the largest box, MiB | 140 to 174; limit 202 | 137 to 186; limit 199 |
+| the largest gateway, MiB | 68 to 73 | 68 to 71 |
+| most open files in a box, and in a gateway | 133 to 132; 67 to 67 | 133 to 133; 67 to 67 |
+
+In seed 1, 3.5 faults were in force on average, and outside the outages up to 22 boxes were unsteady at once. Its power cuts lost 21,960 writes.
+Nearly all of the failures in outages are calls that the generator dropped, because all its sockets were held by people who were waiting.
+
+**Memory passes, and yet does not end where it began.** The largest box gained 34 and 48 MiB, of which the ledger can explain 11 at most. In seed 1 the largest
+stood at 168 MiB after 205 s of its life and at 175 after 433 s, which looks more like a high-water mark that the allocator keeps than like a leak. We have not
+traced it, and a slow leak could hide in the margin.
