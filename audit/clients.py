@@ -8,6 +8,7 @@ import multiprocessing
 import secrets
 import time
 from concurrent.futures import ProcessPoolExecutor
+from contextlib import closing, suppress
 
 import exchange
 import sealing
@@ -21,18 +22,36 @@ def append(path, line):
         record.write(json.dumps(line) + "\n")
 
 
+def box_addresses(folder):
+    return [(box["host"].strip("[]"), box["port"]) for box in json.loads((folder / "layout.json").read_text())["boxes"]]
+
+
+async def connect(address):
+    reader, writer = await asyncio.open_connection(*address)
+    writer.write(b"hushvault link 2")
+    return reader, writer
+
+
+async def reply(reader):
+    """The frame that replies to call 0."""
+    while True:
+        frame = await reader.readexactly(int.from_bytes(await reader.readexactly(2), "big"))
+        if frame[:2] == b"\0\0":
+            return frame
+
+
 class Batch:
     """The product's own client library, with its retries."""
 
-    def __init__(self, process, record):
-        self.process, self.record = process, record
+    def __init__(self, process, record, way):
+        self.process, self.record, self.way = process, record, way
         self.ids, self.waiting = itertools.count(), {}
         self.listener = asyncio.create_task(self.listen())
 
     @classmethod
-    async def start(cls, binary, folder, record):
+    async def start(cls, binary, folder, record, way="usual"):
         pipe = asyncio.subprocess.PIPE
-        return cls(await asyncio.create_subprocess_exec(binary, "batch", "--dir", folder, stdin=pipe, stdout=pipe), record)
+        return cls(await asyncio.create_subprocess_exec(binary, "batch", "--dir", folder, stdin=pipe, stdout=pipe), record, way)
 
     async def listen(self):
         async for line in self.process.stdout:
@@ -46,7 +65,7 @@ class Batch:
         self.waiting[number] = future = asyncio.get_running_loop().create_future()
         self.process.stdin.write(json.dumps({"id": number, **request}).encode() + b"\n")
         answer, end = await future
-        append(self.record, {"sent": request, "got": answer, "start": start, "end": end})
+        append(self.record, {"sent": request, "got": answer, "start": start, "end": end, "way": self.way})
         return answer
 
     async def close(self):
@@ -62,7 +81,7 @@ class Raw:
         if fleet["stretching"] != exchange.CHEAP:
             raise SystemExit("found the fleet with --cheap-stretching")
         self.record, self.fleet, self.key = record, bytes.fromhex(fleet["fleet"]), bytes.fromhex(fleet["key"])
-        self.addresses = [(box["host"].strip("[]"), box["port"]) for box in json.loads((folder / "layout.json").read_text())["boxes"]]
+        self.addresses, self.last_ticket = box_addresses(folder), None
         self.issuer = exchange.Issuer(bytes.fromhex(json.loads((folder / "issuer.key").read_text())))
         self.pool = ProcessPoolExecutor(3, multiprocessing.get_context("spawn"))
 
@@ -78,9 +97,7 @@ class Raw:
         return await asyncio.get_running_loop().run_in_executor(self.pool, function, *arguments)
 
     async def connect(self, box):
-        reader, writer = await asyncio.open_connection(*self.addresses[box])
-        writer.write(b"hushvault link 2")
-        return reader, writer
+        return await connect(self.addresses[box])
 
     async def open(self, reader, writer, account, token, purpose):
         call, secret = await self.compute(sealing.seal_open, self.fleet, self.key, account, token, purpose)
@@ -89,15 +106,49 @@ class Raw:
 
     async def answer(self, reader, secret):
         """Gives the answer or the hint, and the size of its frame. Only a hint has a `reason`."""
-        while True:
-            frame = await reader.readexactly(int.from_bytes(await reader.readexactly(2), "big"))
-            if frame[:3] == b"\0\0\0":
-                return await self.compute(sealing.open_answer, secret, frame[3:-1]), len(frame)
-            if frame[:3] == b"\0\0\1":
-                return {"result": "refused", "reason": HINTS[frame[3]]}, len(frame)
+        frame = await reply(reader)
+        if frame[2] == 0:
+            return await self.compute(sealing.open_answer, secret, frame[3:-1]), len(frame)
+        return {"result": "refused", "reason": HINTS[frame[3]]}, len(frame)
 
-    async def call(self, account, password, boxes, trick):
+    async def ticket(self, account, box):
+        """An answer to `open` that has a ticket, or None."""
+        with suppress(OSError, EOFError):
+            async with asyncio.timeout(RAW_PATIENCE_S):
+                reader, writer = await self.connect(box)
+                with closing(writer):
+                    opened, _ = await self.open(reader, writer, account, self.token(account, False), sealing.EXCHANGE)
+                    return opened if opened["result"] == "share" else None
+
+    async def under(self, opened, account, password, box, trick, shares=()):
+        """A new try under a ticket from before, which lists `shares` as its typos. Gives its own share, and the answer."""
+        x = secrets.randbelow(exchange.ORDER)
+        share = (await self.compute(exchange.share, self.fleet, account, password, x)).hex()
+        sent = {"op": "recover", "account": account, "password": password, "try": share, "trick": trick, "box": box}
+        return share, await self.attempt({**sent, "earlier": list(shares)[-9:]}, x, opened)
+
+    async def keep(self, account, boxes, tries):
+        """Opens once, and makes each try that many seconds later."""
+        async def later(wait_s, password):
+            await asyncio.sleep(wait_s)
+            share, got = await self.under(opened, account, password, secrets.choice(boxes), "kept", typos)
+            if got["result"] == "wrong":
+                typos.append(share)
+
+        typos = []
+        if opened := await self.ticket(account, boxes[0]):
+            self.last_ticket = account, opened
+            await asyncio.gather(*(later(*each) for each in tries))
+
+    async def call(self, account, password, boxes, trick, tries=()):
         """One try, at all of `boxes` at once. With `bare`, x is 0, so that a right guess makes Z the identity."""
+        if trick == "kept":
+            await self.keep(account, boxes, tries)
+            return
+        if trick == "borrowed":
+            if self.last_ticket and self.last_ticket[0] != account:
+                await self.under(self.last_ticket[1], account, password, boxes[0], trick)
+            return
         x = 0 if trick == "bare" else secrets.randbelow(exchange.ORDER)
         share = await self.compute(exchange.share, self.fleet, account, password, x)
         sent = {"op": "recover", "account": account, "password": password, "try": share.hex(), "trick": trick}
@@ -113,12 +164,12 @@ class Raw:
             for box in boxes[1:]:
                 await self.attempt({**sent, "box": box}, x)
 
-    async def attempt(self, sent, x):
+    async def attempt(self, sent, x, opened=None):
         got, start, writer = {"result": "refused", "reason": "no proof was sent"}, time.time(), None
         try:
             async with asyncio.timeout(RAW_PATIENCE_S):
                 reader, writer = await self.connect(sent["box"])
-                await self.converse(reader, writer, sent, x, got)
+                await self.converse(reader, writer, sent, x, got, opened)
         except (OSError, EOFError):
             pass
         if writer:
@@ -126,7 +177,7 @@ class Raw:
         append(self.record, {"sent": sent, "got": got, "start": start, "end": time.time()})
         return got
 
-    async def converse(self, reader, writer, sent, x, got):
+    async def converse(self, reader, writer, sent, x, got, opened):
         """Keeps `got` true at every step, since the connection may break at any."""
         def hear(answer):
             got.pop("reason", None)
@@ -135,10 +186,11 @@ class Raw:
             got.update({"result": "refused", "reason": answer["result"]} if is_refusal else answer)
 
         account, share = sent["account"], bytes.fromhex(sent["try"])
-        opened, size = await self.open(reader, writer, account, self.token(account, sent["trick"] == "forged"), sealing.EXCHANGE)
-        if opened["result"] != "share":
-            return hear(opened)
-        got["share"] = {"size": size, "version": opened["version"], "point": opened["share"].hex()}
+        if not opened:
+            opened, size = await self.open(reader, writer, account, self.token(account, sent["trick"] == "forged"), sealing.EXCHANGE)
+            if opened["result"] != "share":
+                return hear(opened)
+            got["share"] = {"size": size, "version": opened["version"], "point": opened["share"].hex()}
         if sent["trick"] == "abandon":
             return None
         expected = None
@@ -146,7 +198,8 @@ class Raw:
             proof, expected = await self.compute(exchange.proofs, self.fleet, account, sent["password"], x, share, opened["share"])
             sent["proof"] = proof.hex()
         proof, salt = bytes.fromhex(sent["proof"]), secrets.token_bytes(16)
-        call, secret = await self.compute(sealing.seal_recovery, opened["ticket"], account, share, proof, salt)
+        earlier = [bytes.fromhex(each) for each in sent.get("earlier", ())]
+        call, secret = await self.compute(sealing.seal_recovery, opened["ticket"], account, share, proof, salt, earlier)
         hear({"result": "unknown"})
         send(writer, call)
         if sent["trick"] == "vanish":

@@ -91,6 +91,90 @@ def a_share_that_tells(calls):
     [call for call in calls if "share" in call["got"]][1:][0]["got"]["share"]["size"] += 1
 
 
+def an_overtaking_by_a_typo(calls):
+    rival = copy.deepcopy(last(calls, "wrong"))
+    rival["sent"]["op"], rival["got"] = "erase", {"result": "unknown"}
+    calls.append(rival)
+    an_overtaking_by_nobody(calls)
+
+
+def two_counts_for_one_try(calls):
+    tries = check.Account(calls, 0).tries
+    next(copies for each in tries if len(copies := [call for call in each if result(call) == "wrong"]) > 1)[1]["got"]["guesses_left"] -= 1
+
+
+def a_refusal_that_was_counted(calls):
+    """What a client would report that believed a hostile gateway's hint."""
+    calls[:] = [call for call in calls if result(call) not in ("unknown", "locked")]
+    last([call for call in calls if call.get("way") == "hostile"], "wrong")["got"] = {"result": "refused"}
+
+
+def lone_reset(calls):
+    """A reset that succeeded, and the last key, which came clearly after it and with its password."""
+    reset, key = last(calls, "changed", "reset_password"), last(calls, "key")
+    if key["start"] < reset["end"] + 1 or key["sent"]["password"] != reset["sent"]["new_password"]:
+        raise ValueError("no key came clearly from the reset")
+    return reset, key
+
+
+def a_reset_with_another_key(calls):
+    keys = check.Account(calls, 0).keys
+    last([call for call in calls if call["sent"].get("key") not in keys], "invalid", "reset_password")["got"] = {"result": "changed"}
+
+
+def the_true_key_called_another(calls):
+    if any(call["sent"]["op"] == "replace_key" for call in calls):
+        raise ValueError("the key may have been replaced")
+    reset = copy.deepcopy(lone_reset(calls)[0])
+    calls.append(reset | {"got": {"result": "invalid"}})
+
+
+def the_old_password_after_a_reset(calls):
+    lone_reset(calls)[1]["sent"]["password"] = next(call for call in calls if call["sent"]["op"] == "enroll")["sent"]["password"]
+
+
+def a_reset_that_gives_guesses_back(calls):
+    lone_reset(calls)[1]["got"]["guesses_left"] = check.LIMIT
+
+
+def a_reset_after_the_lock(calls):
+    final = last(calls, "locked")
+    final["sent"], final["got"] = lone_reset(calls)[0]["sent"], {"result": "changed"}
+
+
+def a_key_after_a_deletion(calls):
+    last(calls, "locked", "delete")
+    a_key_after_the_lock(calls)
+
+
+def a_deleted_name_set_free(calls):
+    last(calls, "locked", "delete")
+    last(calls, "locked")["got"] = {"result": "no_account"}
+
+
+def a_deletion_that_nobody_asked_for(calls):
+    if len(check.Account(calls, 0).suspects) >= check.LIMIT:
+        raise ValueError("guesses could explain the lock")
+    last(calls, "locked", "delete")
+    calls[:] = [call for call in calls if call["sent"]["op"] != "delete"]
+
+
+def a_key_under_an_outdated_ticket(calls):
+    enrolled = last(calls, "enrolled", "enroll")["sent"]
+    change = next(call for call in calls if result(call) == "changed")
+    late = [call for call in calls if call["sent"].get("trick") == "kept" and call["start"] > change["end"] + 0.5]
+    final = last([call for call in late if call["sent"]["password"] == enrolled["password"]], "refused")
+    final["got"] = {"result": "key", "key": enrolled["key"]}
+
+
+def a_borrowed_ticket_served(calls):
+    next(call for call in calls if call["sent"].get("trick") == "borrowed")["got"] = last(calls, "key")["got"]
+
+
+def a_refund_to_the_account(calls):
+    last([call for call in calls if call["sent"].get("earlier")], "key")["got"]["guesses_left"] = check.LIMIT
+
+
 # What is done, to which kind of story, and how the rule that must break begins.
 CASES = [
     (an_eleventh_verdict, "nine", "1 an eleventh"), (a_guess_that_nobody_made, "nine", "2 more guesses"),
@@ -101,6 +185,14 @@ CASES = [
     (an_answer_without_a_majority, "nine", "6 an answer"), (a_refusal_with_a_majority, "nine", "5 not served"),
     (a_forged_token_served, "nine", "7 a forged"), (a_share_that_tells, "lawless", "4 the box"),
     (an_overtaking_by_nobody, "nine", "5 not served"), (two_overtakings_that_blame_each_other, "nine", "5 not served"),
+    (an_overtaking_by_a_typo, "nine", "5 not served"),
+    (two_counts_for_one_try, "lawless", "2 copies"), (a_refusal_that_was_counted, "nine", "2 more guesses"),
+    (a_reset_with_another_key, "resetting", "7 a reset"), (the_true_key_called_another, "resetting", "5 no order"),
+    (the_old_password_after_a_reset, "resetting", "5 no order"), (a_reset_that_gives_guesses_back, "resetting", "5 an acknowledged"),
+    (a_reset_after_the_lock, "resetting", "3 served"), (a_key_after_a_deletion, "deleting", "3 served"),
+    (a_deleted_name_set_free, "deleting", "3 served"), (a_deletion_that_nobody_asked_for, "deleting", "2 more guesses"),
+    (a_key_under_an_outdated_ticket, "stale", "5 no order"), (a_borrowed_ticket_served, "hoarding", "7 another account's"),
+    (a_refund_to_the_account, "hoarding", "5 an acknowledged"),
 ]
 
 
@@ -118,12 +210,14 @@ def main():
     for doctoring, kind, rule in CASES:
         caught = []
         for name, calls in accounts.items():
-            if kind not in name or len(caught) == SAMPLE or len(check.Account(calls, slack_s).verdicts) != check.LIMIT:
+            if kind not in name or len(caught) == SAMPLE:
+                continue
+            if kind != "deleting" and len(check.Account(calls, slack_s).verdicts) != check.LIMIT:
                 continue
             doctored = copy.deepcopy(calls)
             try:
                 doctoring(doctored)
-            except (ValueError, IndexError):
+            except (ValueError, IndexError, StopIteration):
                 continue
             if not breaks(rule, calls, slack_s):
                 caught.append(breaks(rule, doctored, slack_s))

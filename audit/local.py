@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""The audit on one machine: 45 boxes, background load, the stories, every fault but the cuts, and the last probes."""
+"""The audit on one machine: a fleet, background load, the stories, a hostile gateway, every fault but the cuts, and the last probes."""
 
 import argparse
 import json
@@ -15,7 +15,9 @@ from pathlib import Path
 from urllib.request import urlopen
 
 import exchange
+import hostile
 import schedule
+import sealing
 import stories
 from clients import append
 
@@ -26,14 +28,22 @@ ENROLLING_S = 3
 class Fleet:
     def __init__(self, binary, out, per_site=schedule.PER_SITE):
         self.binary, self.out, self.folder, self.record = binary, out, out / "fleet", out / "faults.jsonl"
-        shape = ["--boxes-per-site", str(per_site), "--rtt-ms", "80", "--cheap-stretching"]
+        out.mkdir(exist_ok=True)
+        shape = ["--boxes-per-site", str(per_site), "--gateways-per-site", "2", "--rtt-ms", "80", "--cheap-stretching"]
         self.up = subprocess.Popen([binary, "up", "--dir", self.folder, *shape], stdout=subprocess.PIPE, text=True)
         next(line for line in self.up.stdout if line.startswith("ready"))
-        self.boxes, self.children = json.loads((self.folder / "boxes.json").read_text()), {}
+        self.boxes, self.gateways = (json.loads((self.folder / f"{kind}.json").read_text()) for kind in ("boxes", "gateways"))
+        # A process has one number: the boxes come first.
+        self.processes, self.children = self.boxes + self.gateways, {}
+        append(self.record, {"fleet_size": len(self.boxes)})
+
+    def gateways_of(self, target):
+        aim, n = target.split(":")
+        return [len(self.boxes) + gateway["gateway"] for gateway in self.gateways if gateway.get(aim) == int(n)]
 
     def signal(self, numbers, which):
         for n in numbers:
-            os.kill(self.boxes[n]["pid"], which)
+            os.kill(self.processes[n]["pid"], which)
 
     def kill(self, numbers):
         self.signal(numbers, signal.SIGKILL)
@@ -41,9 +51,11 @@ class Fleet:
 
     def start(self, numbers):
         for n in numbers:
-            with (self.folder / "boxes" / str(n) / "log").open("a") as log:
-                self.children[n] = subprocess.Popen(self.boxes[n]["command"], stderr=log)
-            self.boxes[n]["pid"] = self.children[n].pid
+            process = self.processes[n]
+            home = f"boxes/{n}" if "box" in process else f"gateways/{process['gateway']}"
+            with (self.folder / home / "log").open("a") as log:
+                self.children[n] = subprocess.Popen(process["command"], stderr=log)
+            process["pid"] = self.children[n].pid
 
     def take_images(self, name):
         for n, box in enumerate(self.boxes):
@@ -61,13 +73,13 @@ class Fleet:
         return subprocess.run([self.binary, "reopen", "--dir", self.folder], capture_output=True, text=True)
 
     def suffer(self, fault, start_at):
-        kind, numbers = fault["fault"], fault["boxes"]
+        kind, numbers = fault["fault"], fault["boxes"] + self.gateways_of(fault["target"])
         sleep_until(start_at + fault["start"])
         self.signal(numbers, signal.SIGSTOP if kind == "pause" else signal.SIGKILL)
         start = time.time()
         if kind in ("wipe", "restore"):
             time.sleep(0.5)
-            self.replace_disks(numbers, "old" if kind == "restore" else None)
+            self.replace_disks(fault["boxes"], "old" if kind == "restore" else None)
         sleep_until(start_at + fault["end"])
         end = time.time()
         self.signal(numbers, signal.SIGCONT) if kind == "pause" else self.start(numbers)
@@ -89,12 +101,12 @@ def sleep_until(unix_s):
 
 
 def cut_power(fleet, image=None):
-    everyone, start = range(schedule.BOXES), time.time()
-    fleet.kill(everyone)
+    everyone, start = range(len(fleet.boxes)), time.time()
+    fleet.kill(range(len(fleet.processes)))
     if image:
         fleet.take_images(f"before-{image}")
         fleet.replace_disks(everyone, image)
-    fleet.start(everyone)
+    fleet.start(range(len(fleet.processes)))
     time.sleep(3)
     asked = time.time()
     append(fleet.record, {"fault": "kill", "boxes": list(everyone), "start": start + 0.5, "end": asked})
@@ -116,47 +128,63 @@ def search_for_secrets(fleet, seed):
     fleet_id = bytes.fromhex(json.loads((fleet.folder / "fleet.json").read_text())["fleet"])
     sample = [stories.Story(seed, number, 0) for number in range(3)]
     raw = [exchange.scalars(fleet_id, story.account, story.right)[0].to_bytes(32, "little") for story in sample]
+    raw += [sealing.derive(bytes.fromhex(story.key), b"hushvault v2 reset" + fleet_id + story.account.encode(), b"") for story in sample]
     raw.append(bytes.fromhex(stories.KEY_MARK))
     needles = raw + [each.hex().encode() for each in raw] + [stories.PASSWORD_MARK.encode(), stories.ACCOUNT_MARK.encode()]
+    # Every token begins with the same header.
+    needles.append(subprocess.check_output([fleet.binary, "token", "--dir", fleet.folder, "ana"]).split(b"~")[1][:20])
     paths = [path for top in (fleet.folder / "boxes", fleet.folder / "gateways", fleet.out / "old") for path in top.rglob("*") if path.is_file()]
+    pages = [f"http://{fleet.boxes[1]['admin']}/{page}" for page in ("metrics", "status", "fleet")]
     found, size = [], 0
-    for place in paths + [f"http://{fleet.boxes[1]['admin']}/{page}" for page in ("metrics", "status", "fleet")]:
+    for place in [*paths, fleet.out / "wire", *pages, f"http://{fleet.gateways[0]['admin']}/metrics"]:
         with suppress(FileNotFoundError):
             data = place.read_bytes() if isinstance(place, Path) else urlopen(place).read()
             size += len(data)
             found += [str(place) for needle in needles if needle in data]
-    fleet.probe("8", "no password, key, verifier or name on a disk, log or admin page", not found, f"{size} bytes; {found}")
+    fleet.probe("8", "no password, key, verifier, token or name on a disk, log, admin page or the wire", not found, f"{size} bytes; {found}")
 
 
 def audit(fleet, options):
     def recorder(step, *more):
         return subprocess.Popen([sys.executable, HERE / "record.py", step, "--binary", fleet.binary, "--dir", fleet.folder,
-                                 "--out", fleet.out / "calls.jsonl", "--seed", str(options.seed), *more])
+                                 "--out", fleet.out / "calls.jsonl", "--seed", str(options.seed), "--workload", options.workload,
+                                 "--per-second", options.per_second, *more])
 
-    bench = [fleet.binary, "bench", schedule.WORKLOAD, "--remote", fleet.folder, "--out", fleet.out / "background",
+    def await_end(process, what):
+        """A recorder that dies leaves a record that is short, and could pass."""
+        fleet.probe("0", f"{what} ran to its end", process.wait() == 0, f"status {process.wait()}")
+
+    bench = [fleet.binary, "bench", options.workload, "--remote", fleet.folder, "--out", fleet.out / "background",
              "--rate-scale", options.rate_scale, "--account-scale", options.account_scale]
     subprocess.run([*bench, "--steps", "enroll"], check=True)
+    https = hostile.copy_folder(fleet.folder, fleet.out / "https", lambda gateway: {"url": gateway["url"]})
+    gateway = subprocess.Popen([sys.executable, HERE / "hostile.py", fleet.folder, fleet.out], stdout=subprocess.PIPE)
+    fleet.children["hostile"] = gateway
+    gateway.stdout.readline()
     start_at = int(time.time()) + 7
     background = subprocess.Popen([*bench, "--steps", "load", "--start-at", str(start_at)])
-    load = recorder("load", "--start-at", str(start_at))
+    load = recorder("load", "--start-at", str(start_at), "--other-ways", https, fleet.out / "hostile")
     sleep_until(start_at + ENROLLING_S)
     fleet.take_images("old")
-    faults = [fault for fault in schedule.faults(schedule.WORKLOAD) if fault["fault"] != "cut"]
+    faults = [fault for fault in schedule.faults(options.workload, options.boxes_per_site) if fault["fault"] != "cut"]
     with ThreadPoolExecutor(len(faults)) as pool:
         list(pool.map(lambda fault: fleet.suffer(fault, start_at), faults))
-    sleep_until(start_at + schedule.POWER_CUT_S)
-    fleet.probe("5", "the vault reopens after all 45 are killed at once", *cut_power(fleet))
-    load.wait()
+    sleep_until(start_at + schedule.power_cut_s(options.workload))
+    fleet.probe("5", "the vault reopens after all boxes and gateways are killed at once", *cut_power(fleet))
+    await_end(load, "the recorder")
+    gateway.send_signal(signal.SIGUSR1)
     closing = recorder("close")
     time.sleep(2)
     stop_gracefully(fleet)
-    closing.wait()
+    await_end(closing, "the closing audit")
+    gateway.terminate()
+    await_end(gateway, "the hostile gateway")
     search_for_secrets(fleet, options.seed)
-    background.wait()
+    await_end(background, "the background load")
     opened, saw = cut_power(fleet, "old")
-    fleet.probe("3", "custodians cannot reopen 45 old disks", not opened, saw)
+    fleet.probe("3", "custodians cannot reopen a fleet of old disks", not opened, saw)
     fleet.probe("5", "they can once the true disks are back", *cut_power(fleet, "before-old"))
-    recorder("close").wait()
+    await_end(recorder("close"), "the second closing audit")
 
 
 def main():
@@ -164,11 +192,14 @@ def main():
     parser.add_argument("--binary", required=True, help="the hushvault program")
     parser.add_argument("--out", required=True, type=Path, help="a new folder")
     parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--workload", type=Path, default=schedule.WORKLOAD)
+    parser.add_argument("--boxes-per-site", type=int, default=schedule.PER_SITE, help="as many as the workload is written for")
+    parser.add_argument("--per-second", default="12", help="new accounts with stories")
     parser.add_argument("--rate-scale", default="0.03", help="of the background load")
     parser.add_argument("--account-scale", default="0.02")
     options = parser.parse_args()
     options.out.mkdir()
-    fleet = Fleet(options.binary, options.out)
+    fleet = Fleet(options.binary, options.out, options.boxes_per_site)
     try:
         audit(fleet, options)
     finally:

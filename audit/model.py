@@ -6,22 +6,34 @@ from collections import namedtuple
 LIMIT = 10
 SEARCH_STEPS = 500_000
 WITHOUT_EFFECT = ("refused", "denied", "invalid")
+# The calls that carry the current password, and so may cost a guess.
+TRIES = ("recover", "change_password", "replace_key", "erase")
 
 State = namedtuple("State", "password key wrong")
 # `result` is None for a call that may have taken effect unheard, or not at all.
 Step = namedtuple("Step", "start end op password new_password new_key result left key")
 
 
+def is_a_fact(call):
+    """Whether the answer says something of the account. A reset's `invalid` does: that it holds another key."""
+    said = call["got"]["result"]
+    return said not in ("unknown", *WITHOUT_EFFECT) or (call["sent"]["op"], said) == ("reset_password", "invalid")
+
+
 def apply(state, step):
     """The specification: what the call must answer, and the state after it."""
     if state.wrong == LIMIT:
         return "locked", state
+    if step.op == "delete":
+        return "locked", State(None, None, LIMIT)
     if step.op == "enroll":
         return ("exists", state) if state.password else ("enrolled", State(step.password, step.new_key, state.wrong))
     if not state.password:
         return "no_account", state
     if step.op == "status":
         return "active", state
+    if step.op == "reset_password":
+        return ("changed", state._replace(password=step.new_password)) if step.new_key == state.key else ("invalid", state)
     if step.password != state.password:
         return "wrong", state._replace(wrong=state.wrong + 1)
     if step.op == "recover":
@@ -56,11 +68,11 @@ def steps_of(attempts):
     wrong = [call for call in attempts if call["got"]["result"] == "wrong"]
     if wrong:
         yield step_of(min(wrong, key=lambda call: call["end"]), start=start)
-    elif results & {"unknown", "locked"}:
+    elif "unknown" in results or ("locked" in results and attempts[0]["sent"]["op"] != "delete"):
         # A call that heard `locked` on a retry may have taken effect before the lock.
         yield step_of(attempts[0], start=start, end=math.inf, result=None, left=None, key=None)
     for call in attempts:
-        if call["got"]["result"] not in ("wrong", "unknown", *WITHOUT_EFFECT):
+        if is_a_fact(call) and call["got"]["result"] != "wrong":
             yield step_of(call)
 
 
@@ -90,10 +102,10 @@ def moves(steps, todo, state, horizon, stored):
         after = outcome(state, step)
         if after is None:
             continue
-        if step.result in ("key", "active", "exists", "locked", "no_account"):
+        if step.result in ("key", "active", "exists", "locked", "no_account", "invalid") and after == state:
             # Looking changes nothing, so looking now is never worse than looking later.
             return [(todo - {n}, state)]
-        if step.result is None and step.op != "enroll" and step.password not in stored:
+        if step.result is None and step.op in TRIES and step.password not in stored:
             # Such typos differ only in their start, so the earliest is as good as any.
             if took_unheard_typo:
                 continue

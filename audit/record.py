@@ -3,11 +3,12 @@
 
 import argparse
 import asyncio
+import random
 import time
 from pathlib import Path
 
 import schedule
-from clients import Batch, Raw, append
+from clients import Batch, Raw, append, box_addresses
 from stories import stories
 
 UNANSWERED = ("refused", "unknown")
@@ -19,7 +20,7 @@ async def play(step, start_at, batch, raw):
     at, request = step
     await asyncio.sleep(start_at + at - time.time())
     if "trick" in request:
-        await raw.call(request["account"], request["password"], request["boxes"], request["trick"])
+        await raw.call(request["account"], request["password"], request["boxes"], request["trick"], request.get("tries"))
     else:
         await batch.call(request)
 
@@ -52,14 +53,25 @@ async def close(story, batch, sites, turns, give_up_at):
             pass
 
 
+def ways(story, usual, others, dice):
+    """Each account has a way of its own, and a quarter of its calls go the usual way. So do its first, and those for one box."""
+    own = dice.choice([usual, *others])
+    return [usual if n == 0 or "box" in request or dice.random() < 0.25 else own for n, (_, request) in enumerate(story.steps)]
+
+
 async def run(options):
-    fault_times = {fault["start"] for fault in schedule.faults(options.workload)} | {schedule.POWER_CUT_S}
-    everyone = stories(options.seed, options.seconds, options.per_second, fault_times)
+    power_cut_s, per_site = schedule.power_cut_s(options.workload), len(box_addresses(options.dir)) // schedule.SITES
+    fault_times = {fault["start"] for fault in schedule.faults(options.workload, per_site)} | {power_cut_s}
+    everyone = stories(options.seed, options.seconds or power_cut_s + 6, options.per_second, fault_times, per_site)
     batch = await Batch.start(options.binary, options.dir, options.out)
     if options.step == "load":
         raw = Raw(options.dir, options.out)
-        steps = [step for story in everyone for step in story.steps if step[1]["site"] in options.sites]
-        await asyncio.gather(*(play(step, options.start_at, batch, raw) for step in steps))
+        others = [await Batch.start(options.binary, folder, options.out, folder.name) for folder in options.other_ways]
+        dice = random.Random(options.seed)
+        steps = [(step, way) for story in everyone for step, way in zip(story.steps, ways(story, batch, others, dice))]
+        await asyncio.gather(*(play(step, options.start_at, way, raw) for step, way in steps if step[1]["site"] in options.sites))
+        for other in others:
+            await other.close()
     else:
         mine = [story for n, story in enumerate(everyone) if n % schedule.SITES in options.sites]
         turns, give_up_at = asyncio.Semaphore(CLOSING_AT_ONCE), time.time() + CLOSING_PATIENCE_S
@@ -77,8 +89,9 @@ def main():
     add("--start-at", type=float, default=time.time() + 2, help="in Unix seconds, the same on all machines")
     add("--sites", type=int, nargs="+", default=list(range(schedule.SITES)), help="whose clients this machine plays")
     add("--seed", type=int, default=1, help="also names the accounts, so use each once on a fleet")
-    add("--seconds", type=int, default=schedule.POWER_CUT_S + 6)
-    add("--per-second", type=float, default=12, help="new accounts, over all machines")
+    add("--seconds", type=int, help="by default, until just after the power cut")
+    add("--other-ways", type=Path, nargs="+", default=[], help="copies of the fleet's folder, named `https` or `hostile`")
+    add("--per-second", type=float, default=12, help="new accounts over all machines, and two thirds as many with the later stories")
     add("--workload", type=Path, default=schedule.WORKLOAD, help="races are aimed at its faults")
     asyncio.run(run(parser.parse_args()))
 

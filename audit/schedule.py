@@ -10,10 +10,15 @@ from pathlib import Path
 SITES, PER_SITE = 5, 9
 BOXES = SITES * PER_SITE
 WORKLOAD = Path(__file__).with_name("workload.toml")
-POWER_CUT_S = 132
+# The end of a workload is kept for the power cut, the reopening and the closing audit.
+LAST_S = 68
 
 
-def faults(path):
+def power_cut_s(path):
+    return tomllib.loads(path.read_text())["phase"][0]["seconds"] - LAST_S
+
+
+def faults(path, per_site=PER_SITE):
     """Draws `random:` targets as deploy/rehearsal/box.py does, so that both name the same boxes."""
     workload = tomllib.loads(path.read_text())
     dice = random.Random(workload["seed"])
@@ -21,10 +26,10 @@ def faults(path):
         aim, count = fault["target"].split(":")
         n = int(count)
         if aim == "random":
-            boxes = dice.sample(range(BOXES), n)
+            boxes = dice.sample(range(SITES * per_site), n)
         else:
-            boxes = list(range(n * PER_SITE, (n + 1) * PER_SITE)) if aim == "site" else [n]
-        yield {"fault": fault["kind"], "boxes": boxes, "start": fault["at"], "end": fault["at"] + fault["seconds"]}
+            boxes = {"site": list(range(n * per_site, (n + 1) * per_site)), "box": [n], "gateway": []}[aim]
+        yield {"fault": fault["kind"], "target": fault["target"], "boxes": boxes, "start": fault["at"], "end": fault["at"] + fault["seconds"]}
 
 
 def main():

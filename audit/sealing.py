@@ -64,9 +64,9 @@ def seal_open(fleet, key, account, token, purpose, entropy=bytes(32), scalar=Non
     return b"\1" + encapsulated + sealed, expand(expand(secret, b"exp", context, 32), b"sec", b"hushvault v2 answers", 32)
 
 
-def seal_recovery(ticket, account, share, proof, salt):
+def seal_recovery(ticket, account, share, proof, salt, earlier=()):
     sealed, key = ticket[:320], ticket[320:]
-    message = padded(b"\0" + text(account) + share + proof + b"\0\0")
+    message = padded(b"\0" + text(account) + share + proof + b"\0" + varint(len(earlier)) + b"".join(earlier))
     call = b"\2" + sealed + salt + Siv(derive(key, b"hushvault v2 finish", salt)).seal(message, sealed)
     return call, derive(key, b"hushvault v2 answers", salt)
 

@@ -3,7 +3,7 @@
 import hashlib
 import random
 
-from schedule import BOXES, PER_SITE, SITES
+from schedule import PER_SITE, SITES
 
 # Every secret begins the same way, so that one search finds any of them on a disk.
 ACCOUNT_MARK, PASSWORD_MARK, KEY_MARK = "audited-", "audit-secret-", "a0d17ed5ec2e7c0d"
@@ -12,13 +12,14 @@ RACE_S = 6
 
 
 class Story:
-    def __init__(self, seed, number, race_s):
-        self.dice, self.race_s = random.Random(f"{seed}/{number}"), race_s
-        self.kind = self.dice.choice(KINDS)
+    def __init__(self, seed, number, race_s, per_site=PER_SITE, kinds=None):
+        self.dice, self.race_s, self.per_site = random.Random(f"{seed}/{number}"), race_s, per_site
+        self.kind = self.dice.choice(kinds or KINDS)
         self.account = f"{ACCOUNT_MARK}{seed}-{self.kind.__name__}-{number}"
         self.steps, self.passwords, self.made = [], [], 0
         self.right = self.new_password()
-        self.add(-RACE_S, "enroll", password=self.right, key=self.new_key())
+        self.key = self.new_key()
+        self.add(-RACE_S, "enroll", password=self.right, key=self.key)
         self.kind(self)
 
     def typo(self):
@@ -36,11 +37,11 @@ class Story:
         site = fields.pop("site", self.dice.randrange(SITES))
         request = {"op": op, "account": self.account, "site": site, **fields}
         if op != "enroll" and self.dice.random() < 0.15:
-            request |= {"box": site * PER_SITE + self.dice.randrange(PER_SITE), "deadline_ms": 2000}
+            request |= {"box": site * self.per_site + self.dice.randrange(self.per_site), "deadline_ms": 2000}
         self.steps.append((self.race_s + at, request))
 
-    def raw(self, at, password, trick, fan=1):
-        request = {"account": self.account, "password": password, "boxes": self.dice.sample(range(BOXES), fan)}
+    def raw(self, at, password, trick, fan=1, **fields):
+        request = {"account": self.account, "password": password, "boxes": self.dice.sample(range(SITES * self.per_site), fan), **fields}
         self.steps.append((self.race_s + at, {**request, "trick": trick, "site": self.dice.randrange(SITES)}))
 
     def spend(self, guesses):
@@ -123,12 +124,65 @@ def lawless(story):
     story.race(story.dice.randint(0, 3), 1)
 
 
+def resetting(story):
+    """Resets with the true key and with another race guesses, a rival write and each other. The count must outlive them."""
+    story.spend(story.dice.randint(0, 9))
+    story.add(story.dice.uniform(-1, 1), "reset_password", key=story.new_key(), new_password=story.typo())
+    rival = story.dice.choice(("reset_password", "replace_key", "change_password", "erase", None))
+    if rival == "reset_password":
+        story.add(story.dice.uniform(-0.3, 0.3), rival, key=story.key, new_password=story.new_password())
+    elif rival:
+        fields = {"replace_key": {"key": story.new_key()}, "change_password": {"new_password": story.new_password()}, "erase": {}}
+        story.add(story.dice.uniform(-0.3, 0.3), rival, password=story.right, **fields[rival])
+    new = story.new_password()
+    story.add(0, "reset_password", key=story.key, new_password=new)
+    story.race(story.dice.randint(0, 3), 1)
+    story.add(1.5, "recover", password=new)
+    story.add(3, "reset_password", key=story.key, new_password=story.new_password())
+
+
+def deleting(story):
+    """A deletion races guesses, a reset, and an erasure with its new enrollment. Nothing may be served after it."""
+    story.spend(story.dice.randint(0, 8))
+    if story.dice.random() < 0.4:
+        story.add(-1.5, "erase", password=story.right)
+    story.add(story.dice.uniform(0, 0.3), "delete")
+    story.race(story.dice.randint(0, 3), 3)
+    story.raw(-1, story.right, "kept", fan=2, tries=[(3, story.right)])
+    for at in story.dice.uniform(-0.2, 0.3), 2.5:
+        story.add(at, "reset_password", key=story.key, new_password=story.new_password())
+        story.add(at, "enroll", password=story.new_password(), key=story.new_key())
+    story.add(3, "delete")
+
+
+def hoarding(story):
+    """One ticket for many tries. Each lists the earlier ones as typos, which must give the account nothing back."""
+    typos = [(story.dice.uniform(0, 0.5), story.typo()) for _ in range(story.dice.randint(3, 9))]
+    more = [(story.dice.uniform(2, 2.2), story.typo()) for _ in range(story.dice.randint(0, 9))]
+    story.raw(-1, story.right, "borrowed")
+    story.raw(-0.5, story.right, "kept", fan=3, tries=[*typos, (1.5, story.right), *more, (3, story.right)])
+
+
+def stale(story):
+    """A ticket is kept across a change. Under it the old password must bring no key, and the new one cost no guess."""
+    story.spend(story.dice.randint(0, 7))
+    new = story.new_password()
+    op, proof = story.dice.choice((("reset_password", {"key": story.key}), ("change_password", {"password": story.right})))
+    story.add(0, op, new_password=new, **proof)
+    story.raw(-1, story.right, "kept", fan=3, tries=[(story.dice.uniform(1, 2), story.right), (3.5, story.right), (3.5, new)])
+    story.add(3, "recover", password=new)
+
+
+# These have a stream of their own, so that a seed still gives the stories that it gave before they were written.
+LATER_KINDS = (resetting, resetting, resetting, deleting, deleting, hoarding, stale)
 KINDS = (nine, nine, brink, brink, brink, storm, impatient, changing, changing, erasing, lawless)
 
 
-def stories(seed, seconds, per_second, fault_times):
-    """A steady stream of races, and a crowd of them in the half second before each fault."""
-    dice = random.Random(seed)
-    times = [dice.uniform(RACE_S, seconds - 3) for _ in range(int(seconds * per_second))]
-    times += [at + dice.uniform(-0.5, 0.05) for at in sorted(fault_times) if RACE_S < at < seconds for _ in range(30)]
-    return [Story(seed, number, at) for number, at in enumerate(times)]
+def stories(seed, seconds, per_second, fault_times, per_site):
+    """For each set of kinds, a steady stream of races, and a crowd of them in the half second before each fault."""
+    dice, everyone = random.Random(seed), []
+    for kinds, rate in (KINDS, per_second), (LATER_KINDS, per_second * 2 / 3):
+        times = [dice.uniform(RACE_S, seconds - 3) for _ in range(int(seconds * rate))]
+        times += [at + dice.uniform(-0.5, 0.05) for at in sorted(fault_times) if RACE_S < at < seconds for _ in range(int(2.5 * rate))]
+        everyone += [Story(seed, number, at, per_site, kinds) for number, at in enumerate(times, len(everyone))]
+    return everyone

@@ -1,0 +1,122 @@
+#!/usr/bin/env python3
+"""Refunds, the budgets and later fleet files, on a fleet of five boxes. Its one argument is the hushvault program."""
+
+import asyncio
+import hashlib
+import json
+import re
+import subprocess
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+import exchange
+from clients import Raw
+from local import Fleet
+from operator_probes import KEY, PASSWORD, ask
+
+# Nobody waits for a refund, so the audit must.
+REFUND_S = 2
+
+
+def succeeds(fleet, *words):
+    return subprocess.run([fleet.binary, *words], cwd=fleet.folder, capture_output=True).returncode == 0
+
+
+def stated(fleet, what):
+    """A figure of the fleet's signed statement."""
+    time.sleep(REFUND_S)
+    succeeds(fleet, "statement", "fetch", "--admin", fleet.boxes[0]["admin"], "--nonce", nonce := str(time.time()), "statement.json")
+    verify = [fleet.binary, "statement", "verify", "--fleet", "fleet.json", "--nonce", nonce, "statement.json"]
+    text = subprocess.check_output(verify, cwd=fleet.folder, text=True)
+    return int(re.search(what + r": (\d+) of", text)[1])
+
+
+def order(fleet, *words, signers=3):
+    (fleet.folder / "order.json").unlink(missing_ok=True)
+    steps = [("propose", "--dir", ".", "--out", "order.json", *words),
+             *(("sign", "--fleet", "fleet.json", "--key", f"custodians/{n}.key", "order.json") for n in range(signers)), ("submit", "--dir", ".", "order.json")]
+    return "carried out" if all(succeeds(fleet, "order", *step) for step in steps) else "refused"
+
+
+def refunds(fleet):
+    raw = Raw(fleet.folder, fleet.out / "calls.jsonl")
+
+    def attempt(account, password, typos=()):
+        async def play():
+            return await raw.under(await raw.ticket(account, 0), account, password, 0, "kept", typos)
+
+        return asyncio.run(play())
+
+    yield "two enrollments", [ask(fleet, "enroll", account=name, key=KEY) for name in ("ana", "bo")], ["enrolled"] * 2
+    typos = [attempt("ana", f"typo-{n}")[0] for n in range(3)]
+    yield "the allowance spent by three typos", stated(fleet, "Allowance"), 3
+    attempt("ana", "a stranger's guess", typos)
+    yield "and by a wrong try that lists them", stated(fleet, "Allowance"), 4
+    yield "and by a right try of another account that lists them", (attempt("bo", PASSWORD, typos)[1]["result"], stated(fleet, "Allowance")), ("key", 4)
+    for what in "the account's guesses and the allowance, after its own right try lists them", "and after another does":
+        yield what, (attempt("ana", PASSWORD, typos)[1].get("guesses_left"), stated(fleet, "Allowance")), (6, 1)
+
+
+def budgets(fleet):
+    yield "a name that never enrolled, deleted twice", [ask(fleet, "delete", account="cy", password=None) for _ in range(2)], ["locked"] * 2
+    yield "its enrollment, and the deletions made", (ask(fleet, "enroll", account="cy", key=KEY), stated(fleet, "Deletions")), ("locked", 1)
+    yield "an order with two signatures of three", order(fleet, "write-budget", "--writes", "0", signers=2), "refused"
+    yield "an enrollment after it", ask(fleet, "enroll", account="di", key=KEY), "enrolled"
+    yield "an order that leaves no writes", order(fleet, "write-budget", "--writes", "0"), "carried out"
+    yield "an enrollment, and whether it was stored", (ask(fleet, "enroll", account="ed", key=KEY), ask(fleet, "status", account="ed")), ("unknown", "no_account")
+    yield "a recovery, an erasure and a deletion", [ask(fleet), ask(fleet, "erase", account="di"), ask(fleet, "delete", account="bo", password=None)], ["key", "erased", "locked"]
+    yield "an order for more", order(fleet, "write-budget", "--writes", "1000"), "carried out"
+
+
+def is_signed(root, text, signature):
+    """Ed25519, without decoding the commitment: s·B − k·A must encode to it."""
+    p, y = exchange.P, exchange.little(root) % 2**255
+    x = (y * y - 1) * exchange.inverse_root((y * y - 1) * (exchange.D * y * y + 1) % p) % p
+    x = x if x & 1 != root[31] >> 7 else p - x
+    message = hashlib.sha256(b"hushvault v2 fleet file" + text.encode()).digest()
+    challenge = exchange.little(hashlib.sha512(signature[:32] + root + message).digest())
+    base = exchange.Issuer(bytes(32)).doublings[0]
+    x, y, z, _ = exchange.add(exchange.times(exchange.little(signature[32:]), base), exchange.times(challenge, (x, y, 1, x * y % p)))
+    return (y * pow(z, -1, p) % p | (x * pow(z, -1, p) % p & 1) << 255) == exchange.little(signature[:32])
+
+
+def later_files(fleet):
+    first = json.loads((fleet.folder / "fleet.json").read_text())
+
+    def order_file(**changes):
+        (fleet.folder / "edited.json").write_text(json.dumps(first | changes))
+        return order(fleet, "fleet-file", "--like", "edited.json")
+
+    dearer = {"memory_kib": 64, "passes": 2, "lanes": 1}
+    yield "a file with more lanes than the founders'", order_file(stretching=dearer | {"lanes": 2}), "refused"
+    yield "a file with 13 passes", order_file(stretching=dearer | {"passes": 13}), "refused"
+    yield "a file with a higher cost, another root and the last serial", order_file(stretching=dearer, root=exchange.Issuer(bytes(32)).public.hex(), serial=2**32 - 1), "carried out"
+    time.sleep(REFUND_S)
+    succeeds(fleet, "fleet-file", "--admin", fleet.boxes[0]["admin"], "--out", "signed.json")
+    signed, root = json.loads((fleet.folder / "signed.json").read_text()), bytes.fromhex(first["root"])
+    texts = signed["file"], signed["file"].replace("64", "65")
+    yield "the root's signature on it, and on an edited copy", [is_signed(root, text, bytes.fromhex(signed["signature"])) for text in texts], [True, False]
+    yield "that it has the cost, the third serial and nothing else new", json.loads(signed["file"]) == first | {"stretching": dearer, "serial": 3}, True
+    for name, text, account in ("later", signed["file"], "fay"), ("first", json.dumps(first), "gus"):
+        (fleet.folder / "fleet.json").write_text(text)
+        yield f"an enrollment with the {name} file", ask(fleet, "enroll", account=account, key=KEY), "enrolled"
+        yield "a recovery with it, of a record at the other cost", ask(fleet, account="ana" if name == "later" else "fay"), "key"
+
+
+def main():
+    with tempfile.TemporaryDirectory() as folder:
+        fleet, failed = Fleet(str(Path(sys.argv[1]).resolve()), Path(folder), per_site=1), False
+        try:
+            for probes in refunds, budgets, later_files:
+                for what, got, promised in probes(fleet):
+                    print(f"{'held' if got == promised else 'FAILED':6} {what}: {got}", flush=True)
+                    failed |= got != promised
+        finally:
+            fleet.stop()
+    sys.exit(failed)
+
+
+if __name__ == "__main__":
+    main()
