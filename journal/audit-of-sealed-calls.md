@@ -30,3 +30,26 @@ no secrets, so its calls share one ML-KEM ciphertext and differ in a short X2551
 
 **The second run,** with that fix and that rule, had 53,714 calls and no violation, and every probe held. The recorders of the flood check ran against 45 boxes
 with only their own flood, at 0.4 of a core each, and found none either. Boxes refused 56% of those attacks.
+
+## An independent review of the port
+
+Its author read the documents and `audit/`, and none of the vault's source. The changes in the table follow the protocol, but the port was
+looser than it says in four places. Each is mended.
+
+| the gap | now |
+|---|---|
+| An answer of another size "stops the audit", but it only killed the recorder, whose exit status nobody read. | Every recorder must end with status 0. |
+| A repeated share "must hear the same verdict", but only its first count was checked. | All copies of a try must hear one count. |
+| A site's fault spared its gateway, so no phone ever lost its way in, as it did when it spoke to boxes. | Gateways die and freeze with their site, alone, and in the power cut. |
+| An erasure with a wrong password, if it ended as `unknown`, excused a change as overtaken. | The rival must have had a password or key that was once right. |
+
+The review added four stories, the hostile gateway and the probes of the charter. The older stories of a seed are as they were. The hostile gateway
+has its own links to the boxes, because a proxy in front of a true gateway would have most of its copies merged.
+
+**The new checks can fail.** `doctor.py` has 14 more cases. Five planted bugs were also built into one fleet of five boxes: `reset-with-any-key`,
+`refusal-clears-doubt`, `deletion-spares-an-empty-name`, `finish-not-bound-to-ticket` and `refund-on-wrong-password`. That run had 432 violations, among
+them 40 resets with another key and 126 answers to calls that had been tampered with. The fourth bug shut out the raw client, so the refund probes
+failed there for the wrong reason. They were run again with the fifth alone, and caught it. The search for secrets found a token and a reset secret that were put in its way.
+
+**Two trials of the new tools,** on five boxes with seed 99, broke no rule of safety. They had one and two resets that were not served, as
+[the first full run](../docs/audit.md#results) then had 18.
