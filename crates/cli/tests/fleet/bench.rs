@@ -8,7 +8,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
-use crate::rig::{Rig, assert_fails, hushvault, run, succeed, turn};
+use crate::rig::{PATIENCE, Rig, assert_fails, hushvault, run, succeed, turn};
 
 const TRAFFIC: &str = r#"
 seed = 1
@@ -129,19 +129,29 @@ async fn five_boxes_keep_the_promises_under_every_attack_and_every_fault() {
 #[tokio::test]
 async fn two_machines_drive_one_fleet_and_their_merged_record_is_checked() {
     let (rig, dir) = (Rig::five().await, folder_with(TRAFFIC));
+    // Says whether both were ready by the start time. Any other failure fails the test.
     let both = |arguments: &[&str]| {
-        std::thread::scope(|scope| {
-            for (out, part) in [("a", "0/2"), ("b", "1/2")] {
+        let outputs = std::thread::scope(|scope| {
+            let parts = [("a", "0/2"), ("b", "1/2")].map(|(out, part)| {
                 let mut command = bench(dir.path(), out);
                 command.args(["--part", part, "--remote"]).arg(rig.folder().path()).args(arguments);
-                scope.spawn(move || succeed(&mut command, ""));
-            }
+                scope.spawn(move || run(&mut command, ""))
+            });
+            parts.map(|part| part.join().unwrap())
         });
+        let failed: Vec<_> = outputs.iter().filter(|output| !output.status.success()).collect();
+        failed.iter().for_each(|output| assert_fails(output, "give a later --start-at"));
+        failed.is_empty()
     };
-    both(&["--steps", "enroll"]);
-    let start = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs() + 7;
-    both(&["--steps", "load", "--start-at", &start.to_string()]);
-    both(&["--steps", "audit"]);
+    let load_in = |seconds: u64| {
+        let start = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs() + seconds;
+        both(&["--steps", "load", "--start-at", &start.to_string()])
+    };
+    assert!(both(&["--steps", "enroll"]));
+    assert!(!load_in(0));
+    // A part that is late sends nothing. Whatever the other has sent stays in the history, and is checked.
+    assert!([7, 30, PATIENCE.as_secs()].into_iter().any(load_in));
+    assert!(both(&["--steps", "audit"]));
 
     let merge = |parts: &[&str]| run(hushvault(["merge", "--out", "all"]).args(parts).current_dir(&dir), "");
     let merged = || report(&dir.path().join("all"));

@@ -1,8 +1,10 @@
 //! The promises at full size: 45 boxes in 5 sites, 80 ms apart.
 
 use hushvault_lab::local::{LocalBox, wait_until_ready};
+use hushvault_protocol::link::{Room, State, ToGateway};
 use serde_json::json;
 
+use crate::by_hand::Link;
 use crate::rig::*;
 
 #[tokio::test]
@@ -43,6 +45,12 @@ async fn any_twenty_three_boxes_serve_everyone_and_twenty_two_serve_nobody() {
     left[0].pause();
     for one in &left[1..] {
         eventually("a minority knows that it is one", async || !one.admin.is_ready().await).await;
+        // A box that is slow to answer its admin port looks unready too, so it must say so itself.
+        let mut link = Link::to(&rig, one.number).await;
+        while !matches!(
+            link.hear().await.unwrap(),
+            ToGateway::State { state: State { room: Room::NoMajority, .. }, .. }
+        ) {}
     }
     let requests =
         (0..10).flat_map(|person| [recover(person), guess(person), status(person), enroll(300 + person)]);

@@ -146,6 +146,16 @@ async fn restarting_every_box_fails_no_recovery_and_needs_no_custodian() {
     assert!(before.iter().zip(after).all(|(before, after)| before.pid != after.pid));
 }
 
+/// A short patience also bounds the wait for a whole fleet, which a busy machine may miss. No command has run by then.
+async fn once_safe(restart: impl Fn() -> Output) -> Output {
+    let mut output = None;
+    eventually("a restart is safe", async || {
+        !String::from_utf8_lossy(&output.insert(restart()).stderr).contains("it is not safe to restart")
+    })
+    .await;
+    output.unwrap()
+}
+
 #[tokio::test]
 async fn a_restart_goes_no_further_if_a_box_is_not_back_or_the_majority_is_at_stake() {
     let rig = Rig::five().await;
@@ -154,9 +164,10 @@ async fn a_restart_goes_no_further_if_a_box_is_not_back_or_the_majority_is_at_st
     let restart =
         |more: &[&str]| fleet(&rig, &[&["restart", "--patience", "3", "--command", &command], more].concat());
 
-    assert_fails(&restart(&["--skip", "0"]), "box 1 was not restarted");
+    assert_fails(&once_safe(|| restart(&["--skip", "0"])).await, "box 1 was not restarted");
     let kill = format!("kill -9 {}", rig.boxes()[4].pid());
-    let killed = fleet(&rig, &["restart", "--only", "4", "--patience", "3", "--command", &kill]);
+    let killed =
+        once_safe(|| fleet(&rig, &["restart", "--only", "4", "--patience", "3", "--command", &kill])).await;
     assert_fails(&killed, "box 4 has not come back");
     assert_fails(&restart(&[]), "not safe to restart box 0");
     rig.boxes()[3].pause();
