@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
+use hushvault_protocol::Version;
 use hushvault_protocol::exchange::{Share, Try};
 use hushvault_protocol::packet::Reply;
 use hushvault_protocol::password::Stretched;
@@ -30,6 +31,8 @@ pub struct Clients {
     /// How many clients have yet to arrive.
     pub expected: usize,
     pub beliefs: Beliefs,
+    /// Whether the record of an account, at a version, holds a backup key, as far as boxes have said.
+    pub holds_key: BTreeMap<(usize, Version, [u8; 32]), bool>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -112,6 +115,7 @@ impl Clients {
             enrolling: 0,
             expected: 0,
             beliefs: Beliefs::default(),
+            holds_key: BTreeMap::new(),
         }
     }
 

@@ -17,6 +17,7 @@ use super::agenda::millis;
 use super::changers::Deed;
 use super::clients::{Call, ClientEvent, Guess, Op, RIGHT, account_id, stretch};
 use super::service::Token;
+use super::watch::broken;
 use super::world::{Checked, Happening, World};
 
 /// After this many tickets that were out of date, a call opens again only when its timer says so.
@@ -195,6 +196,18 @@ impl World {
         NewRecord::new(&self.binding(index), &stretch(password), Stretching::CHEAP, &key)
     }
 
+    /// The history checker takes `invalid` for no answer, so it would miss a reset that was refused its right key.
+    fn note_key(&mut self, envelope: usize, key: [u8; 32], held: bool) -> Checked {
+        let Envelope { call, version: Some(version), .. } = self.clients.envelopes[envelope] else {
+            return Ok(());
+        };
+        let record = (self.clients.calls[call].account, version, key);
+        if self.clients.holds_key.insert(record, held) == Some(!held) {
+            return Err(broken(2, "a reset was refused for a key that its record gave out"));
+        }
+        Ok(())
+    }
+
     /// Anyone can forge a hint, so a phone here ignores them all.
     pub fn hear(&mut self, envelope: usize, reply: &Reply) -> Checked {
         let Envelope { call: index, ref sealed, version: sent_for, .. } = self.clients.envelopes[envelope];
@@ -234,13 +247,17 @@ impl World {
                 let wrapped = exchange.and_then(|exchange| exchange.open(&proof, &parcel).ok());
                 let key = wrapped.and_then(|wrapped| stretch(password).unwrap(&wrapped).ok());
                 let key = key.ok_or_else(|| format!("call {index} got a parcel that does not open"))?;
+                self.note_key(envelope, *key.expose(), true)?;
                 self.conclude(index, Got::Key, Some(guesses_left), Some(*key.expose()));
             }
             Answer::Changed if matches!(op, Op::Owner(_, Deed::Erase)) => {
                 self.conclude(index, Got::Erased, None, None)
             }
             // The watch lets this through only for a reset with another key.
-            Answer::Invalid(_) => self.conclude(index, Got::Invalid, None, None),
+            Answer::Invalid(_) => {
+                self.note_key(envelope, self.clients.calls[index].key, false)?;
+                self.conclude(index, Got::Invalid, None, None);
+            }
             Answer::Changed => self.conclude(index, Got::Changed, None, None),
             Answer::Wrong { guesses_left } => self.conclude(index, Got::Wrong, Some(guesses_left), None),
             Answer::Active { guesses_left } => self.conclude(index, Got::Active, Some(guesses_left), None),

@@ -165,6 +165,30 @@ fn a_reset_needs_the_key_gives_no_guess_back_and_opens_no_locked_account() {
 }
 
 #[test]
+fn a_reset_that_hears_locked_may_have_taken_effect_but_only_with_the_key_and_before_a_real_lock() {
+    let story = |key, deletion| {
+        let slow = Call {
+            key: Some(String::from(key)),
+            new_password: Some(NEW.into()),
+            end_us: call(300, Got::Locked, None).end_us,
+            ..call(100, Got::Locked, None)
+        };
+        after_wrong(
+            2,
+            [
+                Line::Reset(slow),
+                recover(110, NEW, Got::Key, Some(8)),
+                Line::Delete(call(deletion, Got::Locked, None)),
+            ],
+        )
+    };
+    passes(story("c0ffee", 200));
+    breaks(Rule::Linearizable, story("decade", 200));
+    breaks(Rule::Linearizable, story("c0ffee", 101));
+    breaks(Rule::Linearizable, story("c0ffee", 400));
+}
+
+#[test]
 fn a_deletion_locks_at_once_and_for_good_and_one_in_doubt_may_come_at_any_time() {
     let delete = |result| Line::Delete(call(100, result, None));
     passes(after_wrong(2, [delete(Got::Locked), recover(103, RIGHT, Got::Key, Some(8))]));
