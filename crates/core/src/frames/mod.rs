@@ -64,7 +64,7 @@ pub(crate) enum LogFrame {
     Committed(Position),
     /// An encoded batch, for the leader.
     Propose(Bytes),
-    WantBlocks {
+    GetBlocks {
         offset: u64,
     },
     /// Straight from the sender's disk, so the receiver verifies them.
@@ -72,13 +72,13 @@ pub(crate) enum LogFrame {
         offset: u64,
         bytes: Bytes,
     },
-    WantRecords {
+    GetRecords {
         request: u64,
         through: u64,
         wanted: Vec<Locator>,
     },
     Records(Records),
-    WantRange {
+    GetRange {
         first: Slot,
         slots: u32,
     },

@@ -52,7 +52,7 @@ impl BlockFetch {
             // A useful reply makes this peer the source again.
             source.pass_over(peer);
             self.next_request = cx.now + cx.ticks(REPLY_TICKS);
-            cx.send(peer, &Frame::Log(self.log as u8, LogFrame::WantBlocks { offset }));
+            cx.send(peer, &Frame::Log(self.log as u8, LogFrame::GetBlocks { offset }));
         }
     }
 

@@ -33,18 +33,18 @@ impl Lender {
         match request {
             _ if cx.store_is_busy() => {}
             // With nothing, the asker goes on to the next peer. Records are not refused: they end what was begun.
-            LogFrame::WantBlocks { offset } if !self.throttle.is_open(cx) => {
+            LogFrame::GetBlocks { offset } if !self.throttle.is_open(cx) => {
                 cx.send(asker, &Frame::Log(self.log as u8, LogFrame::Blocks { offset, bytes: Bytes::new() }));
             }
-            LogFrame::WantBlocks { offset } => cx.store(self.log, Task::ReadBlocks { asker, offset }),
-            LogFrame::WantRange { first, slots } => {
+            LogFrame::GetBlocks { offset } => cx.store(self.log, Task::ReadBlocks { asker, offset }),
+            LogFrame::GetRange { first, slots } => {
                 writer.write_records(cx);
                 cx.store(
                     self.log,
                     Task::ReadRange { asker, first, slots: MAX_LENT_RECORDS.min(slots as usize) },
                 );
             }
-            LogFrame::WantRecords { request, through, wanted } => {
+            LogFrame::GetRecords { request, through, wanted } => {
                 let superseded = |locator: &Locator| ledger.through() >= through && !ledger.holds(locator);
                 let (superseded, wanted) = wanted.into_iter().take(MAX_LENT_RECORDS).partition(superseded);
                 let reply = Records { request, found: Vec::new(), superseded };

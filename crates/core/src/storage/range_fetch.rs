@@ -67,7 +67,7 @@ impl RangeFetch {
             && let Some(range) = self.unasked.pop_front()
         {
             let (first, last) = (range[0].slot, range[range.len() - 1].slot);
-            let frame = LogFrame::WantRange { first, slots: last - first + 1 };
+            let frame = LogFrame::GetRange { first, slots: last - first + 1 };
             cx.send(self.peer, &Frame::Log(self.log as u8, frame));
             throttle.fetched(cx, range.len() * Locator::LEN);
             self.asked.insert(first, range);

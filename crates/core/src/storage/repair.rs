@@ -122,7 +122,7 @@ impl Repair {
         self.requests += 1;
         let (request, through) = (self.requests, ledger.through());
         let frame =
-            || Frame::Log(self.log as u8, LogFrame::WantRecords { request, through, wanted: wanted.clone() });
+            || Frame::Log(self.log as u8, LogFrame::GetRecords { request, through, wanted: wanted.clone() });
         let (expected, ticks) = match source.current(cx) {
             _ if round == 0 => {
                 let reply = Records { request, found: Vec::new(), superseded: Vec::new() };

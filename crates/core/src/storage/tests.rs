@@ -59,7 +59,7 @@ fn a_box_with_clients_lends_an_eighth_of_what_a_voter_does() {
         let bytes = bytes::Bytes::from(vec![0; 1_000_000]);
         cx.duty = duty;
         for _ in 0..500 {
-            lender.receive(&mut cx, &ledger, &mut writer, 1, LogFrame::WantBlocks { offset: 0 });
+            lender.receive(&mut cx, &ledger, &mut writer, 1, LogFrame::GetBlocks { offset: 0 });
             match cx.effects.pop() {
                 Some(Effect::Send { frame, .. }) => assert!(
                     matches!(Frame::decode(&frame), Some(Frame::Log(0, LogFrame::Blocks { bytes, .. })) if bytes.is_empty())
