@@ -18,7 +18,7 @@ answer, so of its 23 votes only 14 are urgent. A relay and four of its eight nei
 suffices with a whole site gone. The halves take turns, so no box is more than two beats behind, and there is no lazy class and no
 fallback. With 22 boxes gone a commit may need the second half, which costs one beat.
 
-Hosts' clocks can be tens of milliseconds apart, so boxes agree on the beat among themselves (`consensus/beat.rs`). Where sites are
+Hosts' clocks can be tens of milliseconds apart, so boxes agree on the beat among themselves (`context/beat.rs`). Where sites are
 unequally far apart, a beat has several rounds: that costs CPU, and at most a third of a beat of waiting. We did not measure it.
 
 Acknowledgements return through the relay, appends stand in for heartbeats, and a box sends one batch a beat where it sent up to six.

@@ -100,6 +100,30 @@ Two of the reviews above changed tests themselves, and the audit and the TypeScr
 | `8f64622`: the script of "locked is reported even while a proof is in doubt", changed after it failed | Yes. Its box said `again` for ever about a locked account, and a true one answers `wrong` or `locked` there. The client had just learned to ask. | The outcome is the same, but the old script was dropped, and nothing checked what was sent again. | It must be one copy of the same `finish`. The old script is back, and demands `unknown` and no other proof. |
 | `affa03b`: "a key from an older version is never written back" | No. | **No.** It had run the retry loop, and now calls one method, so a session that passed no version would pass. | A case for every client replaces the key between the two halves, on a real fleet. With the check taken out of the TypeScript client, it fails. |
 
+## Refunds and resets in the simulator and the checker
+
+Checked by someone who wrote neither the features nor these changes.
+
+| change | was the old test wrong? | as strict? | done about it |
+|---|---|---|---|
+| `bc63431`: the two bounds on the fleet's allowance, in `wiretap.rs` and `watch.rs`, leave out tries that were listed with a right password. | Yes: a refunded typo is off the allowance, so honest fleets would break the old bounds. | Alone, no: a listed try is let off even if it is never refunded. With the two bounds on each lane, yes. Its charges less its refunds must fit its fifth, and its refunds cannot outnumber the listed tries that it charged. Those count refunds and do not name them, so a wrong refund can hide behind a due one that was lost. | Nothing. With a lane that judges one try too many, and the check on the boxes' own figures switched off, 14 of 60 seeds with amendments fail: 13 by the lane's bound and 1 by the watch's. `planted/run` runs no amendments, so its allowance never ends and it has no such bug. |
+| `bc63431`: the watch lets a reset hear `changed` with no attempt in a log. | Yes: a reset makes none. | Yes. It still needs a commit at home that is newer than the request, and the checker demands the right key. | Nothing. |
+| `bc63431`: the watch lets a reset hear `invalid`. | Yes: a reset with another key must. | **No.** It needs the same commit, but nothing checked that the key was another: the checker takes `invalid` for no answer. A box that refused half of all resets with the right key passed 500 seeds. | A seed now fails if one version of a record both gives a key out and refuses it. That bug is planted as `reset-refuses-the-right-key`, and 43 of 500 seeds catch it. The checker still passes a false `invalid` in a recorded history. |
+| `44e0200`: a reset that heard `locked` may have taken effect. | Yes: it can commit, lose its answer, and be retried after the lock. | Yes. It takes effect only with the record's key and before the lock, keeps the count, and its `locked` must still be true within the call. But its model was changed alike, and no case by hand pinned this. | One history that must pass, and three near it that must not. |
+
+## Fleet tests that raced the clock
+
+These are **not yet checked by anyone but their author.** No fault, limit or expected answer changed.
+
+| test | the race | now |
+|---|---|---|
+| `two_machines_drive_one_fleet…` | Both parts had five seconds to start before the common start time. | If a part refuses that time as too soon, which it does before it sends anything, both are given a later one. Any other failure fails, and whatever was sent is checked. A time that is too soon must be refused. |
+| `a_restart_goes_no_further…` | Its patience of 3 s, meant for a box that never returns, also bounded the wait for a whole fleet. | The first two commands are repeated while they say that it is not safe, at which point they have run nothing. The last two must still refuse, and the command must have run exactly once. |
+| `any_twenty_three_boxes…` | A box counted as knowing that it was in a minority once it was not ready, or was slow to say. | Each must also tell a gateway's link that it has no majority. |
+
+Three limits in real time stay, because they are what is tested: a graceful stop's 4 s, the 10 s in which a recovery must succeed
+during a rolling restart, and the lengths of `bench`'s phases and faults.
+
 ## The verdict that nobody sends
 
 With lanes, a right password is answered when its lane rules, so silence from then on says "wrong". The simulator counted only
