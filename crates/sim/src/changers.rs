@@ -119,6 +119,7 @@ impl World {
         let machine = self.dice.below(self.machines.len());
         let start = self.now() + self.dice.up_to(millis(20) + 3 * self.plan.latency);
         let end = start + seconds(1) + self.dice.up_to(seconds(1));
+        let Some(machine) = self.spare_a_box(machine, start..end) else { return };
         self.network.straggler = Some((machine, start..end));
         self.operator.quiet_at = self.operator.quiet_at.max(end);
         self.call(

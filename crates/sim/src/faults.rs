@@ -7,6 +7,7 @@ use hushvault_core::LOGS;
 
 use super::agenda::{millis, seconds};
 use super::hardware::{Hardware, Image};
+use super::load::Absence;
 use super::machine::{Machine, Tampered};
 use super::network::Weather;
 use super::plan::Plot;
@@ -75,6 +76,8 @@ pub struct Operator {
     pub quiet_at: Duration,
     /// A majority of the disks was unsound at one time, so every copy of some record may be gone.
     pub may_have_lost_records: bool,
+    /// Under load, all that have been and all that are planned.
+    pub absences: Vec<Absence>,
     traps: Vec<(Moment, Fault)>,
     /// Copies of every founding machine, each set taken at one instant.
     backups: Vec<Vec<Backup>>,

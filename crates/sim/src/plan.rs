@@ -75,8 +75,6 @@ impl Plan {
             any_disks: false,
             exile: None,
             probe_at: None,
-            // Those silence a box at times, which would be one more than a minority.
-            bursts_of_changes: 0,
             tuning: load::tuning(),
             latency: millis(40),
             disk_latency: millis(4),

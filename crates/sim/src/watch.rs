@@ -247,7 +247,30 @@ impl World {
         }
         self.check_committed(envelope, arrival, &answer)?;
         self.check_existence(envelope, arrival, &answer)?;
+        self.check_guesses_spent(account, &answer)?;
         self.check_verdict(envelope, arrival, &answer)
+    }
+
+    /// A phone cannot trust a refusal, so its history lets any try that has left it count. One that every box turned
+    /// away must cost nothing all the same.
+    fn check_guesses_spent(&self, account: usize, answer: &Answer) -> Kept {
+        let changes = account >= FIRST_ACCOUNT;
+        let left = match *answer {
+            Answer::Key { guesses_left, .. }
+            | Answer::Wrong { guesses_left }
+            | Answer::Active { guesses_left } => guesses_left,
+            Answer::Locked if !changes => 0,
+            _ => return Ok(()),
+        };
+        let may_be_wrong =
+            |(call, _): &(usize, Share)| changes || self.clients.calls[*call].password != RIGHT;
+        let tries: BTreeSet<_> =
+            self.wiretap.carried(account).filter(may_be_wrong).map(|(_, share)| share).collect();
+        rule(
+            2,
+            usize::from(GUESSES.saturating_sub(left)) <= tries.len(),
+            "though fewer wrong tries had reached a log",
+        )
     }
 
     /// Whatever a box says about an account must come from a commit that follows the request: that of the

@@ -100,6 +100,13 @@ impl Wiretap {
         all.filter(|one| !self.typos.contains(one)).count() as u64
     }
 
+    /// The call and share of each of this account's proofs that has been in a log.
+    pub fn carried(&self, account: usize) -> impl Iterator<Item = (usize, Share)> {
+        let proofs =
+            self.proofs.values().filter(move |one| one.account == account && !one.carriers.is_empty());
+        proofs.map(|one| (one.call, one.share))
+    }
+
     pub fn carriers(&self, proof: &Proof) -> &[(usize, Position)] {
         &self.proofs[&proof.expose()[..LOGGED]].carriers
     }

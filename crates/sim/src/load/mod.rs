@@ -8,6 +8,8 @@ mod crowd;
 mod processor;
 mod uplink;
 
+use std::collections::BTreeSet;
+use std::ops::Range;
 use std::time::Duration;
 
 use hushvault_check::history::Got;
@@ -28,6 +30,7 @@ const SCALE: usize = 10;
 pub const BOXES: usize = 15;
 /// How long a box that is back has until the next fault may need it.
 const TO_CATCH_UP: Duration = seconds(5);
+const FIRST_CALM: Duration = seconds(2);
 const OUTAGES: usize = 3;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -37,6 +40,23 @@ enum Outage {
     Pause,
     Crash,
     Wipe,
+}
+
+/// Some boxes, and when they are out of touch.
+#[derive(Clone)]
+pub struct Absence {
+    boxes: Vec<usize>,
+    span: Range<Duration>,
+}
+
+/// The most boxes at any one time that are away, or have not had their time to catch up.
+fn most_absent<'a>(absences: impl Iterator<Item = &'a Absence> + Clone) -> usize {
+    let absent_at = |time| {
+        let recent =
+            absences.clone().filter(|one| (one.span.start..one.span.end + TO_CATCH_UP).contains(&time));
+        recent.flat_map(|one| &one.boxes).collect::<BTreeSet<_>>().len()
+    };
+    absences.clone().map(|one| absent_at(one.span.start)).max().unwrap_or(0)
 }
 
 /// The real sizes, in proportion.
@@ -62,15 +82,33 @@ impl World {
         })?;
         self.operator.at_large = true;
         self.gather_crowd(enrollments[0]);
-        self.run_for(seconds(2))?;
-        for _ in 0..OUTAGES {
-            self.lose_a_minority()?;
+        let outages = [(); OUTAGES].map(|()| self.plan_outage());
+        self.run_for(FIRST_CALM)?;
+        for (outage, absence) in outages {
+            self.lose_a_minority(outage, absence)?;
             self.run_for(TO_CATCH_UP)?;
         }
         self.disperse_crowd()
     }
 
-    fn lose_a_minority(&mut self) -> Checked {
+    /// A box that may fall silent for this span: the one preferred, or under load the next that leaves a majority.
+    pub fn spare_a_box(&mut self, preferred: usize, span: Range<Duration>) -> Option<usize> {
+        if !self.plan.load {
+            return Some(preferred);
+        }
+        let (boxes, minority, absences) =
+            (self.plan.boxes, self.plan.minority(), &mut self.operator.absences);
+        let absence = |one| Absence { boxes: vec![one], span: span.clone() };
+        let mut candidates = (0..boxes).map(|at| (preferred + at) % boxes);
+        let spare =
+            candidates.find(|one| most_absent(absences.iter().chain([&absence(*one)])) <= minority)?;
+        absences.push(absence(spare));
+        self.note("a box straggled under load");
+        Some(spare)
+    }
+
+    /// Outages are drawn ahead, so that no box straggles just before one that needs it.
+    fn plan_outage(&mut self) -> (Outage, Absence) {
         let outage = self.dice.pick(&[Outage::Cut, Outage::Cut, Outage::Pause, Outage::Crash, Outage::Wipe]);
         let (boxes, first) = (self.plan.boxes, self.dice.below(self.plan.boxes));
         // Seats are in the order of their sites, so neighbours make whole sites.
@@ -81,6 +119,15 @@ impl World {
         };
         let span =
             millis(500) + self.dice.up_to(if outage == Outage::Pause { seconds(3) } else { seconds(12) });
+        let last = self.operator.absences.last();
+        let start = last.map_or(self.now() + FIRST_CALM, |last| last.span.end + TO_CATCH_UP);
+        let absence = Absence { boxes: victims, span: start..start + span };
+        self.operator.absences.push(absence.clone());
+        (outage, absence)
+    }
+
+    fn lose_a_minority(&mut self, outage: Outage, Absence { boxes: victims, span }: Absence) -> Checked {
+        let span = span.end - span.start;
         self.trace(format_args!("FAULT {outage:?} on {victims:?} for {span:?}"));
         let ways: Vec<_> =
             self.ways_out_of(&victims).into_iter().flat_map(|(a, b)| [(a, b), (b, a)]).collect();
