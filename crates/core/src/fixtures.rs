@@ -8,11 +8,11 @@ use std::time::Duration;
 use hushvault_protocol::fleet::Stretching;
 use hushvault_protocol::token::Issuer;
 
-use crate::base::hardware::Disk;
+use crate::base::hardware::{Disk, Position};
 use crate::base::tuning::Tuning;
-use crate::base::{PublicKey, Seat};
+use crate::base::{LOGS, PublicKey, Seat};
 use crate::charter::amendment::Tenure;
-use crate::charter::order::Incarnation;
+use crate::charter::order::{Incarnation, Reopening, SignedOrder};
 use crate::charter::{Charter, SeatHolder};
 use crate::context::Context;
 use crate::keys::{Keys, Membership, Seed};
@@ -41,6 +41,14 @@ pub fn context(boxes: u8) -> Context {
     let mut cx = Context::new(Duration::ZERO, incarnation(0, 0, 0), Tuning::default(), keys);
     cx.linked.extend(1..boxes);
     cx
+}
+
+/// An order for era 1 that names nobody, and that nobody has signed.
+pub fn order(cx: &Context, copies: [Position; LOGS]) -> SignedOrder {
+    let (fleet, previous) = (cx.keys.fleet(), cx.keys.era_proof(0));
+    let order =
+        Reopening { fleet, era: 1, previous, incarnations: Vec::new(), copies, successions: Vec::new() };
+    SignedOrder { order, signatures: Vec::new() }
 }
 
 /// A disk on which every write is durable at once.

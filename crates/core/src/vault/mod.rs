@@ -2,6 +2,8 @@
 
 mod journaling;
 mod orders;
+#[cfg(test)]
+mod tests;
 
 use std::sync::Arc;
 use std::time::Duration;

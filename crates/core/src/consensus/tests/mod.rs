@@ -1,6 +1,7 @@
 mod cost;
 mod fleet;
 mod laggards;
+mod restoring;
 mod retired;
 mod sites;
 

@@ -154,6 +154,15 @@ fn a_segment_is_removed_only_once_another_holds_a_copy_as_fresh() {
 }
 
 #[test]
+fn a_segment_that_could_not_be_read_stays_while_it_may_hold_the_marked_copy() {
+    let mut journal = reopened(Vec::clear);
+    journal.write(0, &[edit(2, 2..=3)], &[]).unwrap();
+    assert_eq!(journal.disk.0.len(), 2);
+    journal.write(0, &[edit(4, 4..=4)], &[]).unwrap();
+    assert_eq!(journal.disk.0.len(), 1);
+}
+
+#[test]
 fn the_chip_accepts_one_order_for_an_era_and_none_for_a_copy_older_than_its_mark() {
     let (mut journal, keys) = (written(), context(1).keys);
     let mut accept = |era, copy| {

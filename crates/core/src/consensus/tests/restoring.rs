@@ -1,0 +1,81 @@
+//! A box that waits for a snapshot or a copy. Only one seed in many thousands reaches each of these cases.
+
+use std::time::Duration;
+
+use crate::base::LOGS;
+use crate::base::hardware::Position;
+use crate::charter::order::OrderId;
+use crate::consensus::opening::Opening;
+use crate::context::Context;
+use crate::disk::journal::LogCopy;
+use crate::fixtures::{context, incarnation, order};
+use crate::frames::{Checkpoint, Kind, LogFrame, RaftFrame, Snapshot};
+use crate::ledger::Ledger;
+use crate::ledger::blocks::Tip;
+use crate::replica::{Reopened, Replica};
+
+const AT: Position = Position { term: 1, index: 9 };
+
+fn empty() -> (Context, Replica) {
+    let mut cx = context(3);
+    let [ledger, ..] = Ledger::for_each_log(&cx.keys);
+    let log = Replica::new(&mut cx, 0, 0, ledger);
+    (cx, log)
+}
+
+/// It stands on this many bytes of blocks, which nobody will send.
+fn checkpoint(missing_bytes: u64) -> Checkpoint {
+    let mut tip = Tip::genesis();
+    (tip.head.offset, tip.through) = (missing_bytes, if missing_bytes == 0 { 0 } else { AT.index });
+    Checkpoint { at: AT, tip }
+}
+
+fn snapshot(missing_bytes: u64) -> Kind {
+    let voters = (0..3).map(|seat| incarnation(seat, 0, 0).raft_id()).collect();
+    let checkpoint = checkpoint(missing_bytes);
+    Kind::Snapshot(Snapshot { checkpoint, voters, outgoing: vec![], learners: vec![] }.into())
+}
+
+fn hear(cx: &mut Context, log: &mut Replica, term: u64, kind: Kind) {
+    let (from, to, order) = (incarnation(1, 0, 0), cx.me, OrderId([0; _]));
+    let (at, commit) = Default::default();
+    log.receive(
+        cx,
+        1,
+        LogFrame::Raft(RaftFrame { era: 0, order, from, to, term, at, commit, backed: true, kind }),
+    );
+    log.poll(cx, &mut Vec::new());
+}
+
+#[test]
+fn only_a_later_leaders_snapshot_replaces_one_whose_blocks_have_not_come() {
+    let (mut cx, mut log) = empty();
+    hear(&mut cx, &mut log, 2, snapshot(100));
+    hear(&mut cx, &mut log, 2, snapshot(0));
+    assert_ne!(log.consensus.view().applied, AT);
+    hear(&mut cx, &mut log, 3, snapshot(0));
+    assert_eq!(log.consensus.view().applied, AT);
+}
+
+#[test]
+fn a_handover_is_ignored_until_the_heirs_snapshot_is_on_its_disk() {
+    let (mut cx, mut log) = empty();
+    hear(&mut cx, &mut log, 2, snapshot(0));
+    hear(&mut cx, &mut log, 2, Kind::TimeoutNow);
+    assert_eq!(log.consensus.view().term, 2);
+    let edits = log.consensus.take_edits(&mut Vec::new());
+    log.synced(&mut cx, edits);
+    hear(&mut cx, &mut log, 2, Kind::TimeoutNow);
+    assert_eq!(log.consensus.view().term, 3);
+}
+
+#[test]
+fn a_copy_whose_blocks_are_gone_is_not_offered_for_the_next_order() {
+    let offered = |missing_bytes| {
+        let (cx, mut log) = empty();
+        let copy = LogCopy { base: checkpoint(missing_bytes), entries: Vec::new() };
+        log.open(Reopened { copy, opening: Opening::new(order(&cx, [AT; LOGS]), None), named: true });
+        log.status(&cx, Duration::ZERO, AT).copy
+    };
+    assert_eq!([0, 100].map(offered), [AT, Position::GENESIS]);
+}
