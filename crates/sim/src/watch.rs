@@ -34,6 +34,8 @@ pub struct Watch {
     marks: [Vec<Position>; LOGS],
     /// For each account, the tries that some box has called wrong.
     wrong: BTreeMap<usize, BTreeSet<Share>>,
+    /// For each account and try, how many copies have reached a box and not got a sealed refusal.
+    unrefused: BTreeMap<(usize, Share), usize>,
     /// The accounts that some box has shown to exist.
     existing: BTreeSet<usize>,
     /// The accounts that someone has set out to erase.
@@ -114,6 +116,7 @@ impl Watch {
             seals: Seals::new(),
             marks: std::array::from_fn(|_| vec![Position::default(); plan.boxes]),
             wrong: BTreeMap::new(),
+            unrefused: BTreeMap::new(),
             existing: BTreeSet::new(),
             erasable: BTreeSet::new(),
             last_words: Vec::new(),
@@ -207,6 +210,9 @@ impl World {
             bad_token,
             existed: watch.existing.contains(&call.account),
         };
+        if let Some(guess) = guess {
+            *watch.unrefused.entry((call.account, guess.share)).or_default() += 1;
+        }
         if proves && matches!(call.op, Op::Owner(_, Deed::Erase)) {
             watch.erasable.insert(call.account);
         }
@@ -247,13 +253,18 @@ impl World {
         }
         self.check_committed(envelope, arrival, &answer)?;
         self.check_existence(envelope, arrival, &answer)?;
-        self.check_guesses_spent(account, &answer)?;
+        self.check_guesses_spent(envelope, account, &answer)?;
         self.check_verdict(envelope, arrival, &answer)
     }
 
-    /// A phone cannot trust a refusal, so its history lets any try that has left it count. One that every box turned
-    /// away must cost nothing all the same.
-    fn check_guesses_spent(&self, account: usize, answer: &Answer) -> Kept {
+    /// A phone stays in doubt after a refusal, so its history lets any try that has left it count. One that reached
+    /// no log, or whose every copy got a sealed refusal, must cost nothing all the same.
+    fn check_guesses_spent(&mut self, envelope: usize, account: usize, answer: &Answer) -> Kept {
+        if let (Answer::Again | Answer::AllowanceSpent, Some(guess)) =
+            (answer, &self.clients.envelopes[envelope].guess)
+        {
+            self.watch.unrefused.entry((account, guess.share)).and_modify(|copies| *copies -= 1);
+        }
         let changes = account >= FIRST_ACCOUNT;
         let left = match *answer {
             Answer::Key { guesses_left, .. }
@@ -262,14 +273,16 @@ impl World {
             Answer::Locked if !changes => 0,
             _ => return Ok(()),
         };
-        let may_be_wrong =
-            |(call, _): &(usize, Share)| changes || self.clients.calls[*call].password != RIGHT;
+        let may_count = |&(call, share): &(usize, Share)| {
+            let unrefused = self.watch.unrefused.get(&(account, share)).is_some_and(|copies| *copies > 0);
+            unrefused && (changes || self.clients.calls[call].password != RIGHT)
+        };
         let tries: BTreeSet<_> =
-            self.wiretap.carried(account).filter(may_be_wrong).map(|(_, share)| share).collect();
+            self.wiretap.carried(account).filter(may_count).map(|(_, share)| share).collect();
         rule(
             2,
             usize::from(GUESSES.saturating_sub(left)) <= tries.len(),
-            "though fewer wrong tries had reached a log",
+            "though fewer wrong tries can have counted",
         )
     }
 
