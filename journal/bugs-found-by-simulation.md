@@ -36,6 +36,20 @@ changes it is another run of the same plan, so the list is a weaker guard than a
 
 Those found since calls are sealed are in [a hostile gateway](a-hostile-gateway.md#what-it-found).
 
+## What guards them now
+
+The seeds have become other runs, so we put bugs 1 to 8 back, one at a time, and ran seeds 0 to 499. **Six of the eight passed.** Each of
+those now has a unit test in the core, which fails with its bug put back.
+
+| bug | seeds of 500 | guard |
+|---|---|---|
+| 1 | 29 | those seeds |
+| 2 | 12 | those seeds |
+| 3 | none | `a_segment_that_could_not_be_read…` in `disk/journal/tests.rs` |
+| 4, 5 | none | `vault/tests.rs`. For 4 it has the box that refuses, but not the one that the order reaches late. |
+| 6, 7, 8 | none | `consensus/tests/restoring.rs` |
+| 9 | not tried | `a_follower_that_is_far_behind…` in `consensus/tests/laggards.rs` |
+
 ## In the checks
 
 - The history checker did not allow that an enrollment is committed, loses its answer, and finds on its retry that guesses

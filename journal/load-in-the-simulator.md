@@ -29,8 +29,9 @@ begins when the cut is *mended*, and the longest wait grows second by second. It
 
 **A wrong guess.** The first run failed one seed in 24 on sound code: with 8 boxes left, every log stalled. We blamed the model of the
 processor, and then the relays, and traced every frame. It was the simulator's own trick for racing a change, which silences one box for a
-second or two: an eighth, where seven were already dead. Seeds under load now make no changes of password. Some early catches of the planted bugs
-may have had the same cause, so they were run again.
+second or two: an eighth, where seven were already dead. Some early catches of the planted bugs may have had the same cause, so they were run again.
+We first took changes of password out of these seeds, which gave up too much. [A review](test-changes-reviewed.md#load-old-seeds-replication-and-the-soak) put them back: the outages are now
+drawn ahead, and a box is silenced only if that leaves a majority. The two bugs above are then caught by 10 seeds of 40 each.
 
 **What it cannot show.** The threads for cryptography, gateways, handshakes, TCP's own recovery, enrollments and wrong tries in bulk, or a
 ledger that takes long to fetch. Those still need real machines.

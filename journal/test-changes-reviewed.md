@@ -67,7 +67,7 @@ that is gone, so they had to be replaced. Someone who wrote neither compared bot
 | Simulator: wrong guesses never exceed the allowance. | **Looser.** A try was let off once it was listed for a refund, made or not. | Each lane's charges, less its refunds, must also fit its share. |
 | Simulator: no key for a wrong password. | The real client's erasures were let off too. | Only its changes of password are. |
 | Simulator: commits, barriers, existence, eleven comparisons, the twin run, the ending, and 21 kinds of fault. | Kept, and more added. | Nothing. |
-| Simulator: seeds that once failed. | The numbers are kept, but new draws give them other histories. | **Not restored.** They now guard their old bugs no better than other seeds do. |
+| Simulator: seeds that once failed. | The numbers are kept, but new draws give them other histories. | **Not restored.** They now guard their old bugs no better than other seeds do. [Other guards](bugs-found-by-simulation.md#what-guards-them-now) came later. |
 
 ## The tests that now run on either chip
 
@@ -123,6 +123,31 @@ These are **not yet checked by anyone but their author.** No fault, limit or exp
 
 Three limits in real time stay, because they are what is tested: a graceful stop's 4 s, the 10 s in which a recovery must succeed
 during a rolling restart, and the lengths of `bench`'s phases and faults.
+
+## Load, old seeds, replication and the soak
+
+Checked by someone who wrote none of these changes, beside `8f88994`.
+
+| change | was the old test wrong? | as strict? | done about it |
+|---|---|---|---|
+| `090245c`: seeds under load lost their changes of password, after one had failed | Yes. With them back as they were, 5 seeds of 48 failed, and we traced all five. In three, one of the last eight boxes was silenced. In two, boxes were silenced in the 5 s before an outage that needed them, and seven wiped boxes had not all got their seats back. None had a majority that had been connected for 5 s. | **No.** Changes, resets, erasures and deletions no longer met load at all. | They are back. A box is silenced only if no more than seven are away, or within 5 s of it. 48 seeds pass, and 24 of them silence a box, 419 times in all. |
+| A scripted phone stays in doubt after a refusal, and ignores what an `Open` then says | Yes: a gateway can forge a hint, or deliver a copy later. | **No.** The checker lets an `unknown` try count, so a box could have charged a try that it had turned away. | Every count and `locked` is checked at the box, against the wrong tries that reached a log and did not get only sealed refusals. It catches `try-id-per-ticket` by itself. |
+| Scripted phones share sealed `Open`s and tickets | | Yes. Each call still has its own share, proof and `Finish`. The real client seals its own. | Nothing. |
+| `watch.rs` | | Yes. Every old rule is there, and `denied` is excused only for a token that had to be denied. | Nothing. |
+| Refitted planted bugs, and `try-id-per-ticket` for `try-id-per-connection` | A connection is gone, and a ticket is what a retry renews. | Yes. Each of the first version's 19 makes the same mistake as before. | Five were run again, and caught. |
+| The fuzz targets `gateway-link` and `call`, for `request` and `conversation` | What they parsed is gone. HTTP is now in `gateway`. | Stricter. The bound on the buffer and "no key" are kept. No change may succeed, and a call opens exactly if it was sealed. | Nothing. |
+| The seeds that once failed | | **No.** Six of eight old bugs passed 500 seeds. | [A unit test for each](bugs-found-by-simulation.md#what-guards-them-now). |
+| `b1e8175`: a returning site has 3.0 s for 3.3, and 55 s of the log for 61 | No. | Stricter. It takes 53, so there is still no room for one backlog sent twice. | Nothing. |
+| `11bb71f`: the logs' test fleet uses the real relay | It had a relay of its own, which no box runs. | Stricter. Loads, link speeds and bounds are the same. | Nothing. |
+| `11bb71f`: crowded local fleets no longer set `batch_ms` | | The same: they set 12, which is now the default. | Nothing. |
+| `2134e47`: the test of BBR marks its link as busy | The rule changed: a quiet link must not take BBR. | Yes. It expects the same changes at the same seconds, and quiet links have a test. | Nothing. |
+| `37fe747`: a soak's first calm is 30 s for 15, with five times the accounts | Yes: the logs' bounded memory, filling for the first time, would count as a leak. | Nearly. The storm and the rule are the same, but the spare quarter is of a higher start: by arithmetic, up to 20 MiB more. | Nothing. |
+| `34b38d6`: a soak counts only the faults that were applied | Yes. | Stricter. | Nothing. |
+| `44e0200`: a reset that hears `locked` may have taken effect | Yes, just as for an enrollment. | Yes. It must still show the right key, and fit an order. | Nothing. |
+| `tour.toml` and `scale.toml` | No. They are for measuring, and were rewritten for gateways and the full size. | The tour has more kinds of fault, but a site is lost for 12 s, not 30, and none returns from old disks. The workloads for single faults are unchanged, and the old `scale.toml` is `scale-five-boxes.toml`. | Nothing. |
+| `421bba5`: the three tightenings for TPMs, above | No, only loose. | Stricter: each only adds a demand. These were read, not run. | Nothing. |
+| `a_custodian_who_keeps…`, whose steps were reordered after a draft failed | The draft is not in the history, so we cannot say. | It has both halves: an honest order is signed, and one that undoes a wrong guess of the same era is refused by its words. | Nothing. |
+| `3c5ad94`: the four tightenings of the section above | No, only loose. | Stricter: fewer rivals excuse a call, and the others only add demands. These were read, not run. | Nothing. |
 
 ## The verdict that nobody sends
 
