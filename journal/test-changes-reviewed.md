@@ -113,7 +113,8 @@ Checked by someone who wrote neither the features nor these changes.
 
 ## Fleet tests that raced the clock
 
-These are **not yet checked by anyone but their author.** No fault, limit or expected answer changed.
+No fault, limit or expected answer changed. Someone who did not write `183cda9` read it, and found each test as strict. The first repeats only a
+part that refused to start, and histories are appended to. In the second, `restart` says "not safe" only before its command. The third only adds a demand.
 
 | test | the race | now |
 |---|---|---|
@@ -147,6 +148,8 @@ Checked by someone who wrote none of these changes, beside `8f88994`.
 | `tour.toml` and `scale.toml` | No. They are for measuring, and were rewritten for gateways and the full size. | The tour has more kinds of fault, but a site is lost for 12 s, not 30, and none returns from old disks. The workloads for single faults are unchanged, and the old `scale.toml` is `scale-five-boxes.toml`. | Nothing. |
 | `421bba5`: the three tightenings for TPMs, above | No, only loose. | Stricter: each only adds a demand. These were read, not run. | Nothing. |
 | `a_custodian_who_keeps…`, whose steps were reordered after a draft failed | The draft is not in the history, so we cannot say. | It has both halves: an honest order is signed, and one that undoes a wrong guess of the same era is refused by its words. | Nothing. |
+| `b1a8e4e`: the audit's checker and model learn resets and deletions | No. | Yes. A lock is excused only once a deletion has begun, and service only for the new hostile gateway. Fewer writes count as rivals, and the power cut is still at 132 s. | Nothing. |
+| The full soaks ran at a higher CPU priority, after a starved run had failed | The fleet had no fault in force, and no CPU. | The limits, load and seeds are the same, but the conditions are kinder. [The soak's entry](soak.md) says so. | Nothing. |
 | `3c5ad94`: the four tightenings of the section above | No, only loose. | Stricter: fewer rivals excuse a call, and the others only add demands. These were read, not run. | Nothing. |
 
 ## The verdict that nobody sends
