@@ -46,7 +46,7 @@ The core's are in `base/tuning.rs` and the box's in `tuning.rs`, each with its r
 them. Numbers that shape a format or a table stay with it.
 
 One relation was untrue. A graceful stop has 4 s, which a comment called more than the longest wait for a verdict. That wait is 140
-ticks, and a config may set a tick of up to a second: local fleets of many boxes use 40 ms. Such a box could exit with calls
+ticks, and a config may set a tick of up to a second: a local fleet with more than eight boxes to a core uses 40 ms. Such a box could exit with calls
 unanswered. That cost a retry, never a wrong answer. We could have narrowed `tick_ms`, which those fleets need, or stretched the stop,
 which breaks the five seconds promised to operators. Instead a box that is leaving gives up any request within 3 s. At the usual tick
 that changes nothing.
@@ -56,4 +56,6 @@ that changes nothing.
 The simulator folds what happens in a run into a fingerprint. We compared it before and after each step, over 300 seeds of 5 boxes,
 40 with amendments, 2 of 45 boxes and 1 under load, and it was the same. The fuzzer's corpus replays without a failure. The planted bugs
 were refitted by script: apply to the old tree, rename and format both sides, merge, and take the difference.
+Running them all showed that `success-resets-count` no longer built. It only added lines, and so was placed by line numbers that
+earlier work had shifted. Each hunk that adds lines now also names the line before them.
 We did not time the peak before and after.

@@ -106,7 +106,7 @@ Checked by someone who wrote neither the features nor these changes.
 
 | change | was the old test wrong? | as strict? | done about it |
 |---|---|---|---|
-| `bc63431`: the two bounds on the fleet's allowance, in `wiretap.rs` and `watch.rs`, leave out tries that were listed with a right password. | Yes: a refunded typo is off the allowance, so honest fleets would break the old bounds. | Alone, no: a listed try is let off even if it is never refunded. With the two bounds on each lane, yes. Its charges less its refunds must fit its fifth, and its refunds cannot outnumber the listed tries that it charged. Those count refunds and do not name them, so a wrong refund can hide behind a due one that was lost. | Nothing. With a lane that judges one try too many, and the check on the boxes' own figures switched off, 14 of 60 seeds with amendments fail: 13 by the lane's bound and 1 by the watch's. `planted/run` runs no amendments, so its allowance never ends and it has no such bug. |
+| `bc63431`: the two bounds on the fleet's allowance, in `wiretap.rs` and `watch.rs`, leave out tries that were listed with a right password. | Yes: a refunded typo is off the allowance, so honest fleets would break the old bounds. | Alone, no: a listed try is let off even if it is never refunded. With the two bounds on each lane, yes. Its charges less its refunds must fit its fifth, and its refunds cannot outnumber the listed tries that it charged. Those count refunds and do not name them, so a wrong refund can hide behind a due one that was lost. | With a lane that judges one try too many, and the check on the boxes' own figures switched off, 14 of 60 seeds with amendments fail: 13 by the lane's bound and 1 by the watch's. That bug is now planted, as `amended-one-past-the-allowance`. |
 | `bc63431`: the watch lets a reset hear `changed` with no attempt in a log. | Yes: a reset makes none. | Yes. It still needs a commit at home that is newer than the request, and the checker demands the right key. | Nothing. |
 | `bc63431`: the watch lets a reset hear `invalid`. | Yes: a reset with another key must. | **No.** It needs the same commit, but nothing checked that the key was another: the checker takes `invalid` for no answer. A box that refused half of all resets with the right key passed 500 seeds. | A seed now fails if one version of a record both gives a key out and refuses it. That bug is planted as `reset-refuses-the-right-key`, and 43 of 500 seeds catch it. The checker still passes a false `invalid` in a recorded history. |
 | `44e0200`: a reset that heard `locked` may have taken effect. | Yes: it can commit, lose its answer, and be retried after the lock. | Yes. It takes effect only with the record's key and before the lock, keeps the count, and its `locked` must still be true within the call. But its model was changed alike, and no case by hand pinned this. | One history that must pass, and three near it that must not. |
