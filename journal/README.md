@@ -87,5 +87,6 @@ In reading order:
 - [The audit's client, for sealed calls](audit-of-sealed-calls.md), and what its first run found
 - [Sealed calls, reviewed](sealed-calls-reviewed.md): what an attacker with every gateway could and could not do
 - [The layout of the code](layout.md): folders with no circle, plain words, and the constants in one place
+- [A first reading](a-first-reading.md): the rule and one recovery, traced from the repository alone
 - [Changed fault tests, reviewed](test-changes-reviewed.md)
 - The first version's [runs](first-version-runs.md), [reviews](first-reviews.md) and [audits](first-audits.md)

@@ -4,6 +4,7 @@
 //! |---|---|---|
 //! | main | signals, the admin API | `boot`, `admin` |
 //! | vault | the core's `Vault`, and every link to a peer | `driver`, `peers` |
+//! | config | rereads the peers' addresses | `peers/addresses.rs` |
 //! | journal, store | the core's blocking disk work | `driver`, `disk`, `chip` |
 //! | calls | links from gateways, and the cryptography of their calls, at a lower priority | `calls` |
 

@@ -30,7 +30,8 @@ pub(super) fn start(line: Line, ticket: Ticket, finish: Finish, current: bool) -
     }
 }
 
-/// From here to the commit nothing depends on the password. No objection does either.
+/// Makes the attempt, and compares nothing: `Ledger::judge` does that, after the commit. From here until then
+/// nothing depends on the password. No objection does either.
 fn judge(keys: &Keys, ticket: Ticket, typed: Try) -> Result<(Operation, Waiting), Objection> {
     let account = ticket.account;
     let opened = ticket.record.filter(|_| keys.hash(&typed.account) == account);

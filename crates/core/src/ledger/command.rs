@@ -28,7 +28,7 @@ pub(crate) enum Command {
 }
 
 impl Command {
-    /// For the commands that make up nearly all of a log.
+    /// The account to prefetch, for the kinds of command that make up nearly all of a log.
     pub fn usual_account(&self) -> Option<AccountHash> {
         match self {
             Self::Attempt(Attempt { account, .. })

@@ -1,7 +1,8 @@
 //! The ledger: who exists, who has guessed wrong and who is locked. It alone decides.
 //!
-//! [`rule`] and [`versions`] are how commands change it. Each change is a [`Fact`], and the ledger is nothing
-//! but its facts in order. So its snapshot is the list of them, which only grows: see [`blocks`].
+//! Every command comes in through [`Ledger::rule_on`]. Tries are in [`rule`], and writes to a record in
+//! [`versions`]. What a command changes is a [`Fact`], and the ledger is nothing but its facts in order. So its
+//! snapshot is the list of them, which only grows: see [`blocks`].
 
 mod accounts;
 mod allowance;

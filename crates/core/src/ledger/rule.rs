@@ -6,6 +6,8 @@
 //! A lane that finds a try wrong *holds* it, and compares nothing more for that account until the try is
 //! *pardoned*. The home log pardons only the first five wrong tries. Every other one blocks a lane for good.
 //! Five pardons and five lanes make ten guesses: never more, and never fewer.
+//!
+//! So it is the hold that spends a guess. The tally only makes it show in `guesses_left`, and earns the pardon.
 
 use hushvault_protocol::GUESSES;
 use serde::{Deserialize, Serialize};
@@ -66,6 +68,8 @@ impl Ledger {
         self.guesses.held(account)
     }
 
+    /// Asked of the home ledger: may `lane`, which holds the try `held`, compare again?
+    ///
     /// A pardon or a final hold never changes, so a box may go by a stale home ledger.
     pub(crate) fn pardon(&self, account: AccountHash, lane: usize, held: TryId) -> Result<Pardon, Hold> {
         let tallied = self.guesses.tallied(account).enumerate().find(|(_, wrong)| wrong.id == held);

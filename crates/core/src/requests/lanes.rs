@@ -72,7 +72,8 @@ pub(crate) fn refund(
 
 /// Takes the next step of a change that is not yet settled, and returns the log to wait for.
 ///
-/// A fenced lane holds its last try against the old record, and any before that one was tallied to be pardoned.
+/// Once a lane is fenced, only the try that it still holds can lack a tally: it needed a pardon to get past each
+/// earlier one, and a pardon needs a tally.
 pub(crate) fn settle(
     cx: &Context,
     logs: &mut [Replica; LOGS],

@@ -121,8 +121,8 @@ impl Scene<'_> {
 
     /// Only for a request that has seen a commit of its own at home, since an older ledger may lack a new enrollment.
     ///
-    /// If the record was erased, `again` would send the phone to open an exchange, and what that says cannot clear
-    /// its doubt about the proof or reset that has left it.
+    /// If the record was erased, this answers `no_account` in place of `again`. After `again` the phone would open
+    /// a new exchange, and no answer to an open can tell it what became of the finish that it has already sent.
     fn afresh(&self, known: Known) -> Next {
         match (known, self.home().locate(self.account)) {
             (Known::Superseded, Err(gone @ NoRecord::NoAccount)) => gone.into(),
@@ -147,7 +147,7 @@ struct Open {
     stage: Stage,
 }
 
-/// What a request waits for. Each follows from the [`Next`] of the same name.
+/// What a request waits for: after [`Next::Await`] or [`Next::Settle`], [`Next::CatchUp`] and [`Next::Decide`].
 enum Stage {
     Awaiting(usize),
     CatchingUp(Matched),

@@ -17,6 +17,8 @@ pub(crate) struct Trying {
 }
 
 impl Trying {
+    /// Proposes the attempt in a lane. A try that a lane holds comes here again, and `place` then proposes its tally.
+    ///
     /// The ticket may come from a box that was ahead of this one. `place` then waits for a barrier.
     pub(super) fn begin(&self, scene: &mut Scene) -> Next {
         let writes = matches!(self.successor, Some(Successor::Record(_)));
