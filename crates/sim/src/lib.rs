@@ -29,6 +29,7 @@ mod staged;
 mod tamper;
 #[cfg(test)]
 mod tests;
+pub mod timing;
 mod totals;
 mod watch;
 mod wiretap;
