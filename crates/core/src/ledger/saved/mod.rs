@@ -15,8 +15,8 @@ pub(super) use self::parts::Parts;
 use super::blocks::Tip;
 use super::charter_commands::Enacted;
 use super::{Ledger, Totals};
-use crate::base::LOGS;
 use crate::base::hardware::Disk;
+use crate::base::{LOGS, encode};
 use crate::keys::{AccountHash, Keys, TryId};
 
 const FILES: [&str; LOGS] = ["tables-0", "tables-1", "tables-2", "tables-3", "tables-4"];
@@ -41,21 +41,29 @@ struct Summary {
 }
 
 impl SavedTables {
-    /// Replaces the disk's saved tables. `entropy` must be fresh, or parts of two savings could be mixed.
+    /// Replaces the disk's saved tables. After an error there are none, since half of them may have filled the disk.
     pub fn save(
         ledgers: &[Ledger; LOGS],
         disk: &mut impl Disk,
         keys: &Keys,
         entropy: [u8; 32],
     ) -> io::Result<()> {
-        FILES.iter().try_for_each(|file| disk.remove(file))?;
-        for (log, ledger) in ledgers.iter().enumerate() {
+        // Files of two savings would forget the wrong guesses between them, and a machine that is put back to an image
+        // may repeat its entropy. With the heads in it, one salt means the same five ledgers.
+        let heads = ledgers.each_ref().map(Ledger::head);
+        let salt: Salt = blake3::keyed_hash(&entropy, &encode(&heads)).into();
+        Self::remove(disk)?;
+        let saved = ledgers.iter().enumerate().try_for_each(|(log, ledger)| {
             assert!(ledger.tip.tail.is_empty(), "only a block on the disk vouches for a fact's record");
-            disk.write(FILES[log], 0, &entropy)?;
-            ledger.save(&mut Parts::new(&mut *disk, keys, entropy, log))?;
-            disk.sync(FILES[log])?;
-        }
-        Ok(())
+            disk.write(FILES[log], 0, &salt)?;
+            ledger.save(&mut Parts::new(&mut *disk, keys, salt, log))?;
+            disk.sync(FILES[log])
+        });
+        saved.or_else(|error| Self::remove(disk).and(Err(error)))
+    }
+
+    fn remove(disk: &mut impl Disk) -> io::Result<()> {
+        FILES.iter().try_for_each(|file| disk.remove(file))
     }
 
     pub fn find(disk: &impl Disk) -> Option<Self> {

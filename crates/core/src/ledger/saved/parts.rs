@@ -1,6 +1,7 @@
 //! One log's file of saved tables, as a row of sealed parts. Each is its length in four bytes, and then itself.
 //!
-//! A part opens only at its own offset, in its own log's file, under the salt of the saving that wrote it.
+//! A part opens only at its own offset, in its own log's file, after the part that it was written after. The first
+//! opens only under the salt of the saving that wrote it.
 
 use std::io;
 
@@ -18,7 +19,8 @@ const MAX_PART: usize = 256 << 20;
 pub(in crate::ledger) struct Parts<'a, D> {
     disk: D,
     keys: &'a Keys,
-    salt: Salt,
+    /// The salt, and from then on the last part's tag.
+    before: Vec<u8>,
     log: usize,
     offset: u64,
     buffer: Vec<u8>,
@@ -26,7 +28,7 @@ pub(in crate::ledger) struct Parts<'a, D> {
 
 impl<'a, D> Parts<'a, D> {
     pub(super) fn new(disk: D, keys: &'a Keys, salt: Salt, log: usize) -> Self {
-        Self { disk, keys, salt, log, offset: size_of::<Salt>() as u64, buffer: Vec::new() }
+        Self { disk, keys, before: salt.into(), log, offset: size_of::<Salt>() as u64, buffer: Vec::new() }
     }
 
     fn nonce(&self) -> [u8; 12] {
@@ -40,7 +42,8 @@ impl<D: Disk> Parts<'_, &mut D> {
     pub fn write(&mut self, part: &(impl Serialize + ?Sized)) -> io::Result<()> {
         let mut sealed = encode(&part);
         sealed.extend([0; TAG]);
-        self.keys.tables.seal(self.nonce(), &self.salt, &mut sealed);
+        self.keys.tables.seal(self.nonce(), &self.before, &mut sealed);
+        self.before = sealed[sealed.len() - TAG..].into();
         self.disk.write(FILES[self.log], self.offset, &(sealed.len() as u32).to_le_bytes())?;
         self.disk.write(FILES[self.log], self.offset + 4, &sealed)?;
         self.offset += 4 + sealed.len() as u64;
@@ -54,6 +57,7 @@ impl<D: Disk> Parts<'_, &D> {
         let len = u32::from_le_bytes(self.disk.read(file, self.offset, 4).ok()?.try_into().ok()?) as usize;
         self.buffer = self.disk.read(file, self.offset + 4, len.min(MAX_PART)).ok()?;
         self.offset += 4 + len as u64;
-        postcard::from_bytes(self.keys.tables.open(nonce, &self.salt, &mut self.buffer)?).ok()
+        let before = std::mem::replace(&mut self.before, self.buffer.last_chunk::<TAG>()?.into());
+        postcard::from_bytes(self.keys.tables.open(nonce, &before, &mut self.buffer)?).ok()
     }
 }

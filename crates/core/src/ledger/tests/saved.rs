@@ -1,3 +1,5 @@
+use std::io;
+
 use super::*;
 use crate::base::hardware::Disk;
 use crate::fixtures::MemoryDisk;
@@ -100,5 +102,71 @@ fn the_layout_changes_only_with_the_number_in_the_key_of_the_tables() {
     let (_, disk) = saved(100);
     let mut hasher = blake3::Hasher::new();
     disk.0.values().for_each(|file| _ = hasher.update(file));
-    assert_eq!(&hasher.finalize().to_hex()[..16], "cd74614243c428f1");
+    assert_eq!(&hasher.finalize().to_hex()[..16], "0826a6fb59af4597");
+}
+
+/// A machine that is put back to an image may draw the same entropy again. Each file has a fifth of every log's guesses,
+/// so one older file among four newer ones would forget wrong guesses that no replay brings back.
+#[test]
+fn savings_cannot_be_mixed_even_if_their_entropy_repeats() {
+    let (mut ledgers, mut disk) = saved(50);
+    let earlier = disk.clone();
+    live(&mut ledgers, &mut disk, 50..100);
+    SavedTables::save(&ledgers.logs, &mut disk, &ledgers.keys, [1; 32]).unwrap();
+    assert!(restore(&disk, &ledgers.keys).is_some());
+    for name in ["tables-0", "tables-3"] {
+        let mut disk = disk.clone();
+        disk.file(name).clone_from(&earlier.0[name]);
+        assert!(restore(&disk, &ledgers.keys).is_none(), "an older {name} was taken");
+    }
+}
+
+/// One ledger may lie in memory in several ways, since its logs load side by side. Half of each is neither.
+#[test]
+fn a_part_opens_only_after_the_part_that_it_was_written_after() {
+    let ((mut ledgers, mut disk), name) = (saved(50), "tables-2");
+    let other = disk.0[name].clone();
+    ledgers.logs[2].totals.held += 1;
+    SavedTables::save(&ledgers.logs, &mut disk, &ledgers.keys, [1; 32]).unwrap();
+    let second_part = 36 + u32::from_le_bytes(*other[32..].first_chunk().unwrap()) as usize;
+    disk.file(name)[second_part..].copy_from_slice(&other[second_part..]);
+    assert!(restore(&disk, &ledgers.keys).is_none());
+}
+
+/// It has no room for the last file of the tables.
+struct SmallDisk(MemoryDisk);
+
+impl Disk for SmallDisk {
+    fn list(&self) -> io::Result<Vec<String>> {
+        self.0.list()
+    }
+
+    fn read(&self, file: &str, offset: u64, len: usize) -> io::Result<Vec<u8>> {
+        self.0.read(file, offset, len)
+    }
+
+    fn write(&mut self, file: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        if file == "tables-4" && offset > 1000 {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+        self.0.write(file, offset, bytes)
+    }
+
+    fn sync(&mut self, file: &str) -> io::Result<()> {
+        self.0.sync(file)
+    }
+
+    fn remove(&mut self, file: &str) -> io::Result<()> {
+        self.0.remove(file)
+    }
+}
+
+/// The box starts next, and would halt at its first write.
+#[test]
+fn a_saving_that_fills_the_disk_gives_the_room_back() {
+    let (ledgers, disk) = saved(50);
+    let mut disk = SmallDisk(disk);
+    let error = SavedTables::save(&ledgers.logs, &mut disk, &ledgers.keys, [2; 32]).unwrap_err();
+    assert_eq!(error.kind(), io::ErrorKind::StorageFull);
+    assert_eq!(disk.list().unwrap(), LEDGER_FILES);
 }
