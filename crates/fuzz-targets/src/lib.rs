@@ -11,6 +11,7 @@ mod gateway;
 mod hardware;
 mod peer;
 mod phone;
+mod tables;
 mod token;
 
 use std::path::Path;
@@ -24,7 +25,7 @@ pub trait Target {
 
 type Make = fn() -> Box<dyn Target>;
 
-pub const TARGETS: [(&str, Make); 12] = [
+pub const TARGETS: [(&str, Make); 13] = [
     ("gateway", make::<gateway::Gateways>),
     ("gateway-link", make::<call::Links>),
     ("token", make::<token::Tokens>),
@@ -34,6 +35,7 @@ pub const TARGETS: [(&str, Make); 12] = [
     ("frame", make::<peer::Frames>),
     ("admin", make::<admin::Calls>),
     ("ledger", make::<disk::Ledgers>),
+    ("tables", make::<tables::Tables>),
     ("journal", make::<disk::Journals>),
     ("record", make::<disk::Records>),
     ("chip", make::<disk::Chips>),

@@ -1,0 +1,91 @@
+//! What an operator can make of two savings of the tables. Nothing is sealed here: only a box saves tables.
+
+use hushvault_core::hardware::Disk;
+use hushvault_core::{LOGS, Ledger, SavedTables};
+use hushvault_protocol::wire::{Finish, Purpose};
+
+use crate::fleet::{Fleet, KEYS};
+use crate::hardware::Files;
+use crate::{Target, phone};
+
+/// For every saving, as on a machine that was put back to an image.
+const ENTROPY: [u8; 32] = [0; 32];
+
+type Saving = [Vec<u8>; LOGS];
+
+const FLIP: u8 = 0;
+const CUT: u8 = 1;
+const SPLICE: u8 = 2;
+
+/// An input is a row of edits to the later saving. Each is a kind, a file, a file to take from, an offset and a length.
+pub struct Tables {
+    disk: Files,
+    savings: [Saving; 2],
+}
+
+impl Default for Tables {
+    fn default() -> Self {
+        let mut fleet = Fleet::default();
+        let savings = [1..5, 5..9].map(|numbers| {
+            for number in numbers {
+                fleet.enroll(number);
+                let ticket = fleet.ticket(number, Purpose::Exchange);
+                fleet.call(&ticket.seal(&Finish::Try(phone::wrong_try(number)), [0; 16]));
+            }
+            save(&Ledger::for_each_log(&KEYS).map(|ledger| ledger.load(fleet.disk(0), &KEYS)))
+        });
+        assert!(savings[0] != savings[1]);
+        Self { disk: fleet.disk(0).clone(), savings }
+    }
+}
+
+fn name(log: usize) -> String {
+    format!("tables-{log}")
+}
+
+fn save(ledgers: &[Ledger; LOGS]) -> Saving {
+    let mut disk = Files::default();
+    SavedTables::save(ledgers, &mut disk, &KEYS, ENTROPY).unwrap();
+    std::array::from_fn(|log| disk.whole(&name(log)))
+}
+
+impl Tables {
+    fn edited(&self, input: &[u8]) -> Saving {
+        let (mut files, sources) = (self.savings[1].clone(), self.savings.as_flattened());
+        for &[kind, file, source, at_low, at_high, len_low, len_high] in input.as_chunks().0 {
+            let file = &mut files[usize::from(file) % LOGS];
+            let at = usize::from(u16::from_le_bytes([at_low, at_high])) % file.len().max(1);
+            let end = at + usize::from(u16::from_le_bytes([len_low, len_high]));
+            match kind % 3 {
+                FLIP => file.iter_mut().skip(at).take(1).for_each(|byte| *byte ^= source),
+                CUT => file.truncate(at),
+                _ => {
+                    let taken = sources[usize::from(source) % sources.len()].iter().take(end).skip(at);
+                    file.splice(at..end.min(file.len()), taken.copied());
+                }
+            }
+        }
+        files
+    }
+}
+
+impl Target for Tables {
+    fn seeds(&self) -> Vec<Vec<u8>> {
+        let earlier = (0..LOGS as u8).flat_map(|log| [SPLICE, log, log, 0, 0, u8::MAX, u8::MAX]);
+        vec![vec![FLIP; 7], earlier.collect()]
+    }
+
+    fn run(&mut self, input: &[u8]) -> bool {
+        for (log, file) in self.edited(input).iter().enumerate() {
+            self.disk.remove(&name(log)).and_then(|()| self.disk.write(&name(log), 0, file)).unwrap();
+        }
+        let Some(saved) = SavedTables::find(&self.disk) else { return false };
+        let restored = Ledger::for_each_log(&KEYS).map(|empty| saved.restore(empty, &self.disk, &KEYS));
+        let Some(ledgers) = SavedTables::all_or_none(restored) else { return false };
+        assert!(
+            self.savings.contains(&save(&ledgers)),
+            "tables are believed only if they are one whole saving"
+        );
+        true
+    }
+}
