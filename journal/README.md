@@ -90,5 +90,6 @@ In reading order:
 - [The layout of the code](layout.md): folders with no circle, plain words, and the constants in one place
 - [A first reading](a-first-reading.md): the rule and one recovery, traced from the repository alone
 - [Timing before the commit](timing-before-the-commit.md): right against wrong passwords, with a clock
+- [Saved tables, the budget for writes, later files and peers' clocks, reviewed](late-additions-reviewed.md)
 - [Changed fault tests, reviewed](test-changes-reviewed.md)
 - The first version's [runs](first-version-runs.md), [reviews](first-reviews.md) and [audits](first-audits.md)

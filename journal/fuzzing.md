@@ -31,6 +31,8 @@ fuzzer's bytes as an `Open`, or as a `Finish` under a real ticket, so that they 
 | frame, record | as above | | 500,000 each | 10,085 and 1,778 |
 | ledger, journal, admin, hello | as above | | 300,000 each | 1,316, 934, 2,545 and 843 |
 
+The target `tables` came later, and has had [only random inputs](late-additions-reviewed.md#what-held).
+
 ## Bugs
 
 The table predates the last changes. On a rerun of all eleven at `6758e66`, 10 million inputs each, **the ledger's target crashed**: a
