@@ -62,3 +62,21 @@ Nearly all of the failures in outages are calls that the generator dropped, beca
 **Memory passes, and yet does not end where it began.** The largest box gained 34 and 48 MiB, of which the ledger can explain 11 at most. In seed 1 the largest
 stood at 168 MiB after 205 s of its life and at 175 after 433 s, which looks more like a high-water mark that the allocator keeps than like a leak. We have not
 traced it, and a slow leak could hide in the margin.
+
+## On 45 machines: the check of memory fails
+
+One run at `f11f4ac`, at peak, on the machines of [docs/performance.md](../docs/performance.md#conditions): 30 calm seconds, 100 faults in 180, and 30 calm ones.
+
+| | |
+|---|---|
+| calls that were owed an answer | 5,832,635; none failed, and the slowest took 2.2 s |
+| the other 1,065,508 | none failed either. The custodians reopened the vault 3.4 s after they were asked, and p99 was then 5.7 s |
+| the history | no promise broken |
+| most open files | a box 142, then 141; a gateway 90, then 93 |
+| the largest box | 236 MiB, then **409**; the limit was 394 |
+| the largest gateway | 70 MiB, then **137**; the limit was 104 |
+
+A gateway's memory rises in steps, at a fault, and is flat in between. Every box grows steadily by about 100 MiB, which is near what the check allows
+for the ledger, and a few have a step of up to 100 more. So it looks like a high-water mark, and not a leak: no table shrinks after a crowd, and the
+allocator keeps what is freed. That is a reading of the curves, and was not proved. We have not changed the limit, and have not run it again.
+The next thing to try is to shrink the gateway's `Expiring` maps and the boxes' outboxes once they are empty, and an allocator that gives pages back.
