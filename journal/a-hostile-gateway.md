@@ -44,7 +44,7 @@ Two of the first 9,000 seeds failed.
 
 ## Wrong turns
 
-- **Two runs of the planted bugs proved less than they said.** `planted/run` undid each patch by reversing it. One that only deletes a line
+- **Two runs of the planted bugs proved less than they said.** `verification/planted/run` undid each patch by reversing it. One that only deletes a line
   has no context, so after the file had grown the line went back in the wrong place. The journal then stayed broken, and every later
   bug was "caught". We saw it only because a bug of sizes was caught by a check of disks. The script now restores the files, and all
   figures are from a later run. Read what catches a bug, and not only whether.

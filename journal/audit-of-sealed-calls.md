@@ -33,7 +33,7 @@ with only their own flood, at 0.4 of a core each, and found none either. Boxes r
 
 ## An independent review of the port
 
-Its author read the documents and `audit/`, and none of the vault's source. The changes in the table follow the protocol, but the port was
+Its author read the documents and `verification/audit/`, and none of the vault's source. The changes in the table follow the protocol, but the port was
 looser than it says in four places. Each is mended.
 
 | the gap | now |

@@ -21,7 +21,7 @@ that no answer was wrong while the boxes were starved of CPU.
 
 45 virtual machines of 4 cores (AMD EPYC), 9 in each of 5 sites, 80 ms apart, with an MTU of 60,000. Load came from 25 more
 such machines, or 65 where marked, in proportion to the sites' shares. Every run had a new fleet with 5 million accounts,
-and was made with [deploy/rehearsal](../deploy/rehearsal/README.md). Traffic went through tunnels that use the machines' own
+and was made with [bench/rehearsal](../bench/rehearsal/README.md). Traffic went through tunnels that use the machines' own
 cores, and the disks were loop devices, so packets and syncs cost more than on real hardware. Such machines also differ in
 speed. Cryptography alone took 182 to 187 µs a try.
 

@@ -160,10 +160,10 @@ One more run of site-loss at `e01fbcf` never began, because the fleet [stalled w
 
 ## Repeating it
 
-On separate machines, follow [deploy/rehearsal](../deploy/rehearsal/README.md) with `workloads/tour.toml`; its `plot.py` draws the picture. One
+On separate machines, follow [bench/rehearsal](../bench/rehearsal/README.md) with `workloads/tour.toml`; its `plot.py` draws the picture. One
 machine of 32 cores carries about 0.15 of peak, and two cores about 0.005:
 
 ```sh
 hushvault bench workloads/peak.toml --rate-scale 0.15 --account-scale 0.1 --out out
-hushvault bench audit/workload.toml --rate-scale 0.12 --account-scale 0.2 --out out    # fault upon fault
+hushvault bench verification/audit/workload.toml --rate-scale 0.12 --account-scale 0.2 --out out    # fault upon fault
 ```

@@ -1,6 +1,6 @@
 # Fuzzing
 
-No bytes from a socket or a disk may crash a box. `fuzz/run` drives libFuzzer over the targets, with overflow checks
+No bytes from a socket or a disk may crash a box. `verification/fuzz/run` drives libFuzzer over the targets, with overflow checks
 on, and keeps a minimised corpus. The targets are plain Rust in `crates/fuzz-targets`, so `cargo test` replays the corpus
 (about 2,100 inputs) on a stable compiler. A box has no switch for any of this: the targets call its own parsers.
 

@@ -46,7 +46,7 @@ reopening that the custodians sign, and they see the era when they sign.
 The model lets orders choose their eras freely, which includes all that the rule allows, so it is unchanged. The simulator now offers
 every box an order for the last era whenever it makes a false order, and fails if a chip accepts. That draws no random number, so old seeds run as they did,
 but for one thing: its careless custodians no longer name an era two above every chip's. 1,000 seeds passed, and 1,000 more with amendments.
-With the rule taken out (`planted/order-skips-eras.patch`), 52 of 500 failed.
+With the rule taken out (`verification/planted/order-skips-eras.patch`), 52 of 500 failed.
 
 ## Reports
 

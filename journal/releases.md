@@ -9,9 +9,9 @@ Two builds at once, from folders with different names and under different umasks
 on 12 cores. CI repeats that. Both were on one machine: another version of `rustc`, `gcc` or the C library's headers will give other
 bytes, so `TOOLS` records them. The box links the TSS, and through it OpenSSL, dynamically; only a boot image's measurement would cover those.
 
-**The upgrade.** No second disk format exists, so `deploy/rehearsal/next-format.patch` makes one: it names and seals the journal
+**The upgrade.** No second disk format exists, so `bench/rehearsal/next-format.patch` makes one: it names and seals the journal
 differently, reads both formats, and raises the marker first. Records and ledgers cannot change so simply, since boxes send them to each other as
-they are. `deploy/rehearsal/upgrade` approves that release, restarts each box onto it while `bench` runs, and goes back the same way. Then it
+they are. `bench/rehearsal/upgrade` approves that release, restarts each box onto it while `bench` runs, and goes back the same way. Then it
 cuts the power, and has the new release reopen from the old format's journals.
 
 | the way back | |

@@ -157,7 +157,7 @@ Checked by someone who wrote none of these changes, beside `8f88994`.
 | change | was the old test wrong? | as strict? | done about it |
 |---|---|---|---|
 | `21c2a64` and `0e9c30f`: seeds with amendments also set budgets for writes, and save tables at three starts in ten | No. They add faults. | Yes. No check, limit or deadline was loosened, there is one more check, and other seeds draw the same dice. Seeds with amendments now tell other stories, and 4% of amendments are budgets in place of top-ups. A low budget is not raised for the ending, so such a seed has fewer writes. | Nothing. |
-| `planted/run` runs `amended-*` bugs with amendments, and takes "has written more than its budget" as a catch | No. | Yes. Those seeds must first pass with no bug, and a panic still does not count. | Nothing. |
+| `verification/planted/run` runs `amended-*` bugs with amendments, and takes "has written more than its budget" as a catch | No. | Yes. Those seeds must first pass with no bug, and a panic still does not count. | Nothing. |
 
 Of seeds 0 to 149, all passed with no bug, 14 caught `amended-enroll-past-the-budget` and 52 `amended-tables-forget-guesses`. We planted five more
 for this review, and did not keep them. Tables that forget amendments failed 36 seeds, past versions 12, and the count of changes 2. A change past the budget failed 2.

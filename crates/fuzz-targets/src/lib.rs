@@ -1,4 +1,4 @@
-//! What the fuzzer does with each input. `fuzz/run` drives these, and the tests replay their corpus.
+//! What the fuzzer does with each input. `verification/fuzz/run` drives these, and the tests replay their corpus.
 //!
 //! A target fails by panicking. Where a seal or a signature would stop every made-up input at the door, an
 //! odd first byte has the target seal the rest itself, so that the parser behind is reached as well.

@@ -1,5 +1,5 @@
 //! `seeds FIRST COUNT [boxes=N] [amendments] [load] [trace]`: the simulator alone, which builds much sooner than
-//! `hushvault simulate`. `planted/run` builds it once for every bug.
+//! `hushvault simulate`. `verification/planted/run` builds it once for every bug.
 
 use hushvault_sim::Options;
 

@@ -1,4 +1,4 @@
-//! `planted/run` builds once for every bug, which is slow. This only keeps its patches from going stale.
+//! `verification/planted/run` builds once for every bug, which is slow. This only keeps its patches from going stale.
 
 use std::fs;
 use std::path::Path;
@@ -7,7 +7,7 @@ use std::path::Path;
 fn every_line_that_a_planted_bug_replaces_is_still_there() {
     let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
     let mut patches: Vec<_> =
-        fs::read_dir(root.join("planted")).unwrap().map(|file| file.unwrap().path()).collect();
+        fs::read_dir(root.join("verification/planted")).unwrap().map(|file| file.unwrap().path()).collect();
     patches.retain(|path| path.extension().is_some_and(|extension| extension == "patch"));
     assert!(!patches.is_empty());
     for path in patches {

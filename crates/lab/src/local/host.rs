@@ -1,4 +1,4 @@
-//! The controls of `deploy/rehearsal/host.c`, which gives a server a wrong clock, a full disk or a power cut.
+//! The controls of `bench/rehearsal/host.c`, which gives a server a wrong clock, a full disk or a power cut.
 
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
@@ -13,7 +13,7 @@ use super::image;
 pub(super) fn build(folder: &Path) -> Result<PathBuf> {
     ensure!(cfg!(target_os = "linux"), "power cuts, full disks and skewed clocks need Linux");
     let (source, library) = (folder.join("host.c"), folder.join("host.so"));
-    fs::write(&source, include_str!("../../../../deploy/rehearsal/host.c"))?;
+    fs::write(&source, include_str!("../../../../bench/rehearsal/host.c"))?;
     let mut cc = Command::new("cc");
     cc.args(["-O2", "-shared", "-fPIC", "-o"]).args([&library, &source]).arg("-ldl");
     let built = cc.output().context("cannot run cc; install a C compiler")?;

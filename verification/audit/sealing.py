@@ -85,7 +85,7 @@ def open_answer(secret, answer):
 
 
 def check_vectors():
-    vectors = json.loads((Path(__file__).parents[1] / "docs/vectors.json").read_text())
+    vectors = json.loads((Path(__file__).parents[2] / "docs/vectors.json").read_text())
     first, cheap = vectors["exchanges"][:2]
 
     def sealed(name, of=vectors["sealed"]):

@@ -19,7 +19,7 @@ def power_cut_s(path):
 
 
 def faults(path, per_site=PER_SITE):
-    """Draws `random:` targets as deploy/rehearsal/box.py does, so that both name the same boxes."""
+    """Draws `random:` targets as bench/rehearsal/box.py does, so that both name the same boxes."""
     workload = tomllib.loads(path.read_text())
     dice = random.Random(workload["seed"])
     for fault in workload["phase"][0]["fault"]:

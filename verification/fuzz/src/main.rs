@@ -1,4 +1,4 @@
-//! Hands libFuzzer's inputs to the target that `FUZZ_TARGET` names. `fuzz/run` starts it.
+//! Hands libFuzzer's inputs to the target that `FUZZ_TARGET` names. `verification/fuzz/run` starts it.
 
 #![no_main]
 
@@ -13,7 +13,7 @@ thread_local! {
 
 /// Also writes the seeds and the committed corpus to `FUZZ_SEEDS`, before libFuzzer reads that folder.
 fn start() -> Box<dyn Target> {
-    let name = env::var("FUZZ_TARGET").expect("start this with fuzz/run");
+    let name = env::var("FUZZ_TARGET").expect("start this with verification/fuzz/run");
     let (_, make) = TARGETS.iter().find(|(known, _)| *known == name).expect("no such target");
     let target = make();
     if let Ok(folder) = env::var("FUZZ_SEEDS") {
