@@ -31,7 +31,14 @@ struct Notes {
 impl AdmissionState {
     pub fn new() -> Self {
         let (recent, era, longest_wait_us, notes) = Default::default();
-        Self { epoch: Instant::now(), clock: FleetClock::new(), recent, era, longest_wait_us, notes }
+        Self {
+            epoch: Instant::now(),
+            clock: FleetClock::new(),
+            recent,
+            era,
+            longest_wait_us,
+            notes,
+        }
     }
 
     pub fn now(&self) -> Duration {
@@ -48,7 +55,10 @@ impl AdmissionState {
     /// The vault's pressure, with the longest that a request has waited for its thread since the last call.
     pub fn take_pressure(&self) -> Pressure {
         let threads = Duration::from_micros(self.longest_wait_us.swap(0, Relaxed));
-        Pressure { threads, ..lock(&self.notes).pressure }
+        Pressure {
+            threads,
+            ..lock(&self.notes).pressure
+        }
     }
 
     pub fn era(&self) -> u32 {
@@ -56,7 +66,8 @@ impl AdmissionState {
     }
 
     pub fn request_waited(&self, wait: Duration) {
-        self.longest_wait_us.fetch_max(wait.as_micros() as u64, Relaxed);
+        self.longest_wait_us
+            .fetch_max(wait.as_micros() as u64, Relaxed);
     }
 
     /// For the vault's thread, which comes by so often that it can skip a turn.

@@ -8,7 +8,8 @@ use std::os::fd::OwnedFd;
 use std::time::Duration;
 
 use rustix::time::{
-    Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, timerfd_create, timerfd_settime,
+    Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, timerfd_create,
+    timerfd_settime,
 };
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
@@ -16,18 +17,27 @@ use tokio::io::unix::AsyncFd;
 pub struct Alarm(AsyncFd<OwnedFd>);
 
 impl Alarm {
-    #[allow(deprecated, reason = "it is unsound only for a descriptor that it does not own")]
+    #[allow(
+        deprecated,
+        reason = "it is unsound only for a descriptor that it does not own"
+    )]
     pub fn new() -> io::Result<Self> {
-        let timer =
-            timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::NONBLOCK | TimerfdFlags::CLOEXEC)?;
+        let timer = timerfd_create(
+            TimerfdClockId::Monotonic,
+            TimerfdFlags::NONBLOCK | TimerfdFlags::CLOEXEC,
+        )?;
         AsyncFd::with_interest(timer, Interest::READABLE).map(Self)
     }
 
     /// Replaces the last setting.
     pub fn set(&self, after: Duration) -> io::Result<()> {
         // A time of zero would turn the timer off.
-        let it_value = Timespec::try_from(after.max(Duration::from_nanos(1))).map_err(io::Error::other)?;
-        let once = Itimerspec { it_interval: Timespec::default(), it_value };
+        let it_value =
+            Timespec::try_from(after.max(Duration::from_nanos(1))).map_err(io::Error::other)?;
+        let once = Itimerspec {
+            it_interval: Timespec::default(),
+            it_value,
+        };
         timerfd_settime(&self.0, TimerfdTimerFlags::empty(), &once)?;
         Ok(())
     }

@@ -30,9 +30,18 @@ pub struct Offer {
 
 impl Offer {
     pub fn of_founder(seed: Seed, charter: Charter) -> Self {
-        let approved =
-            charter.tpm.clone().map(|terms| DatedApprovals { serial: 0, approvals: terms.approvals });
-        Self { membership: Membership { seed, charter, tenure: Tenure::default() }, approved }
+        let approved = charter.tpm.clone().map(|terms| DatedApprovals {
+            serial: 0,
+            approvals: terms.approvals,
+        });
+        Self {
+            membership: Membership {
+                seed,
+                charter,
+                tenure: Tenure::default(),
+            },
+            approved,
+        }
     }
 }
 
@@ -59,14 +68,26 @@ impl AnyChip {
     }
 
     pub fn tpm(&self) -> Option<Arc<TpmHandle>> {
-        if let Self::Tpm(chip) = self { Some(chip.handle().clone()) } else { None }
+        if let Self::Tpm(chip) = self {
+            Some(chip.handle().clone())
+        } else {
+            None
+        }
     }
 
-    pub fn join(&mut self, Offer { membership, approved }: Offer) -> Result<(), BoxError> {
+    pub fn join(
+        &mut self,
+        Offer {
+            membership,
+            approved,
+        }: Offer,
+    ) -> Result<(), BoxError> {
         match (self, approved) {
             (Self::File(chip), None) => Ok(chip.join(membership)?),
             (Self::Tpm(chip), Some(approved)) => Ok(chip.join(membership, approved)?),
-            _ => unreachable!("the founder's charter and a peer's offer are checked for their kind of chip"),
+            _ => unreachable!(
+                "the founder's charter and a peer's offer are checked for their kind of chip"
+            ),
         }
     }
 

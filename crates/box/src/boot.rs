@@ -41,8 +41,10 @@ pub fn run(config: Config, config_file: PathBuf) -> Result<(), BoxError> {
     let (booting, admin_port) = Booting::new(config)?;
     let admin = booting.admin.clone();
     one_thread_runtime()?.block_on(async {
-        let (mut terminate, mut interrupt) =
-            (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+        let (mut terminate, mut interrupt) = (
+            signal(SignalKind::terminate())?,
+            signal(SignalKind::interrupt())?,
+        );
         // Handled, a limit on file size fails the write like a full disk. Unhandled, it kills without a word.
         let _too_large = signal(SignalKind::from_raw(rustix::process::Signal::XFSZ.as_raw()))?;
         let ((stop, stopping), (end, mut ended)) = (oneshot::channel(), oneshot::channel());
@@ -100,11 +102,13 @@ impl Booting {
             fleet: SetOnce::new(),
             vault: Arc::default(),
         };
-        let bind =
-            |address| Port::bind(address, PORT_PATIENCE).map_err(|error| BoxError::Listen(address, error));
+        let bind = |address| {
+            Port::bind(address, PORT_PATIENCE).map_err(|error| BoxError::Listen(address, error))
+        };
         let admin_port = bind(config.listen.admin)?;
         let booting = Self {
-            disk: open_disk(&config.disk).map_err(|error| BoxError::Disk(config.disk.clone(), error))?,
+            disk: open_disk(&config.disk)
+                .map_err(|error| BoxError::Disk(config.disk.clone(), error))?,
             gateway_port: bind(config.listen.gateways)?,
             peer_port: bind(config.listen.peers)?,
             max_links: max_links(config.peers.len())?,
@@ -118,13 +122,29 @@ impl Booting {
 
     /// The vault's thread.
     fn serve(self, config_file: PathBuf, stopping: oneshot::Receiver<()>) -> Result<(), BoxError> {
-        let Self { config, mut chip, disk, tls, gateway_port, peer_port, max_links, admin } = self;
+        let Self {
+            config,
+            mut chip,
+            disk,
+            tls,
+            gateway_port,
+            peer_port,
+            max_links,
+            admin,
+        } = self;
         let runtime = one_thread_runtime()?;
         let _inside = runtime.enter();
         let listener = peer_port.listen()?;
         let member = runtime.block_on(belong(&mut chip, tls, &listener, &config, &admin))?;
         admin.keys.set(member.keys.clone()).ok();
-        admin.fleet.set(SignedFleet::new(&member.keys, &member.membership.charter, &chip)).ok();
+        admin
+            .fleet
+            .set(SignedFleet::new(
+                &member.keys,
+                &member.membership.charter,
+                &chip,
+            ))
+            .ok();
 
         // Calls come first, so that they are refused promptly however long the disk takes to read.
         let metrics = admin.metrics.clone();
@@ -138,11 +158,20 @@ impl Booting {
         let calls = calls.start(gateway_port, config.workers(), max_links)?;
 
         let (driver, vault) = {
-            let Member { keys, membership, .. } = &member;
+            let Member {
+                keys, membership, ..
+            } = &member;
             let ledgers = ledgers::load(&disk, keys);
             let (journal, found) = Journal::open(disk.view(), chip, keys, random());
             let (tenure, tuning) = (membership.tenure, config.tuning());
-            let start = Start { keys: keys.clone(), tenure, entropy: random(), tuning, found, ledgers };
+            let start = Start {
+                keys: keys.clone(),
+                tenure,
+                entropy: random(),
+                tuning,
+                found,
+                ledgers,
+            };
             Driver::new(
                 Vault::new(start, Duration::ZERO),
                 journal,
@@ -154,7 +183,14 @@ impl Booting {
         admin.vault.set(vault.clone()).ok();
         let site_delay = Duration::from_millis(config.site_delay_ms);
         let addresses = Addresses::follow(config_file, config.peers)?;
-        Peers { member, addresses, site_delay, vault: vault.clone(), metrics }.start(listener);
+        Peers {
+            member,
+            addresses,
+            site_delay,
+            vault: vault.clone(),
+            metrics,
+        }
+        .start(listener);
         let leave = async {
             stopping.await.ok();
             tokio::join!(calls.drain(), vault.call(Input::Leave));
@@ -201,7 +237,11 @@ async fn belong(
     if peers != seats {
         return Err(BoxError::Peers { peers, seats });
     }
-    Ok(Member { keys: Arc::new(Keys::new(&membership)), membership, tls })
+    Ok(Member {
+        keys: Arc::new(Keys::new(&membership)),
+        membership,
+        tls,
+    })
 }
 
 fn open_disk(folder: &Path) -> io::Result<FileDisk> {
@@ -214,7 +254,11 @@ fn open_disk(folder: &Path) -> io::Result<FileDisk> {
 fn max_links(peers: usize) -> Result<usize, BoxError> {
     let limit = process::raise_file_limit();
     let spare = limit.saturating_sub(OWN_FILES + 4 * peers + HANDSHAKES + ADMIN_CONNECTIONS);
-    if spare < MIN_LINKS { Err(BoxError::FileLimit(limit)) } else { Ok(spare.min(MAX_LINKS)) }
+    if spare < MIN_LINKS {
+        Err(BoxError::FileLimit(limit))
+    } else {
+        Ok(spare.min(MAX_LINKS))
+    }
 }
 
 fn one_thread_runtime() -> io::Result<Runtime> {

@@ -7,8 +7,8 @@ use hushvault_core::charter::{PublicKey, Signature};
 use hushvault_core::keys::Keys;
 use hushvault_protocol::secret_bytes;
 use rcgen::{
-    BasicConstraints, Certificate, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose,
-    IsCa, Issuer, KeyPair, KeyUsagePurpose, PKCS_ED25519,
+    BasicConstraints, Certificate, CertificateParams, DistinguishedName, DnType,
+    ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair, KeyUsagePurpose, PKCS_ED25519,
 };
 use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer};
 use time::OffsetDateTime;
@@ -20,7 +20,9 @@ secret_bytes! {
 }
 
 /// What precedes the seed in an Ed25519 private key (RFC 8410, section 7).
-const PKCS8_PREFIX: [u8; 16] = [0x30, 0x2e, 2, 1, 0, 0x30, 5, 6, 3, 0x2b, 0x65, 0x70, 4, 0x22, 4, 0x20];
+const PKCS8_PREFIX: [u8; 16] = [
+    0x30, 0x2e, 2, 1, 0, 0x30, 5, 6, 3, 0x2b, 0x65, 0x70, 4, 0x22, 4, 0x20,
+];
 
 /// What precedes the key in an Ed25519 `SubjectPublicKeyInfo` (RFC 8410, section 4).
 const SPKI_PREFIX: [u8; 12] = [0x30, 0x2a, 0x30, 5, 6, 3, 0x2b, 0x65, 0x70, 3, 0x21, 0];
@@ -38,7 +40,12 @@ impl SigningKey {
 
     pub fn sign(&self, message: &[u8]) -> Signature {
         let pair = Ed25519KeyPair::from_seed_unchecked(self.expose()).expect(SOUND);
-        Signature(pair.sign(message).as_ref().try_into().expect("an Ed25519 signature has 64 bytes"))
+        Signature(
+            pair.sign(message)
+                .as_ref()
+                .try_into()
+                .expect("an Ed25519 signature has 64 bytes"),
+        )
     }
 
     pub fn pkcs8(&self) -> Zeroizing<PrivatePkcs8KeyDer<'static>> {
@@ -46,7 +53,9 @@ impl SigningKey {
     }
 
     fn pair(&self) -> Zeroizing<KeyPair> {
-        Zeroizing::new(KeyPair::from_pkcs8_der_and_sign_algo(&self.pkcs8(), &PKCS_ED25519).expect(SOUND))
+        Zeroizing::new(
+            KeyPair::from_pkcs8_der_and_sign_algo(&self.pkcs8(), &PKCS_ED25519).expect(SOUND),
+        )
     }
 }
 
@@ -91,16 +100,24 @@ impl Authority {
         let mut params = named(host, valid);
         params.subject_alt_names = vec![rcgen::SanType::DnsName(host.try_into().expect(SOUND))];
         params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
-        params.extended_key_usages =
-            vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
+        params.extended_key_usages = vec![
+            ExtendedKeyUsagePurpose::ServerAuth,
+            ExtendedKeyUsagePurpose::ClientAuth,
+        ];
         params.use_authority_key_identifier_extension = true;
         let root = self.key.pair();
-        params.signed_by(&*key.pair(), &Issuer::from_params(&self.params, &*root)).expect(SOUND).into()
+        params
+            .signed_by(&*key.pair(), &Issuer::from_params(&self.params, &*root))
+            .expect(SOUND)
+            .into()
     }
 }
 
 pub fn ed25519_key(spki: &[u8]) -> Option<PublicKey> {
-    spki.strip_prefix(&SPKI_PREFIX)?.try_into().ok().map(PublicKey)
+    spki.strip_prefix(&SPKI_PREFIX)?
+        .try_into()
+        .ok()
+        .map(PublicKey)
 }
 
 /// Every connection shows a certificate and makes fresh keys. With no tickets there is no 0-RTT to replay.

@@ -95,7 +95,11 @@ impl FileChip {
     /// Takes the chip, waiting up to `patience` for a dying predecessor to let go.
     pub fn hold(path: &Path, patience: Duration) -> Result<Self, ChipError> {
         let failed = |error| ChipError::Io(path.into(), error);
-        let file = OpenOptions::new().read(true).write(true).open(path).map_err(failed)?;
+        let file = OpenOptions::new()
+            .read(true)
+            .write(true)
+            .open(path)
+            .map_err(failed)?;
         let deadline = Instant::now() + patience;
         while let Err(error) = file.try_lock() {
             match error {
@@ -118,26 +122,48 @@ impl FileChip {
         if let Some((format, _)) = bytes.get(2 * SLOT..).and_then(unpack::<u16>) {
             OurFormat::try_from(format).map_err(|error| ChipError::Format(path.into(), error))?;
         }
-        let chip = Self::parse(path, file, &bytes).ok_or_else(|| ChipError::Damaged(path.into()))?;
-        chip.membership.iter().try_for_each(|membership| chip.check(membership))?;
+        let chip =
+            Self::parse(path, file, &bytes).ok_or_else(|| ChipError::Damaged(path.into()))?;
+        chip.membership
+            .iter()
+            .try_for_each(|membership| chip.check(membership))?;
         Ok(chip)
     }
 
     fn check(&self, membership: &Membership) -> Result<(), ChipError> {
-        membership.check_mark().map_err(|error| ChipError::FalseMark(self.path.clone(), error))
+        membership
+            .check_mark()
+            .map_err(|error| ChipError::FalseMark(self.path.clone(), error))
     }
 
     fn parse(path: &Path, file: File, bytes: &[u8]) -> Option<Self> {
         let (slots, rest) = bytes.split_at_checked(2 * SLOT)?;
-        let (slot, _) = slots.chunks(SLOT).filter_map(unpack::<Slot>).max_by_key(|(slot, _)| slot.writes)?;
+        let (slot, _) = slots
+            .chunks(SLOT)
+            .filter_map(unpack::<Slot>)
+            .max_by_key(|(slot, _)| slot.writes)?;
         let (device, rest) = unpack(rest)?;
-        let membership = if slot.member { Some(unpack(rest)?.0) } else { None };
+        let membership = if slot.member {
+            Some(unpack(rest)?.0)
+        } else {
+            None
+        };
         let membership_offset = (bytes.len() - rest.len()) as u64;
-        Some(Self { path: path.into(), file, device, slot, membership, membership_offset })
+        Some(Self {
+            path: path.into(),
+            file,
+            device,
+            slot,
+            membership,
+            membership_offset,
+        })
     }
 
     fn write_slot(&mut self, slot: Slot) -> io::Result<()> {
-        let slot = Slot { writes: self.slot.writes + 1, ..slot };
+        let slot = Slot {
+            writes: self.slot.writes + 1,
+            ..slot
+        };
         self.write(slot.writes % 2 * SLOT as u64, &slot)?;
         self.slot = slot;
         Ok(())
@@ -162,7 +188,11 @@ impl FileChip {
     pub fn join_test_fleet(&mut self, charter: &Charter, tenure: Tenure) -> Result<(), ChipError> {
         match &self.membership {
             Some(old) if old.charter.test_fleet && old.charter == *charter => Ok(()),
-            _ => self.join(Membership { seed: Seed::public_for_tests(), charter: charter.clone(), tenure }),
+            _ => self.join(Membership {
+                seed: Seed::public_for_tests(),
+                charter: charter.clone(),
+                tenure,
+            }),
         }
     }
 
@@ -171,7 +201,10 @@ impl FileChip {
             return Err(ChipError::AlreadyMember(self.path.clone()));
         }
         self.check(&membership)?;
-        let joined = Slot { member: true, ..self.slot };
+        let joined = Slot {
+            member: true,
+            ..self.slot
+        };
         // Both slots get the flag, so that damage to one cannot free the chip to join again.
         self.write(self.membership_offset, &membership)
             .and_then(|()| self.write_slot(joined))
@@ -199,14 +232,27 @@ impl Chip for FileChip {
         // Like a hardware counter, the chip itself sees to it that nothing goes down.
         let old = self.slot.marks;
         let logs = std::array::from_fn(|log| old.logs[log].max(marks.logs[log]));
-        self.write_slot(Slot { marks: Marks { era: old.era.max(marks.era), logs }, ..self.slot })
+        self.write_slot(Slot {
+            marks: Marks {
+                era: old.era.max(marks.era),
+                logs,
+            },
+            ..self.slot
+        })
     }
 }
 
 /// A length, a checksum, then the value.
 pub fn pack(value: &impl Serialize) -> Zeroizing<Vec<u8>> {
     let body = encode_secret(value);
-    Zeroizing::new([&(body.len() as u32).to_le_bytes()[..], &checksum(&body), &body].concat())
+    Zeroizing::new(
+        [
+            &(body.len() as u32).to_le_bytes()[..],
+            &checksum(&body),
+            &body,
+        ]
+        .concat(),
+    )
 }
 
 pub fn unpack<T: DeserializeOwned>(bytes: &[u8]) -> Option<(T, &[u8])> {
@@ -232,7 +278,11 @@ fn checksum(body: &[u8]) -> [u8; 32] {
 
 /// A new file that only its owner can read, and that survives a power cut.
 pub fn create_private(path: &Path, bytes: &[u8]) -> io::Result<()> {
-    let mut file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(path)?;
+    let mut file = OpenOptions::new()
+        .write(true)
+        .create_new(true)
+        .mode(0o600)
+        .open(path)?;
     file.write_all(bytes)?;
     file.sync_all()?;
     sync_folder(path)
@@ -254,7 +304,10 @@ mod tests {
     use crate::fixtures::{TestChip, membership};
 
     fn marks(era: u32, index: u64) -> Marks {
-        Marks { era, logs: std::array::from_fn(|_| Position { term: 1, index }) }
+        Marks {
+            era,
+            logs: std::array::from_fn(|_| Position { term: 1, index }),
+        }
     }
 
     #[test]
@@ -288,7 +341,8 @@ mod tests {
         assert!(matches!(chip.hold(), Err(ChipError::Held(_))));
         assert_eq!(FileChip::identity(&chip.path).unwrap(), chip.identity);
         let path = chip.path.clone();
-        let successor = std::thread::spawn(move || FileChip::hold(&path, Duration::from_secs(60)).is_ok());
+        let successor =
+            std::thread::spawn(move || FileChip::hold(&path, Duration::from_secs(60)).is_ok());
         std::thread::sleep(Duration::from_millis(50));
         drop(holder);
         assert!(successor.join().unwrap());
@@ -299,9 +353,15 @@ mod tests {
         let chip = TestChip::new(&Factory::generate());
         let first = membership(&[&chip]);
         chip.hold().unwrap().join(first.clone()).unwrap();
-        assert!(matches!(chip.hold().unwrap().join(membership(&[&chip])), Err(ChipError::AlreadyMember(_))));
+        assert!(matches!(
+            chip.hold().unwrap().join(membership(&[&chip])),
+            Err(ChipError::AlreadyMember(_))
+        ));
         assert!(Factory::generate().make_chip(&chip.path).is_err());
-        assert_eq!(chip.hold().unwrap().membership().unwrap().seed.expose(), first.seed.expose());
+        assert_eq!(
+            chip.hold().unwrap().membership().unwrap().seed.expose(),
+            first.seed.expose()
+        );
     }
 
     #[test]
@@ -309,13 +369,23 @@ mod tests {
         let chip = TestChip::new(&Factory::generate());
         let mut marked = membership(&[&chip]);
         marked.charter.test_fleet = true;
-        let unmarked = Membership { seed: Seed::public_for_tests(), ..membership(&[&chip]) };
+        let unmarked = Membership {
+            seed: Seed::public_for_tests(),
+            ..membership(&[&chip])
+        };
         let blank = fs::read(&chip.path).unwrap();
         for membership in [marked, unmarked] {
             let mut held = chip.hold().unwrap();
-            assert!(matches!(held.join(membership.clone()), Err(ChipError::FalseMark(..))));
+            assert!(matches!(
+                held.join(membership.clone()),
+                Err(ChipError::FalseMark(..))
+            ));
             held.write(held.membership_offset, &membership).unwrap();
-            held.write_slot(Slot { member: true, ..held.slot }).unwrap();
+            held.write_slot(Slot {
+                member: true,
+                ..held.slot
+            })
+            .unwrap();
             drop(held);
             assert!(matches!(chip.hold(), Err(ChipError::FalseMark(..))));
             fs::write(&chip.path, &blank).unwrap();
@@ -334,7 +404,11 @@ mod tests {
     #[test]
     fn a_chip_in_a_later_format_is_not_called_damaged() {
         let chip = TestChip::new(&Factory::generate());
-        fs::write(&chip.path, [&[0; 2 * SLOT][..], &pack(&(2u16, "new things"))].concat()).unwrap();
+        fs::write(
+            &chip.path,
+            [&[0; 2 * SLOT][..], &pack(&(2u16, "new things"))].concat(),
+        )
+        .unwrap();
         assert!(matches!(chip.hold(), Err(ChipError::Format(..))));
     }
 

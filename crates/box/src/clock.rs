@@ -36,23 +36,41 @@ fn since_epoch() -> Duration {
 
 impl FleetClock {
     pub fn new() -> Self {
-        Self { began: Instant::now(), peers: Mutex::default() }
+        Self {
+            began: Instant::now(),
+            peers: Mutex::default(),
+        }
     }
 
     pub fn heard(&self, from: Seat, unix_s: u32) {
         let Peers { by_seat, sorted } = &mut *lock(&self.peers);
-        by_seat.insert(from, Duration::from_secs(unix_s.into()).saturating_sub(self.began.elapsed()));
+        by_seat.insert(
+            from,
+            Duration::from_secs(unix_s.into()).saturating_sub(self.began.elapsed()),
+        );
         *sorted = by_seat.values().copied().collect();
         sorted.sort_unstable();
     }
 
     pub fn now(&self) -> SystemTime {
         let (own, sorted) = (since_epoch(), &lock(&self.peers).sorted);
-        let peer = |at: usize| sorted.get(at).map_or(own, |then| *then + self.began.elapsed());
+        let peer = |at: usize| {
+            sorted
+                .get(at)
+                .map_or(own, |then| *then + self.began.elapsed())
+        };
         // The median of all is this box's own time, unless that lies outside the middle of its peers'.
-        let (low, high) = (peer(sorted.len().saturating_sub(1) / 2), peer(sorted.len() / 2));
+        let (low, high) = (
+            peer(sorted.len().saturating_sub(1) / 2),
+            peer(sorted.len() / 2),
+        );
         let median = own.max(low).min(high);
-        UNIX_EPOCH + if own.abs_diff(median) > CLOCK_TOLERANCE { median } else { own }
+        UNIX_EPOCH
+            + if own.abs_diff(median) > CLOCK_TOLERANCE {
+                median
+            } else {
+                own
+            }
     }
 }
 
@@ -65,7 +83,11 @@ mod tests {
         (0..)
             .zip(peers_ahead_h)
             .for_each(|(seat, by)| clock.heard(seat, unix_s().wrapping_add_signed(by * 3600)));
-        let now = clock.now().duration_since(UNIX_EPOCH).unwrap().as_secs_f64();
+        let now = clock
+            .now()
+            .duration_since(UNIX_EPOCH)
+            .unwrap()
+            .as_secs_f64();
         ((now - f64::from(unix_s())) / 3600.0).round() as i64
     }
 

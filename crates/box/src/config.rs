@@ -54,16 +54,18 @@ pub enum ConfigError {
 impl Config {
     /// Relative paths in the file start from the file's own folder.
     pub fn load(path: &Path) -> Result<Self, ConfigError> {
-        let text =
-            std::fs::read_to_string(path).map_err(|error| ConfigError::Unreadable(path.into(), error))?;
+        let text = std::fs::read_to_string(path)
+            .map_err(|error| ConfigError::Unreadable(path.into(), error))?;
         let wrong = |why| ConfigError::Wrong(path.into(), why);
         let mut config: Self = toml::from_str(&text).map_err(|error| wrong(error.to_string()))?;
         let folder = path.parent().unwrap_or(Path::new(""));
         for path in [&mut config.chip, &mut config.disk] {
             *path = folder.join(&path);
         }
-        for path in
-            config.tpm.iter_mut().flat_map(|tpm| tpm.certificate.iter_mut().chain(&mut tpm.intermediates))
+        for path in config
+            .tpm
+            .iter_mut()
+            .flat_map(|tpm| tpm.certificate.iter_mut().chain(&mut tpm.intermediates))
         {
             *path = folder.join(&path);
         }
@@ -81,28 +83,62 @@ impl Config {
             tick: self.tick_ms.map_or(usual.tick, Duration::from_millis),
             batch: self.batch_ms.map_or(usual.batch, Duration::from_millis),
             relays: self.relays.unwrap_or(usual.relays),
-            rebuild_bytes_per_s: self.rebuild_mb_s.map_or(usual.rebuild_bytes_per_s, |mb| mb * 1_000_000),
+            rebuild_bytes_per_s: self
+                .rebuild_mb_s
+                .map_or(usual.rebuild_bytes_per_s, |mb| mb * 1_000_000),
             ..usual
         }
     }
 
     pub(crate) fn workers(&self) -> usize {
-        self.workers.unwrap_or_else(|| std::thread::available_parallelism().map_or(1, usize::from))
+        self.workers
+            .unwrap_or_else(|| std::thread::available_parallelism().map_or(1, usize::from))
     }
 
     fn validate(&self) -> Result<(), String> {
-        let rule = |holds, otherwise: &str| if holds { Ok(()) } else { Err(otherwise.to_owned()) };
-        rule((1..=255).contains(&self.peers.len()), "`peers` needs 1 to 255 addresses")?;
+        let rule = |holds, otherwise: &str| {
+            if holds {
+                Ok(())
+            } else {
+                Err(otherwise.to_owned())
+            }
+        };
+        rule(
+            (1..=255).contains(&self.peers.len()),
+            "`peers` needs 1 to 255 addresses",
+        )?;
         for peer in &self.peers {
-            let port = peer.rsplit_once(':').and_then(|(_, port)| port.parse::<u16>().ok());
-            rule(port.is_some(), &format!("the peer `{peer}` is not of the form host:port"))?;
+            let port = peer
+                .rsplit_once(':')
+                .and_then(|(_, port)| port.parse::<u16>().ok());
+            rule(
+                port.is_some(),
+                &format!("the peer `{peer}` is not of the form host:port"),
+            )?;
         }
-        rule(self.tick_ms.is_none_or(|ms| (1..=1000).contains(&ms)), "`tick_ms` must be from 1 to 1000")?;
-        rule(self.batch_ms.is_none_or(|ms| ms <= 1000), "`batch_ms` must be at most 1000")?;
-        let rebuild = self.rebuild_mb_s.is_none_or(|mb| (5..=100_000).contains(&mb));
+        rule(
+            self.tick_ms.is_none_or(|ms| (1..=1000).contains(&ms)),
+            "`tick_ms` must be from 1 to 1000",
+        )?;
+        rule(
+            self.batch_ms.is_none_or(|ms| ms <= 1000),
+            "`batch_ms` must be at most 1000",
+        )?;
+        let rebuild = self
+            .rebuild_mb_s
+            .is_none_or(|mb| (5..=100_000).contains(&mb));
         rule(rebuild, "`rebuild_mb_s` must be from 5 to 100000")?;
-        rule(self.workers.is_none_or(|n| (1..=256).contains(&n)), "`workers` must be from 1 to 256")?;
-        rule(self.site_delay_ms <= 1000, "`site_delay_ms` must be at most 1000")?;
-        rule(!self.chip.starts_with(&self.disk), "`chip` must lie outside `disk`, which may be wiped")
+        rule(
+            self.workers.is_none_or(|n| (1..=256).contains(&n)),
+            "`workers` must be from 1 to 256",
+        )?;
+        rule(
+            self.site_delay_ms <= 1000,
+            "`site_delay_ms` must be at most 1000",
+        )?;
+        rule(
+            !self.chip.starts_with(&self.disk),
+            "`chip` must lie outside `disk`, which may be wiped",
+        )
     }
 }

@@ -69,11 +69,16 @@ impl ConnectionLimit {
         let mut place = self.places.clone().try_acquire_owned().ok();
         loop {
             if let Some(place) = place {
-                return Place { limit: self.clone(), _permit: place };
+                return Place {
+                    limit: self.clone(),
+                    _permit: place,
+                };
             }
             lock(&self.waits).by_age.pop_first();
-            place =
-                timeout(ACCEPT_PAUSE, self.places.clone().acquire_owned()).await.ok().and_then(Result::ok);
+            place = timeout(ACCEPT_PAUSE, self.places.clone().acquire_owned())
+                .await
+                .ok()
+                .and_then(Result::ok);
         }
     }
 
@@ -105,7 +110,11 @@ impl Place {
         self.limit.reservations.try_acquire().ok()
     }
 
-    async fn wait_since<T>(&self, since: Option<Instant>, their_part: impl Future<Output = T>) -> Option<T> {
+    async fn wait_since<T>(
+        &self,
+        since: Option<Instant>,
+        their_part: impl Future<Output = T>,
+    ) -> Option<T> {
         let (sender, turned_out) = oneshot::channel();
         let number = {
             let mut waits = lock(&self.limit.waits);
@@ -141,11 +150,16 @@ mod tests {
     async fn echo_server(places: usize, patience: Duration) -> std::net::SocketAddr {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap();
-        tokio::spawn(ConnectionLimit::run(listener, places, patience, |mut stream, place| async move {
-            while let Some(Ok(byte)) = place.wait(stream.read_u8()).await {
-                stream.write_u8(byte).await.unwrap();
-            }
-        }));
+        tokio::spawn(ConnectionLimit::run(
+            listener,
+            places,
+            patience,
+            |mut stream, place| async move {
+                while let Some(Ok(byte)) = place.wait(stream.read_u8()).await {
+                    stream.write_u8(byte).await.unwrap();
+                }
+            },
+        ));
         address
     }
 
@@ -167,7 +181,14 @@ mod tests {
 
     #[tokio::test]
     async fn a_silent_connection_is_closed() {
-        let mut silent = TcpStream::connect(echo_server(2, Duration::from_millis(40)).await).await.unwrap();
-        assert!(timeout(Duration::from_secs(30), silent.read_u8()).await.unwrap().is_err());
+        let mut silent = TcpStream::connect(echo_server(2, Duration::from_millis(40)).await)
+            .await
+            .unwrap();
+        assert!(
+            timeout(Duration::from_secs(30), silent.read_u8())
+                .await
+                .unwrap()
+                .is_err()
+        );
     }
 }

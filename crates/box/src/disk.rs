@@ -27,12 +27,18 @@ impl FileDisk {
     pub fn open(folder: &Path) -> io::Result<Self> {
         fs::create_dir_all(folder)?;
         sync_folder(&folder.join(".."))?;
-        Ok(Self { folder: folder.into(), open: HashMap::new() })
+        Ok(Self {
+            folder: folder.into(),
+            open: HashMap::new(),
+        })
     }
 
     /// Another view of the same folder, for another thread.
     pub fn view(&self) -> Self {
-        Self { folder: self.folder.clone(), open: HashMap::new() }
+        Self {
+            folder: self.folder.clone(),
+            open: HashMap::new(),
+        }
     }
 
     fn for_writing(&mut self, name: &str) -> io::Result<&mut OpenFile> {
@@ -41,11 +47,24 @@ impl FileDisk {
                 self.open.retain(|_, open| open.unsynced);
             }
             let mut options = OpenOptions::new();
-            let file =
-                options.read(true).write(true).create(true).mode(0o600).open(self.folder.join(name))?;
-            self.open.insert(name.into(), OpenFile { file, unsynced: false, name_is_durable: false });
+            let file = options
+                .read(true)
+                .write(true)
+                .create(true)
+                .mode(0o600)
+                .open(self.folder.join(name))?;
+            self.open.insert(
+                name.into(),
+                OpenFile {
+                    file,
+                    unsynced: false,
+                    name_is_durable: false,
+                },
+            );
         }
-        self.open.get_mut(name).ok_or_else(|| ErrorKind::NotFound.into())
+        self.open
+            .get_mut(name)
+            .ok_or_else(|| ErrorKind::NotFound.into())
     }
 }
 
@@ -53,7 +72,9 @@ impl Disk for FileDisk {
     fn list(&self) -> io::Result<Vec<String>> {
         let entries = fs::read_dir(&self.folder)?.collect::<io::Result<Vec<_>>>()?;
         let files = entries.into_iter().filter(|entry| entry.path().is_file());
-        let mut names: Vec<_> = files.filter_map(|entry| entry.file_name().into_string().ok()).collect();
+        let mut names: Vec<_> = files
+            .filter_map(|entry| entry.file_name().into_string().ok())
+            .collect();
         names.sort();
         Ok(names)
     }
@@ -100,7 +121,9 @@ impl OpenFile {
         let named = unless_missing(fs::metadata(path))?.map(|named| (named.dev(), named.ino()));
         if named != Some((ours.dev(), ours.ino())) {
             let path = path.display();
-            return Err(io::Error::other(format!("{path} was removed or replaced while in use")));
+            return Err(io::Error::other(format!(
+                "{path} was removed or replaced while in use"
+            )));
         }
         Ok(())
     }

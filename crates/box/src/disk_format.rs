@@ -18,7 +18,10 @@ pub fn claim(disk: &mut impl Disk) -> Result<(), UnknownFormat> {
     }
     let line = marker(OurFormat::default().into());
     // A disk that fails here fails the journal too, which halts the box and leaves it up to say why.
-    if let Err(error) = disk.write(FILE, 0, line.as_bytes()).and_then(|()| disk.sync(FILE)) {
+    if let Err(error) = disk
+        .write(FILE, 0, line.as_bytes())
+        .and_then(|()| disk.sync(FILE))
+    {
         tracing::warn!(%error, "cannot mark the disk's format");
     }
     Ok(())
@@ -27,12 +30,21 @@ pub fn claim(disk: &mut impl Disk) -> Result<(), UnknownFormat> {
 /// The checksum keeps a flipped bit from passing for a later format.
 fn marker(format: u16) -> String {
     let words = format!("hushvault disk format {format}");
-    format!("{words} {}\n", &blake3::hash(words.as_bytes()).to_hex()[..16])
+    format!(
+        "{words} {}\n",
+        &blake3::hash(words.as_bytes()).to_hex()[..16]
+    )
 }
 
 fn parse(bytes: &[u8]) -> Option<u16> {
-    let format = String::from_utf8_lossy(bytes).split(' ').nth(3)?.parse().ok()?;
-    bytes.starts_with(marker(format).as_bytes()).then_some(format)
+    let format = String::from_utf8_lossy(bytes)
+        .split(' ')
+        .nth(3)?
+        .parse()
+        .ok()?;
+    bytes
+        .starts_with(marker(format).as_bytes())
+        .then_some(format)
 }
 
 #[cfg(test)]
@@ -47,7 +59,10 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let path = folder.path().join(FILE);
         fs::write(&path, bytes).unwrap();
-        (claim(&mut FileDisk::open(folder.path()).unwrap()).is_ok(), parse(&fs::read(path).unwrap()))
+        (
+            claim(&mut FileDisk::open(folder.path()).unwrap()).is_ok(),
+            parse(&fs::read(path).unwrap()),
+        )
     }
 
     #[test]

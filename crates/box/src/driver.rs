@@ -9,7 +9,8 @@ use std::time::Duration;
 use hushvault_core::admission::Usage;
 use hushvault_core::amendment::InForce;
 use hushvault_core::{
-    Effect, Event, Journal, JournalJob, LOGS, Notice, Outcome, RequestId, Seat, Store, StoreJob, Vault,
+    Effect, Event, Journal, JournalJob, LOGS, Notice, Outcome, RequestId, Seat, Store, StoreJob,
+    Vault,
 };
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::Instant;
@@ -53,7 +54,12 @@ impl Driver {
         let (request_sender, requests) = mpsc::channel(VAULT_QUEUE);
         let in_force = watch::Sender::new(Arc::new(vault.in_force().clone()));
         let admission = Arc::new(AdmissionState::new());
-        let handle = VaultHandle::new(input_sender, request_sender, admission.clone(), in_force.subscribe());
+        let handle = VaultHandle::new(
+            input_sender,
+            request_sender,
+            admission.clone(),
+            in_force.subscribe(),
+        );
         let seconds = metrics.journal_seconds.clone();
         let journal = handle.worker("journal", move |job| {
             let started = Instant::now();
@@ -61,7 +67,8 @@ impl Driver {
             seconds.observe(started.elapsed().as_secs_f64());
             Event::Journal(done)
         })?;
-        let start = |mut store: Store<_>| handle.worker("store", move |job| Event::Store(store.run(job)));
+        let start =
+            |mut store: Store<_>| handle.worker("store", move |job| Event::Store(store.run(job)));
         let stores = stores.into_iter().map(start).collect::<io::Result<_>>()?;
         let (links, waiting) = (HashMap::new(), HashMap::new());
         Ok((
@@ -100,18 +107,28 @@ impl Driver {
             requests.extend(std::iter::from_fn(|| self.requests.try_recv().ok()).take(VAULT_QUEUE));
             let now = self.admission.now();
             inputs.drain(..).for_each(|input| self.take(now, input));
-            requests.drain(..).for_each(|request| self.take_request(now, request));
+            requests
+                .drain(..)
+                .for_each(|request| self.take_request(now, request));
             self.admission.exchange(now, &mut self.vault);
             let effects = self.vault.poll(now);
             let polled = Instant::now();
-            effects.into_iter().for_each(|effect| self.carry_out(polled, effect));
-            self.admission.recent.note_all(now, &std::mem::take(&mut self.seen));
+            effects
+                .into_iter()
+                .for_each(|effect| self.carry_out(polled, effect));
+            self.admission
+                .recent
+                .note_all(now, &std::mem::take(&mut self.seen));
             if let Some(reply) = self.leaving.take_if(|_| self.vault.has_handed_over()) {
                 reply.send(()).ok();
             }
             if self.vault.in_force().serial() > self.in_force.borrow().serial() {
-                tracing::info!(serial = self.vault.in_force().serial(), "the charter is amended");
-                self.in_force.send_replace(Arc::new(self.vault.in_force().clone()));
+                tracing::info!(
+                    serial = self.vault.in_force().serial(),
+                    "the charter is amended"
+                );
+                self.in_force
+                    .send_replace(Arc::new(self.vault.in_force().clone()));
             }
             let wake_at = self.vault.wake_at();
             if set_for.replace(wake_at) != Some(wake_at) {
@@ -148,22 +165,34 @@ impl Driver {
     }
 
     fn take_request(&mut self, now: Duration, (request, since, reply): Requested) {
-        self.admission.request_waited(self.admission.epoch + now - since);
+        self.admission
+            .request_waited(self.admission.epoch + now - since);
         self.last_request_id += 1;
         self.waiting.insert(self.last_request_id, reply);
-        self.vault.handle(now, Event::Request { request_id: self.last_request_id, request });
+        self.vault.handle(
+            now,
+            Event::Request {
+                request_id: self.last_request_id,
+                request,
+            },
+        );
     }
 
     fn carry_out(&mut self, now: Instant, effect: Effect) {
         match effect {
             Effect::Send { to, frame } => {
-                if self.links.get(&to).is_some_and(|link| link.post(now, frame).is_err()) {
+                if self
+                    .links
+                    .get(&to)
+                    .is_some_and(|link| link.post(now, frame).is_err())
+                {
                     self.metrics.dropped_frames.inc();
                 }
             }
-            Effect::Outcome { request_id, outcome } => {
-                drop(self.waiting.remove(&request_id).map(|to| to.send(outcome)))
-            }
+            Effect::Outcome {
+                request_id,
+                outcome,
+            } => drop(self.waiting.remove(&request_id).map(|to| to.send(outcome))),
             Effect::Journal(job) => drop(self.journal.send(job)),
             Effect::Store(job) => drop(self.stores[job.log()].send(job)),
             Effect::Notice(notice) => self.report(&notice),

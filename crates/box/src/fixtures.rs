@@ -23,7 +23,11 @@ impl TestChip {
     pub fn new(factory: &Factory) -> Self {
         let folder = TempDir::new().unwrap();
         let path = folder.path().join("chip");
-        Self { identity: factory.make_chip(&path).unwrap(), path, _folder: folder }
+        Self {
+            identity: factory.make_chip(&path).unwrap(),
+            path,
+            _folder: folder,
+        }
     }
 
     pub fn hold(&self) -> Result<FileChip, ChipError> {
@@ -34,7 +38,13 @@ impl TestChip {
 /// A new fleet, in one site, that seats these chips.
 pub fn membership(chips: &[&TestChip]) -> Membership {
     let charter = Charter {
-        seats: chips.iter().map(|chip| SeatHolder { site: 0, chip: chip.identity }).collect(),
+        seats: chips
+            .iter()
+            .map(|chip| SeatHolder {
+                site: 0,
+                chip: chip.identity,
+            })
+            .collect(),
         custodians: vec![PublicKey([1; 32])],
         threshold: 1,
         issuers: (&Issuer::from_seed([9; 32])).into(),
@@ -46,5 +56,9 @@ pub fn membership(chips: &[&TestChip]) -> Membership {
         test_fleet: false,
         tpm: None,
     };
-    Membership { seed: Seed::new(crate::random()), charter, tenure: Default::default() }
+    Membership {
+        seed: Seed::new(crate::random()),
+        charter,
+        tenure: Default::default(),
+    }
 }

@@ -26,7 +26,10 @@ pub enum Input {
     /// Outcomeed once this box leads no log.
     Leave(oneshot::Sender<()>),
     Order(Box<SignedOrder>, oneshot::Sender<Result<(), OrderError>>),
-    Amendment(Box<Signed<Amendment>>, oneshot::Sender<Result<(), OrderError>>),
+    Amendment(
+        Box<Signed<Amendment>>,
+        oneshot::Sender<Result<(), OrderError>>,
+    ),
 }
 
 pub type Requested = (Request, Instant, oneshot::Sender<Outcome>);
@@ -48,7 +51,12 @@ impl VaultHandle {
         admission: Arc<AdmissionState>,
         in_force: watch::Receiver<Arc<InForce>>,
     ) -> Self {
-        Self { inputs, requests, admission, in_force }
+        Self {
+            inputs,
+            requests,
+            admission,
+            in_force,
+        }
     }
 
     /// As of the last amendment that this box knows to be committed.
@@ -62,7 +70,10 @@ impl VaultHandle {
 
     pub async fn request(&self, request: Request) -> Option<Outcome> {
         let (reply, answer) = oneshot::channel();
-        self.requests.send((request, Instant::now(), reply)).await.ok()?;
+        self.requests
+            .send((request, Instant::now(), reply))
+            .await
+            .ok()?;
         answer.await.ok()
     }
 
@@ -81,11 +92,13 @@ impl VaultHandle {
         // The core bounds how many jobs it has under way.
         let (sender, mut jobs) = mpsc::unbounded_channel();
         let inputs = self.inputs.clone();
-        std::thread::Builder::new().name(name.into()).spawn(move || {
-            while let Some(job) = jobs.blocking_recv() {
-                inputs.blocking_send(Input::Event(run(job))).ok();
-            }
-        })?;
+        std::thread::Builder::new()
+            .name(name.into())
+            .spawn(move || {
+                while let Some(job) = jobs.blocking_recv() {
+                    inputs.blocking_send(Input::Event(run(job))).ok();
+                }
+            })?;
         Ok(sender)
     }
 }

@@ -44,14 +44,17 @@ pub fn parse(bytes: &[u8], limit: usize) -> Result<Option<Request<'_>>, BadReque
     let mut head = httparse::Request::new(&mut headers);
     let head_len = match head.parse(bytes).map_err(|_| BadRequest::Malformed)? {
         httparse::Status::Complete(len) => len,
-        httparse::Status::Partial if bytes.len() == limit => return Err(BadRequest::TooLarge(limit)),
+        httparse::Status::Partial if bytes.len() == limit => {
+            return Err(BadRequest::TooLarge(limit));
+        }
         httparse::Status::Partial => return Ok(None),
     };
     let len = head_len.saturating_add(body_len(head.headers)?);
     if len > limit {
         return Err(BadRequest::TooLarge(limit));
     }
-    let close = values(head.headers, "connection").any(|value| value.eq_ignore_ascii_case(b"close"));
+    let close =
+        values(head.headers, "connection").any(|value| value.eq_ignore_ascii_case(b"close"));
     Ok(bytes.get(head_len..len).map(|body| Request {
         method: head.method.unwrap_or_default(),
         path: head.path.unwrap_or_default(),
@@ -62,17 +65,24 @@ pub fn parse(bytes: &[u8], limit: usize) -> Result<Option<Request<'_>>, BadReque
 }
 
 fn values<'a>(headers: &[httparse::Header<'a>], name: &str) -> impl Iterator<Item = &'a [u8]> {
-    headers.iter().filter(move |header| header.name.eq_ignore_ascii_case(name)).map(|header| header.value)
+    headers
+        .iter()
+        .filter(move |header| header.name.eq_ignore_ascii_case(name))
+        .map(|header| header.value)
 }
 
 fn body_len(headers: &[httparse::Header]) -> Result<usize, BadRequest> {
     let mut lengths = values(headers, "content-length");
     let digits = lengths.next().unwrap_or(b"0");
-    let ambiguous = lengths.next().is_some() || values(headers, "transfer-encoding").next().is_some();
+    let ambiguous =
+        lengths.next().is_some() || values(headers, "transfer-encoding").next().is_some();
     if ambiguous || !digits.iter().all(u8::is_ascii_digit) {
         return Err(BadRequest::Length);
     }
-    str::from_utf8(digits).ok().and_then(|digits| digits.parse().ok()).ok_or(BadRequest::Length)
+    str::from_utf8(digits)
+        .ok()
+        .and_then(|digits| digits.parse().ok())
+        .ok_or(BadRequest::Length)
 }
 
 /// The server's end of a connection.
@@ -86,11 +96,20 @@ pub(crate) struct Connection<S> {
 
 impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
     pub fn new(stream: S, limit: usize) -> Self {
-        Self { stream, limit, input: Vec::with_capacity(limit), output: Vec::new(), last: false }
+        Self {
+            stream,
+            limit,
+            input: Vec::with_capacity(limit),
+            output: Vec::new(),
+            last: false,
+        }
     }
 
     /// Sends the pending response, then reads a request and decodes it. `None` means that it is over.
-    pub async fn next<T>(&mut self, decode: impl FnOnce(Result<Request, BadRequest>) -> T) -> Option<T> {
+    pub async fn next<T>(
+        &mut self,
+        decode: impl FnOnce(Result<Request, BadRequest>) -> T,
+    ) -> Option<T> {
         self.send().await.ok()?;
         if self.last {
             self.close().await.ok();
@@ -104,7 +123,9 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
                 return None;
             }
         };
-        let len = request.as_ref().map_or(self.input.len(), |request| request.len);
+        let len = request
+            .as_ref()
+            .map_or(self.input.len(), |request| request.len);
         self.last = request.as_ref().map_or(true, |request| request.last);
         let decoded = decode(request);
         self.input.drain(..len);
@@ -113,11 +134,18 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
 
     /// Prepares a response, which `next` sends in one write.
     pub fn respond(&mut self, status: &str, content_type: &str, body: &[u8]) {
-        let close = if self.last { "connection: close\r\n" } else { "" };
+        let close = if self.last {
+            "connection: close\r\n"
+        } else {
+            ""
+        };
         let length = body.len();
-        write!(self.output, "HTTP/1.1 {status}\r\ncontent-type: {content_type}\r\n")
-            .and_then(|()| write!(self.output, "content-length: {length}\r\n{close}\r\n"))
-            .expect("writing to memory cannot fail");
+        write!(
+            self.output,
+            "HTTP/1.1 {status}\r\ncontent-type: {content_type}\r\n"
+        )
+        .and_then(|()| write!(self.output, "content-length: {length}\r\n{close}\r\n"))
+        .expect("writing to memory cannot fail");
         self.output.extend_from_slice(body);
     }
 
@@ -131,6 +159,10 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
     /// Closing with unread input would reset the connection, and the client might lose our last response.
     async fn close(&mut self) -> io::Result<u64> {
         self.stream.shutdown().await?;
-        tokio::io::copy(&mut (&mut self.stream).take(1 << 20), &mut tokio::io::sink()).await
+        tokio::io::copy(
+            &mut (&mut self.stream).take(1 << 20),
+            &mut tokio::io::sink(),
+        )
+        .await
     }
 }

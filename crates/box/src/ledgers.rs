@@ -13,23 +13,33 @@ pub fn load(disk: &FileDisk, keys: &Keys) -> [Ledger; LOGS] {
     let started = Instant::now();
     let ledgers = restore(disk, keys).unwrap_or_else(|| Ledger::for_each_log(keys));
     let ledgers = side_by_side(ledgers, |ledger| ledger.load(disk, keys));
-    tracing::info!(seconds = started.elapsed().as_secs_f32(), "loaded the ledger");
+    tracing::info!(
+        seconds = started.elapsed().as_secs_f32(),
+        "loaded the ledger"
+    );
     ledgers
 }
 
 pub fn save(disk: &mut FileDisk, keys: &Keys) -> io::Result<()> {
     let (ledgers, started) = (load(disk, keys), Instant::now());
     SavedTables::save(&ledgers, disk, keys, random())?;
-    tracing::info!(seconds = started.elapsed().as_secs_f32(), "saved the tables");
+    tracing::info!(
+        seconds = started.elapsed().as_secs_f32(),
+        "saved the tables"
+    );
     Ok(())
 }
 
 fn restore(disk: &FileDisk, keys: &Keys) -> Option<[Ledger; LOGS]> {
     let saved = SavedTables::find(disk)?;
-    let restored = side_by_side(Ledger::for_each_log(keys), |empty| saved.restore(empty, disk, keys));
+    let restored = side_by_side(Ledger::for_each_log(keys), |empty| {
+        saved.restore(empty, disk, keys)
+    });
     let ledgers = SavedTables::all_or_none(restored);
     if ledgers.is_none() {
-        tracing::warn!("the saved tables do not fit this disk or this release; replaying the whole ledger");
+        tracing::warn!(
+            "the saved tables do not fit this disk or this release; replaying the whole ledger"
+        );
     }
     ledgers
 }

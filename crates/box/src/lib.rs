@@ -58,5 +58,7 @@ fn random<const N: usize>() -> [u8; N] {
 
 /// A panic ends the whole process (see `process::harden`), so nobody lives to see a poisoned lock.
 fn lock<T>(mutex: &std::sync::Mutex<T>) -> std::sync::MutexGuard<'_, T> {
-    mutex.lock().unwrap_or_else(std::sync::PoisonError::into_inner)
+    mutex
+        .lock()
+        .unwrap_or_else(std::sync::PoisonError::into_inner)
 }

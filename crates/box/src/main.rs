@@ -14,7 +14,11 @@ const USAGE: &str = "Usage: hushvault-box --config FILE [--log-json] [--save-tab
   --version       Print the version";
 
 enum Command {
-    Run { config: PathBuf, log_json: bool, save_tables: bool },
+    Run {
+        config: PathBuf,
+        log_json: bool,
+        save_tables: bool,
+    },
     Help,
     Version,
 }
@@ -33,13 +37,19 @@ fn parse() -> Option<Command> {
             _ => return None,
         }
     }
-    Some(Command::Run { config: config?.into(), log_json, save_tables })
+    Some(Command::Run {
+        config: config?.into(),
+        log_json,
+        save_tables,
+    })
 }
 
 fn start_logging(json: bool) {
     // Complaining on stderr that stderr is full or closed would panic.
-    let logs =
-        tracing_subscriber::fmt().with_writer(std::io::stderr).with_target(false).log_internal_errors(false);
+    let logs = tracing_subscriber::fmt()
+        .with_writer(std::io::stderr)
+        .with_target(false)
+        .log_internal_errors(false);
     if json {
         logs.json().flatten_event(true).init();
     } else {
@@ -51,10 +61,18 @@ fn run(command: Command) -> Result<(), Box<dyn Error>> {
     match command {
         Command::Help => println!("{USAGE}"),
         Command::Version => println!("hushvault-box {}", env!("CARGO_PKG_VERSION")),
-        Command::Run { config: file, log_json, save_tables } => {
+        Command::Run {
+            config: file,
+            log_json,
+            save_tables,
+        } => {
             let config = Config::load(&file)?;
             start_logging(log_json);
-            if save_tables { hushvault_box::save_tables(&config)? } else { hushvault_box::run(config, file)? }
+            if save_tables {
+                hushvault_box::save_tables(&config)?
+            } else {
+                hushvault_box::run(config, file)?
+            }
         }
     }
     Ok(())
@@ -65,8 +83,16 @@ fn main() -> ExitCode {
         eprintln!("{USAGE}");
         return ExitCode::from(2);
     };
-    let Err(error) = run(command) else { return ExitCode::SUCCESS };
+    let Err(error) = run(command) else {
+        return ExitCode::SUCCESS;
+    };
     let causes = std::iter::successors(Some(&*error), |&error| error.source());
-    eprintln!("error: {}", causes.map(ToString::to_string).collect::<Vec<_>>().join(": "));
+    eprintln!(
+        "error: {}",
+        causes
+            .map(ToString::to_string)
+            .collect::<Vec<_>>()
+            .join(": ")
+    );
     ExitCode::FAILURE
 }

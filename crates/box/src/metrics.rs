@@ -44,7 +44,10 @@ impl Metrics {
         let mut registry = Registry::with_prefix("hushvault");
         let r = &mut registry;
         add::<Gauge>(r, "seats", "How many boxes the fleet has").set(seats as i64);
-        let by = |r: &mut Registry, name, label, help| Counters { label, family: add(r, name, help) };
+        let by = |r: &mut Registry, name, label, help| Counters {
+            label,
+            family: add(r, name, help),
+        };
         let seconds = |r: &mut Registry, name, help| {
             let histogram = Histogram::new(exponential_buckets(0.000_25, 2.0, 14));
             r.register(name, help, histogram.clone());
@@ -61,16 +64,33 @@ impl Metrics {
                 "Links from gateways, or from strangers who greet like one",
             ),
             notices: by(r, "notices", "kind", "Events that the vault reported"),
-            peer_bytes: by(r, "peer_sent_bytes", "site", "Bytes sent to boxes in the same or another site"),
-            dropped_frames: add(r, "peer_dropped_frames", "Frames dropped because a link's queue was full"),
+            peer_bytes: by(
+                r,
+                "peer_sent_bytes",
+                "site",
+                "Bytes sent to boxes in the same or another site",
+            ),
+            dropped_frames: add(
+                r,
+                "peer_dropped_frames",
+                "Frames dropped because a link's queue was full",
+            ),
             failed_links: add(
                 r,
                 "peer_failed_handshakes",
                 "Connections to the peer port that were turned down",
             ),
             links: add(r, "peer_links", "Authenticated links to other boxes"),
-            tpm_writes: add(r, "tpm_writes", "Writes to the TPM's non-volatile memory, which wears out"),
-            journal_seconds: seconds(r, "journal_sync_seconds", "Time to sync a batch and raise the marks"),
+            tpm_writes: add(
+                r,
+                "tpm_writes",
+                "Writes to the TPM's non-volatile memory, which wears out",
+            ),
+            journal_seconds: seconds(
+                r,
+                "journal_sync_seconds",
+                "Time to sync a batch and raise the marks",
+            ),
             registry,
         };
         // A rate needs a series that began at zero, or an alert would miss the first burst.
@@ -94,10 +114,16 @@ impl Metrics {
 /// Under the names that Prometheus gives them for every program.
 fn process() -> Registry {
     let mut registry = Registry::with_prefix("process");
-    if let Some(ProcessUsage { cpu, resident_bytes, open_files }) = ProcessUsage::of(std::process::id()) {
+    if let Some(ProcessUsage {
+        cpu,
+        resident_bytes,
+        open_files,
+    }) = ProcessUsage::of(std::process::id())
+    {
         add::<Counter<f64>>(&mut registry, "cpu_seconds", "User and system CPU time")
             .inc_by(cpu.as_secs_f64());
-        add::<Gauge>(&mut registry, "resident_memory_bytes", "Resident memory").set(resident_bytes as i64);
+        add::<Gauge>(&mut registry, "resident_memory_bytes", "Resident memory")
+            .set(resident_bytes as i64);
         add::<Gauge>(&mut registry, "open_fds", "Open files and sockets").set(open_files as i64);
     }
     registry
@@ -106,50 +132,132 @@ fn process() -> Registry {
 type Reading = fn(&LogStatus) -> i64;
 
 const FOR_EACH_LOG: [(&str, &str, Reading); 19] = [
-    ("log_leader", "The leader's seat, or -1", |log| log.leader.map_or(-1, i64::from)),
-    ("log_seated", "Whether this box has a vote", |log| log.seated.into()),
-    ("log_swapping", "Whether a change of seats is unfinished", |log| log.swapping.into()),
-    ("log_term", "The Raft term, whose upper half is the era", |log| log.term as i64),
-    ("log_committed", "The last committed index", |log| log.committed as i64),
-    ("log_applied", "The last applied index", |log| log.applied as i64),
-    ("log_missing_records", "Records still to be fetched", |log| log.missing_records as i64),
-    ("log_missing_ledger_bytes", "Ledger still to be fetched", |log| log.missing_ledger_bytes as i64),
-    ("log_ledger_bytes", "The length of the ledger file", |log| log.ledger_bytes as i64),
-    ("log_enrollments", "Enrollments since founding", |log| log.enrollments as i64),
-    ("log_wrong_guesses", "Wrong guesses since founding", |log| log.wrong_guesses as i64),
-    ("log_lockouts", "Accounts locked since founding", |log| log.lockouts as i64),
-    ("log_refunds", "Wrong guesses taken off the allowance as typos", |log| log.refunds as i64),
-    ("log_allowance_spent", "Wrong guesses counted against this log's part", |log| {
-        log.allowance_spent as i64
+    ("log_leader", "The leader's seat, or -1", |log| {
+        log.leader.map_or(-1, i64::from)
     }),
-    ("log_allowance_granted", "This log's part of the allowance", |log| log.allowance_granted as i64),
-    ("log_writes", "Enrollments and changes since founding", |log| log.writes as i64),
-    ("log_writes_granted", "This log's part of the budget for writes", |log| log.writes_granted as i64),
-    ("log_deletions", "Accounts deleted since founding", |log| log.deletions as i64),
-    ("log_deletions_granted", "This log's part of the budget for deletions", |log| {
-        log.deletions_granted as i64
+    ("log_seated", "Whether this box has a vote", |log| {
+        log.seated.into()
     }),
+    (
+        "log_swapping",
+        "Whether a change of seats is unfinished",
+        |log| log.swapping.into(),
+    ),
+    (
+        "log_term",
+        "The Raft term, whose upper half is the era",
+        |log| log.term as i64,
+    ),
+    ("log_committed", "The last committed index", |log| {
+        log.committed as i64
+    }),
+    ("log_applied", "The last applied index", |log| {
+        log.applied as i64
+    }),
+    (
+        "log_missing_records",
+        "Records still to be fetched",
+        |log| log.missing_records as i64,
+    ),
+    (
+        "log_missing_ledger_bytes",
+        "Ledger still to be fetched",
+        |log| log.missing_ledger_bytes as i64,
+    ),
+    ("log_ledger_bytes", "The length of the ledger file", |log| {
+        log.ledger_bytes as i64
+    }),
+    ("log_enrollments", "Enrollments since founding", |log| {
+        log.enrollments as i64
+    }),
+    ("log_wrong_guesses", "Wrong guesses since founding", |log| {
+        log.wrong_guesses as i64
+    }),
+    ("log_lockouts", "Accounts locked since founding", |log| {
+        log.lockouts as i64
+    }),
+    (
+        "log_refunds",
+        "Wrong guesses taken off the allowance as typos",
+        |log| log.refunds as i64,
+    ),
+    (
+        "log_allowance_spent",
+        "Wrong guesses counted against this log's part",
+        |log| log.allowance_spent as i64,
+    ),
+    (
+        "log_allowance_granted",
+        "This log's part of the allowance",
+        |log| log.allowance_granted as i64,
+    ),
+    (
+        "log_writes",
+        "Enrollments and changes since founding",
+        |log| log.writes as i64,
+    ),
+    (
+        "log_writes_granted",
+        "This log's part of the budget for writes",
+        |log| log.writes_granted as i64,
+    ),
+    ("log_deletions", "Accounts deleted since founding", |log| {
+        log.deletions as i64
+    }),
+    (
+        "log_deletions_granted",
+        "This log's part of the budget for deletions",
+        |log| log.deletions_granted as i64,
+    ),
 ];
 
 fn gauges(status: Option<&Status>) -> Registry {
     let mut registry = Registry::with_prefix("hushvault");
     let mut gauge = |name, help, value: i64| add::<Gauge>(&mut registry, name, help).set(value);
-    gauge("ready", "Seated and in touch with a majority", status.is_some_and(|status| status.ready).into());
-    let Some(status) = status else { return registry };
-    gauge("halted", "The disk or chip has failed", status.halted.is_some().into());
+    gauge(
+        "ready",
+        "Seated and in touch with a majority",
+        status.is_some_and(|status| status.ready).into(),
+    );
+    let Some(status) = status else {
+        return registry;
+    };
+    gauge(
+        "halted",
+        "The disk or chip has failed",
+        status.halted.is_some().into(),
+    );
     gauge("seat", "This box's seat", status.incarnation.seat().into());
     gauge("era", "The era that this box is in", status.era.into());
     let total = |figure: fn(&LogStatus) -> u64| status.total(figure).try_into().unwrap_or(i64::MAX);
-    gauge("allowance_granted", "Wrong guesses that the custodians allow", total(|log| log.allowance_granted));
-    gauge("allowance_spent", "Wrong guesses counted against the allowance", total(|log| log.allowance_spent));
-    let left = status.rebuild_seconds_left().map_or(0, |seconds| seconds.try_into().unwrap_or(i64::MAX));
-    gauge("rebuild_seconds_left", "How long a long catching up will still take, or 0", left);
+    gauge(
+        "allowance_granted",
+        "Wrong guesses that the custodians allow",
+        total(|log| log.allowance_granted),
+    );
+    gauge(
+        "allowance_spent",
+        "Wrong guesses counted against the allowance",
+        total(|log| log.allowance_spent),
+    );
+    let left = status
+        .rebuild_seconds_left()
+        .map_or(0, |seconds| seconds.try_into().unwrap_or(i64::MAX));
+    gauge(
+        "rebuild_seconds_left",
+        "How long a long catching up will still take, or 0",
+        left,
+    );
     gauge(
         "unsaved_ledger_bytes",
         "Ledger that a restart would replay",
         total(|log| log.unsaved_ledger_bytes),
     );
-    gauge("amendments", "Amendments to the charter", status.in_force.serial().into());
+    gauge(
+        "amendments",
+        "Amendments to the charter",
+        status.in_force.serial().into(),
+    );
     for (name, help, read) in FOR_EACH_LOG {
         let family: Family<[(&str, usize); 1], Gauge> = add(&mut registry, name, help);
         for (number, log) in status.logs.iter().enumerate() {

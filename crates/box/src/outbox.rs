@@ -32,7 +32,14 @@ impl Outbox {
     pub fn new(delay: Duration) -> (Self, Queue) {
         let (queue, receiver) = mpsc::unbounded_channel();
         let delay = delay.saturating_sub(TIMER_LATENESS);
-        (Self { queue, room: Arc::new(Semaphore::new(LINK_QUEUE_BYTES)), delay }, Queue(receiver))
+        (
+            Self {
+                queue,
+                room: Arc::new(Semaphore::new(LINK_QUEUE_BYTES)),
+                delay,
+            },
+            Queue(receiver),
+        )
     }
 
     /// Never waits: a slow peer loses frames, and slows nobody else.
@@ -41,8 +48,18 @@ impl Outbox {
             return Err(NoRoom);
         }
         let size = frame.len() + size_of::<Queued>();
-        let room = self.room.clone().try_acquire_many_owned(size as u32).map_err(|_| NoRoom)?;
-        self.queue.send(Queued { due: now + self.delay, frame, _room: room }).ok();
+        let room = self
+            .room
+            .clone()
+            .try_acquire_many_owned(size as u32)
+            .map_err(|_| NoRoom)?;
+        self.queue
+            .send(Queued {
+                due: now + self.delay,
+                frame,
+                _room: room,
+            })
+            .ok();
         Ok(())
     }
 

@@ -3,13 +3,21 @@
 use std::io;
 use std::time::Duration;
 
-use rustix::process::{DumpableBehavior, Resource, Rlimit, getrlimit, set_dumpable_behavior, setrlimit};
+use rustix::process::{
+    DumpableBehavior, Resource, Rlimit, getrlimit, set_dumpable_behavior, setrlimit,
+};
 
 /// Call before any secret is read.
 pub fn harden() -> io::Result<()> {
     // No core file, and no debugger or /proc/PID/mem for other processes of the same user.
     set_dumpable_behavior(DumpableBehavior::NotDumpable)?;
-    setrlimit(Resource::Core, Rlimit { current: Some(0), maximum: Some(0) })?;
+    setrlimit(
+        Resource::Core,
+        Rlimit {
+            current: Some(0),
+            maximum: Some(0),
+        },
+    )?;
     // A box that has lost a thread must not look alive. The fleet is built to survive a dead one.
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
@@ -22,7 +30,13 @@ pub fn harden() -> io::Result<()> {
 /// Raises the limit on open files as far as is allowed, and returns it.
 pub fn raise_file_limit() -> usize {
     let Rlimit { current, maximum } = getrlimit(Resource::Nofile);
-    let raised = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+    let raised = setrlimit(
+        Resource::Nofile,
+        Rlimit {
+            current: maximum,
+            maximum,
+        },
+    );
     let limit = if raised.is_ok() { maximum } else { current };
     limit.map_or(usize::MAX, |limit| limit as usize)
 }
@@ -54,7 +68,8 @@ impl ProcessUsage {
         Some(Self {
             cpu: Duration::from_micros(ticks * 1_000_000 / rustix::param::clock_ticks_per_second()),
             resident_bytes: pages * rustix::param::page_size() as u64,
-            open_files: std::fs::read_dir(format!("/proc/{pid}/fd")).map_or(0, Iterator::count) as u64,
+            open_files: std::fs::read_dir(format!("/proc/{pid}/fd")).map_or(0, Iterator::count)
+                as u64,
         })
     }
 }

@@ -138,7 +138,9 @@ const _: () = {
 
     // One read of pings is forgiven, and no pause is taken for the link's own silence.
     let idle_read = ms(IDLE_FRAME) * IDLE_AT_ONCE as u128;
-    assert!(idle_read <= ms(IDLE_CREDIT) && idle_read + ms(STRANGERS_PAUSE) < SILENCE_S as u128 * 1000);
+    assert!(
+        idle_read <= ms(IDLE_CREDIT) && idle_read + ms(STRANGERS_PAUSE) < SILENCE_S as u128 * 1000
+    );
     assert!(MIN_LINKS <= MAX_LINKS && MAX_OPEN_FILES < OWN_FILES);
 };
 

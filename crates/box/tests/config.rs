@@ -5,7 +5,12 @@ use hushvault_box::{Config, ConfigError};
 /// The example in the documentation, so that it cannot go stale.
 fn example() -> &'static str {
     let page = include_str!("../../../docs/configuration.md");
-    page.split_once("```toml\n").unwrap().1.split_once("```").unwrap().0
+    page.split_once("```toml\n")
+        .unwrap()
+        .1
+        .split_once("```")
+        .unwrap()
+        .0
 }
 
 fn load(text: &str) -> Result<Config, ConfigError> {
@@ -33,8 +38,14 @@ fn a_wrong_config_is_told_which_field_is_wrong() {
         (format!("tick_ms = 0\n{}", example()), "tick_ms"),
         (format!("workers = 0\n{}", example()), "workers"),
         (example().replace("disk =", "# disk ="), "disk"),
-        (example().replace("box-1.example:7001", "box-1.example"), "box-1.example"),
-        (example().replace("/etc/hushvault/chip", "/var/lib/hushvault/chip"), "`chip` must lie outside"),
+        (
+            example().replace("box-1.example:7001", "box-1.example"),
+            "box-1.example",
+        ),
+        (
+            example().replace("/etc/hushvault/chip", "/var/lib/hushvault/chip"),
+            "`chip` must lie outside",
+        ),
     ] {
         let error = load(&text).unwrap_err().to_string();
         assert!(error.contains(field), "{error}");

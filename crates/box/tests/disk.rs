@@ -42,6 +42,11 @@ fn a_file_that_is_removed_or_replaced_fails_to_sync() {
         let (folder, mut disk) = disk();
         disk.write("file", 0, b"ab").unwrap();
         meddle(&folder.path().join("disk/file")).unwrap();
-        assert!(disk.sync("file").unwrap_err().to_string().contains("while in use"));
+        assert!(
+            disk.sync("file")
+                .unwrap_err()
+                .to_string()
+                .contains("while in use")
+        );
     }
 }

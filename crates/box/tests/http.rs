@@ -12,8 +12,13 @@ fn with_headers(headers: &str) -> Result<Option<bool>, BadRequest> {
 
 #[test]
 fn a_request_ends_where_its_length_says() {
-    let expected =
-        Request { method: "POST", path: "/v1/begin", body: b"{}", last: false, len: REQUEST.len() };
+    let expected = Request {
+        method: "POST",
+        path: "/v1/begin",
+        body: b"{}",
+        last: false,
+        len: REQUEST.len(),
+    };
     assert_eq!(parse(&[REQUEST, REQUEST].concat(), 200), Ok(Some(expected)));
 }
 
@@ -25,20 +30,39 @@ fn every_proper_prefix_asks_for_more() {
 #[test]
 fn the_limit_counts_head_and_body_together() {
     assert!(matches!(parse(REQUEST, REQUEST.len()), Ok(Some(_))));
-    (0..REQUEST.len()).for_each(|limit| assert_eq!(parse(REQUEST, limit), Err(BadRequest::TooLarge(limit))));
+    (0..REQUEST.len())
+        .for_each(|limit| assert_eq!(parse(REQUEST, limit), Err(BadRequest::TooLarge(limit))));
 }
 
 #[test]
 fn too_large_a_body_is_refused_before_it_is_sent() {
-    assert_eq!(with_headers(&format!("content-length: {}", usize::MAX)), Err(BadRequest::TooLarge(200)));
+    assert_eq!(
+        with_headers(&format!("content-length: {}", usize::MAX)),
+        Err(BadRequest::TooLarge(200))
+    );
 }
 
 #[test]
 fn a_length_that_two_parsers_could_read_differently_is_refused() {
-    for length in ["", "+1", "-1", "0x1", "1, 1", "99999999999999999999999", "0\r\ncontent-length: 0"] {
-        assert_eq!(with_headers(&format!("content-length: {length}")), Err(BadRequest::Length), "{length}");
+    for length in [
+        "",
+        "+1",
+        "-1",
+        "0x1",
+        "1, 1",
+        "99999999999999999999999",
+        "0\r\ncontent-length: 0",
+    ] {
+        assert_eq!(
+            with_headers(&format!("content-length: {length}")),
+            Err(BadRequest::Length),
+            "{length}"
+        );
     }
-    assert_eq!(with_headers("transfer-encoding: chunked"), Err(BadRequest::Length));
+    assert_eq!(
+        with_headers("transfer-encoding: chunked"),
+        Err(BadRequest::Length)
+    );
 }
 
 #[test]

@@ -24,7 +24,9 @@ impl<'a> Account<'a> {
     }
 
     pub fn claims(&self) -> impl Iterator<Item = (&'a Entry, Claim)> + use<'a> {
-        self.calls.iter().filter_map(|call| Some((call, call.claim()?)))
+        self.calls
+            .iter()
+            .filter_map(|call| Some((call, call.claim()?)))
     }
 
     /// When the call had ended on every clock. Only calls that start later than this are surely after it.
@@ -65,6 +67,10 @@ impl<'a> Account<'a> {
         calls.sort_unstable_by_key(|call| (call.start, call.line));
         calls.dedup_by_key(|call| call.line);
         let calls = calls.iter().map(ToString::to_string).collect();
-        Violation { account: Some(self.name.into()), calls, ..Violation::new(rule, what) }
+        Violation {
+            account: Some(self.name.into()),
+            calls,
+            ..Violation::new(rule, what)
+        }
     }
 }

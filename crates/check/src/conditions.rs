@@ -21,7 +21,11 @@ impl Conditions {
         match *line {
             Line::Clock { slack_us } => self.slack = self.slack.max(slack_us),
             Line::NoMajority { start_us, end_us } => {
-                self.outages.push(Outage { line: number, start: start_us, end: end_us });
+                self.outages.push(Outage {
+                    line: number,
+                    start: start_us,
+                    end: end_us,
+                });
             }
             Line::Enroll(_)
             | Line::Recover(_)
@@ -36,7 +40,8 @@ impl Conditions {
     /// Once all lines are in: narrows each outage to what holds on every clock, and joins those that meet.
     pub fn settle(&mut self) -> Findings {
         let mut findings = Findings::default();
-        self.outages.sort_unstable_by_key(|outage| (outage.start, outage.line));
+        self.outages
+            .sort_unstable_by_key(|outage| (outage.start, outage.line));
         for outage in &mut self.outages {
             if outage.end < outage.start {
                 let what = format!("the span on line {} ends before it starts", outage.line);
@@ -58,7 +63,12 @@ impl Conditions {
 
     /// The line of the span without a majority that this call lies wholly within.
     pub fn outage_around(&self, call: &Entry) -> Option<u64> {
-        let begun = self.outages.partition_point(|outage| outage.start <= call.start);
-        self.outages[..begun].last().filter(|outage| call.end <= outage.end).map(|outage| outage.line)
+        let begun = self
+            .outages
+            .partition_point(|outage| outage.start <= call.start);
+        self.outages[..begun]
+            .last()
+            .filter(|outage| call.end <= outage.end)
+            .map(|outage| outage.line)
     }
 }

@@ -79,7 +79,10 @@ impl Entry {
             end: call.end_us,
             password: call.password.as_deref().map(Fingerprint::of),
             new_password: call.new_password.as_deref().map(Fingerprint::of),
-            key: call.key.as_ref().map(|hex| Fingerprint::of(&hex.to_ascii_lowercase())),
+            key: call
+                .key
+                .as_ref()
+                .map(|hex| Fingerprint::of(&hex.to_ascii_lowercase())),
             op,
             result: call.result,
             guesses_left: call.guesses_left,
@@ -90,7 +93,10 @@ impl Entry {
 
     /// Whether the result says anything about the account.
     pub fn is_answered(&self) -> bool {
-        !matches!(self.result, Got::Refused | Got::Unknown | Got::Denied | Got::Invalid)
+        !matches!(
+            self.result,
+            Got::Refused | Got::Unknown | Got::Denied | Got::Invalid
+        )
     }
 
     /// Whether this is an `op` that may take effect at any time after its start, or never.
@@ -101,7 +107,9 @@ impl Entry {
     /// Whether it may have stored, changed or erased a record.
     pub fn may_write(&self) -> bool {
         matches!(self.result, Got::Enrolled | Got::Changed | Got::Erased)
-            || [Op::Enroll, Op::Change, Op::Erase, Op::Reset].into_iter().any(|op| self.is_in_doubt(op))
+            || [Op::Enroll, Op::Change, Op::Erase, Op::Reset]
+                .into_iter()
+                .any(|op| self.is_in_doubt(op))
             || (matches!(self.op, Op::Enroll | Op::Reset) && self.result == Got::Locked)
     }
 
@@ -121,9 +129,14 @@ impl Entry {
             Got::Locked => (LOCKED, LOCKED),
             Got::Refused | Got::Unknown | Got::Denied | Got::Invalid => return None,
         };
-        let Some(left) = self.guesses_left else { return Some(Claim { least, most }) };
+        let Some(left) = self.guesses_left else {
+            return Some(Claim { least, most });
+        };
         let stage = LOCKED.checked_sub(left.into())?;
-        (least..=most).contains(&stage).then_some(Claim { least: stage, most: stage })
+        (least..=most).contains(&stage).then_some(Claim {
+            least: stage,
+            most: stage,
+        })
     }
 }
 
@@ -139,7 +152,12 @@ impl fmt::Display for Entry {
             Op::Delete => "a deletion",
         };
         let result = serde_json::to_string(&self.result).map_err(|_| fmt::Error)?;
-        write!(f, "line {}: {op} from {} to {} µs got {result}", self.line, self.start, self.end)?;
-        self.guesses_left.map_or(Ok(()), |left| write!(f, " with {left} left"))
+        write!(
+            f,
+            "line {}: {op} from {} to {} µs got {result}",
+            self.line, self.start, self.end
+        )?;
+        self.guesses_left
+            .map_or(Ok(()), |left| write!(f, " with {left} left"))
     }
 }

@@ -61,7 +61,9 @@ impl Rule {
                 (5, "acknowledged means safe")
             }
             Self::NoMajorityNoAnswer => (6, "no majority, no answer"),
-            Self::ExactKeyToItsOwner | Self::ForgedGetsNothing => (7, "the exact key, to its owner only"),
+            Self::ExactKeyToItsOwner | Self::ForgedGetsNothing => {
+                (7, "the exact key, to its owner only")
+            }
         })
     }
 }
@@ -69,7 +71,13 @@ impl Rule {
 impl Violation {
     pub(super) fn new(rule: Rule, what: impl Into<String>) -> Self {
         let promise = rule.promise().map(|(number, _)| number);
-        Self { promise, rule, account: None, what: what.into(), calls: Vec::new() }
+        Self {
+            promise,
+            rule,
+            account: None,
+            what: what.into(),
+            calls: Vec::new(),
+        }
     }
 }
 
@@ -87,7 +95,9 @@ impl Findings {
         let mut total = Self::default();
         for mut part in parts {
             for violation in part.violations {
-                part.broken.entry(violation.rule).and_modify(|unlisted| *unlisted -= 1);
+                part.broken
+                    .entry(violation.rule)
+                    .and_modify(|unlisted| *unlisted -= 1);
                 total.add(violation);
             }
             for (rule, unlisted) in part.broken {
@@ -99,9 +109,14 @@ impl Findings {
             total.locked_accounts += part.locked_accounts;
         }
         if total.calls == 0 {
-            total.add(Violation::new(Rule::WellFormed, "it holds no calls, so it shows nothing"));
+            total.add(Violation::new(
+                Rule::WellFormed,
+                "it holds no calls, so it shows nothing",
+            ));
         }
-        total.violations.sort_by(|a, b| (a.rule, &a.account).cmp(&(b.rule, &b.account)));
+        total
+            .violations
+            .sort_by(|a, b| (a.rule, &a.account).cmp(&(b.rule, &b.account)));
         total
     }
 }
@@ -116,19 +131,36 @@ impl fmt::Display for Violation {
             write!(f, " on account {account:?}")?;
         }
         write!(f, ": {}", self.what)?;
-        self.calls.iter().try_for_each(|call| write!(f, "\n  {call}"))
+        self.calls
+            .iter()
+            .try_for_each(|call| write!(f, "\n  {call}"))
     }
 }
 
 impl fmt::Display for Findings {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.violations.iter().try_for_each(|violation| writeln!(f, "{violation}"))?;
-        let Self { calls, answered, accounts, locked_accounts, .. } = self;
-        write!(f, "{calls} calls ({answered} answered) on {accounts} accounts ({locked_accounts} locked): ")?;
+        self.violations
+            .iter()
+            .try_for_each(|violation| writeln!(f, "{violation}"))?;
+        let Self {
+            calls,
+            answered,
+            accounts,
+            locked_accounts,
+            ..
+        } = self;
+        write!(
+            f,
+            "{calls} calls ({answered} answered) on {accounts} accounts ({locked_accounts} locked): "
+        )?;
         match self.broken.values().sum::<u64>() {
             0 => write!(f, "no violations"),
             1 => write!(f, "1 violation"),
-            all => write!(f, "{all} violations, {} of them listed", self.violations.len()),
+            all => write!(
+                f,
+                "{all} violations, {} of them listed",
+                self.violations.len()
+            ),
         }
     }
 }

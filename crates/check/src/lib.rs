@@ -29,8 +29,13 @@ pub fn file(path: &Path) -> anyhow::Result<Findings> {
     let (shards, mut conditions) =
         read::file(path).with_context(|| format!("cannot read the history {}", path.display()))?;
     let of_conditions = conditions.settle();
-    let of_shards: Vec<_> = shards.into_par_iter().map(|shard| shard.check(&conditions)).collect();
-    Ok(Findings::total(of_shards.into_iter().chain([of_conditions])))
+    let of_shards: Vec<_> = shards
+        .into_par_iter()
+        .map(|shard| shard.check(&conditions))
+        .collect();
+    Ok(Findings::total(
+        of_shards.into_iter().chain([of_conditions]),
+    ))
 }
 
 /// Checks a history that is in memory, on this thread. Its lines are numbered from 1.

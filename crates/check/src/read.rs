@@ -28,14 +28,24 @@ pub fn file(path: &Path) -> anyhow::Result<(Vec<Shard>, Conditions)> {
     chunks(BufReader::with_capacity(CHUNK_BYTES, File::open(path)?))
         .par_bridge()
         .try_for_each(|chunk| deal(&chunk?, &shards, &conditions))?;
-    let shards = shards.into_iter().map(|shard| shard.into_inner().unwrap_or_else(PoisonError::into_inner));
-    Ok((shards.collect(), conditions.into_inner().unwrap_or_else(PoisonError::into_inner)))
+    let shards = shards
+        .into_iter()
+        .map(|shard| shard.into_inner().unwrap_or_else(PoisonError::into_inner));
+    Ok((
+        shards.collect(),
+        conditions
+            .into_inner()
+            .unwrap_or_else(PoisonError::into_inner),
+    ))
 }
 
 fn chunks(mut reader: impl BufRead) -> impl Iterator<Item = io::Result<Chunk>> {
     let mut next_line = 1;
     std::iter::from_fn(move || {
-        let mut chunk = Chunk { first_line: next_line, text: String::new() };
+        let mut chunk = Chunk {
+            first_line: next_line,
+            text: String::new(),
+        };
         while chunk.text.len() < CHUNK_BYTES {
             match reader.read_line(&mut chunk.text) {
                 Ok(0) => break,
@@ -47,17 +57,28 @@ fn chunks(mut reader: impl BufRead) -> impl Iterator<Item = io::Result<Chunk>> {
     })
 }
 
-fn deal(chunk: &Chunk, shards: &[Mutex<Shard>], conditions: &Mutex<Conditions>) -> anyhow::Result<()> {
+fn deal(
+    chunk: &Chunk,
+    shards: &[Mutex<Shard>],
+    conditions: &Mutex<Conditions>,
+) -> anyhow::Result<()> {
     let numbered = (chunk.first_line..).zip(chunk.text.lines());
     for (number, text) in numbered.filter(|(_, text)| !text.trim().is_empty()) {
         let line: Line = serde_json::from_str(text)
             .with_context(|| format!("line {number} is not in the format of docs/history.md"))?;
         match Entry::of(number, &line) {
             Some((account, entry)) => {
-                let shard = BuildHasherDefault::<DefaultHasher>::new().hash_one(account) as usize % SHARDS;
-                shards[shard].lock().unwrap_or_else(PoisonError::into_inner).add(account, entry);
+                let shard =
+                    BuildHasherDefault::<DefaultHasher>::new().hash_one(account) as usize % SHARDS;
+                shards[shard]
+                    .lock()
+                    .unwrap_or_else(PoisonError::into_inner)
+                    .add(account, entry);
             }
-            None => conditions.lock().unwrap_or_else(PoisonError::into_inner).add(number, &line),
+            None => conditions
+                .lock()
+                .unwrap_or_else(PoisonError::into_inner)
+                .add(number, &line),
         }
     }
     Ok(())

@@ -23,11 +23,19 @@ impl Shard {
     }
 
     pub fn check(mut self, conditions: &Conditions) -> Findings {
-        self.calls.sort_unstable_by_key(|(number, call)| (*number, call.start, call.line));
-        let mut names: Vec<_> = self.numbers.into_iter().map(|(name, number)| (number, name)).collect();
+        self.calls
+            .sort_unstable_by_key(|(number, call)| (*number, call.start, call.line));
+        let mut names: Vec<_> = self
+            .numbers
+            .into_iter()
+            .map(|(name, number)| (number, name))
+            .collect();
         names.sort_unstable();
         // By name, so that the violations listed do not depend on the order in which lines arrived.
-        let mut accounts: Vec<_> = names.iter().zip(self.calls.chunk_by(|a, b| a.0 == b.0)).collect();
+        let mut accounts: Vec<_> = names
+            .iter()
+            .zip(self.calls.chunk_by(|a, b| a.0 == b.0))
+            .collect();
         accounts.sort_unstable_by_key(|((_, name), _)| name);
 
         let mut findings = Findings::default();
@@ -38,8 +46,13 @@ impl Shard {
             findings.accounts += 1;
             findings.calls += calls.len() as u64;
             findings.answered += calls.iter().filter(|call| call.is_answered()).count() as u64;
-            findings.locked_accounts += u64::from(calls.iter().any(|call| call.result == Got::Locked));
-            for violation in rules::check(&Account { name, calls: &calls, conditions }) {
+            findings.locked_accounts +=
+                u64::from(calls.iter().any(|call| call.result == Got::Locked));
+            for violation in rules::check(&Account {
+                name,
+                calls: &calls,
+                conditions,
+            }) {
                 findings.add(violation);
             }
         }

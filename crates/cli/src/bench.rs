@@ -4,7 +4,9 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result};
-use hushvault_lab::bench::{self, Bench, Filling, Histories, Part, Plan, Remote, Report, Step, Workload};
+use hushvault_lab::bench::{
+    self, Bench, Filling, Histories, Part, Plan, Remote, Report, Step, Workload,
+};
 use hushvault_lab::folder::Folder;
 
 use crate::up::Shape;
@@ -50,7 +52,12 @@ struct Elsewhere {
     #[arg(long, value_name = "I/N", default_value = "0/1", requires = "remote")]
     part: String,
     /// Which of enroll, load and audit to run.
-    #[arg(long, value_delimiter = ',', default_value = "enroll,load,audit", requires = "remote")]
+    #[arg(
+        long,
+        value_delimiter = ',',
+        default_value = "enroll,load,audit",
+        requires = "remote"
+    )]
     steps: Vec<Step>,
     /// When the first phase starts, in Unix seconds. All machines of a run need the same.
     #[arg(long, value_name = "TIME", requires = "remote")]
@@ -140,9 +147,21 @@ pub struct Fill {
 
 pub fn run(args: &Args) -> Result<ExitCode> {
     let workload = Workload::read(&args.workload)?.scaled(args.rate_scale, args.account_scale)?;
-    let bench = Bench { workload, out: args.out.clone(), first_account: args.first_account };
-    std::fs::create_dir_all(&args.out).with_context(|| format!("cannot create {}", args.out.display()))?;
-    let Elsewhere { remote, site, part, steps, start_at, shards } = &args.elsewhere;
+    let bench = Bench {
+        workload,
+        out: args.out.clone(),
+        first_account: args.first_account,
+    };
+    std::fs::create_dir_all(&args.out)
+        .with_context(|| format!("cannot create {}", args.out.display()))?;
+    let Elsewhere {
+        remote,
+        site,
+        part,
+        steps,
+        start_at,
+        shards,
+    } = &args.elsewhere;
     let report = match remote {
         None => Some(run_local(&bench, &args.shape, args.dir.as_deref())?),
         Some(dir) => bench.run_remote(&Remote {
@@ -154,7 +173,10 @@ pub fn run(args: &Args) -> Result<ExitCode> {
         })?,
     };
     let Some(report) = report else {
-        println!("This machine's record is in {}. `hushvault merge` checks and reports.", args.out.display());
+        println!(
+            "This machine's record is in {}. `hushvault merge` checks and reports.",
+            args.out.display()
+        );
         return Ok(ExitCode::SUCCESS);
     };
     Ok(show(&report))
@@ -163,14 +185,27 @@ pub fn run(args: &Args) -> Result<ExitCode> {
 pub fn soak(args: &Soak) -> Result<ExitCode> {
     let Soak { out, shape, .. } = args;
     std::fs::create_dir_all(out).with_context(|| format!("cannot create {}", out.display()))?;
-    let plan = Plan { seed: args.seed, faults: args.faults, seconds: args.seconds };
-    let workload =
-        plan.workload(&shape.options(out)?.layout()?)?.scaled(args.rate_scale, args.account_scale)?;
+    let plan = Plan {
+        seed: args.seed,
+        faults: args.faults,
+        seconds: args.seconds,
+    };
+    let workload = plan
+        .workload(&shape.options(out)?.layout()?)?
+        .scaled(args.rate_scale, args.account_scale)?;
     std::fs::write(out.join("workload.toml"), workload.to_toml()?)?;
     if args.plan_only {
         return Ok(ExitCode::SUCCESS);
     }
-    Ok(show(&run_local(&Bench { workload, out: out.clone(), first_account: 0 }, shape, None)?))
+    Ok(show(&run_local(
+        &Bench {
+            workload,
+            out: out.clone(),
+            first_account: 0,
+        },
+        shape,
+        None,
+    )?))
 }
 
 fn run_local(bench: &Bench, shape: &Shape, dir: Option<&Path>) -> Result<Report> {
@@ -189,7 +224,12 @@ pub fn merge(args: &Merge) -> Result<ExitCode> {
     } else {
         Histories::Check { slack_us }
     };
-    Ok(show(&bench::merge(&args.parts, &args.out, histories, args.applied.as_deref())?))
+    Ok(show(&bench::merge(
+        &args.parts,
+        &args.out,
+        histories,
+        args.applied.as_deref(),
+    )?))
 }
 
 pub fn fill(args: Fill) -> Result<ExitCode> {
@@ -200,12 +240,18 @@ pub fn fill(args: Fill) -> Result<ExitCode> {
         records: args.records.unwrap_or(args.accounts),
         mistyped: args.mistyped,
         locked: args.locked,
-        boxes: args.boxes.unwrap_or((0..folder.layout()?.boxes.len()).collect()),
+        boxes: args
+            .boxes
+            .unwrap_or((0..folder.layout()?.boxes.len()).collect()),
     };
     filling.run(&folder).map(|()| ExitCode::SUCCESS)
 }
 
 fn show(report: &Report) -> ExitCode {
     println!("{report}");
-    if report.found_violations() { ExitCode::FAILURE } else { ExitCode::SUCCESS }
+    if report.found_violations() {
+        ExitCode::FAILURE
+    } else {
+        ExitCode::SUCCESS
+    }
 }

@@ -86,13 +86,19 @@ pub async fn found(args: Found) -> Result<ExitCode> {
         (Some(dir), _) => {
             let folder = Folder::at(&dir)?;
             let fleet = folder.found().await?.fleet;
-            println!("founded fleet {fleet}; clients need {}", folder.fleet_path().display());
+            println!(
+                "founded fleet {fleet}; clients need {}",
+                folder.fleet_path().display()
+            );
             Ok(report(folder.ceremony()?.open(Ceremony::PATIENCE).await?))
         }
         (_, Some(parts)) => {
             let file = parts.found().await?;
             files::publish(&parts.out, &file)?;
-            println!("founded fleet {}; the custodians now open it with `hushvault reopen`", file.fleet);
+            println!(
+                "founded fleet {}; the custodians now open it with `hushvault reopen`",
+                file.fleet
+            );
             Ok(ExitCode::SUCCESS)
         }
         _ => bail!("give --dir, or --charter, --admin, --site and --out"),
@@ -102,24 +108,52 @@ pub async fn found(args: Found) -> Result<ExitCode> {
 impl FoundParts {
     async fn found(&self) -> Result<FleetFile> {
         let gateways = |urls: Vec<String>| urls.iter().map(|url| self.gateway(url)).collect();
-        let sites = split_sites(&self.sites).into_iter().map(gateways).collect::<Result<_>>()?;
-        let nearest = self.nearest.as_deref().map(|url| self.gateway(url)).transpose()?;
-        let roots = self.gateway_roots.as_ref().map(std::fs::read_to_string).transpose();
+        let sites = split_sites(&self.sites)
+            .into_iter()
+            .map(gateways)
+            .collect::<Result<_>>()?;
+        let nearest = self
+            .nearest
+            .as_deref()
+            .map(|url| self.gateway(url))
+            .transpose()?;
+        let roots = self
+            .gateway_roots
+            .as_ref()
+            .map(std::fs::read_to_string)
+            .transpose();
         let gateway_roots = roots.context("cannot read --gateway-roots")?;
-        let file =
-            ceremony::found(&files::read(&self.charter)?, &Admin(self.admin.clone()), sites, None).await?;
-        Ok(FleetFile { nearest, gateway_roots, ..file })
+        let file = ceremony::found(
+            &files::read(&self.charter)?,
+            &Admin(self.admin.clone()),
+            sites,
+            None,
+        )
+        .await?;
+        Ok(FleetFile {
+            nearest,
+            gateway_roots,
+            ..file
+        })
     }
 
     fn gateway(&self, url: &str) -> Result<Gateway> {
-        let address = url.strip_prefix("https://").or(url.strip_prefix("http://")).unwrap_or_default();
+        let address = url
+            .strip_prefix("https://")
+            .or(url.strip_prefix("http://"))
+            .unwrap_or_default();
         ensure!(
             !address.is_empty() && !address.contains('/'),
             "`{url}` is no gateway's URL; write one such as https://eu1.vault.example, with no path"
         );
-        let with_port = address.rsplit_once(':').filter(|(_, port)| port.parse::<u16>().is_ok());
+        let with_port = address
+            .rsplit_once(':')
+            .filter(|(_, port)| port.parse::<u16>().is_ok());
         let host = with_port.map_or(address, |(host, _)| host);
-        Ok(Gateway { url: url.into(), datagrams: self.datagram_port.map(|port| format!("{host}:{port}")) })
+        Ok(Gateway {
+            url: url.into(),
+            datagrams: self.datagram_port.map(|port| format!("{host}:{port}")),
+        })
     }
 }
 
@@ -131,7 +165,11 @@ pub async fn reopen(args: Reopen) -> Result<ExitCode> {
             charter: files::read(&parts.charter)?,
             admins: admins(&parts.fleet, &parts.admins)?,
             without: Default::default(),
-            custodians: parts.custodians.iter().map(|file| files::read(file)).collect::<Result<_>>()?,
+            custodians: parts
+                .custodians
+                .iter()
+                .map(|file| files::read(file))
+                .collect::<Result<_>>()?,
         },
         _ => bail!("give --dir, or --fleet, --charter, --admins and --custodians"),
     };

@@ -17,7 +17,15 @@ pub struct Args {
 
 pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
     let findings = check::file(&args.history)?;
-    let text = if args.json { serde_json::to_string(&findings)? } else { findings.to_string() };
+    let text = if args.json {
+        serde_json::to_string(&findings)?
+    } else {
+        findings.to_string()
+    };
     writeln!(std::io::stdout(), "{text}")?;
-    Ok(if findings.violations.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    Ok(if findings.violations.is_empty() {
+        ExitCode::SUCCESS
+    } else {
+        ExitCode::FAILURE
+    })
 }

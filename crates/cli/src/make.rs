@@ -106,7 +106,8 @@ fn charter(args: Charter) -> Result<()> {
     let chips = |site: &String| site.split(',').map(public_key).collect();
     let sites: Vec<Vec<PublicKey>> = args.sites.iter().map(chips).collect::<Result<_>>()?;
     let (issuers, stretching) = (args.issuers.try_into()?, args.cost.stretching());
-    let mut charter = ceremony::charter(&sites, args.custodians, args.threshold, issuers, stretching)?;
+    let mut charter =
+        ceremony::charter(&sites, args.custodians, args.threshold, issuers, stretching)?;
     charter.tpm = args.tpm.read()?;
     (charter.allowance, charter.deletions) = (args.allowance, args.deletions);
     files::publish(&args.file, &charter)
@@ -115,23 +116,38 @@ fn charter(args: Charter) -> Result<()> {
 pub fn lay_out(args: &LayOut) -> Result<ExitCode> {
     let (boxes, mut gateways) = (split_sites(&args.sites), split_sites(&args.gateways));
     if gateways.is_empty() {
-        gateways = boxes.iter().map(|hosts| hosts.iter().take(1).cloned().collect()).collect();
+        gateways = boxes
+            .iter()
+            .map(|hosts| hosts.iter().take(1).cloned().collect())
+            .collect();
     }
     let layout = Layout::of_hosts(&boxes, &gateways, args.port)?;
     let folder = Folder::at(&args.dir)?;
     folder.lay_out(&layout, args.cost.stretching())?;
     for member in layout.members() {
-        println!("copy {} to {}", folder.home_of(member).display(), layout.place(member).host);
+        println!(
+            "copy {} to {}",
+            folder.home_of(member).display(),
+            layout.place(member).host
+        );
     }
     println!("run in each copy: hushvault-box --config config.toml, or hushvault-gateway likewise");
-    println!("then run here:    hushvault found --dir {}", args.dir.display());
+    println!(
+        "then run here:    hushvault found --dir {}",
+        args.dir.display()
+    );
     Ok(ExitCode::SUCCESS)
 }
 
 pub fn split_sites(sites: &[String]) -> Vec<Vec<String>> {
     sites
         .iter()
-        .map(|site| site.split(',').filter(|name| !name.is_empty()).map(Into::into).collect())
+        .map(|site| {
+            site.split(',')
+                .filter(|name| !name.is_empty())
+                .map(Into::into)
+                .collect()
+        })
         .collect()
 }
 

@@ -33,6 +33,10 @@ pub fn token(args: Token) -> Result<ExitCode> {
 
 pub fn batch(args: &Args) -> Result<ExitCode> {
     let runtime = tokio::runtime::Runtime::new()?;
-    Batch::new(&Folder::at(&args.dir)?)?.run(runtime.handle().clone(), io::stdin(), io::stdout().lock())?;
+    Batch::new(&Folder::at(&args.dir)?)?.run(
+        runtime.handle().clone(),
+        io::stdin(),
+        io::stdout().lock(),
+    )?;
     Ok(ExitCode::SUCCESS)
 }

@@ -69,21 +69,54 @@ pub async fn run(command: Command) -> Result<ExitCode> {
 
 async fn status(boxes: &Boxes, json: bool) -> Result<ExitCode> {
     let standing = boxes.meet().await?.look().await;
-    println!("{}", if json { serde_json::to_string(&standing)? } else { standing.to_string() });
-    Ok(if standing.spare >= 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    println!(
+        "{}",
+        if json {
+            serde_json::to_string(&standing)?
+        } else {
+            standing.to_string()
+        }
+    );
+    Ok(if standing.spare >= 0 {
+        ExitCode::SUCCESS
+    } else {
+        ExitCode::FAILURE
+    })
 }
 
 async fn restart(args: &RestartArgs) -> Result<ExitCode> {
     let operator = args.boxes.meet().await?;
     let size = operator.admins.ports.len();
-    ensure!(args.only.iter().chain(&args.skip).all(|seat| *seat < size), "the seats are 0 to {}", size - 1);
-    let (margin, patience) = (args.margin.unwrap_or((size - 1) / 4), Duration::from_secs(args.patience));
-    let restart = Restart { operator: &operator, margin, patience };
-    let seats = if args.only.is_empty() { (0..size).collect() } else { args.only.clone() };
+    ensure!(
+        args.only.iter().chain(&args.skip).all(|seat| *seat < size),
+        "the seats are 0 to {}",
+        size - 1
+    );
+    let (margin, patience) = (
+        args.margin.unwrap_or((size - 1) / 4),
+        Duration::from_secs(args.patience),
+    );
+    let restart = Restart {
+        operator: &operator,
+        margin,
+        patience,
+    };
+    let seats = if args.only.is_empty() {
+        (0..size).collect()
+    } else {
+        args.only.clone()
+    };
     for seat in seats.into_iter().filter(|seat| !args.skip.contains(seat)) {
         let started = Instant::now();
-        restart.one(seat, || args.restart_box(seat, &operator.admins.ports[seat])).await?;
-        println!("box {seat} is back after {:.1} s", started.elapsed().as_secs_f32());
+        restart
+            .one(seat, || {
+                args.restart_box(seat, &operator.admins.ports[seat])
+            })
+            .await?;
+        println!(
+            "box {seat} is back after {:.1} s",
+            started.elapsed().as_secs_f32()
+        );
     }
     Ok(ExitCode::SUCCESS)
 }
@@ -103,7 +136,10 @@ impl Boxes {
 
 pub fn admins(fleet_file: &Path, addresses: &[String]) -> Result<Admins> {
     let file: FleetFile = files::read(fleet_file).context("give the fleet's file with --fleet")?;
-    Ok(Admins { fleet: file.fleet, ports: addresses.iter().cloned().map(Admin).collect() })
+    Ok(Admins {
+        fleet: file.fleet,
+        ports: addresses.iter().cloned().map(Admin).collect(),
+    })
 }
 
 impl RestartArgs {
@@ -112,11 +148,21 @@ impl RestartArgs {
             let dir = self.boxes.dir.as_ref().context("give --command")?;
             return local::ask_restart(&Folder::at(dir)?, seat);
         };
-        let host = address.rsplit_once(':').map_or(&**address, |(host, _)| host).trim_matches(['[', ']']);
+        let host = address
+            .rsplit_once(':')
+            .map_or(&**address, |(host, _)| host)
+            .trim_matches(['[', ']']);
         let mut shell = process::Command::new("sh");
-        shell.args(["-c", command]).env("SEAT", seat.to_string()).env("HOST", host).stdin(Stdio::null());
+        shell
+            .args(["-c", command])
+            .env("SEAT", seat.to_string())
+            .env("HOST", host)
+            .stdin(Stdio::null());
         let ended = shell.status().context("cannot run sh")?;
-        ensure!(ended.success(), "the command for box {seat} failed ({ended}), so nothing more is restarted");
+        ensure!(
+            ended.success(),
+            "the command for box {seat} failed ({ended}), so nothing more is restarted"
+        );
         Ok(())
     }
 }

@@ -162,15 +162,29 @@ pub enum StatementCommand {
 #[tokio::main(flavor = "current_thread")]
 pub async fn order(command: OrderCommand) -> Result<ExitCode> {
     match command {
-        OrderCommand::Propose { boxes, out, proposal } => {
+        OrderCommand::Propose {
+            boxes,
+            out,
+            proposal,
+        } => {
             publish(&out, &propose(&boxes.admins()?, proposal).await?)?;
         }
         OrderCommand::Inspect { file } => print!("{}", Words(&files::read::<OrderFile>(&file)?)),
-        OrderCommand::Sign { key, fleet, since, file } => {
+        OrderCommand::Sign {
+            key,
+            fleet,
+            since,
+            file,
+        } => {
             let mut order: OrderFile = files::read(&file)?;
             let ours = files::read::<FleetFile>(&fleet)?.fleet;
-            ensure!(order.fleet() == ours, "the order is for another fleet; do not sign it");
-            since.iter().try_for_each(|statement| order.check_against(files::read(statement)?))?;
+            ensure!(
+                order.fleet() == ours,
+                "the order is for another fleet; do not sign it"
+            );
+            since
+                .iter()
+                .try_for_each(|statement| order.check_against(files::read(statement)?))?;
             order.sign(&files::read(&key)?);
             publish(&file, &order)?;
         }
@@ -188,18 +202,29 @@ pub async fn order(command: OrderCommand) -> Result<ExitCode> {
 async fn propose(admins: &Admins, proposal: Proposal) -> Result<OrderFile> {
     let change = match proposal {
         Proposal::Reopen { after, without } => {
-            return OrderFile::propose_reopening(admins, read_all(&after)?, &without.into_iter().collect())
-                .await;
+            return OrderFile::propose_reopening(
+                admins,
+                read_all(&after)?,
+                &without.into_iter().collect(),
+            )
+            .await;
         }
         Proposal::NewChip { seat, chip } => Provision::NewChip { seat, chip },
-        Proposal::Custodians { keys, threshold } => Provision::Custodians { custodians: keys, threshold },
-        Proposal::Issuers { keys } => Provision::Issuers { issuers: keys.try_into()? },
-        Proposal::Releases { releases, least_version } => {
-            Provision::Releases(crate::tpm::approvals(releases, least_version))
-        }
+        Proposal::Custodians { keys, threshold } => Provision::Custodians {
+            custodians: keys,
+            threshold,
+        },
+        Proposal::Issuers { keys } => Provision::Issuers {
+            issuers: keys.try_into()?,
+        },
+        Proposal::Releases {
+            releases,
+            least_version,
+        } => Provision::Releases(crate::tpm::approvals(releases, least_version)),
         Proposal::FleetFile { like } => {
             let file: FleetFile = files::read(&like)?;
-            Client::allowing_test_fleets(file.clone(), System).context("no client could use this file")?;
+            Client::allowing_test_fleets(file.clone(), System)
+                .context("no client could use this file")?;
             Provision::FleetFile(Edition::of(file))
         }
         Proposal::TopUp { guesses } => Provision::TopUp { guesses },
@@ -222,18 +247,33 @@ fn read_all(paths: &[PathBuf]) -> Result<Vec<OrderFile>> {
 pub async fn statement(command: StatementCommand) -> Result<ExitCode> {
     match command {
         StatementCommand::Fetch { admin, nonce, file } => {
-            let signed = Admin(admin).statement(&nonce).await.context("the box gave no statement")?;
+            let signed = Admin(admin)
+                .statement(&nonce)
+                .await
+                .context("the box gave no statement")?;
             files::publish(&file, &signed)?;
         }
         StatementCommand::Verify { fleet, nonce, file } => {
             let statement = vouch_for(&fleet, files::read(&file)?)?;
             let fresh = nonce.is_none_or(|nonce| nonce == statement.nonce);
-            ensure!(fresh, "the statement is genuine but has another nonce, so it may be old");
+            ensure!(
+                fresh,
+                "the statement is genuine but has another nonce, so it may be old"
+            );
             print!("{}", Words(&statement));
             let serial = files::read::<FleetFile>(&fleet)?.serial;
-            let but = if serial == 0 { " but its addresses, which only say where to look" } else { "" };
+            let but = if serial == 0 {
+                " but its addresses, which only say where to look"
+            } else {
+                ""
+            };
             println!("It vouches for all of the fleet file{but}.");
-            if let Some((latest, _)) = statement.in_force.editions().next_back().filter(|it| it.0 > serial) {
+            if let Some((latest, _)) = statement
+                .in_force
+                .editions()
+                .next_back()
+                .filter(|it| it.0 > serial)
+            {
                 println!(
                     "Amendment {latest} has replaced that file. Ship the one from `hushvault fleet-file`."
                 );
@@ -245,10 +285,17 @@ pub async fn statement(command: StatementCommand) -> Result<ExitCode> {
 
 #[tokio::main(flavor = "current_thread")]
 pub async fn fleet_file(args: FleetFileArgs) -> Result<ExitCode> {
-    let signed = Admin(args.admin).fleet_file().await.context("the box gave no fleet file")?;
-    let file = signed.verify(&files::read(&args.fleet)?).context("the box's fleet file is no good")?;
+    let signed = Admin(args.admin)
+        .fleet_file()
+        .await
+        .context("the box gave no fleet file")?;
+    let file = signed
+        .verify(&files::read(&args.fleet)?)
+        .context("the box's fleet file is no good")?;
     files::publish(&args.out, &signed)?;
-    args.plain.iter().try_for_each(|plain| files::publish(plain, &file))?;
+    args.plain
+        .iter()
+        .try_for_each(|plain| files::publish(plain, &file))?;
     println!(
         "this is the fleet file of amendment {}; copy {} to every gateway",
         file.serial,

@@ -7,7 +7,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use hushvault_client::transport::System;
-use hushvault_client::{Account, AccountId, BackupKey, BadAccount, Client, Options, Outcome, Password};
+use hushvault_client::{
+    Account, AccountId, BackupKey, BadAccount, Client, Options, Outcome, Password,
+};
 use hushvault_lab::folder::Folder;
 use zeroize::Zeroizing;
 
@@ -85,13 +87,17 @@ pub struct ResetArgs {
 
 pub fn enroll(args @ EnrollArgs { person, .. }: &EnrollArgs) -> Result<ExitCode> {
     let key = args.key()?;
-    let enroll = async |account: &mut Account| Ok(account.enroll(person.chosen("Password")?, &key).await);
+    let enroll =
+        async |account: &mut Account| Ok(account.enroll(person.chosen("Password")?, &key).await);
     args.report(&person.call(enroll)?, &key)
 }
 
 pub fn replace_key(args @ EnrollArgs { person, .. }: &EnrollArgs) -> Result<ExitCode> {
     let key = args.key()?;
-    args.report(&person.call(async |account| Ok(account.replace_key(person.password()?, &key).await))?, &key)
+    args.report(
+        &person.call(async |account| Ok(account.replace_key(person.password()?, &key).await))?,
+        &key,
+    )
 }
 
 pub fn change_password(person: &Args) -> Result<ExitCode> {
@@ -99,7 +105,9 @@ pub fn change_password(person: &Args) -> Result<ExitCode> {
         let current = person.password()?;
         let new = if person.password_stdin {
             let Some(new) = next_line(std::io::stdin().lock())? else {
-                return Ok(Outcome::Invalid { reason: NO_SECOND_LINE.into() });
+                return Ok(Outcome::Invalid {
+                    reason: NO_SECOND_LINE.into(),
+                });
             };
             new
         } else {
@@ -112,52 +120,85 @@ pub fn change_password(person: &Args) -> Result<ExitCode> {
 
 pub fn reset_password(ResetArgs { person, key_file }: &ResetArgs) -> Result<ExitCode> {
     let key = read_key(key_file)?;
-    let reset =
-        async |account: &mut Account| Ok(account.reset_password(&key, person.chosen("New password")?).await);
+    let reset = async |account: &mut Account| {
+        Ok(account
+            .reset_password(&key, person.chosen("New password")?)
+            .await)
+    };
     person.report(&person.call(reset)?, None)
 }
 
 pub fn erase(person: &Args) -> Result<ExitCode> {
-    person.report(&person.call(async |account| Ok(account.erase(person.password()?).await))?, None)
+    person.report(
+        &person.call(async |account| Ok(account.erase(person.password()?).await))?,
+        None,
+    )
 }
 
 pub fn delete(person: &Args) -> Result<ExitCode> {
-    person.report(&person.call(async |account| Ok(account.delete().await))?, None)
+    person.report(
+        &person.call(async |account| Ok(account.delete().await))?,
+        None,
+    )
 }
 
 pub fn recover(person: &Args) -> Result<ExitCode> {
     let outcome = person.call(async |account| Ok(account.recover(person.password()?).await))?;
-    person.report(&outcome, if let Outcome::Key { key, .. } = &outcome { Some(key) } else { None })
+    person.report(
+        &outcome,
+        if let Outcome::Key { key, .. } = &outcome {
+            Some(key)
+        } else {
+            None
+        },
+    )
 }
 
 pub fn status(person: &Args) -> Result<ExitCode> {
-    person.report(&person.call(async |account| Ok(account.status().await))?, None)
+    person.report(
+        &person.call(async |account| Ok(account.status().await))?,
+        None,
+    )
 }
 
 impl EnrollArgs {
     fn key(&self) -> Result<BackupKey> {
-        self.key_file.as_deref().map_or_else(|| Ok(BackupKey::new(rand::random())), read_key)
+        self.key_file
+            .as_deref()
+            .map_or_else(|| Ok(BackupKey::new(rand::random())), read_key)
     }
 
     fn report(&self, outcome: &Outcome, key: &BackupKey) -> Result<ExitCode> {
-        let may_be_stored = matches!(outcome, Outcome::Enrolled | Outcome::Changed | Outcome::Unknown { .. });
-        self.person.report(outcome, (self.key_file.is_none() && may_be_stored).then_some(key))
+        let may_be_stored = matches!(
+            outcome,
+            Outcome::Enrolled | Outcome::Changed | Outcome::Unknown { .. }
+        );
+        self.person.report(
+            outcome,
+            (self.key_file.is_none() && may_be_stored).then_some(key),
+        )
     }
 }
 
 impl Args {
     /// Credentials that are no good end the command before it asks for a password.
     fn call(&self, call: impl AsyncFnOnce(&mut Account) -> Result<Outcome>) -> Result<Outcome> {
-        let (client, credentials) = (self.client()?, self.token.parse().map_err(BadAccount::Token));
-        let mut account =
-            match credentials.and_then(|it| client.account(self.account.as_str(), it, self.options())) {
-                Ok(account) => account,
-                Err(bad) => return Ok(bad.into()),
-            };
+        let (client, credentials) = (
+            self.client()?,
+            self.token.parse().map_err(BadAccount::Token),
+        );
+        let mut account = match credentials
+            .and_then(|it| client.account(self.account.as_str(), it, self.options()))
+        {
+            Ok(account) => account,
+            Err(bad) => return Ok(bad.into()),
+        };
         if !self.json {
             account.on_obstacle(|obstacle| eprintln!("Still trying, though {obstacle}."));
         }
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let runtime = tokio::runtime::Builder::new_current_thread()
+            .enable_all()
+            .build()?;
         let outcome = runtime.block_on(call(&mut account));
         // A name lookup that hangs must not outlast the deadline.
         runtime.shutdown_background();
@@ -166,17 +207,27 @@ impl Args {
 
     fn client(&self) -> Result<Client> {
         let path = self.fleet.display();
-        let json =
-            std::fs::read(&self.fleet).with_context(|| format!("cannot read the fleet file {path}"))?;
-        let fleet = serde_json::from_slice(&json).with_context(|| format!("{path} is not a fleet.json"))?;
+        let json = std::fs::read(&self.fleet)
+            .with_context(|| format!("cannot read the fleet file {path}"))?;
+        let fleet =
+            serde_json::from_slice(&json).with_context(|| format!("{path} is not a fleet.json"))?;
         // A file that still lies in its lab folder, beside every key of its fleet, is no app's.
         let in_its_folder = Folder::at(self.fleet.with_file_name(".").as_path())?.is_laid_out();
-        Ok(if in_its_folder { Client::allowing_test_fleets(fleet, System) } else { Client::new(fleet) }?)
+        Ok(if in_its_folder {
+            Client::allowing_test_fleets(fleet, System)
+        } else {
+            Client::new(fleet)
+        }?)
     }
 
     fn options(&self) -> Options {
         let deadline = Duration::from_millis(self.deadline_ms);
-        Options { site: self.site, deadline, https_only: self.https_only, ..Options::default() }
+        Options {
+            site: self.site,
+            deadline,
+            https_only: self.https_only,
+            ..Options::default()
+        }
     }
 
     fn password(&self) -> Result<Password> {
@@ -191,8 +242,14 @@ impl Args {
         if self.password_stdin {
             return self.password();
         }
-        let (password, again) = (prompt(&format!("{name}: "))?, prompt(&format!("{name} again: "))?);
-        ensure!(again.expose() == password.expose(), "the two passwords differ, so nothing was stored");
+        let (password, again) = (
+            prompt(&format!("{name}: "))?,
+            prompt(&format!("{name} again: "))?,
+        );
+        ensure!(
+            again.expose() == password.expose(),
+            "the two passwords differ, so nothing was stored"
+        );
         Ok(password)
     }
 
@@ -217,8 +274,9 @@ impl Args {
 }
 
 fn prompt(question: &str) -> Result<Password> {
-    let typed = rpassword::prompt_password(question)
-        .context("cannot ask for the password on a terminal; pipe it in and add --password-stdin")?;
+    let typed = rpassword::prompt_password(question).context(
+        "cannot ask for the password on a terminal; pipe it in and add --password-stdin",
+    )?;
     Ok(Password::new(&Zeroizing::new(typed)))
 }
 
@@ -229,13 +287,16 @@ fn next_line(input: impl BufRead) -> Result<Option<Password>> {
         .take(MAX_PASSWORD_BYTES as u64)
         .read_line(&mut line)
         .context("cannot read the password as UTF-8")?;
-    ensure!(line.len() < MAX_PASSWORD_BYTES, "the password must be shorter than {MAX_PASSWORD_BYTES} bytes");
+    ensure!(
+        line.len() < MAX_PASSWORD_BYTES,
+        "the password must be shorter than {MAX_PASSWORD_BYTES} bytes"
+    );
     Ok((!line.is_empty()).then(|| Password::new(line.trim_end_matches(['\r', '\n']))))
 }
 
 fn read_key(path: &Path) -> Result<BackupKey> {
-    let bytes =
-        std::fs::read(path).with_context(|| format!("cannot read the key file {}", path.display()))?;
+    let bytes = std::fs::read(path)
+        .with_context(|| format!("cannot read the key file {}", path.display()))?;
     parse_key(&Zeroizing::new(bytes))
         .with_context(|| format!("{} must hold 64 hex digits or 32 bytes", path.display()))
 }
@@ -244,7 +305,12 @@ fn parse_key(bytes: &[u8]) -> Option<BackupKey> {
     let text = bytes.trim_ascii();
     // Text that is all hex digits is never taken as raw bytes: 32 digits are half a key.
     let is_hex = text.iter().all(u8::is_ascii_hexdigit);
-    if is_hex { hex::FromHex::from_hex(text).ok() } else { bytes.try_into().ok() }.map(BackupKey::new)
+    if is_hex {
+        hex::FromHex::from_hex(text).ok()
+    } else {
+        bytes.try_into().ok()
+    }
+    .map(BackupKey::new)
 }
 
 #[cfg(test)]
@@ -254,7 +320,10 @@ mod tests {
     #[test]
     fn a_piped_password_loses_its_line_ending_and_nothing_else() {
         for input in [" plum tree ", " plum tree \n", " plum tree \r\nnext line"] {
-            assert_eq!(next_line(input.as_bytes()).unwrap().unwrap().expose(), " plum tree ");
+            assert_eq!(
+                next_line(input.as_bytes()).unwrap().unwrap().expose(),
+                " plum tree "
+            );
         }
         assert!(next_line(&b""[..]).unwrap().is_none());
         assert!(next_line("x".repeat(5000).as_bytes()).is_err());
@@ -262,7 +331,12 @@ mod tests {
 
     #[test]
     fn a_key_file_holds_a_whole_key_in_hex_or_raw() {
-        assert_eq!(parse_key(format!("{}\n", "f0".repeat(32)).as_bytes()).unwrap().expose(), &[0xf0; 32]);
+        assert_eq!(
+            parse_key(format!("{}\n", "f0".repeat(32)).as_bytes())
+                .unwrap()
+                .expose(),
+            &[0xf0; 32]
+        );
         assert_eq!(parse_key(&[0xf0; 32]).unwrap().expose(), &[0xf0; 32]);
         assert!(parse_key("f0".repeat(16).as_bytes()).is_none());
         assert!(parse_key(b"").is_none());

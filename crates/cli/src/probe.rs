@@ -37,11 +37,18 @@ pub struct Args {
 
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(args: Args) -> Result<ExitCode> {
-    let [every, deadline] = [args.every_ms, args.deadline_ms].map(|ms| Duration::from_millis(ms.into()));
-    let prober = Prober::new(&files::read(&args.fleet)?, &args.name, args.credentials, deadline)?;
+    let [every, deadline] =
+        [args.every_ms, args.deadline_ms].map(|ms| Duration::from_millis(ms.into()));
+    let prober = Prober::new(
+        &files::read(&args.fleet)?,
+        &args.name,
+        args.credentials,
+        deadline,
+    )?;
     if let Some(address) = args.listen {
-        let listener =
-            TcpListener::bind(address).await.with_context(|| format!("cannot listen on {address}"))?;
+        let listener = TcpListener::bind(address)
+            .await
+            .with_context(|| format!("cannot listen on {address}"))?;
         prober.run(every, listener).await;
     } else {
         prober.enroll().await?;

@@ -32,14 +32,20 @@ pub struct Args {
 
 pub fn run(args: &Args) -> ExitCode {
     name_the_seed_on_panic();
-    let options =
-        Options { boxes: args.boxes.into(), amendments: args.amendments, load: args.load, trace: args.trace };
+    let options = Options {
+        boxes: args.boxes.into(),
+        amendments: args.amendments,
+        load: args.load,
+        trace: args.trace,
+    };
     let totals = match args.seed {
         Some(seed) => simulate::seed(seed, options),
         None => simulate::seeds(args.from..args.from.saturating_add(args.seeds), options),
     };
     println!("{totals}");
-    let Some(failure) = totals.failures.first() else { return ExitCode::SUCCESS };
+    let Some(failure) = totals.failures.first() else {
+        return ExitCode::SUCCESS;
+    };
     let amendments = if args.amendments { " --amendments" } else { "" };
     let load = if args.load { " --load" } else { "" };
     eprintln!(

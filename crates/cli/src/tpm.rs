@@ -44,9 +44,13 @@ pub struct Terms {
 impl Terms {
     /// `None` if no maker was given.
     pub fn read(self) -> Result<Option<TpmTerms>> {
-        let read = |path| std::fs::read_to_string(path).with_context(|| format!("cannot read {path:?}"));
+        let read =
+            |path| std::fs::read_to_string(path).with_context(|| format!("cannot read {path:?}"));
         let makers: Vec<_> = self.makers.iter().map(read).collect::<Result<_>>()?;
-        Ok((!makers.is_empty()).then(|| TpmTerms { makers, approvals: approvals(self.releases, None) }))
+        Ok((!makers.is_empty()).then(|| TpmTerms {
+            makers,
+            approvals: approvals(self.releases, None),
+        }))
     }
 }
 
@@ -55,7 +59,14 @@ pub async fn run(command: Command) -> Result<ExitCode> {
     match command {
         Command::Measure { program } => println!("{}", measure(&program)?),
         Command::Attest { admin, terms } => {
-            println!("{}", attest(&Admin(admin), &terms.read()?.context("name the TPM's maker")?).await?);
+            println!(
+                "{}",
+                attest(
+                    &Admin(admin),
+                    &terms.read()?.context("name the TPM's maker")?
+                )
+                .await?
+            );
         }
         Command::Boot { tpm, command } => {
             let (program, arguments) = command.split_first().context("name a program to boot")?;
@@ -68,7 +79,10 @@ pub async fn run(command: Command) -> Result<ExitCode> {
 /// Unless it is given, the least version is the lowest of theirs.
 pub fn approvals(releases: Vec<Release>, least_version: Option<u32>) -> Approvals {
     let lowest = releases.iter().map(|release| release.version).min();
-    Approvals { least_version: least_version.or(lowest).unwrap_or_default(), releases }
+    Approvals {
+        least_version: least_version.or(lowest).unwrap_or_default(),
+        releases,
+    }
 }
 
 pub fn release(text: &str) -> Result<Release> {

@@ -71,7 +71,11 @@ pub struct Cost {
 
 impl Cost {
     pub fn stretching(&self) -> Stretching {
-        if self.cheap_stretching { Stretching::CHEAP } else { Stretching::STANDARD }
+        if self.cheap_stretching {
+            Stretching::CHEAP
+        } else {
+            Stretching::STANDARD
+        }
     }
 }
 
@@ -107,7 +111,9 @@ pub async fn demo() -> Result<ExitCode> {
 }
 
 pub fn tethered(args: &Tethered) -> Result<ExitCode> {
-    let [program, arguments @ ..] = &args.command[..] else { bail!("name a command to run") };
+    let [program, arguments @ ..] = &args.command[..] else {
+        bail!("name a command to run")
+    };
     let mut command = Command::new(program);
     command.args(arguments);
     match local::run_tethered(args.parent, command)? {}
@@ -115,7 +121,10 @@ pub fn tethered(args: &Tethered) -> Result<ExitCode> {
 
 /// SIGINT or SIGTERM drops `work`, and with it any fleet that it holds.
 async fn until_stopped(work: impl Future<Output = Result<()>>) -> Result<ExitCode> {
-    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    let (mut interrupt, mut terminate) = (
+        signal(SignalKind::interrupt())?,
+        signal(SignalKind::terminate())?,
+    );
     tokio::select! {
         biased;
         _ = interrupt.recv() => {}

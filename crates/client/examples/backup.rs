@@ -21,9 +21,15 @@ async fn main() -> Result<()> {
     let phone = || anyhow::Ok(client.account(name, credentials.parse()?, Options::default())?);
 
     let upload = back_up(phone()?, "plum-tree-41", CHATS.as_bytes()).await?;
-    println!("The old phone uploads {} encrypted bytes, and is lost.", upload.len());
+    println!(
+        "The old phone uploads {} encrypted bytes, and is lost.",
+        upload.len()
+    );
     let chats = restore(phone()?, ["plum-tree-14", "plum-tree-41"], &upload).await?;
-    println!("The new phone has the chats back:\n{}", String::from_utf8(chats)?);
+    println!(
+        "The new phone has the chats back:\n{}",
+        String::from_utf8(chats)?
+    );
     Ok(())
 }
 
@@ -46,7 +52,9 @@ pub async fn restore(
     typed: impl IntoIterator<Item = &str>,
     download: &[u8],
 ) -> Result<Vec<u8>> {
-    let (nonce, sealed) = download.split_first_chunk::<NONCE_LEN>().context("the backup is cut short")?;
+    let (nonce, sealed) = download
+        .split_first_chunk::<NONCE_LEN>()
+        .context("the backup is cut short")?;
     account.on_obstacle(|obstacle| println!("Still trying, though {obstacle}."));
     // A real app does this while the person types, and drops it if they are done first.
     account.prepare().await;
@@ -54,8 +62,11 @@ pub async fn restore(
         match account.recover(Password::new(password)).await {
             Outcome::Key { key, .. } => {
                 let mut sealed = sealed.to_vec();
-                let chats = cipher(&key)?.open_in_place(Nonce::from(nonce), Aad::empty(), &mut sealed);
-                return Ok(chats.map_err(|_| anyhow!("the backup is damaged, or has another key"))?.to_vec());
+                let chats =
+                    cipher(&key)?.open_in_place(Nonce::from(nonce), Aad::empty(), &mut sealed);
+                return Ok(chats
+                    .map_err(|_| anyhow!("the backup is damaged, or has another key"))?
+                    .to_vec());
             }
             wrong @ Outcome::Wrong { guesses_left: 1.. } => println!("{wrong}"),
             other => bail!("{other}"),

@@ -21,21 +21,33 @@ fn main() -> Result<()> {
     let [_, fleet, key, passes, account] = &std::env::args().collect::<Vec<_>>()[..] else {
         bail!("usage: issue_token FLEET.json ISSUER.key PASSES.json ACCOUNT");
     };
-    println!("{}", issue(fleet.as_ref(), key.as_ref(), passes.as_ref(), account)?);
+    println!(
+        "{}",
+        issue(fleet.as_ref(), key.as_ref(), passes.as_ref(), account)?
+    );
     Ok(())
 }
 
 /// The credentials, as the one word that an app parses.
 pub fn issue(fleet: &Path, key: &Path, passes: &Path, account: &str) -> Result<String> {
     let expiry = get_current_timestamp() + LIFETIME_SECONDS;
-    Ok(format!("{}~{}", pass(passes, expiry)?, token(fleet, key, account, expiry)?))
+    Ok(format!(
+        "{}~{}",
+        pass(passes, expiry)?,
+        token(fleet, key, account, expiry)?
+    ))
 }
 
 /// For gateways: a pass that names no account, and its key.
 fn pass(passes: &Path, expiry: u64) -> Result<String> {
     let secrets = read(passes)?;
-    let newest = secrets.as_array().and_then(|secrets| secrets.last()?.as_str());
-    let secret = hmac::Key::new(hmac::HMAC_SHA256, &hex::decode(newest.context("no secret for passes")?)?);
+    let newest = secrets
+        .as_array()
+        .and_then(|secrets| secrets.last()?.as_str());
+    let secret = hmac::Key::new(
+        hmac::HMAC_SHA256,
+        &hex::decode(newest.context("no secret for passes")?)?,
+    );
     let minutes = u32::try_from(expiry.div_ceil(60))?;
     let pass = [&minutes.to_be_bytes()[..], &rand::random::<[u8; 12]>()].concat();
     let key = hmac::sign(&secret, &[b"hushvault v2 pass", &pass[..]].concat());
@@ -45,10 +57,16 @@ fn pass(passes: &Path, expiry: u64) -> Result<String> {
 /// For boxes: it travels only inside the seal.
 fn token(fleet: &Path, key: &Path, account: &str, expiry: u64) -> Result<String> {
     let (fleet, seed) = (read(fleet)?, read(key)?);
-    let seed = hex::decode(seed.as_str().context("the key file is not from `hushvault make issuer`")?)?;
+    let seed = hex::decode(
+        seed.as_str()
+            .context("the key file is not from `hushvault make issuer`")?,
+    )?;
     let pair = Ed25519KeyPair::from_seed_unchecked(&seed)?;
     let kid = hex::encode(&pair.public_key().as_ref()[..8]);
-    let header = Header { kid: Some(kid), ..Header::new(Algorithm::EdDSA) };
+    let header = Header {
+        kid: Some(kid),
+        ..Header::new(Algorithm::EdDSA)
+    };
     let claims = json!({
         "sub": account,
         "aud": fleet["fleet"],

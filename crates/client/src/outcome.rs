@@ -105,10 +105,18 @@ impl Outcome {
             Self::Wrong { guesses_left } | Self::Active { guesses_left } => {
                 json["guesses_left"] = (*guesses_left).into();
             }
-            Self::Refused { reason } | Self::Unknown { reason } => json["reason"] = reason.to_string().into(),
-            Self::Denied { reason } | Self::Invalid { reason } => json["reason"] = reason.as_str().into(),
-            Self::Enrolled | Self::Exists | Self::Changed | Self::Erased | Self::Locked | Self::NoAccount => {
+            Self::Refused { reason } | Self::Unknown { reason } => {
+                json["reason"] = reason.to_string().into()
             }
+            Self::Denied { reason } | Self::Invalid { reason } => {
+                json["reason"] = reason.as_str().into()
+            }
+            Self::Enrolled
+            | Self::Exists
+            | Self::Changed
+            | Self::Erased
+            | Self::Locked
+            | Self::NoAccount => {}
         }
         json
     }
@@ -121,11 +129,18 @@ impl fmt::Display for Outcome {
             Self::Exists => write!(f, "This account is already enrolled. Nothing was changed."),
             Self::Changed => write!(f, "Changed. The old password or key is no longer in force."),
             Self::Erased => write!(f, "Erased. No password recovers the key any more."),
-            Self::Key { guesses_left, .. } => write!(f, "Right password. Guesses left: {guesses_left}."),
-            Self::Wrong { guesses_left: 0 } => {
-                write!(f, "Wrong password. That was the last guess: the key is erased for good.")
+            Self::Key { guesses_left, .. } => {
+                write!(f, "Right password. Guesses left: {guesses_left}.")
             }
-            Self::Wrong { guesses_left } => write!(f, "Wrong password. Guesses left: {guesses_left}."),
+            Self::Wrong { guesses_left: 0 } => {
+                write!(
+                    f,
+                    "Wrong password. That was the last guess: the key is erased for good."
+                )
+            }
+            Self::Wrong { guesses_left } => {
+                write!(f, "Wrong password. Guesses left: {guesses_left}.")
+            }
             Self::Active { guesses_left } => write!(f, "Enrolled. Guesses left: {guesses_left}."),
             Self::Locked => write!(
                 f,
@@ -133,7 +148,9 @@ impl fmt::Display for Outcome {
             ),
             Self::NoAccount => write!(f, "This account is not enrolled."),
             Self::Refused { reason } => write!(f, "Refused, at no cost: {reason}."),
-            Self::Unknown { reason } => write!(f, "Sent, and it may have taken effect, but {reason}."),
+            Self::Unknown { reason } => {
+                write!(f, "Sent, and it may have taken effect, but {reason}.")
+            }
             Self::Denied { reason } => write!(f, "Denied: {reason}."),
             Self::Invalid { reason } => write!(f, "Invalid: {reason}."),
         }

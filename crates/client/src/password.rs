@@ -36,8 +36,8 @@ impl Password {
         cost: Stretching,
     ) -> Result<Stretched, BadStretching> {
         cost.validate()?;
-        let params =
-            Params::new(cost.memory_kib, cost.passes, cost.lanes, None).map_err(|_| BadStretching)?;
+        let params = Params::new(cost.memory_kib, cost.passes, cost.lanes, None)
+            .map_err(|_| BadStretching)?;
         let mut memory = Zeroizing::new(vec![Block::default(); params.block_count()]);
         let mut output = Zeroizing::new([0; 32]);
         let salt = salt(fleet, account);
@@ -56,7 +56,15 @@ impl fmt::Debug for Password {
 
 /// The salt needs no message from a box, so the phone stretches while it opens.
 fn salt(fleet: &FleetId, account: &AccountId) -> [u8; 32] {
-    Sha256::digest([b"hushvault v1 salt", &fleet.0[..], account.as_str().as_bytes()].concat()).into()
+    Sha256::digest(
+        [
+            b"hushvault v1 salt",
+            &fleet.0[..],
+            account.as_str().as_bytes(),
+        ]
+        .concat(),
+    )
+    .into()
 }
 
 /// A password, before or after stretching.

@@ -17,8 +17,14 @@ const ALSO_COMMON: &str = "\
     qwertz senha welcome123 пароль";
 
 /// Any stretch of one of these, in either direction, is common.
-const ROWS: [&str; 6] =
-    ["01234567890", "abcdefghijklmnopqrstuvwxyz", "qwertyuiop", "azertyuiop", "asdfghjkl", "zxcvbnm"];
+const ROWS: [&str; 6] = [
+    "01234567890",
+    "abcdefghijklmnopqrstuvwxyz",
+    "qwertyuiop",
+    "azertyuiop",
+    "asdfghjkl",
+    "zxcvbnm",
+];
 
 /// The least that a new password must have. Common passwords are refused whatever it is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -53,7 +59,12 @@ impl Strength {
             return Err(Weakness::Empty);
         }
         let lower = Zeroizing::new(text.to_lowercase());
-        if is_pattern(&lower) || COMMON.lines().chain(ALSO_COMMON.split(' ')).any(|common| common == *lower) {
+        if is_pattern(&lower)
+            || COMMON
+                .lines()
+                .chain(ALSO_COMMON.split(' '))
+                .any(|common| common == *lower)
+        {
             return Err(Weakness::Common);
         }
         let needed = (f64::from(self.bits) / f64::from(alphabet(text)).log2()).ceil() as u32;
@@ -77,9 +88,15 @@ fn alphabet(text: &str) -> u32 {
 /// One or two characters over and over, or a run along a row.
 fn is_pattern(text: &str) -> bool {
     let bytes = text.as_bytes();
-    let repeats = || text.chars().zip(text.chars().skip(2)).all(|(first, third)| first == third);
+    let repeats = || {
+        text.chars()
+            .zip(text.chars().skip(2))
+            .all(|(first, third)| first == third)
+    };
     let runs_along = |row: &&str| {
-        row.as_bytes().windows(bytes.len()).any(|run| run == bytes || run.iter().rev().eq(bytes))
+        row.as_bytes()
+            .windows(bytes.len())
+            .any(|run| run == bytes || run.iter().rev().eq(bytes))
     };
     text.chars().count() >= 4 && (repeats() || ROWS.iter().any(runs_along))
 }
@@ -94,9 +111,15 @@ mod tests {
 
     #[test]
     fn favourites_runs_and_repeats_are_common_in_any_case_or_width() {
-        for text in
-            ["PassWord", "ｐａｓｓｗｏｒｄ", "123456", "987654321", "sunflower", "пароль", "zqzqzqzqzq"]
-        {
+        for text in [
+            "PassWord",
+            "ｐａｓｓｗｏｒｄ",
+            "123456",
+            "987654321",
+            "sunflower",
+            "пароль",
+            "zqzqzqzqzq",
+        ] {
             assert_eq!(check(text), Err(Weakness::Common), "{text:?}");
         }
         assert_eq!(check(" "), Err(Weakness::Empty));
@@ -110,7 +133,14 @@ mod tests {
 
     #[test]
     fn a_password_is_not_refused_for_containing_a_common_one_or_for_having_one_class() {
-        for text in ["plum-tree-41", "correct-horse-7", "pw-123-abc", "pw-17", "83510462", "kqzvtmwa"] {
+        for text in [
+            "plum-tree-41",
+            "correct-horse-7",
+            "pw-123-abc",
+            "pw-17",
+            "83510462",
+            "kqzvtmwa",
+        ] {
             assert_eq!(check(text), Ok(()), "{text:?}");
         }
     }

@@ -22,10 +22,22 @@ fn entropy(vector: &Value, name: &str) -> [u8; 64] {
 fn every_step_from_password_to_key_matches_the_published_vectors() {
     for vector in &field::<Vec<Value>>(&vectors(), "exchanges") {
         let account = AccountId::new(field::<String>(vector, "account")).unwrap();
-        let binding = Binding { fleet: field(vector, "fleet"), account };
+        let binding = Binding {
+            fleet: field(vector, "fleet"),
+            account,
+        };
         let typed = Password::new(&field::<String>(vector, "password"));
-        let password = typed.stretch(&binding.fleet, &binding.account, field(vector, "stretching")).unwrap();
-        let (verifier, wrapped) = (password.verifier(), password.wrap(&field(vector, "backup_key")));
+        let password = typed
+            .stretch(
+                &binding.fleet,
+                &binding.account,
+                field(vector, "stretching"),
+            )
+            .unwrap();
+        let (verifier, wrapped) = (
+            password.verifier(),
+            password.wrap(&field(vector, "backup_key")),
+        );
 
         let attempt = Try::new(password.clone(), &entropy(vector, "client_entropy"));
         let share = attempt.share();
@@ -34,7 +46,9 @@ fn every_step_from_password_to_key_matches_the_published_vectors() {
         let (at_client, proof) = attempt.prove(&binding, &box_share).unwrap();
         let (expected, reply) = at_box.finish(&binding, &share).unwrap();
         let (box_proof, parcel) = reply.release(&wrapped);
-        let key = password.unwrap(&at_client.open(&box_proof, &parcel).unwrap()).unwrap();
+        let key = password
+            .unwrap(&at_client.open(&box_proof, &parcel).unwrap())
+            .unwrap();
 
         for (name, computed) in [
             ("normalised", json!(hex::encode(typed.expose()))),

@@ -24,10 +24,22 @@ pub struct Fill<D> {
 
 impl<D: Disk> Fill<D> {
     /// `disks` must be empty, and there must be at least one.
-    pub fn for_each_log(keys: &Arc<Keys>, block_facts: u32, disks: impl Fn() -> Vec<D>) -> [Self; LOGS] {
+    pub fn for_each_log(
+        keys: &Arc<Keys>,
+        block_facts: u32,
+        disks: impl Fn() -> Vec<D>,
+    ) -> [Self; LOGS] {
         Ledger::for_each_log(keys).map(|ledger| {
-            let stores = disks().into_iter().map(|disk| Store::new(disk, keys.clone())).collect();
-            Self { keys: keys.clone(), block_facts, ledger, stores }
+            let stores = disks()
+                .into_iter()
+                .map(|disk| Store::new(disk, keys.clone()))
+                .collect();
+            Self {
+                keys: keys.clone(),
+                block_facts,
+                ledger,
+                stores,
+            }
         })
     }
 
@@ -48,9 +60,26 @@ impl<D: Disk> Fill<D> {
 
     /// Gives a box the copy of this log that the fleet's first opening will name.
     pub fn finish(&self, journal: &mut Journal<impl Disk, impl Chip>) -> io::Result<()> {
-        let at = Position { index: self.ledger.through(), ..Position::GENESIS };
-        let base = Some(Checkpoint { at, tip: self.ledger.tip().clone() });
-        let edits = vec![Edit { log: self.ledger.log(), base, entries: Vec::new() }];
-        journal.run(JournalJob(Job::Write { era: 0, edits, next_segment: Vec::new() })).result.map(drop)
+        let at = Position {
+            index: self.ledger.through(),
+            ..Position::GENESIS
+        };
+        let base = Some(Checkpoint {
+            at,
+            tip: self.ledger.tip().clone(),
+        });
+        let edits = vec![Edit {
+            log: self.ledger.log(),
+            base,
+            entries: Vec::new(),
+        }];
+        journal
+            .run(JournalJob(Job::Write {
+                era: 0,
+                edits,
+                next_segment: Vec::new(),
+            }))
+            .result
+            .map(drop)
     }
 }

@@ -24,7 +24,12 @@ pub fn incarnation(seat: Seat, generation: u8, start: u8) -> Incarnation {
 /// The box in seat 0, linked to all the others. Each has a site of its own.
 pub fn context(boxes: u8) -> Context {
     let charter = Charter {
-        seats: (0..boxes).map(|site| SeatHolder { site, chip: PublicKey([site; 32]) }).collect(),
+        seats: (0..boxes)
+            .map(|site| SeatHolder {
+                site,
+                chip: PublicKey([site; 32]),
+            })
+            .collect(),
         custodians: vec![PublicKey([99; 32])],
         threshold: 1,
         issuers: (&Issuer::from_seed([9; 32])).into(),
@@ -36,9 +41,18 @@ pub fn context(boxes: u8) -> Context {
         test_fleet: false,
         tpm: None,
     };
-    let membership = Membership { seed: Seed::new([0; 32]), charter, tenure: Tenure::default() };
+    let membership = Membership {
+        seed: Seed::new([0; 32]),
+        charter,
+        tenure: Tenure::default(),
+    };
     let keys = Arc::new(Keys::new(&membership));
-    let mut cx = Context::new(Duration::ZERO, incarnation(0, 0, 0), Tuning::default(), keys);
+    let mut cx = Context::new(
+        Duration::ZERO,
+        incarnation(0, 0, 0),
+        Tuning::default(),
+        keys,
+    );
     cx.linked.extend(1..boxes);
     cx
 }
@@ -46,9 +60,18 @@ pub fn context(boxes: u8) -> Context {
 /// An order for era 1 that names nobody, and that nobody has signed.
 pub fn order(cx: &Context, copies: [Position; LOGS]) -> SignedOrder {
     let (fleet, previous) = (cx.keys.fleet(), cx.keys.era_proof(0));
-    let order =
-        Reopening { fleet, era: 1, previous, incarnations: Vec::new(), copies, successions: Vec::new() };
-    SignedOrder { order, signatures: Vec::new() }
+    let order = Reopening {
+        fleet,
+        era: 1,
+        previous,
+        incarnations: Vec::new(),
+        copies,
+        successions: Vec::new(),
+    };
+    SignedOrder {
+        order,
+        signatures: Vec::new(),
+    }
 }
 
 /// A disk on which every write is durable at once.
@@ -67,12 +90,19 @@ impl Disk for MemoryDisk {
     }
 
     fn read(&self, file: &str, offset: u64, len: usize) -> io::Result<Vec<u8>> {
-        let rest = self.0.get(file).and_then(|bytes| bytes.get(offset as usize..)).unwrap_or_default();
+        let rest = self
+            .0
+            .get(file)
+            .and_then(|bytes| bytes.get(offset as usize..))
+            .unwrap_or_default();
         Ok(rest[..len.min(rest.len())].to_vec())
     }
 
     fn write(&mut self, file: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        let (file, place) = (self.file(file), offset as usize..offset as usize + bytes.len());
+        let (file, place) = (
+            self.file(file),
+            offset as usize..offset as usize + bytes.len(),
+        );
         file.resize(file.len().max(place.end), 0);
         file[place].copy_from_slice(bytes);
         Ok(())

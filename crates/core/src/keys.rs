@@ -43,8 +43,16 @@ impl Seed {
 impl Membership {
     /// Without the mark, a fleet whose keys anyone knows could pass for one that apps may use.
     pub fn check_mark(&self) -> Result<(), FalseMark> {
-        let public: bool = self.seed.expose().ct_eq(Seed::public_for_tests().expose()).into();
-        if public == self.charter.test_fleet { Ok(()) } else { Err(FalseMark) }
+        let public: bool = self
+            .seed
+            .expose()
+            .ct_eq(Seed::public_for_tests().expose())
+            .into();
+        if public == self.charter.test_fleet {
+            Ok(())
+        } else {
+            Err(FalseMark)
+        }
     }
 }
 
@@ -75,9 +83,14 @@ pub struct Keys {
 impl Keys {
     pub fn new(membership: &Membership) -> Self {
         let seed = membership.seed.clone();
-        let root =
-            Ed25519KeyPair::from_seed_unchecked(&*derive(ROOT, &seed)).expect("any 32 bytes are a key");
-        let root = PublicKey(root.public_key().as_ref().try_into().expect("an Ed25519 key has 32 bytes"));
+        let root = Ed25519KeyPair::from_seed_unchecked(&*derive(ROOT, &seed))
+            .expect("any 32 bytes are a key");
+        let root = PublicKey(
+            root.public_key()
+                .as_ref()
+                .try_into()
+                .expect("an Ed25519 key has 32 bytes"),
+        );
         let fleet = fleet_id(&root, &membership.charter);
         // Test fleets share one seed, and even they must not take each other's tickets.
         let tickets = blake3::keyed_hash(&derive("hushvault 2 tickets", &seed), &fleet.0);
@@ -122,12 +135,21 @@ impl Keys {
     /// so the proof is worthless on any other. The result compares in constant time.
     pub fn link_proof(&self, channel: &[u8; 32], chip: &PublicKey) -> blake3::Hash {
         let key = derive("hushvault 1 link proof", &self.seed);
-        blake3::Hasher::new_keyed(&key).update(channel).update(&chip.0).finalize()
+        blake3::Hasher::new_keyed(&key)
+            .update(channel)
+            .update(&chip.0)
+            .finalize()
     }
 
     /// A box must give out none for an era that it has not reached.
     pub fn era_proof(&self, era: u32) -> EraProof {
-        EraProof(blake3::keyed_hash(&derive("hushvault 1 era proof", &self.seed), &era.to_be_bytes()).into())
+        EraProof(
+            blake3::keyed_hash(
+                &derive("hushvault 1 era proof", &self.seed),
+                &era.to_be_bytes(),
+            )
+            .into(),
+        )
     }
 
     /// A chip's era never goes down, so one leap to the last would close the vault for good at the next power
@@ -157,7 +179,10 @@ impl Keys {
     }
 
     fn name(&self, account: AccountHash, bytes: &[u8]) -> TryId {
-        let hash = blake3::Hasher::new_keyed(&self.tries).update(&account.0).update(bytes).finalize();
+        let hash = blake3::Hasher::new_keyed(&self.tries)
+            .update(&account.0)
+            .update(bytes)
+            .finalize();
         TryId(std::array::from_fn(|at| hash.as_bytes()[at]))
     }
 
@@ -177,7 +202,9 @@ impl Keys {
 impl AccountHash {
     /// One with this home that no name hashes to, but by a chance of one in 2^96.
     pub(crate) fn unused(home: usize) -> Self {
-        Self(std::array::from_fn(|at| if at == 8 { home as u8 } else { 0 }))
+        Self(std::array::from_fn(
+            |at| if at == 8 { home as u8 } else { 0 },
+        ))
     }
 
     /// The log that keeps the account's record and its count.
@@ -190,7 +217,10 @@ const ROOT: &str = "hushvault 1 root key";
 
 /// Whoever knows the root key and the founding charter can check that they are the fleet's.
 pub fn fleet_id(root: &PublicKey, charter: &Charter) -> FleetId {
-    FleetId(blake3::derive_key("hushvault 1 fleet id", &crate::base::encode(&(root, charter))))
+    FleetId(blake3::derive_key(
+        "hushvault 1 fleet id",
+        &crate::base::encode(&(root, charter)),
+    ))
 }
 
 fn derive(purpose: &str, seed: &Seed) -> Zeroizing<[u8; 32]> {
@@ -204,19 +234,36 @@ pub(crate) const TAG: usize = 16;
 
 impl Sealer {
     pub fn new(key: &[u8; 32]) -> Self {
-        Self(LessSafeKey::new(UnboundKey::new(&AES_256_GCM_SIV, key).expect("the key has 32 bytes")))
+        Self(LessSafeKey::new(
+            UnboundKey::new(&AES_256_GCM_SIV, key).expect("the key has 32 bytes"),
+        ))
     }
 
     /// Encrypts all but the last `TAG` bytes in place, and puts the tag in those.
     pub fn seal(&self, nonce: [u8; 12], context: &[u8], buffer: &mut [u8]) {
         let (text, room) = buffer.split_at_mut(buffer.len() - TAG);
-        let tag =
-            self.0.seal_in_place_separate_tag(Nonce::assume_unique_for_key(nonce), Aad::from(context), text);
-        room.copy_from_slice(tag.expect("nothing sealed is near the cipher's size limit").as_ref());
+        let tag = self.0.seal_in_place_separate_tag(
+            Nonce::assume_unique_for_key(nonce),
+            Aad::from(context),
+            text,
+        );
+        room.copy_from_slice(
+            tag.expect("nothing sealed is near the cipher's size limit")
+                .as_ref(),
+        );
     }
 
-    pub fn open<'a>(&self, nonce: [u8; 12], context: &[u8], buffer: &'a mut [u8]) -> Option<&'a [u8]> {
-        let text = self.0.open_in_place(Nonce::assume_unique_for_key(nonce), Aad::from(context), buffer);
+    pub fn open<'a>(
+        &self,
+        nonce: [u8; 12],
+        context: &[u8],
+        buffer: &'a mut [u8],
+    ) -> Option<&'a [u8]> {
+        let text = self.0.open_in_place(
+            Nonce::assume_unique_for_key(nonce),
+            Aad::from(context),
+            buffer,
+        );
         text.ok().map(|text| &*text)
     }
 }

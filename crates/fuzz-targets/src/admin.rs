@@ -23,22 +23,33 @@ impl Target for Calls {
     fn seeds(&self) -> Vec<Vec<u8>> {
         let (order, charter) = (json!(self.0), json!(MEMBERSHIP.charter));
         let get = http_request("GET /status", "Host: box", "");
-        vec![format!("\x00{order}").into(), format!("\x01{charter}").into(), get]
+        vec![
+            format!("\x00{order}").into(),
+            format!("\x01{charter}").into(),
+            get,
+        ]
     }
 
     fn run(&mut self, input: &[u8]) -> bool {
         let bytes = match input {
-            [call @ 0..2, body @ ..] => {
-                http_request(POSTS[usize::from(*call)], "Host: box", &String::from_utf8_lossy(body))
-            }
+            [call @ 0..2, body @ ..] => http_request(
+                POSTS[usize::from(*call)],
+                "Host: box",
+                &String::from_utf8_lossy(body),
+            ),
             whole => whole.into(),
         };
-        let Some(request) = http::parse(&bytes, 64 << 10).transpose() else { return false };
+        let Some(request) = http::parse(&bytes, 64 << 10).transpose() else {
+            return false;
+        };
         match parsers::admin_call(request) {
             Ok(AdminCall::Found(charter)) => charter.validate().is_ok(),
             Ok(AdminCall::Order(signed)) => {
                 let valid = signed.verify(KEYS.founding()).is_ok();
-                assert!(!valid || signed.order == self.0.order, "an order passed that no custodian signed");
+                assert!(
+                    !valid || signed.order == self.0.order,
+                    "an order passed that no custodian signed"
+                );
                 valid
             }
             other => other.is_ok(),

@@ -29,7 +29,14 @@ impl Target for Links {
         let (mut ping, open) = (Vec::new(), phone::opening(0, Purpose::Status).bytes);
         link::write(&ToBox::Ping(7), &mut ping);
         let mut both = ping.clone();
-        link::write(&ToBox::Call { number: 1, suspect: false, call: &open }, &mut both);
+        link::write(
+            &ToBox::Call {
+                number: 1,
+                suspect: false,
+                call: &open,
+            },
+            &mut both,
+        );
         vec![ping, both]
     }
 
@@ -40,7 +47,10 @@ impl Target for Links {
                 Some(ToBox::Call { call, .. }) => Envelope::of(call).is_some(),
                 Some(ToBox::Ping(_)) => true,
                 None => {
-                    assert!(input.len() < MAX_CALL + 64, "the box would wait with a full buffer");
+                    assert!(
+                        input.len() < MAX_CALL + 64,
+                        "the box would wait with a full buffer"
+                    );
                     break;
                 }
             };
@@ -67,7 +77,9 @@ impl Default for Calls {
         let mut fleet = Fleet::default();
         let exchanges = (0..ENROLLED).map(|number| (number, Purpose::Exchange));
         let openings = exchanges.chain([0, ENROLLED].map(|number| (number, Purpose::Write)));
-        let tickets: Vec<_> = openings.map(|(number, purpose)| fleet.ticket(number, purpose)).collect();
+        let tickets: Vec<_> = openings
+            .map(|(number, purpose)| fleet.ticket(number, purpose))
+            .collect();
         let finish = tickets[0].seal(&Finish::Try(phone::wrong_try(0)), [0; 16]);
         Self {
             fleet: Reused::default(),
@@ -79,9 +91,17 @@ impl Default for Calls {
 
 impl Target for Calls {
     fn seeds(&self) -> Vec<Vec<u8>> {
-        let aimed = |number, aim| Finish::Try(Try { aim, ..phone::wrong_try(number) });
-        let reset =
-            Reset { id: ResetId([1; 16]), secret: ResetSecret::new([1; 32]), record: phone::record(3) };
+        let aimed = |number, aim| {
+            Finish::Try(Try {
+                aim,
+                ..phone::wrong_try(number)
+            })
+        };
+        let reset = Reset {
+            id: ResetId([1; 16]),
+            secret: ResetSecret::new([1; 32]),
+            record: phone::record(3),
+        };
         let finishes = [
             (0, aimed(0, Aim::Recover)),
             (1, aimed(1, Aim::Change(phone::record(1)))),
@@ -91,8 +111,8 @@ impl Target for Calls {
             (ENROLLED, Finish::Delete),
             (ENROLLED + 1, phone::enrollment(ENROLLED)),
         ];
-        let opens =
-            [Purpose::Exchange, Purpose::Write, Purpose::Status].map(|purpose| phone::open(1, purpose));
+        let opens = [Purpose::Exchange, Purpose::Write, Purpose::Status]
+            .map(|purpose| phone::open(1, purpose));
         let whole = self.genuine.iter().map(|call| tagged(RAW, call));
         whole
             .chain(opens.map(|open| tagged(OPEN, encode(&open))))
@@ -101,7 +121,9 @@ impl Target for Calls {
     }
 
     fn run(&mut self, input: &[u8]) -> bool {
-        let Some((&mode, rest)) = input.split_first() else { return false };
+        let Some((&mode, rest)) = input.split_first() else {
+            return false;
+        };
         let mode = mode % (FIRST_TICKET + self.tickets.len() as u8);
         let call = match mode {
             RAW => rest.into(),
@@ -109,10 +131,20 @@ impl Target for Calls {
             _ => seal_finish(&self.tickets[usize::from(mode - FIRST_TICKET)], rest),
         };
         let ending = self.fleet.for_one_of(2000).serve(&call).name;
-        assert!(!matches!(ending, "key" | "changed"), "a call succeeded without its password: {ending}");
+        assert!(
+            !matches!(ending, "key" | "changed"),
+            "a call succeeded without its password: {ending}"
+        );
         let opened = ending != "unreadable";
-        let sound = if mode == RAW { self.genuine.contains(&call) } else { call.len() <= MAX_CALL };
-        assert_eq!(opened, sound, "a call opens exactly if it was sealed and has not been changed");
+        let sound = if mode == RAW {
+            self.genuine.contains(&call)
+        } else {
+            call.len() <= MAX_CALL
+        };
+        assert_eq!(
+            opened, sound,
+            "a call opens exactly if it was sealed and has not been changed"
+        );
         opened && !matches!(ending, "invalid" | "denied")
             || mode > OPEN && postcard::from_bytes::<Finish>(rest).is_ok()
     }
@@ -134,14 +166,27 @@ fn seal_open(plain: &[u8]) -> Vec<u8> {
         &mut randomness(),
     )
     .unwrap();
-    [&[1], &encapsulated.to_bytes()[..], &context.seal(&padded(plain), &[]).unwrap()].concat()
+    [
+        &[1],
+        &encapsulated.to_bytes()[..],
+        &context.seal(&padded(plain), &[]).unwrap(),
+    ]
+    .concat()
 }
 
 fn seal_finish(ticket: &Ticket, plain: &[u8]) -> Vec<u8> {
     let (salt, mut sealed) = ([0; 16], padded(plain));
     let root = Salt::new(HKDF_SHA256, &salt).extract(ticket.key.expose());
-    let key = UnboundKey::from(root.expand(&[b"hushvault v2 finish"], &AES_256_GCM_SIV).unwrap());
-    let (nonce, context) = (Nonce::assume_unique_for_key([0; 12]), Aad::from(&ticket.sealed.0));
-    LessSafeKey::new(key).seal_in_place_append_tag(nonce, context, &mut sealed).unwrap();
+    let key = UnboundKey::from(
+        root.expand(&[b"hushvault v2 finish"], &AES_256_GCM_SIV)
+            .unwrap(),
+    );
+    let (nonce, context) = (
+        Nonce::assume_unique_for_key([0; 12]),
+        Aad::from(&ticket.sealed.0),
+    );
+    LessSafeKey::new(key)
+        .seal_in_place_append_tag(nonce, context, &mut sealed)
+        .unwrap();
     [&[2], &ticket.sealed.0[..], &salt, &sealed].concat()
 }

@@ -30,7 +30,10 @@ struct Chain {
 
 impl Chain {
     fn new(key: &[u8; 32], place: fn(usize, &[u8]) -> (usize, Vec<u8>)) -> Self {
-        Self { cipher: LessSafeKey::new(UnboundKey::new(&AES_256_GCM_SIV, key).unwrap()), place }
+        Self {
+            cipher: LessSafeKey::new(UnboundKey::new(&AES_256_GCM_SIV, key).unwrap()),
+            place,
+        }
     }
 
     fn binding(&self, number: usize, before: &[u8]) -> (Nonce, Aad<Vec<u8>>) {
@@ -43,7 +46,9 @@ impl Chain {
         let mut file = Vec::new();
         for (number, piece) in pieces(clear).enumerate() {
             let ((nonce, context), mut piece) = (self.binding(number, &file), piece.to_vec());
-            self.cipher.seal_in_place_append_tag(nonce, context, &mut piece).unwrap();
+            self.cipher
+                .seal_in_place_append_tag(nonce, context, &mut piece)
+                .unwrap();
             file.extend((piece.len() as u32).to_le_bytes().into_iter().chain(piece));
         }
         file
@@ -52,10 +57,16 @@ impl Chain {
     /// The first pieces of a real file, sealed and in the clear.
     fn seeds(&self, file: &[u8]) -> Vec<Vec<u8>> {
         let (mut at, mut seeds) = (0, vec![tagged(RAW, &file[..file.len().min(300)])]);
-        while let Some(len) = file[at..].first_chunk().map(|len| u32::from_le_bytes(*len) as usize) {
+        while let Some(len) = file[at..]
+            .first_chunk()
+            .map(|len| u32::from_le_bytes(*len) as usize)
+        {
             let (nonce, context) = self.binding(seeds.len() - 1, &file[..at]);
             let mut piece = file[at + 4..][..len].to_vec();
-            let clear = self.cipher.open_in_place(nonce, context, &mut piece).expect("the seal has changed");
+            let clear = self
+                .cipher
+                .open_in_place(nonce, context, &mut piece)
+                .expect("the seal has changed");
             seeds.push([&[SEAL, u8::MAX][..], clear].concat());
             at += 4 + len;
         }
@@ -68,7 +79,11 @@ fn pieces(mut input: &[u8]) -> impl Iterator<Item = &[u8]> {
     let piece = move || {
         let (&len, rest) = input.split_first()?;
         let piece;
-        (piece, input) = rest.split_at(if len == u8::MAX { rest.len() } else { rest.len().min(len.into()) });
+        (piece, input) = rest.split_at(if len == u8::MAX {
+            rest.len()
+        } else {
+            rest.len().min(len.into())
+        });
         Some(piece)
     };
     std::iter::from_fn(piece).take(4)
@@ -81,14 +96,22 @@ const LEDGER: &str = "ledger-0";
 impl Default for Ledgers {
     fn default() -> Self {
         let key = blake3::derive_key("hushvault 1 ledger blocks", MEMBERSHIP.seed.expose());
-        Self(Chain::new(&key, |_, before| (before.len(), before.last_chunk().unwrap_or(&[0; TAG]).into())))
+        Self(Chain::new(&key, |_, before| {
+            (
+                before.len(),
+                before.last_chunk().unwrap_or(&[0; TAG]).into(),
+            )
+        }))
     }
 }
 
 impl Target for Ledgers {
     fn seeds(&self) -> Vec<Vec<u8>> {
         let mut fleet = Fleet::default();
-        for number in (0..u8::MAX).filter(|number| KEYS.hash(&account(*number)).home() == 0).take(4) {
+        for number in (0..u8::MAX)
+            .filter(|number| KEYS.hash(&account(*number)).home() == 0)
+            .take(4)
+        {
             fleet.enroll(number);
             let ticket = fleet.ticket(number, Purpose::Exchange);
             fleet.call(&ticket.seal(&Finish::Try(phone::wrong_try(number)), [0; 16]));
@@ -112,11 +135,20 @@ pub struct Journals {
 impl Default for Journals {
     fn default() -> Self {
         let disk = Fleet::default().disk(0).clone();
-        let name = disk.list().unwrap().into_iter().find(|name| name.starts_with("journal")).unwrap();
+        let name = disk
+            .list()
+            .unwrap()
+            .into_iter()
+            .find(|name| name.starts_with("journal"))
+            .unwrap();
         let context = [&KEYS.fleet().0, name.as_bytes()].concat();
         let key = blake3::keyed_hash(NumberedChip::new(0).sealing_key().expose(), &context);
         let chain = Chain::new(key.as_bytes(), |number, _| (number, Vec::new()));
-        Self { chain, file: disk.whole(&name), name }
+        Self {
+            chain,
+            file: disk.whole(&name),
+            name,
+        }
     }
 }
 
@@ -127,7 +159,10 @@ impl Target for Journals {
 
     fn run(&mut self, input: &[u8]) -> bool {
         let disk = Files::one(&self.name, raw_or(input, |clear| self.chain.seal(clear)));
-        Journal::open(disk, NumberedChip::new(0), &KEYS, [0; 32]).1.copies() != [Position::GENESIS; LOGS]
+        Journal::open(disk, NumberedChip::new(0), &KEYS, [0; 32])
+            .1
+            .copies()
+            != [Position::GENESIS; LOGS]
     }
 }
 
@@ -139,7 +174,10 @@ pub struct Records {
 
 impl Default for Records {
     fn default() -> Self {
-        Self { fleet: Fleet::default(), open: phone::opening(0, Purpose::Exchange).bytes }
+        Self {
+            fleet: Fleet::default(),
+            open: phone::opening(0, Purpose::Exchange).bytes,
+        }
     }
 }
 
@@ -187,15 +225,25 @@ impl Default for Chips {
         let folder = TempDir::new().unwrap();
         let path = folder.path().join("chip");
         Factory::generate().make_chip(&path).unwrap();
-        FileChip::hold(&path, Duration::ZERO).unwrap().join(MEMBERSHIP.clone()).unwrap();
-        Self { sound: fs::read(path).unwrap(), folder }
+        FileChip::hold(&path, Duration::ZERO)
+            .unwrap()
+            .join(MEMBERSHIP.clone())
+            .unwrap();
+        Self {
+            sound: fs::read(path).unwrap(),
+            folder,
+        }
     }
 }
 
 impl Chips {
     fn damaged(&self, input: &[u8]) -> Vec<u8> {
-        let Some((at, bytes)) = input.split_first_chunk() else { return input.into() };
-        let (before, after) = self.sound.split_at(usize::from(u16::from_le_bytes(*at)) % self.sound.len());
+        let Some((at, bytes)) = input.split_first_chunk() else {
+            return input.into();
+        };
+        let (before, after) = self
+            .sound
+            .split_at(usize::from(u16::from_le_bytes(*at)) % self.sound.len());
         let after = after.get(bytes.len()..).filter(|_| !bytes.is_empty());
         [before, bytes, after.unwrap_or_default()].concat()
     }
@@ -218,15 +266,33 @@ impl Target for Chips {
         let slot = |writes| tagged(13, [&[writes, 1][..], &[1; 11]].concat());
         let device = tagged(69, [1; 69]);
         let membership = tagged(u8::MAX, hushvault_core::encode(&*MEMBERSHIP));
-        vec![vec![RAW, 0, 0, 1], tagged(SEAL, [slot(1), slot(2), device, membership].concat())]
+        vec![
+            vec![RAW, 0, 0, 1],
+            tagged(SEAL, [slot(1), slot(2), device, membership].concat()),
+        ]
     }
 
     fn run(&mut self, input: &[u8]) -> bool {
-        let Some((mode, rest)) = input.split_first() else { return false };
+        let Some((mode, rest)) = input.split_first() else {
+            return false;
+        };
         let path = self.folder.path().join("chip");
-        fs::write(&path, if mode % 2 == SEAL { with_checksums(rest) } else { self.damaged(rest) }).unwrap();
-        let Ok(chip) = FileChip::hold(&path, Duration::ZERO) else { return false };
-        assert!(mode % 2 == SEAL || chip.membership().is_some(), "damage freed a chip to join another fleet");
+        fs::write(
+            &path,
+            if mode % 2 == SEAL {
+                with_checksums(rest)
+            } else {
+                self.damaged(rest)
+            },
+        )
+        .unwrap();
+        let Ok(chip) = FileChip::hold(&path, Duration::ZERO) else {
+            return false;
+        };
+        assert!(
+            mode % 2 == SEAL || chip.membership().is_some(),
+            "damage freed a chip to join another fleet"
+        );
         true
     }
 }

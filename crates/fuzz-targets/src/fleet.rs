@@ -12,7 +12,8 @@ use hushvault_core::hardware::{Chip, Disk, Position};
 use hushvault_core::keys::{Keys, Membership, Seed};
 use hushvault_core::order::{Order, Reopening, SignedOrder};
 use hushvault_core::{
-    Effect, Event, Journal, LOGS, Ledger, Locator, Outcome, Request, Seat, Start, Store, Tuning, Vault,
+    Effect, Event, Journal, LOGS, Ledger, Locator, Outcome, Request, Seat, Start, Store, Tuning,
+    Vault,
 };
 use hushvault_protocol::GUESSES;
 use hushvault_protocol::envelope::{SealedCall, Ticket};
@@ -34,7 +35,10 @@ const MAX_EVENTS: usize = 300;
 const MAX_TICKS: usize = 200;
 
 pub static MEMBERSHIP: LazyLock<Membership> = LazyLock::new(|| {
-    let seats = (0..SEATS).map(|site| SeatHolder { site, chip: NumberedChip::new(site).public_key() });
+    let seats = (0..SEATS).map(|site| SeatHolder {
+        site,
+        chip: NumberedChip::new(site).public_key(),
+    });
     let charter = Charter {
         seats: seats.collect(),
         custodians: vec![NumberedChip::new(CUSTODIAN).public_key()],
@@ -48,7 +52,11 @@ pub static MEMBERSHIP: LazyLock<Membership> = LazyLock::new(|| {
         test_fleet: false,
         tpm: None,
     };
-    Membership { seed: Seed::new([7; 32]), charter, tenure: Tenure::default() }
+    Membership {
+        seed: Seed::new([7; 32]),
+        charter,
+        tenure: Tenure::default(),
+    }
 });
 
 pub static KEYS: LazyLock<Arc<Keys>> = LazyLock::new(|| Keys::new(&MEMBERSHIP).into());
@@ -68,14 +76,22 @@ impl Machine {
         let keys = KEYS.clone();
         let start = Start {
             keys,
-            tenure: Tenure { seat, generation: 0 },
+            tenure: Tenure {
+                seat,
+                generation: 0,
+            },
             entropy,
             tuning: Tuning::default(),
             found,
             ledgers,
         };
         let store = Store::new(disk.clone(), KEYS.clone());
-        Self { vault: Vault::new(start, Duration::ZERO), journal, store, disk }
+        Self {
+            vault: Vault::new(start, Duration::ZERO),
+            journal,
+            store,
+            disk,
+        }
     }
 }
 
@@ -94,7 +110,9 @@ impl Default for Fleet {
     /// Two boxes open the vault and serve. The third joins late, so that every kind of frame is sent.
     fn default() -> Self {
         let machines: Vec<_> = (0..SEATS).map(Machine::new).collect();
-        let incarnations = machines[..2].iter().map(|one| one.vault.status(Duration::ZERO).incarnation);
+        let incarnations = machines[..2]
+            .iter()
+            .map(|one| one.vault.status(Duration::ZERO).incarnation);
         let order = signed(Reopening {
             successions: Vec::new(),
             fleet: KEYS.fleet(),
@@ -104,9 +122,19 @@ impl Default for Fleet {
             copies: [Position::GENESIS; LOGS],
         });
         let (now, events, sent) = Default::default();
-        let mut fleet = Self { machines, now, events, answer: None, order, sent, bad_frames: 0 };
+        let mut fleet = Self {
+            machines,
+            now,
+            events,
+            answer: None,
+            order,
+            sent,
+            bad_frames: 0,
+        };
         fleet.link(0, 1);
-        fleet.machines[..2].iter_mut().for_each(|one| one.vault.submit(fleet.order.clone()).unwrap());
+        fleet.machines[..2]
+            .iter_mut()
+            .for_each(|one| one.vault.submit(fleet.order.clone()).unwrap());
         fleet.tick_until_ready(0);
         (0..ENROLLED).for_each(|number| fleet.enroll(number));
         (0..2).for_each(|seat| fleet.link(seat, 2));
@@ -125,13 +153,18 @@ impl Fleet {
     fn tick_until_ready(&mut self, seat: Seat) {
         let ready = (0..MAX_TICKS).any(|_| {
             self.tick();
-            self.machines[usize::from(seat)].vault.status(self.now).ready
+            self.machines[usize::from(seat)]
+                .vault
+                .status(self.now)
+                .ready
         });
         assert!(ready, "box {seat} was never seated");
     }
 
     pub fn enroll(&mut self, number: u8) {
-        let enroll = self.ticket(number, Purpose::Write).seal(&phone::enrollment(number), [0; 16]);
+        let enroll = self
+            .ticket(number, Purpose::Write)
+            .seal(&phone::enrollment(number), [0; 16]);
         assert!(matches!(self.call(&enroll), wire::Answer::Enrolled));
     }
 
@@ -159,8 +192,12 @@ impl Fleet {
 
     fn settle(&mut self) {
         for _ in 0..MAX_EVENTS {
-            let Some((seat, event)) = self.events.pop_front() else { return };
-            self.machines[usize::from(seat)].vault.handle(self.now, event);
+            let Some((seat, event)) = self.events.pop_front() else {
+                return;
+            };
+            self.machines[usize::from(seat)]
+                .vault
+                .handle(self.now, event);
             self.poll(seat);
         }
     }
@@ -171,14 +208,19 @@ impl Fleet {
             match effect {
                 Effect::Send { to, frame } => {
                     self.sent.push((seat, to, frame.clone()));
-                    self.events.push_back((to, Event::Frame { from: seat, frame }));
+                    self.events
+                        .push_back((to, Event::Frame { from: seat, frame }));
                 }
                 Effect::Outcome { outcome, .. } => self.answer = Some(outcome),
-                Effect::Journal(job) => {
-                    self.events.push_back((seat, Event::Journal(machine.journal.run(job))))
+                Effect::Journal(job) => self
+                    .events
+                    .push_back((seat, Event::Journal(machine.journal.run(job)))),
+                Effect::Store(job) => self
+                    .events
+                    .push_back((seat, Event::Store(machine.store.run(job)))),
+                Effect::Notice(notice) => {
+                    self.bad_frames += usize::from(notice.kind() == "bad_frame")
                 }
-                Effect::Store(job) => self.events.push_back((seat, Event::Store(machine.store.run(job)))),
-                Effect::Notice(notice) => self.bad_frames += usize::from(notice.kind() == "bad_frame"),
                 Effect::Usage(_) => {}
             }
         }
@@ -204,7 +246,13 @@ impl Fleet {
     }
 
     pub fn request(&mut self, request: Request) -> Outcome {
-        self.deliver(0, Event::Request { request_id: 0, request });
+        self.deliver(
+            0,
+            Event::Request {
+                request_id: 0,
+                request,
+            },
+        );
         for _ in 0..MAX_TICKS {
             match self.answer.take() {
                 Some(answer) => return answer,
@@ -215,18 +263,27 @@ impl Fleet {
     }
 
     pub fn record(&self, locator: &Locator) -> Vec<u8> {
-        self.disk(0).read(locator.file(), locator.offset(), Locator::LEN).unwrap()
+        self.disk(0)
+            .read(locator.file(), locator.offset(), Locator::LEN)
+            .unwrap()
     }
 }
 
 pub fn first_step(call: &[u8]) -> Step {
-    let circumstances = Circumstances { now: time_of_day(), era: ERA, issuers: &MEMBERSHIP.charter.issuers };
+    let circumstances = Circumstances {
+        now: time_of_day(),
+        era: ERA,
+        issuers: &MEMBERSHIP.charter.issuers,
+    };
     Call::unseal(&KEYS, circumstances, call, [3; 32]).map_or_else(Step::End, Call::start)
 }
 
 fn signed(order: Reopening) -> SignedOrder {
     let custodian = NumberedChip::new(CUSTODIAN);
-    SignedOrder { signatures: vec![(custodian.public_key(), custodian.sign(&order.digest()))], order }
+    SignedOrder {
+        signatures: vec![(custodian.public_key(), custodian.sign(&order.digest()))],
+        order,
+    }
 }
 
 /// Opening a fleet costs as much as hundreds of inputs, so one serves many. A failure may therefore need

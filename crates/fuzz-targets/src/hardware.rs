@@ -33,7 +33,10 @@ impl Disk for Files {
 
     fn read(&self, file: &str, offset: u64, len: usize) -> io::Result<Vec<u8>> {
         let files = self.0.borrow();
-        let rest = files.get(file).and_then(|bytes| bytes.get(offset as usize..)).unwrap_or_default();
+        let rest = files
+            .get(file)
+            .and_then(|bytes| bytes.get(offset as usize..))
+            .unwrap_or_default();
         Ok(rest.get(..len).unwrap_or(rest).into())
     }
 
@@ -66,7 +69,10 @@ pub struct NumberedChip {
 
 impl NumberedChip {
     pub fn new(number: u8) -> Self {
-        Self { number, ..Self::default() }
+        Self {
+            number,
+            ..Self::default()
+        }
     }
 
     pub fn public_key(&self) -> PublicKey {

@@ -49,7 +49,10 @@ fn make<T: Target + Default + 'static>() -> Box<dyn Target> {
 pub fn corpus(target: &str) -> Vec<Vec<u8>> {
     let path = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("corpus/{target}.hex"));
     let lines = std::fs::read_to_string(path).expect("each target has a corpus");
-    lines.lines().map(|line| hex::decode(line).expect("a corpus is in hex")).collect()
+    lines
+        .lines()
+        .map(|line| hex::decode(line).expect("a corpus is in hex"))
+        .collect()
 }
 
 const RAW: u8 = 0;
@@ -68,5 +71,9 @@ fn tagged(tag: u8, rest: impl AsRef<[u8]>) -> Vec<u8> {
 }
 
 fn http_request(call: &str, header: &str, body: &str) -> Vec<u8> {
-    format!("{call} HTTP/1.1\r\n{header}\r\nContent-Length: {}\r\n\r\n{body}", body.len()).into()
+    format!(
+        "{call} HTTP/1.1\r\n{header}\r\nContent-Length: {}\r\n\r\n{body}",
+        body.len()
+    )
+    .into()
 }

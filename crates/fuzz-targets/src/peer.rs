@@ -23,8 +23,11 @@ pub struct Hellos(Timers);
 
 impl Target for Hellos {
     fn seeds(&self) -> Vec<Vec<u8>> {
-        let hellos =
-            [Hello::Member([1; 32], MEMBERSHIP.tenure), Hello::Unfounded, Hello::Welcome(MEMBERSHIP.clone())];
+        let hellos = [
+            Hello::Member([1; 32], MEMBERSHIP.tenure),
+            Hello::Unfounded,
+            Hello::Welcome(MEMBERSHIP.clone()),
+        ];
         let framed = |body: Vec<u8>| [&[0, 1], &(body.len() as u16).to_be_bytes(), &*body].concat();
         hellos.iter().map(encode).map(framed).collect()
     }
@@ -68,13 +71,22 @@ impl Target for Frames {
     fn seeds(&self) -> Vec<Vec<u8>> {
         let routed = |(from, to, frame): (u8, u8, Bytes)| tagged(from * SEATS + to, frame);
         let mut fleet = Fleet::default();
-        let past: BTreeMap<_, _> = fleet.sent.drain(..).map(routed).map(|seed| (seed.len(), seed)).collect();
+        let past: BTreeMap<_, _> = fleet
+            .sent
+            .drain(..)
+            .map(routed)
+            .map(|seed| (seed.len(), seed))
+            .collect();
         (ENROLLED..2 * ENROLLED).for_each(|number| fleet.enroll(number));
-        past.into_values().chain(fleet.sent.into_iter().map(routed)).collect()
+        past.into_values()
+            .chain(fleet.sent.into_iter().map(routed))
+            .collect()
     }
 
     fn run(&mut self, input: &[u8]) -> bool {
-        let Some((route, frame)) = input.split_first() else { return false };
+        let Some((route, frame)) = input.split_first() else {
+            return false;
+        };
         let (from, to, mut frame) = (route / SEATS % SEATS, route % SEATS, frame.to_vec());
         if from == to {
             return false;
@@ -86,7 +98,13 @@ impl Target for Frames {
         }
         let fleet = self.0.for_one_of(LIFETIME);
         let bad_frames = fleet.bad_frames;
-        fleet.deliver(to, Event::Frame { from, frame: frame.into() });
+        fleet.deliver(
+            to,
+            Event::Frame {
+                from,
+                frame: frame.into(),
+            },
+        );
         if age.is_multiple_of(INPUTS_A_TICK) {
             fleet.tick();
         }
@@ -121,13 +139,24 @@ mod tests {
         (ENROLLED..3 * ENROLLED).for_each(|number| honest.enroll(number));
         let mut fleet = Fleet::default();
         // A proposal ends with its batch, whose length is two bytes here.
-        let is_proposal = |frame: &Bytes| frame.len() > 128 && usize::from(frame[3]) + 5 == frame.len();
-        let proposals: Vec<_> = honest.sent.into_iter().filter(|(_, _, frame)| is_proposal(frame)).collect();
+        let is_proposal =
+            |frame: &Bytes| frame.len() > 128 && usize::from(frame[3]) + 5 == frame.len();
+        let proposals: Vec<_> = honest
+            .sent
+            .into_iter()
+            .filter(|(_, _, frame)| is_proposal(frame))
+            .collect();
         assert!(!proposals.is_empty());
         for (from, to, frame) in proposals {
             let mut frame = frame.to_vec();
             frame[3] -= 1;
-            fleet.deliver(to, Event::Frame { from, frame: frame.into() });
+            fleet.deliver(
+                to,
+                Event::Frame {
+                    from,
+                    frame: frame.into(),
+                },
+            );
         }
         (ENROLLED..3 * ENROLLED).for_each(|number| fleet.enroll(number));
     }

@@ -29,24 +29,47 @@ pub fn account(number: u8) -> AccountId {
 }
 
 pub fn token(number: u8) -> String {
-    Issuer::from_seed(ISSUER_SEED).mint_with_id(&KEYS.fleet(), &account(number), MAX_LIFETIME, [0; 12])
+    Issuer::from_seed(ISSUER_SEED).mint_with_id(
+        &KEYS.fleet(),
+        &account(number),
+        MAX_LIFETIME,
+        [0; 12],
+    )
 }
 
 pub fn open(number: u8, purpose: Purpose) -> Open {
-    Open { account: account(number), token: token(number), purpose }
+    Open {
+        account: account(number),
+        token: token(number),
+        purpose,
+    }
 }
 
 pub fn opening(number: u8, purpose: Purpose) -> SealedCall {
-    Recipient::new(KEYS.fleet(), &KEYS.public_key()).unwrap().seal(&open(number, purpose), &mut randomness())
+    Recipient::new(KEYS.fleet(), &KEYS.public_key())
+        .unwrap()
+        .seal(&open(number, purpose), &mut randomness())
 }
 
 pub fn record(number: u8) -> NewRecord {
-    let binding = Binding { fleet: KEYS.fleet(), account: account(number) };
-    NewRecord::new(&binding, &Stretched::from_output(&[1; 32]), Stretching::CHEAP, &BackupKey::new([5; 32]))
+    let binding = Binding {
+        fleet: KEYS.fleet(),
+        account: account(number),
+    };
+    NewRecord::new(
+        &binding,
+        &Stretched::from_output(&[1; 32]),
+        Stretching::CHEAP,
+        &BackupKey::new([5; 32]),
+    )
 }
 
 pub fn enrollment(number: u8) -> Finish {
-    Finish::Enroll(Enroll { id: EnrollmentId([1; 16]), version: 0, record: record(number) })
+    Finish::Enroll(Enroll {
+        id: EnrollmentId([1; 16]),
+        version: 0,
+        record: record(number),
+    })
 }
 
 pub fn wrong_try(number: u8) -> Try {

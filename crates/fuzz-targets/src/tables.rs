@@ -35,7 +35,10 @@ impl Default for Tables {
             save(&Ledger::for_each_log(&KEYS).map(|ledger| ledger.load(fleet.disk(0), &KEYS)))
         });
         assert!(savings[0] != savings[1]);
-        Self { disk: fleet.disk(0).clone(), savings }
+        Self {
+            disk: fleet.disk(0).clone(),
+            savings,
+        }
     }
 }
 
@@ -57,10 +60,17 @@ impl Tables {
             let at = usize::from(u16::from_le_bytes([at_low, at_high])) % file.len().max(1);
             let end = at + usize::from(u16::from_le_bytes([len_low, len_high]));
             match kind % 3 {
-                FLIP => file.iter_mut().skip(at).take(1).for_each(|byte| *byte ^= source),
+                FLIP => file
+                    .iter_mut()
+                    .skip(at)
+                    .take(1)
+                    .for_each(|byte| *byte ^= source),
                 CUT => file.truncate(at),
                 _ => {
-                    let taken = sources[usize::from(source) % sources.len()].iter().take(end).skip(at);
+                    let taken = sources[usize::from(source) % sources.len()]
+                        .iter()
+                        .take(end)
+                        .skip(at);
                     file.splice(at..end.min(file.len()), taken.copied());
                 }
             }
@@ -77,11 +87,19 @@ impl Target for Tables {
 
     fn run(&mut self, input: &[u8]) -> bool {
         for (log, file) in self.edited(input).iter().enumerate() {
-            self.disk.remove(&name(log)).and_then(|()| self.disk.write(&name(log), 0, file)).unwrap();
+            self.disk
+                .remove(&name(log))
+                .and_then(|()| self.disk.write(&name(log), 0, file))
+                .unwrap();
         }
-        let Some(saved) = SavedTables::find(&self.disk) else { return false };
-        let restored = Ledger::for_each_log(&KEYS).map(|empty| saved.restore(empty, &self.disk, &KEYS));
-        let Some(ledgers) = SavedTables::all_or_none(restored) else { return false };
+        let Some(saved) = SavedTables::find(&self.disk) else {
+            return false;
+        };
+        let restored =
+            Ledger::for_each_log(&KEYS).map(|empty| saved.restore(empty, &self.disk, &KEYS));
+        let Some(ledgers) = SavedTables::all_or_none(restored) else {
+            return false;
+        };
         assert!(
             self.savings.contains(&save(&ledgers)),
             "tables are believed only if they are one whole saving"

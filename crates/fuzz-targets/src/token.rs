@@ -24,20 +24,37 @@ impl Target for Tokens {
         let claims = json!({"sub": "ana", "aud": ["other", KEYS.fleet()], "exp": 2e3, "nbf": 0.5});
         let kid = &Issuer::from_seed(ISSUER_SEED).public_key().to_string()[..16];
         let header = json!({"alg": "EdDSA", "kid": kid, "crit": null});
-        vec![tagged(RAW, &self.0), tagged(SEAL, format!("{header}\n{claims}"))]
+        vec![
+            tagged(RAW, &self.0),
+            tagged(SEAL, format!("{header}\n{claims}")),
+        ]
     }
 
     fn run(&mut self, input: &[u8]) -> bool {
-        let Ok(token) = String::from_utf8(raw_or(input, sign)) else { return false };
-        let valid = MEMBERSHIP.charter.issuers.verify(&token, &KEYS.fleet(), time_of_day()).is_ok();
-        assert!(!valid || input[0] % 2 == SEAL || token == self.0, "a token was forged or respelled");
+        let Ok(token) = String::from_utf8(raw_or(input, sign)) else {
+            return false;
+        };
+        let valid = MEMBERSHIP
+            .charter
+            .issuers
+            .verify(&token, &KEYS.fleet(), time_of_day())
+            .is_ok();
+        assert!(
+            !valid || input[0] % 2 == SEAL || token == self.0,
+            "a token was forged or respelled"
+        );
         valid
     }
 }
 
 fn sign(lines: &[u8]) -> Vec<u8> {
-    let parts: Vec<_> = lines.splitn(2, |byte| *byte == b'\n').map(|part| BASE64.encode(part)).collect();
+    let parts: Vec<_> = lines
+        .splitn(2, |byte| *byte == b'\n')
+        .map(|part| BASE64.encode(part))
+        .collect();
     let signed = parts.join(".");
-    let signature = Ed25519KeyPair::from_seed_unchecked(&ISSUER_SEED).unwrap().sign(signed.as_bytes());
+    let signature = Ed25519KeyPair::from_seed_unchecked(&ISSUER_SEED)
+        .unwrap()
+        .sign(signed.as_bytes());
     format!("{signed}.{}", BASE64.encode(signature)).into()
 }

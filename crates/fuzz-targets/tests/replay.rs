@@ -10,8 +10,16 @@ fn every_target_takes_its_seeds_and_turns_down_noise() {
         let seeds = target.seeds();
         let taken = seeds.iter().filter(|seed| target.run(seed)).count();
         // A journal's first frames hold only what every box has, and some frames make no sense out of turn.
-        let needed = if ["journal", "frame"].contains(&name) { seeds.len() / 2 + 1 } else { seeds.len() };
-        assert!(taken >= needed, "{name} takes {taken} of its {} seeds", seeds.len());
+        let needed = if ["journal", "frame"].contains(&name) {
+            seeds.len() / 2 + 1
+        } else {
+            seeds.len()
+        };
+        assert!(
+            taken >= needed,
+            "{name} takes {taken} of its {} seeds",
+            seeds.len()
+        );
         assert!(!target.run(&[0xf1; 40]), "{name} takes noise");
     }
 }

@@ -32,10 +32,21 @@ fn main() -> Result<()> {
     };
     let (tries, hostile): (u32, u32) = (tries.parse()?, hostile.parse()?);
     let folder = tempfile::tempdir()?;
-    let (path, pass_secrets) = (folder.path().join("gateway.toml"), folder.path().join("passes.json"));
-    std::fs::write(&pass_secrets, serde_json::to_vec(&[PassSecret::new(SECRET)])?)?;
+    let (path, pass_secrets) = (
+        folder.path().join("gateway.toml"),
+        folder.path().join("passes.json"),
+    );
+    std::fs::write(
+        &pass_secrets,
+        serde_json::to_vec(&[PassSecret::new(SECRET)])?,
+    )?;
     let boxes = (0..9).map(start_box).collect::<Result<_>>()?;
-    let listen = Listen { https: None, http: None, datagrams: Some(GATEWAY.into()), admin: ADMIN.into() };
+    let listen = Listen {
+        https: None,
+        http: None,
+        datagrams: Some(GATEWAY.into()),
+        admin: ADMIN.into(),
+    };
     let config = Config {
         site: 0,
         boxes,
@@ -54,9 +65,13 @@ fn main() -> Result<()> {
         for sender in 0..SENDERS {
             threads.spawn(move || attack(sender, hostile / SENDERS));
         }
-        let phones: Vec<_> =
-            (0..SENDERS).map(|sender| threads.spawn(move || phone(sender, tries / SENDERS))).collect();
-        phones.into_iter().flat_map(|thread| thread.join().unwrap()).collect()
+        let phones: Vec<_> = (0..SENDERS)
+            .map(|sender| threads.spawn(move || phone(sender, tries / SENDERS)))
+            .collect();
+        phones
+            .into_iter()
+            .flat_map(|thread| thread.join().unwrap())
+            .collect()
     });
     let metrics = metrics();
     gateway.kill()?;
@@ -67,12 +82,15 @@ fn main() -> Result<()> {
         .lines()
         .filter(|line| line.contains("event=") && !line.ends_with(" 0"))
         .for_each(|line| println!("{line}"));
-    let cpu = metrics.lines().find_map(|line| line.strip_prefix("process_cpu_seconds_total "));
+    let cpu = metrics
+        .lines()
+        .find_map(|line| line.strip_prefix("process_cpu_seconds_total "));
     let cores = cpu.context("the gateway reports no CPU")?.parse::<f64>()? / f64::from(SECONDS);
     waits.sort();
     let lost = waits.iter().filter(|wait| **wait == Duration::MAX).count();
-    let [p50, p99] = [50, 99]
-        .map(|percent| Some(waits[waits.len() * percent / 100]).filter(|wait| *wait != Duration::MAX));
+    let [p50, p99] = [50, 99].map(|percent| {
+        Some(waits[waits.len() * percent / 100]).filter(|wait| *wait != Duration::MAX)
+    });
     let each = cores * 1e6 / f64::from(tries);
     println!(
         "{cores:.2} cores, {each:.1} µs a try; p50 {p50:.1?}, p99 {p99:.1?}; {lost} of {} lost",
@@ -90,20 +108,27 @@ fn metrics() -> std::io::Result<String> {
 /// Tries that never retry: an `open` and then a `finish`, each sent twice. Gives their waits.
 fn phone(sender: u32, rate: u32) -> Vec<Duration> {
     let (port, start) = (Port::new(), Instant::now());
-    let (mut opened, mut waits) =
-        (vec![false; (rate * SECONDS) as usize], vec![Duration::MAX; (rate * SECONDS) as usize]);
-    let send = |number, call| (0..2).for_each(|_| port.send(number, number * SENDERS + sender, number, call));
+    let (mut opened, mut waits) = (
+        vec![false; (rate * SECONDS) as usize],
+        vec![Duration::MAX; (rate * SECONDS) as usize],
+    );
+    let send = |number, call| {
+        (0..2).for_each(|_| port.send(number, number * SENDERS + sender, number, call))
+    };
     scope(|threads| {
         threads.spawn(|| pace(start, rate, |number| send(number, OPEN)));
         let mut buffer = [0; 2000];
         while let Ok(length) = port.0.recv(&mut buffer) {
-            let Some((CallId([a, b, c, d, kind, ..]), Reply::Answer(_))) = Reply::decode(&buffer[..length])
+            let Some((CallId([a, b, c, d, kind, ..]), Reply::Answer(_))) =
+                Reply::decode(&buffer[..length])
             else {
                 continue;
             };
             let number = u32::from_be_bytes([a, b, c, d]);
-            let (wait, due) =
-                (&mut waits[number as usize], start + Duration::from_secs(number.into()) / rate);
+            let (wait, due) = (
+                &mut waits[number as usize],
+                start + Duration::from_secs(number.into()) / rate,
+            );
             if kind == FINISH.0 {
                 *wait = due.elapsed().min(*wait);
             } else if !std::mem::replace(&mut opened[number as usize], true) {
@@ -118,7 +143,12 @@ fn phone(sender: u32, rate: u32) -> Vec<Duration> {
 fn attack(sender: u32, rate: u32) {
     let port = Port::new();
     pace(Instant::now(), rate, |number| {
-        port.send(number / 10, u32::MAX - rand::random_range(0..1_000_000), number * SENDERS + sender, OPEN);
+        port.send(
+            number / 10,
+            u32::MAX - rand::random_range(0..1_000_000),
+            number * SENDERS + sender,
+            OPEN,
+        );
     });
 }
 
@@ -136,21 +166,40 @@ impl Port {
     fn new() -> Self {
         let socket = UdpSocket::bind("0.0.0.0:0").unwrap();
         let state = UdpSocketState::new((&socket).into()).unwrap();
-        state.set_recv_buffer_size((&socket).into(), 4 << 20).unwrap();
+        state
+            .set_recv_buffer_size((&socket).into(), 4 << 20)
+            .unwrap();
         socket.set_nonblocking(false).unwrap();
-        socket.set_read_timeout(Some(Duration::from_secs(1))).unwrap();
+        socket
+            .set_read_timeout(Some(Duration::from_secs(1)))
+            .unwrap();
         Self(socket, state)
     }
 
     fn send(&self, address: u32, pass: u32, number: u32, (kind, length): (u8, usize)) {
-        let pass = Pass::new(1 << 33, std::array::from_fn(|at| pass.to_be_bytes()[at % 4]));
+        let pass = Pass::new(
+            1 << 33,
+            std::array::from_fn(|at| pass.to_be_bytes()[at % 4]),
+        );
         let credentials = &PassSecret::new(SECRET).credentials(pass, String::new());
         let [a, b, c, d] = number.to_be_bytes();
-        let packer = Packer { credentials, id: CallId([a, b, c, d, kind, 0, 0, 0]), only_box: None };
-        let (src_ip, destination) =
-            (Some(IpAddr::from((0x7f02_0000 + address).to_be_bytes())), GATEWAY.into());
+        let packer = Packer {
+            credentials,
+            id: CallId([a, b, c, d, kind, 0, 0, 0]),
+            only_box: None,
+        };
+        let (src_ip, destination) = (
+            Some(IpAddr::from((0x7f02_0000 + address).to_be_bytes())),
+            GATEWAY.into(),
+        );
         for contents in &packer.datagrams(&vec![kind; length]) {
-            let transmit = Transmit { destination, ecn: None, contents, segment_size: None, src_ip };
+            let transmit = Transmit {
+                destination,
+                ecn: None,
+                contents,
+                segment_size: None,
+                src_ip,
+            };
             let _ = self.1.try_send((&self.0).into(), &transmit);
         }
     }
@@ -159,7 +208,16 @@ impl Port {
 fn start_box(seat: u8) -> Result<String> {
     let listener = TcpListener::bind("127.0.0.1:0")?;
     let address = listener.local_addr()?.to_string();
-    spawn(move || answer(listener.accept()?.0, State { seat, site: 0, room: Room::Everyone }));
+    spawn(move || {
+        answer(
+            listener.accept()?.0,
+            State {
+                seat,
+                site: 0,
+                room: Room::Everyone,
+            },
+        )
+    });
     Ok(address)
 }
 
@@ -177,8 +235,15 @@ fn answer(mut stream: TcpStream, state: State) -> Result<()> {
         while let Some(frame) = link::read(&mut rest)? {
             let reply = Reply::Answer(SealedAnswer([0; _]).into());
             let response = match frame {
-                ToBox::Call { number, .. } => ToGateway::Reply { number, reply, suspect: false },
-                ToBox::Ping(ping) => ToGateway::State { ping: Some(ping), state },
+                ToBox::Call { number, .. } => ToGateway::Reply {
+                    number,
+                    reply,
+                    suspect: false,
+                },
+                ToBox::Ping(ping) => ToGateway::State {
+                    ping: Some(ping),
+                    state,
+                },
             };
             link::write(&response, &mut unsent);
         }

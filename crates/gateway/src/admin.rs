@@ -54,8 +54,10 @@ impl Admin {
                     std::future::ready(Ok::<_, Infallible>(admin.respond(request.uri().path())))
                 });
                 let mut builder = http1::Builder::new();
-                let connection =
-                    builder.keep_alive(false).max_buf_size(8192).serve_connection(stream, service);
+                let connection = builder
+                    .keep_alive(false)
+                    .max_buf_size(8192)
+                    .serve_connection(stream, service);
                 tokio::select! {
                     _ = tokio::time::timeout(REQUEST_WITHIN, connection) => {}
                     () = slot.evicted() => {}
@@ -98,33 +100,63 @@ impl Admin {
 
         let events = Family::<[(&str, &str); 1], Counter>::default();
         for (event, count) in snapshot.counts.all() {
-            events.get_or_create(&[("event", event.into())]).inc_by(count);
+            events
+                .get_or_create(&[("event", event.into())])
+                .inc_by(count);
         }
-        registry.register("events", "What has become of packets, calls and links", events);
+        registry.register(
+            "events",
+            "What has become of packets, calls and links",
+            events,
+        );
         let boxes = Family::<[(&str, &str); 1], Gauge>::default();
         for (name, room) in ROOMS {
             let count = snapshot.rooms.iter().filter(|seen| **seen == room).count();
             boxes.get_or_create(&[("room", name)]).set(count as i64);
         }
         registry.register("boxes", "Boxes, by whom they have room for", boxes);
-        registry.register("connections_accepted", "Connections from phones", ConstCounter::new(accepted));
+        registry.register(
+            "connections_accepted",
+            "Connections from phones",
+            ConstCounter::new(accepted),
+        );
         registry.register(
             "connections_evicted",
             "Connections closed to make room",
             ConstCounter::new(evicted),
         );
         for (name, help, value) in [
-            ("ready", "Whether /ready says so", self.why_not_ready().is_none().into()),
+            (
+                "ready",
+                "Whether /ready says so",
+                self.why_not_ready().is_none().into(),
+            ),
             (
                 "reload_failed",
                 "Whether the certificate, the pass secrets or the fleet file on disk are unusable",
                 stale.into(),
             ),
             ("connections", "Open connections from phones", open),
-            ("calls_incomplete", "Calls that lack a piece", snapshot.incomplete),
-            ("calls_under_way", "Calls that wait for a box", snapshot.under_way),
-            ("answers_kept", "Answers kept for further copies of their calls", snapshot.answers_kept),
-            ("suspect_budget", "Calls a second that suspects may make", snapshot.suspects_per_s as usize),
+            (
+                "calls_incomplete",
+                "Calls that lack a piece",
+                snapshot.incomplete,
+            ),
+            (
+                "calls_under_way",
+                "Calls that wait for a box",
+                snapshot.under_way,
+            ),
+            (
+                "answers_kept",
+                "Answers kept for further copies of their calls",
+                snapshot.answers_kept,
+            ),
+            (
+                "suspect_budget",
+                "Calls a second that suspects may make",
+                snapshot.suspects_per_s as usize,
+            ),
         ] {
             registry.register(name, help, ConstGauge::new(value as i64));
         }
@@ -137,13 +169,29 @@ impl Admin {
 
 fn add_process(registry: &mut Registry) {
     let cpu = Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default();
-    registry.register("cpu_seconds", "User and system CPU time", ConstCounter::new(cpu.as_secs_f64()));
+    registry.register(
+        "cpu_seconds",
+        "User and system CPU time",
+        ConstCounter::new(cpu.as_secs_f64()),
+    );
     let statm = std::fs::read_to_string("/proc/self/statm").unwrap_or_default();
-    if let Some(pages) = statm.split(' ').nth(1).and_then(|pages| pages.parse::<i64>().ok()) {
+    if let Some(pages) = statm
+        .split(' ')
+        .nth(1)
+        .and_then(|pages| pages.parse::<i64>().ok())
+    {
         let bytes = pages * rustix::param::page_size() as i64;
-        registry.register("resident_memory_bytes", "Resident memory", ConstGauge::new(bytes));
+        registry.register(
+            "resident_memory_bytes",
+            "Resident memory",
+            ConstGauge::new(bytes),
+        );
     }
     if let Ok(files) = std::fs::read_dir("/proc/self/fd") {
-        registry.register("open_fds", "Open files and sockets", ConstGauge::new(files.count() as i64));
+        registry.register(
+            "open_fds",
+            "Open files and sockets",
+            ConstGauge::new(files.count() as i64),
+        );
     }
 }

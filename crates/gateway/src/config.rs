@@ -53,10 +53,19 @@ impl Config {
             config.validate().map(|()| config)
         };
         let mut config = read().with_context(|| {
-            format!("cannot use the config {} (see docs/configuration.md)", path.display())
+            format!(
+                "cannot use the config {} (see docs/configuration.md)",
+                path.display()
+            )
         })?;
-        let of_tls = config.tls.iter_mut().flat_map(|tls| [&mut tls.certificate, &mut tls.key]);
-        for named in of_tls.chain([&mut config.pass_secrets]).chain(&mut config.fleet_file) {
+        let of_tls = config
+            .tls
+            .iter_mut()
+            .flat_map(|tls| [&mut tls.certificate, &mut tls.key]);
+        for named in of_tls
+            .chain([&mut config.pass_secrets])
+            .chain(&mut config.fleet_file)
+        {
             *named = path.with_file_name(&named);
         }
         Ok(config)
@@ -67,20 +76,46 @@ impl Config {
     }
 
     pub(crate) fn workers(&self) -> usize {
-        self.workers.unwrap_or_else(|| std::thread::available_parallelism().map_or(1, usize::from).min(8))
+        self.workers.unwrap_or_else(|| {
+            std::thread::available_parallelism()
+                .map_or(1, usize::from)
+                .min(8)
+        })
     }
 
     fn validate(&self) -> anyhow::Result<()> {
-        let Listen { https, http, datagrams, .. } = self.listen;
-        ensure!((1..=255).contains(&self.boxes.len()), "`boxes` needs 1 to 255 addresses");
+        let Listen {
+            https,
+            http,
+            datagrams,
+            ..
+        } = self.listen;
+        ensure!(
+            (1..=255).contains(&self.boxes.len()),
+            "`boxes` needs 1 to 255 addresses"
+        );
         for address in &self.boxes {
-            let has_port = address.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok());
+            let has_port = address
+                .rsplit_once(':')
+                .is_some_and(|(_, port)| port.parse::<u16>().is_ok());
             ensure!(has_port, "the box `{address}` is not of the form host:port");
         }
-        ensure!(https.or(http).or(datagrams).is_some(), "`listen` needs `https`, `http` or `datagrams`");
-        ensure!(https.is_none() || self.tls.is_some(), "`listen.https` needs a `[tls]` section");
-        ensure!(self.workers.is_none_or(|n| (1..=256).contains(&n)), "`workers` must be from 1 to 256");
-        ensure!(self.site_delay_ms <= 1000, "`site_delay_ms` must be at most 1000");
+        ensure!(
+            https.or(http).or(datagrams).is_some(),
+            "`listen` needs `https`, `http` or `datagrams`"
+        );
+        ensure!(
+            https.is_none() || self.tls.is_some(),
+            "`listen.https` needs a `[tls]` section"
+        );
+        ensure!(
+            self.workers.is_none_or(|n| (1..=256).contains(&n)),
+            "`workers` must be from 1 to 256"
+        );
+        ensure!(
+            self.site_delay_ms <= 1000,
+            "`site_delay_ms` must be at most 1000"
+        );
         Ok(())
     }
 }
@@ -94,7 +129,12 @@ mod tests {
         let example = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../deploy/five-sites");
         let hosts = std::fs::read_to_string(example.join("hosts")).unwrap();
         let config = Config::load(&example.join("gateway.toml")).unwrap();
-        assert!(hosts.split_whitespace().map(|host| format!("{host}:7000")).eq(config.boxes));
+        assert!(
+            hosts
+                .split_whitespace()
+                .map(|host| format!("{host}:7000"))
+                .eq(config.boxes)
+        );
         assert_eq!(config.pass_secrets, example.join("passes.json"));
     }
 }

@@ -49,8 +49,13 @@ impl Ports {
     /// A reply that cannot be sent is lost like any other, and the phone asks again.
     pub fn send(&self, path: ReturnPath, contents: &[u8]) {
         let (socket, state) = &self.0[path.socket];
-        let transmit =
-            Transmit { destination: path.phone, ecn: None, contents, segment_size: None, src_ip: path.asked };
+        let transmit = Transmit {
+            destination: path.phone,
+            ecn: None,
+            contents,
+            segment_size: None,
+            src_ip: path.asked,
+        };
         let _ = state.try_send(socket.into(), &transmit);
     }
 }
@@ -70,13 +75,22 @@ impl Reader {
         let mut buffers: [_; BATCH_SIZE] =
             std::array::from_fn(|_| IoSliceMut::new(rooms.next().unwrap_or_default()));
         let mut metas = [RecvMeta::default(); BATCH_SIZE];
-        let Ok(count) = state.recv(socket.into(), &mut buffers, &mut metas) else { return false };
+        let Ok(count) = state.recv(socket.into(), &mut buffers, &mut metas) else {
+            return false;
+        };
         let (passes, unix_s) = (hub.passes.get(), unix_s());
         let mut packets = Vec::with_capacity(count);
         for (meta, buffer) in metas[..count].iter().zip(&buffers) {
-            let path = ReturnPath { socket: index, phone: meta.addr, asked: meta.dst_ip };
+            let path = ReturnPath {
+                socket: index,
+                phone: meta.addr,
+                asked: meta.dst_ip,
+            };
             for datagram in buffer[..meta.len.min(JOINED)].chunks(meta.stride.max(1)) {
-                let caller = Caller { source: Source::Datagram(meta.addr), way: Way::Datagram(path) };
+                let caller = Caller {
+                    source: Source::Datagram(meta.addr),
+                    way: Way::Datagram(path),
+                };
                 packets.push((passes.check_datagram(datagram, unix_s), caller));
             }
         }

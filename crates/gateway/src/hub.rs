@@ -26,19 +26,35 @@ pub struct Hub {
 }
 
 impl Hub {
-    pub fn new(policy: Policy<Way>, passes: Arc<Reloaded<Passes>>, ports: Ports, waker: mio::Waker) -> Self {
-        Self { passes, ports, policy: Mutex::new(policy), waker, woken: AtomicBool::new(false) }
+    pub fn new(
+        policy: Policy<Way>,
+        passes: Arc<Reloaded<Passes>>,
+        ports: Ports,
+        waker: mio::Waker,
+    ) -> Self {
+        Self {
+            passes,
+            ports,
+            policy: Mutex::new(policy),
+            waker,
+            woken: AtomicBool::new(false),
+        }
     }
 
     /// Hold it for no system call and no cryptography. The time is read under the lock, so it never runs back.
     pub fn policy(&self) -> (MutexGuard<'_, Policy<Way>>, Instant) {
-        (self.policy.lock().expect("a panic ends the process"), Instant::now())
+        (
+            self.policy.lock().expect("a panic ends the process"),
+            Instant::now(),
+        )
     }
 
     /// Hands packets to the policy, and sends the replies that are due at once.
     pub fn receive<'a>(&self, packets: impl IntoIterator<Item = (Checked<'a>, Caller<Way>)>) {
         let (mut policy, now) = self.policy();
-        packets.into_iter().for_each(|(checked, caller)| policy.receive(checked, caller, now));
+        packets
+            .into_iter()
+            .for_each(|(checked, caller)| policy.receive(checked, caller, now));
         let deliveries = policy.take_deliveries();
         drop(policy);
         self.deliver(deliveries);
@@ -66,5 +82,7 @@ impl Hub {
 }
 
 pub fn unix_s() -> u64 {
-    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_secs())
+    SystemTime::UNIX_EPOCH
+        .elapsed()
+        .map_or(0, |since| since.as_secs())
 }

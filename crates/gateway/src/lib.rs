@@ -43,7 +43,11 @@ const MAX_CONNECTIONS: usize = 100_000;
 /// see that, sends new calls away, and returns once the calls under way have their replies.
 pub fn run(config: &Config, notice: Duration) -> anyhow::Result<()> {
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
-    let runtime = runtime.worker_threads(config.workers()).thread_name("web").enable_all().build()?;
+    let runtime = runtime
+        .worker_threads(config.workers())
+        .thread_name("web")
+        .enable_all()
+        .build()?;
     let result = runtime.block_on(serve(config, notice));
     // A look-up of a box's name may hang.
     runtime.shutdown_background();
@@ -51,17 +55,25 @@ pub fn run(config: &Config, notice: Duration) -> anyhow::Result<()> {
 }
 
 async fn serve(config: &Config, notice: Duration) -> anyhow::Result<()> {
-    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    let (mut terminate, mut interrupt) = (
+        signal(SignalKind::terminate())?,
+        signal(SignalKind::interrupt())?,
+    );
     let connections = Connections::new(connection_limit(config));
-    let tls =
-        config.tls.clone().map(|tls| Reloaded::watch([tls.certificate, tls.key], web::tls::server_config));
+    let tls = config
+        .tls
+        .clone()
+        .map(|tls| Reloaded::watch([tls.certificate, tls.key], web::tls::server_config));
     let tls = tls.transpose()?;
     let fleet_file = FleetFile::watch(config.fleet_file.clone())?;
     let hub = start_pump(config)?;
 
     let (leaving, stopping) = (watch::Sender::new(false), watch::Sender::new(false));
     let listen = |address| web::listen(address).with_context(|| cannot_listen(address));
-    for (address, tls) in [(config.listen.https, tls.clone()), (config.listen.http, None)] {
+    for (address, tls) in [
+        (config.listen.https, tls.clone()),
+        (config.listen.http, None),
+    ] {
         let Some(address) = address else { continue };
         let door = Door {
             hub: hub.clone(),
@@ -72,7 +84,13 @@ async fn serve(config: &Config, notice: Duration) -> anyhow::Result<()> {
         };
         tokio::spawn(door.serve(listen(address)?));
     }
-    let admin = Admin { hub: hub.clone(), connections, tls, fleet_file, leaving: leaving.subscribe() };
+    let admin = Admin {
+        hub: hub.clone(),
+        connections,
+        tls,
+        fleet_file,
+        leaving: leaving.subscribe(),
+    };
     tokio::spawn(admin.serve(listen(config.listen.admin)?));
     tracing::info!(site = config.site, listen = ?config.listen, "serving");
 
@@ -98,16 +116,39 @@ async fn serve(config: &Config, notice: Duration) -> anyhow::Result<()> {
 }
 
 fn start_pump(config: &Config) -> anyhow::Result<Arc<Hub>> {
-    let passes = Reloaded::watch([config.pass_secrets.clone()], |[json]| Passes::from_json(json))?;
-    let mut policy = Policy::new(config.site, config.boxes.len(), rand::random(), Instant::now());
+    let passes = Reloaded::watch([config.pass_secrets.clone()], |[json]| {
+        Passes::from_json(json)
+    })?;
+    let mut policy = Policy::new(
+        config.site,
+        config.boxes.len(),
+        rand::random(),
+        Instant::now(),
+    );
     policy.warm_up();
-    let bind = |address| Ports::bind(address, config.workers()).with_context(|| cannot_listen(address));
-    let ports = config.listen.datagrams.map(bind).transpose()?.unwrap_or_default();
+    let bind =
+        |address| Ports::bind(address, config.workers()).with_context(|| cannot_listen(address));
+    let ports = config
+        .listen
+        .datagrams
+        .map(bind)
+        .transpose()?
+        .unwrap_or_default();
     let poll = mio::Poll::new()?;
-    let hub = Arc::new(Hub::new(policy, passes, ports, mio::Waker::new(poll.registry(), pump::WAKER)?));
+    let hub = Arc::new(Hub::new(
+        policy,
+        passes,
+        ports,
+        mio::Waker::new(poll.registry(), pump::WAKER)?,
+    ));
     let pump = Pump::start(config, hub.clone(), poll)?;
     for (address, seat) in config.boxes.iter().zip(0..) {
-        tokio::spawn(links::dial(seat, address.clone(), hub.clone(), pump.clone()));
+        tokio::spawn(links::dial(
+            seat,
+            address.clone(),
+            hub.clone(),
+            pump.clone(),
+        ));
     }
     Ok(hub)
 }
@@ -119,8 +160,16 @@ fn cannot_listen(address: SocketAddr) -> String {
 /// Takes all the files that the system allows, and keeps some back for links and the admin port.
 fn connection_limit(config: &Config) -> usize {
     let maximum = getrlimit(Resource::Nofile).maximum;
-    let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
-    let files = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |files| files as usize);
+    let _ = setrlimit(
+        Resource::Nofile,
+        Rlimit {
+            current: maximum,
+            maximum,
+        },
+    );
+    let files = getrlimit(Resource::Nofile)
+        .current
+        .map_or(usize::MAX, |files| files as usize);
     let kept_back = config.boxes.len() + config.workers() + admin::MAX_CONNECTIONS + 256;
     files.saturating_sub(kept_back).clamp(16, MAX_CONNECTIONS)
 }

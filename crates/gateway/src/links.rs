@@ -77,7 +77,9 @@ impl Link {
     /// `to_the_end` is for a link that has closed, where a short read does not mean that all was read.
     pub fn read(&mut self, scratch: &mut [u8], to_the_end: bool, now: Instant) -> io::Result<()> {
         if self.unwritten.len() > MAX_UNWRITTEN {
-            return Err(io::Error::other("the box replies to calls that it has not read"));
+            return Err(io::Error::other(
+                "the box replies to calls that it has not read",
+            ));
         }
         for _ in 0..MAX_READS {
             let count = match self.stream.read(scratch) {
@@ -103,7 +105,9 @@ impl Link {
     }
 
     pub fn next_frame(&mut self, now: Instant) -> Option<ToGateway> {
-        self.arriving.pop_front_if(|(due, _)| *due <= now).map(|(_, frame)| frame)
+        self.arriving
+            .pop_front_if(|(due, _)| *due <= now)
+            .map(|(_, frame)| frame)
     }
 
     /// Takes the bytes out of `frames`.
@@ -111,7 +115,8 @@ impl Link {
         if self.delay.is_zero() {
             self.unwritten.append(frames);
         } else if !frames.is_empty() {
-            self.leaving.push_back((now + self.delay, std::mem::take(frames)));
+            self.leaving
+                .push_back((now + self.delay, std::mem::take(frames)));
         }
     }
 
@@ -132,6 +137,9 @@ impl Link {
     pub fn next_due(&self, now: Instant) -> Option<Instant> {
         let arriving = self.arriving.front().map(|(due, _)| *due);
         let leaving = self.leaving.front().map(|(due, _)| *due);
-        [arriving, leaving, self.readable.then_some(now)].into_iter().flatten().min()
+        [arriving, leaving, self.readable.then_some(now)]
+            .into_iter()
+            .flatten()
+            .min()
     }
 }

@@ -28,10 +28,15 @@ fn main() -> anyhow::Result<()> {
         tracing::error!("{panic}");
         std::process::abort();
     }));
-    let logs = tracing_subscriber::fmt().with_target(false).with_writer(std::io::stderr);
+    let logs = tracing_subscriber::fmt()
+        .with_target(false)
+        .with_writer(std::io::stderr);
     match logs.log_internal_errors(false) {
         logs if arguments.log_json => logs.json().flatten_event(true).init(),
         logs => logs.init(),
     }
-    hushvault_gateway::run(&Config::load(&arguments.config)?, Duration::from_millis(arguments.notice_ms))
+    hushvault_gateway::run(
+        &Config::load(&arguments.config)?,
+        Duration::from_millis(arguments.notice_ms),
+    )
 }

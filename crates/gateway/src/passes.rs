@@ -41,14 +41,22 @@ impl Passes {
 
     /// A request carries a whole call.
     pub fn check_body<'a>(&self, bytes: &'a [u8], unix_s: u64) -> Checked<'a> {
-        self.check(Packet::decode(bytes).filter(|packet| packet.count == 1), unix_s)
+        self.check(
+            Packet::decode(bytes).filter(|packet| packet.count == 1),
+            unix_s,
+        )
     }
 
     fn check<'a>(&self, packet: Option<Packet<'a>>, unix_s: u64) -> Checked<'a> {
-        let Some(packet) = packet else { return Checked::Junk };
+        let Some(packet) = packet else {
+            return Checked::Junk;
+        };
         let Label { pass, id, .. } = packet.label;
         if pass.expiry_unix_s() < unix_s
-            || !self.0.iter().any(|secret| packet.is_under(&secret.key_of(&pass)))
+            || !self
+                .0
+                .iter()
+                .any(|secret| packet.is_under(&secret.key_of(&pass)))
         {
             return Checked::BadPass(id);
         }

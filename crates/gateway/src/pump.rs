@@ -52,13 +52,23 @@ pub struct Pump {
 
 impl Pump {
     /// Gives the way to hand it links.
-    pub fn start(config: &Config, hub: Arc<Hub>, poll: Poll) -> io::Result<mpsc::Sender<(Seat, Link)>> {
+    pub fn start(
+        config: &Config,
+        hub: Arc<Hub>,
+        poll: Poll,
+    ) -> io::Result<mpsc::Sender<(Seat, Link)>> {
         let mut assistants = Vec::new();
         for (index, socket) in hub.ports.sockets().enumerate() {
             let token = Token(FIRST_SOCKET + index);
-            poll.registry().register(&mut SourceFd(&socket.as_raw_fd()), token, Interest::READABLE)?;
+            poll.registry().register(
+                &mut SourceFd(&socket.as_raw_fd()),
+                token,
+                Interest::READABLE,
+            )?;
             let ((jobs, inbox), hub) = (mpsc::sync_channel(64), hub.clone());
-            thread::Builder::new().name("assistant".into()).spawn(move || assist(&hub, index, &inbox))?;
+            thread::Builder::new()
+                .name("assistant".into())
+                .spawn(move || assist(&hub, index, &inbox))?;
             assistants.push(jobs);
         }
         let (dialler, dialled) = mpsc::channel();
@@ -74,7 +84,9 @@ impl Pump {
             site: config.site,
             site_delay: Duration::from_millis(config.site_delay_ms),
         };
-        thread::Builder::new().name("pump".into()).spawn(move || pump.run())?;
+        thread::Builder::new()
+            .name("pump".into())
+            .spawn(move || pump.run())?;
         Ok(dialler)
     }
 
@@ -124,7 +136,12 @@ impl Pump {
         let mut fresh = Vec::new();
         for (seat, mut link) in self.dialled.try_iter() {
             let interest = Interest::READABLE | Interest::WRITABLE;
-            if self.poll.registry().register(&mut link.stream, Token(seat.into()), interest).is_ok() {
+            if self
+                .poll
+                .registry()
+                .register(&mut link.stream, Token(seat.into()), interest)
+                .is_ok()
+            {
                 self.links[usize::from(seat)] = Some(link);
                 fresh.push(seat);
             }
@@ -140,17 +157,30 @@ impl Pump {
         // If this thread has lost its core since it looked at the links, it must look again first.
         let is_current = now - began < FRESH || now > policy.next_tick() + PUT_OFF;
         if policy.next_tick() <= now && is_current {
-            broken.extend(policy.tick(now).into_iter().map(|seat| (seat, io::ErrorKind::TimedOut.into())));
+            broken.extend(
+                policy
+                    .tick(now)
+                    .into_iter()
+                    .map(|seat| (seat, io::ErrorKind::TimedOut.into())),
+            );
         }
-        broken.iter().for_each(|(seat, _)| policy.link_down(*seat, now));
+        broken
+            .iter()
+            .for_each(|(seat, _)| policy.link_down(*seat, now));
         for (seat, link) in each(&mut self.links) {
-            policy.unsent(seat).into_iter().for_each(|frames| link.queue(frames, now));
+            policy
+                .unsent(seat)
+                .into_iter()
+                .for_each(|frames| link.queue(frames, now));
         }
         let (deliveries, tick) = (policy.take_deliveries(), policy.next_tick());
         drop(policy);
 
         for (seat, error) in broken {
-            if self.links[usize::from(seat)].take().is_some_and(|link| link.site.is_some()) {
+            if self.links[usize::from(seat)]
+                .take()
+                .is_some_and(|link| link.site.is_some())
+            {
                 tracing::warn!(seat, %error, "lost the link to a box");
             }
         }
@@ -159,7 +189,9 @@ impl Pump {
             link.readable |= link.write(now).is_err();
         }
         self.deliver(deliveries);
-        each(&mut self.links).filter_map(|(_, link)| link.next_due(now)).fold(tick, Instant::min)
+        each(&mut self.links)
+            .filter_map(|(_, link)| link.next_due(now))
+            .fold(tick, Instant::min)
     }
 
     fn deliver(&mut self, mut deliveries: Vec<Delivery<Way>>) {
@@ -177,14 +209,21 @@ impl Pump {
 }
 
 fn each(links: &mut [Option<Link>]) -> impl Iterator<Item = (Seat, &mut Link)> {
-    links.iter_mut().enumerate().filter_map(|(seat, link)| Some((seat as Seat, link.as_mut()?)))
+    links
+        .iter_mut()
+        .enumerate()
+        .filter_map(|(seat, link)| Some((seat as Seat, link.as_mut()?)))
 }
 
 /// Replies go before reading, so that a flood cannot hold up the answers of those who got through.
 fn assist(hub: &Hub, socket: usize, inbox: &mpsc::Receiver<Job>) {
     let (mut reader, mut draining) = (Reader::new(), false);
     loop {
-        match if draining { inbox.try_recv().ok() } else { inbox.recv().ok() } {
+        match if draining {
+            inbox.try_recv().ok()
+        } else {
+            inbox.recv().ok()
+        } {
             Some(Job::Deliver(deliveries)) => hub.deliver(deliveries),
             Some(Job::Drain) => draining = true,
             None if draining => {

@@ -38,7 +38,10 @@ impl<T: Send + Sync + 'static> Reloaded<T> {
         read: fn(&[PathBuf; N]) -> anyhow::Result<[Vec<u8>; N]>,
         parse: fn(&[Vec<u8>; N]) -> anyhow::Result<T>,
     ) -> anyhow::Result<Arc<Self>> {
-        let names = paths.each_ref().map(|path| path.display().to_string()).join(" and ");
+        let names = paths
+            .each_ref()
+            .map(|path| path.display().to_string())
+            .join(" and ");
         let mut seen = read(&paths).with_context(|| format!("cannot read {names}"))?;
         let first = parse(&seen).with_context(|| format!("cannot use {names}"))?;
         let this = Arc::new(Self(RwLock::new((Arc::new(first), false))));
@@ -79,6 +82,9 @@ impl<T: Send + Sync + 'static> Reloaded<T> {
 }
 
 fn read<const N: usize>(paths: &[PathBuf; N]) -> anyhow::Result<[Vec<u8>; N]> {
-    let contents = paths.iter().map(std::fs::read).collect::<Result<Vec<_>, _>>()?;
+    let contents = paths
+        .iter()
+        .map(std::fs::read)
+        .collect::<Result<Vec<_>, _>>()?;
     Ok(contents.try_into().expect("there is one for each path"))
 }

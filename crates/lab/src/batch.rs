@@ -62,15 +62,27 @@ pub struct Batch {
 impl Batch {
     pub fn new(folder: &Folder) -> Result<Self> {
         let boxes = folder.layout()?.boxes.len();
-        Ok(Self { client: folder.client()?, accounts: folder.account_service()?, boxes })
+        Ok(Self {
+            client: folder.client()?,
+            accounts: folder.account_service()?,
+            boxes,
+        })
     }
 
     /// Blocks until the input has ended and every line has its answer. The calls run on `runtime`.
-    pub fn run(self, runtime: Handle, input: impl Read + Send + 'static, output: impl Write) -> Result<()> {
+    pub fn run(
+        self,
+        runtime: Handle,
+        input: impl Read + Send + 'static,
+        output: impl Write,
+    ) -> Result<()> {
         let (answer, answers) = mpsc::unbounded_channel();
         let intake = std::thread::spawn(move || Arc::new(self).take_in(&runtime, input, &answer));
         print(answers, output).context("cannot print the answers")?;
-        intake.join().expect("the intake does not panic").context("cannot read the requests")
+        intake
+            .join()
+            .expect("the intake does not panic")
+            .context("cannot read the requests")
     }
 
     fn take_in(
@@ -97,32 +109,50 @@ impl Batch {
         let json = serde_json::from_slice::<Value>(line);
         let id = json.as_ref().map_or(Value::Null, |json| json["id"].clone());
         let outcome = async { self.call(serde_json::from_value(json?)?).await }.await;
-        let mut answer =
-            outcome.unwrap_or_else(|error| Outcome::Invalid { reason: error.to_string() }).to_json();
+        let mut answer = outcome
+            .unwrap_or_else(|error| Outcome::Invalid {
+                reason: error.to_string(),
+            })
+            .to_json();
         answer["id"] = id;
         answer
     }
 
     async fn call(&self, request: Request) -> Result<Outcome> {
-        let credentials = self.accounts.credentials(&AccountId::new(&request.account)?);
+        let credentials = self
+            .accounts
+            .credentials(&AccountId::new(&request.account)?);
         if let Some(seat) = request.only_box {
-            ensure!(usize::from(seat) < self.boxes, "the box must be below {}", self.boxes);
+            ensure!(
+                usize::from(seat) < self.boxes,
+                "the box must be below {}",
+                self.boxes
+            );
         }
         let usual = Options::default();
         let options = Options {
             site: request.site.or(Some(0)),
             only_box: request.only_box,
-            deadline: request.deadline_ms.map_or(usual.deadline, Duration::from_millis),
+            deadline: request
+                .deadline_ms
+                .map_or(usual.deadline, Duration::from_millis),
             ..usual
         };
-        let mut account = self.client.account(&request.account, credentials, options)?;
+        let mut account = self
+            .client
+            .account(&request.account, credentials, options)?;
         let typed = |field: Option<String>, name: &str| {
             let typed = Zeroizing::new(field.with_context(|| format!("this op needs a `{name}`"))?);
             anyhow::Ok(Password::new(&typed))
         };
         let password = || typed(request.password, "password");
         let new = || typed(request.new_password, "new_password");
-        let key = || request.key.as_ref().context("this op needs a `key` of 64 hex digits");
+        let key = || {
+            request
+                .key
+                .as_ref()
+                .context("this op needs a `key` of 64 hex digits")
+        };
         Ok(match request.op {
             Op::Enroll => account.enroll(password()?, key()?).await,
             Op::Recover => account.recover(password()?).await,
@@ -138,7 +168,9 @@ impl Batch {
 
 fn calls_at_once() -> usize {
     let by_files = machine::most_open_files() / (FILES_PER_CALL + 1);
-    by_files.min(CALLS_PER_CORE * machine::cores() as u64).clamp(1, MOST_CALLS) as usize
+    by_files
+        .min(CALLS_PER_CORE * machine::cores() as u64)
+        .clamp(1, MOST_CALLS) as usize
 }
 
 /// Of an overlong line only the start is kept, which is then no valid JSON.

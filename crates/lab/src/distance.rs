@@ -10,7 +10,9 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use bytes::Bytes;
-use hushvault_client::transport::{Connection, Datagrams, Pending, Route, Stream, System, Transport};
+use hushvault_client::transport::{
+    Connection, Datagrams, Pending, Route, Stream, System, Transport,
+};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::{Instant, Sleep, sleep};
 
@@ -29,14 +31,20 @@ pub struct Distance<T = System> {
 
 impl Distance {
     pub fn new(rtt: Duration) -> Self {
-        Self { rtt, link: Duration::ZERO, inner: System }
+        Self {
+            rtt,
+            link: Duration::ZERO,
+            inner: System,
+        }
     }
 }
 
 impl<T> Distance<T> {
     /// A phone that names no site is in site 0, and a gateway in no known site is the nearest.
     fn of(&self, route: Route) -> Duration {
-        let far = route.to_site.is_some_and(|site| site != route.from_site.unwrap_or(0));
+        let far = route
+            .to_site
+            .is_some_and(|site| site != route.from_site.unwrap_or(0));
         self.link + if far { self.rtt } else { Duration::ZERO }
     }
 }
@@ -59,8 +67,12 @@ impl<T: Transport> Transport for Distance<T> {
             // TCP's own handshake, or the news that nobody listens.
             sleep(rtt).await;
             match connecting.await? {
-                Connection::Stream(stream) => Ok(Connection::Stream(Box::new(Far::new(stream, rtt)))),
-                Connection::Stack(_) => Err(io::Error::other("another's HTTP stack cannot be delayed")),
+                Connection::Stream(stream) => {
+                    Ok(Connection::Stream(Box::new(Far::new(stream, rtt))))
+                }
+                Connection::Stack(_) => {
+                    Err(io::Error::other("another's HTTP stack cannot be delayed"))
+                }
             }
         })
     }
@@ -77,16 +89,26 @@ struct Far<S> {
 
 impl<S> Far<S> {
     fn new(stream: S, rtt: Duration) -> Self {
-        Self { stream, rtt, under_way: VecDeque::new(), ended: false, timer: Box::pin(sleep(rtt)) }
+        Self {
+            stream,
+            rtt,
+            under_way: VecDeque::new(),
+            ended: false,
+            timer: Box::pin(sleep(rtt)),
+        }
     }
 
     fn poll_due(&mut self, context: &mut Context<'_>) -> Poll<(Instant, io::Result<Bytes>)> {
-        let Some(&(due, _)) = self.under_way.front() else { return Poll::Pending };
+        let Some(&(due, _)) = self.under_way.front() else {
+            return Poll::Pending;
+        };
         if Instant::now() < due {
             self.timer.as_mut().reset(due);
             ready!(self.timer.as_mut().poll(context));
         }
-        self.under_way.pop_front().map_or(Poll::Pending, Poll::Ready)
+        self.under_way
+            .pop_front()
+            .map_or(Poll::Pending, Poll::Ready)
     }
 }
 
@@ -94,17 +116,23 @@ impl Datagrams for Far<Box<dyn Datagrams>> {
     /// The news that nobody listens comes late too, as a failure to receive.
     fn send(&mut self, datagram: &[u8]) -> io::Result<()> {
         if let Err(error) = self.stream.send(datagram) {
-            self.under_way.push_back((Instant::now() + self.rtt, Err(error)));
+            self.under_way
+                .push_back((Instant::now() + self.rtt, Err(error)));
         }
         Ok(())
     }
 
-    fn poll_receive(&mut self, context: &mut Context, buffer: &mut [u8]) -> Poll<io::Result<usize>> {
+    fn poll_receive(
+        &mut self,
+        context: &mut Context,
+        buffer: &mut [u8],
+    ) -> Poll<io::Result<usize>> {
         while self.under_way.len() < MOST_CHUNKS_UNDER_WAY
             && let Poll::Ready(read) = self.stream.poll_receive(context, buffer)
         {
             let datagram = read.map(|length| Bytes::copy_from_slice(&buffer[..length]));
-            self.under_way.push_back((Instant::now() + self.rtt, datagram));
+            self.under_way
+                .push_back((Instant::now() + self.rtt, datagram));
         }
         let datagram = ready!(self.poll_due(context)).1?;
         let length = datagram.len().min(buffer.len());
@@ -119,7 +147,8 @@ impl<S: Stream> Far<S> {
         let mut room = [std::mem::MaybeUninit::uninit(); CHUNK];
         while !self.ended && self.under_way.len() < MOST_CHUNKS_UNDER_WAY {
             let mut buffer = ReadBuf::uninit(&mut room);
-            let Poll::Ready(read) = Pin::new(&mut self.stream).poll_read(context, &mut buffer) else {
+            let Poll::Ready(read) = Pin::new(&mut self.stream).poll_read(context, &mut buffer)
+            else {
                 return;
             };
             self.ended = buffer.filled().is_empty();
@@ -197,6 +226,14 @@ mod tests {
         for _ in 0..4 {
             heard.push((far.read_u8().await.ok(), start.elapsed().as_millis()));
         }
-        assert_eq!(heard, [(Some(b'a'), 80), (Some(b'b'), 80), (Some(b'c'), 90), (None, 100)]);
+        assert_eq!(
+            heard,
+            [
+                (Some(b'a'), 80),
+                (Some(b'b'), 80),
+                (Some(b'c'), 90),
+                (None, 100)
+            ]
+        );
     }
 }

@@ -39,7 +39,9 @@ pub struct Folder(PathBuf);
 
 impl Folder {
     pub fn at(path: &Path) -> Result<Self> {
-        Ok(Self(std::path::absolute(path).context("the fleet's folder needs a name")?))
+        Ok(Self(
+            std::path::absolute(path).context("the fleet's folder needs a name")?,
+        ))
     }
 
     pub fn path(&self) -> &Path {
@@ -53,12 +55,16 @@ impl Folder {
     /// Makes the chips, the keys, the charter and the configs. The fleet's own secrets come at founding.
     pub fn lay_out(&self, layout: &Layout, stretching: Stretching) -> Result<()> {
         let shown = self.0.display();
-        ensure!((1..=255).contains(&layout.boxes.len()), "a fleet needs 1 to 255 boxes");
+        ensure!(
+            (1..=255).contains(&layout.boxes.len()),
+            "a fleet needs 1 to 255 boxes"
+        );
         ensure!(
             !self.0.join("factory.key").exists(),
             "{shown} already holds a fleet, or part of one; choose an empty folder"
         );
-        fs::create_dir_all(self.0.join("custodians")).with_context(|| format!("cannot create {shown}"))?;
+        fs::create_dir_all(self.0.join("custodians"))
+            .with_context(|| format!("cannot create {shown}"))?;
         let factory = Factory::generate();
         factory.save(&self.0.join("factory.key"))?;
         let issuer = Issuer::generate();
@@ -77,9 +83,11 @@ impl Folder {
             files::create_secret(&self.custodian(number), &custodian)?;
             custodians.push(custodian.public_key());
         }
-        let chips: Vec<_> =
-            (0..layout.sites()).map(|site| chips[layout.boxes_in(site..site + 1)].to_vec()).collect();
-        let charter = ceremony::charter(&chips, custodians, THRESHOLD, (&issuer).into(), stretching)?;
+        let chips: Vec<_> = (0..layout.sites())
+            .map(|site| chips[layout.boxes_in(site..site + 1)].to_vec())
+            .collect();
+        let charter =
+            ceremony::charter(&chips, custodians, THRESHOLD, (&issuer).into(), stretching)?;
         files::publish(&self.0.join("charter.json"), &charter)?;
         self.write_layout(layout)
     }
@@ -87,23 +95,36 @@ impl Folder {
     /// Founds the fleet, unless that is done, and writes `fleet.json`. The first box must be running.
     pub async fn found(&self) -> Result<FleetFile> {
         let layout = self.layout()?;
-        let first = layout.boxes.first().context("the layout names no box")?.admin();
-        let roots =
-            fs::read_to_string(self.gateway_roots_path()).context("cannot read the gateways' root")?;
+        let first = layout
+            .boxes
+            .first()
+            .context("the layout names no box")?
+            .admin();
+        let roots = fs::read_to_string(self.gateway_roots_path())
+            .context("cannot read the gateways' root")?;
         let proven = self.fleet_file().ok().map(|file| file.fleet);
-        let fleet = ceremony::found(&self.charter()?, &first, layout.gateways_by_site(), proven).await?;
-        let fleet = FleetFile { gateway_roots: Some(roots), ..fleet };
+        let fleet =
+            ceremony::found(&self.charter()?, &first, layout.gateways_by_site(), proven).await?;
+        let fleet = FleetFile {
+            gateway_roots: Some(roots),
+            ..fleet
+        };
         files::publish(&self.fleet_path(), &fleet)?;
         Ok(fleet)
     }
 
     pub fn admins(&self) -> Result<Admins> {
-        Ok(Admins { ports: self.layout()?.admins(), fleet: self.fleet_file()?.fleet })
+        Ok(Admins {
+            ports: self.layout()?.admins(),
+            fleet: self.fleet_file()?.fleet,
+        })
     }
 
     /// The ceremony, with the custodians whose keys are in the folder.
     pub fn ceremony(&self) -> Result<Ceremony> {
-        let keys = (0..CUSTODIANS).map(|number| self.custodian(number)).filter(|path| path.exists());
+        let keys = (0..CUSTODIANS)
+            .map(|number| self.custodian(number))
+            .filter(|path| path.exists());
         Ok(Ceremony {
             admins: self.admins()?,
             without: Default::default(),
@@ -114,7 +135,10 @@ impl Folder {
 
     /// A client that is as far from other sites as the layout says.
     pub fn client(&self) -> Result<Client> {
-        Ok(Client::allowing_test_fleets(self.fleet_file()?, Distance::new(self.layout()?.rtt()))?)
+        Ok(Client::allowing_test_fleets(
+            self.fleet_file()?,
+            Distance::new(self.layout()?.rtt()),
+        )?)
     }
 
     pub fn account_service(&self) -> Result<AccountService> {
@@ -126,7 +150,11 @@ impl Folder {
     }
 
     pub fn layout(&self) -> Result<Layout> {
-        ensure!(self.is_laid_out(), "{} holds no fleet; start one with `hushvault up`", self.0.display());
+        ensure!(
+            self.is_laid_out(),
+            "{} holds no fleet; start one with `hushvault up`",
+            self.0.display()
+        );
         files::read(&self.0.join("layout.json"))
     }
 
@@ -153,7 +181,9 @@ impl Folder {
     }
 
     pub fn home_of(&self, member: Member) -> PathBuf {
-        self.0.join(if member.is_box() { "boxes" } else { "gateways" }).join(member.number().to_string())
+        self.0
+            .join(if member.is_box() { "boxes" } else { "gateways" })
+            .join(member.number().to_string())
     }
 
     pub fn config_of(&self, member: Member) -> PathBuf {
@@ -209,11 +239,19 @@ impl AccountService {
     }
 
     /// The same arguments give the same token and pass. `expiry` counts from the Unix epoch.
-    pub fn credentials_with_id(&self, account: &AccountId, expiry: Duration, id: [u8; 12]) -> Credentials {
+    pub fn credentials_with_id(
+        &self,
+        account: &AccountId,
+        expiry: Duration,
+        id: [u8; 12],
+    ) -> Credentials {
         let token = self.issuer.mint_with_id(&self.fleet, account, expiry, id);
         // A pass travels in the clear, and must not give the token's id away.
         let hash = blake3::hash(token.as_bytes());
-        let pass = Pass::new(expiry.as_secs(), std::array::from_fn(|at| hash.as_bytes()[at]));
+        let pass = Pass::new(
+            expiry.as_secs(),
+            std::array::from_fn(|at| hash.as_bytes()[at]),
+        );
         self.passes.credentials(pass, token)
     }
 }

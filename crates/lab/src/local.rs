@@ -58,14 +58,31 @@ impl LocalFleet {
         let lock = lock(&folder)?;
         let arrangement = Arrangement::make(&folder, options)?;
         let layout = &arrangement.layout;
-        let library = options.bad_hosts.then(|| host::build(folder.path())).transpose()?;
+        let library = options
+            .bad_hosts
+            .then(|| host::build(folder.path()))
+            .transpose()?;
         let start = |member| {
-            let host = library.as_ref().map(|library| Host::new(library, folder.home_of(member)));
-            Server::start(&options.program, &folder, member, layout.place(member), host.transpose()?)
+            let host = library
+                .as_ref()
+                .map(|library| Host::new(library, folder.home_of(member)));
+            Server::start(
+                &options.program,
+                &folder,
+                member,
+                layout.place(member),
+                host.transpose()?,
+            )
         };
         let mut boxes = layout.members().map(start).collect::<Result<Vec<_>>>()?;
         let gateways = boxes.split_off(layout.boxes.len());
-        let fleet = Self { boxes, gateways, folder, arrangement, _lock: lock };
+        let fleet = Self {
+            boxes,
+            gateways,
+            folder,
+            arrangement,
+            _lock: lock,
+        };
         fleet.publish_listings()?;
         Ok(fleet)
     }
@@ -73,8 +90,14 @@ impl LocalFleet {
     fn publish_listings(&self) -> Result<()> {
         let (boxes, gateways) = (self.boxes.iter(), self.gateways.iter());
         let path = |name| self.folder.path().join(name);
-        files::publish(&path("boxes.json"), &Vec::from_iter(boxes.map(Server::listing)))?;
-        files::publish(&path("gateways.json"), &Vec::from_iter(gateways.map(Server::gateway_listing)))
+        files::publish(
+            &path("boxes.json"),
+            &Vec::from_iter(boxes.map(Server::listing)),
+        )?;
+        files::publish(
+            &path("gateways.json"),
+            &Vec::from_iter(gateways.map(Server::gateway_listing)),
+        )
     }
 
     /// Stands in for a service manager: gracefully restarts each box for which [`ask_restart`] is called.
@@ -123,7 +146,11 @@ impl LocalFleet {
     }
 
     pub fn server(&self, member: Member) -> &Server {
-        if member.is_box() { &self.boxes[member.number()] } else { &self.gateways[member.number()] }
+        if member.is_box() {
+            &self.boxes[member.number()]
+        } else {
+            &self.gateways[member.number()]
+        }
     }
 
     /// It has the fleet file, the issuer's key and the ceremony.
@@ -164,7 +191,10 @@ impl LocalFleet {
     }
 
     fn relay(&self) -> Result<&relay::Relay> {
-        self.arrangement.relay.as_ref().context("only a fleet that was started as cuttable can be cut")
+        self.arrangement
+            .relay
+            .as_ref()
+            .context("only a fleet that was started as cuttable can be cut")
     }
 }
 
@@ -177,12 +207,21 @@ pub async fn wait_until_ready<'a>(
     let deadline = Instant::now() + patience;
     loop {
         let ready = join_all(servers.iter().map(|one| one.admin.is_ready())).await;
-        let waiting: Vec<_> =
-            servers.iter().zip(ready).filter(|(_, ready)| !ready).map(|(one, _)| *one).collect();
-        let Some(first) = waiting.first() else { return Ok(()) };
+        let waiting: Vec<_> = servers
+            .iter()
+            .zip(ready)
+            .filter(|(_, ready)| !ready)
+            .map(|(one, _)| *one)
+            .collect();
+        let Some(first) = waiting.first() else {
+            return Ok(());
+        };
         if Instant::now() >= deadline {
             let names = Vec::from_iter(waiting.iter().map(|one| one.member.to_string())).join(", ");
-            bail!("not ready after {patience:?}: {names}; the first last said: {}", first.last_words());
+            bail!(
+                "not ready after {patience:?}: {names}; the first last said: {}",
+                first.last_words()
+            );
         }
         tokio::time::sleep(GLANCE).await;
     }
@@ -191,8 +230,8 @@ pub async fn wait_until_ready<'a>(
 fn lock(folder: &Folder) -> Result<File> {
     let shown = folder.path().display();
     fs::create_dir_all(folder.path()).with_context(|| format!("cannot create {shown}"))?;
-    let file =
-        File::create(folder.path().join("lock")).with_context(|| format!("cannot write in {shown}"))?;
+    let file = File::create(folder.path().join("lock"))
+        .with_context(|| format!("cannot write in {shown}"))?;
     file.try_lock()
         .ok()
         .with_context(|| format!("the fleet in {shown} is already running; stop it first"))?;
@@ -202,13 +241,21 @@ fn lock(folder: &Folder) -> Result<File> {
 /// Asks the `hushvault up` that runs this folder's fleet to restart a box, dead or alive.
 pub fn ask_restart(folder: &Folder, number: usize) -> Result<()> {
     let shown = folder.path().display();
-    ensure!(lock(folder).is_err(), "no `hushvault up` runs the fleet in {shown}; give --command");
+    ensure!(
+        lock(folder).is_err(),
+        "no `hushvault up` runs the fleet in {shown}; give --command"
+    );
     let listings: Vec<Listing> = files::read(&folder.path().join("boxes.json"))?;
-    let pid = listings.get(number).and_then(|listing| Pid::from_raw(listing.pid.try_into().ok()?));
+    let pid = listings
+        .get(number)
+        .and_then(|listing| Pid::from_raw(listing.pid.try_into().ok()?));
     let is_ours = pid.is_some_and(|pid| test_kill_process(pid).is_ok());
     let chip_is_held = || match tpm::is_on_tpms(folder) {
         true => tpm::Emulator::of_box(folder, number).is_on(),
-        false => matches!(FileChip::hold(&folder.chip(number), Duration::ZERO), Err(ChipError::Held(_))),
+        false => matches!(
+            FileChip::hold(&folder.chip(number), Duration::ZERO),
+            Err(ChipError::Held(_))
+        ),
     };
     ensure!(
         is_ours || !chip_is_held(),

@@ -10,6 +10,12 @@ pub fn cores() -> usize {
 pub fn most_open_files() -> u64 {
     let maximum = getrlimit(Resource::Nofile).maximum;
     // Some systems refuse even this. The old limit then stands.
-    let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+    let _ = setrlimit(
+        Resource::Nofile,
+        Rlimit {
+            current: maximum,
+            maximum,
+        },
+    );
     getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
 }

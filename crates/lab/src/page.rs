@@ -50,7 +50,11 @@ impl Page {
     pub async fn serve(self, fleet: Folder) -> Result<SocketAddr> {
         let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await?;
         let address = listener.local_addr()?;
-        let server = Arc::new(Server { page: self, fleet, address });
+        let server = Arc::new(Server {
+            page: self,
+            fleet,
+            address,
+        });
         tokio::spawn(async move {
             while let Ok((stream, _)) = listener.accept().await {
                 let server = server.clone();
@@ -63,7 +67,10 @@ impl Page {
 
     fn read(&self, name: &str) -> Result<(&'static str, Vec<u8>)> {
         let name = if name.is_empty() { "index.html" } else { name };
-        ensure!(!name.starts_with('.') && !name.contains('/'), "only the folder's own files are served");
+        ensure!(
+            !name.starts_with('.') && !name.contains('/'),
+            "only the folder's own files are served"
+        );
         let kind = match name.rsplit('.').next() {
             Some("html") => "text/html; charset=utf-8",
             Some("js") => "text/javascript",
@@ -71,7 +78,10 @@ impl Page {
             Some("svg") => "image/svg+xml",
             _ => "application/octet-stream",
         };
-        Ok((kind, std::fs::read(self.0.join(name)).context("the page has no such file")?))
+        Ok((
+            kind,
+            std::fs::read(self.0.join(name)).context("the page has no such file")?,
+        ))
     }
 }
 
@@ -84,13 +94,20 @@ impl Server {
             Ok(content) => (StatusCode::OK, content),
             Err(error) => (StatusCode::NOT_FOUND, (TEXT, error.to_string().into())),
         };
-        let response = Response::builder().status(status).header(CONTENT_TYPE, kind);
-        Ok(response.body(body.into()).expect("the status and the header are constants"))
+        let response = Response::builder()
+            .status(status)
+            .header(CONTENT_TYPE, kind);
+        Ok(response
+            .body(body.into())
+            .expect("the status and the header are constants"))
     }
 
     async fn content(&self, request: Request<Incoming>) -> Result<(&'static str, Vec<u8>)> {
         // Otherwise any web site could point its own name here, and read credentials.
-        let is_for_us = request.headers().get(HOST).is_some_and(|host| *host == self.address.to_string());
+        let is_for_us = request
+            .headers()
+            .get(HOST)
+            .is_some_and(|host| *host == self.address.to_string());
         ensure!(is_for_us, "open http://{}/", self.address);
         match (request.method(), request.uri().path()) {
             (&Method::GET, "/fleet.json") => {
@@ -98,10 +115,15 @@ impl Server {
             }
             (&Method::POST, "/credentials") => {
                 let name = Limited::new(request.into_body(), 255).collect().await.ok();
-                let name = String::from_utf8(name.context("the name is too long")?.to_bytes().into())?;
+                let name =
+                    String::from_utf8(name.context("the name is too long")?.to_bytes().into())?;
                 Ok((
                     TEXT,
-                    self.fleet.account_service()?.credentials(&AccountId::new(name)?).to_string().into(),
+                    self.fleet
+                        .account_service()?
+                        .credentials(&AccountId::new(name)?)
+                        .to_string()
+                        .into(),
                 ))
             }
             (_, path) => self.page.read(path.trim_start_matches('/')),
@@ -110,7 +132,14 @@ impl Server {
 
     /// Calls are sealed, so plain HTTP gives nothing away.
     fn fleet_file(&self) -> Result<FleetFile> {
-        let sites = self.fleet.layout()?.gateways_by_site_as(Place::plain_gateway);
-        Ok(FleetFile { sites, gateway_roots: None, ..self.fleet.fleet_file()? })
+        let sites = self
+            .fleet
+            .layout()?
+            .gateways_by_site_as(Place::plain_gateway);
+        Ok(FleetFile {
+            sites,
+            gateway_roots: None,
+            ..self.fleet.fleet_file()?
+        })
     }
 }

@@ -20,14 +20,20 @@ pub fn sibling(hushvault: &Path, name: &str) -> Result<PathBuf> {
         build(cargo, &program).with_context(|| format!("cannot build {name}"))?;
         built.insert(program.clone());
     }
-    ensure!(program.exists(), "{} is missing; `cargo build --release` makes it", program.display());
+    ensure!(
+        program.exists(),
+        "{} is missing; `cargo build --release` makes it",
+        program.display()
+    );
     Ok(program)
 }
 
 /// The cargo that started this process, if it did so in the workspace that this code was built from.
 fn our_cargo() -> Option<Command> {
     let workspace = Path::new(env!("CARGO_MANIFEST_DIR")).ancestors().nth(2)?;
-    Path::new(&env::var_os("CARGO_MANIFEST_DIR")?).strip_prefix(workspace).ok()?;
+    Path::new(&env::var_os("CARGO_MANIFEST_DIR")?)
+        .strip_prefix(workspace)
+        .ok()?;
     let mut cargo = Command::new(env::var_os("CARGO")?);
     cargo.current_dir(workspace).stdin(Stdio::null());
     // What cargo told us about our own package would make some build scripts run again.
@@ -41,13 +47,30 @@ fn our_cargo() -> Option<Command> {
 fn build(mut cargo: Command, program: &Path) -> Result<()> {
     let parts = || {
         let folder = program.parent()?;
-        Some((folder.parent()?, folder.file_name()?.to_str()?, program.file_name()?))
+        Some((
+            folder.parent()?,
+            folder.file_name()?.to_str()?,
+            program.file_name()?,
+        ))
     };
     let (target, folder, name) = parts().context("it is not in a folder that cargo made")?;
     // Without `-p`, cargo settles on the features that it chose for the command, and reuses what it built.
-    cargo.args(["build", "--profile", if folder == "debug" { "dev" } else { folder }]);
+    cargo.args([
+        "build",
+        "--profile",
+        if folder == "debug" { "dev" } else { folder },
+    ]);
     cargo.args(hushvault_box::tpm::BUILT.then_some("--features=tpm"));
-    let output = cargo.arg("--target-dir").arg(target).arg("--bin").arg(name).output()?;
-    ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    let output = cargo
+        .arg("--target-dir")
+        .arg(target)
+        .arg("--bin")
+        .arg(name)
+        .output()?;
+    ensure!(
+        output.status.success(),
+        "{}",
+        String::from_utf8_lossy(&output.stderr)
+    );
     Ok(())
 }

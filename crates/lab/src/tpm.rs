@@ -44,14 +44,21 @@ impl Maker {
     pub fn create(dir: &Path) -> Result<Self> {
         fs::create_dir_all(dir)?;
         let at = dir.display();
-        let keys =
-            format!("signingkey = {at}/key.pem\nissuercert = {at}/issuer.pem\ncertserial = {at}/serial\n");
-        fs::write(dir.join("authority.conf"), format!("statedir = {at}\n{keys}"))?;
+        let keys = format!(
+            "signingkey = {at}/key.pem\nissuercert = {at}/issuer.pem\ncertserial = {at}/serial\n"
+        );
+        fs::write(
+            dir.join("authority.conf"),
+            format!("statedir = {at}\n{keys}"),
+        )?;
         fs::write(dir.join("options"), "")?;
         let tool = format!(
             "create_certs_tool_config = {at}/authority.conf\ncreate_certs_tool_options = {at}/options"
         );
-        fs::write(dir.join("setup.conf"), format!("create_certs_tool = swtpm_localca\n{tool}\n"))?;
+        fs::write(
+            dir.join("setup.conf"),
+            format!("create_certs_tool = swtpm_localca\n{tool}\n"),
+        )?;
         Ok(Self(dir.into()))
     }
 
@@ -59,17 +66,33 @@ impl Maker {
         fs::create_dir_all(&tpm.0)?;
         let mut setup = Command::new("swtpm_setup");
         setup
-            .args(["--tpm2", "--create-ek-cert", "--overwrite", "--pcr-banks", "sha256", "--tpmstate"])
+            .args([
+                "--tpm2",
+                "--create-ek-cert",
+                "--overwrite",
+                "--pcr-banks",
+                "sha256",
+                "--tpmstate",
+            ])
             .arg(&tpm.0);
-        let made = setup.arg("--config").arg(self.0.join("setup.conf")).output();
+        let made = setup
+            .arg("--config")
+            .arg(self.0.join("setup.conf"))
+            .output();
         let made = made.with_context(|| format!("cannot run swtpm_setup; {INSTALL}"))?;
-        ensure!(made.status.success(), "cannot make a TPM: {}", String::from_utf8_lossy(&made.stdout));
+        ensure!(
+            made.status.success(),
+            "cannot make a TPM: {}",
+            String::from_utf8_lossy(&made.stdout)
+        );
         Ok(fs::copy(self.0.join("issuer.pem"), tpm.intermediates()).map(drop)?)
     }
 
     /// In PEM.
     pub fn root(&self) -> Result<String> {
-        Ok(fs::read_to_string(self.0.join("swtpm-localca-rootca-cert.pem"))?)
+        Ok(fs::read_to_string(
+            self.0.join("swtpm-localca-rootca-cert.pem"),
+        )?)
     }
 }
 
@@ -112,9 +135,16 @@ impl Emulator {
 
     /// Waits until it is off. It stays off for as long as the file is open.
     pub fn switched_off(&self) -> Result<File> {
-        let (switch, deadline) = (File::create(self.0.join("power"))?, Instant::now() + PATIENCE);
+        let (switch, deadline) = (
+            File::create(self.0.join("power"))?,
+            Instant::now() + PATIENCE,
+        );
         while switch.try_lock().is_err() {
-            ensure!(Instant::now() < deadline, "another process holds the chip {}", self.0.display());
+            ensure!(
+                Instant::now() < deadline,
+                "another process holds the chip {}",
+                self.0.display()
+            );
             std::thread::sleep(GLANCE);
         }
         Ok(switch)
@@ -123,22 +153,44 @@ impl Emulator {
     /// Does what a machine's firmware does: resets the TPM, and records what is about to run. The TPM loses
     /// power when the calling thread ends. `hushvault` is the path of that command.
     pub fn power_on(&self, hushvault: &Path, image: &[u8]) -> Result<Powered> {
-        let (switch, port, deadline) = (self.switched_off()?, self.port()?, Instant::now() + PATIENCE);
+        let (switch, port, deadline) = (
+            self.switched_off()?,
+            self.port()?,
+            Instant::now() + PATIENCE,
+        );
         let mut swtpm = Command::new(hushvault);
-        swtpm.args(["tethered", &std::process::id().to_string(), "--", "swtpm", "socket", "--tpm2"]);
+        swtpm.args([
+            "tethered",
+            &std::process::id().to_string(),
+            "--",
+            "swtpm",
+            "socket",
+            "--tpm2",
+        ]);
         swtpm.args([
             "--flags",
             "not-need-init,startup-clear",
             "--tpmstate",
             &format!("dir={}", self.0.display()),
         ]);
-        swtpm.args(["--server", &format!("port={port}"), "--ctrl", &format!("type=tcp,port={}", port + 1)]);
+        swtpm.args([
+            "--server",
+            &format!("port={port}"),
+            "--ctrl",
+            &format!("type=tcp,port={}", port + 1),
+        ]);
         // The emulator keeps the lock, and so lets go of it only by dying.
-        swtpm.stdin(switch).stdout(Stdio::null()).stderr(File::create(self.0.join("log"))?);
+        swtpm
+            .stdin(switch)
+            .stdout(Stdio::null())
+            .stderr(File::create(self.0.join("log"))?);
         let mut powered = Powered(swtpm.spawn()?);
         let event = digest(&SHA256, image);
         while extend(port, &event).is_err() {
-            ensure!(Instant::now() < deadline, "swtpm does not start on port {port}; {INSTALL}");
+            ensure!(
+                Instant::now() < deadline,
+                "swtpm does not start on port {port}; {INSTALL}"
+            );
             // Its predecessor's ports close a moment after its lock is free.
             if powered.0.try_wait()?.is_some() {
                 std::thread::sleep(40 * GLANCE);
@@ -150,8 +202,14 @@ impl Emulator {
     }
 
     /// Becomes `program`, on a machine that has just been switched on. Killing it cuts the TPM's power as well.
-    pub fn boot(&self, hushvault: &Path, program: &Path, arguments: &[PathBuf]) -> Result<Infallible> {
-        let image = fs::read(program).with_context(|| format!("cannot read {}", program.display()))?;
+    pub fn boot(
+        &self,
+        hushvault: &Path,
+        program: &Path,
+        arguments: &[PathBuf],
+    ) -> Result<Infallible> {
+        let image =
+            fs::read(program).with_context(|| format!("cannot read {}", program.display()))?;
         let _powered = self.power_on(hushvault, &image)?;
         Err(Command::new(program).args(arguments).exec()).context("cannot start the box")
     }
@@ -171,7 +229,10 @@ impl Drop for Powered {
 /// `TPM2_PCR_Extend` with the empty password, written out so that the lab needs no TSS.
 fn extend(port: u16, event: &Digest) -> Result<()> {
     let head = [0x80, 2, 0, 0, 0, 65, 0, 0, 1, 0x82, 0, 0, 0, PCR];
-    let (password, one_sha256) = ([0, 0, 0, 9, 0x40, 0, 0, 9, 0, 0, 0, 0, 0], [0, 0, 0, 1, 0, 0x0b]);
+    let (password, one_sha256) = (
+        [0, 0, 0, 9, 0x40, 0, 0, 9, 0, 0, 0, 0, 0],
+        [0, 0, 0, 1, 0, 0x0b],
+    );
     let (mut tpm, mut answer) = (TcpStream::connect((Ipv4Addr::LOCALHOST, port))?, [0; 10]);
     tpm.write_all(&[&head[..], &password, &one_sha256, event.as_ref()].concat())?;
     tpm.read_exact(&mut answer)?;
@@ -192,20 +253,36 @@ pub fn installed(folder: &Folder, number: usize) -> PathBuf {
 /// Has box `number` boot `program` from its next start on.
 pub fn install(folder: &Folder, number: usize, program: &Path) -> Result<()> {
     fs::remove_file(installed(folder, number)).ok();
-    Ok(std::os::unix::fs::symlink(program, installed(folder, number))?)
+    Ok(std::os::unix::fs::symlink(
+        program,
+        installed(folder, number),
+    )?)
 }
 
 /// The words that boot box `number`, to which its arguments are added.
 pub fn boot_command(hushvault: &Path, folder: &Folder, number: usize) -> Vec<PathBuf> {
-    let (state, program) = (Emulator::of_box(folder, number).0, installed(folder, number));
-    vec![hushvault.into(), "tpm".into(), "boot".into(), state, "--".into(), program]
+    let (state, program) = (
+        Emulator::of_box(folder, number).0,
+        installed(folder, number),
+    );
+    vec![
+        hushvault.into(),
+        "tpm".into(),
+        "boot".into(),
+        state,
+        "--".into(),
+        program,
+    ]
 }
 
 /// Takes the stand-in chips out of a fleet that is laid out, puts TPMs in, and approves `program` as version 1.
 pub fn equip(folder: &Folder, program: &Path) -> Result<()> {
     ensure!(tpm::BUILT, TpmError::NotBuilt);
     let (mut charter, release) = (folder.charter()?, folder.path().join(PROGRAM));
-    ensure!(!charter.test_fleet, "a filled fleet keeps its stand-in chips");
+    ensure!(
+        !charter.test_fleet,
+        "a filled fleet keeps its stand-in chips"
+    );
     fs::copy(program, &release)?;
     let maker = Maker::create(&folder.path().join("tpm-maker"))?;
     let equip = |number| {
@@ -214,28 +291,50 @@ pub fn equip(folder: &Folder, program: &Path) -> Result<()> {
         install(folder, number, &Path::new("../..").join(PROGRAM))
     };
     equip(0)?;
-    (1..charter.seats.len()).into_par_iter().try_for_each(equip)?;
-    let releases = vec![Release { version: 1, measurement: measure(&release)? }];
-    let approvals = Approvals { least_version: 1, releases };
-    charter.tpm = Some(TpmTerms { makers: vec![maker.root()?], approvals });
+    (1..charter.seats.len())
+        .into_par_iter()
+        .try_for_each(equip)?;
+    let releases = vec![Release {
+        version: 1,
+        measurement: measure(&release)?,
+    }];
+    let approvals = Approvals {
+        least_version: 1,
+        releases,
+    };
+    charter.tpm = Some(TpmTerms {
+        makers: vec![maker.root()?],
+        approvals,
+    });
     files::publish(&folder.path().join("charter.json"), &charter)
 }
 
 /// Before founding, has each running box prove its chip, and names those chips in the charter.
 pub async fn name_chips(folder: &Folder) -> Result<()> {
     let mut charter = folder.charter()?;
-    let Some(terms) = charter.tpm.clone().filter(|_| !folder.path().join("attested").exists()) else {
+    let Some(terms) = charter
+        .tpm
+        .clone()
+        .filter(|_| !folder.path().join("attested").exists())
+    else {
         return Ok(());
     };
     let admins = folder.layout()?.admins();
     let chips = try_join_all(admins.iter().map(|admin| patiently_attest(admin, &terms))).await?;
-    charter.seats.iter_mut().zip(chips).for_each(|(seat, chip)| seat.chip = chip);
+    charter
+        .seats
+        .iter_mut()
+        .zip(chips)
+        .for_each(|(seat, chip)| seat.chip = chip);
     files::publish(&folder.path().join("charter.json"), &charter)?;
     Ok(fs::write(folder.path().join("attested"), "")?)
 }
 
 /// Like `attest`, for a box that may still be booting.
-pub async fn patiently_attest(admin: &Admin, terms: &TpmTerms) -> Result<hushvault_core::charter::PublicKey> {
+pub async fn patiently_attest(
+    admin: &Admin,
+    terms: &TpmTerms,
+) -> Result<hushvault_core::charter::PublicKey> {
     let deadline = Instant::now() + ATTEST_PATIENCE;
     loop {
         match attest(admin, terms).await {

@@ -81,7 +81,11 @@ impl From<BadFleet> for SetupError {
 impl From<BadAccount> for SetupError {
     fn from(error: BadAccount) -> Self {
         let reason = error.to_string();
-        if let BadAccount::Token(_) = error { Self::Denied(reason) } else { Self::Invalid(reason) }
+        if let BadAccount::Token(_) = error {
+            Self::Denied(reason)
+        } else {
+            Self::Invalid(reason)
+        }
     }
 }
 
@@ -121,7 +125,9 @@ impl From<Options> for rust::Options {
         let usual = Self::default();
         Self {
             site: chosen.site.map(|site| site as usize),
-            deadline: chosen.deadline_ms.map_or(usual.deadline, |ms| Duration::from_millis(ms.into())),
+            deadline: chosen
+                .deadline_ms
+                .map_or(usual.deadline, |ms| Duration::from_millis(ms.into())),
             least_strength: strength(chosen.least_bits),
             least_cost: chosen.least_cost.unwrap_or(usual.least_cost),
             most_cost: chosen.most_cost.unwrap_or(usual.most_cost),

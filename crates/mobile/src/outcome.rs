@@ -53,9 +53,16 @@ impl From<rust::Outcome> for Outcome {
             Exists => Self::Exists,
             Changed => Self::Changed,
             Erased => Self::Erased,
-            Key { key, guesses_left } => Self::Key { key, guesses_left: guesses_left.into() },
-            Wrong { guesses_left } => Self::Wrong { guesses_left: guesses_left.into() },
-            Active { guesses_left } => Self::Active { guesses_left: guesses_left.into() },
+            Key { key, guesses_left } => Self::Key {
+                key,
+                guesses_left: guesses_left.into(),
+            },
+            Wrong { guesses_left } => Self::Wrong {
+                guesses_left: guesses_left.into(),
+            },
+            Active { guesses_left } => Self::Active {
+                guesses_left: guesses_left.into(),
+            },
             Locked => Self::Locked,
             NoAccount => Self::NoAccount,
             Refused { reason } => Self::Refused { obstacle: reason },
@@ -78,7 +85,11 @@ pub struct BadKey(usize);
 
 pub fn backup_key(bytes: Vec<u8>) -> Result<BackupKey, BadKey> {
     let bytes = Zeroizing::new(bytes);
-    bytes.as_slice().try_into().map(BackupKey::new).map_err(|_| BadKey(bytes.len()))
+    bytes
+        .as_slice()
+        .try_into()
+        .map(BackupKey::new)
+        .map_err(|_| BadKey(bytes.len()))
 }
 
 /// Why a call has no answer.

@@ -24,12 +24,28 @@ pub struct RawSession {
 /// For `Account` alone.
 #[derive(uniffi::Enum)]
 pub enum RawRequest {
-    Enroll { password: String, key: Vec<u8> },
-    Recover { password: String },
-    ChangePassword { current: String, new_password: String },
-    ReplaceKey { password: String, key: Vec<u8> },
-    Erase { password: String },
-    ResetPassword { key: Vec<u8>, new_password: String },
+    Enroll {
+        password: String,
+        key: Vec<u8>,
+    },
+    Recover {
+        password: String,
+    },
+    ChangePassword {
+        current: String,
+        new_password: String,
+    },
+    ReplaceKey {
+        password: String,
+        key: Vec<u8>,
+    },
+    Erase {
+        password: String,
+    },
+    ResetPassword {
+        key: Vec<u8>,
+        new_password: String,
+    },
     Delete,
     Status,
 }
@@ -67,15 +83,23 @@ impl RawSession {
         options: Options,
         listener: Arc<dyn RawListener>,
     ) -> Result<Self, SetupError> {
-        let mut account = client.0.account(&name, parse(&credentials)?, options.into())?;
+        let mut account = client
+            .0
+            .account(&name, parse(&credentials)?, options.into())?;
         account.on_obstacle(move |obstacle| listener.tell(obstacle));
-        Ok(Self { watch: account.watch(), account: Mutex::new(account), wanted: Notify::new() })
+        Ok(Self {
+            watch: account.watch(),
+            account: Mutex::new(account),
+            wanted: Notify::new(),
+        })
     }
 
     /// Does nothing while another call is running, and stops as soon as one is made.
     pub async fn prepare(&self, cancellation: Option<Arc<RawCancellation>>) {
         let wanted = self.wanted.notified();
-        let Ok(mut account) = self.account.try_lock() else { return };
+        let Ok(mut account) = self.account.try_lock() else {
+            return;
+        };
         tokio::select! {
             biased;
             () = cancelled(cancellation) => {}
@@ -117,17 +141,32 @@ impl RawSession {
 impl RawRequest {
     async fn make(self, account: &mut rust::Account) -> Result<rust::Outcome, BadKey> {
         Ok(match self {
-            Self::Enroll { password: typed, key } => account.enroll(password(typed), &backup_key(key)?).await,
+            Self::Enroll {
+                password: typed,
+                key,
+            } => account.enroll(password(typed), &backup_key(key)?).await,
             Self::Recover { password: typed } => account.recover(password(typed)).await,
-            Self::ChangePassword { current, new_password } => {
-                account.change_password(password(current), password(new_password)).await
+            Self::ChangePassword {
+                current,
+                new_password,
+            } => {
+                account
+                    .change_password(password(current), password(new_password))
+                    .await
             }
-            Self::ReplaceKey { password: typed, key } => {
-                account.replace_key(password(typed), &backup_key(key)?).await
+            Self::ReplaceKey {
+                password: typed,
+                key,
+            } => {
+                account
+                    .replace_key(password(typed), &backup_key(key)?)
+                    .await
             }
             Self::Erase { password: typed } => account.erase(password(typed)).await,
             Self::ResetPassword { key, new_password } => {
-                account.reset_password(&backup_key(key)?, password(new_password)).await
+                account
+                    .reset_password(&backup_key(key)?, password(new_password))
+                    .await
             }
             Self::Delete => account.delete().await,
             Self::Status => account.status().await,

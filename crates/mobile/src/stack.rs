@@ -24,7 +24,9 @@ pub enum HttpError {
 
 impl From<uniffi::UnexpectedUniFFICallbackError> for HttpError {
     fn from(error: uniffi::UnexpectedUniFFICallbackError) -> Self {
-        Self::Failed { reason: error.reason }
+        Self::Failed {
+            reason: error.reason,
+        }
     }
 }
 
@@ -37,7 +39,9 @@ impl Transport for ThroughStack {
     }
 
     fn connect(&self, _: Route) -> Pending<Connection> {
-        Box::pin(std::future::ready(Ok(Connection::Stack(Box::new(self.clone())))))
+        Box::pin(std::future::ready(Ok(Connection::Stack(Box::new(
+            self.clone(),
+        )))))
     }
 }
 

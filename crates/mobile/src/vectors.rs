@@ -14,6 +14,9 @@ pub fn raw_vector(
 ) -> Vec<String> {
     let fleet = serde_json::from_value(json!(fleet)).expect("a fleet's id");
     let account = AccountId::new(name).expect("a name");
-    let stretched = crate::password(password).stretch(&fleet, &account, cost).expect("a cost");
-    serde_json::from_value(json!([stretched.verifier(), stretched.wrap(&key)])).expect("both are hex")
+    let stretched = crate::password(password)
+        .stretch(&fleet, &account, cost)
+        .expect("a cost");
+    serde_json::from_value(json!([stretched.verifier(), stretched.wrap(&key)]))
+        .expect("both are hex")
 }

@@ -39,7 +39,9 @@ pub enum AdminError {
     Refused(String),
     #[error("its answer is not a box's; check the admin address")]
     Garbled,
-    #[error("its answer is altered, old or another fleet's; check the fleet file, then distrust that host")]
+    #[error(
+        "its answer is altered, old or another fleet's; check the fleet file, then distrust that host"
+    )]
     Forged,
     #[error("it answers as box {0}; list the admin addresses by seat")]
     OtherSeat(Seat),
@@ -64,15 +66,26 @@ impl Admins {
 pub fn one_for_each_seat(reports: impl IntoIterator<Item = Status>) -> Vec<Status> {
     let mut reports = Vec::from_iter(reports);
     reports.sort_by_key(|status| status.incarnation.tenure().generation);
-    let by_seat = BTreeMap::from_iter(reports.into_iter().map(|status| (status.incarnation.seat(), status)));
+    let by_seat = BTreeMap::from_iter(
+        reports
+            .into_iter()
+            .map(|status| (status.incarnation.seat(), status)),
+    );
     by_seat.into_values().collect()
 }
 
 /// Refusals are not signed, so the one to show is the one that most hosts give.
 pub fn commonest_refusal(answers: &[Result<(), AdminError>]) -> String {
-    let refusals: Vec<_> = answers.iter().filter_map(|it| Some(it.as_ref().err()?.to_string())).collect();
+    let refusals: Vec<_> = answers
+        .iter()
+        .filter_map(|it| Some(it.as_ref().err()?.to_string()))
+        .collect();
     let count = |refusal: &&String| refusals.iter().filter(|other| other == refusal).count();
-    refusals.iter().max_by_key(count).cloned().unwrap_or_default()
+    refusals
+        .iter()
+        .max_by_key(count)
+        .cloned()
+        .unwrap_or_default()
 }
 
 impl Admin {
@@ -95,7 +108,12 @@ impl Admin {
         match self.ask::<SignedReport>("/report", &nonce).await {
             Ok(signed) => signed.verify(fleet, &nonce).ok_or(AdminError::Forged),
             Err(AdminError::Starting(why)) => Err(AdminError::Starting(
-                if why.starts_with("unfounded") { "unfounded" } else { "loading" }.into(),
+                if why.starts_with("unfounded") {
+                    "unfounded"
+                } else {
+                    "loading"
+                }
+                .into(),
             )),
             Err(AdminError::Refused(_)) => Err(AdminError::Garbled),
             Err(error) => Err(error),
@@ -131,12 +149,18 @@ impl Admin {
         path: &str,
         body: impl Serialize,
     ) -> Result<T, AdminError> {
-        let answer = self.call(&format!("POST {path}"), &serde_json::json!(body).to_string()).await?;
+        let answer = self
+            .call(
+                &format!("POST {path}"),
+                &serde_json::json!(body).to_string(),
+            )
+            .await?;
         serde_json::from_str(&answer).map_err(|_| AdminError::Garbled)
     }
 
     pub(crate) async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T, AdminError> {
-        serde_json::from_str(&self.call(&format!("GET {path}"), "").await?).map_err(|_| AdminError::Garbled)
+        serde_json::from_str(&self.call(&format!("GET {path}"), "").await?)
+            .map_err(|_| AdminError::Garbled)
     }
 
     async fn post(&self, path: &str, body: &impl Serialize) -> Result<(), AdminError> {
@@ -170,13 +194,20 @@ impl Admin {
 
 /// A host must not get to draw on the operator's terminal.
 fn printable(reason: &str) -> String {
-    reason.trim().chars().filter(|it| matches!(it, ' '..='~')).take(MAX_REASON).collect()
+    reason
+        .trim()
+        .chars()
+        .filter(|it| matches!(it, ' '..='~'))
+        .take(MAX_REASON)
+        .collect()
 }
 
 fn split(answer: &[u8]) -> Option<(u16, String)> {
     let mut headers = [httparse::EMPTY_HEADER; 16];
     let mut head = httparse::Response::new(&mut headers);
-    let httparse::Status::Complete(body) = head.parse(answer).ok()? else { return None };
+    let httparse::Status::Complete(body) = head.parse(answer).ok()? else {
+        return None;
+    };
     Some((head.code?, String::from_utf8_lossy(&answer[body..]).into()))
 }
 

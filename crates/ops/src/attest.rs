@@ -20,14 +20,21 @@ pub async fn attest(admin: &Admin, terms: &TpmTerms) -> Result<PublicKey> {
 
 /// The identity of the chip whose release makes this claim.
 pub(crate) async fn prove(admin: &Admin, terms: &TpmTerms, claim: Claim) -> Result<PublicKey> {
-    let evidence: Evidence = admin.get("/evidence").await.context("the box gave no evidence")?;
+    let evidence: Evidence = admin
+        .get("/evidence")
+        .await
+        .context("the box gave no evidence")?;
     let pending = evidence.check(&terms.makers, &terms.approvals)?;
     let answer = admin.ask("/challenge", &pending.challenge).await;
-    Ok(pending.conclude(answer.context("the box's TPM did not answer the challenge")?, claim)?)
+    Ok(pending.conclude(
+        answer.context("the box's TPM did not answer the challenge")?,
+        claim,
+    )?)
 }
 
 /// What the stand-in for measured boot records for a program. A real host measures its whole boot image.
 pub fn measure(program: &Path) -> Result<Measurement> {
-    let bytes = std::fs::read(program).with_context(|| format!("cannot read {}", program.display()))?;
+    let bytes =
+        std::fs::read(program).with_context(|| format!("cannot read {}", program.display()))?;
     Ok(extended(Measurement([0; 32]), &bytes))
 }

@@ -13,7 +13,8 @@ mod words;
 
 pub use custodian::{Custodian, sign};
 pub use draft::{
-    StaysClosed, draft, era_to_follow, failed_openers, has_seated_majority, latest_in_force, successions,
+    StaysClosed, draft, era_to_follow, failed_openers, has_seated_majority, latest_in_force,
+    successions,
 };
 pub use found::{charter, found};
 pub use open::{Ceremony, Opened};

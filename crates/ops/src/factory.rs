@@ -26,14 +26,16 @@ impl Factory {
 
     /// Never overwrites a file.
     pub fn save(&self, path: &Path) -> Result<(), ChipError> {
-        chip::create_private(path, &chip::pack(&self.0)).map_err(|error| ChipError::Io(path.into(), error))
+        chip::create_private(path, &chip::pack(&self.0))
+            .map_err(|error| ChipError::Io(path.into(), error))
     }
 
     pub fn load(path: &Path) -> Result<Self, FactoryError> {
         let bytes = Zeroizing::new(
             std::fs::read(path).map_err(|error| FactoryError::Unreadable(path.into(), error))?,
         );
-        let (key, _) = chip::unpack(&bytes).ok_or_else(|| FactoryError::NotAFactory(path.into()))?;
+        let (key, _) =
+            chip::unpack(&bytes).ok_or_else(|| FactoryError::NotAFactory(path.into()))?;
         Ok(Self(key))
     }
 

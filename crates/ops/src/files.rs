@@ -11,9 +11,14 @@ use serde::de::DeserializeOwned;
 use zeroize::Zeroizing;
 
 pub fn read<T: DeserializeOwned>(path: &Path) -> Result<T> {
-    let bytes = Zeroizing::new(fs::read(path).with_context(|| format!("cannot read {}", path.display()))?);
-    serde_json::from_slice(&bytes)
-        .with_context(|| format!("{} is damaged, or is another kind or version of file", path.display()))
+    let bytes =
+        Zeroizing::new(fs::read(path).with_context(|| format!("cannot read {}", path.display()))?);
+    serde_json::from_slice(&bytes).with_context(|| {
+        format!(
+            "{} is damaged, or is another kind or version of file",
+            path.display()
+        )
+    })
 }
 
 /// Replaces the file in one step, so that a script never reads half of it.
@@ -31,7 +36,11 @@ pub fn create_secret(path: &Path, value: &impl Serialize) -> Result<()> {
 }
 
 pub fn create_private(path: &Path, bytes: &[u8]) -> Result<()> {
-    let file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(path);
+    let file = OpenOptions::new()
+        .write(true)
+        .create_new(true)
+        .mode(0o600)
+        .open(path);
     file.and_then(|mut file| file.write_all(bytes).and_then(|()| file.sync_all()))
         .with_context(|| format!("cannot create {}", path.display()))
 }

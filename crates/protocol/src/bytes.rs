@@ -52,16 +52,23 @@ macro_rules! secret_bytes {
     };
 }
 
-pub fn serialize<S: Serializer, const N: usize>(bytes: &[u8; N], serializer: S) -> Result<S::Ok, S::Error> {
+pub fn serialize<S: Serializer, const N: usize>(
+    bytes: &[u8; N],
+    serializer: S,
+) -> Result<S::Ok, S::Error> {
     if serializer.is_human_readable() {
         return serializer.serialize_str(&zeroize::Zeroizing::new(hex::encode(bytes)));
     }
     let mut tuple = serializer.serialize_tuple(N)?;
-    bytes.iter().try_for_each(|byte| tuple.serialize_element(byte))?;
+    bytes
+        .iter()
+        .try_for_each(|byte| tuple.serialize_element(byte))?;
     tuple.end()
 }
 
-pub fn deserialize<'de, D: Deserializer<'de>, const N: usize>(deserializer: D) -> Result<[u8; N], D::Error> {
+pub fn deserialize<'de, D: Deserializer<'de>, const N: usize>(
+    deserializer: D,
+) -> Result<[u8; N], D::Error> {
     if deserializer.is_human_readable() {
         deserializer.deserialize_str(Fixed)
     } else {
@@ -89,7 +96,9 @@ impl<'de, const N: usize> Visitor<'de> for Fixed<N> {
     fn visit_seq<A: SeqAccess<'de>>(self, mut seq: A) -> Result<[u8; N], A::Error> {
         let mut bytes = [0; N];
         for (at, byte) in bytes.iter_mut().enumerate() {
-            *byte = seq.next_element()?.ok_or_else(|| de::Error::invalid_length(at, &self))?;
+            *byte = seq
+                .next_element()?
+                .ok_or_else(|| de::Error::invalid_length(at, &self))?;
         }
         Ok(bytes)
     }

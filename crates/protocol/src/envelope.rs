@@ -101,30 +101,52 @@ pub struct BadFleetKey;
 
 impl Recipient {
     pub fn new(fleet: FleetId, key: &FleetKey) -> Result<Self, BadFleetKey> {
-        Ok(Self { fleet, key: Deserializable::from_bytes(&key.0).map_err(|_| BadFleetKey)? })
+        Ok(Self {
+            fleet,
+            key: Deserializable::from_bytes(&key.0).map_err(|_| BadFleetKey)?,
+        })
     }
 
     pub fn seal(&self, open: &Open, random: &mut impl CryptoRng) -> SealedCall {
-        let (encapsulated, mut context) = hpke::setup_sender_with_rng::<AesGcm256, HkdfSha256, XWing>(
-            &OpModeS::Base,
-            &self.key,
-            &open_info(&self.fleet),
-            random,
-        )
-        .expect("X-Wing encapsulates to any key that decodes");
-        let sealed = context.seal(&padded(open), &[]).expect("this is the context's first message");
+        let (encapsulated, mut context) =
+            hpke::setup_sender_with_rng::<AesGcm256, HkdfSha256, XWing>(
+                &OpModeS::Base,
+                &self.key,
+                &open_info(&self.fleet),
+                random,
+            )
+            .expect("X-Wing encapsulates to any key that decodes");
+        let sealed = context
+            .seal(&padded(open), &[])
+            .expect("this is the context's first message");
         let mut answers = AnswerKey(Zeroizing::default());
-        context.export(ANSWERS, &mut *answers.0).expect("HPKE exports 32 bytes");
-        SealedCall { bytes: [&[OPEN], &encapsulated.to_bytes()[..], &sealed].concat(), answers }
+        context
+            .export(ANSWERS, &mut *answers.0)
+            .expect("HPKE exports 32 bytes");
+        SealedCall {
+            bytes: [&[OPEN], &encapsulated.to_bytes()[..], &sealed].concat(),
+            answers,
+        }
     }
 }
 
 impl Ticket {
     pub fn seal(&self, finish: &Finish, salt: Salt) -> SealedCall {
         let root = Root::salted(&salt, self.key.expose());
-        let mut bytes = [&[FINISH], &self.sealed.0[..], &salt, &padded(finish), &[0; TAG]].concat();
-        root.key(FINISHES).seal_in_place(&self.sealed.0, &mut bytes[1 + TICKET + SALT..]);
-        SealedCall { bytes, answers: AnswerKey(root.expand(ANSWERS)) }
+        let mut bytes = [
+            &[FINISH],
+            &self.sealed.0[..],
+            &salt,
+            &padded(finish),
+            &[0; TAG],
+        ]
+        .concat();
+        root.key(FINISHES)
+            .seal_in_place(&self.sealed.0, &mut bytes[1 + TICKET + SALT..]);
+        SealedCall {
+            bytes,
+            answers: AnswerKey(root.expand(ANSWERS)),
+        }
     }
 }
 
@@ -163,12 +185,19 @@ impl<'a> Envelope<'a> {
         match call.split_first().filter(|_| call.len() <= MAX_CALL)? {
             (&OPEN, rest) => {
                 let (encapsulated, sealed) = rest.split_first_chunk()?;
-                is_padded(sealed).then_some(Self::Open(OpenEnvelope { encapsulated, sealed }))
+                is_padded(sealed).then_some(Self::Open(OpenEnvelope {
+                    encapsulated,
+                    sealed,
+                }))
             }
             (&FINISH, rest) => {
                 let (ticket, rest) = rest.split_first_chunk()?;
                 let (salt, sealed) = rest.split_first_chunk()?;
-                is_padded(sealed).then_some(Self::Finish(FinishEnvelope { ticket, salt, sealed }))
+                is_padded(sealed).then_some(Self::Finish(FinishEnvelope {
+                    ticket,
+                    salt,
+                    sealed,
+                }))
             }
             _ => None,
         }
@@ -191,7 +220,11 @@ pub struct Unsealer {
 impl Unsealer {
     /// `seed` is an X-Wing private key. `tickets` is a secret of this fleet alone, so no other's tickets open.
     pub fn new(fleet: FleetId, seed: &[u8; 32], tickets: Zeroizing<[u8; 32]>) -> Self {
-        Self { fleet, key: kem::PrivateKey::expand(seed), tickets }
+        Self {
+            fleet,
+            key: kem::PrivateKey::expand(seed),
+            tickets,
+        }
     }
 
     pub fn public_key(&self) -> FleetKey {
@@ -210,39 +243,75 @@ impl Unsealer {
         let plain = Zeroizing::new(context.open(envelope.sealed, &[]).ok()?);
         let mut answers = AnswerKey(Zeroizing::default());
         context.export(ANSWERS, &mut *answers.0).ok()?;
-        Some(Unsealed { message: unpadded(&plain), answers })
+        Some(Unsealed {
+            message: unpadded(&plain),
+            answers,
+        })
     }
 
     /// Seals what the box would otherwise have to remember. `key` must be fresh randomness, as `salt` is.
     pub fn issue(&self, contents: &impl Serialize, key: TicketKey, salt: Salt) -> Ticket {
-        Ticket { sealed: SealedTicket(seal_padded(&*self.tickets, salt, TICKETS, &(&key, contents))), key }
+        Ticket {
+            sealed: SealedTicket(seal_padded(
+                &*self.tickets,
+                salt,
+                TICKETS,
+                &(&key, contents),
+            )),
+            key,
+        }
     }
 
     /// Gives what was put into the ticket, and the call that was sealed under it.
-    pub fn finish<T: DeserializeOwned>(&self, envelope: FinishEnvelope) -> Option<(T, Unsealed<Finish>)> {
-        let (key, contents): (TicketKey, T) = open_padded(&*self.tickets, envelope.ticket, TICKETS)?;
+    pub fn finish<T: DeserializeOwned>(
+        &self,
+        envelope: FinishEnvelope,
+    ) -> Option<(T, Unsealed<Finish>)> {
+        let (key, contents): (TicketKey, T) =
+            open_padded(&*self.tickets, envelope.ticket, TICKETS)?;
         let root = Root::salted(envelope.salt, key.expose());
-        let plain = root.key(FINISHES).open_copy(envelope.ticket, envelope.sealed)?;
-        Some((contents, Unsealed { message: unpadded(&plain), answers: AnswerKey(root.expand(ANSWERS)) }))
+        let plain = root
+            .key(FINISHES)
+            .open_copy(envelope.ticket, envelope.sealed)?;
+        Some((
+            contents,
+            Unsealed {
+                message: unpadded(&plain),
+                answers: AnswerKey(root.expand(ANSWERS)),
+            },
+        ))
     }
 }
 
 /// The salt, then the value with zeros after it, sealed.
-fn seal_padded<const N: usize>(secret: &[u8], salt: Salt, label: &[u8], value: &impl Serialize) -> [u8; N] {
+fn seal_padded<const N: usize>(
+    secret: &[u8],
+    salt: Salt,
+    label: &[u8],
+    value: &impl Serialize,
+) -> [u8; N] {
     let mut sealed = [0; N];
     sealed[..SALT].copy_from_slice(&salt);
-    postcard::to_slice(value, &mut sealed[SALT..N - TAG]).expect("tests show that the largest fits");
-    Root::salted(&salt, secret).key(label).seal_in_place(&[], &mut sealed[SALT..]);
+    postcard::to_slice(value, &mut sealed[SALT..N - TAG])
+        .expect("tests show that the largest fits");
+    Root::salted(&salt, secret)
+        .key(label)
+        .seal_in_place(&[], &mut sealed[SALT..]);
     sealed
 }
 
 fn open_padded<T: DeserializeOwned>(secret: &[u8], sealed: &[u8], label: &[u8]) -> Option<T> {
     let (salt, sealed) = sealed.split_first_chunk::<SALT>()?;
-    unpadded(&Root::salted(salt, secret).key(label).open_copy(&[], sealed)?)
+    unpadded(
+        &Root::salted(salt, secret)
+            .key(label)
+            .open_copy(&[], sealed)?,
+    )
 }
 
 fn padded(value: &impl Serialize) -> Zeroizing<Vec<u8>> {
-    let size = postcard::experimental::serialized_size(value).expect("our own types always serialize");
+    let size =
+        postcard::experimental::serialized_size(value).expect("our own types always serialize");
     let mut plain = Zeroizing::new(vec![0; size.next_multiple_of(PADDING)]);
     postcard::to_slice(value, &mut plain).expect("the buffer was made to fit");
     plain

@@ -51,7 +51,10 @@ pub struct BadReply;
 impl Share {
     /// RFC 9383 refuses the identity as a share. The share is public, so that tells its sender nothing.
     fn point(&self) -> Result<RistrettoPoint, BadPoint> {
-        CompressedRistretto(self.0).decompress().filter(|_| self.0 != [0; 32]).ok_or(BadPoint)
+        CompressedRistretto(self.0)
+            .decompress()
+            .filter(|_| self.0 != [0; 32])
+            .ok_or(BadPoint)
     }
 }
 
@@ -66,7 +69,11 @@ impl Verifier {
     /// Checks both encodings. Enrollment refuses a verifier that fails.
     pub fn validate(&self) -> Result<(), BadPoint> {
         let canonical = Scalar::from_canonical_bytes(*self.half(0)).is_some();
-        if canonical.into() && self.l().is_some() { Ok(()) } else { Err(BadPoint) }
+        if canonical.into() && self.l().is_some() {
+            Ok(())
+        } else {
+            Err(BadPoint)
+        }
     }
 
     fn w0(&self) -> Zeroizing<Scalar> {
@@ -110,7 +117,11 @@ impl BoxExchange {
     /// that across a change of password, and get the same `y` for both records.
     pub fn open(verifier: Verifier, entropy: &[u8; 64]) -> Self {
         let y = Zeroizing::new(Scalar::from_bytes_mod_order_wide(entropy));
-        Self { share: N.share(&y, &verifier.w0()), y: BoxScalar(y.to_bytes()), verifier }
+        Self {
+            share: N.share(&y, &verifier.w0()),
+            y: BoxScalar(y.to_bytes()),
+            verifier,
+        }
     }
 
     /// Uniformly random whatever the password, so sending it costs no guess.
@@ -120,8 +131,15 @@ impl BoxExchange {
 
     /// Gives the proof that the right password would make with this share of the client's. Only that share,
     /// which is the client's own choice, can make this fail.
-    pub fn finish(&self, binding: &Binding, client_share: &Share) -> Result<(Proof, BoxReply), BadPoint> {
-        let (w0, y) = (self.verifier.w0(), Zeroizing::new(Scalar::from_bytes_mod_order(self.y.0)));
+    pub fn finish(
+        &self,
+        binding: &Binding,
+        client_share: &Share,
+    ) -> Result<(Proof, BoxReply), BadPoint> {
+        let (w0, y) = (
+            self.verifier.w0(),
+            Zeroizing::new(Scalar::from_bytes_mod_order(self.y.0)),
+        );
         // A client that sends w0′·M makes this the identity exactly when its guess is right. Refusing the
         // identity, as other implementations do, would be a verdict that nobody counted.
         let unmasked = Zeroizing::new(client_share.point()? - &M.table * &*w0);
@@ -160,7 +178,11 @@ pub struct Try {
 impl Try {
     pub fn new(password: Stretched, entropy: &[u8; 64]) -> Self {
         let x = Zeroizing::new(Scalar::from_bytes_mod_order_wide(entropy));
-        Self { share: M.share(&x, &password.w0), password, x }
+        Self {
+            share: M.share(&x, &password.w0),
+            password,
+            x,
+        }
     }
 
     pub fn share(&self) -> Share {
@@ -175,7 +197,11 @@ impl Try {
     ///
     /// Whoever chose `box_share` can test one password against the proof, and nobody would count it. So answer
     /// only a share that came sealed from the fleet, and only a few for each try.
-    pub fn prove(&self, binding: &Binding, box_share: &Share) -> Result<(ClientExchange, Proof), BadPoint> {
+    pub fn prove(
+        &self,
+        binding: &Binding,
+        box_share: &Share,
+    ) -> Result<(ClientExchange, Proof), BadPoint> {
         let unmasked = Zeroizing::new(box_share.point()? - &N.table * &self.password.w0);
         let transcript = Transcript {
             binding,
@@ -199,7 +225,11 @@ impl ClientExchange {
         if !bool::from(self.0.box_proof.0.ct_eq(&box_proof.0)) {
             return Err(BadReply);
         }
-        self.0.key.open(parcel.expose()).map(WrappedKey).ok_or(BadReply)
+        self.0
+            .key
+            .open(parcel.expose())
+            .map(WrappedKey)
+            .ok_or(BadReply)
     }
 }
 
@@ -215,11 +245,18 @@ static N: LazyLock<Mask> = LazyLock::new(|| Mask::from_label(b"N SPAKE2 ristrett
 impl Mask {
     fn from_label(label: &[u8]) -> Self {
         let point = RistrettoPoint::from_uniform_bytes(&Sha512::digest(label).into());
-        Self { encoding: point.compress().0, table: RistrettoBasepointTable::create(&point) }
+        Self {
+            encoding: point.compress().0,
+            table: RistrettoBasepointTable::create(&point),
+        }
     }
 
     fn share(&self, ephemeral: &Scalar, w0: &Scalar) -> Share {
-        Share((RistrettoPoint::mul_base(ephemeral) + &self.table * w0).compress().0)
+        Share(
+            (RistrettoPoint::mul_base(ephemeral) + &self.table * w0)
+                .compress()
+                .0,
+        )
     }
 }
 
@@ -245,11 +282,20 @@ impl Transcript<'_> {
         let root = Root::extract(&*self.hash());
         let keys = root.expand::<64>(b"ConfirmationKeys");
         let box_proof = confirm(&keys[32..], self.client_share);
-        (confirm(&keys[..32], self.box_share), Agreed { box_proof, key: root.key(b"SharedKey") })
+        (
+            confirm(&keys[..32], self.box_share),
+            Agreed {
+                box_proof,
+                key: root.key(b"SharedKey"),
+            },
+        )
     }
 
     fn hash(&self) -> Zeroizing<[u8; 32]> {
-        let (z, v) = (Zeroizing::new(self.z.compress()), Zeroizing::new(self.v.compress()));
+        let (z, v) = (
+            Zeroizing::new(self.z.compress()),
+            Zeroizing::new(self.v.compress()),
+        );
         let fields: [&[u8]; 10] = [
             b"hushvault v1 exchange",
             self.binding.account.as_str().as_bytes(),

@@ -57,11 +57,23 @@ pub struct Stretching {
 
 impl Stretching {
     /// RFC 9106's second recommendation.
-    pub const STANDARD: Self = Self { memory_kib: 64 * 1024, passes: 3, lanes: 4 };
+    pub const STANDARD: Self = Self {
+        memory_kib: 64 * 1024,
+        passes: 3,
+        lanes: 4,
+    };
     /// The least that Argon2id allows, for load tests.
-    pub const CHEAP: Self = Self { memory_kib: 8, passes: 1, lanes: 1 };
+    pub const CHEAP: Self = Self {
+        memory_kib: 8,
+        passes: 1,
+        lanes: 1,
+    };
     /// The most that a client accepts unless its app says otherwise, so that no record can exhaust a phone.
-    pub const MOST: Self = Self { memory_kib: 256 * 1024, passes: 12, lanes: 255 };
+    pub const MOST: Self = Self {
+        memory_kib: 256 * 1024,
+        passes: 12,
+        lanes: 255,
+    };
 
     const MAX_MEMORY_KIB: u32 = 4 * 1024 * 1024;
 
@@ -80,5 +92,7 @@ impl Stretching {
 }
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
-#[error("stretching needs 1 to 255 passes and lanes, and from 8 KiB a lane to 4 GiB; check the fleet file")]
+#[error(
+    "stretching needs 1 to 255 passes and lanes, and from 8 KiB a lane to 4 GiB; check the fleet file"
+)]
 pub struct BadStretching;

@@ -8,7 +8,9 @@ use serde::{Deserialize, Serialize};
 pub struct Format<const N: u16>;
 
 #[derive(Debug, thiserror::Error)]
-#[error("it is in format {found}, and this release reads only format {known}; use the release that wrote it")]
+#[error(
+    "it is in format {found}, and this release reads only format {known}; use the release that wrote it"
+)]
 pub struct UnknownFormat {
     found: u16,
     known: u16,
@@ -24,6 +26,10 @@ impl<const N: u16> TryFrom<u16> for Format<N> {
     type Error = UnknownFormat;
 
     fn try_from(found: u16) -> Result<Self, UnknownFormat> {
-        if found == N { Ok(Self) } else { Err(UnknownFormat { found, known: N }) }
+        if found == N {
+            Ok(Self)
+        } else {
+            Err(UnknownFormat { found, known: N })
+        }
     }
 }

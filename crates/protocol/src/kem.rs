@@ -30,7 +30,9 @@ impl PrivateKey {
     pub fn expand(seed: &[u8; 32]) -> Self {
         let mut expanded = Zeroizing::new([0; 96]);
         Shake256::digest_xof(seed, &mut *expanded);
-        let (ml_kem, x25519) = expanded.split_last_chunk::<32>().expect("96 bytes end in 32");
+        let (ml_kem, x25519) = expanded
+            .split_last_chunk::<32>()
+            .expect("96 bytes end in 32");
         Self {
             seed: Deserializable::from_bytes(seed).expect("any 32 bytes are a key"),
             ml_kem: MlKem768::from_seed(ml_kem.try_into().expect("64 bytes are left")).0,
@@ -54,11 +56,15 @@ impl Kem for ExpandedXWing {
         encapsulated: &Self::EncappedKey,
     ) -> Result<SharedSecret<Self>, HpkeError> {
         let bytes = encapsulated.to_bytes();
-        let (ml_kem, x25519) = bytes.split_last_chunk::<32>().ok_or(HpkeError::DecapError)?;
+        let (ml_kem, x25519) = bytes
+            .split_last_chunk::<32>()
+            .ok_or(HpkeError::DecapError)?;
         let ml_kem = ml_kem.try_into().map_err(|_| HpkeError::DecapError)?;
         // X25519 by way of the Edwards form, for which the library has vector code. That form has no point for
         // one on the twist, which no honest sender makes.
-        let theirs = MontgomeryPoint(*x25519).to_edwards(0).ok_or(HpkeError::DecapError)?;
+        let theirs = MontgomeryPoint(*x25519)
+            .to_edwards(0)
+            .ok_or(HpkeError::DecapError)?;
         let shared = Zeroizing::new(theirs.mul_clamped(*key.x25519).to_montgomery());
         let combined = Sha3_256::new()
             .chain_update(Zeroizing::new(key.ml_kem.decapsulate(ml_kem)))
@@ -83,7 +89,8 @@ impl Kem for ExpandedXWing {
         _sender: Option<(&PrivateKey, &Self::PublicKey)>,
         random: &mut impl CryptoRng,
     ) -> Result<(SharedSecret<Self>, Self::EncappedKey), HpkeError> {
-        XWing::encap_with_rng(recipient, None, random).map(|(secret, sent)| (SharedSecret(secret.0), sent))
+        XWing::encap_with_rng(recipient, None, random)
+            .map(|(secret, sent)| (SharedSecret(secret.0), sent))
     }
 }
 
@@ -97,7 +104,9 @@ impl Serializable for PrivateKey {
 
 impl Deserializable for PrivateKey {
     fn from_bytes(seed: &[u8]) -> Result<Self, HpkeError> {
-        seed.try_into().map(Self::expand).map_err(|_| HpkeError::IncorrectInputLength(32, seed.len()))
+        seed.try_into()
+            .map(Self::expand)
+            .map_err(|_| HpkeError::IncorrectInputLength(32, seed.len()))
     }
 }
 

@@ -58,7 +58,11 @@ pub struct BadAccountId;
 impl AccountId {
     pub fn new(name: impl Into<String>) -> Result<Self, BadAccountId> {
         let name = name.into();
-        if (1..=255).contains(&name.len()) { Ok(Self(name)) } else { Err(BadAccountId) }
+        if (1..=255).contains(&name.len()) {
+            Ok(Self(name))
+        } else {
+            Err(BadAccountId)
+        }
     }
 
     pub fn as_str(&self) -> &str {

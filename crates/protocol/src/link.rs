@@ -73,19 +73,24 @@ pub struct BadFrame;
 pub fn write(frame: &impl Serialize, buffer: &mut Vec<u8>) {
     let start = buffer.len();
     buffer.extend([0; 2]);
-    *buffer = postcard::to_extend(frame, std::mem::take(buffer)).expect("our own types always serialize");
+    *buffer =
+        postcard::to_extend(frame, std::mem::take(buffer)).expect("our own types always serialize");
     let length = u16::try_from(buffer.len() - start - 2).expect("no call or answer is that long");
     buffer[start..start + 2].copy_from_slice(&length.to_be_bytes());
 }
 
 /// Takes the first frame off `unread`, if all of it is there.
 pub fn read<'a, T: Deserialize<'a>>(unread: &mut &'a [u8]) -> Result<Option<T>, BadFrame> {
-    let Some((length, rest)) = unread.split_first_chunk() else { return Ok(None) };
+    let Some((length, rest)) = unread.split_first_chunk() else {
+        return Ok(None);
+    };
     let length = usize::from(u16::from_be_bytes(*length));
     if length > MAX_FRAME {
         return Err(BadFrame);
     }
-    let Some((frame, rest)) = rest.split_at_checked(length) else { return Ok(None) };
+    let Some((frame, rest)) = rest.split_at_checked(length) else {
+        return Ok(None);
+    };
     *unread = rest;
     postcard::from_bytes(frame).map(Some).map_err(|_| BadFrame)
 }

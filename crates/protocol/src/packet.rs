@@ -58,14 +58,25 @@ impl Packer<'_> {
     /// The pieces are equal, so that each is longer than a reply. A gateway sends no more than it gets.
     pub fn datagrams(&self, call: &[u8]) -> Vec<Vec<u8>> {
         let count = call.len().div_ceil(MAX_PIECE).max(1);
-        let piece = |index: usize| &call[call.len() * index / count..call.len() * (index + 1) / count];
-        (0..count).map(|index| self.pack(index as u8, count as u8, piece(index))).collect()
+        let piece =
+            |index: usize| &call[call.len() * index / count..call.len() * (index + 1) / count];
+        (0..count)
+            .map(|index| self.pack(index as u8, count as u8, piece(index)))
+            .collect()
     }
 
     fn pack(&self, index: u8, count: u8, piece: &[u8]) -> Vec<u8> {
         let Credentials { pass, key, .. } = self.credentials;
         let place = [self.only_box.unwrap_or(ANY_BOX), index, count];
-        let mut packet = [&[VERSION], &pass.0[..], &self.id.0, &place, piece, &[0; MAC]].concat();
+        let mut packet = [
+            &[VERSION],
+            &pass.0[..],
+            &self.id.0,
+            &place,
+            piece,
+            &[0; MAC],
+        ]
+        .concat();
         let (signed, room) = packet.split_at_mut(HEADER + piece.len());
         room.copy_from_slice(&mac(key.expose(), &[signed])[..MAC]);
         packet
@@ -85,17 +96,32 @@ pub struct Packet<'a> {
 
 impl<'a> Packet<'a> {
     pub fn decode(bytes: &'a [u8]) -> Option<Self> {
-        let (signed, mac) = bytes.split_last_chunk().filter(|_| bytes.len() <= MAX_PACKET)?;
+        let (signed, mac) = bytes
+            .split_last_chunk()
+            .filter(|_| bytes.len() <= MAX_PACKET)?;
         let (pass, rest) = signed.strip_prefix(&[VERSION])?.split_first_chunk()?;
         let (id, rest) = rest.split_first_chunk()?;
         let (&[only_box, index, count], piece) = rest.split_first_chunk()?;
         let only_box = (only_box != ANY_BOX).then_some(only_box);
-        let label = Label { pass: Pass(*pass), id: CallId(*id), only_box };
-        (index < count && count <= MAX_PIECES).then_some(Self { label, index, count, piece, signed, mac })
+        let label = Label {
+            pass: Pass(*pass),
+            id: CallId(*id),
+            only_box,
+        };
+        (index < count && count <= MAX_PIECES).then_some(Self {
+            label,
+            index,
+            count,
+            piece,
+            signed,
+            mac,
+        })
     }
 
     pub fn is_under(&self, key: &PassKey) -> bool {
-        mac(key.expose(), &[self.signed])[..MAC].ct_eq(self.mac).into()
+        mac(key.expose(), &[self.signed])[..MAC]
+            .ct_eq(self.mac)
+            .into()
     }
 }
 
@@ -109,7 +135,8 @@ pub enum Reply {
 impl Reply {
     pub fn encode(&self, id: CallId) -> Vec<u8> {
         let buffer = Vec::with_capacity(size_of::<SealedAnswer>() + 16);
-        postcard::to_extend(&(Format::<2>, id, self), buffer).expect("our own types always serialize")
+        postcard::to_extend(&(Format::<2>, id, self), buffer)
+            .expect("our own types always serialize")
     }
 
     pub fn decode(bytes: &[u8]) -> Option<(CallId, Self)> {

@@ -34,8 +34,12 @@ secret_bytes! {
 
 impl Pass {
     pub fn new(expiry_unix_s: u64, id: [u8; 12]) -> Self {
-        let minutes = u32::try_from(expiry_unix_s.div_ceil(60)).unwrap_or(u32::MAX).to_be_bytes();
-        Self(std::array::from_fn(|at| if at < 4 { minutes[at] } else { id[at - 4] }))
+        let minutes = u32::try_from(expiry_unix_s.div_ceil(60))
+            .unwrap_or(u32::MAX)
+            .to_be_bytes();
+        Self(std::array::from_fn(|at| {
+            if at < 4 { minutes[at] } else { id[at - 4] }
+        }))
     }
 
     pub fn expiry_unix_s(&self) -> u64 {
@@ -50,7 +54,11 @@ impl PassSecret {
 
     /// Does the account service's job. Give each token a pass of its own.
     pub fn credentials(&self, pass: Pass, token: String) -> Credentials {
-        Credentials { key: self.key_of(&pass), pass, token }
+        Credentials {
+            key: self.key_of(&pass),
+            pass,
+            token,
+        }
     }
 }
 
@@ -69,14 +77,27 @@ impl FromStr for Credentials {
         let (pass, token) = word.split_once('~').ok_or(Denial::Malformed)?;
         let bytes = BASE64.decode(pass).map_err(|_| Denial::Malformed)?;
         let (pass, key) = bytes.split_first_chunk().ok_or(Denial::Malformed)?;
-        let key = key.try_into().ok().filter(|_| token.len() <= MAX_TOKEN).ok_or(Denial::Malformed)?;
-        Ok(Self { pass: Pass(*pass), key: PassKey(key), token: token.into() })
+        let key = key
+            .try_into()
+            .ok()
+            .filter(|_| token.len() <= MAX_TOKEN)
+            .ok_or(Denial::Malformed)?;
+        Ok(Self {
+            pass: Pass(*pass),
+            key: PassKey(key),
+            token: token.into(),
+        })
     }
 }
 
 impl fmt::Display for Credentials {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}~{}", BASE64.encode([&self.pass.0[..], &self.key.0].concat()), self.token)
+        write!(
+            f,
+            "{}~{}",
+            BASE64.encode([&self.pass.0[..], &self.key.0].concat()),
+            self.token
+        )
     }
 }
 

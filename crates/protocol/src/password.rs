@@ -50,7 +50,10 @@ impl Stretched {
     }
 
     pub fn unwrap(&self, wrapped: &WrappedKey) -> Result<BackupKey, BadWrappedKey> {
-        self.wrap_key.open(wrapped.expose()).map(BackupKey).ok_or(BadWrappedKey)
+        self.wrap_key
+            .open(wrapped.expose())
+            .map(BackupKey)
+            .ok_or(BadWrappedKey)
     }
 }
 

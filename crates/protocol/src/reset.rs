@@ -27,12 +27,20 @@ secret_bytes! {
 
 impl ResetSecret {
     pub fn of(key: &BackupKey, Binding { fleet, account }: &Binding) -> Self {
-        let label = [b"hushvault v2 reset", &fleet.0[..], account.as_str().as_bytes()].concat();
+        let label = [
+            b"hushvault v2 reset",
+            &fleet.0[..],
+            account.as_str().as_bytes(),
+        ]
+        .concat();
         Self(*Root::extract(key.expose()).expand(&label))
     }
 
     pub fn check(&self) -> ResetCheck {
-        let hash = Sha256::new().chain_update(b"hushvault v2 reset check").chain_update(self.0).finalize();
+        let hash = Sha256::new()
+            .chain_update(b"hushvault v2 reset check")
+            .chain_update(self.0)
+            .finalize();
         ResetCheck(std::array::from_fn(|at| hash[at]))
     }
 }

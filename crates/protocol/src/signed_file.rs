@@ -36,7 +36,10 @@ impl SignedFile {
     /// `root` signs a digest with Ed25519.
     pub fn new(file: &FleetFile, root: impl FnOnce(&[u8; 32]) -> [u8; 64]) -> Self {
         let file = serde_json::to_string(file).expect("our own types always serialize");
-        Self { signature: root(&digest(&file)), file }
+        Self {
+            signature: root(&digest(&file)),
+            file,
+        }
     }
 
     /// Checks only the shape.
@@ -55,13 +58,23 @@ impl SignedFile {
             .map_err(|_| Unfit::Forged)?;
         let file: FleetFile = serde_json::from_str(&self.file).map_err(|_| Unfit::Unreadable)?;
         // All test fleets have one root, since they have one seed.
-        if (file.fleet, file.root, file.test_fleet) != (in_use.fleet, in_use.root, in_use.test_fleet) {
+        if (file.fleet, file.root, file.test_fleet)
+            != (in_use.fleet, in_use.root, in_use.test_fleet)
+        {
             return Err(Unfit::Forged);
         }
-        if file.serial < in_use.serial { Err(Unfit::Older) } else { Ok(file) }
+        if file.serial < in_use.serial {
+            Err(Unfit::Older)
+        } else {
+            Ok(file)
+        }
     }
 }
 
 fn digest(file: &str) -> [u8; 32] {
-    Sha256::new().chain_update("hushvault v2 fleet file").chain_update(file).finalize().into()
+    Sha256::new()
+        .chain_update("hushvault v2 fleet file")
+        .chain_update(file)
+        .finalize()
+        .into()
 }

@@ -29,7 +29,9 @@ impl Root {
 
     pub fn expand<const N: usize>(&self, label: &[u8]) -> Zeroizing<[u8; N]> {
         let mut bytes = Zeroizing::new([0; N]);
-        self.0.expand(label, &mut *bytes).expect("HKDF gives up to 8,160 bytes");
+        self.0
+            .expand(label, &mut *bytes)
+            .expect("HKDF gives up to 8,160 bytes");
         bytes
     }
 
@@ -43,7 +45,10 @@ impl Root {
 pub struct Key(Zeroizing<[u8; 32]>);
 
 impl Key {
-    pub fn seal<const PLAIN: usize, const SEALED: usize>(&self, plain: &[u8; PLAIN]) -> [u8; SEALED] {
+    pub fn seal<const PLAIN: usize, const SEALED: usize>(
+        &self,
+        plain: &[u8; PLAIN],
+    ) -> [u8; SEALED] {
         const { assert!(SEALED == PLAIN + TAG) };
         let mut sealed = [0; SEALED];
         sealed[..PLAIN].copy_from_slice(plain);
@@ -62,7 +67,9 @@ impl Key {
     /// Encrypts all but the last `TAG` bytes, and puts the tag in those.
     pub fn seal_in_place(&self, associated: &[u8], buffer: &mut [u8]) {
         let (text, room) = buffer.split_at_mut(buffer.len() - TAG);
-        let tag = self.cipher().encrypt_inout_detached(&Nonce::default(), associated, text.into());
+        let tag = self
+            .cipher()
+            .encrypt_inout_detached(&Nonce::default(), associated, text.into());
         room.copy_from_slice(&tag.expect("the text is short"));
     }
 
@@ -70,7 +77,9 @@ impl Key {
         let (text, tag) = sealed.split_last_chunk::<TAG>()?;
         let mut plain = Zeroizing::new(text.to_vec());
         let buffer = plain.as_mut_slice().into();
-        self.cipher().decrypt_inout_detached(&Nonce::default(), associated, buffer, tag.into()).ok()?;
+        self.cipher()
+            .decrypt_inout_detached(&Nonce::default(), associated, buffer, tag.into())
+            .ok()?;
         Some(plain)
     }
 

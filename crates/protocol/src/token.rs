@@ -59,7 +59,9 @@ pub enum Denial {
     Forged,
     #[error("the token is for another fleet; check the fleet file")]
     OtherFleet,
-    #[error("the token is for another account, so nothing was sent; do not change the account to match it")]
+    #[error(
+        "the token is for another account, so nothing was sent; do not change the account to match it"
+    )]
     OtherAccount,
     #[error("the token has expired; get a new one")]
     Expired,
@@ -88,8 +90,19 @@ impl Issuer {
     }
 
     /// No two tokens are equal.
-    pub fn mint(&self, fleet: &FleetId, account: &AccountId, now: SystemTime, lifetime: Duration) -> String {
-        self.mint_with_id(fleet, account, since_epoch(now).saturating_add(lifetime), rand::random())
+    pub fn mint(
+        &self,
+        fleet: &FleetId,
+        account: &AccountId,
+        now: SystemTime,
+        lifetime: Duration,
+    ) -> String {
+        self.mint_with_id(
+            fleet,
+            account,
+            since_epoch(now).saturating_add(lifetime),
+            rand::random(),
+        )
     }
 
     /// The same arguments give the same token. `expiry` counts from the Unix epoch.
@@ -107,8 +120,15 @@ impl Issuer {
             "exp": expiry.as_secs(),
             "jti": BASE64.encode(id),
         });
-        let signed = format!("{}.{}", BASE64.encode(header.to_string()), BASE64.encode(claims.to_string()));
-        format!("{signed}.{}", BASE64.encode(self.0.sign(signed.as_bytes()).to_bytes()))
+        let signed = format!(
+            "{}.{}",
+            BASE64.encode(header.to_string()),
+            BASE64.encode(claims.to_string())
+        );
+        format!(
+            "{signed}.{}",
+            BASE64.encode(self.0.sign(signed.as_bytes()).to_bytes())
+        )
     }
 }
 
@@ -148,7 +168,9 @@ impl TryFrom<Vec<IssuerKey>> for Issuers {
         }
         let mut issuers = Self(Vec::new());
         for key in keys {
-            let point = VerifyingKey::from_bytes(&key.0).ok().filter(|point| !point.is_weak());
+            let point = VerifyingKey::from_bytes(&key.0)
+                .ok()
+                .filter(|point| !point.is_weak());
             let point = point.ok_or(BadIssuers::Weak(key))?;
             if issuers.named(&kid(&point)).is_some() {
                 return Err(BadIssuers::Repeated(key));
@@ -183,7 +205,10 @@ impl Issuers {
         if header.alg != "EdDSA" || header.crit.is_some() {
             return Err(Denial::Algorithm);
         }
-        let issuer = header.kid.and_then(|kid| self.named(&kid)).ok_or(Denial::UnknownKey)?;
+        let issuer = header
+            .kid
+            .and_then(|kid| self.named(&kid))
+            .ok_or(Denial::UnknownKey)?;
         let claims: Claims = decode_json(parts.claims)?;
         claims.check(fleet, now)?;
         let account = claims.account()?;
@@ -191,9 +216,15 @@ impl Issuers {
         // Both the decoding and the check are strict, so a signature has one spelling and one fingerprint.
         let signature = BASE64.decode(parts.signature).map_err(|_| Denial::Forged)?;
         let signature = Signature::from_slice(&signature).map_err(|_| Denial::Forged)?;
-        issuer.verify_strict(parts.signed.as_bytes(), &signature).map_err(|_| Denial::Forged)?;
+        issuer
+            .verify_strict(parts.signed.as_bytes(), &signature)
+            .map_err(|_| Denial::Forged)?;
         let fingerprint = Fingerprint(std::array::from_fn(|at| signature.r_bytes()[at]));
-        Ok(Bearer { account, fingerprint, issuer: name_of(issuer) })
+        Ok(Bearer {
+            account,
+            fingerprint,
+            issuer: name_of(issuer),
+        })
     }
 
     pub fn includes(&self, issuer: IssuerName) -> bool {
@@ -223,7 +254,11 @@ pub fn check_claims(token: &str, fleet: &FleetId, account: &AccountId) -> Result
     if !claims.aud.includes(fleet) {
         return Err(Denial::OtherFleet);
     }
-    if claims.account()? == *account { Ok(()) } else { Err(Denial::OtherAccount) }
+    if claims.account()? == *account {
+        Ok(())
+    } else {
+        Err(Denial::OtherAccount)
+    }
 }
 
 struct Parts<'a> {
@@ -237,7 +272,12 @@ impl<'a> Parts<'a> {
     fn of(token: &'a str) -> Result<Self, Denial> {
         let (signed, signature) = token.rsplit_once('.').ok_or(Denial::Malformed)?;
         let (header, claims) = signed.split_once('.').ok_or(Denial::Malformed)?;
-        Ok(Self { signed, header, claims, signature })
+        Ok(Self {
+            signed,
+            header,
+            claims,
+            signature,
+        })
     }
 }
 

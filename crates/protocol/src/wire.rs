@@ -95,7 +95,12 @@ pub struct NewRecord {
 impl NewRecord {
     pub fn new(binding: &Binding, password: &Stretched, cost: Stretching, key: &BackupKey) -> Self {
         let reset_check = ResetSecret::of(key, binding).check();
-        Self { verifier: password.verifier(), wrapped_key: password.wrap(key), cost, reset_check }
+        Self {
+            verifier: password.verifier(),
+            wrapped_key: password.wrap(key),
+            cost,
+            reset_check,
+        }
     }
 }
 

@@ -23,7 +23,10 @@ impl Spake2PlusCiphersuite for Suite {
 }
 
 fn binding() -> Binding {
-    Binding { fleet: FleetId([1; 32]), account: AccountId::new("ana").unwrap() }
+    Binding {
+        fleet: FleetId([1; 32]),
+        account: AccountId::new("ana").unwrap(),
+    }
 }
 
 fn stretch(text: &str) -> Stretched {
@@ -83,7 +86,10 @@ fn both_sides_agree_with_pakery_spake2plus() {
 
         let (their_share, their_proof, theirs) = their_box(&password, &share, &entropy).unwrap();
         assert_eq!(their_share, box_share.0);
-        assert_eq!(their_proof, reply.release(&WrappedKey::new([0; 48])).0.expose());
+        assert_eq!(
+            their_proof,
+            reply.release(&WrappedKey::new([0; 48])).0.expose()
+        );
         assert_eq!(expected.expose(), proof.expose());
         assert!(theirs.finish(proof.expose()).is_ok());
     }
@@ -96,14 +102,29 @@ fn only_the_right_password_for_the_same_fleet_and_account_makes_the_expected_pro
     let matches = |believed, typed: &Try| proofs_match(&believed, &enrolled, typed.share(), typed);
     assert!(matches(binding(), &right));
     assert!(!matches(binding(), &wrong));
-    assert!(!matches(Binding { fleet: FleetId([9; 32]), ..binding() }, &right));
-    assert!(!matches(Binding { account: AccountId::new("bo").unwrap(), ..binding() }, &right));
+    assert!(!matches(
+        Binding {
+            fleet: FleetId([9; 32]),
+            ..binding()
+        },
+        &right
+    ));
+    assert!(!matches(
+        Binding {
+            account: AccountId::new("bo").unwrap(),
+            ..binding()
+        },
+        &right
+    ));
 }
 
 #[test]
 fn a_share_serves_any_number_of_retries_but_only_its_own_password() {
     let (enrolled, entropy) = (stretch("plum-tree-41"), rand::random());
-    let (right, wrong) = (Try::new(enrolled.clone(), &entropy), Try::new(stretch("plum-tree-14"), &entropy));
+    let (right, wrong) = (
+        Try::new(enrolled.clone(), &entropy),
+        Try::new(stretch("plum-tree-14"), &entropy),
+    );
     assert!((0..3).all(|_| proofs_match(&binding(), &enrolled, right.share(), &right)));
     assert!(!proofs_match(&binding(), &enrolled, wrong.share(), &right));
 }
@@ -111,11 +132,16 @@ fn a_share_serves_any_number_of_retries_but_only_its_own_password() {
 #[test]
 fn a_share_that_cancels_the_mask_gets_no_free_verdict() {
     let enrolled = stretch("8351");
-    let m = CompressedRistretto(pakery_crypto::SPAKE2_M_COMPRESSED).decompress().unwrap();
+    let m = CompressedRistretto(pakery_crypto::SPAKE2_M_COMPRESSED)
+        .decompress()
+        .unwrap();
     for guess in ["8350", "8351", "8352"] {
         let probe = Share((m * w0(&stretch(guess))).compress().0);
         // The probe is real: a box that refuses the identity gives the password away.
-        assert_eq!(their_box(&enrolled, &probe, &rand::random()).is_err(), guess == "8351");
+        assert_eq!(
+            their_box(&enrolled, &probe, &rand::random()).is_err(),
+            guess == "8351"
+        );
         expected(&open(&enrolled), probe);
     }
 }
@@ -134,9 +160,10 @@ fn whether_a_share_is_refused_depends_on_the_share_alone() {
 
 #[test]
 fn m_and_n_come_from_hashing() {
-    for (label, point) in
-        [("M SPAKE2 ristretto255", Suite::M_BYTES), ("N SPAKE2 ristretto255", Suite::N_BYTES)]
-    {
+    for (label, point) in [
+        ("M SPAKE2 ristretto255", Suite::M_BYTES),
+        ("N SPAKE2 ristretto255", Suite::N_BYTES),
+    ] {
         let hashed = RistrettoPoint::from_uniform_bytes(&Sha512::digest(label).into());
         assert_eq!(hashed.compress().0, point);
     }
@@ -147,7 +174,10 @@ fn a_replayed_finish_does_not_match_another_share_of_the_box() {
     let password = stretch("plum-tree-41");
     let typed = typed(&password);
     let (_, proof) = typed.prove(&binding(), &open(&password).share()).unwrap();
-    assert_ne!(expected(&open(&password), typed.share()).expose(), proof.expose());
+    assert_ne!(
+        expected(&open(&password), typed.share()).expose(),
+        proof.expose()
+    );
 }
 
 #[test]
@@ -157,11 +187,17 @@ fn the_client_takes_no_key_without_the_boxs_proof_and_an_intact_parcel() {
         let typed = typed(&password);
         let at_box = open(&password);
         let (client, _) = typed.prove(&binding(), &at_box.share()).unwrap();
-        let (proof, parcel) =
-            at_box.finish(&binding(), &typed.share()).unwrap().1.release(&WrappedKey::new([4; 48]));
+        let (proof, parcel) = at_box
+            .finish(&binding(), &typed.share())
+            .unwrap()
+            .1
+            .release(&WrappedKey::new([4; 48]));
         let proof = Proof::new(proof.expose().map(|byte| byte ^ spoil_proof));
         let parcel = Parcel::new(parcel.expose().map(|byte| byte ^ spoil_parcel));
-        assert_eq!(client.open(&proof, &parcel).is_ok(), spoil_proof + spoil_parcel == 0);
+        assert_eq!(
+            client.open(&proof, &parcel).is_ok(),
+            spoil_proof + spoil_parcel == 0
+        );
     }
 }
 
@@ -180,13 +216,30 @@ fn a_verifier_with_a_bad_scalar_or_point_fails_validation() {
 fn two_keys_wrapped_under_one_password_share_no_keystream() {
     let password = stretch("plum-tree-41");
     let [zeros, ones] = [0, 1].map(|byte| password.wrap(&BackupKey::new([byte; 32])));
-    assert_ne!(zeros.expose().map(|byte| byte ^ 1)[..32], ones.expose()[..32]);
+    assert_ne!(
+        zeros.expose().map(|byte| byte ^ 1)[..32],
+        ones.expose()[..32]
+    );
     assert!(stretch("plum-tree-14").unwrap(&ones).is_err());
 }
 
 #[test]
 fn a_cost_that_argon2id_or_the_machine_cannot_bear_is_an_error() {
-    for (memory_kib, passes, lanes) in [(0, 1, 1), (8, 0, 1), (8, 1, 0), (u32::MAX, 1, 1), (8, 1, u32::MAX)] {
-        assert_eq!(Stretching { memory_kib, passes, lanes }.validate(), Err(BadStretching));
+    for (memory_kib, passes, lanes) in [
+        (0, 1, 1),
+        (8, 0, 1),
+        (8, 1, 0),
+        (u32::MAX, 1, 1),
+        (8, 1, u32::MAX),
+    ] {
+        assert_eq!(
+            Stretching {
+                memory_kib,
+                passes,
+                lanes
+            }
+            .validate(),
+            Err(BadStretching)
+        );
     }
 }

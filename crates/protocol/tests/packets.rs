@@ -10,7 +10,11 @@ fn credentials(id: u8) -> Credentials {
 }
 
 fn packer(credentials: &Credentials) -> Packer<'_> {
-    Packer { credentials, id: CallId([3; 8]), only_box: None }
+    Packer {
+        credentials,
+        id: CallId([3; 8]),
+        only_box: None,
+    }
 }
 
 #[test]
@@ -20,9 +24,15 @@ fn every_call_fits_its_datagrams_and_each_of_them_pays_for_a_reply() {
     for length in shortest_finish..=MAX_CALL {
         let call: Vec<u8> = (0..length).map(|at| at as u8).collect();
         let datagrams = packer(&credentials(1)).datagrams(&call);
-        assert!(datagrams.iter().all(|datagram| (reply.len()..=MAX_DATAGRAM).contains(&datagram.len())));
-        let pieces: Vec<_> =
-            datagrams.iter().map(|datagram| Packet::decode(datagram).unwrap().piece).collect();
+        assert!(
+            datagrams
+                .iter()
+                .all(|datagram| (reply.len()..=MAX_DATAGRAM).contains(&datagram.len()))
+        );
+        let pieces: Vec<_> = datagrams
+            .iter()
+            .map(|datagram| Packet::decode(datagram).unwrap().piece)
+            .collect();
         assert_eq!(pieces.concat(), call);
     }
 }
@@ -45,18 +55,35 @@ fn an_eavesdropper_can_repeat_a_packet_but_change_no_bit_of_it() {
 fn credentials_are_one_word_and_a_pass_lasts_at_least_as_long_as_asked() {
     let word = credentials(1).to_string();
     let read: Credentials = word.parse().unwrap();
-    assert_eq!((read.pass.expiry_unix_s(), read.to_string()), (1020, word.clone()));
-    for bad in ["a.b.c", "~a.b.c", &word[4..], &format!("{word}{}", "x".repeat(1500))] {
+    assert_eq!(
+        (read.pass.expiry_unix_s(), read.to_string()),
+        (1020, word.clone())
+    );
+    for bad in [
+        "a.b.c",
+        "~a.b.c",
+        &word[4..],
+        &format!("{word}{}", "x".repeat(1500)),
+    ] {
         assert!(bad.parse::<Credentials>().is_err());
     }
 }
 
 #[test]
 fn a_frame_is_taken_only_once_it_is_whole_and_an_overlong_one_at_once_ends_the_link() {
-    let (frame, mut bytes) =
-        (ToBox::Call { number: u64::MAX, suspect: true, call: &[7; MAX_CALL] }, Vec::new());
+    let (frame, mut bytes) = (
+        ToBox::Call {
+            number: u64::MAX,
+            suspect: true,
+            call: &[7; MAX_CALL],
+        },
+        Vec::new(),
+    );
     link::write(&frame, &mut bytes);
     assert!((0..bytes.len()).all(|cut| link::read::<ToBox>(&mut &bytes[..cut]) == Ok(None)));
     assert_eq!(link::read(&mut &bytes[..]), Ok(Some(frame)));
-    assert_eq!(link::read::<ToBox>(&mut &b"GET / HTTP/1.1"[..]), Err(BadFrame));
+    assert_eq!(
+        link::read::<ToBox>(&mut &b"GET / HTTP/1.1"[..]),
+        Err(BadFrame)
+    );
 }

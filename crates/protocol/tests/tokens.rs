@@ -20,11 +20,20 @@ fn issuer(number: u8) -> Issuer {
 }
 
 fn issuers(numbers: &[u8]) -> Result<Issuers, BadIssuers> {
-    numbers.iter().map(|number| issuer(*number).public_key()).collect::<Vec<_>>().try_into()
+    numbers
+        .iter()
+        .map(|number| issuer(*number).public_key())
+        .collect::<Vec<_>>()
+        .try_into()
 }
 
 fn mint(by: u8) -> String {
-    issuer(by).mint(&FLEET, &AccountId::new("ana").unwrap(), at(1000), Duration::from_secs(60))
+    issuer(by).mint(
+        &FLEET,
+        &AccountId::new("ana").unwrap(),
+        at(1000),
+        Duration::from_secs(60),
+    )
 }
 
 fn kid(number: u8) -> String {
@@ -33,24 +42,53 @@ fn kid(number: u8) -> String {
 
 /// Signs anything with key 1.
 fn sign(header: &Value, claims: &Value) -> String {
-    let signed = format!("{}.{}", BASE64.encode(header.to_string()), BASE64.encode(claims.to_string()));
-    format!("{signed}.{}", BASE64.encode(SigningKey::from_bytes(&[1; 32]).sign(signed.as_bytes()).to_bytes()))
+    let signed = format!(
+        "{}.{}",
+        BASE64.encode(header.to_string()),
+        BASE64.encode(claims.to_string())
+    );
+    format!(
+        "{signed}.{}",
+        BASE64.encode(
+            SigningKey::from_bytes(&[1; 32])
+                .sign(signed.as_bytes())
+                .to_bytes()
+        )
+    )
 }
 
 /// By a fleet with the issuers 1 and 2.
 fn denial(token: &str) -> Option<Denial> {
-    issuers(&[1, 2]).unwrap().verify(token, &FLEET, at(1000)).err()
+    issuers(&[1, 2])
+        .unwrap()
+        .verify(token, &FLEET, at(1000))
+        .err()
 }
 
 #[test]
 fn a_token_names_its_account_to_its_fleet_until_it_expires() {
     let (keys, token) = (issuers(&[1]).unwrap(), mint(1));
-    assert_eq!(keys.verify(&token, &FLEET, at(1059)).unwrap().account.as_str(), "ana");
+    assert_eq!(
+        keys.verify(&token, &FLEET, at(1059))
+            .unwrap()
+            .account
+            .as_str(),
+        "ana"
+    );
     let claims = |name: &str| check_claims(&token, &FLEET, &AccountId::new(name).unwrap());
     assert_eq!(claims("ana"), Ok(()));
-    assert_eq!(["ana#0", "Ana", "an", "ana "].map(claims), [Err(Denial::OtherAccount); 4]);
-    assert_eq!(keys.verify(&token, &FLEET, at(1060)).err(), Some(Denial::Expired));
-    assert_eq!(keys.verify(&token, &FleetId([8; 32]), at(1000)).err(), Some(Denial::OtherFleet));
+    assert_eq!(
+        ["ana#0", "Ana", "an", "ana "].map(claims),
+        [Err(Denial::OtherAccount); 4]
+    );
+    assert_eq!(
+        keys.verify(&token, &FLEET, at(1060)).err(),
+        Some(Denial::Expired)
+    );
+    assert_eq!(
+        keys.verify(&token, &FleetId([8; 32]), at(1000)).err(),
+        Some(Denial::OtherFleet)
+    );
 }
 
 #[test]
@@ -63,14 +101,32 @@ fn each_fault_in_a_token_has_its_own_reason() {
         sign(&header, &claims)
     };
     assert_eq!(denial(&sign(&header, &claims)), None);
-    assert_eq!(denial(&sign(&json!({"alg": "none"}), &claims)), Some(Denial::Algorithm));
-    assert_eq!(denial(&sign(&json!({"alg": "EdDSA", "crit": ["b64"]}), &claims)), Some(Denial::Algorithm));
+    assert_eq!(
+        denial(&sign(&json!({"alg": "none"}), &claims)),
+        Some(Denial::Algorithm)
+    );
+    assert_eq!(
+        denial(&sign(&json!({"alg": "EdDSA", "crit": ["b64"]}), &claims)),
+        Some(Denial::Algorithm)
+    );
     assert_eq!(denial(&mint(3)), Some(Denial::UnknownKey));
-    assert_eq!(denial(&sign(&json!({"alg": "HS256", "kid": kid(1)}), &claims)), Some(Denial::Algorithm));
-    assert_eq!(denial(&sign(&json!({"alg": "EdDSA"}), &claims)), Some(Denial::UnknownKey));
-    assert_eq!(denial(&sign(&json!({"alg": "EdDSA", "kid": kid(2)}), &claims)), Some(Denial::Forged));
+    assert_eq!(
+        denial(&sign(&json!({"alg": "HS256", "kid": kid(1)}), &claims)),
+        Some(Denial::Algorithm)
+    );
+    assert_eq!(
+        denial(&sign(&json!({"alg": "EdDSA"}), &claims)),
+        Some(Denial::UnknownKey)
+    );
+    assert_eq!(
+        denial(&sign(&json!({"alg": "EdDSA", "kid": kid(2)}), &claims)),
+        Some(Denial::Forged)
+    );
     assert_eq!(denial(&with("exp", json!(1000 + 86_400))), None);
-    assert_eq!(denial(&with("exp", json!(1000 + 86_401))), Some(Denial::LongLived));
+    assert_eq!(
+        denial(&with("exp", json!(1000 + 86_401))),
+        Some(Denial::LongLived)
+    );
     assert_eq!(denial(&with("nbf", json!(1001))), Some(Denial::Early));
     assert_eq!(denial(&with("aud", json!([]))), Some(Denial::OtherFleet));
     assert_eq!(denial(&with("exp", Value::Null)), Some(Denial::Malformed));
@@ -101,13 +157,21 @@ fn a_signature_with_the_group_order_added_to_its_scalar_is_forged() {
         let sum = u16::from(*byte) + u16::from(order_less_one) + carry;
         (*byte, carry) = (sum as u8, sum >> 8);
     }
-    assert_eq!(denial(&format!("{signed}.{}", BASE64.encode(signature))), Some(Denial::Forged));
+    assert_eq!(
+        denial(&format!("{signed}.{}", BASE64.encode(signature))),
+        Some(Denial::Forged)
+    );
 }
 
 #[test]
 fn two_tokens_for_one_account_have_different_fingerprints() {
-    let fingerprint =
-        |token: &str| issuers(&[1]).unwrap().verify(token, &FLEET, at(1000)).unwrap().fingerprint;
+    let fingerprint = |token: &str| {
+        issuers(&[1])
+            .unwrap()
+            .verify(token, &FLEET, at(1000))
+            .unwrap()
+            .fingerprint
+    };
     let token = mint(1);
     assert_eq!(fingerprint(&token), fingerprint(&token));
     assert_ne!(fingerprint(&token), fingerprint(&mint(1)));
@@ -117,8 +181,14 @@ fn two_tokens_for_one_account_have_different_fingerprints() {
 fn issuers_are_one_to_eight_distinct_keys_that_nobody_else_can_sign_for() {
     assert_eq!([1, 2].map(|by| denial(&mint(by))), [None, None]);
     assert_eq!(issuers(&[]), Err(BadIssuers::Count));
-    assert_eq!(issuers(&[1, 2, 3, 4, 5, 6, 7, 8, 9]), Err(BadIssuers::Count));
-    assert_eq!(issuers(&[1, 2, 1]), Err(BadIssuers::Repeated(issuer(1).public_key())));
+    assert_eq!(
+        issuers(&[1, 2, 3, 4, 5, 6, 7, 8, 9]),
+        Err(BadIssuers::Count)
+    );
+    assert_eq!(
+        issuers(&[1, 2, 1]),
+        Err(BadIssuers::Repeated(issuer(1).public_key()))
+    );
     for point in EIGHT_TORSION {
         let key = IssuerKey(point.compress().0);
         assert_eq!(Issuers::try_from(vec![key]), Err(BadIssuers::Weak(key)));

@@ -12,7 +12,9 @@ use hushvault_protocol::pass::{Credentials, Pass, PassSecret};
 use hushvault_protocol::password::Stretched;
 use hushvault_protocol::reset::ResetSecret;
 use hushvault_protocol::token::Issuers;
-use hushvault_protocol::wire::{Aim, Answer, Enroll, Finish, Hint, NewRecord, Open, Purpose, Reset, Try};
+use hushvault_protocol::wire::{
+    Aim, Answer, Enroll, Finish, Hint, NewRecord, Open, Purpose, Reset, Try,
+};
 use rand_core::{TryCryptoRng, TryRng};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -40,13 +42,28 @@ fn answer(sealed: &Value, name: &str) -> Answer {
 }
 
 fn binding(exchange: &Value) -> Binding {
-    Binding { fleet: field(exchange, "fleet"), account: field(exchange, "account") }
+    Binding {
+        fleet: field(exchange, "fleet"),
+        account: field(exchange, "account"),
+    }
 }
 
 fn a_try(exchange: &Value, aim: Aim, earlier: &[&Value]) -> Finish {
-    let (share, proof) = (field(exchange, "client_share"), field(exchange, "client_proof"));
-    let earlier = earlier.iter().map(|exchange| field(exchange, "client_share")).collect();
-    Finish::Try(Try { account: field(exchange, "account"), share, proof, aim, earlier })
+    let (share, proof) = (
+        field(exchange, "client_share"),
+        field(exchange, "client_proof"),
+    );
+    let earlier = earlier
+        .iter()
+        .map(|exchange| field(exchange, "client_share"))
+        .collect();
+    Finish::Try(Try {
+        account: field(exchange, "account"),
+        share,
+        proof,
+        aim,
+        earlier,
+    })
 }
 
 /// Gives out these bytes, and no more.
@@ -77,7 +94,9 @@ fn tokens_from_two_ordinary_jwt_libraries_are_accepted() {
     let issuers: Issuers = field(vector, "issuers");
     let now = UNIX_EPOCH + Duration::from_secs(field(vector, "now"));
     for token in field::<[String; 2]>(vector, "valid") {
-        let bearer = issuers.verify(&token, &field(vector, "fleet"), now).unwrap();
+        let bearer = issuers
+            .verify(&token, &field(vector, "fleet"), now)
+            .unwrap();
         assert_eq!(bearer.account.as_str(), vector["account"]);
     }
 }
@@ -90,42 +109,68 @@ fn the_fleets_key_follows_from_its_seed_as_x_wing_specifies() {
         let key = Unsealer::new(fleet, &bytes(&vector, "seed"), [0; 32].into()).public_key();
         assert_eq!(hex::encode(Sha256::digest(key.0)), vector["pk_sha256"]);
 
-        let open =
-            Open { account: field(&vectors["tokens"], "account"), token: "".into(), purpose: Purpose::Write };
-        let call = Recipient::new(fleet, &key).unwrap().seal(&open, &mut Fixed(bytes(&vector, "eseed")));
-        assert_eq!(hex::encode(Sha256::digest(&call.bytes[1..1121])), vector["ct_sha256"]);
+        let open = Open {
+            account: field(&vectors["tokens"], "account"),
+            token: "".into(),
+            purpose: Purpose::Write,
+        };
+        let call = Recipient::new(fleet, &key)
+            .unwrap()
+            .seal(&open, &mut Fixed(bytes(&vector, "eseed")));
+        assert_eq!(
+            hex::encode(Sha256::digest(&call.bytes[1..1121])),
+            vector["ct_sha256"]
+        );
     }
 }
 
 #[test]
 fn an_open_and_its_answer_are_sealed_as_published_at_both_ends() {
     let vectors = vectors();
-    let (sealed, Binding { fleet, account }) = (&vectors["sealed"], binding(&vectors["exchanges"][0]));
+    let (sealed, Binding { fleet, account }) =
+        (&vectors["sealed"], binding(&vectors["exchanges"][0]));
     let token = field::<Vec<String>>(&vectors["tokens"], "valid").remove(0);
     let unsealer = Unsealer::new(fleet, &bytes(sealed, "fleet_seed"), [0; 32].into());
     assert_eq!(json!(unsealer.public_key()), sealed["fleet_key"]);
 
-    let open = Open { account, token, purpose: Purpose::Exchange };
+    let open = Open {
+        account,
+        token,
+        purpose: Purpose::Exchange,
+    };
     let recipient = Recipient::new(fleet, &unsealer.public_key()).unwrap();
     let call = recipient.seal(&open, &mut Fixed(bytes(sealed, "open_entropy")));
     assert_eq!(hex::encode(&call.bytes), sealed["open_call"]);
     let heard = call.answers.open(&field(sealed, "open_answer")).unwrap();
     assert_eq!(encoded(&heard), sealed["answers"]["exchange"]);
 
-    let Some(Envelope::Open(envelope)) = Envelope::of(&call.bytes) else { panic!("it is an open") };
+    let Some(Envelope::Open(envelope)) = Envelope::of(&call.bytes) else {
+        panic!("it is an open")
+    };
     let unsealed = unsealer.open(envelope).unwrap();
     assert_eq!(encoded(&unsealed.message.unwrap()), sealed["open"]);
-    assert_eq!(json!(unsealed.answers.seal(&heard, bytes(sealed, "answer_salt"))), sealed["open_answer"]);
+    assert_eq!(
+        json!(unsealed.answers.seal(&heard, bytes(sealed, "answer_salt"))),
+        sealed["open_answer"]
+    );
 }
 
 #[test]
 fn a_finish_and_its_answer_are_sealed_as_published() {
     let vectors = vectors();
     let sealed = &vectors["sealed"];
-    let ticket = Ticket { sealed: field(sealed, "ticket"), key: field(sealed, "ticket_key") };
-    let call = ticket.seal(&a_try(&vectors["exchanges"][0], Aim::Recover, &[]), bytes(sealed, "finish_salt"));
+    let ticket = Ticket {
+        sealed: field(sealed, "ticket"),
+        key: field(sealed, "ticket_key"),
+    };
+    let call = ticket.seal(
+        &a_try(&vectors["exchanges"][0], Aim::Recover, &[]),
+        bytes(sealed, "finish_salt"),
+    );
     assert_eq!(hex::encode(&call.bytes), sealed["finish_call"]);
-    let answer = call.answers.seal(&answer(sealed, "key"), bytes(sealed, "answer_salt"));
+    let answer = call
+        .answers
+        .seal(&answer(sealed, "key"), bytes(sealed, "answer_salt"));
     assert_eq!(json!(answer), sealed["finish_answer"]);
 }
 
@@ -133,17 +178,40 @@ fn a_finish_and_its_answer_are_sealed_as_published() {
 fn every_message_and_the_reset_secret_are_as_published() {
     let vectors = vectors();
     let (sealed, first) = (&vectors["sealed"], &vectors["exchanges"][0]);
-    let (password, key) = (Stretched::from_output(&bytes(first, "stretched")), field(first, "backup_key"));
+    let (password, key) = (
+        Stretched::from_output(&bytes(first, "stretched")),
+        field(first, "backup_key"),
+    );
     let record = || NewRecord::new(&binding(first), &password, field(first, "stretching"), &key);
     let secret = ResetSecret::of(&key, &binding(first));
-    assert_eq!(json!([secret, secret.check()]), json!([sealed["reset_secret"], sealed["reset_check"]]));
+    assert_eq!(
+        json!([secret, secret.check()]),
+        json!([sealed["reset_secret"], sealed["reset_check"]])
+    );
 
     for (name, finish) in [
         ("recover", a_try(first, Aim::Recover, &[])),
-        ("change", a_try(first, Aim::Change(record()), &[&vectors["exchanges"][1]])),
+        (
+            "change",
+            a_try(first, Aim::Change(record()), &[&vectors["exchanges"][1]]),
+        ),
         ("erase", a_try(first, Aim::Erase, &[])),
-        ("enroll", Finish::Enroll(Enroll { id: field(sealed, "write_id"), version: 300, record: record() })),
-        ("reset", Finish::Reset(Reset { id: field(sealed, "write_id"), secret, record: record() })),
+        (
+            "enroll",
+            Finish::Enroll(Enroll {
+                id: field(sealed, "write_id"),
+                version: 300,
+                record: record(),
+            }),
+        ),
+        (
+            "reset",
+            Finish::Reset(Reset {
+                id: field(sealed, "write_id"),
+                secret,
+                record: record(),
+            }),
+        ),
         ("delete", Finish::Delete),
     ] {
         assert_eq!(encoded(&finish), sealed["finishes"][name], "{name}");
@@ -159,20 +227,46 @@ fn every_message_and_the_reset_secret_are_as_published() {
 fn passes_packets_and_replies_are_as_published() {
     let sealed = &vectors()["sealed"];
     let Credentials { pass, token, .. } = field::<String>(sealed, "credentials").parse().unwrap();
-    assert_eq!(pass, Pass::new(1_800_000_600, std::array::from_fn(|at| 0xa0 + at as u8)));
+    assert_eq!(
+        pass,
+        Pass::new(1_800_000_600, std::array::from_fn(|at| 0xa0 + at as u8))
+    );
     let credentials = &field::<PassSecret>(sealed, "pass_secret").credentials(pass, token);
     assert_eq!(credentials.to_string(), sealed["credentials"]);
     assert_eq!(json!(credentials.key), sealed["pass_key"]);
 
     let id = field(sealed, "call_id");
-    let packer = Packer { credentials, id, only_box: None };
+    let packer = Packer {
+        credentials,
+        id,
+        only_box: None,
+    };
     let datagrams = packer.datagrams(&bytes::<Vec<u8>>(sealed, "open_call"));
-    assert_eq!(json!(datagrams.iter().map(hex::encode).collect::<Vec<_>>()), sealed["open_datagrams"]);
+    assert_eq!(
+        json!(datagrams.iter().map(hex::encode).collect::<Vec<_>>()),
+        sealed["open_datagrams"]
+    );
     for (name, computed) in [
-        ("finish_packet", packer.whole(&bytes::<Vec<u8>>(sealed, "finish_call"))),
-        ("probe_for_box_7", Packer { only_box: Some(7), ..packer }.whole(&[])),
-        ("answer_reply", Reply::Answer(field(sealed, "finish_answer")).encode(id)),
-        ("no_majority_reply", Reply::Hint(Hint::NoMajority).encode(id)),
+        (
+            "finish_packet",
+            packer.whole(&bytes::<Vec<u8>>(sealed, "finish_call")),
+        ),
+        (
+            "probe_for_box_7",
+            Packer {
+                only_box: Some(7),
+                ..packer
+            }
+            .whole(&[]),
+        ),
+        (
+            "answer_reply",
+            Reply::Answer(field(sealed, "finish_answer")).encode(id),
+        ),
+        (
+            "no_majority_reply",
+            Reply::Hint(Hint::NoMajority).encode(id),
+        ),
     ] {
         assert_eq!(hex::encode(computed), sealed[name], "{name}");
     }

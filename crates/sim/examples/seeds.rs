@@ -7,8 +7,16 @@ fn main() -> std::process::ExitCode {
     let words: Vec<_> = std::env::args().skip(1).collect();
     let [first, count]: [u64; 2] = [0, 1].map(|at| words[at].parse().expect("a number of seeds"));
     let has = |flag| words.iter().any(|word| word == flag);
-    let boxes = words.iter().find_map(|word| word.strip_prefix("boxes=")?.parse().ok()).unwrap_or(5);
-    let options = Options { boxes, amendments: has("amendments"), load: has("load"), trace: has("trace") };
+    let boxes = words
+        .iter()
+        .find_map(|word| word.strip_prefix("boxes=")?.parse().ok())
+        .unwrap_or(5);
+    let options = Options {
+        boxes,
+        amendments: has("amendments"),
+        load: has("load"),
+        trace: has("trace"),
+    };
     let totals = hushvault_sim::seeds(first..first + count, options);
     println!("{totals}");
     u8::from(!totals.failures.is_empty()).into()

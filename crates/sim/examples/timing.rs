@@ -8,8 +8,16 @@ fn main() -> std::process::ExitCode {
     let words: Vec<_> = std::env::args().skip(1).collect();
     let [first, count]: [u64; 2] = [0, 1].map(|at| words[at].parse().expect("a number of seeds"));
     let has = |flag| words.iter().any(|word| word == flag);
-    let measure = if has("sustained") { measure_sustained } else { measure };
-    let blinding = if has("zero") { Blinding::Zero } else { Blinding::Honest };
+    let measure = if has("sustained") {
+        measure_sustained
+    } else {
+        measure
+    };
+    let blinding = if has("zero") {
+        Blinding::Zero
+    } else {
+        Blinding::Honest
+    };
     let (table, leaks) = measure(first..first + count, blinding);
     print!("{table}");
     u8::from(leaks).into()

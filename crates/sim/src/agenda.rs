@@ -35,12 +35,19 @@ impl<T> Agenda<T> {
         });
         self.items[place] = Some(item);
         self.scheduled += 1;
-        self.due.push(Reverse(((self.now + delay).as_micros() as u64, self.scheduled, place)));
+        self.due.push(Reverse((
+            (self.now + delay).as_micros() as u64,
+            self.scheduled,
+            place,
+        )));
     }
 
     /// Moves time on to the next item, or to `limit` if that comes first.
     pub fn next(&mut self, limit: Duration) -> Option<T> {
-        let due = self.due.peek().map(|Reverse((due, ..))| Duration::from_micros(*due));
+        let due = self
+            .due
+            .peek()
+            .map(|Reverse((due, ..))| Duration::from_micros(*due));
         let Some(due) = due.filter(|due| *due <= limit) else {
             self.now = self.now.max(limit);
             return None;

@@ -74,17 +74,28 @@ impl World {
     fn amend(&mut self) {
         let change = match self.dice.below(6) {
             0 if self.dice.chance(0.2) => Provision::TopUpDeletions { deletions: 5 },
-            0 if self.dice.chance(0.3) => Provision::WriteBudget { writes: self.dice.pick(&[0, 5, 10, 500]) },
-            0 => Provision::TopUp { guesses: self.dice.pick(&[1, 5, 10]) },
+            0 if self.dice.chance(0.3) => Provision::WriteBudget {
+                writes: self.dice.pick(&[0, 5, 10, 500]),
+            },
+            0 => Provision::TopUp {
+                guesses: self.dice.pick(&[1, 5, 10]),
+            },
             1 => {
                 let heir = Custodian::new(self.dice.bytes());
                 let custodians = vec![heir.public_key()];
                 self.custodians.keys.push(heir);
-                Provision::Custodians { custodians, threshold: 1 }
+                Provision::Custodians {
+                    custodians,
+                    threshold: 1,
+                }
             }
-            2 => Provision::Issuers { issuers: self.service.next_issuers(&mut self.dice) },
+            2 => Provision::Issuers {
+                issuers: self.service.next_issuers(&mut self.dice),
+            },
             _ => {
-                let Some(change) = self.order_chip() else { return };
+                let Some(change) = self.order_chip() else {
+                    return;
+                };
                 change
             }
         };
@@ -101,7 +112,11 @@ impl World {
     }
 
     fn next_amendment(&self, change: Provision) -> Amendment {
-        Amendment { fleet: self.keys.fleet(), serial: self.amendments.latest.serial() + 1, change }
+        Amendment {
+            fleet: self.keys.fleet(),
+            serial: self.amendments.latest.serial() + 1,
+            change,
+        }
     }
 
     /// Replacing a chip loses a box with its disk, so it keeps to the same limits as that fault.
@@ -110,12 +125,18 @@ impl World {
         let in_office = (0..self.machines.len()).filter(|index| !self.machines[*index].superseded);
         let mut victims = self.dice.sample(in_office, 1);
         self.spare_as_planned(Fault::EmptyDisk, &mut victims);
-        let old =
-            &mut self.machines[victims.pop().filter(|_| room && self.plan.plot != Plot::CopiedChips)?];
+        let old = &mut self.machines[victims
+            .pop()
+            .filter(|_| room && self.plan.plot != Plot::CopiedChips)?];
         old.condemned = true;
         let (seat, hardware) = (old.seat, Hardware::new(&mut self.dice));
-        let change = Provision::NewChip { seat, chip: hardware.public_key() };
-        self.amendments.crates.push((self.amendments.latest.serial() + 1, seat, hardware));
+        let change = Provision::NewChip {
+            seat,
+            chip: hardware.public_key(),
+        };
+        self.amendments
+            .crates
+            .push((self.amendments.latest.serial() + 1, seat, hardware));
         Some(change)
     }
 
@@ -124,7 +145,13 @@ impl World {
         let mut forgers = self.amendments.retired_custodians.clone();
         forgers.push(Custodian::new(self.dice.bytes()));
         let mut signed = ceremony::sign(forged, &forgers);
-        signed.signatures.extend(self.amendments.genuine.last().into_iter().flat_map(|it| &it.signatures));
+        signed.signatures.extend(
+            self.amendments
+                .genuine
+                .last()
+                .into_iter()
+                .flat_map(|it| &it.signatures),
+        );
         self.note("an amendment was forged");
         self.submit_amendment(&signed);
     }
@@ -140,7 +167,10 @@ impl World {
         self.trace(format_args!("someone submits {:?}", signed.order));
         self.operator.quiet_at = self.operator.quiet_at.max(self.now() + IN_DOUBT);
         for receiver in self.dice.sample(self.running(), 2) {
-            let (delay, input) = (self.dice.up_to(millis(20)), Input::Amendment(signed.clone().into()));
+            let (delay, input) = (
+                self.dice.up_to(millis(20)),
+                Input::Amendment(signed.clone().into()),
+            );
             self.agenda.after(delay, Happening::Input(receiver, input));
         }
     }
@@ -159,8 +189,14 @@ impl World {
         };
         self.note("retired custodians signed an order");
         self.amendments.usurped_eras.insert(order.era);
-        let order = Reopening { successions: Vec::new(), ..order };
-        self.submit_order(ceremony::sign(order, &self.amendments.retired_custodians), self.running());
+        let order = Reopening {
+            successions: Vec::new(),
+            ..order
+        };
+        self.submit_order(
+            ceremony::sign(order, &self.amendments.retired_custodians),
+            self.running(),
+        );
         Ok(())
     }
 
@@ -179,19 +215,24 @@ impl World {
     /// The operator gathers retired chips and the boxes that lag most, cut off from the rest, and careless
     /// custodians sign for the freshest copy among them.
     fn reopen_with_retired_chips(&mut self) -> Checked {
-        let retired: Vec<_> = (0..self.machines.len()).filter(|at| self.machines[*at].superseded).collect();
+        let retired: Vec<_> = (0..self.machines.len())
+            .filter(|at| self.machines[*at].superseded)
+            .collect();
         for &index in &retired {
             self.machines[index].retired = false;
             self.start(index)?;
         }
         let mut side: Vec<(usize, Status)> = Vec::new();
-        let mut candidates: Vec<_> =
-            (0..self.machines.len()).filter_map(|at| Some((at, self.status(at)?))).collect();
+        let mut candidates: Vec<_> = (0..self.machines.len())
+            .filter_map(|at| Some((at, self.status(at)?)))
+            .collect();
         candidates.sort_by_key(|(at, status)| (!retired.contains(at), status.marks.logs[0]));
         for (index, mut status) in candidates {
             let seat = status.incarnation.seat();
             if side.len() < self.plan.majority()
-                && side.iter().all(|(_, other)| other.incarnation.seat() != seat)
+                && side
+                    .iter()
+                    .all(|(_, other)| other.incarnation.seat() != seat)
             {
                 status.in_force = self.keys.founding().clone();
                 status.logs.iter_mut().for_each(|log| log.objection = None);
@@ -199,26 +240,43 @@ impl World {
             }
         }
         let (side, statuses): (Vec<_>, Vec<_>) = side.into_iter().unzip();
-        let Some(order) = self.draft_blindly(&statuses).filter(|_| !retired.is_empty()) else {
+        let Some(order) = self
+            .draft_blindly(&statuses)
+            .filter(|_| !retired.is_empty())
+        else {
             return Ok(());
         };
         self.note("an order named retired chips");
         self.partition(Fault::Partition, &side);
         self.relink();
-        let reached = self.machines.iter().map(|machine| machine.hardware.marks().era).max().unwrap_or(0);
-        let era = order.era.max((self.custodians.highest_era() + self.dice.pick(&[0, 1])).min(reached + 1));
+        let reached = self
+            .machines
+            .iter()
+            .map(|machine| machine.hardware.marks().era)
+            .max()
+            .unwrap_or(0);
+        let era = order
+            .era
+            .max((self.custodians.highest_era() + self.dice.pick(&[0, 1])).min(reached + 1));
         self.sign_and_submit(Reopening { era, ..order }, self.running());
         Ok(())
     }
 
     /// Every box must carry out the same amendments, and only genuine ones.
     pub fn check_amendments(&mut self, status: &Status) -> Checked {
-        let (seen, theirs) = (&self.amendments.latest.amendments, &status.in_force.amendments);
+        let (seen, theirs) = (
+            &self.amendments.latest.amendments,
+            &status.in_force.amendments,
+        );
         if seen.iter().zip(theirs).any(|(seen, theirs)| seen != theirs) {
             return Err("has carried out a rival amendment".into());
         }
-        if !theirs.iter().all(|one| self.amendments.genuine.iter().any(|genuine| genuine.order == one.order))
-        {
+        if !theirs.iter().all(|one| {
+            self.amendments
+                .genuine
+                .iter()
+                .any(|genuine| genuine.order == one.order)
+        }) {
             return Err("has carried out a forged amendment".into());
         }
         let named = theirs.iter().rev().find_map(|one| match &one.order.change {
@@ -228,22 +286,37 @@ impl World {
         if status.in_force.charter.issuers != *named.unwrap_or(&self.charter.issuers) {
             return Err("takes tokens from other issuers than the custodians last named".into());
         }
-        if status.logs.iter().any(|lane| lane.allowance_spent > lane.allowance_granted) {
+        if status
+            .logs
+            .iter()
+            .any(|lane| lane.allowance_spent > lane.allowance_granted)
+        {
             return Err("has spent more than its allowance".into());
         }
-        if status.logs.iter().any(|log| log.deletions > log.deletions_granted) {
+        if status
+            .logs
+            .iter()
+            .any(|log| log.deletions > log.deletions_granted)
+        {
             return Err("has deleted more than its budget".into());
         }
         for (number, log) in status.logs.iter().enumerate() {
             // The budget may have been set below what was written already.
-            let (least, most) =
-                self.amendments.writes.entry((number, log.amendments)).or_insert((u64::MAX, 0));
+            let (least, most) = self
+                .amendments
+                .writes
+                .entry((number, log.amendments))
+                .or_insert((u64::MAX, 0));
             (*least, *most) = (log.writes.min(*least), log.writes.max(*most));
             if *most > log.writes_granted.max(*least) {
                 return Err("has written more than its budget".into());
             }
         }
-        if self.amendments.usurped_eras.contains(&((status.logs[0].term >> 32) as u32)) {
+        if self
+            .amendments
+            .usurped_eras
+            .contains(&((status.logs[0].term >> 32) as u32))
+        {
             return Err("has opened log 0 for retired custodians".into());
         }
         if theirs.len() > seen.len() {
@@ -257,24 +330,38 @@ impl World {
     }
 
     fn retire_custodians(&mut self) {
-        let in_office =
-            |key: &Custodian| self.amendments.latest.charter.custodians.contains(&key.public_key());
+        let in_office = |key: &Custodian| {
+            self.amendments
+                .latest
+                .charter
+                .custodians
+                .contains(&key.public_key())
+        };
         let successor = self.custodians.keys.iter().position(in_office).unwrap_or(0);
-        self.amendments.retired_custodians.extend(self.custodians.keys.drain(..successor));
+        self.amendments
+            .retired_custodians
+            .extend(self.custodians.keys.drain(..successor));
     }
 
     /// A new chip gets the fleet's secrets only from a box that knows its amendment to be committed.
     fn unpack_chips(&mut self) -> Checked {
         let latest = self.amendments.latest.clone();
-        let decided: Vec<_> =
-            self.amendments.crates.extract_if(.., |(serial, ..)| *serial <= latest.serial()).collect();
+        let decided: Vec<_> = self
+            .amendments
+            .crates
+            .extract_if(.., |(serial, ..)| *serial <= latest.serial())
+            .collect();
         for (_, seat, hardware) in decided {
             if latest.charter.seat_of(&hardware.public_key()).is_some() {
                 self.install(seat, latest.tenure(seat).generation, hardware)?;
             }
         }
         for machine in &mut self.machines {
-            machine.condemned = self.amendments.crates.iter().any(|(_, seat, _)| *seat == machine.seat);
+            machine.condemned = self
+                .amendments
+                .crates
+                .iter()
+                .any(|(_, seat, _)| *seat == machine.seat);
         }
         Ok(())
     }
@@ -291,7 +378,11 @@ impl World {
             }
         }
         let tampered = Some(Tampered::SetBack);
-        self.machines.push(Machine { generation, tampered, ..Machine::new(seat, hardware) });
+        self.machines.push(Machine {
+            generation,
+            tampered,
+            ..Machine::new(seat, hardware)
+        });
         self.operator.may_have_lost_records |= self.tampered_disks() > self.plan.minority();
         self.start(self.machines.len() - 1)
     }
@@ -300,13 +391,20 @@ impl World {
     pub fn top_up_for_the_audit(&mut self, owed: bool) -> Checked {
         let plenty = |world: &Self| {
             let level = |status: &Status| {
-                status.logs.iter().all(|log| log.amendments == world.amendments.latest.serial())
+                status
+                    .logs
+                    .iter()
+                    .all(|log| log.amendments == world.amendments.latest.serial())
             };
             world.amendments.latest.charter.allowance > 1000 && world.statuses().iter().all(level)
         };
         // A reopening may just have committed an amendment, and the next inspection will show its serial.
         self.run_for(millis(100))?;
         self.sign_amendment(Provision::TopUp { guesses: 100_000 });
-        if owed { self.demand("a top-up did not reach every log", plenty) } else { self.run_for(seconds(1)) }
+        if owed {
+            self.demand("a top-up did not reach every log", plenty)
+        } else {
+            self.run_for(seconds(1))
+        }
     }
 }

@@ -78,7 +78,10 @@ pub enum AppEvent {
 
 impl Apps {
     pub fn new(keys: &Keys) -> Self {
-        let gateway = Gateway { url: "https://gateway".into(), datagrams: Some("gateway:443".into()) };
+        let gateway = Gateway {
+            url: "https://gateway".into(),
+            datagrams: Some("gateway:443".into()),
+        };
         let file = FleetFile {
             version: Default::default(),
             fleet: keys.fleet(),
@@ -92,7 +95,11 @@ impl Apps {
             gateway_roots: None,
         };
         let fleet = Arc::new(Fleet::new(file).expect("the file is sound"));
-        Self { fleet, phones: Vec::new(), senders: BTreeMap::new() }
+        Self {
+            fleet,
+            phones: Vec::new(),
+            senders: BTreeMap::new(),
+        }
     }
 
     pub fn has_sent(&self, envelope: usize) -> bool {
@@ -103,10 +110,17 @@ impl Apps {
 impl World {
     pub fn start_app(&mut self, call: usize) {
         let account = self.clients.calls[call].account;
-        let idle = self.apps.phones.iter().position(|one| one.account == account && one.state == State::Idle);
-        let phone = idle.filter(|_| self.dice.chance(0.8)).unwrap_or_else(|| self.new_phone(account));
+        let idle = self
+            .apps
+            .phones
+            .iter()
+            .position(|one| one.account == account && one.state == State::Idle);
+        let phone = idle
+            .filter(|_| self.dice.chance(0.8))
+            .unwrap_or_else(|| self.new_phone(account));
         self.apps.phones[phone].state = State::Calling { call, again: false };
-        self.agenda.after(Duration::ZERO, Happening::App(phone, AppEvent::Start));
+        self.agenda
+            .after(Duration::ZERO, Happening::App(phone, AppEvent::Start));
     }
 
     fn new_phone(&mut self, account: usize) -> usize {
@@ -117,8 +131,10 @@ impl World {
             copies: 1,
             ..Options::default()
         };
-        let (credentials, mut random) =
-            (self.service.credentials(account, &mut self.dice), self.dice.generator());
+        let (credentials, mut random) = (
+            self.service.credentials(account, &mut self.dice),
+            self.dice.generator(),
+        );
         let session = Session::new(
             self.apps.fleet.clone(),
             account_id(account).as_str(),
@@ -150,11 +166,20 @@ impl World {
                 phone.proofs.0 = 0;
                 Event::Start(request(&self.clients.calls[call]))
             }
-            (AppEvent::Timer, _) if phone.wake_at.take_if(|due| *due <= now).is_some() => Event::Timer,
+            (AppEvent::Timer, _) if phone.wake_at.take_if(|due| *due <= now).is_some() => {
+                Event::Timer
+            }
             (AppEvent::Prepare | AppEvent::Start | AppEvent::Timer, _) => return Ok(()),
-            (&AppEvent::Connected(connection), _) => Event::Connected { connection, timed: true },
-            (&AppEvent::Heard(Way::Datagram(gateway), ref bytes), _) => Event::Datagram { gateway, bytes },
-            (&AppEvent::Heard(Way::Post(connection), ref bytes), _) => Event::Response { connection, bytes },
+            (&AppEvent::Connected(connection), _) => Event::Connected {
+                connection,
+                timed: true,
+            },
+            (&AppEvent::Heard(Way::Datagram(gateway), ref bytes), _) => {
+                Event::Datagram { gateway, bytes }
+            }
+            (&AppEvent::Heard(Way::Post(connection), ref bytes), _) => {
+                Event::Response { connection, bytes }
+            }
         };
         phone.session.handle(now, event, &mut phone.random);
         while let Some(effect) = self.apps.phones[index].session.next_effect() {
@@ -165,17 +190,24 @@ impl World {
                 Effect::Post { connection, bytes } => {
                     self.take_packet(index, Way::Post(connection), &bytes)?
                 }
-                Effect::Connect { connection, .. } => self.tell_app(index, AppEvent::Connected(connection)),
+                Effect::Connect { connection, .. } => {
+                    self.tell_app(index, AppEvent::Connected(connection))
+                }
                 Effect::Done(outcome) => self.app_is_done(index, outcome)?,
                 _ => {}
             }
         }
         let phone = &mut self.apps.phones[index];
-        let wanted = phone.session.wake_at().map(|due| due.max(now) + Duration::from_micros(1));
+        let wanted = phone
+            .session
+            .wake_at()
+            .map(|due| due.max(now) + Duration::from_micros(1));
         let wanted = wanted.map(|due| Duration::from_micros(due.as_micros() as u64));
-        if let Some(wanted) = wanted.filter(|wanted| phone.wake_at.is_none_or(|due| *wanted < due)) {
+        if let Some(wanted) = wanted.filter(|wanted| phone.wake_at.is_none_or(|due| *wanted < due))
+        {
             phone.wake_at = Some(wanted);
-            self.agenda.after(wanted - now, Happening::App(index, AppEvent::Timer));
+            self.agenda
+                .after(wanted - now, Happening::App(index, AppEvent::Timer));
         }
         Ok(())
     }
@@ -189,7 +221,10 @@ impl World {
         let packet = Packet::decode(bytes).ok_or("the client sent something that is no packet")?;
         let id = packet.label.id;
         if packet.piece.is_empty() {
-            self.tell_app(index, AppEvent::Heard(way, Reply::Hint(Hint::Working).encode(id)));
+            self.tell_app(
+                index,
+                AppEvent::Heard(way, Reply::Hint(Hint::Working).encode(id)),
+            );
             return Ok(());
         }
         let Sent { pieces, envelope } = self.apps.phones[index].sent.entry(id).or_default();
@@ -211,22 +246,42 @@ impl World {
 
     /// The watch follows every proof, so it looks into what the client has sealed.
     fn open_envelope(&mut self, index: usize, bytes: Vec<u8>) -> Checked<usize> {
-        let (answers, finish) = look_inside(&self.keys, &bytes).ok_or("the client's call does not open")?;
-        let Phone { state, account, issuer, .. } = self.apps.phones[index];
+        let (answers, finish) =
+            look_inside(&self.keys, &bytes).ok_or("the client's call does not open")?;
+        let Phone {
+            state,
+            account,
+            issuer,
+            ..
+        } = self.apps.phones[index];
         // An `Open` that only prepares is put down to any call on its account.
-        let any = || self.clients.calls.iter().rposition(|call| call.account == account && call.manner.real);
+        let any = || {
+            self.clients
+                .calls
+                .iter()
+                .rposition(|call| call.account == account && call.manner.real)
+        };
         let call = if let State::Calling { call, .. } = state {
             call
         } else {
             any().expect("a call made the phone")
         };
-        let (version, issuer) = (finish.is_some().then_some(0), finish.is_none().then_some(issuer));
+        let (version, issuer) = (
+            finish.is_some().then_some(0),
+            finish.is_none().then_some(issuer),
+        );
         let guess = match finish {
             Some(Finish::Try(typed)) => Some(self.follow_try(index, call, typed)?),
             _ => None,
         };
         let sealed = Rc::new(SealedCall { bytes, answers });
-        self.clients.envelopes.push(Envelope { call, sealed, issuer, version, guess });
+        self.clients.envelopes.push(Envelope {
+            call,
+            sealed,
+            issuer,
+            version,
+            guess,
+        });
         Ok(self.clients.envelopes.len() - 1)
     }
 
@@ -234,15 +289,27 @@ impl World {
         &mut self,
         index: usize,
         call: usize,
-        Try { share, proof, aim, earlier, .. }: Try,
+        Try {
+            share,
+            proof,
+            aim,
+            earlier,
+            ..
+        }: Try,
     ) -> Checked<Proven> {
-        let (own, proofs) = (&mut self.clients.calls[call], &mut self.apps.phones[index].proofs);
+        let (own, proofs) = (
+            &mut self.clients.calls[call],
+            &mut self.apps.phones[index].proofs,
+        );
         let recovers = matches!(aim, Aim::Recover);
         // A change of password is two tries, of which the first recovers the key.
         if !own.progress.in_doubt || proofs.1 != recovers {
             (own.progress.in_doubt, own.share, *proofs) = (true, share, (0, recovers));
             if !self.watch.seals.is_fresh_x(share, stretch(own.password)) {
-                return Err(broken(8, format!("the client used an earlier `x` for call {call}")));
+                return Err(broken(
+                    8,
+                    format!("the client used an earlier `x` for call {call}"),
+                ));
             }
         }
         proofs.0 += 1;
@@ -253,36 +320,57 @@ impl World {
             ));
         }
         if proofs.0 > MOST_PROOFS {
-            return Err(broken(8, format!("the client made too many proofs for call {call}")));
+            return Err(broken(
+                8,
+                format!("the client made too many proofs for call {call}"),
+            ));
         }
         self.wiretap.expect(&proof, call, own.account, share);
         // Nobody knows which of an owner's passwords is right.
         if own.password == RIGHT || matches!(own.op, Op::Owner(..)) {
-            self.wiretap.typos.extend(earlier.into_iter().map(|share| (own.account, share)));
+            self.wiretap
+                .typos
+                .extend(earlier.into_iter().map(|share| (own.account, share)));
         }
-        Ok(Proven { password: own.password, share, proof, exchange: None })
+        Ok(Proven {
+            password: own.password,
+            share,
+            proof,
+            exchange: None,
+        })
     }
 
     /// A post gets one response. A datagram may get any number.
     pub fn app_hears(&mut self, envelope: usize, reply: &Reply) -> Checked {
-        let Some((index, id, way)) = self.apps.senders.get_mut(&envelope) else { return Ok(()) };
-        let Some(back) = way.take_if(|way| matches!(way, Way::Post(_))).or(*way) else { return Ok(()) };
+        let Some((index, id, way)) = self.apps.senders.get_mut(&envelope) else {
+            return Ok(());
+        };
+        let Some(back) = way.take_if(|way| matches!(way, Way::Post(_))).or(*way) else {
+            return Ok(());
+        };
         let (index, bytes) = (*index, reply.encode(*id));
         self.app_event(index, AppEvent::Heard(back, bytes))
     }
 
     fn app_is_done(&mut self, index: usize, outcome: Outcome) -> Checked {
-        let State::Calling { call, again } = self.apps.phones[index].state else { return Ok(()) };
-        let Call { op, ref progress, .. } = self.clients.calls[call];
+        let State::Calling { call, again } = self.apps.phones[index].state else {
+            return Ok(());
+        };
+        let Call {
+            op, ref progress, ..
+        } = self.clients.calls[call];
         let in_two_tries = matches!(op, Op::Owner(typed, Deed::Change(new)) if new != typed);
         let (got, guesses_left, key) = match outcome {
             // A second reset would be another call.
             Outcome::Unknown { .. } if matches!(op, Op::Reset(_)) => (Got::Unknown, None, None),
-            Outcome::Unknown { .. } if !in_two_tries && self.dice.chance(if again { 0.3 } else { 0.8 }) => {
+            Outcome::Unknown { .. }
+                if !in_two_tries && self.dice.chance(if again { 0.3 } else { 0.8 }) =>
+            {
                 self.note("a person typed the same again after `unknown`");
                 self.apps.phones[index].state = State::Calling { call, again: true };
                 let pause = self.dice.any_scale_up_to(seconds(2));
-                self.agenda.after(pause, Happening::App(index, AppEvent::Start));
+                self.agenda
+                    .after(pause, Happening::App(index, AppEvent::Start));
                 return Ok(());
             }
             Outcome::Unknown { .. } => (Got::Unknown, None, None),
@@ -304,7 +392,9 @@ impl World {
             Outcome::Invalid { reason } => {
                 return Err(format!("the client found call {call} invalid: {reason}"));
             }
-            Outcome::Key { key, guesses_left } => (Got::Key, Some(guesses_left), Some(*key.expose())),
+            Outcome::Key { key, guesses_left } => {
+                (Got::Key, Some(guesses_left), Some(*key.expose()))
+            }
             Outcome::Wrong { guesses_left } => (Got::Wrong, Some(guesses_left), None),
             Outcome::Active { guesses_left } => (Got::Active, Some(guesses_left), None),
             Outcome::Enrolled => (Got::Enrolled, None, None),
@@ -314,10 +404,15 @@ impl World {
             Outcome::Locked => (Got::Locked, None, None),
             Outcome::NoAccount => (Got::NoAccount, None, None),
         };
-        self.apps.phones[index].state = if got == Got::Unknown { State::GivenUp } else { State::Idle };
+        self.apps.phones[index].state = if got == Got::Unknown {
+            State::GivenUp
+        } else {
+            State::Idle
+        };
         if self.operator.at_large && self.dice.chance(0.3) {
             let pause = self.dice.any_scale_up_to(seconds(1));
-            self.agenda.after(pause, Happening::App(index, AppEvent::Prepare));
+            self.agenda
+                .after(pause, Happening::App(index, AppEvent::Prepare));
         }
         super::totals::count(&mut self.totals.outcomes, got.into());
         self.conclude(call, got, guesses_left, key);
@@ -328,15 +423,24 @@ impl World {
 fn request(call: &Call) -> Request {
     let (password, key) = (stretch(call.password).into(), BackupKey::new(call.key));
     match call.op {
-        Op::Enroll => Request::Enroll { password: stretch(RIGHT).into(), key },
+        Op::Enroll => Request::Enroll {
+            password: stretch(RIGHT).into(),
+            key,
+        },
         Op::Status => Request::Status,
         Op::Try(_) | Op::Owner(_, Deed::Recover) => Request::Recover { password },
-        Op::Owner(typed, Deed::Change(new)) if new == typed => Request::ReplaceKey { password, key },
-        Op::Owner(_, Deed::Change(new)) => {
-            Request::ChangePassword { current: password, new: stretch(new).into() }
+        Op::Owner(typed, Deed::Change(new)) if new == typed => {
+            Request::ReplaceKey { password, key }
         }
+        Op::Owner(_, Deed::Change(new)) => Request::ChangePassword {
+            current: password,
+            new: stretch(new).into(),
+        },
         Op::Owner(_, Deed::Erase) => Request::Erase { password },
-        Op::Reset(new) => Request::ResetPassword { key, new: stretch(new).into() },
+        Op::Reset(new) => Request::ResetPassword {
+            key,
+            new: stretch(new).into(),
+        },
         Op::Delete => Request::Delete,
     }
 }

@@ -40,7 +40,9 @@ impl Beliefs {
     }
 
     pub fn learn(&mut self, account: usize, op: Op, result: Got, key: [u8; 32]) {
-        let Some(at) = account.checked_sub(FIRST_ACCOUNT) else { return };
+        let Some(at) = account.checked_sub(FIRST_ACCOUNT) else {
+            return;
+        };
         if matches!(result, Got::Enrolled | Got::Changed | Got::Key) {
             self.1[at].push(key);
         }
@@ -64,13 +66,17 @@ impl World {
     /// Calls come in bursts, so that they meet a change in each of its steps.
     pub fn schedule_changers(&mut self, bursts: usize, within: Duration) {
         for burst in 0..bursts + bursts * DOOMED / ACCOUNTS {
-            let account =
-                if burst < bursts { self.dice.below(ACCOUNTS) } else { ACCOUNTS + self.dice.below(DOOMED) };
+            let account = if burst < bursts {
+                self.dice.below(ACCOUNTS)
+            } else {
+                ACCOUNTS + self.dice.below(DOOMED)
+            };
             let start = self.dice.up_to(within);
             for _ in 0..self.dice.within(1..=4) {
                 self.clients.expected += 1;
                 let delay = start + self.dice.any_scale_up_to(millis(800));
-                self.agenda.after(delay, Happening::Client(ClientEvent::Changer(account)));
+                self.agenda
+                    .after(delay, Happening::Client(ClientEvent::Changer(account)));
             }
         }
     }
@@ -78,7 +84,11 @@ impl World {
     pub fn changer_arrives(&mut self, account: usize) {
         self.clients.expected -= 1;
         let believed = self.clients.beliefs.0[account];
-        let typed = if self.dice.chance(0.9) { believed } else { self.dice.pick(&PASSWORDS) };
+        let typed = if self.dice.chance(0.9) {
+            believed
+        } else {
+            self.dice.pick(&PASSWORDS)
+        };
         let keys = self.clients.beliefs.1[account].clone();
         let op = match self.dice.below(if account < ACCOUNTS { 20 } else { 30 }) {
             20..28 if !keys.is_empty() => Op::Reset(self.dice.pick(&PASSWORDS)),
@@ -94,8 +104,11 @@ impl World {
         let first = self.clients.calls.len();
         self.call_somehow(FIRST_ACCOUNT + account, op);
         if let Op::Reset(_) = op {
-            let held =
-                if self.dice.chance(0.7) { keys.last() } else { keys.get(self.dice.below(keys.len() + 1)) };
+            let held = if self.dice.chance(0.7) {
+                keys.last()
+            } else {
+                keys.get(self.dice.below(keys.len() + 1))
+            };
             self.clients.calls[first].key = held.copied().unwrap_or_default();
         }
         if self.dice.chance(0.3) {
@@ -119,7 +132,9 @@ impl World {
         let machine = self.dice.below(self.machines.len());
         let start = self.now() + self.dice.up_to(millis(20) + 3 * self.plan.latency);
         let end = start + seconds(1) + self.dice.up_to(seconds(1));
-        let Some(machine) = self.spare_a_box(machine, start..end) else { return };
+        let Some(machine) = self.spare_a_box(machine, start..end) else {
+            return;
+        };
         self.network.straggler = Some((machine, start..end));
         self.operator.quiet_at = self.operator.quiet_at.max(end);
         self.call(
@@ -130,6 +145,9 @@ impl World {
         );
         self.clients.expected += 1;
         let before_the_end = end - self.now() - millis(300);
-        self.agenda.after(before_the_end, Happening::Client(ClientEvent::Changer(account)));
+        self.agenda.after(
+            before_the_end,
+            Happening::Client(ClientEvent::Changer(account)),
+        );
     }
 }

@@ -132,7 +132,12 @@ pub fn stretch(password: u32) -> Stretched {
 impl Call {
     /// Two calls with no `x` would make the same proof under one ticket, and the wiretap could not tell them apart.
     pub fn is_prepared(&self) -> bool {
-        let Manner { prepared, identity_share, token, .. } = self.manner;
+        let Manner {
+            prepared,
+            identity_share,
+            token,
+            ..
+        } = self.manner;
         prepared
             && !identity_share
             && token == Token::Own
@@ -142,7 +147,10 @@ impl Call {
 
 impl Manner {
     pub fn only_at(machine: usize) -> Self {
-        Self { only_at: Some(machine), ..Self::default() }
+        Self {
+            only_at: Some(machine),
+            ..Self::default()
+        }
     }
 }
 
@@ -151,7 +159,8 @@ impl World {
         self.clients.expected += calls;
         for _ in 0..calls {
             let delay = self.dice.up_to(within);
-            self.agenda.after(delay, Happening::Client(ClientEvent::Arrive));
+            self.agenda
+                .after(delay, Happening::Client(ClientEvent::Arrive));
         }
     }
 
@@ -166,8 +175,11 @@ impl World {
             }
             ClientEvent::Reply(envelope, reply) => return self.hear(envelope, &reply),
             ClientEvent::GiveUp(call) => {
-                let got =
-                    if self.clients.calls[call].progress.in_doubt { Got::Unknown } else { Got::Refused };
+                let got = if self.clients.calls[call].progress.in_doubt {
+                    Got::Unknown
+                } else {
+                    Got::Refused
+                };
                 self.conclude(call, got, None, None);
             }
         }
@@ -189,7 +201,8 @@ impl World {
             12 => self.call_somehow(known, Op::Try(Guess::Right)),
             13 => self.call_somehow(account, Op::Try(Guess::Several)),
             14 if self.dice.chance(0.3) => {
-                (0..self.dice.within(3..=12)).for_each(|_| self.call_somehow(account, Op::Try(Guess::Wrong)));
+                (0..self.dice.within(3..=12))
+                    .for_each(|_| self.call_somehow(account, Op::Try(Guess::Wrong)));
             }
             _ => self.call_somehow(account, Op::Try(Guess::Wrong)),
         }
@@ -204,11 +217,22 @@ impl World {
 
     pub fn call_somehow(&mut self, account: usize, op: Op) {
         if op != Op::Try(Guess::Several) && self.dice.chance(self.plan.real_clients) {
-            self.call(account, op, Manner { real: true, ..Manner::default() }, Duration::MAX);
+            self.call(
+                account,
+                op,
+                Manner {
+                    real: true,
+                    ..Manner::default()
+                },
+                Duration::MAX,
+            );
             return;
         }
         let manner = Manner {
-            only_at: self.dice.chance(0.2).then(|| self.dice.below(self.machines.len())),
+            only_at: self
+                .dice
+                .chance(0.2)
+                .then(|| self.dice.below(self.machines.len())),
             hedges: self.dice.pick(&[0, 0, 0, 0, 0, 0, 1, 2]),
             prepared: self.dice.chance(0.4),
             identity_share: self.dice.chance(0.15),
@@ -221,7 +245,11 @@ impl World {
             real: false,
         };
         let vanishes = self.dice.chance(0.15);
-        let patience = if vanishes { self.dice.any_scale_up_to(millis(500)) } else { seconds(3) };
+        let patience = if vanishes {
+            self.dice.any_scale_up_to(millis(500))
+        } else {
+            seconds(3)
+        };
         self.call(account, op, manner, patience);
     }
 
@@ -229,16 +257,19 @@ impl World {
         let call = self.clients.calls.len();
         let probed = matches!(op, Op::Try(Guess::Right | Guess::Wrong))
             && self.watch.probe.chooses(call, self.agenda.now());
-        let wrong =
-            matches!(op, Op::Try(Guess::Wrong | Guess::Several)) != (probed && self.watch.probe.flips);
+        let wrong = matches!(op, Op::Try(Guess::Wrong | Guess::Several))
+            != (probed && self.watch.probe.flips);
         let password = match op {
             Op::Owner(password, _) => password,
             _ if wrong => 1 + call as u32,
             _ => RIGHT,
         };
         // A zero scalar leaves just the mask as the share. Owners repeat passwords, so it would make their tries one.
-        let entropy =
-            if manner.identity_share && !matches!(op, Op::Owner(..)) { [0; 64] } else { self.dice.bytes() };
+        let entropy = if manner.identity_share && !matches!(op, Op::Owner(..)) {
+            [0; 64]
+        } else {
+            self.dice.bytes()
+        };
         let share = if let Op::Try(_) | Op::Owner(..) = op {
             Try::new(stretch(password), &entropy).share()
         } else {
@@ -258,18 +289,28 @@ impl World {
             deaf_until: Duration::ZERO,
             progress: Progress::default(),
         });
-        self.trace(format_args!("call {call}: {op:?} on account {account}, {manner:?}"));
+        self.trace(format_args!(
+            "call {call}: {op:?} on account {account}, {manner:?}"
+        ));
         if manner.real {
             self.start_app(call);
         } else {
-            self.agenda.after(Duration::ZERO, Happening::Client(ClientEvent::Dial(call)));
-            self.agenda.after(patience, Happening::Client(ClientEvent::GiveUp(call)));
+            self.agenda
+                .after(Duration::ZERO, Happening::Client(ClientEvent::Dial(call)));
+            self.agenda
+                .after(patience, Happening::Client(ClientEvent::GiveUp(call)));
         }
         call
     }
 
     /// The first result of a call is the one that goes into the history.
-    pub fn conclude(&mut self, index: usize, result: Got, guesses_left: Option<u8>, key: Option<[u8; 32]>) {
+    pub fn conclude(
+        &mut self,
+        index: usize,
+        result: Got,
+        guesses_left: Option<u8>,
+        key: Option<[u8; 32]>,
+    ) {
         let now = self.now();
         let call = &mut self.clients.calls[index];
         if call.result.is_some() {
@@ -296,9 +337,13 @@ impl World {
             Op::Enroll => Some(Line::Enroll(record(Some(0), Some(call.key)))),
             Op::Status => Some(Line::Status(record(None, None))),
             Op::Try(Guess::Right) => Some(Line::Recover(record(Some(0), key))),
-            Op::Try(Guess::Wrong | Guess::Several) => Some(Line::Recover(record(Some(1 + index), key))),
+            Op::Try(Guess::Wrong | Guess::Several) => {
+                Some(Line::Recover(record(Some(1 + index), key)))
+            }
             Op::Try(Guess::RightUnderSpentId) => None,
-            Op::Owner(typed, Deed::Recover) => Some(Line::Recover(record(Some(typed as usize), key))),
+            Op::Owner(typed, Deed::Recover) => {
+                Some(Line::Recover(record(Some(typed as usize), key)))
+            }
             // The real client changes either the password or the key.
             Op::Owner(typed, Deed::Change(new)) if call.manner.real && new != typed => {
                 Some(Line::Change(record(Some(typed as usize), None)))
@@ -310,15 +355,24 @@ impl World {
             Op::Reset(_) => Some(Line::Reset(record(None, Some(call.key)))),
             Op::Delete => Some(Line::Delete(record(None, None))),
         });
-        self.clients.beliefs.learn(account, op, result, key.unwrap_or(call.key));
+        self.clients
+            .beliefs
+            .learn(account, op, result, key.unwrap_or(call.key));
         match (op, result) {
             (Op::Reset(_), Got::Changed) => self.note("a password was reset"),
             (Op::Delete, Got::Locked) => self.note("an account was deleted"),
             _ => {}
         }
-        self.trace(format_args!("call {index} ends: {result:?} {guesses_left:?}"));
+        self.trace(format_args!(
+            "call {index} ends: {result:?} {guesses_left:?}"
+        ));
         if op == Op::Try(Guess::Several) && result == Got::Wrong {
-            let again = self.call(account, Op::Try(Guess::RightUnderSpentId), Manner::default(), seconds(2));
+            let again = self.call(
+                account,
+                Op::Try(Guess::RightUnderSpentId),
+                Manner::default(),
+                seconds(2),
+            );
             self.clients.calls[again].share = share;
         }
     }

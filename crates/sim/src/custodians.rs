@@ -22,7 +22,11 @@ pub struct Custodians {
 
 impl Custodians {
     pub fn new(dice: &mut Dice) -> Self {
-        Self { keys: vec![Custodian::new(dice.bytes())], signed: Vec::new(), on_call: false }
+        Self {
+            keys: vec![Custodian::new(dice.bytes())],
+            signed: Vec::new(),
+            on_call: false,
+        }
     }
 
     pub fn public_keys(&self) -> Vec<PublicKey> {
@@ -30,7 +34,11 @@ impl Custodians {
     }
 
     pub fn highest_era(&self) -> u32 {
-        self.signed.iter().map(|signed| signed.order.era).max().unwrap_or(0)
+        self.signed
+            .iter()
+            .map(|signed| signed.order.era)
+            .max()
+            .unwrap_or(0)
     }
 }
 
@@ -59,7 +67,13 @@ impl World {
     pub fn reopen_from(&mut self, era: u32) -> bool {
         match ceremony::draft(self.keys.fleet(), &self.charter, &self.statuses()) {
             Ok(order) => {
-                self.sign_and_submit(Reopening { era: order.era.max(era), ..order }, self.running());
+                self.sign_and_submit(
+                    Reopening {
+                        era: order.era.max(era),
+                        ..order
+                    },
+                    self.running(),
+                );
                 true
             }
             Err(why) => {
@@ -72,7 +86,9 @@ impl World {
     /// Names copies that are stale, that nobody has, or that the freshest disk happens to hold.
     pub fn sign_false_order(&mut self) {
         let statuses = self.statuses();
-        let Some(mut order) = self.draft_blindly(&statuses) else { return };
+        let Some(mut order) = self.draft_blindly(&statuses) else {
+            return;
+        };
         self.leap(&order);
         let witness = &statuses[self.dice.below(statuses.len())];
         let lies = self.dice.pick(&[0, 1, 1, LOGS]);
@@ -83,13 +99,26 @@ impl World {
                 witness.logs[log].copy,
                 witness.marks.logs[log],
                 Position::default(),
-                Position { term, index: index.saturating_sub(1) },
-                Position { term, index: index + 1 },
-                Position { term: term + 1, index: index / 2 },
+                Position {
+                    term,
+                    index: index.saturating_sub(1),
+                },
+                Position {
+                    term,
+                    index: index + 1,
+                },
+                Position {
+                    term: term + 1,
+                    index: index / 2,
+                },
             ]);
         }
         let some = self.dice.within(1..=self.machines.len());
-        let some = if self.dice.chance(0.7) { usize::MAX } else { some };
+        let some = if self.dice.chance(0.7) {
+            usize::MAX
+        } else {
+            some
+        };
         let receivers = self.dice.sample(self.running(), some);
         self.sign_and_submit(order, receivers);
     }
@@ -97,17 +126,29 @@ impl World {
     /// An order for the last era there is. It is not kept among those signed, since no chip may accept it.
     fn leap(&mut self, order: &Reopening) {
         let successions = ceremony::successions(&self.amendments.latest);
-        let signed =
-            ceremony::sign(Reopening { era: u32::MAX, successions, ..order.clone() }, &self.custodians.keys);
+        let signed = ceremony::sign(
+            Reopening {
+                era: u32::MAX,
+                successions,
+                ..order.clone()
+            },
+            &self.custodians.keys,
+        );
         self.note("an order skipped eras");
-        for process in self.machines.iter_mut().filter_map(|machine| machine.process.as_mut()) {
+        for process in self
+            .machines
+            .iter_mut()
+            .filter_map(|machine| machine.process.as_mut())
+        {
             process.vault.submit(signed.clone()).ok();
         }
     }
 
     /// Two orders for one era, each drafted from a bare majority, race to all boxes.
     pub fn sign_rival_orders(&mut self) {
-        let Some(Reopening { era, .. }) = self.draft_blindly(&self.statuses()) else { return };
+        let Some(Reopening { era, .. }) = self.draft_blindly(&self.statuses()) else {
+            return;
+        };
         for _ in 0..2 {
             let statuses = self.dice.sample(self.statuses(), self.plan.majority());
             if let Some(order) = self.draft_blindly(&statuses) {
@@ -123,15 +164,24 @@ impl World {
     }
 
     pub fn statuses(&self) -> Vec<Status> {
-        let answers =
-            |index: &usize| self.machines[*index].process.as_ref().is_some_and(|one| one.backlog.is_none());
-        (0..self.machines.len()).filter(answers).filter_map(|index| self.status(index)).collect()
+        let answers = |index: &usize| {
+            self.machines[*index]
+                .process
+                .as_ref()
+                .is_some_and(|one| one.backlog.is_none())
+        };
+        (0..self.machines.len())
+            .filter(answers)
+            .filter_map(|index| self.status(index))
+            .collect()
     }
 
     /// Drafts as the ceremony does, but goes ahead where that would see that chips know better than disks.
     pub fn draft_blindly(&self, statuses: &[Status]) -> Option<Reopening> {
         let mut statuses = statuses.to_vec();
-        statuses.iter_mut().for_each(|status| status.marks.logs = Default::default());
+        statuses
+            .iter_mut()
+            .for_each(|status| status.marks.logs = Default::default());
         ceremony::draft(self.keys.fleet(), &self.charter, &statuses).ok()
     }
 
@@ -155,7 +205,10 @@ impl World {
         let longest = self.dice.any_scale_up_to(millis(400));
         for receiver in receivers {
             let delay = self.dice.up_to(longest);
-            self.agenda.after(delay, Happening::Input(receiver, Input::Order(Box::new(signed.clone()))));
+            self.agenda.after(
+                delay,
+                Happening::Input(receiver, Input::Order(Box::new(signed.clone()))),
+            );
         }
     }
 }

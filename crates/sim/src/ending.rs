@@ -30,7 +30,8 @@ impl World {
     pub fn end(&mut self) -> Checked {
         self.calm_down()?;
         let sound_disks = self.tampered_disks() <= self.plan.minority();
-        let at_risk = self.accounts(|call| call.op == Op::Enroll && self.operator.may_have_lost_records);
+        let at_risk =
+            self.accounts(|call| call.op == Op::Enroll && self.operator.may_have_lost_records);
         if self.bring_back_service(sound_disks)? {
             if self.plan.amendments {
                 self.top_up_for_the_audit(sound_disks)?;
@@ -55,7 +56,10 @@ impl World {
         }
         self.run_until(PATIENCE, |world| world.clients.all_concluded())?;
         self.end_outage();
-        match check::lines(std::mem::take(&mut self.clients.history)).violations.first() {
+        match check::lines(std::mem::take(&mut self.clients.history))
+            .violations
+            .first()
+        {
             Some(violation) => Err(violation.to_string()),
             None => Ok(()),
         }
@@ -71,10 +75,14 @@ impl World {
         self.run_for(millis(500))?;
         for index in 0..self.machines.len() {
             let loser = match self.machines[index] {
-                Machine { superseded: true, .. } => index,
-                Machine { seat, generation: 0, .. } if index >= self.plan.boxes => {
-                    self.dice.pick(&[index, seat.into()])
-                }
+                Machine {
+                    superseded: true, ..
+                } => index,
+                Machine {
+                    seat,
+                    generation: 0,
+                    ..
+                } if index >= self.plan.boxes => self.dice.pick(&[index, seat.into()]),
                 _ => continue,
             };
             self.machines[loser].retired = true;
@@ -88,7 +96,10 @@ impl World {
     fn bring_back_service(&mut self, sound_disks: bool) -> Checked<bool> {
         let majority_survived = self.surviving_seats() >= self.plan.majority();
         if majority_survived && sound_disks {
-            self.demand("though a majority survived, not every box got its seat back", Self::all_ready)?;
+            self.demand(
+                "though a majority survived, not every box got its seat back",
+                Self::all_ready,
+            )?;
         }
         if self.run_until(HOPE, Self::all_ready)? {
             if self.watch.outage.is_some() {
@@ -119,8 +130,16 @@ impl World {
     fn reopen_honestly(&mut self, owed: bool) -> Checked<bool> {
         for _ in 0..if owed { 3 } else { 1 } {
             // Only retired chips may have taken the last order, and this waits for the highest era.
-            let least = if self.plan.amendments { self.custodians.highest_era() } else { 0 };
-            let patience = if self.reopen_from(least) && owed { PATIENCE } else { HOPE };
+            let least = if self.plan.amendments {
+                self.custodians.highest_era()
+            } else {
+                0
+            };
+            let patience = if self.reopen_from(least) && owed {
+                PATIENCE
+            } else {
+                HOPE
+            };
             let era = self.custodians.highest_era();
             let in_era = |world: &Self| world.statuses().iter().all(|status| status.era == era);
             if self.run_until(patience, |world| world.all_ready() && in_era(world))? {
@@ -132,7 +151,10 @@ impl World {
             }
         }
         if owed {
-            return Err(format!("honest disks and custodians could not reopen\n{}", self.describe_fleet()));
+            return Err(format!(
+                "honest disks and custodians could not reopen\n{}",
+                self.describe_fleet()
+            ));
         }
         Ok(false)
     }
@@ -140,9 +162,15 @@ impl World {
     /// Tests what the fleet now claims: that it can lose any minority with their disks, or all its power.
     fn final_blow(&mut self) -> Checked {
         if self.machines.iter().any(|machine| machine.copied) {
-            self.demand("the boxes did not catch up with each other", Self::all_caught_up)?;
+            self.demand(
+                "the boxes did not catch up with each other",
+                Self::all_caught_up,
+            )?;
         }
-        let minority = self.dice.sample(self.running().iter().map(|one| one.machine), self.plan.minority());
+        let minority = self.dice.sample(
+            self.running().iter().map(|one| one.machine),
+            self.plan.minority(),
+        );
         if let Some(span) = self.plan.exile {
             return self.exile(&minority, span);
         }
@@ -166,7 +194,10 @@ impl World {
             self.run_for(millis(200))?;
             self.reopen_honestly(true)?;
         }
-        self.demand("the boxes that lost their disks did not get their seats back", Self::all_caught_up)
+        self.demand(
+            "the boxes that lost their disks did not get their seats back",
+            Self::all_caught_up,
+        )
     }
 
     /// The moment is one at which boxes differ most in what they have synced. It may ruin a `minority` of disks.
@@ -196,21 +227,33 @@ impl World {
         } else {
             "a minority was cut off"
         });
-        let ways: Vec<_> =
-            self.ways_out_of(minority).into_iter().flat_map(|(a, b)| [(a, b), (b, a)]).collect();
+        let ways: Vec<_> = self
+            .ways_out_of(minority)
+            .into_iter()
+            .flat_map(|(a, b)| [(a, b), (b, a)])
+            .collect();
         self.network.cut(&ways);
         self.demand_service_outside(minority)?;
         self.schedule_calls(self.plan.calls, span);
         self.run_for(span)?;
         self.heal(&ways);
-        self.demand("the boxes that were cut off did not come back", Self::all_ready)
+        self.demand(
+            "the boxes that were cut off did not come back",
+            Self::all_ready,
+        )
     }
 
     /// Any majority that stays up and connected serves everyone.
     fn demand_service_outside(&mut self, lost: &[usize]) -> Checked {
-        let others = self.running().into_iter().map(|one| one.machine).filter(|one| !lost.contains(one));
+        let others = self
+            .running()
+            .into_iter()
+            .map(|one| one.machine)
+            .filter(|one| !lost.contains(one));
         let others: Vec<_> = others.collect();
-        let calls: Vec<_> = (0..10).map(|account| (account, Op::Status, self.dice.pick(&others))).collect();
+        let calls: Vec<_> = (0..10)
+            .map(|account| (account, Op::Status, self.dice.pick(&others)))
+            .collect();
         self.call_each(calls, true)
     }
 
@@ -231,16 +274,28 @@ impl World {
         if owed && !at_risk.is_empty() {
             self.call_each(everywhere(at_risk, &|_| Op::Status), true)?;
             let first = self.clients.calls.len();
-            self.call_each(everywhere(at_risk, &|account| self.clients.beliefs.recovery(account)), false)?;
-            let served = self.clients.calls[first..].iter().filter(|call| is_served(call));
+            self.call_each(
+                everywhere(at_risk, &|account| self.clients.beliefs.recovery(account)),
+                false,
+            )?;
+            let served = self.clients.calls[first..]
+                .iter()
+                .filter(|call| is_served(call));
             lost = at_risk - &served.map(|call| call.account).collect();
-            lost.iter().for_each(|_| self.note("every copy of a record was destroyed"));
+            lost.iter()
+                .for_each(|_| self.note("every copy of a record was destroyed"));
         }
         let accounts = &self.accounts(|_| true) - &lost;
-        self.call_each(everywhere(&accounts, &|account| self.clients.beliefs.recovery(account)), owed)?;
+        self.call_each(
+            everywhere(&accounts, &|account| self.clients.beliefs.recovery(account)),
+            owed,
+        )?;
         if owed && !lost.contains(&0) && self.dice.chance(0.25) {
             self.note("the audit guessed until an account locked");
-            for op in [Op::Try(Guess::Wrong); 11].into_iter().chain([Op::Try(Guess::Right)]) {
+            for op in [Op::Try(Guess::Wrong); 11]
+                .into_iter()
+                .chain([Op::Try(Guess::Right)])
+            {
                 let at = self.dice.pick(&boxes);
                 self.call_each(vec![(0, op, at)], true)?;
             }
@@ -249,7 +304,12 @@ impl World {
     }
 
     fn accounts(&self, of: impl Fn(&Call) -> bool) -> BTreeSet<usize> {
-        self.clients.calls.iter().filter(|call| of(call)).map(|call| call.account).collect()
+        self.clients
+            .calls
+            .iter()
+            .filter(|call| of(call))
+            .map(|call| call.account)
+            .collect()
     }
 
     /// Makes calls at once, each on an account and at one box only, and waits for them.
@@ -260,11 +320,17 @@ impl World {
             .map(|&(account, op, at)| self.call(account, op, Manner::only_at(at), patience))
             .collect();
         let result = |world: &Self, call: usize| world.clients.calls[call].result;
-        self.run_until(2 * PATIENCE, |world| made.iter().all(|call| result(world, *call).is_some()))?;
+        self.run_until(2 * PATIENCE, |world| {
+            made.iter().all(|call| result(world, *call).is_some())
+        })?;
         let unserved = |(call, _): &(&usize, _)| !is_served(&self.clients.calls[**call]);
         match made.iter().zip(&calls).find(unserved) {
             Some((call, (_, op, at))) if owed => Err(broken(
-                if matches!(op, Op::Status | Op::Enroll) { 5 } else { 2 },
+                if matches!(op, Op::Status | Op::Enroll) {
+                    5
+                } else {
+                    2
+                },
                 format!(
                     "box {at} did not serve call {call}, {op:?}, in a calm fleet\n{}",
                     self.describe_fleet()
@@ -275,15 +341,23 @@ impl World {
     }
 
     pub fn all_ready(&self) -> bool {
-        self.statuses().iter().all(|status| status.ready && status.era == status.marks.era)
+        self.statuses()
+            .iter()
+            .all(|status| status.ready && status.era == status.marks.era)
     }
 
     /// A box that lost its seat to a clone believes itself ready until it has applied that swap.
     fn all_caught_up(&self) -> bool {
         let statuses = self.statuses();
         let level = |log: usize| {
-            let end = statuses.iter().map(|status| status.logs[log].copy).max().unwrap_or_default();
-            statuses.iter().all(|status| status.logs[log].applied == end.index)
+            let end = statuses
+                .iter()
+                .map(|status| status.logs[log].copy)
+                .max()
+                .unwrap_or_default();
+            statuses
+                .iter()
+                .all(|status| status.logs[log].applied == end.index)
         };
         self.all_ready() && (0..LOGS).all(level)
     }

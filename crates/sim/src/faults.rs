@@ -109,7 +109,10 @@ impl Fault {
 
     fn tampers(self) -> bool {
         use Fault::*;
-        matches!(self, OldDisk | EmptyDisk | SplicedDisk | DamagedDisk | DiskEditedWhileRunning | OldMachine)
+        matches!(
+            self,
+            OldDisk | EmptyDisk | SplicedDisk | DamagedDisk | DiskEditedWhileRunning | OldMachine
+        )
     }
 
     fn unseats(self) -> bool {
@@ -137,7 +140,9 @@ impl World {
     pub fn fault_event(&mut self, event: FaultEvent) -> Checked {
         match event {
             FaultEvent::Next if self.operator.at_large => self.next_fault(),
-            FaultEvent::Strike(fault, victims) if self.operator.at_large => self.strike(fault, victims),
+            FaultEvent::Strike(fault, victims) if self.operator.at_large => {
+                self.strike(fault, victims)
+            }
             FaultEvent::Next | FaultEvent::Strike(..) => {}
             FaultEvent::Restart(machine) => self.start(machine)?,
             FaultEvent::Resume(machine) => self.resume(machine),
@@ -146,7 +151,11 @@ impl World {
             FaultEvent::QuickenDisk(machine) => self.machines[machine].slow_disk = false,
             FaultEvent::SetClock(machine) => self.machines[machine].clock_error_s = 0,
             FaultEvent::Repair(machine) => {
-                if self.machines[machine].process.as_ref().is_some_and(|process| process.doomed) {
+                if self.machines[machine]
+                    .process
+                    .as_ref()
+                    .is_some_and(|process| process.doomed)
+                {
                     self.kill(machine);
                     self.start(machine)?;
                 }
@@ -157,13 +166,29 @@ impl World {
 
     /// Springs a trap that waits for this moment, mostly on the box that reached it.
     pub fn reach(&mut self, moment: Moment, machine: usize) {
-        let Some(at) = self.operator.traps.iter().position(|(awaited, _)| *awaited == moment) else { return };
+        let Some(at) = self
+            .operator
+            .traps
+            .iter()
+            .position(|(awaited, _)| *awaited == moment)
+        else {
+            return;
+        };
         if self.dice.chance(0.3) {
             let (_, fault) = self.operator.traps.swap_remove(at);
-            let victims = if self.dice.chance(0.6) { vec![machine] } else { self.choose_victims() };
-            let longest = self.dice.pick(&[Duration::ZERO, self.plan.disk_latency, 4 * self.plan.latency]);
+            let victims = if self.dice.chance(0.6) {
+                vec![machine]
+            } else {
+                self.choose_victims()
+            };
+            let longest = self.dice.pick(&[
+                Duration::ZERO,
+                self.plan.disk_latency,
+                4 * self.plan.latency,
+            ]);
             let delay = self.dice.up_to(longest);
-            self.agenda.after(delay, Happening::Fault(FaultEvent::Strike(fault, victims)));
+            self.agenda
+                .after(delay, Happening::Fault(FaultEvent::Strike(fault, victims)));
         }
     }
 
@@ -174,7 +199,9 @@ impl World {
         }
         let fault = self.dice.pick(&self.plan.faults);
         if self.dice.chance(0.5) {
-            let moment = self.dice.pick(&[Proposal, JournalJob, StoreJob, Answer, Notice, Notice, Order]);
+            let moment = self.dice.pick(&[
+                Proposal, JournalJob, StoreJob, Answer, Notice, Notice, Order,
+            ]);
             self.operator.traps.push((moment, fault));
         } else {
             let victims = self.choose_victims();
@@ -186,9 +213,13 @@ impl World {
 
     fn back_up(&mut self) {
         let founding = &self.machines[..self.plan.boxes];
-        let copy =
-            |machine: &Machine| Backup { hardware: machine.hardware.duplicate(), tampered: machine.tampered };
-        self.operator.backups.push(founding.iter().map(copy).collect());
+        let copy = |machine: &Machine| Backup {
+            hardware: machine.hardware.duplicate(),
+            tampered: machine.tampered,
+        };
+        self.operator
+            .backups
+            .push(founding.iter().map(copy).collect());
     }
 
     fn choose_victims(&mut self) -> Vec<usize> {
@@ -199,7 +230,9 @@ impl World {
             2..5 => {
                 let log = self.dice.below(LOGS);
                 return vec![
-                    self.status(one).and_then(|status| status.logs[log].leader).map_or(one, usize::from),
+                    self.status(one)
+                        .and_then(|status| status.logs[log].leader)
+                        .map_or(one, usize::from),
                 ];
             }
             5 => return all.filter(|machine| site(*machine) == site(one)).collect(),
@@ -219,12 +252,20 @@ impl World {
         super::totals::count(&mut self.totals.faults, fault);
         match fault {
             Fault::FleetPowerCut => {
-                (0..self.machines.len()).for_each(|machine| self.strike_machine(Fault::PowerCut, machine, 0));
+                (0..self.machines.len())
+                    .for_each(|machine| self.strike_machine(Fault::PowerCut, machine, 0));
             }
-            Fault::Partition | Fault::OneWayPartition | Fault::RandomCuts => self.partition(fault, &victims),
+            Fault::Partition | Fault::OneWayPartition | Fault::RandomCuts => {
+                self.partition(fault, &victims)
+            }
             Fault::BadNetwork => {
-                let [loss, repeat, delay] = [(); 3].map(|()| self.dice.pick(&[0.0, 0.02, 0.1, 0.4]));
-                self.network.weather = Weather { loss, repeat, delay };
+                let [loss, repeat, delay] =
+                    [(); 3].map(|()| self.dice.pick(&[0.0, 0.02, 0.1, 0.4]));
+                self.network.weather = Weather {
+                    loss,
+                    repeat,
+                    delay,
+                };
                 self.lasts(FaultEvent::ClearWeather);
             }
             Fault::TicketsExpire => self.let_tickets_expire(),
@@ -233,7 +274,9 @@ impl World {
             Fault::ReplayedOrder => self.replay_order(),
             _ => {
                 let backup = self.dice.below(self.operator.backups.len());
-                victims.into_iter().for_each(|machine| self.strike_machine(fault, machine, backup));
+                victims
+                    .into_iter()
+                    .for_each(|machine| self.strike_machine(fault, machine, backup));
             }
         }
     }
@@ -243,11 +286,17 @@ impl World {
         let mut keep_at_most = |mut spare: usize, costs: &dyn Fn(&Machine) -> bool| {
             victims.retain(|victim| {
                 let cost = usize::from(costs(&self.machines[*victim]));
-                spare.checked_sub(cost).inspect(|left| spare = *left).is_some()
+                spare
+                    .checked_sub(cost)
+                    .inspect(|left| spare = *left)
+                    .is_some()
             });
         };
         if fault.unseats() && self.plan.plot == Plot::MajoritySurvives {
-            keep_at_most(self.steady_seats().saturating_sub(self.plan.majority()), &Machine::is_steady);
+            keep_at_most(
+                self.steady_seats().saturating_sub(self.plan.majority()),
+                &Machine::is_steady,
+            );
         }
         if fault.tampers() && !self.plan.any_disks {
             let spare = self.plan.minority().saturating_sub(self.tampered_disks());
@@ -273,7 +322,8 @@ impl World {
             }
             (Fault::Pause | Fault::ClockJump | Fault::FailingDisk, None) => {}
             (Fault::WrongTimeOfDay, _) => {
-                machine.clock_error_s = self.dice.pick(&[-1, 1]) * self.dice.pick(&[599, 700, 700, 100_000]);
+                machine.clock_error_s =
+                    self.dice.pick(&[-1, 1]) * self.dice.pick(&[599, 700, 700, 100_000]);
                 self.lasts(FaultEvent::SetClock(index));
             }
             (Fault::SlowDisk, _) => {
@@ -281,7 +331,9 @@ impl World {
                 self.lasts(FaultEvent::QuickenDisk(index));
             }
             (Fault::DiskEditedWhileRunning, _) => {
-                let like = self.dice.pick(&[Fault::DamagedDisk, Fault::SplicedDisk, Fault::OldDisk]);
+                let like =
+                    self.dice
+                        .pick(&[Fault::DamagedDisk, Fault::SplicedDisk, Fault::OldDisk]);
                 self.tamper(like, index, backup);
             }
             (Fault::Clone, _) => self.clone_machine(index, backup),
@@ -301,11 +353,17 @@ impl World {
     fn tamper(&mut self, fault: Fault, index: usize, backup: usize) {
         let (machine, backups) = (&mut self.machines[index], &self.operator.backups[backup]);
         let seat = usize::from(machine.seat);
-        let donor = &backups[if self.dice.chance(0.8) { seat } else { self.dice.below(backups.len()) }];
+        let donor = &backups[if self.dice.chance(0.8) {
+            seat
+        } else {
+            self.dice.below(backups.len())
+        }];
         let mut image = machine.hardware.image();
         match fault {
             Fault::OldDisk => image = donor.hardware.image(),
-            Fault::SplicedDisk => tamper::splice(&mut image, &donor.hardware.image(), &mut self.dice),
+            Fault::SplicedDisk => {
+                tamper::splice(&mut image, &donor.hardware.image(), &mut self.dice)
+            }
             Fault::DamagedDisk => tamper::damage(&mut image, &mut self.dice),
             Fault::OldMachine => {
                 (machine.hardware, machine.copied) = (backups[seat].hardware.duplicate(), true);
@@ -314,15 +372,26 @@ impl World {
             _ => image = Image::new(),
         }
         machine.hardware.restore(image);
-        let whole = fault == Fault::EmptyDisk || fault == Fault::OldDisk && donor.tampered.is_none();
+        let whole =
+            fault == Fault::EmptyDisk || fault == Fault::OldDisk && donor.tampered.is_none();
         let unnoticed = machine.process.is_some();
-        machine.tampered = Some(if whole && !unnoticed { Tampered::SetBack } else { Tampered::Damaged });
+        machine.tampered = Some(if whole && !unnoticed {
+            Tampered::SetBack
+        } else {
+            Tampered::Damaged
+        });
         self.operator.may_have_lost_records |= self.tampered_disks() > self.plan.minority();
     }
 
     fn clone_machine(&mut self, index: usize, backup: usize) {
         let seat = self.machines[index].seat;
-        if self.machines.iter().filter(|machine| machine.seat == seat).count() > 1 {
+        if self
+            .machines
+            .iter()
+            .filter(|machine| machine.seat == seat)
+            .count()
+            > 1
+        {
             return;
         }
         let original = &mut self.machines[index];
@@ -344,7 +413,11 @@ impl World {
             Fault::OneWayPartition if self.dice.chance(0.5) => ways = back,
             Fault::OneWayPartition => {}
             Fault::RandomCuts => {
-                ways = ways.into_iter().chain(back).filter(|_| self.dice.chance(0.5)).collect()
+                ways = ways
+                    .into_iter()
+                    .chain(back)
+                    .filter(|_| self.dice.chance(0.5))
+                    .collect()
             }
             _ => ways.extend(back),
         }
@@ -358,7 +431,9 @@ impl World {
 
     pub fn ways_out_of(&self, side: &[usize]) -> Vec<(usize, usize)> {
         let others = || (0..self.machines.len()).filter(|other| !side.contains(other));
-        side.iter().flat_map(|&from| others().map(move |to| (from, to))).collect()
+        side.iter()
+            .flat_map(|&from| others().map(move |to| (from, to)))
+            .collect()
     }
 
     pub fn heal(&mut self, ways: &[(usize, usize)]) {
@@ -368,18 +443,28 @@ impl World {
     }
 
     pub fn resume(&mut self, machine: usize) {
-        let (now, Some(address)) = (self.now(), self.address(machine)) else { return };
-        let Some(process) = &mut self.machines[machine].process else { return };
-        let Some(backlog) = process.backlog.take() else { return };
+        let (now, Some(address)) = (self.now(), self.address(machine)) else {
+            return;
+        };
+        let Some(process) = &mut self.machines[machine].process else {
+            return;
+        };
+        let Some(backlog) = process.backlog.take() else {
+            return;
+        };
         process.resumed_at = now;
         self.trace(format_args!("box {machine} resumes"));
         for input in backlog {
-            self.agenda.after(Duration::ZERO, Happening::Input(address, input));
+            self.agenda
+                .after(Duration::ZERO, Happening::Input(address, input));
         }
     }
 
     pub fn tampered_disks(&self) -> usize {
-        self.machines.iter().filter(|machine| machine.is_unsound()).count()
+        self.machines
+            .iter()
+            .filter(|machine| machine.is_unsound())
+            .count()
     }
 
     fn lasts(&mut self, end: FaultEvent) {

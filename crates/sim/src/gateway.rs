@@ -22,7 +22,9 @@ const SALT: Range<usize> = TICKET.end..TICKET.end + size_of::<Salt>();
 
 const LIES: [Hint; 7] = {
     use Hint::*;
-    [Working, NoMajority, Overload, GaveUp, Unreadable, BadPass, NoBox]
+    [
+        Working, NoMajority, Overload, GaveUp, Unreadable, BadPass, NoBox,
+    ]
 };
 
 #[derive(Default)]
@@ -43,15 +45,24 @@ impl World {
         if self.misbehaves() && !self.abuse(envelope) {
             return;
         }
-        let only_at = self.clients.calls[self.clients.envelopes[envelope].call].manner.only_at;
-        self.hand_over(Delivery { envelope, altered: None }, only_at);
+        let only_at = self.clients.calls[self.clients.envelopes[envelope].call]
+            .manner
+            .only_at;
+        self.hand_over(
+            Delivery {
+                envelope,
+                altered: None,
+            },
+            only_at,
+        );
     }
 
     /// Says whether the envelope is also delivered as it should be.
     fn abuse(&mut self, envelope: usize) -> bool {
         match self.dice.below(7) {
             0 => return false,
-            1 => (0..self.dice.within(1..=self.plan.boxes.min(8))).for_each(|_| self.replay(envelope)),
+            1 => (0..self.dice.within(1..=self.plan.boxes.min(8)))
+                .for_each(|_| self.replay(envelope)),
             2 => self.replay_later(envelope),
             3 => {
                 self.note("a gateway claimed a refusal, and delivered later");
@@ -71,7 +82,13 @@ impl World {
     }
 
     pub fn replay(&mut self, envelope: usize) {
-        self.hand_over(Delivery { envelope, altered: None }, None);
+        self.hand_over(
+            Delivery {
+                envelope,
+                altered: None,
+            },
+            None,
+        );
     }
 
     fn replay_later(&mut self, envelope: usize) {
@@ -104,17 +121,26 @@ impl World {
     fn kin_of(&self, envelope: usize) -> Vec<usize> {
         let envelopes = &self.clients.envelopes;
         let account = |one: usize| self.clients.calls[envelopes[one].call].account;
-        let differs = |other: usize| envelopes[other].sealed.bytes != envelopes[envelope].sealed.bytes;
-        (0..envelopes.len()).filter(|other| account(*other) == account(envelope) && differs(*other)).collect()
+        let differs =
+            |other: usize| envelopes[other].sealed.bytes != envelopes[envelope].sealed.bytes;
+        (0..envelopes.len())
+            .filter(|other| account(*other) == account(envelope) && differs(*other))
+            .collect()
     }
 
     /// Puts the ticket or the salt of another `Finish` into this one, or else flips a bit.
     fn alter(&mut self, envelope: usize) {
         let envelopes = &self.clients.envelopes;
         let finishes = |one: &usize| envelopes[*one].version.is_some();
-        let donor = self.kin_of(envelope).into_iter().rfind(finishes).filter(|_| finishes(&envelope));
-        let (part, mut bytes) =
-            (if self.dice.chance(0.8) { TICKET } else { SALT }, envelopes[envelope].sealed.bytes.clone());
+        let donor = self
+            .kin_of(envelope)
+            .into_iter()
+            .rfind(finishes)
+            .filter(|_| finishes(&envelope));
+        let (part, mut bytes) = (
+            if self.dice.chance(0.8) { TICKET } else { SALT },
+            envelopes[envelope].sealed.bytes.clone(),
+        );
         match donor.map(|donor| &envelopes[donor].sealed.bytes[part.clone()]) {
             Some(other) if *other != bytes[part.clone()] => {
                 bytes[part].copy_from_slice(other);
@@ -125,7 +151,13 @@ impl World {
                 bytes[at] ^= 1 << self.dice.below(8);
             }
         }
-        self.hand_over(Delivery { envelope, altered: Some(bytes) }, None);
+        self.hand_over(
+            Delivery {
+                envelope,
+                altered: Some(bytes),
+            },
+            None,
+        );
     }
 
     fn lie_about(&mut self, envelope: usize) {
@@ -135,10 +167,13 @@ impl World {
 
     fn hand_over(&mut self, delivery: Delivery, only_at: Option<usize>) {
         let machine = only_at.unwrap_or_else(|| self.dice.below(self.machines.len()));
-        let Some(to) = self.address(machine) else { return };
+        let Some(to) = self.address(machine) else {
+            return;
+        };
         let (number, delay) = (self.gateway.deliveries.len(), self.client_delay());
         self.gateway.deliveries.push(delivery);
-        self.agenda.after(delay, Happening::Input(to, Input::Call(number)));
+        self.agenda
+            .after(delay, Happening::Input(to, Input::Call(number)));
     }
 
     pub fn reply(&mut self, delivery: usize, reply: Reply) -> Checked {
@@ -151,7 +186,10 @@ impl World {
                 }
                 1 => {
                     let delay = self.dice.any_scale_up_to(seconds(5));
-                    self.agenda.after(delay, Happening::Client(ClientEvent::Reply(envelope, reply.clone())));
+                    self.agenda.after(
+                        delay,
+                        Happening::Client(ClientEvent::Reply(envelope, reply.clone())),
+                    );
                 }
                 2 => self.replay_the_past(envelope),
                 _ => self.misdeliver(envelope, &reply)?,
@@ -168,7 +206,10 @@ impl World {
         for other in self.kin_of(envelope).into_iter().rev().take(4) {
             if matches!(reply, Reply::Answer(sealed) if self.clients.envelopes[other].sealed.answers.open(sealed).is_some())
             {
-                return Err(broken(2, "an answer opened for another call than the one that it answers"));
+                return Err(broken(
+                    2,
+                    "an answer opened for another call than the one that it answers",
+                ));
             }
             self.hand_back(other, reply.clone());
         }
@@ -177,11 +218,17 @@ impl World {
 
     fn hand_back(&mut self, envelope: usize, reply: Reply) {
         let delay = self.client_delay();
-        self.agenda.after(delay, Happening::Client(ClientEvent::Reply(envelope, reply)));
+        self.agenda.after(
+            delay,
+            Happening::Client(ClientEvent::Reply(envelope, reply)),
+        );
     }
 
     pub fn client_delay(&mut self) -> Duration {
         let stalls = self.operator.at_large && self.dice.chance(0.05);
-        Duration::from_micros(10) + self.dice.any_scale_up_to(if stalls { seconds(3) } else { millis(40) })
+        Duration::from_micros(10)
+            + self
+                .dice
+                .any_scale_up_to(if stalls { seconds(3) } else { millis(40) })
     }
 }

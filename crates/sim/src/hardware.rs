@@ -42,10 +42,13 @@ struct Unsynced {
 
 impl Hardware {
     pub fn new(dice: &mut Dice) -> Self {
-        let signing_key =
-            Ed25519KeyPair::from_seed_unchecked(&dice.bytes::<32>()).expect("any 32 bytes are a key");
+        let signing_key = Ed25519KeyPair::from_seed_unchecked(&dice.bytes::<32>())
+            .expect("any 32 bytes are a key");
         Self::assemble(
-            Rc::new(Identity { sealing_key: dice.bytes(), signing_key }),
+            Rc::new(Identity {
+                sealing_key: dice.bytes(),
+                signing_key,
+            }),
             Marks::default(),
             Image::new(),
         )
@@ -58,8 +61,14 @@ impl Hardware {
     }
 
     fn assemble(identity: Rc<Identity>, marks: Marks, files: Image) -> Self {
-        let state =
-            State { identity, marks, files, unsynced: BTreeMap::new(), removed: Image::new(), fuse: None };
+        let state = State {
+            identity,
+            marks,
+            files,
+            unsynced: BTreeMap::new(),
+            removed: Image::new(),
+            fuse: None,
+        };
         Self(Rc::new(RefCell::new(state)))
     }
 
@@ -113,7 +122,9 @@ impl Hardware {
     fn operate<T>(&self, operation: impl FnOnce(&mut State) -> T) -> io::Result<T> {
         let mut state = self.0.borrow_mut();
         if let Some(left) = &mut state.fuse {
-            *left = left.checked_sub(1).ok_or_else(|| io::Error::other("simulated failure"))?;
+            *left = left
+                .checked_sub(1)
+                .ok_or_else(|| io::Error::other("simulated failure"))?;
         }
         Ok(operation(&mut state))
     }
@@ -144,25 +155,39 @@ impl Disk for Hardware {
 
     fn read(&self, file: &str, offset: u64, len: usize) -> io::Result<Vec<u8>> {
         self.operate(|state| {
-            let rest =
-                state.files.get(file).and_then(|bytes| bytes.get(offset as usize..)).unwrap_or_default();
+            let rest = state
+                .files
+                .get(file)
+                .and_then(|bytes| bytes.get(offset as usize..))
+                .unwrap_or_default();
             rest[..len.min(rest.len())].to_vec()
         })
     }
 
     fn write(&mut self, file: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
         self.operate(|state| {
-            let before = || Unsynced { durable: state.files.get(file).cloned(), writes: Vec::new() };
+            let before = || Unsynced {
+                durable: state.files.get(file).cloned(),
+                writes: Vec::new(),
+            };
             let unsynced = state.unsynced.entry(file.to_owned()).or_insert_with(before);
             unsynced.writes.push((offset as usize, bytes.to_vec()));
-            overwrite(state.files.entry(file.to_owned()).or_default(), offset as usize, bytes);
+            overwrite(
+                state.files.entry(file.to_owned()).or_default(),
+                offset as usize,
+                bytes,
+            );
         })
     }
 
     fn sync(&mut self, file: &str) -> io::Result<()> {
         self.operate(|state| {
             // A new name is made durable by syncing the folder, which settles earlier removals too.
-            if state.unsynced.remove(file).is_some_and(|unsynced| unsynced.durable.is_none()) {
+            if state
+                .unsynced
+                .remove(file)
+                .is_some_and(|unsynced| unsynced.durable.is_none())
+            {
                 state.removed.clear();
             }
         })
@@ -171,8 +196,13 @@ impl Disk for Hardware {
     fn remove(&mut self, file: &str) -> io::Result<()> {
         self.operate(|state| {
             let current = state.files.remove(file);
-            let durable = state.unsynced.remove(file).map_or(current, |unsynced| unsynced.durable);
-            state.removed.extend(durable.map(|bytes| (file.to_owned(), bytes)));
+            let durable = state
+                .unsynced
+                .remove(file)
+                .map_or(current, |unsynced| unsynced.durable);
+            state
+                .removed
+                .extend(durable.map(|bytes| (file.to_owned(), bytes)));
         })
     }
 }
@@ -184,7 +214,12 @@ impl Chip for Hardware {
 
     fn sign(&self, message: &[u8]) -> Signature {
         let signature = self.0.borrow().identity.signing_key.sign(message);
-        Signature(signature.as_ref().try_into().expect("an Ed25519 signature has 64 bytes"))
+        Signature(
+            signature
+                .as_ref()
+                .try_into()
+                .expect("an Ed25519 signature has 64 bytes"),
+        )
     }
 
     fn marks(&self) -> Marks {
@@ -194,7 +229,8 @@ impl Chip for Hardware {
     fn raise(&mut self, marks: Marks) -> io::Result<()> {
         self.operate(|state| {
             let old = state.marks;
-            let lowered = marks.era < old.era || marks.logs.iter().zip(old.logs).any(|(new, old)| *new < old);
+            let lowered =
+                marks.era < old.era || marks.logs.iter().zip(old.logs).any(|(new, old)| *new < old);
             assert!(!lowered, "a mark went down, from {old:?} to {marks:?}");
             state.marks = marks;
         })?;

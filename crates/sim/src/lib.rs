@@ -67,7 +67,10 @@ pub fn current_seed() -> Option<u64> {
 
 /// Runs the seeds on all cores.
 pub fn seeds(seeds: Range<u64>, options: Options) -> Totals {
-    seeds.into_par_iter().map(|number| seed(number, options)).reduce(Totals::default, Totals::merge)
+    seeds
+        .into_par_iter()
+        .map(|number| seed(number, options))
+        .reduce(Totals::default, Totals::merge)
 }
 
 /// Runs one seed. The same seed, fleet size and code give the same run.
@@ -77,12 +80,16 @@ pub fn seed(seed: u64, options: Options) -> Totals {
         .unwrap_or_else(|_| (Totals::default(), Err("it panicked".to_owned())));
     SEED.set(None);
     totals.seeds = 1;
-    totals.failures.extend(outcome.err().map(|what| Failure { seed, what }));
+    totals
+        .failures
+        .extend(outcome.err().map(|what| Failure { seed, what }));
     totals
 }
 
 fn run(seed: u64, options: Options) -> (Totals, world::Checked) {
     let mut world = World::new(seed, options);
-    let outcome = world.run().and_then(|()| world.compare_with_twin(seed, options));
+    let outcome = world
+        .run()
+        .and_then(|()| world.compare_with_twin(seed, options));
     world.into_totals(outcome)
 }

@@ -74,20 +74,31 @@ impl Machine {
 
     /// Whether it certainly holds its seat: it has been ready, and nothing can have taken its place.
     pub fn is_steady(&self) -> bool {
-        let era =
-            self.process.as_ref().filter(|process| !process.doomed).and_then(|process| process.ready_in);
-        !self.copied && !self.condemned && !self.superseded && era == Some(self.hardware.marks().era)
+        let era = self
+            .process
+            .as_ref()
+            .filter(|process| !process.doomed)
+            .and_then(|process| process.ready_in);
+        !self.copied
+            && !self.condemned
+            && !self.superseded
+            && era == Some(self.hardware.marks().era)
     }
 }
 
 impl World {
     pub fn address(&self, machine: usize) -> Option<Address> {
         let Machine { process, life, .. } = &self.machines[machine];
-        process.as_ref().map(|_| Address { machine, life: *life })
+        process.as_ref().map(|_| Address {
+            machine,
+            life: *life,
+        })
     }
 
     pub fn running(&self) -> Vec<Address> {
-        (0..self.machines.len()).filter_map(|machine| self.address(machine)).collect()
+        (0..self.machines.len())
+            .filter_map(|machine| self.address(machine))
+            .collect()
     }
 
     pub fn status(&self, machine: usize) -> Option<Status> {
@@ -96,7 +107,10 @@ impl World {
     }
 
     pub fn steady_seats(&self) -> usize {
-        self.machines.iter().filter(|machine| machine.is_steady()).count()
+        self.machines
+            .iter()
+            .filter(|machine| machine.is_steady())
+            .count()
     }
 
     /// Does nothing to a machine that is running or retired.
@@ -108,16 +122,28 @@ impl World {
         }
         let hardware = machine.hardware.clone();
         hardware.mend();
-        let (journal, found) =
-            Journal::open(hardware.clone(), hardware.clone(), &self.keys, self.dice.bytes());
+        let (journal, found) = Journal::open(
+            hardware.clone(),
+            hardware.clone(),
+            &self.keys,
+            self.dice.bytes(),
+        );
         if self.plan.amendments && self.dice.chance(0.3) {
             let ledgers = load_ledgers(&hardware, &self.keys);
-            SavedTables::save(&ledgers, &mut hardware.clone(), &self.keys, self.dice.bytes())
-                .expect("it was mended");
+            SavedTables::save(
+                &ledgers,
+                &mut hardware.clone(),
+                &self.keys,
+                self.dice.bytes(),
+            )
+            .expect("it was mended");
         }
         let start = Start {
             keys: self.keys.clone(),
-            tenure: Tenure { seat: machine.seat, generation: machine.generation },
+            tenure: Tenure {
+                seat: machine.seat,
+                generation: machine.generation,
+            },
             entropy: self.dice.bytes(),
             tuning: self.plan.tuning,
             found,
@@ -126,11 +152,21 @@ impl World {
         let clock_offset = self.dice.up_to(seconds(1000));
         let vault = Vault::new(start, now + clock_offset);
         let store = Store::new(hardware, self.keys.clone());
-        machine.process = Some(Process::new(vault, journal, store, clock_offset, self.plan.boxes));
+        machine.process = Some(Process::new(
+            vault,
+            journal,
+            store,
+            clock_offset,
+            self.plan.boxes,
+        ));
         machine.life += 1;
-        let address = Address { machine: index, life: machine.life };
+        let address = Address {
+            machine: index,
+            life: machine.life,
+        };
         self.trace(format_args!("starts: {}", self.describe(index)));
-        self.agenda.after(millis(0), Happening::Input(address, Input::Poll));
+        self.agenda
+            .after(millis(0), Happening::Input(address, Input::Poll));
         self.relink_within(millis(50));
         self.check_incarnation_is_new(index)?;
         self.check_disk_holds_marks(index)
@@ -140,7 +176,9 @@ impl World {
     pub fn kill(&mut self, index: usize) {
         self.watch.last_words.extend(self.status(index));
         let machine = &mut self.machines[index];
-        let Some(mut process) = machine.process.take() else { return };
+        let Some(mut process) = machine.process.take() else {
+            return;
+        };
         let interrupted = process.interrupt_jobs(&machine.hardware, &mut self.dice);
         self.trace(format_args!("box {index} dies"));
         if interrupted {
@@ -152,17 +190,34 @@ impl World {
     }
 
     pub fn describe_fleet(&self) -> String {
-        let lines: Vec<_> = (0..self.machines.len()).map(|index| self.describe(index)).collect();
+        let lines: Vec<_> = (0..self.machines.len())
+            .map(|index| self.describe(index))
+            .collect();
         lines.join("\n")
     }
 
     fn describe(&self, index: usize) -> String {
-        let Some(status) = self.status(index) else { return format!("box {index} is down") };
-        let Status { incarnation, ready, era, marks, halted, refused_order, .. } = &status;
+        let Some(status) = self.status(index) else {
+            return format!("box {index} is down");
+        };
+        let Status {
+            incarnation,
+            ready,
+            era,
+            marks,
+            halted,
+            refused_order,
+            ..
+        } = &status;
         let tampered = self.machines[index].tampered.is_some();
-        let mut text =
-            format!("box {index} is {incarnation}, ready {ready}, era {era}, chip era {}", marks.era);
-        let _ = write!(text, ", tampered {tampered}, halted {halted:?}, refused {refused_order:?}");
+        let mut text = format!(
+            "box {index} is {incarnation}, ready {ready}, era {era}, chip era {}",
+            marks.era
+        );
+        let _ = write!(
+            text,
+            ", tampered {tampered}, halted {halted:?}, refused {refused_order:?}"
+        );
         for (log, mark) in status.logs.iter().zip(marks.logs) {
             let _ = write!(
                 text,
@@ -185,7 +240,11 @@ impl World {
 
 fn load_ledgers(disk: &Hardware, keys: &Keys) -> [Ledger; LOGS] {
     let restored = SavedTables::find(disk).and_then(|saved| {
-        SavedTables::all_or_none(Ledger::for_each_log(keys).map(|empty| saved.restore(empty, disk, keys)))
+        SavedTables::all_or_none(
+            Ledger::for_each_log(keys).map(|empty| saved.restore(empty, disk, keys)),
+        )
     });
-    restored.unwrap_or_else(|| Ledger::for_each_log(keys)).map(|ledger| ledger.load(disk, keys))
+    restored
+        .unwrap_or_else(|| Ledger::for_each_log(keys))
+        .map(|ledger| ledger.load(disk, keys))
 }

@@ -32,7 +32,11 @@ pub struct Weather {
 
 impl Network {
     pub fn new(boxes: usize) -> Self {
-        Self { cuts: vec![vec![0; 2 * boxes]; 2 * boxes], weather: Weather::default(), straggler: None }
+        Self {
+            cuts: vec![vec![0; 2 * boxes]; 2 * boxes],
+            weather: Weather::default(),
+            straggler: None,
+        }
     }
 
     pub fn cut(&mut self, ways: &[(usize, usize)]) {
@@ -44,8 +48,10 @@ impl Network {
     }
 
     fn lag(&self, sender: usize, now: Duration) -> Duration {
-        let straggles =
-            self.straggler.as_ref().filter(|(machine, span)| *machine == sender && span.contains(&now));
+        let straggles = self
+            .straggler
+            .as_ref()
+            .filter(|(machine, span)| *machine == sender && span.contains(&now));
         straggles.map_or(Duration::ZERO, |(_, span)| span.end - now)
     }
 
@@ -56,12 +62,20 @@ impl Network {
 
 impl World {
     pub fn send(&mut self, sender: usize, to: Seat, frame: Bytes) {
-        assert!(frame.len() <= MAX_FRAME, "box {sender} sent a frame of {} bytes", frame.len());
-        self.watch.probe.observe(self.agenda.now(), [sender, to.into(), frame.len()]);
+        assert!(
+            frame.len() <= MAX_FRAME,
+            "box {sender} sent a frame of {} bytes",
+            frame.len()
+        );
+        self.watch
+            .probe
+            .observe(self.agenda.now(), [sender, to.into(), frame.len()]);
         self.wiretap.overhear(&frame);
         if let Some(address) = self.address(sender).filter(|_| self.plan.load) {
             let now = self.now();
-            self.process(sender).processor.spend_on_frame(now, frame.len());
+            self.process(sender)
+                .processor
+                .spend_on_frame(now, frame.len());
             if self.charter.site_of(self.machines[sender].seat) != self.charter.site_of(to) {
                 return self.queue_frame(address, to, frame);
             }
@@ -72,19 +86,32 @@ impl World {
     /// The frame leaves its sender after `wait`.
     pub fn carry(&mut self, sender: usize, to: Seat, frame: Bytes, wait: Duration) {
         let machine = &self.machines[sender];
-        let link = machine.process.as_ref().and_then(|process| process.links[usize::from(to)]);
-        let Some(receiver) = link.filter(|link| self.network.is_open(sender, link.machine)) else { return };
+        let link = machine
+            .process
+            .as_ref()
+            .and_then(|process| process.links[usize::from(to)]);
+        let Some(receiver) = link.filter(|link| self.network.is_open(sender, link.machine)) else {
+            return;
+        };
         let (from, weather) = (machine.seat, self.network.weather);
         let near = self.charter.site_of(from) == self.charter.site_of(to);
-        let latency =
-            wait + if near { WITHIN_SITE } else { self.plan.latency } + self.network.lag(sender, self.now());
+        let latency = wait
+            + if near { WITHIN_SITE } else { self.plan.latency }
+            + self.network.lag(sender, self.now());
         if self.dice.chance(weather.repeat) {
             let late = latency + self.dice.any_scale_up_to(seconds(8));
             self.deliver(late, receiver, Input::Frame(from, frame.clone()));
         }
         if !self.dice.chance(weather.loss) {
-            let held = self.dice.chance(weather.delay).then(|| self.dice.any_scale_up_to(seconds(2)));
-            self.deliver(latency + held.unwrap_or_default(), receiver, Input::Frame(from, frame));
+            let held = self
+                .dice
+                .chance(weather.delay)
+                .then(|| self.dice.any_scale_up_to(seconds(2)));
+            self.deliver(
+                latency + held.unwrap_or_default(),
+                receiver,
+                Input::Frame(from, frame),
+            );
         }
     }
 
@@ -123,24 +150,38 @@ impl World {
     /// Boxes turn down a chip that they know to be retired, but keep a link that they already have.
     fn may_link(&self, one: Address, other: Address) -> bool {
         let admits = |own: Address, peer: Address| {
-            let Machine { seat, generation, ref hardware, .. } = self.machines[peer.machine];
-            self.machines[own.machine].process.as_ref().is_some_and(|process| {
-                process.links[usize::from(seat)] == Some(peer)
-                    || process
-                        .vault
-                        .in_force()
-                        .may_link_with(&hardware.public_key(), Tenure { seat, generation })
-            })
+            let Machine {
+                seat,
+                generation,
+                ref hardware,
+                ..
+            } = self.machines[peer.machine];
+            self.machines[own.machine]
+                .process
+                .as_ref()
+                .is_some_and(|process| {
+                    process.links[usize::from(seat)] == Some(peer)
+                        || process
+                            .vault
+                            .in_force()
+                            .may_link_with(&hardware.public_key(), Tenure { seat, generation })
+                })
         };
         admits(one, other) && admits(other, one)
     }
 
     fn set_links(&mut self, own: Address, wanted: Vec<Option<Address>>) {
-        let Some(process) = &mut self.machines[own.machine].process else { return };
+        let Some(process) = &mut self.machines[own.machine].process else {
+            return;
+        };
         let before = std::mem::replace(&mut process.links, wanted.clone());
         for (seat, (before, after)) in (0..).zip(before.into_iter().zip(wanted)) {
             if before != after {
-                let input = if after.is_some() { Input::Linked(seat) } else { Input::Unlinked(seat) };
+                let input = if after.is_some() {
+                    Input::Linked(seat)
+                } else {
+                    Input::Unlinked(seat)
+                };
                 self.deliver(Duration::ZERO, own, input);
             }
         }

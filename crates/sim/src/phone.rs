@@ -67,7 +67,12 @@ impl World {
     /// A prepared phone has a ticket already, which may be as old as the run.
     pub fn dial(&mut self, index: usize) -> Checked {
         let call = &self.clients.calls[index];
-        let prepared = self.clients.tickets.get(&call.account).filter(|_| call.is_prepared()).cloned();
+        let prepared = self
+            .clients
+            .tickets
+            .get(&call.account)
+            .filter(|_| call.is_prepared())
+            .cloned();
         match prepared {
             Some(opened) => {
                 self.prove(index, &opened)?;
@@ -79,9 +84,20 @@ impl World {
     }
 
     pub fn retry(&mut self, index: usize) {
-        let Call { result: None, manner, .. } = self.clients.calls[index] else { return };
+        let Call {
+            result: None,
+            manner,
+            ..
+        } = self.clients.calls[index]
+        else {
+            return;
+        };
         for _ in 0..=manner.hedges {
-            match self.clients.calls[index].progress.finish.filter(|_| self.dice.chance(0.6)) {
+            match self.clients.calls[index]
+                .progress
+                .finish
+                .filter(|_| self.dice.chance(0.6))
+            {
                 Some(finish) => self.post(finish),
                 None => self.open(index),
             }
@@ -91,20 +107,35 @@ impl World {
 
     fn retry_later(&mut self, index: usize) {
         let pause = millis(400) + self.dice.up_to(millis(800));
-        self.agenda.after(pause, Happening::Client(ClientEvent::Retry(index)));
+        self.agenda
+            .after(pause, Happening::Client(ClientEvent::Retry(index)));
     }
 
     fn open(&mut self, index: usize) {
-        let Call { account, op, manner, ref progress, .. } = self.clients.calls[index];
+        let Call {
+            account,
+            op,
+            manner,
+            ref progress,
+            ..
+        } = self.clients.calls[index];
         let envelope = progress.open.unwrap_or_else(|| {
             let purpose = match op {
                 Op::Status => Purpose::Status,
                 Op::Enroll | Op::Delete => Purpose::Write,
                 Op::Try(_) | Op::Owner(..) | Op::Reset(_) => Purpose::Exchange,
             };
-            let sealed = self.service.sealed_open(account, purpose, manner.token, &mut self.dice);
+            let sealed = self
+                .service
+                .sealed_open(account, purpose, manner.token, &mut self.dice);
             let issuer = (manner.token == Token::Own).then(|| self.service.issuer());
-            self.clients.envelopes.push(Envelope { call: index, sealed, issuer, version: None, guess: None });
+            self.clients.envelopes.push(Envelope {
+                call: index,
+                sealed,
+                issuer,
+                version: None,
+                guess: None,
+            });
             self.clients.envelopes.len() - 1
         });
         self.clients.calls[index].progress.open = Some(envelope);
@@ -117,10 +148,23 @@ impl World {
             return Ok(());
         }
         call.progress.version = opened.version;
-        let Call { account, op, share, entropy, password, enrollment_id, key, .. } = *call;
+        let Call {
+            account,
+            op,
+            share,
+            entropy,
+            password,
+            enrollment_id,
+            key,
+            ..
+        } = *call;
         if let Op::Reset(new) = op {
             let secret = ResetSecret::of(&BackupKey::new(key), &self.binding(index));
-            let reset = Reset { id: ResetId(enrollment_id.0), secret, record: self.new_record(index, new) };
+            let reset = Reset {
+                id: ResetId(enrollment_id.0),
+                secret,
+                record: self.new_record(index, new),
+            };
             self.finish(index, &opened.ticket, &Finish::Reset(reset), None);
             return Ok(());
         }
@@ -139,10 +183,23 @@ impl World {
         self.wiretap.expect(&proof, index, account, share);
         let earlier = self.earlier_shares(index);
         if password == RIGHT && op != Op::Try(Guess::RightUnderSpentId) {
-            self.wiretap.typos.extend(earlier.iter().map(|share| (account, *share)));
+            self.wiretap
+                .typos
+                .extend(earlier.iter().map(|share| (account, *share)));
         }
-        let typed = Try { account: binding.account, share, proof: proof.clone(), aim, earlier };
-        let guess = Proven { password, share, proof, exchange: Some(exchange) };
+        let typed = Try {
+            account: binding.account,
+            share,
+            proof: proof.clone(),
+            aim,
+            earlier,
+        };
+        let guess = Proven {
+            password,
+            share,
+            proof,
+            exchange: Some(exchange),
+        };
         self.finish(index, &opened.ticket, &Finish::Try(typed), Some(guess));
         Ok(())
     }
@@ -153,28 +210,57 @@ impl World {
         if !self.plan.lists_typos || !matches!(op, Op::Try(_)) {
             return Vec::new();
         }
-        let wrong = self.clients.calls.iter().filter(|call| call.op == Op::Try(Guess::Wrong));
+        let wrong = self
+            .clients
+            .calls
+            .iter()
+            .filter(|call| call.op == Op::Try(Guess::Wrong));
         let (own, others): (Vec<_>, Vec<_>) = wrong.partition(|call| call.account == account);
         let count = self.dice.pick(&[0, 1, 1, 2, 4]);
         let (own, others) = (self.dice.sample(own, count), self.dice.sample(others, 1));
-        own.iter().chain(own.first()).chain(&others).map(|call| call.share).collect()
+        own.iter()
+            .chain(own.first())
+            .chain(&others)
+            .map(|call| call.share)
+            .collect()
     }
 
     /// Sends an enrollment or a deletion.
     fn write(&mut self, index: usize) {
-        let Call { result: None, enrollment_id: id, op, ref progress, .. } = self.clients.calls[index] else {
+        let Call {
+            result: None,
+            enrollment_id: id,
+            op,
+            ref progress,
+            ..
+        } = self.clients.calls[index]
+        else {
             return;
         };
-        let (version, Some(ticket)) = (progress.version, progress.ticket.clone()) else { return };
+        let (version, Some(ticket)) = (progress.version, progress.ticket.clone()) else {
+            return;
+        };
         if op == Op::Delete {
             return self.finish(index, &ticket, &Finish::Delete, None);
         }
         let record = self.new_record(index, RIGHT);
-        self.finish(index, &ticket, &Finish::Enroll(Enroll { id, version, record }), None);
+        self.finish(
+            index,
+            &ticket,
+            &Finish::Enroll(Enroll {
+                id,
+                version,
+                record,
+            }),
+            None,
+        );
     }
 
     fn finish(&mut self, index: usize, ticket: &Ticket, finish: &Finish, guess: Option<Proven>) {
-        let (envelope, progress) = (self.clients.envelopes.len(), &mut self.clients.calls[index].progress);
+        let (envelope, progress) = (
+            self.clients.envelopes.len(),
+            &mut self.clients.calls[index].progress,
+        );
         (progress.in_doubt, progress.finish) = (true, Some(envelope));
         let sealed = Rc::new(ticket.seal(finish, self.dice.bytes()));
         self.clients.envelopes.push(Envelope {
@@ -188,35 +274,76 @@ impl World {
     }
 
     fn binding(&self, index: usize) -> Binding {
-        Binding { fleet: self.keys.fleet(), account: account_id(self.clients.calls[index].account) }
+        Binding {
+            fleet: self.keys.fleet(),
+            account: account_id(self.clients.calls[index].account),
+        }
     }
 
     fn new_record(&self, index: usize, password: u32) -> NewRecord {
         let key = BackupKey::new(self.clients.calls[index].key);
-        NewRecord::new(&self.binding(index), &stretch(password), Stretching::CHEAP, &key)
+        NewRecord::new(
+            &self.binding(index),
+            &stretch(password),
+            Stretching::CHEAP,
+            &key,
+        )
     }
 
     /// The history checker takes `invalid` for no answer, so it would miss a reset that was refused its right key.
     fn note_key(&mut self, envelope: usize, key: [u8; 32], held: bool) -> Checked {
-        let Envelope { call, version: Some(version), .. } = self.clients.envelopes[envelope] else {
+        let Envelope {
+            call,
+            version: Some(version),
+            ..
+        } = self.clients.envelopes[envelope]
+        else {
             return Ok(());
         };
         let record = (self.clients.calls[call].account, version, key);
         if self.clients.holds_key.insert(record, held) == Some(!held) {
-            return Err(broken(2, "a reset was refused for a key that its record gave out"));
+            return Err(broken(
+                2,
+                "a reset was refused for a key that its record gave out",
+            ));
         }
         Ok(())
     }
 
     /// Anyone can forge a hint, so a phone here ignores them all.
     pub fn hear(&mut self, envelope: usize, reply: &Reply) -> Checked {
-        let Envelope { call: index, ref sealed, version: sent_for, .. } = self.clients.envelopes[envelope];
-        let Reply::Answer(answer) = reply else { return Ok(()) };
-        let Some(answer) = sealed.answers.open(answer) else { return Ok(()) };
-        let Call { account, op, result, deaf_until, ref mut progress, .. } = self.clients.calls[index];
+        let Envelope {
+            call: index,
+            ref sealed,
+            version: sent_for,
+            ..
+        } = self.clients.envelopes[envelope];
+        let Reply::Answer(answer) = reply else {
+            return Ok(());
+        };
+        let Some(answer) = sealed.answers.open(answer) else {
+            return Ok(());
+        };
+        let Call {
+            account,
+            op,
+            result,
+            deaf_until,
+            ref mut progress,
+            ..
+        } = self.clients.calls[index];
         match answer {
-            Answer::Exchange { ticket, share, version, .. } => {
-                let opened = Rc::new(Opened { ticket, share, version });
+            Answer::Exchange {
+                ticket,
+                share,
+                version,
+                ..
+            } => {
+                let opened = Rc::new(Opened {
+                    ticket,
+                    share,
+                    version,
+                });
                 self.clients.tickets.insert(account, opened.clone());
                 return self.prove(index, &opened);
             }
@@ -229,7 +356,9 @@ impl World {
                 progress.version = version;
                 self.write(index);
             }
-            Answer::Again if progress.finish == Some(envelope) && progress.reopenings < EAGER_REOPENINGS => {
+            Answer::Again
+                if progress.finish == Some(envelope) && progress.reopenings < EAGER_REOPENINGS =>
+            {
                 progress.reopenings += 1;
                 self.open(index);
             }
@@ -241,12 +370,20 @@ impl World {
             _ if sent_for.is_some_and(|version| version < progress.version) => {}
             // An `Open` knows nothing of the proof that has left, which may have been the tenth wrong one.
             _ if sent_for.is_none() && progress.in_doubt => {}
-            Answer::Key { proof, parcel, guesses_left } => {
-                let guess = self.clients.envelopes[envelope].guess.as_mut().ok_or("a key came unasked")?;
+            Answer::Key {
+                proof,
+                parcel,
+                guesses_left,
+            } => {
+                let guess = self.clients.envelopes[envelope]
+                    .guess
+                    .as_mut()
+                    .ok_or("a key came unasked")?;
                 let (password, exchange) = (guess.password, guess.exchange.take());
                 let wrapped = exchange.and_then(|exchange| exchange.open(&proof, &parcel).ok());
                 let key = wrapped.and_then(|wrapped| stretch(password).unwrap(&wrapped).ok());
-                let key = key.ok_or_else(|| format!("call {index} got a parcel that does not open"))?;
+                let key =
+                    key.ok_or_else(|| format!("call {index} got a parcel that does not open"))?;
                 self.note_key(envelope, *key.expose(), true)?;
                 self.conclude(index, Got::Key, Some(guesses_left), Some(*key.expose()));
             }
@@ -259,8 +396,12 @@ impl World {
                 self.conclude(index, Got::Invalid, None, None);
             }
             Answer::Changed => self.conclude(index, Got::Changed, None, None),
-            Answer::Wrong { guesses_left } => self.conclude(index, Got::Wrong, Some(guesses_left), None),
-            Answer::Active { guesses_left } => self.conclude(index, Got::Active, Some(guesses_left), None),
+            Answer::Wrong { guesses_left } => {
+                self.conclude(index, Got::Wrong, Some(guesses_left), None)
+            }
+            Answer::Active { guesses_left } => {
+                self.conclude(index, Got::Active, Some(guesses_left), None)
+            }
             Answer::Enrolled => self.conclude(index, Got::Enrolled, None, None),
             Answer::Exists => self.conclude(index, Got::Exists, None, None),
             Answer::Locked => self.conclude(index, Got::Locked, None, None),

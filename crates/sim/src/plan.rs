@@ -84,10 +84,24 @@ impl Plan {
         }
     }
 
-    fn of_a_storm(Options { boxes, amendments, .. }: Options, dice: &mut Dice) -> Self {
+    fn of_a_storm(
+        Options {
+            boxes, amendments, ..
+        }: Options,
+        dice: &mut Dice,
+    ) -> Self {
         use Plot::*;
-        let plot = dice.pick(&[MajoritySurvives, MajoritySurvives, AnythingGoes, AnythingGoes, CopiedChips]);
-        let fitting: Vec<_> = Fault::ALL.into_iter().filter(|fault| fault.fits(plot)).collect();
+        let plot = dice.pick(&[
+            MajoritySurvives,
+            MajoritySurvives,
+            AnythingGoes,
+            AnythingGoes,
+            CopiedChips,
+        ]);
+        let fitting: Vec<_> = Fault::ALL
+            .into_iter()
+            .filter(|fault| fault.fits(plot))
+            .collect();
         let kinds = dice.within(2..=fitting.len());
         let storm = seconds(4) + dice.up_to(seconds(12));
         Self {

@@ -9,7 +9,8 @@ use hushvault_core::calls::{Call, Circumstances, Reading, Requesting, Step};
 use hushvault_core::hardware::Disk;
 use hushvault_core::order::{Signed, SignedOrder};
 use hushvault_core::{
-    Effect, Event, Journal, JournalJob, Locator, Notice, Outcome, RequestId, Seat, Store, StoreJob, Vault,
+    Effect, Event, Journal, JournalJob, Locator, Notice, Outcome, RequestId, Seat, Store, StoreJob,
+    Vault,
 };
 use hushvault_protocol::wire::Hint;
 
@@ -139,15 +140,19 @@ impl World {
             Input::Wake if process.wake_at.is_none_or(|due| due > now) => return Ok(()),
             Input::Free => {
                 let waiting = std::mem::take(&mut process.processor.waiting);
-                waiting.into_iter().try_for_each(|input| self.take(address, input))?;
+                waiting
+                    .into_iter()
+                    .try_for_each(|input| self.take(address, input))?;
             }
             input
-                if process.processor.delay(now) > Duration::ZERO || !process.processor.waiting.is_empty() =>
+                if process.processor.delay(now) > Duration::ZERO
+                    || !process.processor.waiting.is_empty() =>
             {
                 process.processor.waiting.push(input);
                 if process.processor.waiting.len() == 1 {
                     let delay = process.processor.delay(now);
-                    self.agenda.after(delay, Happening::Input(address, Input::Free));
+                    self.agenda
+                        .after(delay, Happening::Input(address, Input::Free));
                 }
                 return Ok(());
             }
@@ -156,7 +161,8 @@ impl World {
         // A real box often handles several events before it polls.
         if self.dice.chance(0.05) {
             let delay = self.dice.up_to(millis(1));
-            self.agenda.after(delay, Happening::Input(address, Input::Poll));
+            self.agenda
+                .after(delay, Happening::Input(address, Input::Poll));
             return Ok(());
         }
         self.poll(address)
@@ -180,7 +186,9 @@ impl World {
             Input::RunJournalJob => self.run_journal_job(index),
             Input::RunStoreJob => self.run_store_job(address),
             Input::Call(delivery) => self.take_call(address, delivery)?,
-            Input::Read(delivery, locator, reading) => self.read(address, delivery, &locator, *reading)?,
+            Input::Read(delivery, locator, reading) => {
+                self.read(address, delivery, &locator, *reading)?
+            }
             Input::Amendment(signed) => {
                 let outcome = process.vault.amend(*signed);
                 self.trace(format_args!("box {index} takes an amendment: {outcome:?}"));
@@ -206,21 +214,33 @@ impl World {
     }
 
     fn poll(&mut self, address: Address) -> Checked {
-        let (now, index, patience) = (self.now(), address.machine, self.plan.tuning.tick * ANSWER_TICKS);
+        let (now, index, patience) = (
+            self.now(),
+            address.machine,
+            self.plan.tuning.tick * ANSWER_TICKS,
+        );
         let process = self.process(index);
         let effects = process.vault.poll(now + process.clock_offset);
-        effects.into_iter().try_for_each(|effect| self.carry_out(address, effect))?;
+        effects
+            .into_iter()
+            .try_for_each(|effect| self.carry_out(address, effect))?;
         let process = self.process(index);
-        let oldest_ask =
-            process.requests.first_key_value().map(|(_, (.., asked))| process.resumed_at.max(*asked));
+        let oldest_ask = process
+            .requests
+            .first_key_value()
+            .map(|(_, (.., asked))| process.resumed_at.max(*asked));
         if oldest_ask.is_some_and(|asked| now > asked + patience) {
             return Err(format!("box {index} left a request unanswered"));
         }
-        let wanted = process.vault.wake_at().saturating_sub(now + process.clock_offset);
+        let wanted = process
+            .vault
+            .wake_at()
+            .saturating_sub(now + process.clock_offset);
         let delay = Duration::from_micros(wanted.as_micros() as u64 + 1);
         if process.wake_at.is_none_or(|due| due > now + delay) {
             process.wake_at = Some(now + delay);
-            self.agenda.after(delay, Happening::Input(address, Input::Wake));
+            self.agenda
+                .after(delay, Happening::Input(address, Input::Wake));
         }
         Ok(())
     }
@@ -229,8 +249,14 @@ impl World {
         let index = address.machine;
         match effect {
             Effect::Send { to, frame } => self.send(index, to, frame),
-            Effect::Outcome { request_id, ref outcome } if self.answer_crowd(index, request_id, outcome) => {}
-            Effect::Outcome { request_id, outcome } => return self.answer(address, request_id, outcome),
+            Effect::Outcome {
+                request_id,
+                ref outcome,
+            } if self.answer_crowd(index, request_id, outcome) => {}
+            Effect::Outcome {
+                request_id,
+                outcome,
+            } => return self.answer(address, request_id, outcome),
             Effect::Journal(job) => {
                 if self.process(index).journal_job.replace(job).is_some() {
                     return Err(format!("box {index} has two journal jobs under way"));
@@ -247,7 +273,9 @@ impl World {
                 self.reach(Moment::StoreJob, index);
             }
             // The simulated network damages no frame, so either the sender or the check is wrong.
-            Effect::Notice(notice @ Notice::BadFrame(_)) => return Err(format!("box {index}: {notice}")),
+            Effect::Notice(notice @ Notice::BadFrame(_)) => {
+                return Err(format!("box {index}: {notice}"));
+            }
             // Nobody here floods, so admission needs no memory of tokens.
             Effect::Usage(_) => {}
             Effect::Notice(notice) => {
@@ -261,7 +289,11 @@ impl World {
 
     fn after_disk(&mut self, address: Address, input: Input) {
         let slow = self.machines[address.machine].slow_disk;
-        let delay = self.dice.up_to(if slow { millis(1500) } else { self.plan.disk_latency });
+        let delay = self.dice.up_to(if slow {
+            millis(1500)
+        } else {
+            self.plan.disk_latency
+        });
         if slow {
             self.operator.quiet_at = self.operator.quiet_at.max(self.now() + delay);
         }
@@ -270,7 +302,9 @@ impl World {
 
     fn run_journal_job(&mut self, index: usize) {
         let process = self.process(index);
-        let Some(job) = process.journal_job.take() else { return };
+        let Some(job) = process.journal_job.take() else {
+            return;
+        };
         let done = process.journal.run(job);
         self.record_marks(index);
         self.hand(index, Event::Journal(done));
@@ -278,7 +312,9 @@ impl World {
 
     fn run_store_job(&mut self, address: Address) {
         let process = self.process(address.machine);
-        let Some(job) = process.store_jobs.pop_front() else { return };
+        let Some(job) = process.store_jobs.pop_front() else {
+            return;
+        };
         let done = process.store.run(job);
         if !process.store_jobs.is_empty() {
             self.after_disk(address, Input::RunStoreJob);
@@ -292,13 +328,22 @@ impl World {
         let Delivery { envelope, altered } = &self.gateway.deliveries[delivery];
         let envelope = &self.clients.envelopes[*envelope];
         let finishes = envelope.version.is_some();
-        let Process { vault, clock_offset, .. } =
-            self.machines[address.machine].process.as_ref().expect(RUNNING);
+        let Process {
+            vault,
+            clock_offset,
+            ..
+        } = self.machines[address.machine]
+            .process
+            .as_ref()
+            .expect(RUNNING);
         // A real box turns calls away while it does not serve, but it takes a moment to notice.
         let step = if vault.pressure(now + *clock_offset).serving || self.dice.chance(0.2) {
             let issuers = &vault.in_force().charter.issuers;
-            let circumstances =
-                Circumstances { now: self.time_of_day(address.machine), era: vault.era(), issuers };
+            let circumstances = Circumstances {
+                now: self.time_of_day(address.machine),
+                era: vault.era(),
+                issuers,
+            };
             Call::unseal(
                 &self.keys,
                 circumstances,
@@ -324,9 +369,17 @@ impl World {
         self.take_step(address, delivery, requesting.answered(outcome))
     }
 
-    fn read(&mut self, address: Address, delivery: usize, locator: &Locator, reading: Reading) -> Checked {
+    fn read(
+        &mut self,
+        address: Address,
+        delivery: usize,
+        locator: &Locator,
+        reading: Reading,
+    ) -> Checked {
         let disk = &self.machines[address.machine].hardware;
-        let bytes = disk.read(locator.file(), locator.offset(), Locator::LEN).unwrap_or_default();
+        let bytes = disk
+            .read(locator.file(), locator.offset(), Locator::LEN)
+            .unwrap_or_default();
         self.take_step(address, delivery, reading.read(&bytes))
     }
 
@@ -340,9 +393,18 @@ impl World {
             Step::Request(request, requesting) => {
                 let process = self.process(address.machine);
                 let request_id = process.next_request_id();
-                process.requests.insert(request_id, (delivery, requesting, now));
-                self.hand(address.machine, Event::Request { request_id, request });
-                self.agenda.after(Duration::ZERO, Happening::Input(address, Input::Poll));
+                process
+                    .requests
+                    .insert(request_id, (delivery, requesting, now));
+                self.hand(
+                    address.machine,
+                    Event::Request {
+                        request_id,
+                        request,
+                    },
+                );
+                self.agenda
+                    .after(Duration::ZERO, Happening::Input(address, Input::Poll));
             }
             Step::Read(locator, reading) => {
                 self.after_disk(address, Input::Read(delivery, locator, reading.into()))

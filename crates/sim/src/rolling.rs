@@ -18,15 +18,24 @@ impl World {
         let fair = self.dice.chance(0.7);
         for _ in 0..5 {
             let count = self.dice.within(1..=self.plan.minority());
-            let leavers = self.dice.sample(self.running().iter().map(|one| one.machine), count);
+            let leavers = self
+                .dice
+                .sample(self.running().iter().map(|one| one.machine), count);
             self.schedule_calls(6, millis(300));
             if !fair {
-                self.network.weather = Weather { loss: 0.1, repeat: 0.1, delay: 0.1 };
+                self.network.weather = Weather {
+                    loss: 0.1,
+                    repeat: 0.1,
+                    delay: 0.1,
+                };
             }
             self.stop_gracefully(&leavers, fair)?;
             self.network.weather = Weather::default();
             leavers.iter().try_for_each(|&index| self.start(index))?;
-            self.demand("a box that stopped gracefully did not get its seat back", Self::all_ready)?;
+            self.demand(
+                "a box that stopped gracefully did not get its seat back",
+                Self::all_ready,
+            )?;
         }
         Ok(())
     }
@@ -39,16 +48,22 @@ impl World {
             self.hand(index, Event::Leave);
         }
         let done = |world: &Self| {
-            let mut processes = leavers.iter().flat_map(|&index| &world.machines[index].process);
+            let mut processes = leavers
+                .iter()
+                .flat_map(|&index| &world.machines[index].process);
             processes.all(|process| process.vault.has_handed_over())
         };
         let in_time = self.run_until(STOP_PATIENCE, done)?;
         let leads = |&index: &usize| {
             let seat = Some(self.machines[index].seat);
-            self.status(index).is_some_and(|status| status.logs.iter().any(|log| log.leader == seat))
+            self.status(index)
+                .is_some_and(|status| status.logs.iter().any(|log| log.leader == seat))
         };
         if owed && (!in_time || leavers.iter().any(leads)) {
-            return Err(format!("boxes {leavers:?} did not hand over in time\n{}", self.describe_fleet()));
+            return Err(format!(
+                "boxes {leavers:?} did not hand over in time\n{}",
+                self.describe_fleet()
+            ));
         }
         leavers.iter().for_each(|&index| self.kill(index));
         Ok(())

@@ -30,36 +30,71 @@ pub struct Seals {
 
 impl Seals {
     pub fn new() -> Self {
-        let masks = PASSWORDS
-            .map(|password| point(BoxExchange::open(stretch(password).verifier(), &[0; 64]).share()));
+        let masks = PASSWORDS.map(|password| {
+            point(BoxExchange::open(stretch(password).verifier(), &[0; 64]).share())
+        });
         let (tags, ticket_keys, ys, xs) = Default::default();
-        Self { tags, ticket_keys, masks, ys, xs }
+        Self {
+            tags,
+            ticket_keys,
+            masks,
+            ys,
+            xs,
+        }
     }
 
     /// Only an account that `changes` can have any password but the first.
     pub fn check_answer(&mut self, sealed: &SealedAnswer, answer: &Answer, changes: bool) -> Kept {
-        rule(8, self.tags.insert(tag(&sealed.0)), "under a key and nonce that were used before")?;
-        let (Answer::Exchange { ticket, .. } | Answer::Ticket(ticket)) = answer else { return Ok(()) };
-        rule(8, self.ticket_keys.insert(*ticket.key.expose()), "with the key of an earlier ticket")?;
-        rule(8, self.tags.insert(head(&ticket.sealed.0)), "with a ticket whose salt was used before")?;
-        let Answer::Exchange { share, .. } = answer else { return Ok(()) };
+        rule(
+            8,
+            self.tags.insert(tag(&sealed.0)),
+            "under a key and nonce that were used before",
+        )?;
+        let (Answer::Exchange { ticket, .. } | Answer::Ticket(ticket)) = answer else {
+            return Ok(());
+        };
+        rule(
+            8,
+            self.ticket_keys.insert(*ticket.key.expose()),
+            "with the key of an earlier ticket",
+        )?;
+        rule(
+            8,
+            self.tags.insert(head(&ticket.sealed.0)),
+            "with a ticket whose salt was used before",
+        )?;
+        let Answer::Exchange { share, .. } = answer else {
+            return Ok(());
+        };
         let fresh = if changes {
             let share = point(*share);
-            self.masks.iter().all(|mask| self.ys.insert((share - mask).compress().0))
+            self.masks
+                .iter()
+                .all(|mask| self.ys.insert((share - mask).compress().0))
         } else {
             self.ys.insert(share.0)
         };
-        rule(8, fresh, "with a `y` that was used before, so a change of password can be attacked offline")
+        rule(
+            8,
+            fresh,
+            "with a `y` that was used before, so a change of password can be attacked offline",
+        )
     }
 
     /// Whether a phone has taken a new `x` for the password that it has just been given.
     pub fn is_fresh_x(&mut self, share: Share, password: Stretched) -> bool {
-        self.xs.insert((point(share) - point(Try::new(password, &[0; 64]).share())).compress().0)
+        self.xs.insert(
+            (point(share) - point(Try::new(password, &[0; 64]).share()))
+                .compress()
+                .0,
+        )
     }
 }
 
 fn point(share: Share) -> RistrettoPoint {
-    CompressedRistretto(share.0).decompress().expect("honest code makes valid shares")
+    CompressedRistretto(share.0)
+        .decompress()
+        .expect("honest code makes valid shares")
 }
 
 fn head(sealed: &[u8]) -> Tag {

@@ -46,9 +46,17 @@ pub enum Token {
 
 impl AccountService {
     pub fn new(issuer: Issuer, keys: &Keys) -> Self {
-        let recipient = Recipient::new(keys.fleet(), &keys.public_key()).expect("the fleet has a key");
+        let recipient =
+            Recipient::new(keys.fleet(), &keys.public_key()).expect("the fleet has a key");
         let (issuers, opens) = (vec![issuer], BTreeMap::new());
-        Self { issuers, signing: 0, fleet: keys.fleet(), recipient, opens, leaps: Duration::ZERO }
+        Self {
+            issuers,
+            signing: 0,
+            fleet: keys.fleet(),
+            recipient,
+            opens,
+            leaps: Duration::ZERO,
+        }
     }
 
     pub fn issuer(&self) -> IssuerKey {
@@ -58,9 +66,15 @@ impl AccountService {
     /// Makes a new key, and names it with or without the present one.
     pub fn next_issuers(&mut self, dice: &mut Dice) -> Issuers {
         let heir = Issuer::from_seed(dice.bytes());
-        let keys = dice.chance(0.5).then(|| self.issuer()).into_iter().chain([heir.public_key()]);
+        let keys = dice
+            .chance(0.5)
+            .then(|| self.issuer())
+            .into_iter()
+            .chain([heir.public_key()]);
         self.issuers.push(heir);
-        keys.collect::<Vec<_>>().try_into().expect("the keys are sound")
+        keys.collect::<Vec<_>>()
+            .try_into()
+            .expect("the keys are sound")
     }
 
     /// Signs with the newest key that the fleet is known to accept.
@@ -88,8 +102,15 @@ impl AccountService {
     ) -> Rc<SealedCall> {
         let key = (account, purpose as u8, token);
         if !self.opens.contains_key(&key) {
-            let open = Open { account: account_id(account), token: self.mint(account, token, dice), purpose };
-            self.opens.insert(key, Rc::new(self.recipient.seal(&open, &mut dice.generator())));
+            let open = Open {
+                account: account_id(account),
+                token: self.mint(account, token, dice),
+                purpose,
+            };
+            self.opens.insert(
+                key,
+                Rc::new(self.recipient.seal(&open, &mut dice.generator())),
+            );
         }
         self.opens[&key].clone()
     }
@@ -97,21 +118,25 @@ impl AccountService {
     fn mint(&self, account: usize, token: Token, dice: &mut Dice) -> String {
         let forger = (token == Token::Forged).then(|| Issuer::from_seed(dice.bytes()));
         let subject = account_id(account + usize::from(token == Token::Borrowed));
-        forger.as_ref().unwrap_or(&self.issuers[self.signing]).mint_with_id(
-            &self.fleet,
-            &subject,
-            EXPIRY,
-            dice.bytes(),
-        )
+        forger
+            .as_ref()
+            .unwrap_or(&self.issuers[self.signing])
+            .mint_with_id(&self.fleet, &subject, EXPIRY, dice.bytes())
     }
 }
 
 impl World {
     /// By this machine's clock.
     pub fn time_of_day(&self, machine: usize) -> SystemTime {
-        let (right, error) =
-            (UNIX_EPOCH + START + self.service.leaps + self.now(), self.machines[machine].clock_error_s);
-        if error < 0 { right - seconds(error.unsigned_abs()) } else { right + seconds(error.unsigned_abs()) }
+        let (right, error) = (
+            UNIX_EPOCH + START + self.service.leaps + self.now(),
+            self.machines[machine].clock_error_s,
+        );
+        if error < 0 {
+            right - seconds(error.unsigned_abs())
+        } else {
+            right + seconds(error.unsigned_abs())
+        }
     }
 
     /// Whether this machine's clock is right enough to take the tokens of this run.

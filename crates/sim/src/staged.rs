@@ -13,7 +13,9 @@ const ACCOUNT: usize = 99;
 
 impl World {
     pub fn stage_attacks(&mut self) -> Checked {
-        if self.dice.chance(0.3) && self.call_alone(Op::Enroll, Manner::default())? == Some(Got::Enrolled) {
+        if self.dice.chance(0.3)
+            && self.call_alone(Op::Enroll, Manner::default())? == Some(Got::Enrolled)
+        {
             self.recover_behind_the_count()?;
             if self.plan.plot != Plot::CopiedChips {
                 self.roll_back_and_reopen()?;
@@ -27,14 +29,26 @@ impl World {
         let home = self.keys.hash(&account_id(ACCOUNT)).home();
         let running = self.running();
         let behind = self.dice.pick(&running).machine;
-        let seat = self.status(behind).and_then(|status| status.logs[home].leader);
-        let leader = running.iter().map(|one| one.machine).find(|one| Some(self.machines[*one].seat) == seat);
-        let Some(leader) = leader.filter(|leader| *leader != behind) else { return Ok(()) };
+        let seat = self
+            .status(behind)
+            .and_then(|status| status.logs[home].leader);
+        let leader = running
+            .iter()
+            .map(|one| one.machine)
+            .find(|one| Some(self.machines[*one].seat) == seat);
+        let Some(leader) = leader.filter(|leader| *leader != behind) else {
+            return Ok(());
+        };
         self.note("in the end, a box missed a wrong guess");
         let ways = [(leader, behind)];
         self.network.cut(&ways);
         self.call_alone(Op::Try(Guess::Wrong), Manner::only_at(leader))?;
-        self.call(ACCOUNT, Op::Try(Guess::Right), Manner::only_at(behind), seconds(3));
+        self.call(
+            ACCOUNT,
+            Op::Try(Guess::Right),
+            Manner::only_at(behind),
+            seconds(3),
+        );
         self.run_for(millis(600))?;
         self.heal(&ways);
         self.run_for(seconds(1))
@@ -43,7 +57,11 @@ impl World {
     /// Every disk is put back to before a wrong guess, and the custodians sign for those disks. Only the chips'
     /// marks can keep the vault closed now.
     fn roll_back_and_reopen(&mut self) -> Checked {
-        let images: Vec<_> = self.machines.iter().map(|machine| machine.hardware.image()).collect();
+        let images: Vec<_> = self
+            .machines
+            .iter()
+            .map(|machine| machine.hardware.image())
+            .collect();
         if self.call_alone(Op::Try(Guess::Wrong), Manner::default())? != Some(Got::Wrong) {
             return Ok(());
         }
@@ -58,15 +76,22 @@ impl World {
         if let Some(order) = self.draft_blindly(&self.statuses()) {
             self.sign_and_submit(order, self.running());
         }
-        if self.run_until(seconds(3), |world| world.statuses().iter().any(|status| status.ready))? {
-            return Err(broken(1, "disks from before a wrong guess have reopened the vault"));
+        if self.run_until(seconds(3), |world| {
+            world.statuses().iter().any(|status| status.ready)
+        })? {
+            return Err(broken(
+                1,
+                "disks from before a wrong guess have reopened the vault",
+            ));
         }
         Ok(())
     }
 
     fn call_alone(&mut self, op: Op, manner: Manner) -> Checked<Option<Got>> {
         let call = self.call(ACCOUNT, op, manner, seconds(3));
-        self.run_until(seconds(4), |world| world.clients.calls[call].result.is_some())?;
+        self.run_until(seconds(4), |world| {
+            world.clients.calls[call].result.is_some()
+        })?;
         Ok(self.clients.calls[call].result)
     }
 }

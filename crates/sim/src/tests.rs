@@ -1,7 +1,17 @@
 use super::*;
 
-const FIVE: Options = Options { boxes: 5, amendments: false, load: false, trace: false };
-const FORTY_FIVE: Options = Options { boxes: 45, amendments: false, load: false, trace: false };
+const FIVE: Options = Options {
+    boxes: 5,
+    amendments: false,
+    load: false,
+    trace: false,
+};
+const FORTY_FIVE: Options = Options {
+    boxes: 45,
+    amendments: false,
+    load: false,
+    trace: false,
+};
 
 /// Every seed that ever failed, with its number of boxes.
 const ONCE_FAILED: &str = include_str!("once-failed.txt");
@@ -33,11 +43,19 @@ fn five_boxes_keep_the_promises_under_every_fault() {
 
 #[test]
 fn amendments_and_retired_chips_keep_the_promises_under_every_fault() {
-    let totals = seeds(0..400, Options { amendments: true, ..FIVE });
+    let totals = seeds(
+        0..400,
+        Options {
+            amendments: true,
+            ..FIVE
+        },
+    );
     assert_passes(&totals);
-    for situation in
-        ["a seat got a new chip", "an order named retired chips", "retired custodians signed an order"]
-    {
+    for situation in [
+        "a seat got a new chip",
+        "an order named retired chips",
+        "retired custodians signed an order",
+    ] {
         assert!(totals.situations.contains_key(situation), "{totals}");
     }
     assert!(totals.results.contains_key("allowance_spent"), "{totals}");
@@ -50,11 +68,20 @@ fn forty_five_boxes_keep_the_promises() {
 
 #[test]
 fn every_seed_that_once_failed_passes() {
-    let lines: Vec<_> = ONCE_FAILED.lines().filter(|line| !line.starts_with('#')).collect();
+    let lines: Vec<_> = ONCE_FAILED
+        .lines()
+        .filter(|line| !line.starts_with('#'))
+        .collect();
     let runs = lines.into_par_iter().flat_map_iter(|line| {
-        let mut numbers = line.split_whitespace().map(|number| number.parse::<u64>().unwrap());
-        let options =
-            Options { boxes: numbers.next().unwrap() as usize, amendments: false, load: false, trace: false };
+        let mut numbers = line
+            .split_whitespace()
+            .map(|number| number.parse::<u64>().unwrap());
+        let options = Options {
+            boxes: numbers.next().unwrap() as usize,
+            amendments: false,
+            load: false,
+            trace: false,
+        };
         numbers.map(move |number| seed(number, options))
     });
     assert_passes(&runs.reduce(Totals::default, Totals::merge));

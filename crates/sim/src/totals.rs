@@ -37,7 +37,10 @@ pub(super) struct Count {
 
 /// Counts one occurrence within a single seed.
 pub(super) fn count<K: Ord>(counts: &mut Counts<K>, key: K) {
-    counts.entry(key).or_insert(Count { times: 0, seeds: 1 }).times += 1;
+    counts
+        .entry(key)
+        .or_insert(Count { times: 0, seeds: 1 })
+        .times += 1;
 }
 
 impl Totals {
@@ -73,18 +76,38 @@ impl fmt::Display for Totals {
         table(f, "paths in the core", &self.notices)?;
         table(f, "situations", &self.situations)?;
         for (earlier, Failure { seed, what }) in self.failures.iter().enumerate() {
-            let what = if earlier < IN_FULL { what } else { what.lines().next().unwrap_or_default() };
+            let what = if earlier < IN_FULL {
+                what
+            } else {
+                what.lines().next().unwrap_or_default()
+            };
             writeln!(f, "seed {seed} FAILED: {what}")?;
         }
-        let Self { seeds, events, fingerprint, .. } = self;
+        let Self {
+            seeds,
+            events,
+            fingerprint,
+            ..
+        } = self;
         let hours = self.simulated.as_secs_f64() / 3600.0;
         let faults: u64 = self.faults.values().map(|count| count.times).sum();
-        write!(f, "{seeds} seeds, {hours:.1} simulated hours, {events} events, {faults} faults, ")?;
-        write!(f, "fingerprint {fingerprint:016x}: {} failed", self.failures.len())
+        write!(
+            f,
+            "{seeds} seeds, {hours:.1} simulated hours, {events} events, {faults} faults, "
+        )?;
+        write!(
+            f,
+            "fingerprint {fingerprint:016x}: {} failed",
+            self.failures.len()
+        )
     }
 }
 
-fn table<K: fmt::Display>(f: &mut fmt::Formatter<'_>, title: &str, counts: &Counts<K>) -> fmt::Result {
+fn table<K: fmt::Display>(
+    f: &mut fmt::Formatter<'_>,
+    title: &str,
+    counts: &Counts<K>,
+) -> fmt::Result {
     writeln!(f, "{title:<58}{:>12}{:>10}", "times", "seeds")?;
     for (key, Count { times, seeds }) in counts {
         writeln!(f, "  {:<56}{times:>12}{seeds:>10}", key.to_string())?;

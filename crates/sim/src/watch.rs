@@ -112,7 +112,10 @@ impl Probe {
 impl Watch {
     pub fn new(plan: &Plan) -> Self {
         Self {
-            probe: Probe { after: plan.probe_at, ..Probe::default() },
+            probe: Probe {
+                after: plan.probe_at,
+                ..Probe::default()
+            },
             seals: Seals::new(),
             marks: std::array::from_fn(|_| vec![Position::default(); plan.boxes]),
             wrong: BTreeMap::new(),
@@ -129,12 +132,19 @@ impl Watch {
     }
 
     fn majority_marked(&self, log: usize, far_enough: impl Fn(Position) -> bool) -> bool {
-        self.marks[log].iter().filter(|mark| far_enough(**mark)).count() > self.marks[log].len() / 2
+        self.marks[log]
+            .iter()
+            .filter(|mark| far_enough(**mark))
+            .count()
+            > self.marks[log].len() / 2
     }
 
     pub fn check_digest(&mut self, log: usize, (index, digest): (u64, u64)) -> Checked {
         if *self.digests.entry((log, index)).or_insert(digest) != digest {
-            return Err(broken(5, format!("log {log} has two different ledgers at index {index}")));
+            return Err(broken(
+                5,
+                format!("log {log} has two different ledgers at index {index}"),
+            ));
         }
         Ok(())
     }
@@ -148,7 +158,8 @@ impl World {
             *highest = mark.max(*highest);
         }
         let mut arrivals = self.watch.probe.arrivals.iter();
-        if arrivals.any(|(envelope, arrival)| self.majority_has_proof(*envelope, &arrival.frontier)) {
+        if arrivals.any(|(envelope, arrival)| self.majority_has_proof(*envelope, &arrival.frontier))
+        {
             self.watch.probe.close(self.now());
         }
     }
@@ -157,7 +168,10 @@ impl World {
     fn majority_has_proof(&self, envelope: usize, frontier: &[Position; LOGS]) -> bool {
         let guess = self.clients.envelopes[envelope].guess.iter();
         let mut carriers = guess.flat_map(|guess| self.wiretap.carriers(&guess.proof));
-        carriers.any(|&(log, at)| self.watch.majority_marked(log, |mark| mark >= at && mark > frontier[log]))
+        carriers.any(|&(log, at)| {
+            self.watch
+                .majority_marked(log, |mark| mark >= at && mark > frontier[log])
+        })
     }
 
     /// The same for any proof of this envelope's try, however long ago.
@@ -170,7 +184,10 @@ impl World {
 
     /// A box that starts has forgotten its votes. Under an old id, its peers would count it at once.
     pub fn check_incarnation_is_new(&mut self, index: usize) -> Checked {
-        if self.status(index).is_some_and(|status| !self.watch.incarnations.insert(status.incarnation)) {
+        if self
+            .status(index)
+            .is_some_and(|status| !self.watch.incarnations.insert(status.incarnation))
+        {
             return Err(broken(
                 6,
                 format!("box {index} is back under its old id, with a vote that it has not earned"),
@@ -181,7 +198,10 @@ impl World {
 
     /// A mark stands for a synced copy, so only tampering can leave a disk behind its chip.
     pub fn check_disk_holds_marks(&self, index: usize) -> Checked {
-        let Some(status) = self.status(index).filter(|_| self.machines[index].tampered.is_none()) else {
+        let Some(status) = self
+            .status(index)
+            .filter(|_| self.machines[index].tampered.is_none())
+        else {
             return Ok(());
         };
         match (0..LOGS).find(|log| status.logs[*log].copy < status.marks.logs[*log]) {
@@ -194,24 +214,46 @@ impl World {
     }
 
     pub fn watch_arrival(&mut self, machine: usize, delivery: usize) {
-        let Delivery { envelope, ref altered } = self.gateway.deliveries[delivery];
-        let Envelope { call: index, issuer, version, ref guess, .. } = self.clients.envelopes[envelope];
-        let issuers = self.machines[machine].process.iter().map(|one| &one.vault.in_force().charter.issuers);
-        let known_issuer = issuers.flat_map(Issuers::keys).any(|key| Some(key) == issuer);
+        let Delivery {
+            envelope,
+            ref altered,
+        } = self.gateway.deliveries[delivery];
+        let Envelope {
+            call: index,
+            issuer,
+            version,
+            ref guess,
+            ..
+        } = self.clients.envelopes[envelope];
+        let issuers = self.machines[machine]
+            .process
+            .iter()
+            .map(|one| &one.vault.in_force().charter.issuers);
+        let known_issuer = issuers
+            .flat_map(Issuers::keys)
+            .any(|key| Some(key) == issuer);
         let bad_token = version.is_none() && !(known_issuer && self.takes_tokens(machine));
         let (watch, call, proves) = (&mut self.watch, &self.clients.calls[index], guess.is_some());
         let wrong = watch.wrong.entry(call.account).or_default();
         let arrival = Arrival {
             home: self.keys.hash(&account_id(call.account)).home(),
-            frontier: watch.marks.each_ref().map(|marks| marks.iter().copied().max().unwrap_or_default()),
+            frontier: watch
+                .marks
+                .each_ref()
+                .map(|marks| marks.iter().copied().max().unwrap_or_default()),
             wrong_tries: wrong.len(),
-            id_spent: guess.as_ref().is_some_and(|guess| wrong.contains(&guess.share)),
+            id_spent: guess
+                .as_ref()
+                .is_some_and(|guess| wrong.contains(&guess.share)),
             altered: altered.is_some(),
             bad_token,
             existed: watch.existing.contains(&call.account),
         };
         if let Some(guess) = guess {
-            *watch.unrefused.entry((call.account, guess.share)).or_default() += 1;
+            *watch
+                .unrefused
+                .entry((call.account, guess.share))
+                .or_default() += 1;
         }
         if proves && matches!(call.op, Op::Owner(_, Deed::Erase)) {
             watch.erasable.insert(call.account);
@@ -225,31 +267,56 @@ impl World {
     pub fn watch_reply(&mut self, index: usize, delivery: usize, ending: &Ending) -> Checked {
         let (kind, envelope) = (ending.name, self.gateway.deliveries[delivery].envelope);
         let call = self.clients.envelopes[envelope].call;
-        self.trace(format_args!("box {index} answers call {call}, envelope {envelope}: {kind}"));
+        self.trace(format_args!(
+            "box {index} answers call {call}, envelope {envelope}: {kind}"
+        ));
         count(&mut self.totals.results, kind);
-        self.watch.probe.observe(self.agenda.now(), [index, delivery, kind.bytes().map(usize::from).sum()]);
-        let arrival = self.watch.requests.remove(&delivery).ok_or("a request was answered twice")?;
-        self.check_reply(envelope, arrival, &ending.reply).map_err(|(promise, what)| {
-            broken(promise, format!("box {index} answered call {call} `{kind}` {what}"))
-        })
+        self.watch.probe.observe(
+            self.agenda.now(),
+            [index, delivery, kind.bytes().map(usize::from).sum()],
+        );
+        let arrival = self
+            .watch
+            .requests
+            .remove(&delivery)
+            .ok_or("a request was answered twice")?;
+        self.check_reply(envelope, arrival, &ending.reply)
+            .map_err(|(promise, what)| {
+                broken(
+                    promise,
+                    format!("box {index} answered call {call} `{kind}` {what}"),
+                )
+            })
     }
 
     fn check_reply(&mut self, envelope: usize, arrival: Arrival, reply: &Reply) -> Kept {
         let sealed = match reply {
             // A spliced ticket would have a right password counted wrong.
-            Reply::Answer(_) if arrival.altered => return Err((2, "though a gateway had altered it")),
+            Reply::Answer(_) if arrival.altered => {
+                return Err((2, "though a gateway had altered it"));
+            }
             Reply::Answer(sealed) => sealed,
             // A failure to open for some passwords would be an uncounted verdict.
             Reply::Hint(hint) => {
-                return rule(4, arrival.altered || *hint != Hint::Unreadable, "to a well-sealed call");
+                return rule(
+                    4,
+                    arrival.altered || *hint != Hint::Unreadable,
+                    "to a well-sealed call",
+                );
             }
         };
         let answer = self.clients.envelopes[envelope].sealed.answers.open(sealed);
         let answer = answer.ok_or((2, "under a key that its caller does not have"))?;
         let account = self.clients.calls[self.clients.envelopes[envelope].call].account;
-        self.watch.seals.check_answer(sealed, &answer, account >= FIRST_ACCOUNT)?;
+        self.watch
+            .seals
+            .check_answer(sealed, &answer, account >= FIRST_ACCOUNT)?;
         if arrival.bad_token {
-            return rule(7, matches!(answer, Answer::Denied(_)), "on a token that it had to deny");
+            return rule(
+                7,
+                matches!(answer, Answer::Denied(_)),
+                "on a token that it had to deny",
+            );
         }
         self.check_committed(envelope, arrival, &answer)?;
         self.check_existence(envelope, arrival, &answer)?;
@@ -263,7 +330,10 @@ impl World {
         if let (Answer::Again | Answer::AllowanceSpent, Some(guess)) =
             (answer, &self.clients.envelopes[envelope].guess)
         {
-            self.watch.unrefused.entry((account, guess.share)).and_modify(|copies| *copies -= 1);
+            self.watch
+                .unrefused
+                .entry((account, guess.share))
+                .and_modify(|copies| *copies -= 1);
         }
         let changes = account >= FIRST_ACCOUNT;
         let left = match *answer {
@@ -274,11 +344,19 @@ impl World {
             _ => return Ok(()),
         };
         let may_count = |&(call, share): &(usize, Share)| {
-            let unrefused = self.watch.unrefused.get(&(account, share)).is_some_and(|copies| *copies > 0);
+            let unrefused = self
+                .watch
+                .unrefused
+                .get(&(account, share))
+                .is_some_and(|copies| *copies > 0);
             unrefused && (changes || self.clients.calls[call].password != RIGHT)
         };
-        let tries: BTreeSet<_> =
-            self.wiretap.carried(account).filter(may_count).map(|(_, share)| share).collect();
+        let tries: BTreeSet<_> = self
+            .wiretap
+            .carried(account)
+            .filter(may_count)
+            .map(|(_, share)| share)
+            .collect();
         rule(
             2,
             usize::from(GUESSES.saturating_sub(left)) <= tries.len(),
@@ -295,10 +373,19 @@ impl World {
         answer: &Answer,
     ) -> Kept {
         let own_proof = self.majority_has_proof(envelope, &frontier);
-        let fresh = own_proof || self.watch.majority_marked(home, |mark| mark > frontier[home]);
-        let resets = matches!(self.clients.calls[self.clients.envelopes[envelope].call].op, Op::Reset(_));
+        let fresh = own_proof
+            || self
+                .watch
+                .majority_marked(home, |mark| mark > frontier[home]);
+        let resets = matches!(
+            self.clients.calls[self.clients.envelopes[envelope].call].op,
+            Op::Reset(_)
+        );
         match answer {
-            Answer::Exchange { .. } | Answer::Ticket(_) | Answer::Again | Answer::AllowanceSpent => {
+            Answer::Exchange { .. }
+            | Answer::Ticket(_)
+            | Answer::Again
+            | Answer::AllowanceSpent => {
                 return Ok(());
             }
             // A reset makes no attempt.
@@ -308,12 +395,18 @@ impl World {
                 return Err((4, "to a well-formed request"));
             }
             Answer::Key { .. } => rule(4, own_proof, "before a majority had synced its attempt")?,
-            Answer::Wrong { .. } | Answer::Changed => {
-                rule(4, self.majority_has_try(envelope), "before a majority had synced its attempt")?
-            }
+            Answer::Wrong { .. } | Answer::Changed => rule(
+                4,
+                self.majority_has_try(envelope),
+                "before a majority had synced its attempt",
+            )?,
             _ => {}
         }
-        rule(5, fresh, "before a majority had synced anything newer than the request")
+        rule(
+            5,
+            fresh,
+            "before a majority had synced anything newer than the request",
+        )
     }
 
     /// A client that has a proof under way ignores `no_account`, so no history would show a false one.
@@ -321,7 +414,11 @@ impl World {
         let account = self.clients.calls[self.clients.envelopes[envelope].call].account;
         match answer {
             Answer::NoAccount | Answer::Vacant { .. } if arrival.existed => {
-                return rule(5, self.watch.erasable.contains(&account), "for an account that had been shown");
+                return rule(
+                    5,
+                    self.watch.erasable.contains(&account),
+                    "for an account that had been shown",
+                );
             }
             Answer::NoAccount
             | Answer::Vacant { .. }
@@ -341,10 +438,18 @@ impl World {
             Answer::Wrong { .. } => {
                 let wrong = self.watch.wrong.entry(call.account).or_default();
                 wrong.extend(guess.as_ref().map(|guess| guess.share));
-                rule(2, call.op != Op::Try(Guess::Right) || self.watch.probe.flips, "to the right password")?;
+                rule(
+                    2,
+                    call.op != Op::Try(Guess::Right) || self.watch.probe.flips,
+                    "to the right password",
+                )?;
                 rule(1, wrong.len() <= GUESSES.into(), "as an eleventh verdict")?;
                 let verdicts = self.wiretap.beyond_typos(&self.watch.wrong);
-                rule(1, verdicts <= self.amendments.ever_allowed, "beyond the fleet's allowance")
+                rule(
+                    1,
+                    verdicts <= self.amendments.ever_allowed,
+                    "beyond the fleet's allowance",
+                )
             }
             Answer::Key { guesses_left, .. } => {
                 rule(
@@ -352,20 +457,31 @@ impl World {
                     guess.as_ref().is_some_and(|guess| guess.password == RIGHT)
                         || matches!(
                             (call.op, call.manner.real),
-                            (Op::Owner(_, Deed::Recover), _) | (Op::Owner(_, Deed::Change(_)), true)
+                            (Op::Owner(_, Deed::Recover), _)
+                                | (Op::Owner(_, Deed::Change(_)), true)
                         ),
                     "to a wrong password",
                 )?;
-                rule(1, !arrival.id_spent, "under a spent try id, which makes guessing free")?;
-                rule(5, (1..=at_most_left).contains(&guesses_left.into()), "but forgot a wrong guess")
+                rule(
+                    1,
+                    !arrival.id_spent,
+                    "under a spent try id, which makes guessing free",
+                )?;
+                rule(
+                    5,
+                    (1..=at_most_left).contains(&guesses_left.into()),
+                    "but forgot a wrong guess",
+                )
             }
             Answer::Locked => {
                 self.wiretap.note_lock(call.account);
                 Ok(())
             }
-            Answer::Active { guesses_left } => {
-                rule(5, (1..=at_most_left).contains(&guesses_left.into()), "but forgot a wrong guess")
-            }
+            Answer::Active { guesses_left } => rule(
+                5,
+                (1..=at_most_left).contains(&guesses_left.into()),
+                "but forgot a wrong guess",
+            ),
             _ => Ok(()),
         }
     }
@@ -376,17 +492,29 @@ impl World {
             .iter()
             .try_for_each(|status| self.follow_commits(status))?;
         for index in 0..self.machines.len() {
-            let Some(status) = self.status(index) else { continue };
+            let Some(status) = self.status(index) else {
+                continue;
+            };
             self.follow_commits(&status)?;
             if status.marks.era > self.custodians.highest_era() {
-                return Err(broken(5, "a chip has leapt to an era that no later order can follow"));
+                return Err(broken(
+                    5,
+                    "a chip has leapt to an era that no later order can follow",
+                ));
             }
-            self.check_agreement(&status).map_err(|what| format!("{what}, at box {index}"))?;
-            self.check_amendments(&status).map_err(|what| format!("box {index} {what}"))?;
+            self.check_agreement(&status)
+                .map_err(|what| format!("{what}, at box {index}"))?;
+            self.check_amendments(&status)
+                .map_err(|what| format!("box {index} {what}"))?;
             let machine = &mut self.machines[index];
-            let Some(process) = &mut machine.process else { continue };
+            let Some(process) = &mut machine.process else {
+                continue;
+            };
             if status.halted.is_some() && !process.doomed && machine.tampered.is_none() {
-                return Err(format!("box {index} halted on a sound disk: {:?}", status.halted));
+                return Err(format!(
+                    "box {index} halted on a sound disk: {:?}",
+                    status.halted
+                ));
             }
             if status.ready {
                 process.ready_in = Some(status.era);
@@ -402,9 +530,20 @@ impl World {
     fn check_agreement(&mut self, status: &Status) -> Checked {
         for (log, status) in status.logs.iter().enumerate() {
             self.watch.check_digest(log, status.ledger_digest)?;
-            let Some(leader) = status.leader else { continue };
-            if *self.watch.leaders.entry((log, status.term)).or_insert(leader) != leader {
-                return Err(format!("log {log} has a second leader in term {:x}", status.term));
+            let Some(leader) = status.leader else {
+                continue;
+            };
+            if *self
+                .watch
+                .leaders
+                .entry((log, status.term))
+                .or_insert(leader)
+                != leader
+            {
+                return Err(format!(
+                    "log {log} has a second leader in term {:x}",
+                    status.term
+                ));
             }
         }
         Ok(())
@@ -412,8 +551,11 @@ impl World {
 
     /// Once fewer than a majority of the seats have a running box, only an order can bring service back.
     pub fn begin_outage_if_due(&mut self) {
-        let seats: BTreeSet<_> =
-            self.running().iter().map(|address| self.machines[address.machine].seat).collect();
+        let seats: BTreeSet<_> = self
+            .running()
+            .iter()
+            .map(|address| self.machines[address.machine].seat)
+            .collect();
         if seats.len() < self.plan.majority() && self.watch.outage.is_none() {
             self.note("a majority was down at once");
             self.watch.outage = Some(self.now() + Duration::from_micros(1));
@@ -421,9 +563,18 @@ impl World {
     }
 
     pub fn end_outage(&mut self) {
-        let Some(start) = self.watch.outage.take().filter(|start| *start <= self.now()) else { return };
+        let Some(start) = self
+            .watch
+            .outage
+            .take()
+            .filter(|start| *start <= self.now())
+        else {
+            return;
+        };
         let (start_us, end_us) = (start.as_micros() as u64, self.now().as_micros() as u64);
-        self.clients.history.push(Line::NoMajority { start_us, end_us });
+        self.clients
+            .history
+            .push(Line::NoMajority { start_us, end_us });
     }
 }
 
@@ -431,5 +582,9 @@ impl World {
 pub type Kept = Result<(), (u8, &'static str)>;
 
 pub fn rule(promise: u8, holds: bool, otherwise: &'static str) -> Kept {
-    if holds { Ok(()) } else { Err((promise, otherwise)) }
+    if holds {
+        Ok(())
+    } else {
+        Err((promise, otherwise))
+    }
 }

@@ -47,23 +47,38 @@ struct Followed {
 impl Wiretap {
     pub fn new(keys: Arc<Keys>) -> Self {
         let (proofs, compared, charged, refunds, typos, locked, changes) = Default::default();
-        Self { replay: Replay::new(keys), proofs, compared, charged, refunds, typos, locked, changes }
+        Self {
+            replay: Replay::new(keys),
+            proofs,
+            compared,
+            charged,
+            refunds,
+            typos,
+            locked,
+            changes,
+        }
     }
 
     pub fn expect(&mut self, proof: &Proof, call: usize, account: usize, share: Share) {
         let carriers_before_the_lock = self.locked.contains(&account).then_some(0);
-        self.proofs.entry(proof.expose()[..LOGGED].to_vec()).or_insert(Followed {
-            call,
-            account,
-            share,
-            carriers: Vec::new(),
-            carriers_before_the_lock,
-        });
+        self.proofs
+            .entry(proof.expose()[..LOGGED].to_vec())
+            .or_insert(Followed {
+                call,
+                account,
+                share,
+                carriers: Vec::new(),
+                carriers_before_the_lock,
+            });
     }
 
     pub fn note_lock(&mut self, account: usize) {
         if self.locked.insert(account) {
-            for proof in self.proofs.values_mut().filter(|proof| proof.account == account) {
+            for proof in self
+                .proofs
+                .values_mut()
+                .filter(|proof| proof.account == account)
+            {
                 proof.carriers_before_the_lock = Some(proof.carriers.len());
             }
         }
@@ -71,19 +86,38 @@ impl Wiretap {
 
     /// Once anyone has been told `locked`, no lane may compare what is appended to it. A box that lags would act on it.
     fn check_not_locked(&mut self, log: usize, index: u64, attempt: &[u8]) -> Checked {
-        let Followed { call, carriers, carriers_before_the_lock: Some(early), .. } = self.proof_in(attempt)
+        let Followed {
+            call,
+            carriers,
+            carriers_before_the_lock: Some(early),
+            ..
+        } = self.proof_in(attempt)
         else {
             return Ok(());
         };
-        if carriers[..*early].iter().any(|&(lane, at)| (lane, at.index) == (log, index)) {
+        if carriers[..*early]
+            .iter()
+            .any(|&(lane, at)| (lane, at.index) == (log, index))
+        {
             return Ok(());
         }
-        Err(broken(3, format!("log {log} compared call {call} after its account was called locked")))
+        Err(broken(
+            3,
+            format!("log {log} compared call {call} after its account was called locked"),
+        ))
     }
 
     fn check_refunds(&self, log: usize, refunds: u64) -> Checked {
-        if refunds > self.charged[log].iter().filter(|charge| self.typos.contains(charge)).count() as u64 {
-            return Err(broken(1, format!("log {log} refunded more than the typos that it had charged")));
+        if refunds
+            > self.charged[log]
+                .iter()
+                .filter(|charge| self.typos.contains(charge))
+                .count() as u64
+        {
+            return Err(broken(
+                1,
+                format!("log {log} refunded more than the typos that it had charged"),
+            ));
         }
         Ok(())
     }
@@ -96,14 +130,18 @@ impl Wiretap {
 
     /// How many of these wrong tries, by account, can never be refunded.
     pub fn beyond_typos(&self, tries: &BTreeMap<usize, BTreeSet<Share>>) -> u64 {
-        let all = tries.iter().flat_map(|(account, shares)| shares.iter().map(|share| (*account, *share)));
+        let all = tries
+            .iter()
+            .flat_map(|(account, shares)| shares.iter().map(|share| (*account, *share)));
         all.filter(|one| !self.typos.contains(one)).count() as u64
     }
 
     /// The call and share of each of this account's proofs that has been in a log.
     pub fn carried(&self, account: usize) -> impl Iterator<Item = (usize, Share)> {
-        let proofs =
-            self.proofs.values().filter(move |one| one.account == account && !one.carriers.is_empty());
+        let proofs = self
+            .proofs
+            .values()
+            .filter(move |one| one.account == account && !one.carriers.is_empty());
         proofs.map(|one| (one.call, one.share))
     }
 
@@ -113,7 +151,9 @@ impl Wiretap {
 
     /// The presented proof comes last. The expected one before it may be some other call's.
     fn proof_in(&mut self, attempt: &[u8]) -> &mut Followed {
-        let presented = attempt.windows(LOGGED).rfind(|bytes| self.proofs.contains_key(*bytes));
+        let presented = attempt
+            .windows(LOGGED)
+            .rfind(|bytes| self.proofs.contains_key(*bytes));
         presented
             .and_then(|proof| self.proofs.get_mut(proof))
             .expect("every attempt holds a proof that a client sent")
@@ -124,16 +164,35 @@ impl World {
     /// Replays what a box knows to be committed. Its ledger must then be the replay's, or the count is blind.
     pub fn follow_commits(&mut self, status: &Status) -> Checked {
         for (log, status) in status.logs.iter().enumerate() {
-            let through = Position { term: status.term, index: status.committed };
+            let through = Position {
+                term: status.term,
+                index: status.committed,
+            };
             let applied = self.wiretap.replay.commit(log, through).map_err(|Fork| {
-                broken(5, format!("log {log} has committed a history that lacks an earlier commit"))
+                broken(
+                    5,
+                    format!("log {log} has committed a history that lacks an earlier commit"),
+                )
             })?;
-            for Applied { ledger_digest, found_wrong, found_right, changes, refunds } in applied {
-                found_wrong.iter().try_for_each(|attempt| self.count_comparison(log, attempt))?;
+            for Applied {
+                ledger_digest,
+                found_wrong,
+                found_right,
+                changes,
+                refunds,
+            } in applied
+            {
+                found_wrong
+                    .iter()
+                    .try_for_each(|attempt| self.count_comparison(log, attempt))?;
                 for attempt in found_wrong.iter().chain(&found_right) {
-                    self.wiretap.check_not_locked(log, ledger_digest.0, attempt)?;
+                    self.wiretap
+                        .check_not_locked(log, ledger_digest.0, attempt)?;
                 }
-                if !changes.into_iter().all(|by| self.wiretap.changes.insert(by)) {
+                if !changes
+                    .into_iter()
+                    .all(|by| self.wiretap.changes.insert(by))
+                {
                     return Err(broken(
                         5,
                         "a change or a reset took effect twice, which may undo a later one",
@@ -144,7 +203,10 @@ impl World {
                 if self.wiretap.charged[log].len() as u64 - refunds
                     > self.amendments.ever_allowed / LOGS as u64
                 {
-                    return Err(broken(1, format!("log {log} carries more charges than its allowance")));
+                    return Err(broken(
+                        1,
+                        format!("log {log} carries more charges than its allowance"),
+                    ));
                 }
                 if std::mem::replace(&mut self.wiretap.refunds[log], refunds) < refunds {
                     self.note("a typo was refunded");
@@ -156,16 +218,23 @@ impl World {
     }
 
     fn count_comparison(&mut self, log: usize, attempt: &[u8]) -> Checked {
-        let Followed { call: index, share, .. } = *self.wiretap.proof_in(attempt);
+        let Followed {
+            call: index, share, ..
+        } = *self.wiretap.proof_in(attempt);
         let call = &self.clients.calls[index];
         self.wiretap.charged[log].push((call.account, share));
         let compared = self.wiretap.compared.entry(call.account).or_default();
         let tenth = compared.insert(share) && compared.len() == usize::from(GUESSES);
         if compared.len() > GUESSES.into() {
-            return Err(broken(1, format!("a lane compared call {index}, an eleventh wrong password")));
+            return Err(broken(
+                1,
+                format!("a lane compared call {index}, an eleventh wrong password"),
+            ));
         }
         if self.wiretap.beyond_typos(&self.wiretap.compared) > self.amendments.ever_allowed {
-            return Err(format!("a lane compared call {index} beyond the fleet's allowance"));
+            return Err(format!(
+                "a lane compared call {index} beyond the fleet's allowance"
+            ));
         }
         if tenth {
             self.note("lanes compared a tenth wrong password");

@@ -76,8 +76,9 @@ impl World {
     pub fn new(seed: u64, options: Options) -> Self {
         let mut dice = Dice::new(seed);
         let plan = Plan::draw(seed, options, &mut dice);
-        let machines: Vec<_> =
-            (0..plan.boxes).map(|seat| Machine::new(seat as u8, Hardware::new(&mut dice))).collect();
+        let machines: Vec<_> = (0..plan.boxes)
+            .map(|seat| Machine::new(seat as u8, Hardware::new(&mut dice)))
+            .collect();
         let custodians = Custodians::new(&mut dice);
         let holder = |machine: &Machine| SeatHolder {
             site: (usize::from(machine.seat) * plan.boxes.min(5) / plan.boxes) as u8,
@@ -90,8 +91,16 @@ impl World {
             threshold: 1,
             issuers: (&issuer).into(),
             guesses: GUESSES,
-            allowance: if plan.amendments { dice.pick(&[5, 10, 25, 500]) } else { Charter::ALLOWANCE },
-            deletions: if plan.amendments { dice.pick(&[0, 5]) } else { Charter::DELETIONS },
+            allowance: if plan.amendments {
+                dice.pick(&[5, 10, 25, 500])
+            } else {
+                Charter::ALLOWANCE
+            },
+            deletions: if plan.amendments {
+                dice.pick(&[0, 5])
+            } else {
+                Charter::DELETIONS
+            },
             stretching: Stretching::CHEAP,
             block_facts: plan.block_facts,
             test_fleet: false,
@@ -129,7 +138,11 @@ impl World {
     pub fn run(&mut self) -> Checked {
         self.trace(format_args!("{:?}", self.plan));
         self.begin_storm()?;
-        if self.plan.load { self.run_under_load() } else { self.run_for(self.plan.storm) }?;
+        if self.plan.load {
+            self.run_under_load()
+        } else {
+            self.run_for(self.plan.storm)
+        }?;
         self.watch.probe.close(self.now());
         self.end()
     }
@@ -140,8 +153,13 @@ impl World {
         if !self.plan.faults_before_opening {
             self.run_for(millis(100))?;
             self.reopen();
-            if !self.run_until(seconds(10), |world| world.steady_seats() == world.plan.boxes)? {
-                return Err(format!("the first opening failed\n{}", self.describe_fleet()));
+            if !self.run_until(seconds(10), |world| {
+                world.steady_seats() == world.plan.boxes
+            })? {
+                return Err(format!(
+                    "the first opening failed\n{}",
+                    self.describe_fleet()
+                ));
             }
         }
         self.schedule_calls(self.plan.calls, self.plan.storm);
@@ -158,8 +176,16 @@ impl World {
     /// Commit before compare: replays the seed with one try made from the opposite password. Until an entry
     /// that carries it can have been committed, or else until the storm ends, every frame and reply must have the same size at the same time.
     pub fn compare_with_twin(&mut self, seed: u64, options: Options) -> Checked {
-        let Some((until, seen)) = self.watch.probe.observed() else { return Ok(()) };
-        let mut twin = Self::new(seed, Options { trace: false, ..options });
+        let Some((until, seen)) = self.watch.probe.observed() else {
+            return Ok(());
+        };
+        let mut twin = Self::new(
+            seed,
+            Options {
+                trace: false,
+                ..options
+            },
+        );
         twin.watch.probe.flips = true;
         twin.begin_storm()?;
         let storm_end = twin.now() + twin.plan.storm;
@@ -178,7 +204,8 @@ impl World {
     pub fn into_totals(mut self, outcome: Checked) -> (Totals, Checked) {
         self.totals.simulated = self.now();
         self.totals.fingerprint = self.watch.probe.fingerprint;
-        let outcome = outcome.map_err(|what| format!("at {:.6} s, {what}", self.now().as_secs_f64()));
+        let outcome =
+            outcome.map_err(|what| format!("at {:.6} s, {what}", self.now().as_secs_f64()));
         (self.totals, outcome)
     }
 

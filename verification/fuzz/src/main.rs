@@ -14,10 +14,16 @@ thread_local! {
 /// Also writes the seeds and the committed corpus to `FUZZ_SEEDS`, before libFuzzer reads that folder.
 fn start() -> Box<dyn Target> {
     let name = env::var("FUZZ_TARGET").expect("start this with verification/fuzz/run");
-    let (_, make) = TARGETS.iter().find(|(known, _)| *known == name).expect("no such target");
+    let (_, make) = TARGETS
+        .iter()
+        .find(|(known, _)| *known == name)
+        .expect("no such target");
     let target = make();
     if let Ok(folder) = env::var("FUZZ_SEEDS") {
-        let inputs = target.seeds().into_iter().chain(hushvault_fuzz_targets::corpus(&name));
+        let inputs = target
+            .seeds()
+            .into_iter()
+            .chain(hushvault_fuzz_targets::corpus(&name));
         for (number, input) in inputs.enumerate() {
             fs::write(format!("{folder}/seed-{number}"), input).expect("the folder exists");
         }

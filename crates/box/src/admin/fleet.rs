@@ -65,7 +65,9 @@ impl Fleet {
     /// A box that lags signs an older file, which the fleet has ordered too, and which phones have got past.
     pub(super) fn sign_latest_file(&self, keys: &Keys, committed: &InForce) -> Option<SignedFile> {
         let file = self.later_file(committed, committed.editions().next_back()?.0)?;
-        Some(SignedFile::new(&file, |digest| Authority::of_fleet(keys).sign(digest).0))
+        Some(SignedFile::new(&file, |digest| {
+            Authority::of_fleet(keys).sign(digest).0
+        }))
     }
 
     /// Whether this is the fleet with that `id`, and its root made the signature.
@@ -78,7 +80,10 @@ impl Fleet {
     }
 
     fn digest(&self) -> [u8; 32] {
-        blake3::derive_key("hushvault 1 fleet description", &hushvault_core::encode(self))
+        blake3::derive_key(
+            "hushvault 1 fleet description",
+            &hushvault_core::encode(self),
+        )
     }
 }
 
@@ -91,12 +96,18 @@ impl SignedFleet {
             key: keys.public_key(),
             charter: charter.clone(),
         };
-        Self { signature: chip.sign(&fleet.digest()), chip: chip.device().key.public(), fleet }
+        Self {
+            signature: chip.sign(&fleet.digest()),
+            chip: chip.device().key.public(),
+            fleet,
+        }
     }
 
     /// `chip` must be known beforehand: read from the chip itself, or from the founder's own charter.
     pub fn verify(self, chip: &PublicKey) -> Result<Fleet, ForgedFleet> {
-        let Self { fleet, signature, .. } = self;
+        let Self {
+            fleet, signature, ..
+        } = self;
         let genuine = chip.signed(&fleet.digest(), &signature)
             && fleet.charter.seat_of(chip).is_some()
             && fleet.bears_out_its_id();

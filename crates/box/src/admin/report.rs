@@ -31,14 +31,24 @@ pub struct SignedReport {
 
 impl SignedReport {
     pub(crate) fn new(keys: &Keys, fleet: Fleet, nonce: String, status: Status) -> Self {
-        let report = to_raw_value(&Report { nonce, fleet, status }).expect("our own types always serialize");
-        Self { signature: Authority::of_fleet(keys).sign(&digest(&report)), report }
+        let report = to_raw_value(&Report {
+            nonce,
+            fleet,
+            status,
+        })
+        .expect("our own types always serialize");
+        Self {
+            signature: Authority::of_fleet(keys).sign(&digest(&report)),
+            report,
+        }
     }
 
     /// The status, if a box of `fleet` gave it in answer to `nonce`.
     pub fn verify(&self, fleet: FleetId, nonce: &str) -> Option<Status> {
         let report: Report = serde_json::from_str(self.report.get()).ok()?;
-        let genuine = report.fleet.signed(fleet, &digest(&self.report), &self.signature);
+        let genuine = report
+            .fleet
+            .signed(fleet, &digest(&self.report), &self.signature);
         (genuine && report.nonce == nonce).then_some(report.status)
     }
 }

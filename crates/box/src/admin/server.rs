@@ -64,9 +64,12 @@ pub struct Problem(&'static str, String);
 
 impl Admin {
     pub async fn run(self: Arc<Self>, listener: TcpListener) {
-        ConnectionLimit::run(listener, ADMIN_CONNECTIONS, ADMIN_PATIENCE, move |tcp, place| {
-            self.clone().serve(tcp, place)
-        })
+        ConnectionLimit::run(
+            listener,
+            ADMIN_CONNECTIONS,
+            ADMIN_PATIENCE,
+            move |tcp, place| self.clone().serve(tcp, place),
+        )
         .await;
     }
 
@@ -74,8 +77,12 @@ impl Admin {
         let mut connection = Connection::new(tcp, MAX_ADMIN_REQUEST_BYTES);
         while let Some(Some(call)) = place.wait(connection.next(decode)).await {
             match async { self.answer(call?).await }.await {
-                Ok((content_type, body)) => connection.respond("200 OK", content_type, body.as_bytes()),
-                Err(Problem(status, why)) => connection.respond(status, TEXT, format!("{why}\n").as_bytes()),
+                Ok((content_type, body)) => {
+                    connection.respond("200 OK", content_type, body.as_bytes())
+                }
+                Err(Problem(status, why)) => {
+                    connection.respond(status, TEXT, format!("{why}\n").as_bytes())
+                }
             }
         }
     }
@@ -83,23 +90,32 @@ impl Admin {
     async fn answer(&self, call: Call) -> Result<Page, Problem> {
         match call {
             Call::Ready => readiness(&self.status().await?),
-            Call::Metrics => {
-                Ok(("text/plain; version=0.0.4", self.metrics.render(self.status().await.ok().as_ref())))
-            }
+            Call::Metrics => Ok((
+                "text/plain; version=0.0.4",
+                self.metrics.render(self.status().await.ok().as_ref()),
+            )),
             Call::Status => Ok(json(&self.status().await?)),
             Call::Report(nonce) => {
                 let (status, fleet) = (self.status().await?, self.fleet.wait().await.fleet.clone());
-                Ok(json(&SignedReport::new(self.keys.wait().await, fleet, nonce, status)))
+                Ok(json(&SignedReport::new(
+                    self.keys.wait().await,
+                    fleet,
+                    nonce,
+                    status,
+                )))
             }
             Call::Found(charter) => self.found(charter).await,
             Call::Fleet => self.fleet.get().map(json).ok_or_else(|| self.not_running()),
             Call::FleetFile => {
-                let (committed, fleet) = (self.status().await?.in_force, &self.fleet.wait().await.fleet);
+                let (committed, fleet) = (
+                    self.status().await?.in_force,
+                    &self.fleet.wait().await.fleet,
+                );
                 let signed = fleet.sign_latest_file(self.keys.wait().await, &committed);
-                signed
-                    .as_ref()
-                    .map(json)
-                    .ok_or(Problem(CONFLICT, "the custodians have ordered no fleet file".into()))
+                signed.as_ref().map(json).ok_or(Problem(
+                    CONFLICT,
+                    "the custodians have ordered no fleet file".into(),
+                ))
             }
             Call::Order(order) => self.submit(|reply| Input::Order(order, reply)).await,
             Call::Amendment(signed) => {
@@ -111,14 +127,21 @@ impl Admin {
             Call::Challenge(challenge) => {
                 let (tpm, _, claim) = self.witness()?;
                 let answer = tpm.answer(challenge, claim).await;
-                Ok(json(&answer.map_err(|error| Problem(UNAVAILABLE, error.to_string()))?))
+                Ok(json(&answer.map_err(|error| {
+                    Problem(UNAVAILABLE, error.to_string())
+                })?))
             }
             Call::Statement(nonce) => {
                 readiness(&self.status().await?)?;
                 self.catch_up().await?;
                 let status = self.status().await?;
                 let fleet = self.fleet.wait().await.fleet.clone();
-                Ok(json(&SignedStatement::new(self.keys.wait().await, fleet, nonce, status)))
+                Ok(json(&SignedStatement::new(
+                    self.keys.wait().await,
+                    fleet,
+                    nonce,
+                    status,
+                )))
             }
         }
     }
@@ -128,10 +151,18 @@ impl Admin {
         let vault = self.vault()?;
         let passes = hushvault_core::Request::barriers().map(|barrier| {
             let vault = vault.clone();
-            async move { vault.request(barrier).await.is_some_and(|outcome| outcome.passed_barrier()) }
+            async move {
+                vault
+                    .request(barrier)
+                    .await
+                    .is_some_and(|outcome| outcome.passed_barrier())
+            }
         });
         if JoinSet::from_iter(passes).join_all().await.contains(&false) {
-            return Err(Problem(UNAVAILABLE, "no majority confirms that this box is up to date".into()));
+            return Err(Problem(
+                UNAVAILABLE,
+                "no majority confirms that this box is up to date".into(),
+            ));
         }
         Ok(())
     }
@@ -140,13 +171,19 @@ impl Admin {
         &self,
         order: impl FnOnce(oneshot::Sender<Result<(), OrderError>>) -> Input,
     ) -> Result<Page, Problem> {
-        let taken = self.vault()?.call(order).await.ok_or_else(|| self.not_running())?;
+        let taken = self
+            .vault()?
+            .call(order)
+            .await
+            .ok_or_else(|| self.not_running())?;
         taken.map_err(|error| Problem(BAD_REQUEST, error.to_string()))?;
         Ok((TEXT, "taken; /status shows what comes of it\n".into()))
     }
 
     async fn found(&self, charter: Charter) -> Result<Page, Problem> {
-        charter.validate().map_err(|error| Problem(BAD_REQUEST, error.to_string()))?;
+        charter
+            .validate()
+            .map_err(|error| Problem(BAD_REQUEST, error.to_string()))?;
         if !self.fleet.initialized() {
             // One founder for each charter, or two calls would make two fleets that share their chips.
             if charter.seat_of(&self.chip) != Some(0) {
@@ -163,7 +200,8 @@ impl Admin {
                 );
                 return Err(Problem(BAD_REQUEST, why));
             }
-            tpm::can_found(self.tpm.as_deref(), &charter).map_err(|why| Problem(BAD_REQUEST, why))?;
+            tpm::can_found(self.tpm.as_deref(), &charter)
+                .map_err(|why| Problem(BAD_REQUEST, why))?;
             self.founding.set(charter.clone()).ok();
         }
         let signed = self.fleet.wait().await;
@@ -185,12 +223,18 @@ impl Admin {
                 (self.founding.get() == Some(&fleet.charter)).then_some(Claim::Founded(fleet.id))
             }
         };
-        let witness = self.tpm.as_deref().and_then(|tpm| Some((tpm, tpm.evidence()?, claim?)));
+        let witness = self
+            .tpm
+            .as_deref()
+            .and_then(|tpm| Some((tpm, tpm.evidence()?, claim?)));
         witness.ok_or_else(|| Problem(CONFLICT, TpmError::NotBlank.to_string()))
     }
 
     async fn status(&self) -> Result<Status, Problem> {
-        self.vault()?.call(Input::Status).await.ok_or_else(|| self.not_running())
+        self.vault()?
+            .call(Input::Status)
+            .await
+            .ok_or_else(|| self.not_running())
     }
 
     fn vault(&self) -> Result<&VaultHandle, Problem> {
@@ -237,10 +281,16 @@ fn readiness(status: &Status) -> Result<Page, Problem> {
     match &status.halted {
         Some(why) => Err(Problem(UNAVAILABLE, format!("halted: {why}"))),
         None if status.ready => Ok((TEXT, "ready\n".into())),
-        None => Err(Problem(UNAVAILABLE, "not seated, not in touch with a majority, or stopping".into())),
+        None => Err(Problem(
+            UNAVAILABLE,
+            "not seated, not in touch with a majority, or stopping".into(),
+        )),
     }
 }
 
 fn json(value: &impl Serialize) -> Page {
-    ("application/json", serde_json::to_string(value).expect("our own types always serialize"))
+    (
+        "application/json",
+        serde_json::to_string(value).expect("our own types always serialize"),
+    )
 }

@@ -56,7 +56,10 @@ impl SignedStatement {
             nonce,
             fleet,
             era: status.era,
-            committed: status.logs.each_ref().map(|log| Position { term: log.term, index: log.committed }),
+            committed: status.logs.each_ref().map(|log| Position {
+                term: log.term,
+                index: log.committed,
+            }),
             enrollments: status.total(|log| log.enrollments),
             wrong_guesses: status.total(|log| log.wrong_guesses),
             lockouts: status.total(|log| log.lockouts),
@@ -65,15 +68,27 @@ impl SignedStatement {
             allowance_spent: status.total(|log| log.allowance_spent),
             in_force: status.in_force,
         };
-        Self { signature: root.sign(&statement.digest()), statement }
+        Self {
+            signature: root.sign(&statement.digest()),
+            statement,
+        }
     }
 
     /// `fleet` is the id in `fleet.json`.
     pub fn verify(self, fleet: FleetId) -> Result<Statement, ForgedStatement> {
-        let Self { statement, signature } = self;
+        let Self {
+            statement,
+            signature,
+        } = self;
         // Anyone can make a root and an id of their own, and sign for the true fleet's id, seats and custodians.
-        let genuine = statement.fleet.signed(fleet, &statement.digest(), &signature)
+        let genuine = statement
+            .fleet
+            .signed(fleet, &statement.digest(), &signature)
             && statement.in_force.fleet == fleet;
-        if genuine { Ok(statement) } else { Err(ForgedStatement) }
+        if genuine {
+            Ok(statement)
+        } else {
+            Err(ForgedStatement)
+        }
     }
 }

@@ -38,7 +38,11 @@ impl Admission {
     pub fn passes(&self, rank: Option<Rank>) -> bool {
         rank.is_none_or(|rank| {
             let passes = lock(&self.gates).admit(rank);
-            let counters = if passes { &self.metrics.admitted } else { &self.metrics.shed };
+            let counters = if passes {
+                &self.metrics.admitted
+            } else {
+                &self.metrics.shed
+            };
             counters.of(rank.into()).inc();
             passes
         })
@@ -60,17 +64,27 @@ impl Admission {
             let due = Instant::now() + round + TIMER_SLACK;
             sleep(round).await;
             wait_in_line().await;
-            pressure = vault.get().map(|vault| vault.admission.take_pressure()).unwrap_or_default();
+            pressure = vault
+                .get()
+                .map(|vault| vault.admission.take_pressure())
+                .unwrap_or_default();
             pressure.threads = pressure.threads.max(due.elapsed());
-            self.metrics.queue_seconds.observe(pressure.threads.as_secs_f64());
+            self.metrics
+                .queue_seconds
+                .observe(pressure.threads.as_secs_f64());
         }
     }
 
     fn next_round(&self, pressure: Pressure) -> Duration {
         let mut gates = lock(&self.gates);
         let round = gates.next_round(pressure);
-        let room = if self.leaving.load(Relaxed) { gates.room().max(Room::Leaving) } else { gates.room() };
-        self.room.send_if_modified(|told| std::mem::replace(told, room) != room);
+        let room = if self.leaving.load(Relaxed) {
+            gates.room().max(Room::Leaving)
+        } else {
+            gates.room()
+        };
+        self.room
+            .send_if_modified(|told| std::mem::replace(told, room) != room);
         round
     }
 }

@@ -19,8 +19,8 @@ use super::Calls;
 use crate::connection_limit::Place;
 use crate::lock;
 use crate::tuning::{
-    CALLS_IN_A_BATCH, IDLE_AT_ONCE, IDLE_CREDIT, IDLE_FRAME, MAX_UNDER_WAY_IN_ALL, MAX_UNSENT_BYTES,
-    READ_BYTES, STRANGERS_PAUSE,
+    CALLS_IN_A_BATCH, IDLE_AT_ONCE, IDLE_CREDIT, IDLE_FRAME, MAX_UNDER_WAY_IN_ALL,
+    MAX_UNSENT_BYTES, READ_BYTES, STRANGERS_PAUSE,
 };
 
 struct Link {
@@ -52,9 +52,21 @@ pub struct Delivery {
 
 pub async fn serve(calls: Arc<Calls>, mut tcp: TcpStream, place: Place) -> Option<()> {
     let mut greeting = [0; GREETING.len()];
-    place.wait(tcp.read_exact(&mut greeting)).await?.ok().filter(|_| greeting == *GREETING)?;
+    place
+        .wait(tcp.read_exact(&mut greeting))
+        .await?
+        .ok()
+        .filter(|_| greeting == *GREETING)?;
     let (standing, under_way, unsent, posted, written, was_useful) = Default::default();
-    let link = Arc::new(Link { calls, standing, under_way, unsent, posted, written, was_useful });
+    let link = Arc::new(Link {
+        calls,
+        standing,
+        under_way,
+        unsent,
+        posted,
+        written,
+        was_useful,
+    });
     let (reader, writer) = tcp.split();
     let links = &link.calls.metrics.gateway_links;
     links.inc();
@@ -97,7 +109,11 @@ impl Link {
                 if left_over {
                     return Some(0);
                 }
-                reader.read_buf(&mut buffer).await.ok().filter(|read| *read > 0)
+                reader
+                    .read_buf(&mut buffer)
+                    .await
+                    .ok()
+                    .filter(|read| *read > 0)
             };
             timeout(Duration::from_secs(SILENCE_S), more).await.ok()??;
             let mut unread = &buffer[..];
@@ -112,7 +128,8 @@ impl Link {
     }
 
     fn take_frames(self: &Arc<Self>, unread: &mut &[u8]) -> Result<Taken, link::BadFrame> {
-        let (room, mut admitted, mut all_welcome) = (*self.calls.admission.room().borrow(), Vec::new(), true);
+        let (room, mut admitted, mut all_welcome) =
+            (*self.calls.admission.room().borrow(), Vec::new(), true);
         let mut idle = 0;
         while idle < IDLE_AT_ONCE
             && let Some(frame) = link::read(unread)?
@@ -120,9 +137,16 @@ impl Link {
             match frame {
                 ToBox::Ping(ping) => {
                     idle += 1;
-                    self.post(&ToGateway::State { ping: Some(ping), state: self.calls.state(room) });
+                    self.post(&ToGateway::State {
+                        ping: Some(ping),
+                        state: self.calls.state(room),
+                    });
                 }
-                ToBox::Call { number, suspect, call } => match self.welcome(room, call, suspect) {
+                ToBox::Call {
+                    number,
+                    suspect,
+                    call,
+                } => match self.welcome(room, call, suspect) {
                     Ok(()) => admitted.push(Delivery::new(self, number, call, suspect)),
                     Err(hint) => {
                         all_welcome &= hint == Hint::NoMajority;
@@ -133,7 +157,9 @@ impl Link {
             }
         }
         while let Some(vault) = self.calls.vault.get().filter(|_| !admitted.is_empty()) {
-            let batch = admitted.drain(..admitted.len().min(CALLS_IN_A_BATCH)).collect();
+            let batch = admitted
+                .drain(..admitted.len().min(CALLS_IN_A_BATCH))
+                .collect();
             tokio::spawn(self.calls.clone().serve(vault.clone(), batch));
         }
         Ok(Taken { all_welcome, idle })
@@ -151,7 +177,11 @@ impl Link {
         }
         let has_room = self.under_way.load(Relaxed) < MAX_UNDER_WAY
             && self.calls.under_way.load(Relaxed) < MAX_UNDER_WAY_IN_ALL;
-        let passes = has_room && self.calls.admission.passes(self.standing.rank(&envelope, suspect));
+        let passes = has_room
+            && self
+                .calls
+                .admission
+                .passes(self.standing.rank(&envelope, suspect));
         passes.then_some(()).ok_or(Hint::Overload)
     }
 
@@ -173,7 +203,11 @@ impl Link {
 
     fn reply(&self, number: u64, Ending { reply, name }: Ending, suspect: bool) {
         self.calls.metrics.responses.of(name).inc();
-        self.post(&ToGateway::Reply { number, reply, suspect });
+        self.post(&ToGateway::Reply {
+            number,
+            reply,
+            suspect,
+        });
     }
 
     fn post(&self, frame: &ToGateway) {
@@ -186,7 +220,12 @@ impl Delivery {
     fn new(link: &Arc<Link>, number: u64, bytes: &[u8], suspect: bool) -> Self {
         link.under_way.fetch_add(1, Relaxed);
         link.calls.under_way.fetch_add(1, Relaxed);
-        Self { link: link.clone(), number, bytes: bytes.into(), suspect }
+        Self {
+            link: link.clone(),
+            number,
+            bytes: bytes.into(),
+            suspect,
+        }
     }
 
     pub fn take_bytes(&mut self) -> Vec<u8> {
@@ -234,12 +273,26 @@ mod tests {
 
     fn calls() -> Arc<Calls> {
         let keys = Keys::new(&membership(&[&TestChip::new(&Factory::generate())]));
-        Arc::new(Calls::new(keys.into(), 0, "".into(), Arc::default(), Metrics::new(1).into()))
+        Arc::new(Calls::new(
+            keys.into(),
+            0,
+            "".into(),
+            Arc::default(),
+            Metrics::new(1).into(),
+        ))
     }
 
     fn proven_link() -> Arc<Link> {
         let (standing, under_way, unsent, posted, written, was_useful) = Default::default();
-        let link = Link { calls: calls(), standing, under_way, unsent, posted, written, was_useful };
+        let link = Link {
+            calls: calls(),
+            standing,
+            under_way,
+            unsent,
+            posted,
+            written,
+            was_useful,
+        };
         (0..100).for_each(|_| link.standing.carried(true));
         link.into()
     }
@@ -249,14 +302,22 @@ mod tests {
     ) -> SocketAddr {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap();
-        tokio::spawn(ConnectionLimit::run(listener, 2, Duration::from_secs(3600), serve));
+        tokio::spawn(ConnectionLimit::run(
+            listener,
+            2,
+            Duration::from_secs(3600),
+            serve,
+        ));
         address
     }
 
     async fn enter(address: SocketAddr) -> TcpStream {
         let mut tcp = TcpStream::connect(address).await.unwrap();
         tcp.write_all(GREETING).await.unwrap();
-        timeout(Duration::from_secs(20), tcp.read_u8()).await.expect("it was never let in").unwrap();
+        timeout(Duration::from_secs(20), tcp.read_u8())
+            .await
+            .expect("it was never let in")
+            .unwrap();
         tcp
     }
 
@@ -267,18 +328,32 @@ mod tests {
             proven_link().keep_place(&place).await
         })
         .await;
-        let _all_let_in = [enter(address).await, enter(address).await, enter(address).await];
+        let _all_let_in = [
+            enter(address).await,
+            enter(address).await,
+            enter(address).await,
+        ];
     }
 
     #[tokio::test]
     async fn links_that_never_stop_sending_junk_make_way_for_a_gateway() {
         let calls = calls();
-        let address = port_with_two_places(move |tcp, place| serve(calls.clone(), tcp, place)).await;
+        let address =
+            port_with_two_places(move |tcp, place| serve(calls.clone(), tcp, place)).await;
         let mut junk = Vec::new();
-        link::write(&ToBox::Call { number: 0, suspect: false, call: &[0; 3000] }, &mut junk);
+        link::write(
+            &ToBox::Call {
+                number: 0,
+                suspect: false,
+                call: &[0; 3000],
+            },
+            &mut junk,
+        );
         for _ in 0..2 {
             let (mut tcp, junk) = (TcpStream::connect(address).await.unwrap(), junk.clone());
-            tcp.write_all(&[&GREETING[..], &junk.repeat(20)].concat()).await.unwrap();
+            tcp.write_all(&[&GREETING[..], &junk.repeat(20)].concat())
+                .await
+                .unwrap();
             tcp.read_u8().await.unwrap();
             tokio::spawn(async move { while tcp.write_all(&junk).await.is_ok() {} });
         }

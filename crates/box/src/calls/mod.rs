@@ -52,7 +52,15 @@ impl Calls {
         metrics: Arc<Metrics>,
     ) -> Self {
         let (records, admission) = (Records::new(disk), Admission::new(metrics.clone()));
-        Self { keys, seat, records, admission, under_way: AtomicUsize::new(0), vault, metrics }
+        Self {
+            keys,
+            seat,
+            records,
+            admission,
+            under_way: AtomicUsize::new(0),
+            vault,
+            metrics,
+        }
     }
 
     pub fn start(self, port: Port, workers: usize, links: usize) -> io::Result<Serving> {
@@ -82,23 +90,39 @@ impl Calls {
             Duration::from_secs(SILENCE_S),
             move |tcp, place| link::serve(serving.clone(), tcp, place),
         ));
-        Ok(Serving { _runtime: runtime, accepting, calls })
+        Ok(Serving {
+            _runtime: runtime,
+            accepting,
+            calls,
+        })
     }
 
     fn state(&self, room: Room) -> State {
-        State { seat: self.seat, site: self.keys.founding().charter.site_of(self.seat).unwrap_or(0), room }
+        State {
+            seat: self.seat,
+            site: self.keys.founding().charter.site_of(self.seat).unwrap_or(0),
+            room,
+        }
     }
 
     /// Does the cryptography of the whole batch first, so that the vault's thread is woken once for all of it.
     async fn serve(self: Arc<Self>, vault: VaultHandle, batch: Vec<Delivery>) {
         let (in_force, mut news) = (vault.in_force(), Vec::new());
         let issuers = &in_force.charter.issuers;
-        let circumstances =
-            Circumstances { now: vault.admission.clock.now(), era: vault.admission.era(), issuers };
+        let circumstances = Circumstances {
+            now: vault.admission.clock.now(),
+            era: vault.admission.era(),
+            issuers,
+        };
         let (now, recent) = (vault.admission.now(), &vault.admission.recent);
         let mut started = Vec::with_capacity(batch.len());
         for mut delivery in batch {
-            let unsealed = Call::unseal(&self.keys, circumstances, &delivery.take_bytes(), crate::random());
+            let unsealed = Call::unseal(
+                &self.keys,
+                circumstances,
+                &delivery.take_bytes(),
+                crate::random(),
+            );
             let call = match unsealed {
                 Ok(call) => call,
                 Err(ending) => {
@@ -110,15 +134,24 @@ impl Calls {
             let caller = call.caller;
             let rank = caller.arrive(now, recent, &mut news);
             delivery.judge(rank, caller.has_hostile_token(now, recent));
-            let step =
-                if self.admission.passes(rank) { call.start() } else { Step::End(Hint::Overload.into()) };
+            let step = if self.admission.passes(rank) {
+                call.start()
+            } else {
+                Step::End(Hint::Overload.into())
+            };
             started.push(self.complete(&vault, delivery, caller, step));
         }
         vault.admission.report(news);
         join_all(started).await;
     }
 
-    async fn complete(&self, vault: &VaultHandle, delivery: Delivery, caller: Caller, mut step: Step) {
+    async fn complete(
+        &self,
+        vault: &VaultHandle,
+        delivery: Delivery,
+        caller: Caller,
+        mut step: Step,
+    ) {
         let ending = loop {
             step = match step {
                 Step::End(ending) => break ending,
@@ -126,9 +159,13 @@ impl Calls {
                     Some(outcome) => requesting.answered(outcome),
                     None => break Ending::from(Hint::GaveUp),
                 },
-                Step::Read(at, reading) => {
-                    reading.read(self.records.read(&at).await.as_ref().map_or(&[], |bytes| bytes))
-                }
+                Step::Read(at, reading) => reading.read(
+                    self.records
+                        .read(&at)
+                        .await
+                        .as_ref()
+                        .map_or(&[], |bytes| bytes),
+                ),
             };
         };
         if matches!(ending.reply, Reply::Hint(_)) {

@@ -19,14 +19,22 @@ pub struct Records {
 
 impl Records {
     pub fn new(folder: PathBuf) -> Self {
-        Self { folder, open: Mutex::default() }
+        Self {
+            folder,
+            open: Mutex::default(),
+        }
     }
 
     pub async fn read(&self, locator: &Locator) -> Option<[u8; Locator::LEN]> {
         let (file, offset) = (self.file(locator.file())?, locator.offset());
         let mut record = [0; Locator::LEN];
         // A record in the page cache needs no other thread. One on the disk must not stall this one.
-        let cached = preadv2(&file, &mut [IoSliceMut::new(&mut record)], offset, ReadWriteFlags::NOWAIT);
+        let cached = preadv2(
+            &file,
+            &mut [IoSliceMut::new(&mut record)],
+            offset,
+            ReadWriteFlags::NOWAIT,
+        );
         if cached == Ok(Locator::LEN) {
             return Some(record);
         }

@@ -26,7 +26,10 @@ impl Congestion {
     pub fn of(tcp: &TcpStream) -> io::Result<Self> {
         let socket = SockRef::from(tcp).try_clone()?;
         socket.set_tcp_notsent_lowat(KERNEL_UNSENT_BYTES)?;
-        Ok(Self { socket, choice: Choice::default() })
+        Ok(Self {
+            socket,
+            choice: Choice::default(),
+        })
     }
 
     pub fn wrote(&mut self, bytes: usize, took: Duration) {
@@ -49,7 +52,12 @@ struct Choice {
 
 impl Choice {
     /// The algorithm to change to, if any.
-    fn after_a_write(&mut self, now: Instant, bytes: usize, took: Duration) -> Option<&'static [u8]> {
+    fn after_a_write(
+        &mut self,
+        now: Instant,
+        bytes: usize,
+        took: Duration,
+    ) -> Option<&'static [u8]> {
         if let Some((_, carried)) = self.span.take_if(|(began, _)| now >= *began + BUSY_SPAN) {
             self.busy = carried >= BUSY_BYTES;
         }
@@ -63,7 +71,11 @@ impl Choice {
             self.spell = Some((length, now + length));
         }
         let on_bbr = self.busy && self.spell.is_some_and(|(_, end)| now < end);
-        (std::mem::replace(&mut self.on_bbr, on_bbr) != on_bbr).then_some(if on_bbr { BBR } else { CUBIC })
+        (std::mem::replace(&mut self.on_bbr, on_bbr) != on_bbr).then_some(if on_bbr {
+            BBR
+        } else {
+            CUBIC
+        })
     }
 }
 
@@ -80,9 +92,20 @@ mod tests {
         let (mut choice, start) = (Choice::default(), Instant::now());
         choice.busy = busy.contains(&0);
         let write = |second| {
-            let bytes = if busy.contains(&second) { BUSY_BYTES } else { 4 };
-            let took = if slow.contains(&second) { SLOW_WRITE } else { SLOW_WRITE / 2 };
-            Some((second, choice.after_a_write(start + Duration::from_secs(second), bytes, took)?))
+            let bytes = if busy.contains(&second) {
+                BUSY_BYTES
+            } else {
+                4
+            };
+            let took = if slow.contains(&second) {
+                SLOW_WRITE
+            } else {
+                SLOW_WRITE / 2
+            };
+            Some((
+                second,
+                choice.after_a_write(start + Duration::from_secs(second), bytes, took)?,
+            ))
         };
         (0..200).filter_map(write).collect()
     }
@@ -96,10 +119,20 @@ mod tests {
     #[test]
     fn a_burst_gets_a_short_spell_of_bbr_and_a_lossy_path_ever_longer_ones() {
         assert_eq!(changes(&[]), []);
-        assert_eq!(changes(&[1, 2, 100]), [(1, BBR), (9, CUBIC), (100, BBR), (108, CUBIC)]);
+        assert_eq!(
+            changes(&[1, 2, 100]),
+            [(1, BBR), (9, CUBIC), (100, BBR), (108, CUBIC)]
+        );
         assert_eq!(
             changes(&[0, 10, 30]),
-            [(0, BBR), (8, CUBIC), (10, BBR), (26, CUBIC), (30, BBR), (62, CUBIC)]
+            [
+                (0, BBR),
+                (8, CUBIC),
+                (10, BBR),
+                (26, CUBIC),
+                (30, BBR),
+                (62, CUBIC)
+            ]
         );
     }
 }

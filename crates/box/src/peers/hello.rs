@@ -44,7 +44,9 @@ pub enum Hello {
 pub enum LinkError {
     #[error("{0}")]
     Io(#[from] io::Error),
-    #[error("the peer speaks version {0} and this box version {VERSION}; run the same release on both")]
+    #[error(
+        "the peer speaks version {0} and this box version {VERSION}; run the same release on both"
+    )]
     Version(u16),
     #[error("the chip {0} holds no seat in this fleet")]
     NoSeat(PublicKey),
@@ -74,10 +76,24 @@ impl Member {
         self.membership.tenure.seat
     }
 
-    pub async fn dial(&self, address: &str, seat: Seat, in_force: &InForce) -> Result<Stream, LinkError> {
+    pub async fn dial(
+        &self,
+        address: &str,
+        seat: Seat,
+        in_force: &InForce,
+    ) -> Result<Stream, LinkError> {
         let mut peer = self.tls.connect(address).await?;
-        let expect = |found| if found == seat { Ok(()) } else { Err(LinkError::OtherSeat(found)) };
-        in_force.charter.seat_of(&peer.chip).map_or(Ok(()), expect)?;
+        let expect = |found| {
+            if found == seat {
+                Ok(())
+            } else {
+                Err(LinkError::OtherSeat(found))
+            }
+        };
+        in_force
+            .charter
+            .seat_of(&peer.chip)
+            .map_or(Ok(()), expect)?;
         self.prove(&mut peer).await?;
         let Hello::Member(proof, tenure) = hear(&mut peer.stream).await? else {
             return Err(LinkError::Unexpected);
@@ -109,17 +125,27 @@ impl Member {
                 // A genuine chip is not enough, or an operator could buy one and ask for the secrets. Nor is a
                 // signed amendment, which retired custodians could show to a box with an old disk: only a
                 // committed one is ever in force.
-                let seat = in_force.charter.seat_of(&peer.chip).ok_or(LinkError::NoSeat(peer.chip))?;
+                let seat = in_force
+                    .charter
+                    .seat_of(&peer.chip)
+                    .ok_or(LinkError::NoSeat(peer.chip))?;
                 match (blank, &in_force.charter.tpm) {
                     (Hello::Unfounded, None) => {}
                     (Hello::Attested(evidence), Some(terms)) => {
-                        self.examine(&mut peer, &evidence, &terms.makers, in_force).await?;
+                        self.examine(&mut peer, &evidence, &terms.makers, in_force)
+                            .await?;
                     }
                     _ => return Err(LinkError::Unexpected),
                 }
-                let membership = Membership { tenure: in_force.tenure(seat), ..self.membership.clone() };
+                let membership = Membership {
+                    tenure: in_force.tenure(seat),
+                    ..self.membership.clone()
+                };
                 say(&mut peer, &Hello::Welcome(membership)).await?;
-                tracing::info!(seat, "gave the fleet's secrets to the chip that holds this seat");
+                tracing::info!(
+                    seat,
+                    "gave the fleet's secrets to the chip that holds this seat"
+                );
                 Ok(None)
             }
             _ => Err(LinkError::Unexpected),
@@ -139,12 +165,21 @@ impl Member {
             return Err(Unproven::OtherChip.into());
         }
         // An old disk may have brought back a release that this box's own TPM knows to be retired.
-        let anchored = self.tls.tpm.as_ref().and_then(|tpm| tpm.anchor()).map(|anchor| anchor.approved());
+        let anchored = self
+            .tls
+            .tpm
+            .as_ref()
+            .and_then(|tpm| tpm.anchor())
+            .map(|anchor| anchor.approved());
         let known = anchored.into_iter().chain(in_force.approvals());
-        let approved = known.max_by_key(|approved| approved.serial).ok_or(LinkError::Unexpected)?;
+        let approved = known
+            .max_by_key(|approved| approved.serial)
+            .ok_or(LinkError::Unexpected)?;
         let pending = evidence.check(makers, &approved.approvals)?;
         say(peer, &Hello::Challenge(pending.challenge.clone())).await?;
-        let Hello::Answer(answer) = hear(&mut peer.stream).await? else { return Err(LinkError::Unexpected) };
+        let Hello::Answer(answer) = hear(&mut peer.stream).await? else {
+            return Err(LinkError::Unexpected);
+        };
         pending.conclude(answer, Claim::Requesting(peer.channel))?;
         Ok(say(peer, &Hello::Approved(approved)).await?)
     }
@@ -178,29 +213,55 @@ pub async fn ask_to_join(tls: &ChipTls, address: &str) -> Result<Offer, LinkErro
         None => say(&mut peer, &Hello::Unfounded).await.map(|()| None)?,
         Some(tpm) => Some(attest(&mut peer, tpm).await?),
     };
-    let Hello::Welcome(membership) = hear(&mut peer.stream).await? else { return Err(LinkError::Unexpected) };
-    let Membership { charter, tenure, .. } = &membership;
+    let Hello::Welcome(membership) = hear(&mut peer.stream).await? else {
+        return Err(LinkError::Unexpected);
+    };
+    let Membership {
+        charter, tenure, ..
+    } = &membership;
     let seated = match charter.seat_of(&tls.chip) {
         // Seat 0 founds. If it took an offer, a false chip in the charter could choose the fleet's seed.
         Some(0) => false,
-        Some(seat) => *tenure == Tenure { seat, generation: 0 } && charter.seat_of(&peer.chip).is_some(),
+        Some(seat) => {
+            *tenure
+                == Tenure {
+                    seat,
+                    generation: 0,
+                }
+                && charter.seat_of(&peer.chip).is_some()
+        }
         // A new chip cannot tell a false fleet from the true one, but in a false one it would only be wasted.
         None => tenure.generation > 0 && charter.site_of(tenure.seat).is_some(),
     };
     let sound = charter.validate().is_ok() && membership.check_mark().is_ok();
     let our_kind = charter.tpm.is_some() == approved.is_some();
-    if sound && seated && our_kind { Ok(Offer { membership, approved }) } else { Err(LinkError::BadOffer) }
+    if sound && seated && our_kind {
+        Ok(Offer {
+            membership,
+            approved,
+        })
+    } else {
+        Err(LinkError::BadOffer)
+    }
 }
 
 async fn attest(peer: &mut Certified, tpm: &TpmHandle) -> Result<DatedApprovals, LinkError> {
-    say(peer, &Hello::Attested(tpm.evidence().ok_or(LinkError::Unexpected)?.clone().into())).await?;
+    say(
+        peer,
+        &Hello::Attested(tpm.evidence().ok_or(LinkError::Unexpected)?.clone().into()),
+    )
+    .await?;
     let Hello::Challenge(challenge) = hear(&mut peer.stream).await? else {
         return Err(LinkError::Unexpected);
     };
-    let answer = tpm.answer(challenge, Claim::Requesting(peer.channel)).await?;
+    let answer = tpm
+        .answer(challenge, Claim::Requesting(peer.channel))
+        .await?;
     say(peer, &Hello::Answer(answer)).await?;
     match hear(&mut peer.stream).await? {
-        Hello::Approved(it) if it.approvals.is_valid() && it.approvals.cover(tpm.measurement()) => Ok(it),
+        Hello::Approved(it) if it.approvals.is_valid() && it.approvals.cover(tpm.measurement()) => {
+            Ok(it)
+        }
         _ => Err(LinkError::BadOffer),
     }
 }

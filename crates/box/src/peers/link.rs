@@ -39,7 +39,9 @@ pub async fn send(
             buffer.extend([0, clock::unix_s()].map(u32::to_be_bytes).as_flattened());
             ping_due = now + PING_AFTER;
         }
-        while let Some(queued) = next.take_if(|queued| queued.due <= now && buffer.len() < WRITE_BYTES) {
+        while let Some(queued) =
+            next.take_if(|queued| queued.due <= now && buffer.len() < WRITE_BYTES)
+        {
             append(&mut buffer, &queued.frame);
             next = queue.try_recv().ok();
         }
@@ -57,7 +59,10 @@ fn append(buffer: &mut Vec<u8>, frame: &[u8]) {
 }
 
 /// Reads the next frame that is not a ping, and reports the time in each ping before it.
-pub async fn receive(stream: &mut (impl AsyncRead + Unpin), pinged: impl Fn(u32)) -> io::Result<Bytes> {
+pub async fn receive(
+    stream: &mut (impl AsyncRead + Unpin),
+    pinged: impl Fn(u32),
+) -> io::Result<Bytes> {
     let len = loop {
         match read_u32(stream).await? {
             0 => pinged(read_u32(stream).await?),
@@ -75,7 +80,9 @@ pub async fn receive(stream: &mut (impl AsyncRead + Unpin), pinged: impl Fn(u32)
 
 async fn read_u32(stream: &mut (impl AsyncRead + Unpin)) -> io::Result<u32> {
     let mut bytes = [0; 4];
-    fill(stream, &mut bytes).await.map(|()| u32::from_be_bytes(bytes))
+    fill(stream, &mut bytes)
+        .await
+        .map(|()| u32::from_be_bytes(bytes))
 }
 
 /// A large frame on a slow path may take any time, so long as bytes keep coming.
@@ -108,7 +115,9 @@ mod tests {
         let (outbox, mut far) = link(Duration::from_millis(40));
         let frames = [Bytes::from("a"), vec![7; MAX_FRAME].into(), "b".into()];
         let posted = Instant::now();
-        frames.iter().for_each(|frame| outbox.post(posted, frame.clone()).unwrap());
+        frames
+            .iter()
+            .for_each(|frame| outbox.post(posted, frame.clone()).unwrap());
         for frame in frames {
             assert!(receive(&mut far, drop).await.unwrap() == frame);
             assert!((39..=41).contains(&posted.elapsed().as_millis()));
@@ -118,16 +127,27 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn pings_keep_an_idle_link_up_and_silence_ends_it() {
         let (_outbox, mut far) = link(Duration::ZERO);
-        assert!(timeout(10 * PEER_SILENCE, receive(&mut far, drop)).await.is_err());
+        assert!(
+            timeout(10 * PEER_SILENCE, receive(&mut far, drop))
+                .await
+                .is_err()
+        );
         let (_near, mut silent) = tokio::io::duplex(1);
-        assert!(timeout(2 * PEER_SILENCE, receive(&mut silent, drop)).await.unwrap().is_err());
+        assert!(
+            timeout(2 * PEER_SILENCE, receive(&mut silent, drop))
+                .await
+                .unwrap()
+                .is_err()
+        );
     }
 
     #[test]
     fn a_peer_that_does_not_read_loses_frames_past_the_bound() {
         let (outbox, _queue) = Outbox::new(Duration::ZERO);
         let frame = Bytes::from(vec![0; 1 << 20]);
-        let taken = (0..100).filter(|_| outbox.post(Instant::now(), frame.clone()).is_ok()).count();
+        let taken = (0..100)
+            .filter(|_| outbox.post(Instant::now(), frame.clone()).is_ok())
+            .count();
         assert_eq!(taken, LINK_QUEUE_BYTES / frame.len() - 1);
     }
 

@@ -49,7 +49,12 @@ impl Peers {
         }
         tokio::spawn(peers.clone().miss_callers());
         let answer = move |tcp, place| peers.clone().answer(tcp, place);
-        tokio::spawn(ConnectionLimit::run(listener, HANDSHAKES, HANDSHAKE_PATIENCE, answer));
+        tokio::spawn(ConnectionLimit::run(
+            listener,
+            HANDSHAKES,
+            HANDSHAKE_PATIENCE,
+            answer,
+        ));
     }
 
     async fn keep_dialing(self: Arc<Self>, seat: Seat) {
@@ -78,7 +83,9 @@ impl Peers {
         loop {
             sleep(HANDSHAKE_PATIENCE).await;
             let linked = self.vault.call(Input::Links).await?;
-            let seats: Vec<Seat> = (0..self.member.seat()).filter(|seat| !linked.contains(seat)).collect();
+            let seats: Vec<Seat> = (0..self.member.seat())
+                .filter(|seat| !linked.contains(seat))
+                .collect();
             if !seats.is_empty() && seats != missed_before {
                 tracing::warn!(
                     ?seats,
@@ -91,7 +98,9 @@ impl Peers {
     }
 
     async fn answer(self: Arc<Self>, tcp: TcpStream, place: Place) {
-        let outcome = place.wait(self.member.answer(tcp, &self.vault.in_force())).await;
+        let outcome = place
+            .wait(self.member.answer(tcp, &self.vault.in_force()))
+            .await;
         drop(place);
         match outcome {
             Some(Ok(Some((seat, stream)))) => self.carry(seat, stream).await,
@@ -110,13 +119,23 @@ impl Peers {
     async fn carry(&self, seat: Seat, stream: tls::Stream) {
         let charter = &self.member.membership.charter;
         let same_site = charter.site_of(seat) == charter.site_of(self.member.seat());
-        let (delay, site) = if same_site { (Duration::ZERO, "same") } else { (self.site_delay, "other") };
+        let (delay, site) = if same_site {
+            (Duration::ZERO, "same")
+        } else {
+            (self.site_delay, "other")
+        };
         let (outbox, queue) = Outbox::new(delay);
-        let mut congestion = if same_site { None } else { Congestion::of(stream.get_ref().0.get_ref()).ok() };
+        let mut congestion = if same_site {
+            None
+        } else {
+            Congestion::of(stream.get_ref().0.get_ref()).ok()
+        };
         let sent = self.metrics.peer_bytes.of(site);
         let wrote = move |bytes, took| {
             sent.inc_by(bytes as u64);
-            congestion.iter_mut().for_each(|congestion| congestion.wrote(bytes, took));
+            congestion
+                .iter_mut()
+                .for_each(|congestion| congestion.wrote(bytes, took));
         };
         let (reader, writer) = tokio::io::split(stream);
         tracing::info!(seat, "linked");
@@ -135,9 +154,13 @@ impl Peers {
         mut reader: tokio::io::ReadHalf<tls::Stream>,
     ) -> io::Result<Infallible> {
         loop {
-            let frame =
-                link::receive(&mut reader, |unix_s| self.vault.admission.clock.heard(from, unix_s)).await?;
-            self.vault.tell(Input::Event(Event::Frame { from, frame })).await;
+            let frame = link::receive(&mut reader, |unix_s| {
+                self.vault.admission.clock.heard(from, unix_s)
+            })
+            .await?;
+            self.vault
+                .tell(Input::Event(Event::Frame { from, frame }))
+                .await;
         }
     }
 }
@@ -172,6 +195,10 @@ async fn hang_up(listener: &TcpListener) -> Infallible {
     }
 }
 
-async fn promptly<T>(handshake: impl Future<Output = Result<T, LinkError>>) -> Result<T, LinkError> {
-    timeout(HANDSHAKE_PATIENCE, handshake).await.map_err(io::Error::from)?
+async fn promptly<T>(
+    handshake: impl Future<Output = Result<T, LinkError>>,
+) -> Result<T, LinkError> {
+    timeout(HANDSHAKE_PATIENCE, handshake)
+        .await
+        .map_err(io::Error::from)?
 }

@@ -39,11 +39,17 @@ impl ChipTls {
     pub fn new(device: &Device) -> Result<Self, rustls::Error> {
         // The fleet's seed crosses these connections, so a recording must stay useless for good.
         let kx_groups = vec![aws_lc_rs::kx_group::X25519MLKEM768];
-        let provider = Arc::new(CryptoProvider { kx_groups, ..aws_lc_rs::default_provider() });
+        let provider = Arc::new(CryptoProvider {
+            kx_groups,
+            ..aws_lc_rs::default_provider()
+        });
         let mut factory = RootCertStore::empty();
         factory.add(device.factory_root.clone().into())?;
-        let verifier = WebPkiClientVerifier::builder_with_provider(factory.clone().into(), provider.clone());
-        let verifier = verifier.build().map_err(|error| rustls::Error::General(error.to_string()))?;
+        let verifier =
+            WebPkiClientVerifier::builder_with_provider(factory.clone().into(), provider.clone());
+        let verifier = verifier
+            .build()
+            .map_err(|error| rustls::Error::General(error.to_string()))?;
         let chain = vec![CertificateDer::from(device.certificate.clone())];
         let mut server = ServerConfig::builder_with_provider(provider.clone())
             .with_protocol_versions(&[&rustls::version::TLS13])?
@@ -70,21 +76,39 @@ impl ChipTls {
     pub async fn connect(&self, address: &str) -> io::Result<Certified> {
         let tcp = tokio::time::timeout(CONNECT_PATIENCE, sockets::connect(address)).await??;
         let name = ServerName::try_from(CHIP_NAME).map_err(io::Error::other)?;
-        let stream = self.connector.connect(name, BufReader::with_capacity(TLS_READ_BYTES, tcp)).await?;
+        let stream = self
+            .connector
+            .connect(name, BufReader::with_capacity(TLS_READ_BYTES, tcp))
+            .await?;
         let (chip, channel) = identify(stream.get_ref().1).map_err(io::Error::other)?;
-        Ok(Certified { stream: stream.into(), chip, channel })
+        Ok(Certified {
+            stream: stream.into(),
+            chip,
+            channel,
+        })
     }
 
     pub async fn accept(&self, tcp: TcpStream) -> io::Result<Certified> {
-        let stream = self.acceptor.accept(BufReader::with_capacity(TLS_READ_BYTES, tcp)).await?;
+        let stream = self
+            .acceptor
+            .accept(BufReader::with_capacity(TLS_READ_BYTES, tcp))
+            .await?;
         let (chip, channel) = identify(stream.get_ref().1).map_err(io::Error::other)?;
-        Ok(Certified { stream: stream.into(), chip, channel })
+        Ok(Certified {
+            stream: stream.into(),
+            chip,
+            channel,
+        })
     }
 }
 
-fn identify<Side>(session: &ConnectionCommon<Side>) -> Result<(PublicKey, [u8; 32]), rustls::Error> {
-    let leaf =
-        session.peer_certificates().and_then(<[_]>::first).ok_or(rustls::Error::NoCertificatesPresented)?;
+fn identify<Side>(
+    session: &ConnectionCommon<Side>,
+) -> Result<(PublicKey, [u8; 32]), rustls::Error> {
+    let leaf = session
+        .peer_certificates()
+        .and_then(<[_]>::first)
+        .ok_or(rustls::Error::NoCertificatesPresented)?;
     let chip = ed25519_key(&ParsedCertificate::try_from(leaf)?.subject_public_key_info());
     let channel = session.export_keying_material([0; 32], b"EXPORTER-hushvault-link", None)?;
     Ok((chip.ok_or(rustls::CertificateError::BadEncoding)?, channel))

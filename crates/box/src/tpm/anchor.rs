@@ -47,10 +47,14 @@ impl Anchor {
         approved: DatedApprovals,
     ) -> Result<Self, TpmError> {
         bus.with(|tpm| {
-            tpm.slots()?.iter().try_for_each(|slot| tpm.remove(slot.number))?;
+            tpm.slots()?
+                .iter()
+                .try_for_each(|slot| tpm.remove(slot.number))?;
             MarksFile::open(chip, &root, tpm.counter()?)?.update(|copy| copy.lost = false)?;
             let promises = hushvault_core::encode(&Promises { era: 0, approved });
-            COPIES.iter().try_for_each(|copy| tpm.write_promises(*copy, &key(&root), &promises, true))?;
+            COPIES
+                .iter()
+                .try_for_each(|copy| tpm.write_promises(*copy, &key(&root), &promises, true))?;
             // No other release gets the root until the counter has moved. In a fleet of the operator's own, it
             // could read this chip's identity key, and the wiped chip would then show up with that identity again.
             tpm.seal(0, running, &root)
@@ -70,8 +74,14 @@ impl Anchor {
             Ok((promises, tpm.counter()?))
         })?;
         let marks = MarksFile::open(chip, &root, count)?.into();
-        let anchor =
-            Self { bus, root, running, promises: promises.into(), marks, advanced: Instant::now().into() };
+        let anchor = Self {
+            bus,
+            root,
+            running,
+            promises: promises.into(),
+            marks,
+            advanced: Instant::now().into(),
+        };
         anchor.bus.with(|tpm| {
             // Twice, because an earlier run may have left a copy with the next count, which the operator kept.
             // And at every start, or restarts alone could put off the advance for ever.
@@ -84,7 +94,10 @@ impl Anchor {
 
     pub fn marks(&self) -> Marks {
         let era = lock(&self.promises).era;
-        Marks { era, logs: lock(&self.marks).current().logs }
+        Marks {
+            era,
+            logs: lock(&self.marks).current().logs,
+        }
     }
 
     pub fn has_lost_marks(&self) -> bool {
@@ -103,13 +116,17 @@ impl Anchor {
     pub fn raise(&self, marks: Marks) -> Result<(), TpmError> {
         // A TPM that hangs must not widen what an operator can undo.
         if self.since_advance() > LONGEST_PERIOD + LONGEST_PERIOD / 10 {
-            return Err(TpmError::Failed("its counter is overdue; reboot this machine".into()));
+            return Err(TpmError::Failed(
+                "its counter is overdue; reboot this machine".into(),
+            ));
         }
         if marks.era > lock(&self.promises).era {
-            self.bus.with(|tpm| self.promise(tpm, |promises| promises.era = marks.era))?;
+            self.bus
+                .with(|tpm| self.promise(tpm, |promises| promises.era = marks.era))?;
         }
-        lock(&self.marks)
-            .update(|copy| copy.logs = std::array::from_fn(|log| copy.logs[log].max(marks.logs[log])))
+        lock(&self.marks).update(|copy| {
+            copy.logs = std::array::from_fn(|log| copy.logs[log].max(marks.logs[log]))
+        })
     }
 
     /// After this, no copy of the marks from before the call is believed.
@@ -124,7 +141,12 @@ impl Anchor {
     /// incarnations helped to commit.
     pub fn regain_marks(&self, committed: [Position; LOGS]) -> Result<bool, TpmError> {
         let mut marks = lock(&self.marks);
-        let passed = marks.current().logs.iter().zip(committed).all(|(mark, committed)| *mark >= committed);
+        let passed = marks
+            .current()
+            .logs
+            .iter()
+            .zip(committed)
+            .all(|(mark, committed)| *mark >= committed);
         if passed {
             marks.update(|copy| copy.lost = false)?;
         }
@@ -151,11 +173,17 @@ impl Anchor {
         Ok(())
     }
 
-    fn promise(&self, tpm: &mut dyn Tpm, change: impl FnOnce(&mut Promises)) -> Result<(), TpmError> {
+    fn promise(
+        &self,
+        tpm: &mut dyn Tpm,
+        change: impl FnOnce(&mut Promises),
+    ) -> Result<(), TpmError> {
         let mut promises = lock(&self.promises).clone();
         change(&mut promises);
         let bytes = hushvault_core::encode(&promises);
-        COPIES.iter().try_for_each(|copy| tpm.write_promises(*copy, &key(&self.root), &bytes, false))?;
+        COPIES
+            .iter()
+            .try_for_each(|copy| tpm.write_promises(*copy, &key(&self.root), &bytes, false))?;
         *lock(&self.promises) = promises;
         Ok(())
     }
@@ -167,18 +195,33 @@ impl Anchor {
         let approvals = self.approved().approvals;
         let (mut slots, unwritten): (Vec<_>, Vec<_>) =
             tpm.slots()?.into_iter().partition(|slot| slot.written);
-        unwritten.iter().try_for_each(|slot| tpm.remove(slot.number))?;
+        unwritten
+            .iter()
+            .try_for_each(|slot| tpm.remove(slot.number))?;
         let mut free = (0..SLOTS).filter(|number| slots.iter().all(|slot| slot.number != *number));
         for release in approvals.releases.iter().map(|release| release.measurement) {
             if !slots.iter().any(|slot| slot.is_for(release)) {
-                tpm.seal(free.next().ok_or(TpmError::Disturbed("slots"))?, release, &self.root)?;
+                tpm.seal(
+                    free.next().ok_or(TpmError::Disturbed("slots"))?,
+                    release,
+                    &self.root,
+                )?;
             }
         }
-        slots.retain(|slot| !approvals.releases.iter().any(|release| slot.is_for(release.measurement)));
+        slots.retain(|slot| {
+            !approvals
+                .releases
+                .iter()
+                .any(|release| slot.is_for(release.measurement))
+        });
         // Ours goes last, or a power cut could leave another retired release's behind.
         slots.sort_by_key(|slot| slot.is_for(self.running));
         slots.iter().try_for_each(|slot| tpm.remove(slot.number))?;
-        if approvals.cover(self.running) { Ok(()) } else { Err(TpmError::Retired(self.running)) }
+        if approvals.cover(self.running) {
+            Ok(())
+        } else {
+            Err(TpmError::Retired(self.running))
+        }
     }
 }
 
@@ -191,13 +234,22 @@ fn mended_promises(tpm: &mut dyn Tpm, key: &[u8; 32]) -> Result<Option<Promises>
     let mut found = Vec::new();
     for copy in COPIES {
         found.push(
-            tpm.read_promises(copy, key)?.and_then(|bytes| postcard::from_bytes::<Promises>(&bytes).ok()),
+            tpm.read_promises(copy, key)?
+                .and_then(|bytes| postcard::from_bytes::<Promises>(&bytes).ok()),
         );
     }
-    let Some(latest) = found.iter().flatten().max_by_key(|one| (one.era, one.approved.serial)) else {
+    let Some(latest) = found
+        .iter()
+        .flatten()
+        .max_by_key(|one| (one.era, one.approved.serial))
+    else {
         return Ok(None);
     };
-    for (copy, old) in COPIES.into_iter().zip(&found).filter(|(_, old)| old.as_ref() != Some(latest)) {
+    for (copy, old) in COPIES
+        .into_iter()
+        .zip(&found)
+        .filter(|(_, old)| old.as_ref() != Some(latest))
+    {
         tpm.write_promises(copy, key, &hushvault_core::encode(latest), old.is_none())?;
     }
     Ok(Some(latest.clone()))

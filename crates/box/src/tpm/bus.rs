@@ -41,7 +41,9 @@ pub struct TpmConfig {
 
 impl TpmConfig {
     pub(super) fn period(&self) -> Duration {
-        self.advance_ms.map_or(LONGEST_PERIOD, |ms| Duration::from_millis(ms.max(10)).min(LONGEST_PERIOD))
+        self.advance_ms.map_or(LONGEST_PERIOD, |ms| {
+            Duration::from_millis(ms.max(10)).min(LONGEST_PERIOD)
+        })
     }
 }
 
@@ -64,8 +66,11 @@ pub(super) trait Tpm {
     /// Extends the register, so that until the next boot nobody can unseal the root or quote the release.
     fn cap(&mut self, running: Measurement) -> Result<(), TpmError>;
     /// Only this release can compute it, only on this TPM, and only until the TPM is cleared.
-    fn secret_of_release(&mut self, running: Measurement, salt: u64)
-    -> Result<Zeroizing<[u8; 32]>, TpmError>;
+    fn secret_of_release(
+        &mut self,
+        running: Measurement,
+        salt: u64,
+    ) -> Result<Zeroizing<[u8; 32]>, TpmError>;
 
     /// Makes the counter if it is missing. A new one starts above every counter that this TPM ever had.
     fn counter(&mut self) -> Result<u64, TpmError>;
@@ -80,7 +85,13 @@ pub(super) trait Tpm {
     /// `None` unless that copy exists, was written, and was made with this key.
     fn read_promises(&mut self, copy: u8, key: &[u8; 32]) -> Result<Option<Vec<u8>>, TpmError>;
     /// With `anew`, it first replaces whatever is in that copy's place.
-    fn write_promises(&mut self, copy: u8, key: &[u8; 32], bytes: &[u8], anew: bool) -> Result<(), TpmError>;
+    fn write_promises(
+        &mut self,
+        copy: u8,
+        key: &[u8; 32],
+        bytes: &[u8],
+        anew: bool,
+    ) -> Result<(), TpmError>;
 
     fn endorsement_certificate(&mut self) -> Result<Vec<u8>, TpmError>;
     fn quote(&mut self, about: &[u8; 32]) -> Result<Quote, TpmError>;
@@ -96,17 +107,30 @@ pub(super) struct Bus {
 
 impl Bus {
     pub fn new(config: TpmConfig) -> Self {
-        Self { config, turn: Mutex::new(()), writes: AtomicU64::new(0) }
+        Self {
+            config,
+            turn: Mutex::new(()),
+            writes: AtomicU64::new(0),
+        }
     }
 
-    pub fn with<T>(&self, work: impl FnOnce(&mut dyn Tpm) -> Result<T, TpmError>) -> Result<T, TpmError> {
+    pub fn with<T>(
+        &self,
+        work: impl FnOnce(&mut dyn Tpm) -> Result<T, TpmError>,
+    ) -> Result<T, TpmError> {
         let _turn = lock(&self.turn);
         work(&mut *self.connect()?)
     }
 
     /// For work that strangers can ask for, which must not queue without bound.
-    pub fn try_with<T>(&self, work: impl FnOnce(&mut dyn Tpm) -> Result<T, TpmError>) -> Result<T, TpmError> {
-        let _turn = self.turn.try_lock().map_err(|_| TpmError::Failed("it is busy; try again".into()))?;
+    pub fn try_with<T>(
+        &self,
+        work: impl FnOnce(&mut dyn Tpm) -> Result<T, TpmError>,
+    ) -> Result<T, TpmError> {
+        let _turn = self
+            .turn
+            .try_lock()
+            .map_err(|_| TpmError::Failed("it is busy; try again".into()))?;
         work(&mut *self.connect()?)
     }
 
@@ -116,7 +140,10 @@ impl Bus {
 
     fn connect(&self) -> Result<Box<dyn Tpm + '_>, TpmError> {
         #[cfg(feature = "tpm")]
-        return Ok(Box::new(super::esapi::Esapi::connect(&self.config.connection, &self.writes)?));
+        return Ok(Box::new(super::esapi::Esapi::connect(
+            &self.config.connection,
+            &self.writes,
+        )?));
         #[cfg(not(feature = "tpm"))]
         Err(TpmError::NotBuilt)
     }
@@ -134,5 +161,10 @@ pub fn extended(register: Measurement, event: &[u8]) -> Measurement {
 
 /// The digest of a policy that has one step, `TPM2_PolicyPCR` (TPM 2.0 Library, part 3, section 23.7).
 pub(super) fn policy(release: Measurement) -> [u8; 32] {
-    sha256(&[&[0; 32], &0x17f_u32.to_be_bytes(), &SELECTION, &sha256(&[&release.0])])
+    sha256(&[
+        &[0; 32],
+        &0x17f_u32.to_be_bytes(),
+        &SELECTION,
+        &sha256(&[&release.0]),
+    ])
 }

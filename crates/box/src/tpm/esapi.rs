@@ -9,16 +9,20 @@ use tss_esapi::abstraction::{AsymmetricAlgorithmSelection, ek};
 use tss_esapi::attributes::{
     NvIndexAttributes, NvIndexAttributesBuilder, ObjectAttributesBuilder, SessionAttributesBuilder,
 };
-use tss_esapi::constants::{CapabilityType, NvIndexType, PropertyTag, SessionType, Tss2ResponseCodeKind};
-use tss_esapi::handles::{AuthHandle, KeyHandle, NvIndexHandle, ObjectHandle, PcrHandle, SessionHandle};
+use tss_esapi::constants::{
+    CapabilityType, NvIndexType, PropertyTag, SessionType, Tss2ResponseCodeKind,
+};
+use tss_esapi::handles::{
+    AuthHandle, KeyHandle, NvIndexHandle, ObjectHandle, PcrHandle, SessionHandle,
+};
 use tss_esapi::interface_types::algorithm::{HashingAlgorithm::Sha256, PublicAlgorithm};
 use tss_esapi::interface_types::dynamic_handles::Persistent;
 use tss_esapi::interface_types::key_bits::RsaKeyBits;
 use tss_esapi::interface_types::resource_handles::{Hierarchy, NvAuth, Provision};
 use tss_esapi::interface_types::session_handles::AuthSession;
 use tss_esapi::structures::{
-    self, Auth, CapabilityData, DigestValues, KeyedHashScheme, NvPublic, PcrSelectionList, PcrSlot, Public,
-    PublicKeyedHashParameters, SignatureScheme, SymmetricDefinition,
+    self, Auth, CapabilityData, DigestValues, KeyedHashScheme, NvPublic, PcrSelectionList, PcrSlot,
+    Public, PublicKeyedHashParameters, SignatureScheme, SymmetricDefinition,
 };
 use tss_esapi::traits::{Marshall, UnMarshall};
 use tss_esapi::{Context, Error};
@@ -82,20 +86,30 @@ impl<'a> Esapi<'a> {
 
     fn start(&mut self, kind: SessionType, salt: Option<KeyHandle>) -> Result<AuthSession> {
         let cipher = SymmetricDefinition::AES_128_CFB;
-        self.plainly().start_auth_session(salt, None, None, kind, cipher, Sha256)?.ok_or_else(garbled)
+        self.plainly()
+            .start_auth_session(salt, None, None, kind, cipher, Sha256)?
+            .ok_or_else(garbled)
     }
 
     /// A session that encrypts what crosses the bus, against someone who listens there.
     fn private(&mut self) -> Result<Option<AuthSession>> {
         if self.private.is_none() {
-            let curve =
-                AsymmetricAlgorithmSelection::Ecc(tss_esapi::interface_types::ecc::EccCurve::NistP256);
-            let salt =
-                self.primary(Hierarchy::Null, ek::create_ek_public_from_default_template_2(curve, None)?)?.0;
+            let curve = AsymmetricAlgorithmSelection::Ecc(
+                tss_esapi::interface_types::ecc::EccCurve::NistP256,
+            );
+            let salt = self
+                .primary(
+                    Hierarchy::Null,
+                    ek::create_ek_public_from_default_template_2(curve, None)?,
+                )?
+                .0;
             let session = self.start(SessionType::Hmac, Some(salt))?;
-            let both = SessionAttributesBuilder::new().with_decrypt(true).with_encrypt(true);
+            let both = SessionAttributesBuilder::new()
+                .with_decrypt(true)
+                .with_encrypt(true);
             let (attributes, mask) = both.with_continue_session(true).build();
-            self.context.tr_sess_set_attributes(session, attributes, mask)?;
+            self.context
+                .tr_sess_set_attributes(session, attributes, mask)?;
             self.flush(salt)?;
             self.private = Some(session);
         }
@@ -109,18 +123,27 @@ impl<'a> Esapi<'a> {
         command: impl FnOnce(&mut Context) -> tss_esapi::Result<T>,
     ) -> Result<T> {
         let (private, session) = (self.private()?, self.start(SessionType::Policy, None)?);
-        self.plainly().policy_pcr(session.try_into()?, digest(sha256(&[&running.0]))?, register()?)?;
+        self.plainly().policy_pcr(
+            session.try_into()?,
+            digest(sha256(&[&running.0]))?,
+            register()?,
+        )?;
         let answer = command(self.under(Some(session), private))?;
         self.flush(SessionHandle::from(session)).map(|()| answer)
     }
 
     fn primary(&mut self, hierarchy: Hierarchy, template: Public) -> Result<(KeyHandle, Public)> {
-        let made = self.under(PASSWORD, None).create_primary(hierarchy, template, None, None, None, None)?;
+        let made = self
+            .under(PASSWORD, None)
+            .create_primary(hierarchy, template, None, None, None, None)?;
         Ok((made.key_handle, made.out_public))
     }
 
     fn attestation_key(&mut self) -> Result<(KeyHandle, Public)> {
-        self.primary(Hierarchy::Endorsement, Public::unmarshall(&[&ATTESTATION_KEY[..], &[0; 4]].concat())?)
+        self.primary(
+            Hierarchy::Endorsement,
+            Public::unmarshall(&[&ATTESTATION_KEY[..], &[0; 4]].concat())?,
+        )
     }
 
     fn flush(&mut self, handle: impl Into<ObjectHandle>) -> Result<()> {
@@ -130,15 +153,23 @@ impl<'a> Esapi<'a> {
     /// Those of `count` handles from `first` that exist.
     fn existing(&mut self, first: u32, count: u32) -> Result<Vec<u32>> {
         let (CapabilityData::Handles(found), _) =
-            self.plainly().get_capability(CapabilityType::Handles, first, count)?
+            self.plainly()
+                .get_capability(CapabilityType::Handles, first, count)?
         else {
             return Err(garbled());
         };
-        Ok(found.iter().map(|handle| u32::from(*handle)).filter(|handle| *handle < first + count).collect())
+        Ok(found
+            .iter()
+            .map(|handle| u32::from(*handle))
+            .filter(|handle| *handle < first + count)
+            .collect())
     }
 
     fn handle<T: From<ObjectHandle>>(&mut self, number: u32) -> Result<T> {
-        Ok(self.plainly().tr_from_tpm_public(number.try_into()?)?.into())
+        Ok(self
+            .plainly()
+            .tr_from_tpm_public(number.try_into()?)?
+            .into())
     }
 
     fn describe(&mut self, number: u32) -> Result<(NvIndexHandle, NvPublic)> {
@@ -160,20 +191,31 @@ impl<'a> Esapi<'a> {
             .with_index_attributes(attributes)
             .with_index_auth_policy(policy.try_into()?)
             .with_data_area_size(size);
-        let session = if key.is_some() { self.private()? } else { PASSWORD };
-        Ok(self.writing(session).nv_define_space(Provision::Owner, key, public.build()?)?)
+        let session = if key.is_some() {
+            self.private()?
+        } else {
+            PASSWORD
+        };
+        Ok(self
+            .writing(session)
+            .nv_define_space(Provision::Owner, key, public.build()?)?)
     }
 
     fn undefine(&mut self, number: u32) -> Result<()> {
         let index = self.handle(number)?;
-        Ok(self.writing(PASSWORD).nv_undefine_space(Provision::Owner, index)?)
+        Ok(self
+            .writing(PASSWORD)
+            .nv_undefine_space(Provision::Owner, index)?)
     }
 
     /// The index with whether it has a value. An ordinary index in its place could be set to any count.
     fn counter_index(&mut self) -> Result<(NvIndexHandle, bool)> {
         let ours = |written| {
             let owners = attributes().with_owner_read(true).with_owner_write(true);
-            owners.with_nv_index_type(NvIndexType::Counter).with_written(written).build()
+            owners
+                .with_nv_index_type(NvIndexType::Counter)
+                .with_written(written)
+                .build()
         };
         if self.existing(COUNTER, 1)?.is_empty() {
             return Ok((self.define(COUNTER, ours(false)?, 8, &[], None)?, false));
@@ -191,13 +233,22 @@ impl<'a> Esapi<'a> {
         if increment {
             self.writing(PASSWORD).nv_increment(NvAuth::Owner, index)?;
         }
-        Ok(u64::from_be_bytes(exactly(&self.under(PASSWORD, None).nv_read(NvAuth::Owner, index, 8, 0)?)?))
+        Ok(u64::from_be_bytes(exactly(
+            &self
+                .under(PASSWORD, None)
+                .nv_read(NvAuth::Owner, index, 8, 0)?,
+        )?))
     }
 }
 
 impl Tpm for Esapi<'_> {
     fn is_locked_out(&mut self) -> Result<bool> {
-        Ok(self.plainly().get_tpm_property(PropertyTag::Permanent)?.ok_or_else(garbled)? & IN_LOCKOUT != 0)
+        Ok(self
+            .plainly()
+            .get_tpm_property(PropertyTag::Permanent)?
+            .ok_or_else(garbled)?
+            & IN_LOCKOUT
+            != 0)
     }
 
     fn measurement(&mut self) -> Result<Measurement> {
@@ -208,7 +259,8 @@ impl Tpm for Esapi<'_> {
     fn cap(&mut self, running: Measurement) -> Result<()> {
         let mut event = DigestValues::new();
         event.set(Sha256, digest(sha256(&[CAP]))?);
-        self.under(PASSWORD, None).pcr_extend(PcrHandle::try_from(u32::from(PCR))?, event)?;
+        self.under(PASSWORD, None)
+            .pcr_extend(PcrHandle::try_from(u32::from(PCR))?, event)?;
         // Of two boxes that started at once, at most one sees this.
         if self.measurement()? == extended(running, CAP) {
             Ok(())
@@ -218,20 +270,35 @@ impl Tpm for Esapi<'_> {
     }
 
     /// A primary key follows from the owner's seed and its whole template. This one's policy is the only way to use it.
-    fn secret_of_release(&mut self, running: Measurement, salt: u64) -> Result<Zeroizing<[u8; 32]>> {
-        let fixed =
-            ObjectAttributesBuilder::new().with_fixed_tpm(true).with_fixed_parent(true).with_no_da(true);
-        let signing =
-            fixed.with_sensitive_data_origin(true).with_admin_with_policy(true).with_sign_encrypt(true);
+    fn secret_of_release(
+        &mut self,
+        running: Measurement,
+        salt: u64,
+    ) -> Result<Zeroizing<[u8; 32]>> {
+        let fixed = ObjectAttributesBuilder::new()
+            .with_fixed_tpm(true)
+            .with_fixed_parent(true)
+            .with_no_da(true);
+        let signing = fixed
+            .with_sensitive_data_origin(true)
+            .with_admin_with_policy(true)
+            .with_sign_encrypt(true);
         let template = Public::builder()
             .with_public_algorithm(PublicAlgorithm::KeyedHash)
             .with_name_hashing_algorithm(Sha256)
             .with_object_attributes(signing.build()?)
             .with_auth_policy(digest(policy(running))?)
-            .with_keyed_hash_parameters(PublicKeyedHashParameters::new(KeyedHashScheme::HMAC_SHA_256))
+            .with_keyed_hash_parameters(PublicKeyedHashParameters::new(
+                KeyedHashScheme::HMAC_SHA_256,
+            ))
             .with_keyed_hash_unique_identifier(Default::default());
-        let (key, salt) = (self.primary(Hierarchy::Owner, template.build()?)?.0, salt.to_be_bytes().to_vec());
-        let secret = self.as_release(running, |tpm| tpm.hmac(key.into(), salt.try_into()?, Sha256))?;
+        let (key, salt) = (
+            self.primary(Hierarchy::Owner, template.build()?)?.0,
+            salt.to_be_bytes().to_vec(),
+        );
+        let secret = self.as_release(running, |tpm| {
+            tpm.hmac(key.into(), salt.try_into()?, Sha256)
+        })?;
         self.flush(key)?;
         exactly(&secret).map(Zeroizing::new)
     }
@@ -250,24 +317,46 @@ impl Tpm for Esapi<'_> {
         let numbers = self.existing(FIRST_SLOT, SLOTS.into())?;
         let describe = |number: u32| {
             let public = self.describe(number)?.1;
-            let (policy, written) = (public.authorization_policy().to_vec(), public.attributes().written());
-            Ok(Slot { number: (number - FIRST_SLOT) as u8, policy, written })
+            let (policy, written) = (
+                public.authorization_policy().to_vec(),
+                public.attributes().written(),
+            );
+            Ok(Slot {
+                number: (number - FIRST_SLOT) as u8,
+                policy,
+                written,
+            })
         };
         numbers.into_iter().map(describe).collect()
     }
 
     fn seal(&mut self, slot: u8, release: Measurement, root: &Root) -> Result<()> {
-        let by_policy_alone = attributes().with_policy_read(true).with_owner_write(true).with_write_all(true);
-        let index =
-            self.define(FIRST_SLOT + u32::from(slot), by_policy_alone.build()?, 32, &policy(release), None)?;
+        let by_policy_alone = attributes()
+            .with_policy_read(true)
+            .with_owner_write(true)
+            .with_write_all(true);
+        let index = self.define(
+            FIRST_SLOT + u32::from(slot),
+            by_policy_alone.build()?,
+            32,
+            &policy(release),
+            None,
+        )?;
         let private = self.private()?;
-        Ok(self.writing(private).nv_write(NvAuth::Owner, index, root.expose()[..].try_into()?, 0)?)
+        Ok(self.writing(private).nv_write(
+            NvAuth::Owner,
+            index,
+            root.expose()[..].try_into()?,
+            0,
+        )?)
     }
 
     fn unseal(&mut self, slot: u8, running: Measurement) -> Result<Root> {
         let index = self.handle(FIRST_SLOT + u32::from(slot))?;
-        exactly(&self.as_release(running, |tpm| tpm.nv_read(NvAuth::NvIndex(index), index, 32, 0))?)
-            .map(Root::new)
+        exactly(&self.as_release(running, |tpm| {
+            tpm.nv_read(NvAuth::NvIndex(index), index, 32, 0)
+        })?)
+        .map(Root::new)
     }
 
     fn remove(&mut self, slot: u8) -> Result<()> {
@@ -275,10 +364,18 @@ impl Tpm for Esapi<'_> {
     }
 
     fn read_promises(&mut self, copy: u8, key: &[u8; 32]) -> Result<Option<Vec<u8>>> {
-        let Some(number) = self.existing(FIRST_PROMISES + u32::from(copy), 1)?.pop() else { return Ok(None) };
+        let Some(number) = self.existing(FIRST_PROMISES + u32::from(copy), 1)?.pop() else {
+            return Ok(None);
+        };
         let (index, private): (NvIndexHandle, _) = (self.handle(number)?, self.private()?);
-        self.context.tr_set_auth(index.into(), key[..].try_into()?)?;
-        match self.under(private, None).nv_read(NvAuth::NvIndex(index), index, PROMISES_BYTES as u16, 0) {
+        self.context
+            .tr_set_auth(index.into(), key[..].try_into()?)?;
+        match self.under(private, None).nv_read(
+            NvAuth::NvIndex(index),
+            index,
+            PROMISES_BYTES as u16,
+            0,
+        ) {
             Ok(bytes) => Ok(Some(bytes.to_vec())),
             Err(Error::Tss2Error(code))
                 if matches!(
@@ -295,26 +392,43 @@ impl Tpm for Esapi<'_> {
     fn write_promises(&mut self, copy: u8, key: &[u8; 32], bytes: &[u8], anew: bool) -> Result<()> {
         let (number, key) = (FIRST_PROMISES + u32::from(copy), Auth::try_from(&key[..])?);
         let index = if anew {
-            self.existing(number, 1)?.into_iter().try_for_each(|number| self.undefine(number))?;
-            let by_key_alone = attributes().with_auth_read(true).with_auth_write(true).with_write_all(true);
-            self.define(number, by_key_alone.build()?, PROMISES_BYTES, &[], Some(key.clone()))?
+            self.existing(number, 1)?
+                .into_iter()
+                .try_for_each(|number| self.undefine(number))?;
+            let by_key_alone = attributes()
+                .with_auth_read(true)
+                .with_auth_write(true)
+                .with_write_all(true);
+            self.define(
+                number,
+                by_key_alone.build()?,
+                PROMISES_BYTES,
+                &[],
+                Some(key.clone()),
+            )?
         } else {
             self.handle(number)?
         };
         let (mut padded, private) = (bytes.to_vec(), self.private()?);
         padded.resize(PROMISES_BYTES.max(bytes.len()), 0);
         self.context.tr_set_auth(index.into(), key)?;
-        Ok(self.writing(private).nv_write(NvAuth::NvIndex(index), index, padded.try_into()?, 0)?)
+        Ok(self
+            .writing(private)
+            .nv_write(NvAuth::NvIndex(index), index, padded.try_into()?, 0)?)
     }
 
     /// It also keeps the key at hand. Making it can take a real TPM far longer than a peer would wait.
     fn endorsement_certificate(&mut self) -> Result<Vec<u8>> {
         if self.existing(ENDORSEMENT_KEY, 1)?.is_empty() {
             let key = self
-                .primary(Hierarchy::Endorsement, ek::create_ek_public_from_default_template_2(RSA, None)?)?
+                .primary(
+                    Hierarchy::Endorsement,
+                    ek::create_ek_public_from_default_template_2(RSA, None)?,
+                )?
                 .0;
             let place = Persistent::Persistent(ENDORSEMENT_KEY.try_into()?);
-            self.writing(PASSWORD).evict_control(Provision::Owner, key.into(), place)?;
+            self.writing(PASSWORD)
+                .evict_control(Provision::Owner, key.into(), place)?;
             self.flush(key)?;
         }
         let mut der = ek::retrieve_ek_pubcert(self.plainly(), RSA)?;
@@ -329,9 +443,11 @@ impl Tpm for Esapi<'_> {
         let (key, public) = self.attestation_key()?;
         let about = about[..].try_into()?;
         let (attest, signature) =
-            self.under(PASSWORD, None).quote(key, about, SignatureScheme::Null, register()?)?;
+            self.under(PASSWORD, None)
+                .quote(key, about, SignatureScheme::Null, register()?)?;
         self.flush(key)?;
-        let (Public::Ecc { unique, .. }, structures::Signature::EcDsa(signature)) = (public, signature)
+        let (Public::Ecc { unique, .. }, structures::Signature::EcDsa(signature)) =
+            (public, signature)
         else {
             return Err(garbled());
         };
@@ -345,7 +461,10 @@ impl Tpm for Esapi<'_> {
     fn activate(&mut self, Challenge { credential, secret }: &Challenge) -> Result<Opened> {
         let (credential, secret) = (credential[..].try_into()?, secret[..].try_into()?);
         let (key, endorsement) = (self.attestation_key()?.0, self.handle(ENDORSEMENT_KEY)?);
-        let (session, hierarchy) = (self.start(SessionType::Policy, None)?, AuthHandle::Endorsement);
+        let (session, hierarchy) = (
+            self.start(SessionType::Policy, None)?,
+            AuthHandle::Endorsement,
+        );
         let (nonce, command, reference) = Default::default();
         self.under(PASSWORD, None).policy_secret(
             session.try_into()?,
@@ -355,8 +474,12 @@ impl Tpm for Esapi<'_> {
             reference,
             None,
         )?;
-        let answer =
-            self.under(PASSWORD, Some(session)).activate_credential(key, endorsement, credential, secret)?;
+        let answer = self.under(PASSWORD, Some(session)).activate_credential(
+            key,
+            endorsement,
+            credential,
+            secret,
+        )?;
         exactly(&answer).map(Opened)
     }
 }
@@ -367,7 +490,9 @@ fn attributes() -> NvIndexAttributesBuilder {
 }
 
 fn register() -> Result<PcrSelectionList> {
-    Ok(PcrSelectionList::builder().with_selection(Sha256, &[PcrSlot::try_from(1_u32 << PCR)?]).build()?)
+    Ok(PcrSelectionList::builder()
+        .with_selection(Sha256, &[PcrSlot::try_from(1_u32 << PCR)?])
+        .build()?)
 }
 
 fn digest(bytes: [u8; 32]) -> Result<structures::Digest> {

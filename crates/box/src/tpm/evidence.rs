@@ -31,8 +31,9 @@ use super::{TpmConfig, TpmError};
 /// sensitiveDataOrigin, userWithAuth, noDA, restricted and sign; no policy; ECDSA with SHA-256 on P-256.
 ///
 /// The verifier names the key from these bytes, so a key that could sign a forged quote opens no challenge.
-pub(super) const ATTESTATION_KEY: [u8; 20] =
-    [0, 0x23, 0, 0x0b, 0, 0x05, 0x04, 0x72, 0, 0, 0, 0x10, 0, 0x18, 0, 0x0b, 0, 0x03, 0, 0x10];
+pub(super) const ATTESTATION_KEY: [u8; 20] = [
+    0, 0x23, 0, 0x0b, 0, 0x05, 0x04, 0x72, 0, 0, 0, 0x10, 0, 0x18, 0, 0x0b, 0, 0x03, 0, 0x10,
+];
 
 /// `TPM_GENERATED_VALUE`, which a restricted key signs for nobody but the TPM, and `TPM_ST_ATTEST_QUOTE`.
 const QUOTE_HEAD: [u8; 6] = [0xff, b'T', b'C', b'G', 0x80, 0x18];
@@ -63,7 +64,10 @@ pub enum Claim {
 
 impl Claim {
     pub fn digest(&self, opened: &Opened) -> [u8; 32] {
-        blake3::derive_key("hushvault 1 witness", &hushvault_core::encode(&(self, opened)))
+        blake3::derive_key(
+            "hushvault 1 witness",
+            &hushvault_core::encode(&(self, opened)),
+        )
     }
 }
 
@@ -111,7 +115,9 @@ pub enum Unproven {
     OtherChip,
     #[error("the quote does not come from the TPM that the maker vouched for")]
     Answer,
-    #[error("the evidence is replayed or relayed, or the chip has joined a fleet since it was made")]
+    #[error(
+        "the evidence is replayed or relayed, or the chip has joined a fleet since it was made"
+    )]
     Witness,
 }
 
@@ -129,8 +135,14 @@ impl Pending {
         if self.expected != answer.opened.0 {
             return Err(Unproven::Answer);
         }
-        let is_witnessed = self.witness.signed(&claim.digest(&answer.opened), &answer.signature);
-        if is_witnessed { Ok(self.identity) } else { Err(Unproven::Witness) }
+        let is_witnessed = self
+            .witness
+            .signed(&claim.digest(&answer.opened), &answer.signature);
+        if is_witnessed {
+            Ok(self.identity)
+        } else {
+            Err(Unproven::Witness)
+        }
     }
 }
 
@@ -147,12 +159,20 @@ impl Evidence {
         let own = tpm.endorsement_certificate()?;
         let mut certificates = Vec::from_iter(config.certificate.is_none().then_some(own));
         for path in config.certificate.iter().chain(&config.intermediates) {
-            let read = CertificateDer::pem_file_iter(path).and_then(Iterator::collect::<Result<Vec<_>, _>>);
-            let read = read.map_err(|error| TpmError::Io(path.clone(), std::io::Error::other(error)))?;
+            let read = CertificateDer::pem_file_iter(path)
+                .and_then(Iterator::collect::<Result<Vec<_>, _>>);
+            let read =
+                read.map_err(|error| TpmError::Io(path.clone(), std::io::Error::other(error)))?;
             certificates.extend(read.iter().map(|certificate| certificate.to_vec()));
         }
         let quote = tpm.quote(&subject(&identity, &witness))?;
-        Ok(Self { identity, witness, measurement, certificates, quote })
+        Ok(Self {
+            identity,
+            witness,
+            measurement,
+            certificates,
+            quote,
+        })
     }
 
     /// `makers` are root certificates in PEM.
@@ -161,15 +181,26 @@ impl Evidence {
             return Err(Unproven::Release(self.measurement));
         }
         self.check_quote().ok_or(Unproven::Quote)?;
-        let endorsement = self.endorsement_key(makers).map_err(|error| Unproven::Maker(error.to_string()))?;
+        let endorsement = self
+            .endorsement_key(makers)
+            .map_err(|error| Unproven::Maker(error.to_string()))?;
         let secret = crate::random();
         let challenge = make_credential(&endorsement, &self.quote.key, &secret);
         let challenge = challenge.ok_or_else(|| Unproven::Maker("its key is not RSA".into()))?;
-        Ok(Pending { challenge, identity: self.identity, witness: self.witness, expected: secret.into() })
+        Ok(Pending {
+            challenge,
+            identity: self.identity,
+            witness: self.witness,
+            expected: secret.into(),
+        })
     }
 
     fn check_quote(&self) -> Option<()> {
-        let Quote { key, attest, signature } = &self.quote;
+        let Quote {
+            key,
+            attest,
+            signature,
+        } = &self.quote;
         let key = UnparsedPublicKey::new(&ECDSA_P256_SHA256_FIXED, [&[4][..], &key.0].concat());
         key.verify(attest, &signature.0).ok()?;
         let (signer, rest) = attest.strip_prefix(&QUOTE_HEAD)?.split_first_chunk()?;
@@ -182,21 +213,43 @@ impl Evidence {
 
     /// As a `SubjectPublicKeyInfo`.
     fn endorsement_key(&self, makers: &[String]) -> Result<Vec<u8>, webpki::Error> {
-        let roots: Vec<_> =
-            makers.iter().flat_map(|pem| CertificateDer::from_pem_slice(pem.as_bytes())).collect();
-        let roots: Vec<_> = roots.iter().flat_map(webpki::anchor_from_trusted_cert).collect();
-        let chain: Vec<_> = self.certificates.iter().map(|der| CertificateDer::from(&der[..])).collect();
+        let roots: Vec<_> = makers
+            .iter()
+            .flat_map(|pem| CertificateDer::from_pem_slice(pem.as_bytes()))
+            .collect();
+        let roots: Vec<_> = roots
+            .iter()
+            .flat_map(webpki::anchor_from_trusted_cert)
+            .collect();
+        let chain: Vec<_> = self
+            .certificates
+            .iter()
+            .map(|der| CertificateDer::from(&der[..]))
+            .collect();
         let (leaf, between) = chain.split_first().ok_or(webpki::Error::BadDer)?;
         let leaf = webpki::EndEntityCert::try_from(leaf)?;
-        let (algorithms, purpose) =
-            (webpki::ALL_VERIFICATION_ALGS, webpki::KeyUsage::required_if_present(ENDORSEMENT));
-        leaf.verify_for_usage(algorithms, &roots, between, UnixTime::now(), purpose, None, None)?;
+        let (algorithms, purpose) = (
+            webpki::ALL_VERIFICATION_ALGS,
+            webpki::KeyUsage::required_if_present(ENDORSEMENT),
+        );
+        leaf.verify_for_usage(
+            algorithms,
+            &roots,
+            between,
+            UnixTime::now(),
+            purpose,
+            None,
+            None,
+        )?;
         Ok(leaf.subject_public_key_info().to_vec())
     }
 }
 
 fn subject(identity: &PublicKey, witness: &PublicKey) -> [u8; 32] {
-    blake3::derive_key("hushvault 1 quoted identity", &[identity.0, witness.0].concat())
+    blake3::derive_key(
+        "hushvault 1 quoted identity",
+        &[identity.0, witness.0].concat(),
+    )
 }
 
 /// A `TPM2B`.
@@ -205,23 +258,52 @@ fn sized(bytes: &[u8]) -> Vec<u8> {
 }
 
 /// TPM 2.0 Library, part 1, section 24, for the standard RSA endorsement key.
-fn make_credential(endorsement: &[u8], key: &AttestationKey, secret: &[u8; 32]) -> Option<Challenge> {
+fn make_credential(
+    endorsement: &[u8],
+    key: &AttestationKey,
+    secret: &[u8; 32],
+) -> Option<Challenge> {
     let (x, y) = key.0.split_at(32);
-    let name = [&[0, 0x0b][..], &sha256(&[&ATTESTATION_KEY, &sized(x), &sized(y)])].concat();
+    let name = [
+        &[0, 0x0b][..],
+        &sha256(&[&ATTESTATION_KEY, &sized(x), &sized(y)]),
+    ]
+    .concat();
     let seed: [u8; 32] = crate::random();
     // KDFa, of which one block is enough.
     let derive = |label: &[u8], context: &[u8], bits: u32| {
-        let input = [&1_u32.to_be_bytes()[..], label, context, &bits.to_be_bytes()].concat();
+        let input = [
+            &1_u32.to_be_bytes()[..],
+            label,
+            context,
+            &bits.to_be_bytes(),
+        ]
+        .concat();
         hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, &seed), &input)
     };
-    let cipher = UnboundCipherKey::new(&AES_128, &derive(b"STORAGE\0", &name, 128).as_ref()[..16]).ok()?;
+    let cipher =
+        UnboundCipherKey::new(&AES_128, &derive(b"STORAGE\0", &name, 128).as_ref()[..16]).ok()?;
     let (mut hidden, zero_iv) = (sized(secret), EncryptionContext::Iv128([0; 16].into()));
-    EncryptingKey::cfb128(cipher).ok()?.less_safe_encrypt(&mut hidden, zero_iv).ok()?;
+    EncryptingKey::cfb128(cipher)
+        .ok()?
+        .less_safe_encrypt(&mut hidden, zero_iv)
+        .ok()?;
     let integrity = hmac::Key::new(hmac::HMAC_SHA256, derive(b"INTEGRITY\0", &[], 256).as_ref());
     let tag = hmac::sign(&integrity, &[&hidden[..], &name].concat());
 
-    let endorsement = OaepPublicEncryptingKey::new(PublicEncryptingKey::from_der(endorsement).ok()?).ok()?;
+    let endorsement =
+        OaepPublicEncryptingKey::new(PublicEncryptingKey::from_der(endorsement).ok()?).ok()?;
     let mut room = vec![0; endorsement.ciphertext_size()];
-    let wrapped = endorsement.encrypt(&OAEP_SHA256_MGF1SHA256, &seed, &mut room, Some(b"IDENTITY\0")).ok()?;
-    Some(Challenge { credential: [sized(tag.as_ref()), hidden].concat(), secret: wrapped.to_vec() })
+    let wrapped = endorsement
+        .encrypt(
+            &OAEP_SHA256_MGF1SHA256,
+            &seed,
+            &mut room,
+            Some(b"IDENTITY\0"),
+        )
+        .ok()?;
+    Some(Challenge {
+        credential: [sized(tag.as_ref()), hidden].concat(),
+        secret: wrapped.to_vec(),
+    })
 }

@@ -13,8 +13,12 @@ use crate::tuning::TPM_GLANCE;
 
 /// Ends only when the box must stop: its TPM has failed, or its release is retired. Without a TPM it never does.
 pub async fn keep(tpm: Option<Arc<TpmHandle>>, vault: &VaultHandle, writes: &Counter) -> TpmError {
-    let Some(tpm) = tpm else { return std::future::pending().await };
-    let Some(anchor) = tpm.anchor() else { return std::future::pending().await };
+    let Some(tpm) = tpm else {
+        return std::future::pending().await;
+    };
+    let Some(anchor) = tpm.anchor() else {
+        return std::future::pending().await;
+    };
     let count_writes = async {
         loop {
             writes.inc_by(tpm.writes() - writes.get());
@@ -41,13 +45,23 @@ async fn advance(tpm: &Arc<TpmHandle>, anchor: &Anchor) -> Result<Infallible, Tp
     }
 }
 
-async fn follow(tpm: &Arc<TpmHandle>, anchor: &Anchor, vault: &VaultHandle) -> Result<Infallible, TpmError> {
+async fn follow(
+    tpm: &Arc<TpmHandle>,
+    anchor: &Anchor,
+    vault: &VaultHandle,
+) -> Result<Infallible, TpmError> {
     loop {
-        if let Some(next) = vault.in_force().approvals().filter(|next| next.serial > anchor.approved().serial)
+        if let Some(next) = vault
+            .in_force()
+            .approvals()
+            .filter(|next| next.serial > anchor.approved().serial)
         {
             let serial = next.serial;
             aside(tpm, |anchor| anchor.approve(next)).await?;
-            tracing::info!(serial, "the TPM now unseals for the releases of this amendment, and no others");
+            tracing::info!(
+                serial,
+                "the TPM now unseals for the releases of this amendment, and no others"
+            );
         }
         sleep(TPM_GLANCE).await;
     }
@@ -55,7 +69,11 @@ async fn follow(tpm: &Arc<TpmHandle>, anchor: &Anchor, vault: &VaultHandle) -> R
 
 /// A box is ready only after a commit has seated this incarnation, and so unseated the earlier ones. Whatever
 /// they helped to commit comes before that.
-async fn regain(tpm: &Arc<TpmHandle>, anchor: &Anchor, vault: &VaultHandle) -> Result<(), TpmError> {
+async fn regain(
+    tpm: &Arc<TpmHandle>,
+    anchor: &Anchor,
+    vault: &VaultHandle,
+) -> Result<(), TpmError> {
     if !anchor.has_lost_marks() {
         return Ok(());
     }
@@ -65,8 +83,16 @@ async fn regain(tpm: &Arc<TpmHandle>, anchor: &Anchor, vault: &VaultHandle) -> R
     let mut committed = None;
     loop {
         if committed.is_none() {
-            let status = vault.call(Input::Status).await.filter(|status| status.ready);
-            committed = status.map(|it| it.logs.map(|log| Position { term: log.term, index: log.committed }));
+            let status = vault
+                .call(Input::Status)
+                .await
+                .filter(|status| status.ready);
+            committed = status.map(|it| {
+                it.logs.map(|log| Position {
+                    term: log.term,
+                    index: log.committed,
+                })
+            });
         }
         if let Some(committed) = committed
             && aside(tpm, move |anchor| anchor.regain_marks(committed)).await?
@@ -83,6 +109,8 @@ async fn aside<T: Send + 'static>(
     work: impl FnOnce(&Anchor) -> Result<T, TpmError> + Send + 'static,
 ) -> Result<T, TpmError> {
     let tpm = tpm.clone();
-    let done = tokio::task::spawn_blocking(move || work(tpm.anchor().expect("only a member is kept")));
-    done.await.map_err(|error| TpmError::Failed(error.to_string()))?
+    let done =
+        tokio::task::spawn_blocking(move || work(tpm.anchor().expect("only a member is kept")));
+    done.await
+        .map_err(|error| TpmError::Failed(error.to_string()))?
 }

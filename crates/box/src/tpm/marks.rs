@@ -40,12 +40,28 @@ impl MarksFile {
     pub fn open(chip: &Path, root: &Root, count: u64) -> Result<Self, TpmError> {
         let path = chip.with_added_extension("marks");
         let mut options = OpenOptions::new();
-        let file = options.read(true).write(true).create(true).mode(0o600).open(&path);
+        let file = options
+            .read(true)
+            .write(true)
+            .create(true)
+            .mode(0o600)
+            .open(&path);
         let file = file.and_then(|file| sync_folder(&path).map(|()| file));
         let file = file.map_err(|error| TpmError::Io(path.clone(), error))?;
-        let lost = MarksCopy { count, lost: true, ..MarksCopy::default() };
-        let mut marks = Self { path, file, key: root.derive("hushvault 1 tpm marks"), current: lost };
-        let copies = [0, SLOT].into_iter().filter_map(|offset| marks.read(offset));
+        let lost = MarksCopy {
+            count,
+            lost: true,
+            ..MarksCopy::default()
+        };
+        let mut marks = Self {
+            path,
+            file,
+            key: root.derive("hushvault 1 tpm marks"),
+            current: lost,
+        };
+        let copies = [0, SLOT]
+            .into_iter()
+            .filter_map(|offset| marks.read(offset));
         let believed = copies.filter(|copy| matches!(copy.count.checked_sub(count), Some(0 | 1)));
         marks.current = believed.max_by_key(|copy| copy.writes).unwrap_or(lost);
         Ok(marks)
@@ -57,18 +73,27 @@ impl MarksFile {
 
     /// Durable when it returns.
     pub fn update(&mut self, change: impl FnOnce(&mut MarksCopy)) -> Result<(), TpmError> {
-        let mut copy = MarksCopy { writes: self.current.writes + 1, ..self.current };
+        let mut copy = MarksCopy {
+            writes: self.current.writes + 1,
+            ..self.current
+        };
         change(&mut copy);
-        self.write(&copy).map_err(|error| TpmError::Io(self.path.clone(), error))?;
+        self.write(&copy)
+            .map_err(|error| TpmError::Io(self.path.clone(), error))?;
         self.current = copy;
         Ok(())
     }
 
     fn write(&self, copy: &MarksCopy) -> io::Result<()> {
         let body = hushvault_core::encode(copy);
-        let bytes =
-            [&blake3::keyed_hash(&self.key, &body).as_bytes()[..], &[body.len() as u8], &body].concat();
-        self.file.write_all_at(&bytes, copy.writes % 2 * SLOT as u64)?;
+        let bytes = [
+            &blake3::keyed_hash(&self.key, &body).as_bytes()[..],
+            &[body.len() as u8],
+            &body,
+        ]
+        .concat();
+        self.file
+            .write_all_at(&bytes, copy.writes % 2 * SLOT as u64)?;
         self.file.sync_data()
     }
 

@@ -57,9 +57,13 @@ impl Root {
 pub enum TpmError {
     #[error("this program was built without TPM support; build it with `--features tpm`")]
     NotBuilt,
-    #[error("no TPM answers at `{0}`; check `tpm.connection`, and that the firmware has the TPM switched on")]
+    #[error(
+        "no TPM answers at `{0}`; check `tpm.connection`, and that the firmware has the TPM switched on"
+    )]
     Missing(String),
-    #[error("the TPM is locked out after failed authorizations; find out who tried, then reset its lockout")]
+    #[error(
+        "the TPM is locked out after failed authorizations; find out who tried, then reset its lockout"
+    )]
     LockedOut,
     #[error(
         "the TPM no longer holds this chip: it was cleared, or is another machine's. If it is gone for good, \
@@ -120,18 +124,38 @@ impl TpmChip {
         let (measurement, found) = bus.with(|tpm| {
             let measurement = tpm.measurement()?;
             let found = look(tpm, path, config, measurement);
-            tpm.cap(measurement).and(found).map(|found| (measurement, found))
+            tpm.cap(measurement)
+                .and(found)
+                .map(|found| (measurement, found))
         })?;
         let (device, membership, evidence, anchor) = match found {
-            Found::Blank(device, evidence, witness) => (*device, None, Some((*evidence, witness)), None),
+            Found::Blank(device, evidence, witness) => {
+                (*device, None, Some((*evidence, witness)), None)
+            }
             Found::Member(root) => {
-                let (device, membership) = read(path, &root).ok_or_else(|| TpmError::Damaged(path.into()))?;
-                (device, Some(membership), None, Some(Anchor::resume(bus.clone(), path, root, measurement)?))
+                let (device, membership) =
+                    read(path, &root).ok_or_else(|| TpmError::Damaged(path.into()))?;
+                (
+                    device,
+                    Some(membership),
+                    None,
+                    Some(Anchor::resume(bus.clone(), path, root, measurement)?),
+                )
             }
         };
         let anchor = anchor.map(Into::into).unwrap_or_default();
-        let handle = Arc::new(TpmHandle { bus, path: path.into(), measurement, evidence, anchor });
-        Ok(Self { device, membership, handle })
+        let handle = Arc::new(TpmHandle {
+            bus,
+            path: path.into(),
+            measurement,
+            evidence,
+            anchor,
+        });
+        Ok(Self {
+            device,
+            membership,
+            handle,
+        })
     }
 
     pub fn handle(&self) -> &Arc<TpmHandle> {
@@ -147,18 +171,38 @@ impl TpmChip {
     }
 
     /// The chip must be blank, and `approvals` must cover this release. A power cut leaves it blank or a member.
-    pub fn join(&mut self, membership: Membership, approvals: DatedApprovals) -> Result<(), TpmError> {
-        let TpmHandle { bus, path, measurement, anchor, .. } = &*self.handle;
+    pub fn join(
+        &mut self,
+        membership: Membership,
+        approvals: DatedApprovals,
+    ) -> Result<(), TpmError> {
+        let TpmHandle {
+            bus,
+            path,
+            measurement,
+            anchor,
+            ..
+        } = &*self.handle;
         assert!(self.membership.is_none(), "a chip joins one fleet, once");
         let root = Root::new(crate::random());
         write(path, &root, &self.device, &membership)?;
-        anchor.set(Anchor::begin(bus.clone(), path, root, *measurement, approvals)?).ok();
+        anchor
+            .set(Anchor::begin(
+                bus.clone(),
+                path,
+                root,
+                *measurement,
+                approvals,
+            )?)
+            .ok();
         self.membership = Some(membership);
         Ok(())
     }
 
     fn anchor(&self) -> &Anchor {
-        self.handle.anchor().expect("only a member's journal asks for marks")
+        self.handle
+            .anchor()
+            .expect("only a member's journal asks for marks")
     }
 }
 
@@ -202,11 +246,21 @@ impl TpmHandle {
     /// The caller answers for the truth of a `Claim::Founded`.
     pub async fn answer(&self, challenge: Challenge, claim: Claim) -> Result<Answer, TpmError> {
         let is_true = matches!(claim, Claim::Founded(_)) || self.anchor().is_none();
-        let (_, witness) = self.evidence.as_ref().filter(|_| is_true).ok_or(TpmError::NotBlank)?;
+        let (_, witness) = self
+            .evidence
+            .as_ref()
+            .filter(|_| is_true)
+            .ok_or(TpmError::NotBlank)?;
         let bus = self.bus.clone();
-        let opened = tokio::task::spawn_blocking(move || bus.try_with(|tpm| tpm.activate(&challenge)));
-        let opened = opened.await.map_err(|error| TpmError::Failed(error.to_string()))??;
-        Ok(Answer { opened, signature: witness.sign(&claim.digest(&opened)) })
+        let opened =
+            tokio::task::spawn_blocking(move || bus.try_with(|tpm| tpm.activate(&challenge)));
+        let opened = opened
+            .await
+            .map_err(|error| TpmError::Failed(error.to_string()))??;
+        Ok(Answer {
+            opened,
+            signature: witness.sign(&claim.digest(&opened)),
+        })
     }
 
     /// How often this process has written the TPM's non-volatile memory, which wears out.
@@ -220,9 +274,10 @@ pub(crate) fn can_found(tpm: Option<&TpmHandle>, charter: &Charter) -> Result<()
     match (tpm, &charter.tpm) {
         (None, None) => Ok(()),
         (Some(tpm), Some(terms)) if terms.approvals.cover(tpm.measurement) => Ok(()),
-        (Some(tpm), Some(_)) => {
-            Err(format!("the charter does not approve this release, {}", tpm.measurement))
-        }
+        (Some(tpm), Some(_)) => Err(format!(
+            "the charter does not approve this release, {}",
+            tpm.measurement
+        )),
         _ => Err("the charter is for another kind of chip than this box has".into()),
     }
 }
@@ -230,9 +285,9 @@ pub(crate) fn can_found(tpm: Option<&TpmHandle>, charter: &Charter) -> Result<()
 /// An amendment must come through a box whose release it keeps. So some box is known to run what is left.
 pub(crate) fn can_amend(tpm: Option<&TpmHandle>, amendment: &Amendment) -> Result<(), String> {
     match (tpm, &amendment.change) {
-        (Some(tpm), Provision::Releases(approvals)) if !approvals.cover(tpm.measurement) => {
-            Err("the amendment retires the release that this box runs; upgrade the boxes first".into())
-        }
+        (Some(tpm), Provision::Releases(approvals)) if !approvals.cover(tpm.measurement) => Err(
+            "the amendment retires the release that this box runs; upgrade the boxes first".into(),
+        ),
         _ => Ok(()),
     }
 }
@@ -243,13 +298,25 @@ enum Found {
 }
 
 /// All that needs the release's measurement to be in the TPM's register.
-fn look(tpm: &mut dyn Tpm, path: &Path, config: &TpmConfig, running: Measurement) -> Result<Found, TpmError> {
+fn look(
+    tpm: &mut dyn Tpm,
+    path: &Path,
+    config: &TpmConfig,
+    running: Measurement,
+) -> Result<Found, TpmError> {
     if tpm.is_locked_out()? {
         return Err(TpmError::LockedOut);
     }
-    let slots: Vec<_> = tpm.slots()?.into_iter().filter(|slot| slot.written).collect();
+    let slots: Vec<_> = tpm
+        .slots()?
+        .into_iter()
+        .filter(|slot| slot.written)
+        .collect();
     if !slots.is_empty() {
-        let ours = slots.iter().find(|slot| slot.is_for(running)).ok_or(TpmError::NotApproved(running))?;
+        let ours = slots
+            .iter()
+            .find(|slot| slot.is_for(running))
+            .ok_or(TpmError::NotApproved(running))?;
         return Ok(Found::Member(tpm.unseal(ours.number, running)?));
     }
     // Joining advances the counter, which never goes back. So an operator who wipes a member's slots gets a new
@@ -281,7 +348,10 @@ fn device(key: SigningKey) -> Device {
 /// A root seals one file, once, so the nonce can be fixed.
 fn cipher(root: &Root) -> (LessSafeKey, Nonce) {
     let key = UnboundKey::new(&AES_256_GCM_SIV, &*root.derive("hushvault 1 tpm chip file"));
-    (LessSafeKey::new(key.expect("the key has 32 bytes")), Nonce::assume_unique_for_key([0; 12]))
+    (
+        LessSafeKey::new(key.expect("the key has 32 bytes")),
+        Nonce::assume_unique_for_key([0; 12]),
+    )
 }
 
 fn stored(path: &Path) -> Option<Stored> {
@@ -293,11 +363,22 @@ fn read(path: &Path, root: &Root) -> Option<(Device, Membership)> {
     postcard::from_bytes(key.open_in_place(nonce, Aad::empty(), &mut sealed).ok()?).ok()
 }
 
-fn write(path: &Path, root: &Root, device: &Device, membership: &Membership) -> Result<(), TpmError> {
+fn write(
+    path: &Path,
+    root: &Root,
+    device: &Device,
+    membership: &Membership,
+) -> Result<(), TpmError> {
     let (mut text, (key, nonce)) = (encode_secret(&(device, membership)), cipher(root));
-    let tag = key.seal_in_place_separate_tag(nonce, Aad::empty(), &mut text).expect("a charter is small");
+    let tag = key
+        .seal_in_place_separate_tag(nonce, Aad::empty(), &mut text)
+        .expect("a charter is small");
     let sealed = [&text, tag.as_ref()].concat();
-    let stored = Stored { format: OurFormat::default(), identity: device.key.public(), sealed };
+    let stored = Stored {
+        format: OurFormat::default(),
+        identity: device.key.public(),
+        sealed,
+    };
     // Only an unfinished join can have left one.
     fs::remove_file(path).ok();
     create_private(path, &pack(&stored)).map_err(|error| TpmError::Io(path.into(), error))

@@ -15,11 +15,18 @@ fn check_text(text: &str) -> anyhow::Result<Findings> {
 }
 
 fn text_of(lines: &[Line]) -> String {
-    lines.iter().map(|line| serde_json::to_string(line).unwrap() + "\n").collect()
+    lines
+        .iter()
+        .map(|line| serde_json::to_string(line).unwrap() + "\n")
+        .collect()
 }
 
 fn locked_from_nowhere(account: usize) -> Line {
-    Line::Status(Call { account: format!("ghost-{account}"), result: Got::Locked, ..Call::default() })
+    Line::Status(Call {
+        account: format!("ghost-{account}"),
+        result: Got::Locked,
+        ..Call::default()
+    })
 }
 
 #[test]
@@ -35,12 +42,18 @@ fn a_file_of_many_chunks_has_the_same_findings_as_its_lines() {
         changes: 0.0,
         resets: 0.0,
     };
-    let mut lines: Vec<_> =
-        (0..2_000).flat_map(|n| model::history(rng, &format!("person-{n}"), shape)).collect();
-    lines.extend((0..20).map(locked_from_nowhere).chain([Line::Clock { slack_us: shape.slack }]));
+    let mut lines: Vec<_> = (0..2_000)
+        .flat_map(|n| model::history(rng, &format!("person-{n}"), shape))
+        .collect();
+    lines.extend((0..20).map(locked_from_nowhere).chain([Line::Clock {
+        slack_us: shape.slack,
+    }]));
     lines.shuffle(rng);
     let findings = check_text(&text_of(&lines)).unwrap();
-    assert_eq!((findings.calls, findings.accounts, findings.violations.len()), (40_020, 2_020, 20));
+    assert_eq!(
+        (findings.calls, findings.accounts, findings.violations.len()),
+        (40_020, 2_020, 20)
+    );
     assert_eq!(findings, check::lines(lines));
 }
 
@@ -48,7 +61,13 @@ fn a_file_of_many_chunks_has_the_same_findings_as_its_lines() {
 fn all_violations_are_counted_and_a_hundred_of_each_rule_are_listed() {
     let lines: Vec<_> = (0..500).map(locked_from_nowhere).collect();
     for findings in [check_text(&text_of(&lines)).unwrap(), check::lines(lines)] {
-        assert_eq!((findings.broken[&Rule::OneEnrollmentWins], findings.violations.len()), (500, 100));
+        assert_eq!(
+            (
+                findings.broken[&Rule::OneEnrollmentWins],
+                findings.violations.len()
+            ),
+            (500, 100)
+        );
     }
 }
 
@@ -61,5 +80,8 @@ fn a_line_that_was_cut_short_is_named() {
 
 #[test]
 fn an_empty_file_fails() {
-    assert_eq!(check_text("\n").unwrap().violations[0].rule, Rule::WellFormed);
+    assert_eq!(
+        check_text("\n").unwrap().violations[0].rule,
+        Rule::WellFormed
+    );
 }

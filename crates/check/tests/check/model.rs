@@ -33,17 +33,23 @@ impl Spec {
             (Line::Enroll(_), Some(_)) => (Got::Exists, None),
             (_, None) => (Got::NoAccount, None),
             _ if left == 0 => (Got::Locked, None),
-            (Line::Recover(call), Some((password, key))) if call.password.as_ref() == Some(password) => {
+            (Line::Recover(call), Some((password, key)))
+                if call.password.as_ref() == Some(password) =>
+            {
                 call.key = Some(key.clone());
                 (Got::Key, Some(left))
             }
-            (Line::Change(call), Some((password, key))) if call.password.as_ref() == Some(password) => {
+            (Line::Change(call), Some((password, key)))
+                if call.password.as_ref() == Some(password) =>
+            {
                 let password = call.new_password.as_ref().unwrap_or(password).clone();
                 self.record = Some((password, call.key.as_ref().unwrap_or(key).clone()));
                 self.version += 1;
                 (Got::Changed, None)
             }
-            (Line::Erase(call), Some((password, _))) if call.password.as_ref() == Some(password) => {
+            (Line::Erase(call), Some((password, _)))
+                if call.password.as_ref() == Some(password) =>
+            {
                 self.record = None;
                 self.version += 1;
                 (Got::Erased, None)
@@ -78,7 +84,8 @@ impl Spec {
         let same_result = got.result == due.result
             || (got.result, due.result, self.wrong) == (Got::Locked, Got::Exists, 10);
         let same_count = got.guesses_left.is_none() || got.guesses_left == due.guesses_left;
-        (got.result == Got::Unknown || (same_result && same_count && got.key == due.key)).then_some(next)
+        (got.result == Got::Unknown || (same_result && same_count && got.key == due.key))
+            .then_some(next)
     }
 }
 
@@ -174,7 +181,11 @@ fn request(rng: &mut StdRng, spec: &Spec, shape: Shape) -> Line {
     let mut password = Some(format!("plum-{}", rng.random_range(0..4)));
     if rng.random_bool(if spec.record.is_none() { 0.7 } else { 0.05 }) {
         let key = Some(format!("{:064x}", rng.random_range(0..3)));
-        return Line::Enroll(Call { password, key, ..Call::default() });
+        return Line::Enroll(Call {
+            password,
+            key,
+            ..Call::default()
+        });
     }
     if shape.resets > 0.0 && rng.random_bool(shape.resets) {
         return reset_or_deletion(rng, spec);
@@ -182,10 +193,17 @@ fn request(rng: &mut StdRng, spec: &Spec, shape: Shape) -> Line {
     if rng.random_bool(0.1) {
         return Line::Status(Call::default());
     }
-    if let Some((right, _)) = spec.record.as_ref().filter(|_| !rng.random_bool(shape.guess)) {
+    if let Some((right, _)) = spec
+        .record
+        .as_ref()
+        .filter(|_| !rng.random_bool(shape.guess))
+    {
         password = Some(right.clone());
     }
-    let call = Call { password, ..Call::default() };
+    let call = Call {
+        password,
+        ..Call::default()
+    };
     if shape.changes > 0.0 && rng.random_bool(shape.changes) {
         change(rng, call)
     } else {
@@ -197,7 +215,11 @@ fn reset_or_deletion(rng: &mut StdRng, spec: &Spec) -> Line {
     if rng.random_bool(0.2) {
         return Line::Delete(Call::default());
     }
-    let held = spec.record.as_ref().map(|(_, key)| key.clone()).filter(|_| rng.random_bool(0.8));
+    let held = spec
+        .record
+        .as_ref()
+        .map(|(_, key)| key.clone())
+        .filter(|_| rng.random_bool(0.8));
     let key = Some(held.unwrap_or_else(|| format!("{:064x}", rng.random_range(0..6))));
     Line::Reset(Call {
         key,
@@ -211,9 +233,16 @@ fn change(rng: &mut StdRng, call: Call) -> Line {
     let key = Some(format!("{:064x}", rng.random_range(0..6)));
     match rng.random_range(0..4) {
         0 => Line::Erase(call),
-        1 => Line::Change(Call { new_password, ..call }),
+        1 => Line::Change(Call {
+            new_password,
+            ..call
+        }),
         2 => Line::Change(Call { key, ..call }),
-        _ => Line::Change(Call { new_password, key, ..call }),
+        _ => Line::Change(Call {
+            new_password,
+            key,
+            ..call
+        }),
     }
 }
 
@@ -221,10 +250,11 @@ fn change(rng: &mut StdRng, call: Call) -> Line {
 /// acts on a version that began after its client had left.
 pub fn linearizable(lines: &[Line], slack: u64) -> bool {
     // An enrollment or a reset that found the account locked may have taken effect, in an attempt whose answer was lost.
-    let overtaken =
-        |line: &&Line| matches!(line, Line::Enroll(call) | Line::Reset(call) if call.result == Got::Locked);
+    let overtaken = |line: &&Line| matches!(line, Line::Enroll(call) | Line::Reset(call) if call.result == Got::Locked);
     let mut attempts: Vec<_> = lines.iter().filter(overtaken).cloned().collect();
-    attempts.iter_mut().for_each(|line| answer_with(line, Got::Unknown));
+    attempts
+        .iter_mut()
+        .for_each(|line| answer_with(line, Got::Unknown));
     let lines: Vec<_> = lines
         .iter()
         .chain(&attempts)
@@ -233,14 +263,28 @@ pub fn linearizable(lines: &[Line], slack: u64) -> bool {
     let mut seen = HashSet::new();
     let mut open = vec![(0u64, Spec::default(), 0, 0)];
     while let Some((done, spec, now, version_began)) = open.pop() {
-        let waiting = || lines.iter().enumerate().filter(|(index, _)| done & 1 << index == 0);
-        let answered = waiting().map(|(_, line)| call(line)).filter(|call| call.result != Got::Unknown);
-        let Some(deadline) = answered.map(|call| call.end_us + slack).min() else { return true };
+        let waiting = || {
+            lines
+                .iter()
+                .enumerate()
+                .filter(|(index, _)| done & 1 << index == 0)
+        };
+        let answered = waiting()
+            .map(|(_, line)| call(line))
+            .filter(|call| call.result != Got::Unknown);
+        let Some(deadline) = answered.map(|call| call.end_us + slack).min() else {
+            return true;
+        };
         for (index, line) in waiting().filter(|(_, line)| call(line).start_us <= deadline) {
             let now = call(line).start_us.max(now);
-            let in_time = matches!(line, Line::Delete(_)) || version_began <= call(line).end_us + slack;
+            let in_time =
+                matches!(line, Line::Delete(_)) || version_began <= call(line).end_us + slack;
             let next = spec.after(line).filter(|_| in_time).map(|next| {
-                let version_began = if next.supersedes(&spec) { now } else { version_began };
+                let version_began = if next.supersedes(&spec) {
+                    now
+                } else {
+                    version_began
+                };
                 (done | 1 << index, next, now, version_began)
             });
             open.extend(next.filter(|next| seen.insert(next.clone())));

@@ -25,11 +25,18 @@ fn shape(rng: &mut StdRng, most_calls: u64) -> Shape {
 
 fn shape_with_changes(rng: &mut StdRng, most_calls: u64) -> Shape {
     let (guess, changes) = *[(0.2, 0.6), (0.5, 0.3), (1.0, 0.3)].choose(rng).unwrap();
-    Shape { guess, changes, ..shape(rng, most_calls) }
+    Shape {
+        guess,
+        changes,
+        ..shape(rng, most_calls)
+    }
 }
 
 fn shape_with_resets(rng: &mut StdRng, most_calls: u64) -> Shape {
-    Shape { resets: *[0.1, 0.4].choose(rng).unwrap(), ..shape_with_changes(rng, most_calls) }
+    Shape {
+        resets: *[0.1, 0.4].choose(rng).unwrap(),
+        ..shape_with_changes(rng, most_calls)
+    }
 }
 
 fn shuffled_and_checked(rng: &mut StdRng, mut lines: Vec<Line>, slack_us: u64) -> Findings {
@@ -75,12 +82,24 @@ fn a_hot_account_with_many_calls_in_doubt_gets_an_exact_answer() {
         };
         let mut lines = model::history(rng, "ana", shape);
         let findings = shuffled_and_checked(rng, lines.clone(), shape.slack);
-        assert_eq!((findings.violations, findings.locked_accounts), (vec![], 1), "seed {seed}");
+        assert_eq!(
+            (findings.violations, findings.locked_accounts),
+            (vec![], 1),
+            "seed {seed}"
+        );
 
-        let mut late = lines.iter().find(|line| call(line).result == Got::Key).unwrap().clone();
+        let mut late = lines
+            .iter()
+            .find(|line| call(line).result == Got::Key)
+            .unwrap()
+            .clone();
         (call_mut(&mut late).start_us, call_mut(&mut late).end_us) = (900_000, 900_001);
         lines.push(late);
-        assert!(shuffled_and_checked(rng, lines, shape.slack).broken.contains_key(&Rule::LockedForGood));
+        assert!(
+            shuffled_and_checked(rng, lines, shape.slack)
+                .broken
+                .contains_key(&Rule::LockedForGood)
+        );
     }
 }
 
@@ -89,14 +108,26 @@ fn a_hot_account_with_many_calls_in_doubt_gets_an_exact_answer() {
 fn every_false_answer_in_a_sequential_history_fails() {
     for (seed, changes) in (0..200).flat_map(|seed| [(seed, 0.0), (seed, 0.3)]) {
         let rng = &mut StdRng::seed_from_u64(seed);
-        let shape =
-            Shape { calls: 30, spread: 4, slack: 0, guess: 0.8, lost: 0.0, bare: 0.0, changes, resets: 0.0 };
+        let shape = Shape {
+            calls: 30,
+            spread: 4,
+            slack: 0,
+            guess: 0.8,
+            lost: 0.0,
+            bare: 0.0,
+            changes,
+            resets: 0.0,
+        };
         let lines = model::history(rng, "ana", shape);
         for (index, line) in lines.iter().enumerate() {
             for lie in lies(line) {
                 let mut lines = lines.clone();
                 lines[index] = lie;
-                assert!(!check::lines(lines).violations.is_empty(), "seed {seed}, line {}", index + 1);
+                assert!(
+                    !check::lines(lines).violations.is_empty(),
+                    "seed {seed}, line {}",
+                    index + 1
+                );
             }
         }
     }
@@ -113,17 +144,24 @@ fn lies(truth: &Line) -> Vec<Line> {
         Got::Exists => &[Got::Enrolled],
         Got::NoAccount => &[Got::Locked, Got::Active, Got::Wrong],
         Got::Locked => &[Got::NoAccount, Got::Active, Got::Wrong, Got::Enrolled],
-        Got::Key | Got::Active | Got::Changed | Got::Erased => &[Got::NoAccount, Got::Locked, Got::Wrong],
+        Got::Key | Got::Active | Got::Changed | Got::Erased => {
+            &[Got::NoAccount, Got::Locked, Got::Wrong]
+        }
         _ => &[Got::NoAccount, Got::Locked],
     };
-    let mut lies: Vec<_> = results.iter().map(|&result| changed(&|line| answer_with(line, result))).collect();
+    let mut lies: Vec<_> = results
+        .iter()
+        .map(|&result| changed(&|line| answer_with(line, result)))
+        .collect();
     if let Some(left) = call(truth).guesses_left {
         let counts = (0..=11).filter(|&count| count != left);
         lies.extend(counts.map(|count| changed(&|line| call_mut(line).guesses_left = Some(count))));
     }
     if call(truth).result == Got::Key {
         lies.push(changed(&|line| call_mut(line).key = Some("ff".into())));
-        lies.push(changed(&|line| call_mut(line).password = Some("another".into())));
+        lies.push(changed(&|line| {
+            call_mut(line).password = Some("another".into())
+        }));
     }
     lies
 }
@@ -136,12 +174,22 @@ fn the_checker_agrees_with_brute_force_on_damaged_histories() {
         let (lines, slack) = damaged_history(rng);
         let linearizable = model::linearizable(&lines, slack);
         let findings = shuffled_and_checked(rng, lines, slack);
-        assert_eq!(findings.violations.is_empty(), linearizable, "seed {seed}: {findings}");
-        *outcomes.entry(findings.violations.first().map(|violation| violation.rule)).or_default() += 1;
+        assert_eq!(
+            findings.violations.is_empty(),
+            linearizable,
+            "seed {seed}: {findings}"
+        );
+        *outcomes
+            .entry(findings.violations.first().map(|violation| violation.rule))
+            .or_default() += 1;
     }
     // Agreement means little unless passes, plain offences and subtle ones all came up.
-    for outcome in [None, Some(Rule::NotLockedBeforeTen), Some(Rule::LockedForGood), Some(Rule::Linearizable)]
-    {
+    for outcome in [
+        None,
+        Some(Rule::NotLockedBeforeTen),
+        Some(Rule::LockedForGood),
+        Some(Rule::Linearizable),
+    ] {
         assert!(outcomes.get(&outcome) > Some(&20), "{outcomes:?}");
     }
 }
@@ -150,15 +198,24 @@ fn the_checker_agrees_with_brute_force_on_damaged_histories() {
 #[test]
 fn the_search_for_changed_accounts_is_as_strict_as_brute_force() {
     let (start_us, password) = (u64::MAX / 2, Some("late".into()));
-    let late =
-        Line::Erase(Call { account: "ana".into(), start_us, end_us: start_us, password, ..Call::default() });
+    let late = Line::Erase(Call {
+        account: "ana".into(),
+        start_us,
+        end_us: start_us,
+        password,
+        ..Call::default()
+    });
     for seed in 0..30_000 {
         let rng = &mut StdRng::seed_from_u64(seed);
         let (mut lines, slack) = damaged_history(rng);
         let linearizable = model::linearizable(&lines, slack);
         lines.push(late.clone());
         let findings = shuffled_and_checked(rng, lines, slack);
-        assert_eq!(findings.violations.is_empty(), linearizable, "seed {seed}: {findings}");
+        assert_eq!(
+            findings.violations.is_empty(),
+            linearizable,
+            "seed {seed}: {findings}"
+        );
     }
 }
 
@@ -186,7 +243,11 @@ fn assert_agrees_with_brute_force(shape: fn(&mut StdRng, u64) -> Shape) {
         let (lines, slack) = damaged(rng, shape);
         let linearizable = model::linearizable(&lines, slack);
         let findings = shuffled_and_checked(rng, lines, slack);
-        assert_eq!(findings.violations.is_empty(), linearizable, "seed {seed}: {findings}");
+        assert_eq!(
+            findings.violations.is_empty(),
+            linearizable,
+            "seed {seed}: {findings}"
+        );
         passed += u32::from(linearizable);
     }
     assert!((5_000..25_000).contains(&passed), "{passed} passed");

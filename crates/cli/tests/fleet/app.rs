@@ -17,13 +17,24 @@ async fn the_examples_restore_a_backup_on_a_new_phone_with_a_token_from_a_jwt_li
     let (folder, name) = (rig.folder(), account(0));
     let (fleet, passes) = (folder.fleet_path(), folder.path().join("passes.json"));
     let phone = || {
-        let credentials = issue_token::issue(&fleet, &folder.issuer_path(), &passes, name.as_str()).unwrap();
+        let credentials =
+            issue_token::issue(&fleet, &folder.issuer_path(), &passes, name.as_str()).unwrap();
         let client = folder.client().unwrap();
-        client.account(name.as_str(), credentials.parse().unwrap(), Options::default()).unwrap()
+        client
+            .account(
+                name.as_str(),
+                credentials.parse().unwrap(),
+                Options::default(),
+            )
+            .unwrap()
     };
-    let upload = backup::back_up(phone(), &password(0), b"lunch at one").await.unwrap();
+    let upload = backup::back_up(phone(), &password(0), b"lunch at one")
+        .await
+        .unwrap();
     assert!(!upload.windows(5).any(|bytes| bytes == b"lunch"));
     assert!(backup::restore(phone(), ["a typo"], &upload).await.is_err());
-    let chats = backup::restore(phone(), ["a typo", &password(0)], &upload).await.unwrap();
+    let chats = backup::restore(phone(), ["a typo", &password(0)], &upload)
+        .await
+        .unwrap();
     assert_eq!(chats, b"lunch at one");
 }

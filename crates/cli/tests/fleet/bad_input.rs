@@ -35,21 +35,43 @@ fn assert_unharmed(rig: &Rig) {
 #[track_caller]
 fn assert_result(answer: &Value, result: &str, reason: &str) {
     assert_eq!(answer["result"], result, "{answer}");
-    assert!(answer["reason"].as_str().unwrap().contains(reason), "{answer}");
+    assert!(
+        answer["reason"].as_str().unwrap().contains(reason),
+        "{answer}"
+    );
 }
 
 /// Every port of box 0 and of its gateway.
 fn ports(rig: &Rig) -> [String; 5] {
     let (the_box, gateway) = (&rig.layout().boxes[0], &rig.layout().gateways[0]);
-    [the_box.calls(), the_box.peers(), the_box.admin().0, gateway.calls(), gateway.admin().0]
+    [
+        the_box.calls(),
+        the_box.peers(),
+        the_box.admin().0,
+        gateway.calls(),
+        gateway.admin().0,
+    ]
 }
 
 #[tokio::test]
 async fn a_malformed_call_is_unreadable_and_a_malformed_frame_ends_its_link() {
     let rig = rig_with_one_person().await;
-    let (mut link, good) = (Link::to(&rig, 0).await, opening(&rig, rig.token(0), Purpose::Status));
-    let (cut, doubled) = (&good.bytes[..good.bytes.len() - 256], [&good.bytes[..], &[0; 256]].concat());
-    for call in [&[], &b"\0\x01 nonsense"[..], &good.bytes[1..], cut, &doubled, &[2; 609]] {
+    let (mut link, good) = (
+        Link::to(&rig, 0).await,
+        opening(&rig, rig.token(0), Purpose::Status),
+    );
+    let (cut, doubled) = (
+        &good.bytes[..good.bytes.len() - 256],
+        [&good.bytes[..], &[0; 256]].concat(),
+    );
+    for call in [
+        &[],
+        &b"\0\x01 nonsense"[..],
+        &good.bytes[1..],
+        cut,
+        &doubled,
+        &[2; 609],
+    ] {
         eventually("the box has time for it", async || {
             link.send(call).await;
             let reply = link.reply().await;
@@ -58,15 +80,26 @@ async fn a_malformed_call_is_unreadable_and_a_malformed_frame_ends_its_link() {
         })
         .await;
     }
-    assert!(matches!(link.ask(&good).await, Answer::Active { guesses_left: 10 }));
+    assert!(matches!(
+        link.ask(&good).await,
+        Answer::Active { guesses_left: 10 }
+    ));
 
-    for frame in [&[0, 1, 9][..], &[0, 0], &[255, 255], b"GET / HTTP/1.1\r\n\r\n"] {
+    for frame in [
+        &[0, 1, 9][..],
+        &[0, 0],
+        &[255, 255],
+        b"GET / HTTP/1.1\r\n\r\n",
+    ] {
         let mut link = Link::to(&rig, 0).await;
         link.stream.write_all(frame).await.unwrap();
         // A link that was still read would answer this.
         link.stream.write_all(&[0, 2, 1, 7]).await.ok();
         while let Some(frame) = link.hear().await {
-            assert!(matches!(frame, ToGateway::State { ping: None, .. }), "{frame:?}");
+            assert!(
+                matches!(frame, ToGateway::State { ping: None, .. }),
+                "{frame:?}"
+            );
         }
     }
     assert_unharmed(&rig);
@@ -83,11 +116,24 @@ async fn a_bad_point_or_a_try_without_an_exchange_is_invalid() {
         (Purpose::Write, point, Objection::OtherTicket),
     ] {
         let opened = link.ask(&opening(&rig, rig.token(0), purpose)).await;
-        let (Answer::Exchange { ticket, .. } | Answer::Ticket(ticket)) = opened else { panic!("{opened:?}") };
+        let (Answer::Exchange { ticket, .. } | Answer::Ticket(ticket)) = opened else {
+            panic!("{opened:?}")
+        };
         let proof = Proof::new([17; 32]);
-        let guess = Try { account: account(0), share, proof, aim: Aim::Recover, earlier: Vec::new() };
-        let answer = link.ask(&ticket.seal(&Finish::Try(guess), rand::random())).await;
-        assert!(matches!(answer, Answer::Invalid(found) if found == objection), "{answer:?}");
+        let guess = Try {
+            account: account(0),
+            share,
+            proof,
+            aim: Aim::Recover,
+            earlier: Vec::new(),
+        };
+        let answer = link
+            .ask(&ticket.seal(&Finish::Try(guess), rand::random()))
+            .await;
+        assert!(
+            matches!(answer, Answer::Invalid(found) if found == objection),
+            "{answer:?}"
+        );
     }
     assert_unharmed(&rig);
 }
@@ -95,24 +141,41 @@ async fn a_bad_point_or_a_try_without_an_exchange_is_invalid() {
 #[tokio::test]
 async fn forged_expired_and_other_fleets_tokens_are_denied() {
     let rig = rig_with_one_person().await;
-    let (keys, fleet) = (rig.folder().issuer().unwrap(), rig.folder().fleet_file().unwrap().fleet);
+    let (keys, fleet) = (
+        rig.folder().issuer().unwrap(),
+        rig.folder().fleet_file().unwrap().fleet,
+    );
     let (victim, now) = (account(0), SystemTime::now());
     let signature_of = |token: &str| token.rsplit_once('.').unwrap().1.to_owned();
     let victims = rig.token(0);
     let tokens = [
         ("nonsense".into(), "not a JWT"),
-        (Issuer::generate().mint(&fleet, &victim, now, HOUR), "no issuer"),
+        (
+            Issuer::generate().mint(&fleet, &victim, now, HOUR),
+            "no issuer",
+        ),
         (keys.mint(&fleet, &victim, now, 25 * HOUR), "24 hours"),
         (keys.mint(&fleet, &victim, now - 2 * HOUR, HOUR), "expired"),
-        (keys.mint(&FleetId([1; 32]), &victim, now, HOUR), "another fleet"),
-        (victims.replace(&signature_of(&victims), &signature_of(&rig.token(1))), "signature"),
+        (
+            keys.mint(&FleetId([1; 32]), &victim, now, HOUR),
+            "another fleet",
+        ),
+        (
+            victims.replace(&signature_of(&victims), &signature_of(&rig.token(1))),
+            "signature",
+        ),
         (rig.token(1), "another account"),
     ];
     let mut link = Link::to(&rig, 0).await;
     for (token, reason) in tokens {
         for purpose in [Purpose::Exchange, Purpose::Write, Purpose::Status] {
-            let answer = link.ask(&opening(&rig, String::clone(&token), purpose)).await;
-            assert!(matches!(answer, Answer::Denied(why) if why.to_string().contains(reason)), "{answer:?}");
+            let answer = link
+                .ask(&opening(&rig, String::clone(&token), purpose))
+                .await;
+            assert!(
+                matches!(answer, Answer::Denied(why) if why.to_string().contains(reason)),
+                "{answer:?}"
+            );
         }
     }
     assert_unharmed(&rig);
@@ -122,7 +185,9 @@ async fn forged_expired_and_other_fleets_tokens_are_denied() {
 async fn another_accounts_token_reaches_only_that_account() {
     let rig = rig_with_one_person().await;
     rig.people().enroll(1..2);
-    let answer = rig.people().ask_one(with(recover(1), "password", password(0)));
+    let answer = rig
+        .people()
+        .ask_one(with(recover(1), "password", password(0)));
     assert_eq!(answer, json!({"result": "wrong", "guesses_left": 9}));
     assert_unharmed(&rig);
 }
@@ -140,7 +205,10 @@ async fn slow_and_silent_connections_are_closed_and_hold_nobody_up() {
 
     while slow.hear().await.is_some() {}
     for mut stream in silent {
-        timeout(PATIENCE, stream.read_to_end(&mut Vec::new())).await.unwrap().ok();
+        timeout(PATIENCE, stream.read_to_end(&mut Vec::new()))
+            .await
+            .unwrap()
+            .ok();
     }
     assert_unharmed(&rig);
 }
@@ -148,17 +216,35 @@ async fn slow_and_silent_connections_are_closed_and_hold_nobody_up() {
 #[tokio::test]
 async fn random_bytes_on_any_port_harm_nothing() {
     let rig = rig_with_one_person().await;
-    let noise: Vec<u8> = (0..1_u32 << 16).map(|n| (n.wrapping_mul(0x9e37_79b9) >> 13) as u8).collect();
+    let noise: Vec<u8> = (0..1_u32 << 16)
+        .map(|n| (n.wrapping_mul(0x9e37_79b9) >> 13) as u8)
+        .collect();
     for address in ports(&rig) {
         for start in 0..50 {
             // The box may hang up at any byte.
-            TcpStream::connect(&address).await.unwrap().write_all(&noise[start * 1000..]).await.ok();
+            TcpStream::connect(&address)
+                .await
+                .unwrap()
+                .write_all(&noise[start * 1000..])
+                .await
+                .ok();
         }
     }
     let socket = UdpSocket::bind("127.0.0.1:0").await.unwrap();
     for start in 0..50 {
-        Link::to(&rig, 0).await.stream.write_all(&noise[start * 1000..]).await.ok();
-        socket.send_to(&noise[start..][..start * 40], rig.layout().gateways[0].calls()).await.unwrap();
+        Link::to(&rig, 0)
+            .await
+            .stream
+            .write_all(&noise[start * 1000..])
+            .await
+            .ok();
+        socket
+            .send_to(
+                &noise[start..][..start * 40],
+                rig.layout().gateways[0].calls(),
+            )
+            .await
+            .unwrap();
     }
     assert_unharmed(&rig);
 }
@@ -179,10 +265,22 @@ async fn batch_answers_every_bad_line_with_invalid_and_goes_on() {
         assert_result(&answer, "invalid", " ");
     }
     let last = with(status(0), "id", "last");
-    let mut answers = rig.people().batch(&format!("not json\n\n[1]\n\"{}\"\n{last}", "a".repeat(1 << 20)));
+    let mut answers = rig.people().batch(&format!(
+        "not json\n\n[1]\n\"{}\"\n{last}",
+        "a".repeat(1 << 20)
+    ));
     answers.sort_by_key(|answer| answer["id"].is_string());
-    assert_eq!(answers.pop(), Some(json!({"id": "last", "result": "active", "guesses_left": 10})));
-    assert_eq!(answers.iter().map(|answer| &answer["result"]).collect::<Vec<_>>(), ["invalid"; 3]);
+    assert_eq!(
+        answers.pop(),
+        Some(json!({"id": "last", "result": "active", "guesses_left": 10}))
+    );
+    assert_eq!(
+        answers
+            .iter()
+            .map(|answer| &answer["result"])
+            .collect::<Vec<_>>(),
+        ["invalid"; 3]
+    );
 }
 
 #[tokio::test]
@@ -191,14 +289,32 @@ async fn a_false_fleet_can_read_nothing_and_the_person_is_told() {
     let mut file = rig.folder().fleet_file().unwrap();
     file.key = {
         let dir = tempfile::tempdir().unwrap();
-        let options =
-            local::Options { sites: 1, boxes_per_site: 1, ..local::Options::new(PROGRAM, dir.path()) };
-        LocalFleet::start(&options).await.unwrap().folder().fleet_file().unwrap().key
+        let options = local::Options {
+            sites: 1,
+            boxes_per_site: 1,
+            ..local::Options::new(PROGRAM, dir.path())
+        };
+        LocalFleet::start(&options)
+            .await
+            .unwrap()
+            .folder()
+            .fleet_file()
+            .unwrap()
+            .key
     };
     let client = Client::new(file).unwrap();
-    let options = hushvault_client::Options { deadline: PATIENCE, ..Default::default() };
-    let mut phone = client.account(account(0).as_str(), rig.credentials(0), options).unwrap();
-    assert_result(&phone.recover(Password::new("a guess")).await.to_json(), "refused", "fleet file");
+    let options = hushvault_client::Options {
+        deadline: PATIENCE,
+        ..Default::default()
+    };
+    let mut phone = client
+        .account(account(0).as_str(), rig.credentials(0), options)
+        .unwrap();
+    assert_result(
+        &phone.recover(Password::new("a guess")).await.to_json(),
+        "refused",
+        "fleet file",
+    );
     assert_unharmed(&rig);
 }
 
@@ -213,10 +329,19 @@ async fn a_wrong_config_is_explained_and_the_right_one_still_works() {
 
     rig.boxes()[0].kill();
     let wrongs = [
-        ("guesses = 11\n".to_owned() + &right, "unknown field `guesses`"),
+        (
+            "guesses = 11\n".to_owned() + &right,
+            "unknown field `guesses`",
+        ),
         (right.replace("\"chip\"", "\"config.toml\""), "not a chip"),
-        ("token_keys = \"mine.json\"\n".to_owned() + &right, "unknown field `token_keys`"),
-        (right.replace("peers = [", "peers = [\"127.0.0.1:1\", "), "5 seats"),
+        (
+            "token_keys = \"mine.json\"\n".to_owned() + &right,
+            "unknown field `token_keys`",
+        ),
+        (
+            right.replace("peers = [", "peers = [\"127.0.0.1:1\", "),
+            "5 seats",
+        ),
     ];
     for (wrong, words) in wrongs {
         fs::write(&path, wrong).unwrap();

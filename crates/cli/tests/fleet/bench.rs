@@ -102,7 +102,11 @@ pub fn report(out: &Path) -> Value {
 fn assert_counted(report: &Value, pointers: &[&str]) {
     for pointer in pointers {
         let count = report.pointer(pointer).and_then(Value::as_f64);
-        assert!(count.is_some_and(|count| count > 0.0), "{pointer} is {count:?} in {}", report["phases"]);
+        assert!(
+            count.is_some_and(|count| count > 0.0),
+            "{pointer} is {count:?} in {}",
+            report["phases"]
+        );
     }
 }
 
@@ -110,20 +114,58 @@ fn assert_counted(report: &Value, pointers: &[&str]) {
 async fn five_boxes_keep_the_promises_under_every_attack_and_every_fault() {
     let _turn = turn(10).await;
     let dir = folder_with(&format!("{TRAFFIC}{FAULTS}"));
-    succeed(bench(dir.path(), "out").args(["--boxes-per-site", "1", "--rtt-ms", "20"]), "");
+    succeed(
+        bench(dir.path(), "out").args(["--boxes-per-site", "1", "--rtt-ms", "20"]),
+        "",
+    );
 
     let (out, report) = (dir.path().join("out"), report(&dir.path().join("out")));
     assert_eq!(report["violations"], json!([]));
     assert_eq!(report["faults"].as_array().unwrap().len(), 5);
-    assert_eq!(report["reopenings"].as_array().unwrap().last().unwrap()["granted"], true);
-    assert_counted(&report, &["/crypto_floor_us", "/checked/locked_accounts", "/audit/enrolled_during_run"]);
+    assert_eq!(
+        report["reopenings"].as_array().unwrap().last().unwrap()["granted"],
+        true
+    );
+    assert_counted(
+        &report,
+        &[
+            "/crypto_floor_us",
+            "/checked/locked_accounts",
+            "/audit/enrolled_during_run",
+        ],
+    );
     let traffic = &report["phases"][0];
-    assert_counted(traffic, &["/box_cpu_us_per_try", "/results/key", "/results/wrong", "/results/vanished"]);
-    assert_counted(traffic, &["/gateway_cpu_us_per_try", "/hostile/fresh_opens_per_s"]);
-    let attacks = ["/guess/wrong", "/own/key", "/abandon/abandoned", "/forged/denied", "/garbage/unreadable"];
+    assert_counted(
+        traffic,
+        &[
+            "/box_cpu_us_per_try",
+            "/results/key",
+            "/results/wrong",
+            "/results/vanished",
+        ],
+    );
+    assert_counted(
+        traffic,
+        &["/gateway_cpu_us_per_try", "/hostile/fresh_opens_per_s"],
+    );
+    let attacks = [
+        "/guess/wrong",
+        "/own/key",
+        "/abandon/abandoned",
+        "/forged/denied",
+        "/garbage/unreadable",
+    ];
     assert_counted(&traffic["hostile"]["results"], &attacks);
-    assert!(fs::read_to_string(out.join("history.jsonl")).unwrap().contains("no_majority"));
-    assert!(fs::read_to_string(out.join("report.html")).unwrap().contains("restore box:2"));
+    assert!(
+        fs::read_to_string(out.join("history.jsonl"))
+            .unwrap()
+            .contains("no_majority")
+    );
+    assert!(
+        fs::read_to_string(out.join("report.html"))
+            .unwrap()
+            .contains("restore box:2")
+    );
 }
 
 #[tokio::test]
@@ -134,17 +176,29 @@ async fn two_machines_drive_one_fleet_and_their_merged_record_is_checked() {
         let outputs = std::thread::scope(|scope| {
             let parts = [("a", "0/2"), ("b", "1/2")].map(|(out, part)| {
                 let mut command = bench(dir.path(), out);
-                command.args(["--part", part, "--remote"]).arg(rig.folder().path()).args(arguments);
+                command
+                    .args(["--part", part, "--remote"])
+                    .arg(rig.folder().path())
+                    .args(arguments);
                 scope.spawn(move || run(&mut command, ""))
             });
             parts.map(|part| part.join().unwrap())
         });
-        let failed: Vec<_> = outputs.iter().filter(|output| !output.status.success()).collect();
-        failed.iter().for_each(|output| assert_fails(output, "give a later --start-at"));
+        let failed: Vec<_> = outputs
+            .iter()
+            .filter(|output| !output.status.success())
+            .collect();
+        failed
+            .iter()
+            .for_each(|output| assert_fails(output, "give a later --start-at"));
         failed.is_empty()
     };
     let load_in = |seconds: u64| {
-        let start = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs() + seconds;
+        let start = SystemTime::now()
+            .duration_since(UNIX_EPOCH)
+            .unwrap()
+            .as_secs()
+            + seconds;
         both(&["--steps", "load", "--start-at", &start.to_string()])
     };
     assert!(both(&["--steps", "enroll"]));
@@ -153,18 +207,36 @@ async fn two_machines_drive_one_fleet_and_their_merged_record_is_checked() {
     assert!([7, 30, PATIENCE.as_secs()].into_iter().any(load_in));
     assert!(both(&["--steps", "audit"]));
 
-    let merge = |parts: &[&str]| run(hushvault(["merge", "--out", "all"]).args(parts).current_dir(&dir), "");
+    let merge = |parts: &[&str]| {
+        run(
+            hushvault(["merge", "--out", "all"])
+                .args(parts)
+                .current_dir(&dir),
+            "",
+        )
+    };
     let merged = || report(&dir.path().join("all"));
     assert!(merge(&["a", "b", "--clock-slack-ms", "1"]).status.success());
-    assert_eq!((&merged()["violations"], &merged()["audit"]["sampled"]), (&json!([]), &json!(300)));
-    assert_counted(&merged(), &["/phases/0/box_cpu_us_per_try", "/phases/0/peak_box_memory_bytes"]);
+    assert_eq!(
+        (&merged()["violations"], &merged()["audit"]["sampled"]),
+        (&json!([]), &json!(300))
+    );
+    assert_counted(
+        &merged(),
+        &[
+            "/phases/0/box_cpu_us_per_try",
+            "/phases/0/peak_box_memory_bytes",
+        ],
+    );
     assert!(merge(&["a", "b", "--timing-only"]).status.success());
     assert_eq!(merged()["violations"], Value::Null);
     assert_fails(&merge(&["a"]), "part 1/2 is missing");
 
     // As if the vault had turned right passwords down.
     let history = dir.path().join("a/history.jsonl");
-    let spoiled = fs::read_to_string(&history).unwrap().replace(r#""result":"key""#, r#""result":"wrong""#);
+    let spoiled = fs::read_to_string(&history)
+        .unwrap()
+        .replace(r#""result":"key""#, r#""result":"wrong""#);
     fs::write(history, spoiled).unwrap();
     assert!(!merge(&["a", "b"]).status.success());
     assert_ne!(merged()["violations"], json!([]));
@@ -174,7 +246,10 @@ async fn two_machines_drive_one_fleet_and_their_merged_record_is_checked() {
 async fn phones_pay_for_their_links_and_faults_reach_gateways() {
     let _turn = turn(10).await;
     let dir = folder_with(LINKS);
-    succeed(bench(dir.path(), "out").args(["--sites", "3", "--boxes-per-site", "1", "--rtt-ms", "0"]), "");
+    succeed(
+        bench(dir.path(), "out").args(["--sites", "3", "--boxes-per-site", "1", "--rtt-ms", "0"]),
+        "",
+    );
 
     let (out, report) = (dir.path().join("out"), report(&dir.path().join("out")));
     assert_eq!(report["violations"], json!([]));
@@ -187,7 +262,12 @@ async fn phones_pay_for_their_links_and_faults_reach_gateways() {
     }
     assert_eq!(report["faults"][0]["members"], json!([{"gateway": 0}]));
     assert_eq!(report["faults"][1]["members"], json!([{"box": 1}]));
-    let starts = |log| fs::read_to_string(out.join("logs").join(log)).unwrap().matches(" serving ").count();
+    let starts = |log| {
+        fs::read_to_string(out.join("logs").join(log))
+            .unwrap()
+            .matches(" serving ")
+            .count()
+    };
     assert_eq!(["gateway-0.log", "gateway-2.log"].map(starts), [3, 2]);
 }
 
@@ -195,14 +275,23 @@ async fn phones_pay_for_their_links_and_faults_reach_gateways() {
 async fn a_history_in_shards_is_checked_apart_and_a_lost_or_spoiled_shard_fails() {
     let (rig, dir) = (Rig::five().await, folder_with(TRAFFIC));
     let path = |name: &str| dir.path().join(name);
-    succeed(bench(dir.path(), "a").args(["--shards", "2", "--remote"]).arg(rig.folder().path()), "");
+    succeed(
+        bench(dir.path(), "a")
+            .args(["--shards", "2", "--remote"])
+            .arg(rig.folder().path()),
+        "",
+    );
     let check = |shard: &str, part: &str| {
         fs::create_dir_all(path(part)).unwrap();
         let findings = run(hushvault(["check", "--json"]).arg(path(shard)), "").stdout;
         fs::write(path(part).join("findings.json"), findings).unwrap();
     };
-    let merge =
-        || run(hushvault(["merge", "a", "b", "--out", "all", "--checked-apart"]).current_dir(&dir), "");
+    let merge = || {
+        run(
+            hushvault(["merge", "a", "b", "--out", "all", "--checked-apart"]).current_dir(&dir),
+            "",
+        )
+    };
 
     check("a/history-1.jsonl", "b");
     assert_fails(&merge(), "findings.json");
@@ -210,9 +299,16 @@ async fn a_history_in_shards_is_checked_apart_and_a_lost_or_spoiled_shard_fails(
     assert!(merge().status.success());
     let [first, second] =
         ["a/history-0.jsonl", "a/history-1.jsonl"].map(|it| fs::read_to_string(path(it)).unwrap());
-    assert_eq!(report(&path("all"))["checked"]["calls"], first.lines().count() + second.lines().count());
+    assert_eq!(
+        report(&path("all"))["checked"]["calls"],
+        first.lines().count() + second.lines().count()
+    );
 
-    fs::write(path("spoiled"), second.replace(r#""result":"key""#, r#""result":"wrong""#)).unwrap();
+    fs::write(
+        path("spoiled"),
+        second.replace(r#""result":"key""#, r#""result":"wrong""#),
+    )
+    .unwrap();
     check("spoiled", "b");
     assert!(!merge().status.success());
 }

@@ -22,14 +22,26 @@ pub struct Link {
 
 impl Link {
     pub async fn to(rig: &Rig, number: usize) -> Self {
-        let mut stream = TcpStream::connect(rig.layout().boxes[number].calls()).await.unwrap();
+        let mut stream = TcpStream::connect(rig.layout().boxes[number].calls())
+            .await
+            .unwrap();
         stream.write_all(GREETING).await.unwrap();
-        Self { stream, unread: Vec::new() }
+        Self {
+            stream,
+            unread: Vec::new(),
+        }
     }
 
     pub async fn send(&mut self, call: &[u8]) {
         let mut frame = Vec::new();
-        link::write(&ToBox::Call { number: 0, suspect: false, call }, &mut frame);
+        link::write(
+            &ToBox::Call {
+                number: 0,
+                suspect: false,
+                call,
+            },
+            &mut frame,
+        );
         self.stream.write_all(&frame).await.unwrap();
     }
 
@@ -41,14 +53,18 @@ impl Link {
                 self.unread = rest.into();
                 return Some(frame);
             }
-            let read = timeout(PATIENCE, self.stream.read_buf(&mut self.unread)).await.unwrap();
+            let read = timeout(PATIENCE, self.stream.read_buf(&mut self.unread))
+                .await
+                .unwrap();
             read.ok().filter(|read| *read > 0)?;
         }
     }
 
     pub async fn reply(&mut self) -> Reply {
         loop {
-            if let ToGateway::Reply { reply, .. } = self.hear().await.expect("the box keeps the link") {
+            if let ToGateway::Reply { reply, .. } =
+                self.hear().await.expect("the box keeps the link")
+            {
                 return reply;
             }
         }
@@ -59,7 +75,9 @@ impl Link {
         let mut answer = None;
         eventually("the box answers", async || {
             self.send(&call.bytes).await;
-            let Reply::Answer(sealed) = self.reply().await else { return false };
+            let Reply::Answer(sealed) = self.reply().await else {
+                return false;
+            };
             answer = call.answers.open(&sealed);
             true
         })
@@ -71,16 +89,29 @@ impl Link {
 /// An `open` for person 0.
 pub fn opening(rig: &Rig, token: String, purpose: Purpose) -> SealedCall {
     let FleetFile { fleet, key, .. } = rig.folder().fleet_file().unwrap();
-    Recipient::new(fleet, &key).unwrap().seal(&Open { account: account(0), token, purpose }, &mut rand::rng())
+    Recipient::new(fleet, &key).unwrap().seal(
+        &Open {
+            account: account(0),
+            token,
+            purpose,
+        },
+        &mut rand::rng(),
+    )
 }
 
 /// A gateway that takes only datagrams, and passes them to `real`. `passes` sees each one, and each reply, and
 /// whether it comes from the phone.
-pub fn relay(real: String, passes: impl Fn(&[u8], bool) -> bool + Send + Sync + 'static) -> Gateway {
+pub fn relay(
+    real: String,
+    passes: impl Fn(&[u8], bool) -> bool + Send + Sync + 'static,
+) -> Gateway {
     let near = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
     near.set_nonblocking(true).unwrap();
     let address = near.local_addr().unwrap();
-    let (near, passes) = (Arc::new(UdpSocket::from_std(near).unwrap()), Arc::new(passes));
+    let (near, passes) = (
+        Arc::new(UdpSocket::from_std(near).unwrap()),
+        Arc::new(passes),
+    );
     tokio::spawn(async move {
         let (mut phones, mut bytes) = (HashMap::<SocketAddr, Arc<UdpSocket>>::new(), [0; 2048]);
         while let Ok((length, phone)) = near.recv_from(&mut bytes).await {
@@ -104,5 +135,8 @@ pub fn relay(real: String, passes: impl Fn(&[u8], bool) -> bool + Send + Sync + 
         }
     });
     // Nothing listens on port 1, so HTTPS gets nowhere.
-    Gateway { url: "https://127.0.0.1:1".into(), datagrams: Some(address.to_string()) }
+    Gateway {
+        url: "https://127.0.0.1:1".into(),
+        datagrams: Some(address.to_string()),
+    }
 }

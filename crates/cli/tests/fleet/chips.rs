@@ -20,7 +20,10 @@ pub fn by_hand(home: &Path) -> Command {
         return hushvault_box([]);
     }
     let mut command = hushvault(["tpm", "boot"]);
-    command.arg(home.join("tpm")).arg("--").arg(home.join("hushvault-box"));
+    command
+        .arg(home.join("tpm"))
+        .arg("--")
+        .arg(home.join("hushvault-box"));
     command
 }
 
@@ -31,22 +34,38 @@ impl Copied {
     /// All of a chip, even the inside of its TPM. No real chip can be copied so.
     pub fn chip(folder: &Folder, number: usize) -> Self {
         let all = ["chip", "chip.marks", "tpm/tpm2-00.permall"];
-        Self::files(folder, number, if tpm::is_on_tpms(folder) { &all } else { &all[..1] })
+        Self::files(
+            folder,
+            number,
+            if tpm::is_on_tpms(folder) {
+                &all
+            } else {
+                &all[..1]
+            },
+        )
     }
 
     pub fn files(folder: &Folder, number: usize, names: &[&str]) -> Self {
         Self(
             names
                 .iter()
-                .map(|name| (name.into(), fs::read(folder.home(number).join(name)).unwrap()))
+                .map(|name| {
+                    (
+                        name.into(),
+                        fs::read(folder.home(number).join(name)).unwrap(),
+                    )
+                })
                 .collect(),
         )
     }
 
     /// The box must be dead.
     pub fn put(&self, folder: &Folder, number: usize) {
-        let _off = tpm::is_on_tpms(folder).then(|| Emulator::of_box(folder, number).switched_off().unwrap());
-        self.0.iter().for_each(|(name, bytes)| fs::write(folder.home(number).join(name), bytes).unwrap());
+        let _off = tpm::is_on_tpms(folder)
+            .then(|| Emulator::of_box(folder, number).switched_off().unwrap());
+        self.0
+            .iter()
+            .for_each(|(name, bytes)| fs::write(folder.home(number).join(name), bytes).unwrap());
     }
 }
 
@@ -55,20 +74,28 @@ pub async fn start_on_a_new_chip(rig: &Rig, number: usize) -> String {
     let (folder, one) = (rig.folder(), &rig.boxes()[number]);
     fs::remove_file(folder.chip(number)).unwrap();
     let Some(terms) = folder.charter().unwrap().tpm else {
-        let identity =
-            crate::custodians::say(rig, &format!("make chip --factory factory.key boxes/{number}/chip"));
+        let identity = crate::custodians::say(
+            rig,
+            &format!("make chip --factory factory.key boxes/{number}/chip"),
+        );
         one.restart().unwrap();
         return identity;
     };
     new_tpm(folder, number, "tpm-maker");
     one.restart().unwrap();
-    tpm::patiently_attest(&one.admin, &terms).await.unwrap().to_string()
+    tpm::patiently_attest(&one.admin, &terms)
+        .await
+        .unwrap()
+        .to_string()
 }
 
 pub fn new_tpm(folder: &Folder, number: usize, maker: &str) {
     let emulator = Emulator::of_box(folder, number);
     let _off = emulator.switched_off().unwrap();
-    Maker::create(&folder.path().join(maker)).unwrap().make(&emulator).unwrap();
+    Maker::create(&folder.path().join(maker))
+        .unwrap()
+        .make(&emulator)
+        .unwrap();
 }
 
 /// The secrets of a dead box. On a TPM, the test lies to it that the box's own release has booted.
@@ -77,9 +104,15 @@ pub fn break_open(folder: &Folder, number: usize) -> (Membership, SealingKey) {
         let chip = FileChip::hold(&folder.chip(number), Duration::ZERO).unwrap();
         return (chip.membership().unwrap().clone(), chip.sealing_key());
     }
-    let (emulator, release) =
-        (Emulator::of_box(folder, number), fs::read(tpm::installed(folder, number)).unwrap());
+    let (emulator, release) = (
+        Emulator::of_box(folder, number),
+        fs::read(tpm::installed(folder, number)).unwrap(),
+    );
     let _power = emulator.power_on(PROGRAM.as_ref(), &release).unwrap();
-    let chip = TpmChip::open(&folder.chip(number), &emulator.config(emulator.port().unwrap())).unwrap();
+    let chip = TpmChip::open(
+        &folder.chip(number),
+        &emulator.config(emulator.port().unwrap()),
+    )
+    .unwrap();
     (chip.membership().unwrap().clone(), chip.sealing_key())
 }

@@ -22,10 +22,17 @@ struct Phone {
 
 impl Phone {
     fn of(rig: &Rig, person: usize) -> Self {
-        let token =
-            succeed(hushvault(["token", account(person).as_str(), "--dir"]).arg(rig.folder().path()), "");
+        let token = succeed(
+            hushvault(["token", account(person).as_str(), "--dir"]).arg(rig.folder().path()),
+            "",
+        );
         let account = account(person).as_str().into();
-        Self { fleet: rig.folder().fleet_path(), account, token, deadline_ms: PATIENCE.as_millis() as u64 }
+        Self {
+            fleet: rig.folder().fleet_path(),
+            account,
+            token,
+            deadline_ms: PATIENCE.as_millis() as u64,
+        }
     }
 
     /// Checks the result and the exit code, and returns the whole answer.
@@ -33,8 +40,19 @@ impl Phone {
     fn expect(&self, arguments: &[&str], password: &str, result: &str, code: i32) -> Value {
         let mut command = hushvault(arguments.iter().copied());
         command.args(["--account", &self.account]);
-        command.args(["--json", "--password-stdin", "--token", &self.token, "--fleet"]).arg(&self.fleet);
-        let output = run(command.args(["--deadline-ms", &self.deadline_ms.to_string()]), password);
+        command
+            .args([
+                "--json",
+                "--password-stdin",
+                "--token",
+                &self.token,
+                "--fleet",
+            ])
+            .arg(&self.fleet);
+        let output = run(
+            command.args(["--deadline-ms", &self.deadline_ms.to_string()]),
+            password,
+        );
         let answer: Value = serde_json::from_slice(&output.stdout).unwrap_or_default();
         assert_eq!(
             (answer["result"].as_str(), output.status.code()),
@@ -52,22 +70,42 @@ async fn every_result_has_its_exit_code() {
     phone.expect(&["status"], "", "no_account", 13);
     phone.expect(&["recover"], &right, "no_account", 13);
     phone.expect(&["enroll"], "123456", "invalid", 17);
-    Phone { account: phone.account.clone(), ..Phone::of(&rig, 1) }.expect(&["enroll"], &right, "denied", 16);
+    Phone {
+        account: phone.account.clone(),
+        ..Phone::of(&rig, 1)
+    }
+    .expect(&["enroll"], &right, "denied", 16);
     Phone::of(&rig, 1).expect(&["status"], "", "no_account", 13);
     let made = phone.expect(&["enroll"], &right, "enrolled", 0)["key"].take();
     phone.expect(&["enroll"], &right, "exists", 10);
-    assert_eq!(phone.expect(&["recover"], "plum-tree", "wrong", 11)["guesses_left"], 9);
+    assert_eq!(
+        phone.expect(&["recover"], "plum-tree", "wrong", 11)["guesses_left"],
+        9
+    );
     assert_eq!(
         phone.expect(&["recover"], &right, "key", 0),
         json!({"result": "key", "key": made, "guesses_left": 9})
     );
-    assert_eq!(phone.expect(&["status"], "", "active", 0)["guesses_left"], 9);
-    (0..9).rev().for_each(|left| rig.people().mistype(0..1, left));
+    assert_eq!(
+        phone.expect(&["status"], "", "active", 0)["guesses_left"],
+        9
+    );
+    (0..9)
+        .rev()
+        .for_each(|left| rig.people().mistype(0..1, left));
     phone.expect(&["recover"], &right, "locked", 12);
-    Phone { token: phone.token.clone() + "A", ..Phone::of(&rig, 0) }.expect(&["status"], "", "denied", 16);
+    Phone {
+        token: phone.token.clone() + "A",
+        ..Phone::of(&rig, 0)
+    }
+    .expect(&["status"], "", "denied", 16);
 
     rig.boxes().iter().for_each(LocalBox::kill);
-    Phone { deadline_ms: BRIEF_MS, ..phone }.expect(&["recover"], &right, "refused", 14);
+    Phone {
+        deadline_ms: BRIEF_MS,
+        ..phone
+    }
+    .expect(&["recover"], &right, "refused", 14);
 }
 
 #[tokio::test]
@@ -75,7 +113,12 @@ async fn a_person_changes_their_password_replaces_their_key_and_erases_it() {
     let rig = Rig::five().await;
     let (phone, old, new) = (Phone::of(&rig, 0), password(0), password(1));
     rig.people().enroll(0..1);
-    phone.expect(&["change-password"], &format!("{old}\n{new}\n"), "changed", 0);
+    phone.expect(
+        &["change-password"],
+        &format!("{old}\n{new}\n"),
+        "changed",
+        0,
+    );
     phone.expect(&["erase"], &old, "wrong", 11);
     let made = phone.expect(&["replace-key"], &new, "changed", 0)["key"].take();
     assert_eq!(phone.expect(&["recover"], &new, "key", 0)["key"], made);
@@ -88,9 +131,28 @@ async fn a_key_file_comes_back_alone_on_standard_output() {
     let rig = Rig::five().await;
     let (phone, file) = (Phone::of(&rig, 0), rig.folder().path().join("backup.key"));
     fs::write(&file, key(0)).unwrap();
-    phone.expect(&["enroll", "--key-file", file.to_str().unwrap()], &password(0), "enrolled", 0);
-    let mut recover = hushvault(["recover", "--password-stdin", "--token", &phone.token, "--fleet"]);
-    assert_eq!(succeed(recover.arg(&phone.fleet).args(["--account", &phone.account]), &password(0)), key(0));
+    phone.expect(
+        &["enroll", "--key-file", file.to_str().unwrap()],
+        &password(0),
+        "enrolled",
+        0,
+    );
+    let mut recover = hushvault([
+        "recover",
+        "--password-stdin",
+        "--token",
+        &phone.token,
+        "--fleet",
+    ]);
+    assert_eq!(
+        succeed(
+            recover
+                .arg(&phone.fleet)
+                .args(["--account", &phone.account]),
+            &password(0)
+        ),
+        key(0)
+    );
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
@@ -98,16 +160,29 @@ async fn an_enrollment_whose_answer_is_lost_is_unknown_and_may_be_committed() {
     let rig = Rig::five().await;
     // Once the enrollment itself has gone by, the phone hears nothing more.
     let deaf = AtomicBool::new(false);
-    let lossy = relay(rig.layout().gateways[0].calls(), move |bytes, from_phone| {
-        let call = Packet::decode(bytes).filter(|_| from_phone).and_then(|packet| Envelope::of(packet.piece));
-        deaf.fetch_or(matches!(call, Some(Envelope::Finish(_))), Relaxed);
-        from_phone || !deaf.load(Relaxed)
-    });
+    let lossy = relay(
+        rig.layout().gateways[0].calls(),
+        move |bytes, from_phone| {
+            let call = Packet::decode(bytes)
+                .filter(|_| from_phone)
+                .and_then(|packet| Envelope::of(packet.piece));
+            deaf.fetch_or(matches!(call, Some(Envelope::Finish(_))), Relaxed);
+            from_phone || !deaf.load(Relaxed)
+        },
+    );
     let mut file = rig.folder().fleet_file().unwrap();
     file.sites = vec![vec![lossy]];
     let fleet = rig.folder().path().join("lossy.json");
     files::publish(&fleet, &file).unwrap();
 
-    Phone { fleet, deadline_ms: 5000, ..Phone::of(&rig, 0) }.expect(&["enroll"], &password(0), "unknown", 15);
-    eventually("it is committed", async || rig.people().ask_one(recover(0))["result"] == "key").await;
+    Phone {
+        fleet,
+        deadline_ms: 5000,
+        ..Phone::of(&rig, 0)
+    }
+    .expect(&["enroll"], &password(0), "unknown", 15);
+    eventually("it is committed", async || {
+        rig.people().ask_one(recover(0))["result"] == "key"
+    })
+    .await;
 }

@@ -20,7 +20,10 @@ pub const FOUNDERS: [&str; 3] = ["0", "2", "4"];
 
 /// Runs `hushvault` in the fleet's folder.
 pub fn command(rig: &Rig, line: &str) -> Output {
-    run(hushvault(line.split(' ')).current_dir(rig.folder().path()), "")
+    run(
+        hushvault(line.split(' ')).current_dir(rig.folder().path()),
+        "",
+    )
 }
 
 pub fn say(rig: &Rig, line: &str) -> String {
@@ -33,11 +36,17 @@ fn path(rig: &Rig, file: impl AsRef<Path>) -> PathBuf {
 
 /// Each custodian signs a copy of their own. Returns the copies' names.
 fn signed(rig: &Rig, name: &str, proposal: &str, custodians: &[&str]) -> String {
-    say(rig, &format!("order propose --dir . --out {name} {proposal}"));
+    say(
+        rig,
+        &format!("order propose --dir . --out {name} {proposal}"),
+    );
     let copies = custodians.iter().map(|custodian| {
         let copy = format!("{name}.{custodian}");
         fs::copy(path(rig, name), path(rig, &copy)).unwrap();
-        say(rig, &format!("order sign --fleet fleet.json --key custodians/{custodian}.key {copy}"));
+        say(
+            rig,
+            &format!("order sign --fleet fleet.json --key custodians/{custodian}.key {copy}"),
+        );
         copy
     });
     copies.collect::<Vec<_>>().join(" ")
@@ -52,8 +61,17 @@ pub fn order(rig: &Rig, proposal: &str, custodians: &[&str]) -> Output {
 }
 
 pub fn statement(rig: &Rig, number: usize) -> String {
-    say(rig, &format!("statement fetch --admin {} --nonce today statement", rig.boxes()[number].admin.0));
-    say(rig, "statement verify --fleet fleet.json --nonce today statement")
+    say(
+        rig,
+        &format!(
+            "statement fetch --admin {} --nonce today statement",
+            rig.boxes()[number].admin.0
+        ),
+    );
+    say(
+        rig,
+        "statement verify --fleet fleet.json --nonce today statement",
+    )
 }
 
 #[track_caller]
@@ -65,7 +83,10 @@ pub async fn power_cut(rig: &Rig) {
     rig.boxes().iter().for_each(LocalBox::kill);
     for one in rig.boxes() {
         one.restart().unwrap();
-        eventually("the box has read its disk", async || one.status().await.is_ok()).await;
+        eventually("the box has read its disk", async || {
+            one.status().await.is_ok()
+        })
+        .await;
     }
 }
 
@@ -77,7 +98,11 @@ pub async fn swap_hardware(rig: &Rig, number: usize) -> String {
 
 #[tokio::test]
 async fn an_insider_with_tokens_for_everyone_is_stopped_at_the_allowance() {
-    let rig = Rig::with_charter(|charter| Charter { allowance: 100, ..charter }).await;
+    let rig = Rig::with_charter(|charter| Charter {
+        allowance: 100,
+        ..charter
+    })
+    .await;
     let people = rig.people();
     people.enroll(0..100);
     people.lock(0);
@@ -86,9 +111,15 @@ async fn an_insider_with_tokens_for_everyone_is_stopped_at_the_allowance() {
     let briefly = |request| with(request, "deadline_ms", BRIEF_MS);
     let mut verdicts = 10;
     eventually("the allowance is spent", async || {
-        let answers =
-            people.ask((1..50).flat_map(|person| [guess(person), guess(person), guess(person)]).map(briefly));
-        verdicts += answers.iter().filter(|answer| answer["result"] == "wrong").count();
+        let answers = people.ask(
+            (1..50)
+                .flat_map(|person| [guess(person), guess(person), guess(person)])
+                .map(briefly),
+        );
+        verdicts += answers
+            .iter()
+            .filter(|answer| answer["result"] == "wrong")
+            .count();
         statement(&rig, 0).contains("Allowance: 100 of 100 spent")
     })
     .await;
@@ -97,18 +128,34 @@ async fn an_insider_with_tokens_for_everyone_is_stopped_at_the_allowance() {
     power_cut(&rig).await;
     stdout_of(order(&rig, "reopen", &FOUNDERS));
     rig.all_seated().await;
-    let onslaught = (50..60).flat_map(|person| (0..10).map(move |_| guess(person))).chain([recover(60)]);
+    let onslaught = (50..60)
+        .flat_map(|person| (0..10).map(move |_| guess(person)))
+        .chain([recover(60)]);
     for answer in people.ask(onslaught.map(briefly)) {
-        assert!(answer["result"] == "refused" || answer["result"] == "unknown", "{answer}");
+        assert!(
+            answer["result"] == "refused" || answer["result"] == "unknown",
+            "{answer}"
+        );
     }
-    eventually("a right password is refused for this very reason", async || {
-        people.ask_one(briefly(recover(60)))["reason"].as_str().is_some_and(|why| why.contains("allow"))
-    })
+    eventually(
+        "a right password is refused for this very reason",
+        async || {
+            people.ask_one(briefly(recover(60)))["reason"]
+                .as_str()
+                .is_some_and(|why| why.contains("allow"))
+        },
+    )
     .await;
-    assert_says(&rig.boxes()[0].admin.metrics().await.unwrap(), "\nhushvault_allowance_spent 100\n");
+    assert_says(
+        &rig.boxes()[0].admin.metrics().await.unwrap(),
+        "\nhushvault_allowance_spent 100\n",
+    );
 
     let top_up = signed(&rig, "top-up", "top-up --guesses 1000", &FOUNDERS);
-    assert_says(&say(&rig, "order inspect top-up.0"), "allow 1000 more wrong guesses");
+    assert_says(
+        &say(&rig, "order inspect top-up.0"),
+        "allow 1000 more wrong guesses",
+    );
     stdout_of(submit(&rig, &top_up));
     stdout_of(submit(&rig, &top_up));
     people.recover(50..100, 10, None);
@@ -123,31 +170,48 @@ async fn an_insider_with_tokens_for_everyone_is_stopped_at_the_allowance() {
 async fn an_amendment_that_is_short_of_signatures_edited_or_outrun_changes_nothing() {
     let rig = Rig::five().await;
     let unsigned = "signatures of 3 different";
-    assert_fails(&order(&rig, "top-up --guesses 7", &["0", "1", "1"]), unsigned);
+    assert_fails(
+        &order(&rig, "top-up --guesses 7", &["0", "1", "1"]),
+        unsigned,
+    );
 
     let loser = signed(&rig, "loser", "top-up --guesses 7777", &FOUNDERS);
     for custodian in FOUNDERS {
         let text = fs::read_to_string(path(&rig, format!("loser.{custodian}"))).unwrap();
-        fs::write(path(&rig, format!("edited.{custodian}")), text.replace(": 7777", ": 9999")).unwrap();
+        fs::write(
+            path(&rig, format!("edited.{custodian}")),
+            text.replace(": 7777", ": 9999"),
+        )
+        .unwrap();
     }
     assert_says(&say(&rig, "order inspect edited.0"), "Signatures so far: 0");
     assert_fails(&submit(&rig, "edited.0 edited.2 edited.4"), unsigned);
     assert_fails(&submit(&rig, "edited.0 loser.2"), "different orders");
 
     stdout_of(order(&rig, "top-up --guesses 5", &FOUNDERS));
-    assert_fails(&submit(&rig, &loser), "another amendment has taken serial 1");
-    eventually("box 0 says so", async || statement(&rig, 0).contains("0 of 250000005 spent")).await;
+    assert_fails(
+        &submit(&rig, &loser),
+        "another amendment has taken serial 1",
+    );
+    eventually("box 0 says so", async || {
+        statement(&rig, 0).contains("0 of 250000005 spent")
+    })
+    .await;
 }
 
 #[tokio::test]
 async fn retired_custodians_reopen_nothing_even_at_boxes_that_have_forgotten_their_removal() {
     let rig = Rig::five().await;
     rig.people().enroll(0..3);
-    let heirs = ["ann", "bo"].map(|name| say(&rig, &format!("make custodian custodians/{name}.key")));
+    let heirs =
+        ["ann", "bo"].map(|name| say(&rig, &format!("make custodian custodians/{name}.key")));
     let proposal = format!("custodians --threshold 2 --keys {}", heirs.join(","));
     let succession = signed(&rig, "succession", &proposal, &FOUNDERS);
     stdout_of(submit(&rig, &succession));
-    assert_fails(&order(&rig, "top-up --guesses 5", &FOUNDERS), "signatures of 2 different");
+    assert_fails(
+        &order(&rig, "top-up --guesses 5", &FOUNDERS),
+        "signatures of 2 different",
+    );
     stdout_of(order(&rig, "top-up --guesses 5", &["ann", "bo"]));
 
     // Without their ledger files the boxes know only the founding charter, but their copies know better.
@@ -155,11 +219,25 @@ async fn retired_custodians_reopen_nothing_even_at_boxes_that_have_forgotten_the
     let ledgers = rig.boxes().iter().map(|one| one.disk().join("ledger-0"));
     ledgers.for_each(|ledger| fs::write(ledger, "").unwrap());
     power_cut(&rig).await;
-    assert_fails(&order(&rig, "reopen", &FOUNDERS), "stays closed: the order needs the signatures of 2");
-    assert_eq!(rig.people().ask_one(with(recover(0), "deadline_ms", BRIEF_MS))["result"], "refused");
+    assert_fails(
+        &order(&rig, "reopen", &FOUNDERS),
+        "stays closed: the order needs the signatures of 2",
+    );
+    assert_eq!(
+        rig.people()
+            .ask_one(with(recover(0), "deadline_ms", BRIEF_MS))["result"],
+        "refused"
+    );
 
-    let after: Vec<_> = succession.split(' ').map(|file| format!("--after {file}")).collect();
-    stdout_of(order(&rig, &format!("reopen {}", after.join(" ")), &["ann", "bo"]));
+    let after: Vec<_> = succession
+        .split(' ')
+        .map(|file| format!("--after {file}"))
+        .collect();
+    stdout_of(order(
+        &rig,
+        &format!("reopen {}", after.join(" ")),
+        &["ann", "bo"],
+    ));
     rig.people().recover(0..3, 10, None);
 }
 
@@ -173,10 +251,25 @@ async fn a_fleet_outlives_every_one_of_its_chips_and_the_retired_ones_get_nowher
     for number in 0..5 {
         let chip = swap_hardware(&rig, number).await;
         people.mistype(0..1, 9 - number as u8);
-        assert_says(&rig.boxes()[number].status().await.map(drop).unwrap_err().to_string(), "unfounded");
-        stdout_of(order(&rig, &format!("new-chip --seat {number} --chip {chip}"), &FOUNDERS));
+        assert_says(
+            &rig.boxes()[number]
+                .status()
+                .await
+                .map(drop)
+                .unwrap_err()
+                .to_string(),
+            "unfounded",
+        );
+        stdout_of(order(
+            &rig,
+            &format!("new-chip --seat {number} --chip {chip}"),
+            &FOUNDERS,
+        ));
         rig.all_seated().await;
-        assert_says(&statement(&rig, number), &format!("{number}, site {number}: {chip}\n"));
+        assert_says(
+            &statement(&rig, number),
+            &format!("{number}, site {number}: {chip}\n"),
+        );
     }
 
     // With an empty disk a box knows none of its peers' chips.
@@ -191,7 +284,10 @@ async fn a_fleet_outlives_every_one_of_its_chips_and_the_retired_ones_get_nowher
     retired.put(rig.folder(), 0);
     one.restart().unwrap();
     // A box that failed to start would refuse too.
-    eventually("the retired chip's box runs", async || one.status().await.is_ok()).await;
+    eventually("the retired chip's box runs", async || {
+        one.status().await.is_ok()
+    })
+    .await;
     let at_the_retired = with(with(recover(1), "box", 0), "deadline_ms", 2 * BRIEF_MS);
     assert_eq!(people.ask_one(at_the_retired)["result"], "refused");
     one.kill();
@@ -208,12 +304,22 @@ async fn a_statement_verifies_only_unaltered_with_its_nonce_and_comes_only_from_
     rig.people().enroll(0..3);
     rig.people().lock(0);
     let totals = "3 enrollments, 10 wrong guesses, 1 lockouts";
-    eventually("box 4 says so", async || statement(&rig, 4).contains(totals)).await;
+    eventually("box 4 says so", async || {
+        statement(&rig, 4).contains(totals)
+    })
+    .await;
     let verify = |rest: &str| command(&rig, &format!("statement verify {rest}"));
-    assert_fails(&verify("--fleet fleet.json --nonce tomorrow statement"), "another nonce");
+    assert_fails(
+        &verify("--fleet fleet.json --nonce tomorrow statement"),
+        "another nonce",
+    );
 
     let text = fs::read_to_string(path(&rig, "statement")).unwrap();
-    fs::write(path(&rig, "edited"), text.replace("\"lockouts\": 1", "\"lockouts\": 0")).unwrap();
+    fs::write(
+        path(&rig, "edited"),
+        text.replace("\"lockouts\": 1", "\"lockouts\": 0"),
+    )
+    .unwrap();
     assert_fails(&verify("--fleet fleet.json edited"), "altered");
     let mut other = rig.folder().fleet_file().unwrap();
     other.fleet.0[0] ^= 1;
@@ -221,7 +327,10 @@ async fn a_statement_verifies_only_unaltered_with_its_nonce_and_comes_only_from_
     assert_fails(&verify("--fleet other.json statement"), "not this fleet's");
 
     power_cut(&rig).await;
-    let fetch = format!("statement fetch --admin {} --nonce today closed", rig.boxes()[0].admin.0);
+    let fetch = format!(
+        "statement fetch --admin {} --nonce today closed",
+        rig.boxes()[0].admin.0
+    );
     assert_fails(&command(&rig, &fetch), "not seated");
 }
 
@@ -239,10 +348,19 @@ async fn a_statement_vouches_for_no_fleet_file_with_a_field_of_the_operators_own
     let fields = genuine.as_object().unwrap().iter();
     let apart = ["version", "fleet", "sites", "gateway_roots"];
     for (name, value) in fields.filter(|(name, _)| !apart.contains(&name.as_str())) {
-        assert_fails(&verify(with(genuine.clone(), name, altered(value))), &format!("`{name}`"));
+        assert_fails(
+            &verify(with(genuine.clone(), name, altered(value))),
+            &format!("`{name}`"),
+        );
     }
-    assert_fails(&verify(with(genuine.clone(), "second_root", "the operator's")), "`second_root`");
-    assert_says(&stdout_of(verify(genuine)), "vouches for all of the fleet file but its addresses");
+    assert_fails(
+        &verify(with(genuine.clone(), "second_root", "the operator's")),
+        "`second_root`",
+    );
+    assert_says(
+        &stdout_of(verify(genuine)),
+        "vouches for all of the fleet file but its addresses",
+    );
 }
 
 /// Another value of the same shape.
@@ -254,11 +372,21 @@ fn altered(value: &serde_json::Value) -> serde_json::Value {
         Number(number) => json!(number.as_u64().unwrap() + 1),
         String(text) => {
             let (at, mut text) = (text.len() / 2, text.clone());
-            text.replace_range(at..=at, if text[at..].starts_with('0') { "1" } else { "0" });
+            text.replace_range(
+                at..=at,
+                if text[at..].starts_with('0') {
+                    "1"
+                } else {
+                    "0"
+                },
+            );
             json!(text)
         }
         Array(items) => items.iter().map(altered).collect(),
-        Object(fields) => fields.iter().map(|(name, value)| (name.clone(), altered(value))).collect(),
+        Object(fields) => fields
+            .iter()
+            .map(|(name, value)| (name.clone(), altered(value)))
+            .collect(),
     }
 }
 
@@ -278,14 +406,25 @@ async fn a_box_that_has_not_yet_missed_its_majority_signs_no_statement() {
 async fn an_issuer_is_replaced_with_no_outage_and_no_old_disk_brings_it_back() {
     let rig = Rig::five().await;
     rig.people().enroll(0..1);
-    let (client, image) = (rig.folder().client().unwrap(), rig.boxes()[0].image().unwrap());
+    let (client, image) = (
+        rig.folder().client().unwrap(),
+        rig.boxes()[0].image().unwrap(),
+    );
     let new_key = say(&rig, "make issuer new.key");
-    let issuers: [Issuer; 2] = ["issuer.key", "new.key"].map(|file| files::read(&path(&rig, file)).unwrap());
+    let issuers: [Issuer; 2] =
+        ["issuer.key", "new.key"].map(|file| files::read(&path(&rig, file)).unwrap());
     let both = format!("issuers --keys {},{new_key}", issuers[0].public_key());
     let [old, new] = [0, 1];
     let recover = async |issuer: usize, at| {
-        let token = issuers[issuer].mint(&client.fleet().fleet, &account(0), SystemTime::now(), 2 * PATIENCE);
-        rig.phone(0, token, at).recover(Password::new(&password(0))).await
+        let token = issuers[issuer].mint(
+            &client.fleet().fleet,
+            &account(0),
+            SystemTime::now(),
+            2 * PATIENCE,
+        );
+        rig.phone(0, token, at)
+            .recover(Password::new(&password(0)))
+            .await
     };
     let is_served = async |issuer, at| match recover(issuer, at).await {
         Outcome::Key { .. } => true,
@@ -294,9 +433,10 @@ async fn an_issuer_is_replaced_with_no_outage_and_no_old_disk_brings_it_back() {
     };
 
     assert_fails(&order(&rig, &both, &FOUNDERS[..2]), "signatures");
-    for (proposal, live, watched, served) in
-        [(both, old, new, true), (format!("issuers --keys {new_key}"), new, old, false)]
-    {
+    for (proposal, live, watched, served) in [
+        (both, old, new, true),
+        (format!("issuers --keys {new_key}"), new, old, false),
+    ] {
         for at in 0..5 {
             assert_ne!(is_served(watched, at).await, served, "box {at}");
         }
@@ -314,11 +454,17 @@ async fn an_issuer_is_replaced_with_no_outage_and_no_old_disk_brings_it_back() {
             stdout_of(output);
         });
         for at in 0..5 {
-            eventually("the box has the amendment", async || is_served(watched, at).await == served).await;
+            eventually("the box has the amendment", async || {
+                is_served(watched, at).await == served
+            })
+            .await;
             assert!(is_served(live, at).await, "box {at}");
         }
     }
-    assert_says(&statement(&rig, 0), &format!("Tokens come from these issuers:\n  {new_key}\nSeats"));
+    assert_says(
+        &statement(&rig, 0),
+        &format!("Tokens come from these issuers:\n  {new_key}\nSeats"),
+    );
 
     // From its first moment, a box on a disk from before the amendments gives no answer by the old list.
     for (issuer, served) in [(old, false), (new, true)] {

@@ -17,7 +17,10 @@ const PEOPLE: usize = 11_000;
 const SAMPLE: usize = 150;
 
 pub fn files(one: &LocalBox) -> Vec<PathBuf> {
-    let mut files: Vec<_> = fs::read_dir(one.disk()).unwrap().map(|entry| entry.unwrap().path()).collect();
+    let mut files: Vec<_> = fs::read_dir(one.disk())
+        .unwrap()
+        .map(|entry| entry.unwrap().path())
+        .collect();
     files.sort();
     assert!(!files.is_empty());
     files
@@ -26,7 +29,11 @@ pub fn files(one: &LocalBox) -> Vec<PathBuf> {
 fn flip_bits(one: &LocalBox) {
     for file in files(one) {
         let mut bytes = fs::read(&file).unwrap();
-        bytes.iter_mut().skip(50).step_by(4999).for_each(|byte| *byte ^= 1);
+        bytes
+            .iter_mut()
+            .skip(50)
+            .step_by(4999)
+            .for_each(|byte| *byte ^= 1);
         fs::write(file, bytes).unwrap();
     }
 }
@@ -48,13 +55,19 @@ fn swap(one: &LocalBox) {
 }
 
 fn remove_every_other(one: &LocalBox) {
-    files(one).into_iter().step_by(2).for_each(|file| fs::remove_file(file).unwrap());
+    files(one)
+        .into_iter()
+        .step_by(2)
+        .for_each(|file| fs::remove_file(file).unwrap());
 }
 
 fn assert_knows_everything(people: &People, number: usize) {
     people.recover(1..SAMPLE, 9, Some(number));
     people.recover(PEOPLE - SAMPLE..PEOPLE, 10, Some(number));
-    assert_eq!(people.ask_one(with(recover(0), "box", number)), json!({"result": "locked"}));
+    assert_eq!(
+        people.ask_one(with(recover(0), "box", number)),
+        json!({"result": "locked"})
+    );
 }
 
 #[tokio::test]
@@ -74,7 +87,10 @@ async fn a_box_repairs_an_old_empty_damaged_truncated_swapped_or_foreign_disk() 
         &truncate,
         &swap,
         &remove_every_other,
-        &|one| one.restore(&rig.boxes()[(one.number + 1) % 5].image().unwrap()).unwrap(),
+        &|one| {
+            one.restore(&rig.boxes()[(one.number + 1) % 5].image().unwrap())
+                .unwrap()
+        },
     ];
     // Going round the fleet leaves no original disk, so each later repair draws on the earlier ones.
     for (harm, one) in harms.iter().zip(rig.boxes().iter().cycle()) {
@@ -95,7 +111,11 @@ async fn records_damaged_under_a_running_box_are_fetched_again() {
     let victim = &rig.boxes()[3];
     victim.pause();
     for file in files(victim) {
-        fs::write(&file, vec![0x55; fs::metadata(&file).unwrap().len() as usize]).unwrap();
+        fs::write(
+            &file,
+            vec![0x55; fs::metadata(&file).unwrap().len() as usize],
+        )
+        .unwrap();
     }
     victim.resume();
     people.recover(0..100, 10, Some(3));
@@ -110,7 +130,9 @@ async fn a_full_disk_stops_its_box_and_no_other() {
     let victim = &rig.boxes()[4];
     victim.kill();
     for file in files(victim) {
-        fs::remove_file(&file).and_then(|()| std::os::unix::fs::symlink("/dev/full", &file)).unwrap();
+        fs::remove_file(&file)
+            .and_then(|()| std::os::unix::fs::symlink("/dev/full", &file))
+            .unwrap();
     }
     victim.restart().unwrap();
     halts_until_mended(&rig, "No space left").await;
@@ -129,17 +151,33 @@ async fn a_disk_that_fails_under_a_running_box_stops_its_acknowledgements() {
 async fn halts_until_mended(rig: &Rig, complaint: &str) {
     let (people, victim) = (rig.people(), &rig.boxes()[4]);
     people.enroll(50..100);
-    eventually("the box halts", async || victim.status().await.is_ok_and(|status| status.halted.is_some()))
-        .await;
-    eventually("the box says why", async || victim.log().contains(complaint)).await;
+    eventually("the box halts", async || {
+        victim
+            .status()
+            .await
+            .is_ok_and(|status| status.halted.is_some())
+    })
+    .await;
+    eventually("the box says why", async || {
+        victim.log().contains(complaint)
+    })
+    .await;
     assert!(!victim.admin.is_ready().await);
 
     // Now nothing can be committed without its acknowledgement.
     rig.boxes()[..2].iter().for_each(LocalBox::pause);
-    let requests =
-        (100..110).map(|person| with(with(enroll(person), "box", 2 + person % 3), "deadline_ms", BRIEF_MS));
+    let requests = (100..110).map(|person| {
+        with(
+            with(enroll(person), "box", 2 + person % 3),
+            "deadline_ms",
+            BRIEF_MS,
+        )
+    });
     for answer in people.ask(requests) {
-        assert!(answer["result"] == "refused" || answer["result"] == "unknown", "{answer}");
+        assert!(
+            answer["result"] == "refused" || answer["result"] == "unknown",
+            "{answer}"
+        );
     }
     rig.boxes()[..2].iter().for_each(LocalBox::resume);
 
@@ -150,7 +188,9 @@ async fn halts_until_mended(rig: &Rig, complaint: &str) {
 
 /// All five record files, end to end.
 fn slots(one: &LocalBox) -> Vec<u8> {
-    (0..5).flat_map(|log| fs::read(one.disk().join(format!("records-{log}"))).unwrap_or_default()).collect()
+    (0..5)
+        .flat_map(|log| fs::read(one.disk().join(format!("records-{log}"))).unwrap_or_default())
+        .collect()
 }
 
 #[tokio::test]
@@ -158,9 +198,15 @@ async fn the_scrub_repairs_records_that_nobody_has_asked_for() {
     let rig = Rig::five().await;
     let one = &rig.boxes()[2];
     rig.people().enroll(0..80);
-    eventually("the records are written", async || slots(one).len() == 80 * Locator::LEN).await;
+    eventually("the records are written", async || {
+        slots(one).len() == 80 * Locator::LEN
+    })
+    .await;
     let sound = slots(one);
-    let file = fs::File::options().write(true).open(one.disk().join("records-3")).unwrap();
+    let file = fs::File::options()
+        .write(true)
+        .open(one.disk().join("records-3"))
+        .unwrap();
     file.write_all_at(b"damage", 10).unwrap();
     eventually("the damage is gone", async || slots(one) == sound).await;
 }
@@ -171,11 +217,18 @@ async fn an_erased_slot_is_overwritten_and_used_again() {
     let one = &rig.boxes()[2];
     rig.people().enroll(0..1);
     rig.people().lock(0);
-    eventually("the slot is blank", async || slots(one) == [0; Locator::LEN]).await;
+    eventually("the slot is blank", async || {
+        slots(one) == [0; Locator::LEN]
+    })
+    .await;
     rig.people().enroll(1..101);
     let filled = |slot: &[u8]| slot != [0; Locator::LEN];
     eventually("all are written", async || {
-        slots(one).chunks(Locator::LEN).filter(|slot| filled(slot)).count() == 100
+        slots(one)
+            .chunks(Locator::LEN)
+            .filter(|slot| filled(slot))
+            .count()
+            == 100
     })
     .await;
     assert_eq!(slots(one).len(), 100 * Locator::LEN);
@@ -194,15 +247,29 @@ async fn a_box_starts_from_its_saved_tables_and_keeps_every_count() {
     eventually("the blocks are written", async || (0..5).all(written)).await;
     one.stop().await;
     let config = one.disk().with_file_name("config.toml");
-    succeed(&mut hushvault_box(["--config", config.to_str().unwrap(), "--save-tables"]), "");
+    succeed(
+        &mut hushvault_box(["--config", config.to_str().unwrap(), "--save-tables"]),
+        "",
+    );
 
     people.mistype(0..10, 8);
     one.restart().unwrap();
     rig.all_seated().await;
     let status = one.status().await.unwrap();
-    assert!(status.logs.iter().all(|log| log.unsaved_ledger_bytes < log.ledger_bytes));
+    assert!(
+        status
+            .logs
+            .iter()
+            .all(|log| log.unsaved_ledger_bytes < log.ledger_bytes)
+    );
     for (person, guesses_left) in [(0, 8), (10, 9), (30, 10)] {
-        assert_eq!(people.ask_one(with(recover(person), "box", 4)), key_answer(person, guesses_left));
+        assert_eq!(
+            people.ask_one(with(recover(person), "box", 4)),
+            key_answer(person, guesses_left)
+        );
     }
-    assert_eq!(people.ask_one(with(recover(20), "box", 4))["result"], "locked");
+    assert_eq!(
+        people.ask_one(with(recover(20), "box", 4))["result"],
+        "locked"
+    );
 }

@@ -10,7 +10,11 @@ use crate::rig::*;
 const NEW: &str = "quince-hedge-7";
 
 fn reset(person: usize, key: String) -> Value {
-    with(with(with(status(person), "op", "reset_password"), "key", key), "new_password", NEW)
+    with(
+        with(with(status(person), "op", "reset_password"), "key", key),
+        "new_password",
+        NEW,
+    )
 }
 
 fn delete(person: usize) -> Value {
@@ -19,21 +23,41 @@ fn delete(person: usize) -> Value {
 
 #[track_caller]
 fn assert_everywhere(rig: &Rig, request: Value, due: Value) {
-    assert_eq!(rig.people().ask((0..5).map(|at| with(request.clone(), "box", at))), vec![due; 5]);
+    assert_eq!(
+        rig.people()
+            .ask((0..5).map(|at| with(request.clone(), "box", at))),
+        vec![due; 5]
+    );
 }
 
 #[tokio::test]
 async fn a_phones_own_typos_are_refunded_in_every_lane_and_an_insiders_guesses_are_not() {
     let rig = Rig::five().await;
     rig.people().enroll(0..1);
-    assert_eq!(rig.people().ask_one(with(guess(0), "box", 0))["result"], "wrong");
-    let insiders = rig.boxes()[0].status().await.unwrap().total(|log| log.allowance_spent);
+    assert_eq!(
+        rig.people().ask_one(with(guess(0), "box", 0))["result"],
+        "wrong"
+    );
+    let insiders = rig.boxes()[0]
+        .status()
+        .await
+        .unwrap()
+        .total(|log| log.allowance_spent);
     // From the sixth wrong try on, each blocks its lane, so the right one is judged in another.
     let mut phone = rig.phone(0, rig.token(0), 0);
     for typo in 0..7 {
-        assert!(matches!(phone.recover(Password::new(&format!("plum-{typo}"))).await, Outcome::Wrong { .. }));
+        assert!(matches!(
+            phone.recover(Password::new(&format!("plum-{typo}"))).await,
+            Outcome::Wrong { .. }
+        ));
     }
-    assert!(matches!(phone.recover(Password::new(&password(0))).await, Outcome::Key { guesses_left: 2, .. }));
+    assert!(matches!(
+        phone.recover(Password::new(&password(0))).await,
+        Outcome::Key {
+            guesses_left: 2,
+            ..
+        }
+    ));
     eventually("only the insider's guess is charged", async || {
         let status = rig.boxes()[0].status().await.unwrap();
         status.total(|log| log.refunds) >= 7 && status.total(|log| log.allowance_spent) == insiders
@@ -52,14 +76,27 @@ async fn the_backup_key_resets_the_password_at_every_box_and_gives_no_guess_back
     assert_eq!(result(reset(0, key(0))), "no_account");
     people.enroll(0..2);
     people.mistype(0..1, 9);
-    assert_says(people.ask_one(reset(0, key(1)))["reason"].as_str().unwrap(), "not the backup key");
+    assert_says(
+        people.ask_one(reset(0, key(1)))["reason"].as_str().unwrap(),
+        "not the backup key",
+    );
     assert_everywhere(&rig, recover(0), key_answer(0, 9));
 
     assert_eq!(result(reset(0, key(0))), "changed");
     assert_everywhere(&rig, renewed(recover(0)), key_answer(0, 9));
-    assert_eq!(people.ask_one(recover(0)), json!({"result": "wrong", "guesses_left": 8}));
+    assert_eq!(
+        people.ask_one(recover(0)),
+        json!({"result": "wrong", "guesses_left": 8})
+    );
 
-    assert_eq!(result(renewed(with(with(recover(0), "op", "replace_key"), "key", key(7)))), "changed");
+    assert_eq!(
+        result(renewed(with(
+            with(recover(0), "op", "replace_key"),
+            "key",
+            key(7)
+        ))),
+        "changed"
+    );
     assert_eq!(result(reset(0, key(0))), "invalid");
     assert_eq!(result(reset(0, key(7))), "changed");
     assert_everywhere(&rig, renewed(recover(0)), key_answer(7, 8));
@@ -75,13 +112,22 @@ async fn a_deletion_needs_no_password_outlives_a_power_cut_and_is_counted_apart(
     people.enroll(0..3);
     people.lock(1);
     // Person 1 is locked already, and person 9 never enrolled.
-    assert_eq!(people.ask([0, 0, 1, 9].map(delete)), vec![locked.clone(); 4]);
+    assert_eq!(
+        people.ask([0, 0, 1, 9].map(delete)),
+        vec![locked.clone(); 4]
+    );
     assert_everywhere(&rig, recover(0), locked.clone());
 
     power_cut(&rig).await;
     stdout_of(order(&rig, "reopen", &FOUNDERS));
     rig.all_seated().await;
-    for request in [recover(0), status(0), enroll(0), reset(0, key(0)), enroll(9)] {
+    for request in [
+        recover(0),
+        status(0),
+        enroll(0),
+        reset(0, key(0)),
+        enroll(9),
+    ] {
         assert_everywhere(&rig, request, locked.clone());
     }
     people.recover(2..3, 10, None);
@@ -92,50 +138,88 @@ async fn a_deletion_needs_no_password_outlives_a_power_cut_and_is_counted_apart(
 
 #[tokio::test]
 async fn the_end_of_the_budget_refuses_only_deletions_until_a_top_up() {
-    let rig = Rig::with_charter(|charter| Charter { deletions: 0, ..charter }).await;
+    let rig = Rig::with_charter(|charter| Charter {
+        deletions: 0,
+        ..charter
+    })
+    .await;
     let people = rig.people();
     people.enroll(0..2);
-    eventually("a deletion is turned down for this very reason", async || {
-        let answer = people.ask_one(with(delete(0), "deadline_ms", BRIEF_MS));
-        assert_ne!(answer["result"], "locked");
-        answer["reason"].as_str().is_some_and(|why| why.contains("allow"))
-    })
+    eventually(
+        "a deletion is turned down for this very reason",
+        async || {
+            let answer = people.ask_one(with(delete(0), "deadline_ms", BRIEF_MS));
+            assert_ne!(answer["result"], "locked");
+            answer["reason"]
+                .as_str()
+                .is_some_and(|why| why.contains("allow"))
+        },
+    )
     .await;
     people.mistype(0..2, 9);
     people.recover(0..2, 9, None);
 
     stdout_of(order(&rig, "top-up-deletions --deletions 50", &FOUNDERS));
-    eventually("it is deleted", async || people.ask_one(delete(0))["result"] == "locked").await;
+    eventually("it is deleted", async || {
+        people.ask_one(delete(0))["result"] == "locked"
+    })
+    .await;
     assert_says(&statement(&rig, 0), "Deletions: 1 of 50 made");
 }
 
 #[tokio::test]
-async fn the_end_of_the_budget_for_writes_refuses_only_enrollments_and_changes_until_it_is_raised() {
+async fn the_end_of_the_budget_for_writes_refuses_only_enrollments_and_changes_until_it_is_raised()
+{
     let rig = Rig::five().await;
     let people = rig.people();
     people.enroll(0..3);
     stdout_of(order(&rig, "write-budget --writes 0", &FOUNDERS));
     eventually("every log has carried it out", async || {
-        rig.boxes()[0].status().await.unwrap().total(|log| log.writes_granted) == 0
+        rig.boxes()[0]
+            .status()
+            .await
+            .unwrap()
+            .total(|log| log.writes_granted)
+            == 0
     })
     .await;
-    let change = with(with(recover(1), "op", "change_password"), "new_password", NEW);
+    let change = with(
+        with(recover(1), "op", "change_password"),
+        "new_password",
+        NEW,
+    );
     for write in [enroll(3), change.clone(), reset(2, key(2))] {
         eventually("a write is turned down for this very reason", async || {
             let answer = people.ask_one(with(write.clone(), "deadline_ms", BRIEF_MS));
-            assert!(answer["result"] == "refused" || answer["result"] == "unknown", "{answer}");
-            answer["reason"].as_str().is_some_and(|why| why.contains("allow"))
+            assert!(
+                answer["result"] == "refused" || answer["result"] == "unknown",
+                "{answer}"
+            );
+            answer["reason"]
+                .as_str()
+                .is_some_and(|why| why.contains("allow"))
         })
         .await;
     }
     people.recover(0..3, 10, None);
-    assert_eq!(people.ask_one(with(recover(0), "op", "erase"))["result"], "erased");
+    assert_eq!(
+        people.ask_one(with(recover(0), "op", "erase"))["result"],
+        "erased"
+    );
 
     stdout_of(order(&rig, "write-budget --writes 50", &FOUNDERS));
     eventually("every log has carried it out", async || {
-        rig.boxes()[0].status().await.unwrap().total(|log| log.writes_granted) == 50
+        rig.boxes()[0]
+            .status()
+            .await
+            .unwrap()
+            .total(|log| log.writes_granted)
+            == 50
     })
     .await;
-    eventually("it is changed", async || people.ask_one(change.clone())["result"] == "changed").await;
+    eventually("it is changed", async || {
+        people.ask_one(change.clone())["result"] == "changed"
+    })
+    .await;
     assert_says(&statement(&rig, 0), "Writes: 4 of 50 made");
 }

@@ -12,7 +12,9 @@ use crate::prober::{Prober, enroll_accounts};
 use crate::rig::*;
 
 pub fn deploy(path: &str) -> PathBuf {
-    Path::new(env!("CARGO_MANIFEST_DIR")).join("../../deploy").join(path)
+    Path::new(env!("CARGO_MANIFEST_DIR"))
+        .join("../../deploy")
+        .join(path)
 }
 
 struct Prometheus {
@@ -22,8 +24,10 @@ struct Prometheus {
 
 impl Prometheus {
     fn watching(rig: &Rig, prober: &Prober) -> Self {
-        let targets =
-            rig.boxes().iter().map(|one| json!({"targets": [one.admin.0], "labels": {"site": one.site}}));
+        let targets = rig
+            .boxes()
+            .iter()
+            .map(|one| json!({"targets": [one.admin.0], "labels": {"site": one.site}}));
         let config = json!({
             "global": {"scrape_interval": "1s", "evaluation_interval": "1s"},
             "rule_files": [deploy("monitoring/alerts.yml")],
@@ -32,20 +36,39 @@ impl Prometheus {
                 {"job_name": "hushvault-prober", "static_configs": [{"targets": [prober.admin.0]}]},
             ],
         });
-        fs::write(rig.folder().path().join("prometheus.yml"), config.to_string()).unwrap();
+        fs::write(
+            rig.folder().path().join("prometheus.yml"),
+            config.to_string(),
+        )
+        .unwrap();
         let lease = Lease::take(0).unwrap();
         let listen = format!("--web.listen-address=127.0.0.1:{}", lease.port);
         let mut command = Command::new("prometheus");
-        command.args(["--config.file=prometheus.yml", "--storage.tsdb.path=series", &listen]);
-        Self { _running: Started::quietly(command.current_dir(rig.folder().path())), lease }
+        command.args([
+            "--config.file=prometheus.yml",
+            "--storage.tsdb.path=series",
+            &listen,
+        ]);
+        Self {
+            _running: Started::quietly(command.current_dir(rig.folder().path())),
+            lease,
+        }
     }
 
     /// Waits until the query gives something.
     async fn finds(&self, query: &str) {
         let server = format!("http://127.0.0.1:{}", self.lease.port);
-        let ask = || run(Command::new("promtool").args(["query", "instant", &server, query]), "").stdout;
-        eventually(&format!("{query} gives something"), async || ask().windows(2).any(|pair| pair == b"=>"))
-            .await;
+        let ask = || {
+            run(
+                Command::new("promtool").args(["query", "instant", &server, query]),
+                "",
+            )
+            .stdout
+        };
+        eventually(&format!("{query} gives something"), async || {
+            ask().windows(2).any(|pair| pair == b"=>")
+        })
+        .await;
     }
 }
 
@@ -60,22 +83,43 @@ async fn metrics_pass_promtool_every_panel_has_data_and_a_closed_vault_raises_it
     rig.people().mistype(1..20, 9);
     rig.people().lock(0);
     rig.people().recover(1..20, 9, Some(0));
-    prometheus.finds("count(hushvault_prober_recovery_seconds_count) == 10").await;
+    prometheus
+        .finds("count(hushvault_prober_recovery_seconds_count) == 10")
+        .await;
     for admin in [&rig.boxes()[0].admin, &prober.admin] {
-        succeed(Command::new("promtool").args(["check", "metrics"]), &admin.metrics().await.unwrap());
+        succeed(
+            Command::new("promtool").args(["check", "metrics"]),
+            &admin.metrics().await.unwrap(),
+        );
     }
 
     let dashboard: Value = files::read(&deploy("monitoring/dashboard.json")).unwrap();
     let panels = dashboard["panels"].as_array().unwrap();
-    for target in panels.iter().flat_map(|panel| panel["targets"].as_array().unwrap()) {
-        prometheus.finds(&target["expr"].as_str().unwrap().replace("$__rate_interval", "1m")).await;
+    for target in panels
+        .iter()
+        .flat_map(|panel| panel["targets"].as_array().unwrap())
+    {
+        prometheus
+            .finds(
+                &target["expr"]
+                    .as_str()
+                    .unwrap()
+                    .replace("$__rate_interval", "1m"),
+            )
+            .await;
     }
-    prometheus.finds("hushvault:spare_boxes == 2 and hushvault:wrong_guesses == 29").await;
+    prometheus
+        .finds("hushvault:spare_boxes == 2 and hushvault:wrong_guesses == 29")
+        .await;
     prometheus.finds("absent(ALERTS)").await;
 
     rig.boxes()[..2].iter().for_each(|one| one.kill());
-    prometheus.finds(r#"ALERTS{alertname="MajorityAtRisk"}"#).await;
+    prometheus
+        .finds(r#"ALERTS{alertname="MajorityAtRisk"}"#)
+        .await;
     rig.boxes()[2].kill();
     prometheus.finds(r#"ALERTS{alertname="VaultClosed"}"#).await;
-    prometheus.finds(r#"ALERTS{alertname="ProbesFailing", site="4"}"#).await;
+    prometheus
+        .finds(r#"ALERTS{alertname="ProbesFailing", site="4"}"#)
+        .await;
 }

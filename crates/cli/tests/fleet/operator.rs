@@ -18,7 +18,9 @@ pub fn up(dir: &Path) -> (Started, Vec<Listing>) {
     let mut command = hushvault(["up", "--boxes-per-site", "1", "--cheap-stretching", "--dir"]);
     let mut up = Started::quietly(command.arg(dir));
     let mut line = String::new();
-    BufReader::new(up.0.stdout.take().unwrap()).read_line(&mut line).unwrap();
+    BufReader::new(up.0.stdout.take().unwrap())
+        .read_line(&mut line)
+        .unwrap();
     assert!(line.starts_with("ready"), "{line:?}");
     (up, files::read(&dir.join("boxes.json")).unwrap())
 }
@@ -44,13 +46,20 @@ async fn up_leaves_dead_boxes_dead_and_starts_the_same_fleet_again() {
     let (mut first, boxes) = up(dir.path());
     people.enroll(0..20);
     people.mistype(0..20, 9);
-    assert_fails(&run(hushvault(["up", "--dir"]).arg(dir.path()), ""), "already running");
+    assert_fails(
+        &run(hushvault(["up", "--dir"]).arg(dir.path()), ""),
+        "already running",
+    );
 
-    boxes.iter().for_each(|listing| kill_process(pid(listing.pid), Signal::KILL).unwrap());
+    boxes
+        .iter()
+        .for_each(|listing| kill_process(pid(listing.pid), Signal::KILL).unwrap());
     eventually("all boxes are reaped", async || !boxes.iter().any(exists)).await;
     fs::remove_dir_all(&boxes[0].disk).unwrap();
-    let restarted: Vec<Started> =
-        boxes.iter().map(|listing| Started::quietly(&mut by_hand(listing))).collect();
+    let restarted: Vec<Started> = boxes
+        .iter()
+        .map(|listing| Started::quietly(&mut by_hand(listing)))
+        .collect();
     succeed(hushvault(["reopen", "--dir"]).arg(dir.path()), "");
     people.mistype(0..20, 8);
     assert!(first.0.try_wait().unwrap().is_none());
@@ -94,13 +103,23 @@ async fn a_box_is_not_dumpable() {
         }
         Started::quietly(command)
     };
-    let group = |started: &Started| fs::metadata(format!("/proc/{}/mem", started.0.id())).unwrap().gid();
+    let group = |started: &Started| {
+        fs::metadata(format!("/proc/{}/mem", started.0.id()))
+            .unwrap()
+            .gid()
+    };
     let ordinary = start(Command::new("sleep").arg("600"));
-    eventually("an ordinary process shows as dumpable", async || group(&ordinary) != 0).await;
+    eventually("an ordinary process shows as dumpable", async || {
+        group(&ordinary) != 0
+    })
+    .await;
 
     rig.boxes()[0].kill();
-    let started =
-        start(crate::chips::by_hand(&rig.folder().home(0)).arg("--config").arg(rig.folder().config(0)));
+    let started = start(
+        crate::chips::by_hand(&rig.folder().home(0))
+            .arg("--config")
+            .arg(rig.folder().config(0)),
+    );
     rig.all_seated().await;
     assert_eq!(group(&started), 0);
 }
@@ -115,15 +134,28 @@ async fn a_folder_laid_out_for_other_machines_is_founded_and_serves() {
     let lease = Lease::take(0).unwrap();
     let port = lease.port.to_string();
     let hosts = ["--site", "127.0.0.1", "--gateways", "127.0.0.2"];
-    let lay_out = [&["lay-out", "--cheap-stretching"], &hosts[..], &["--port", &port, "--dir"]].concat();
+    let lay_out = [
+        &["lay-out", "--cheap-stretching"],
+        &hosts[..],
+        &["--port", &port, "--dir"],
+    ]
+    .concat();
     succeed(hushvault(lay_out.clone()).arg(dir.path()), "");
-    assert_fails(&run(hushvault(lay_out).arg(dir.path()), ""), "already holds a fleet");
+    assert_fails(
+        &run(hushvault(lay_out).arg(dir.path()), ""),
+        "already holds a fleet",
+    );
 
     let elsewhere = tempdir().unwrap();
     let folder = Folder::at(dir.path()).unwrap();
     fs::rename(folder.home(0), elsewhere.path().join("box")).unwrap();
-    fs::rename(folder.home_of(Member::Gateway(0)), elsewhere.path().join("gateway")).unwrap();
-    let _gateway = Started::quietly(hushvault_gateway().arg(elsewhere.path().join("gateway/config.toml")));
+    fs::rename(
+        folder.home_of(Member::Gateway(0)),
+        elsewhere.path().join("gateway"),
+    )
+    .unwrap();
+    let _gateway =
+        Started::quietly(hushvault_gateway().arg(elsewhere.path().join("gateway/config.toml")));
     let _running = start_box(&elsewhere.path().join("box/config.toml"));
     succeed(hushvault(["found", "--dir"]).arg(dir.path()), "");
     let answers = [enroll(0), recover(0)].map(|request| People(dir.path()).ask_one(request));
@@ -141,12 +173,18 @@ async fn a_fleet_is_made_founded_and_opened_from_separate_files() {
 
     must("make factory factory.key");
     let issuer = must("make issuer issuer.key");
-    let custodians = ["a", "b", "c"].map(|name| must(&format!("make custodian {name}.key"))).join(",");
+    let custodians = ["a", "b", "c"]
+        .map(|name| must(&format!("make custodian {name}.key")))
+        .join(",");
     let (chips, _running): (Vec<_>, Vec<_>) = (0..3)
         .map(|number| {
             let home = dir.path().join(number.to_string());
             fs::create_dir(&home).unwrap();
-            fs::write(home.join("config.toml"), layout.config(number).to_toml().unwrap()).unwrap();
+            fs::write(
+                home.join("config.toml"),
+                layout.config(number).to_toml().unwrap(),
+            )
+            .unwrap();
             (
                 must(&format!("make chip --factory factory.key {number}/chip")),
                 start_box(&home.join("config.toml")),
@@ -159,17 +197,31 @@ async fn a_fleet_is_made_founded_and_opened_from_separate_files() {
             chips.join(",")
         ));
         let (admin, gateway) = (places[0].admin().0, layout.gateways[0].gateway().url);
-        attempt(&format!("found --charter {file} --admin {admin} --site {gateway} --out fleet.json"))
+        attempt(&format!(
+            "found --charter {file} --admin {admin} --site {gateway} --out fleet.json"
+        ))
     };
     stdout_of(charter(2, "charter.json"));
     assert_fails(&charter(1, "weaker.json"), "another charter");
 
-    let admins = places.iter().map(|place| place.admin().0).collect::<Vec<_>>().join(",");
-    let reopen = |rest| attempt(&format!("reopen --fleet fleet.json --admins {admins} --charter {rest}"));
-    assert_fails(&reopen("charter.json --custodians a.key,a.key"), "2 of the charter's custodians");
+    let admins = places
+        .iter()
+        .map(|place| place.admin().0)
+        .collect::<Vec<_>>()
+        .join(",");
+    let reopen = |rest| {
+        attempt(&format!(
+            "reopen --fleet fleet.json --admins {admins} --charter {rest}"
+        ))
+    };
+    assert_fails(
+        &reopen("charter.json --custodians a.key,a.key"),
+        "2 of the charter's custodians",
+    );
     stdout_of(reopen("charter.json --custodians a.key,c.key"));
     eventually("all are ready", async || {
-        futures_util::future::join_all(layout.admins().iter().map(Admin::is_ready)).await == [true; 3]
+        futures_util::future::join_all(layout.admins().iter().map(Admin::is_ready)).await
+            == [true; 3]
     })
     .await;
 }

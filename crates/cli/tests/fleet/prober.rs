@@ -18,28 +18,56 @@ pub struct Prober {
 /// The account service is down for as long as a file named `down` exists.
 fn command(rig: &Rig) -> Command {
     let credentials = format!("test ! -e down && '{PROGRAM}' token --dir . $ACCOUNT");
-    let mut command = hushvault(["probe", "--fleet", "fleet.json", "--name", "one", "--credentials"]);
+    let mut command = hushvault([
+        "probe",
+        "--fleet",
+        "fleet.json",
+        "--name",
+        "one",
+        "--credentials",
+    ]);
     command.arg(credentials).current_dir(rig.folder().path());
     command
 }
 
 pub fn enroll_accounts(rig: &Rig) {
-    succeed(command(rig).args(["--enroll", "--deadline-ms", &PATIENCE.as_millis().to_string()]), "");
+    succeed(
+        command(rig).args([
+            "--enroll",
+            "--deadline-ms",
+            &PATIENCE.as_millis().to_string(),
+        ]),
+        "",
+    );
 }
 
 impl Prober {
     pub fn start(rig: &Rig) -> Self {
         let lease = Lease::take(0).unwrap();
         let admin = Admin(format!("127.0.0.1:{}", lease.port));
-        let arguments = ["--listen", &admin.0, "--every-ms", "300", "--deadline-ms", &BRIEF_MS.to_string()];
-        Self { _running: Started::quietly(command(rig).args(arguments)), _lease: lease, admin }
+        let arguments = [
+            "--listen",
+            &admin.0,
+            "--every-ms",
+            "300",
+            "--deadline-ms",
+            &BRIEF_MS.to_string(),
+        ];
+        Self {
+            _running: Started::quietly(command(rig).args(arguments)),
+            _lease: lease,
+            admin,
+        }
     }
 
     async fn count(&self, site: usize, way: &str, result: &str) -> u64 {
-        let series =
-            format!(r#"hushvault_prober_probes_total{{site="{site}",way="{way}",result="{result}"}} "#);
+        let series = format!(
+            r#"hushvault_prober_probes_total{{site="{site}",way="{way}",result="{result}"}} "#
+        );
         let page = self.admin.metrics().await.unwrap_or_default();
-        page.lines().find_map(|line| line.strip_prefix(&series)?.parse().ok()).unwrap_or(0)
+        page.lines()
+            .find_map(|line| line.strip_prefix(&series)?.parse().ok())
+            .unwrap_or(0)
     }
 
     /// Waits for so many more such probes in each way.
@@ -47,7 +75,10 @@ impl Prober {
         for way in ["usual", "https"] {
             let enough = self.count(site, way, result).await + more;
             let what = format!("site {site} gave {result} by the {way} way");
-            eventually(&what, async || self.count(site, way, result).await >= enough).await;
+            eventually(&what, async || {
+                self.count(site, way, result).await >= enough
+            })
+            .await;
         }
     }
 }
@@ -57,7 +88,8 @@ fn of_account(site: usize, request: Value) -> Value {
 }
 
 #[tokio::test]
-async fn the_prober_tells_a_dead_site_from_a_missing_account_and_from_its_own_trouble_and_spends_no_guess() {
+async fn the_prober_tells_a_dead_site_from_a_missing_account_and_from_its_own_trouble_and_spends_no_guess()
+ {
     let rig = Rig::five().await;
     let prober = Prober::start(&rig);
     prober.sees(1, 0, "altered").await;
@@ -67,10 +99,14 @@ async fn the_prober_tells_a_dead_site_from_a_missing_account_and_from_its_own_tr
         prober.sees(1, site, "key").await;
     }
 
-    rig.layout().gateways_in(3).for_each(|number| rig.gateways()[number].kill());
+    rig.layout()
+        .gateways_in(3)
+        .for_each(|number| rig.gateways()[number].kill());
     prober.sees(1, 3, "refused").await;
     prober.sees(1, 2, "key").await;
-    rig.layout().gateways_in(3).for_each(|number| rig.gateways()[number].restart().unwrap());
+    rig.layout()
+        .gateways_in(3)
+        .for_each(|number| rig.gateways()[number].restart().unwrap());
     prober.sees(1, 3, "key").await;
 
     rig.boxes()[..3].iter().for_each(|one| one.pause());
@@ -80,7 +116,10 @@ async fn the_prober_tells_a_dead_site_from_a_missing_account_and_from_its_own_tr
 
     fs::write(rig.folder().path().join("down"), "").unwrap();
     prober.sees(1, 1, "no_credentials").await;
-    for answer in rig.people().ask((0..5).map(|site| of_account(site, status(site)))) {
+    for answer in rig
+        .people()
+        .ask((0..5).map(|site| of_account(site, status(site))))
+    {
         assert_eq!(answer, json!({"result": "active", "guesses_left": 10}));
     }
 }
@@ -89,7 +128,10 @@ async fn the_prober_tells_a_dead_site_from_a_missing_account_and_from_its_own_tr
 async fn accounts_that_someone_has_changed_are_reported_and_cost_one_guess_through_any_restarts() {
     let rig = Rig::five().await;
     let public = with(enroll(1), "password", "the prober's public password");
-    for answer in rig.people().ask([of_account(0, enroll(0)), of_account(1, public)]) {
+    for answer in rig
+        .people()
+        .ask([of_account(0, enroll(0)), of_account(1, public)])
+    {
         assert_eq!(answer["result"], "enrolled");
     }
     for _ in 0..3 {
@@ -97,6 +139,11 @@ async fn accounts_that_someone_has_changed_are_reported_and_cost_one_guess_throu
         prober.sees(4, 0, "altered").await;
         prober.sees(1, 1, "altered").await;
     }
-    let left = rig.people().ask([0, 1].map(|site| of_account(site, status(site))));
-    assert_eq!([&left[0]["guesses_left"], &left[1]["guesses_left"]], [9, 10]);
+    let left = rig
+        .people()
+        .ask([0, 1].map(|site| of_account(site, status(site))));
+    assert_eq!(
+        [&left[0]["guesses_left"], &left[1]["guesses_left"]],
+        [9, 10]
+    );
 }

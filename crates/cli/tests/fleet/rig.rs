@@ -29,7 +29,10 @@ pub const BRIEF_MS: u64 = 2000;
 pub async fn turn(boxes: usize) -> SemaphorePermit<'static> {
     static CORES: std::sync::LazyLock<Semaphore> =
         std::sync::LazyLock::new(|| Semaphore::new(machine::cores()));
-    CORES.acquire_many(boxes.div_ceil(5).min(machine::cores()) as u32).await.unwrap()
+    CORES
+        .acquire_many(boxes.div_ceil(5).min(machine::cores()) as u32)
+        .await
+        .unwrap()
 }
 
 pub struct Rig {
@@ -62,7 +65,9 @@ impl Rig {
     fn laid_out(edit: impl FnOnce(Charter) -> Charter) -> TempDir {
         let dir = TempDir::new().unwrap();
         let folder = Folder::at(dir.path()).unwrap();
-        folder.lay_out(&Layout::on_loopback(5, 1, 1).unwrap(), Stretching::CHEAP).unwrap();
+        folder
+            .lay_out(&Layout::on_loopback(5, 1, 1).unwrap(), Stretching::CHEAP)
+            .unwrap();
         let charter = edit(folder.charter().unwrap());
         files::publish(&dir.path().join("charter.json"), &charter).unwrap();
         dir
@@ -82,7 +87,11 @@ impl Rig {
             tpms,
             ..Options::new(PROGRAM, dir.path())
         };
-        Self { fleet: LocalFleet::start(&options).await.unwrap(), dir, _turn }
+        Self {
+            fleet: LocalFleet::start(&options).await.unwrap(),
+            dir,
+            _turn,
+        }
     }
 
     pub fn people(&self) -> People<'_> {
@@ -90,7 +99,10 @@ impl Rig {
     }
 
     pub fn credentials(&self, person: usize) -> Credentials {
-        self.folder().account_service().unwrap().credentials(&account(person))
+        self.folder()
+            .account_service()
+            .unwrap()
+            .credentials(&account(person))
     }
 
     pub fn token(&self, person: usize) -> String {
@@ -99,9 +111,16 @@ impl Rig {
 
     /// A new phone of this person's, with this token, whose calls one box takes.
     pub fn phone(&self, person: usize, token: String, only_box: usize) -> Account {
-        let (client, credentials) =
-            (self.folder().client().unwrap(), Credentials { token, ..self.credentials(person) });
-        client.account(account(person).as_str(), credentials, at_box(only_box)).unwrap()
+        let (client, credentials) = (
+            self.folder().client().unwrap(),
+            Credentials {
+                token,
+                ..self.credentials(person)
+            },
+        );
+        client
+            .account(account(person).as_str(), credentials, at_box(only_box))
+            .unwrap()
     }
 
     pub async fn all_seated(&self) {
@@ -127,7 +146,11 @@ impl Drop for Rig {
             for one in self.boxes() {
                 let log = one.log();
                 let lines: Vec<&str> = log.lines().filter(|line| !line.contains("link")).collect();
-                eprintln!("box {}:\n{}", one.number, lines[lines.len().saturating_sub(8)..].join("\n"));
+                eprintln!(
+                    "box {}:\n{}",
+                    one.number,
+                    lines[lines.len().saturating_sub(8)..].join("\n")
+                );
             }
         }
     }
@@ -139,12 +162,19 @@ pub struct People<'a>(pub &'a Path);
 impl People<'_> {
     /// The answers, in the order of the requests and without their ids.
     pub fn ask(&self, requests: impl IntoIterator<Item = Value>) -> Vec<Value> {
-        let lines: Vec<String> =
-            (0..).zip(requests).map(|(id, request)| with(request, "id", id).to_string()).collect();
+        let lines: Vec<String> = (0..)
+            .zip(requests)
+            .map(|(id, request)| with(request, "id", id).to_string())
+            .collect();
         let mut answers = self.batch(&lines.join("\n"));
         answers.sort_by_key(|answer| answer["id"].as_u64());
-        let ids = answers.iter_mut().map(|answer| answer.as_object_mut().unwrap().remove("id").unwrap());
-        assert!(ids.eq((0..lines.len()).map(Value::from)), "each request has one answer");
+        let ids = answers
+            .iter_mut()
+            .map(|answer| answer.as_object_mut().unwrap().remove("id").unwrap());
+        assert!(
+            ids.eq((0..lines.len()).map(Value::from)),
+            "each request has one answer"
+        );
         answers
     }
 
@@ -154,7 +184,10 @@ impl People<'_> {
 
     pub fn batch(&self, input: &str) -> Vec<Value> {
         let output = succeed(hushvault(["batch", "--dir"]).arg(self.0), input);
-        output.lines().map(|line| serde_json::from_str(line).unwrap()).collect()
+        output
+            .lines()
+            .map(|line| serde_json::from_str(line).unwrap())
+            .collect()
     }
 
     pub fn enroll(&self, people: Range<usize>) {
@@ -166,20 +199,34 @@ impl People<'_> {
     /// Each of them makes one wrong try, which must leave so many guesses.
     pub fn mistype(&self, people: Range<usize>, guesses_left: u8) {
         for answer in self.ask(people.map(guess)) {
-            assert_eq!(answer, json!({"result": "wrong", "guesses_left": guesses_left}));
+            assert_eq!(
+                answer,
+                json!({"result": "wrong", "guesses_left": guesses_left})
+            );
         }
     }
 
     pub fn lock(&self, person: usize) {
         let answers = self.ask((0..10).map(|_| guess(person)));
-        assert!(answers.iter().all(|answer| answer["result"] == "wrong"), "{answers:?}");
+        assert!(
+            answers.iter().all(|answer| answer["result"] == "wrong"),
+            "{answers:?}"
+        );
     }
 
     /// Each of them must get their exact key, from any box or from the one named.
     pub fn recover(&self, people: Range<usize>, guesses_left: u8, only_box: Option<usize>) {
-        let answers = self.ask(people.clone().map(|person| with(recover(person), "box", only_box)));
+        let answers = self.ask(
+            people
+                .clone()
+                .map(|person| with(recover(person), "box", only_box)),
+        );
         for (person, answer) in people.zip(answers) {
-            assert_eq!(answer, key_answer(person, guesses_left), "person {person} at box {only_box:?}");
+            assert_eq!(
+                answer,
+                key_answer(person, guesses_left),
+                "person {person} at box {only_box:?}"
+            );
         }
     }
 }
@@ -193,7 +240,11 @@ pub fn password(person: usize) -> String {
 }
 
 pub fn key(person: usize) -> String {
-    format!("{:016x}", (person as u64 + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15)).repeat(4)
+    format!(
+        "{:016x}",
+        (person as u64 + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15)
+    )
+    .repeat(4)
 }
 
 pub fn at_box(number: usize) -> hushvault_client::Options {
@@ -215,7 +266,11 @@ pub fn status(person: usize) -> Value {
 }
 
 pub fn recover(person: usize) -> Value {
-    with(with(status(person), "op", "recover"), "password", password(person))
+    with(
+        with(status(person), "op", "recover"),
+        "password",
+        password(person),
+    )
 }
 
 pub fn guess(person: usize) -> Value {
@@ -246,8 +301,9 @@ pub fn hushvault_box<'a>(arguments: impl IntoIterator<Item = &'a str>) -> Comman
 
 /// Its next argument is the config file.
 pub fn hushvault_gateway() -> Command {
-    let mut command =
-        Command::new(hushvault_lab::programs::sibling(PROGRAM.as_ref(), "hushvault-gateway").unwrap());
+    let mut command = Command::new(
+        hushvault_lab::programs::sibling(PROGRAM.as_ref(), "hushvault-gateway").unwrap(),
+    );
     command.arg("--config");
     command
 }
@@ -266,12 +322,21 @@ pub fn lease_ports(layout: &mut Layout) -> Vec<Lease> {
         place.port = lease.port;
         lease
     };
-    layout.boxes.iter_mut().chain(&mut layout.gateways).map(lease).collect()
+    layout
+        .boxes
+        .iter_mut()
+        .chain(&mut layout.gateways)
+        .map(lease)
+        .collect()
 }
 
 pub fn run(command: &mut Command, input: &str) -> Output {
-    let mut child =
-        command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut child = command
+        .stdin(Stdio::piped())
+        .stdout(Stdio::piped())
+        .stderr(Stdio::piped())
+        .spawn()
+        .unwrap();
     let mut stdin = child.stdin.take().unwrap();
     std::thread::scope(|scope| {
         scope.spawn(move || stdin.write_all(input.as_bytes()));
@@ -293,7 +358,10 @@ pub fn stdout_of(output: Output) -> String {
 #[track_caller]
 pub fn assert_fails(output: &Output, words: &str) {
     assert_eq!(output.status.code(), Some(1), "{output:?}");
-    assert!(String::from_utf8_lossy(&output.stderr).contains(words), "{words:?} is not in {output:?}");
+    assert!(
+        String::from_utf8_lossy(&output.stderr).contains(words),
+        "{words:?} is not in {output:?}"
+    );
 }
 
 pub async fn eventually(what: &str, mut holds: impl AsyncFnMut() -> bool) {
@@ -309,7 +377,14 @@ pub struct Started(pub std::process::Child);
 
 impl Started {
     pub fn quietly(command: &mut Command) -> Self {
-        Self(command.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap())
+        Self(
+            command
+                .stdin(Stdio::null())
+                .stdout(Stdio::piped())
+                .stderr(Stdio::null())
+                .spawn()
+                .unwrap(),
+        )
     }
 }
 

@@ -20,7 +20,10 @@ async fn nine_wrong_tries_and_then_the_right_one_return_the_key() {
         people.recover(0..1, left, Some(usize::from(left) % 5));
     }
     people.mistype(0..1, 0);
-    assert_eq!(people.ask([recover(0), status(0)]), vec![json!({"result": "locked"}); 2]);
+    assert_eq!(
+        people.ask([recover(0), status(0)]),
+        vec![json!({"result": "locked"}); 2]
+    );
     assert_ne!(people.ask_one(enroll(0))["result"], "enrolled");
     assert_eq!(people.ask_one(recover(0))["result"], "locked");
 }
@@ -30,12 +33,18 @@ async fn a_fresh_enrollment_is_recoverable_at_once_at_every_site() {
     let rig = Rig::five().await;
     // Each client sits beside its box, so the recovery races the commit's own way there.
     for person in 0..20 {
-        let (phone, typed) =
-            (|site| rig.phone(person, rig.token(person), site), Password::new(&password(person)));
+        let (phone, typed) = (
+            |site| rig.phone(person, rig.token(person), site),
+            Password::new(&password(person)),
+        );
         let mut new_phones = [0, 1, 2, 3, 4].map(phone);
-        let enrolled = phone(person % 5).enroll(typed.clone(), &BackupKey::new([person as u8; 32])).await;
+        let enrolled = phone(person % 5)
+            .enroll(typed.clone(), &BackupKey::new([person as u8; 32]))
+            .await;
         assert!(matches!(enrolled, Outcome::Enrolled), "{enrolled}");
-        let recoveries = new_phones.iter_mut().map(|phone| phone.recover(typed.clone()));
+        let recoveries = new_phones
+            .iter_mut()
+            .map(|phone| phone.recover(typed.clone()));
         for outcome in futures_util::future::join_all(recoveries).await {
             let right = matches!(&outcome, Outcome::Key { key, guesses_left: 10 } if *key.expose() == [person as u8; 32]);
             assert!(right, "{outcome}");
@@ -48,9 +57,19 @@ async fn of_racing_enrollments_exactly_one_wins_and_its_key_comes_back() {
     let rig = Rig::five().await;
     let people = rig.people();
     let answers = people.ask((0..20).map(|n| with(with(enroll(0), "site", n % 5), "key", key(n))));
-    let results = |name: &'static str| (0..20).filter(|n| answers[*n]["result"] == name).collect::<Vec<_>>();
-    assert_eq!((results("enrolled").len(), results("exists").len()), (1, 19));
-    assert_eq!(people.ask_one(recover(0)), key_answer(results("enrolled")[0], 10));
+    let results = |name: &'static str| {
+        (0..20)
+            .filter(|n| answers[*n]["result"] == name)
+            .collect::<Vec<_>>()
+    };
+    assert_eq!(
+        (results("enrolled").len(), results("exists").len()),
+        (1, 19)
+    );
+    assert_eq!(
+        people.ask_one(recover(0)),
+        key_answer(results("enrolled")[0], 10)
+    );
 }
 
 #[tokio::test]
@@ -63,10 +82,18 @@ async fn a_box_that_is_cut_off_answers_nobody_and_catches_up_when_healed() {
     people.enroll(10..11);
 
     let requests = [status(0), recover(0), status(10), recover(10)];
-    for answer in people.ask(requests.map(|request| with(with(request, "box", 2), "deadline_ms", BRIEF_MS))) {
-        assert!(answer["result"] == "refused" || answer["result"] == "unknown", "{answer}");
+    for answer in
+        people.ask(requests.map(|request| with(with(request, "box", 2), "deadline_ms", BRIEF_MS)))
+    {
+        assert!(
+            answer["result"] == "refused" || answer["result"] == "unknown",
+            "{answer}"
+        );
     }
-    eventually("the box knows that it is alone", async || !rig.boxes()[2].admin.is_ready().await).await;
+    eventually("the box knows that it is alone", async || {
+        !rig.boxes()[2].admin.is_ready().await
+    })
+    .await;
 
     rig.heal(2).unwrap();
     people.recover(0..10, 9, Some(2));
@@ -84,7 +111,13 @@ async fn a_box_without_a_majority_tells_its_gateways_and_refuses_before_any_cryp
         link.send(&call).await;
         matches!(
             link.hear().await.unwrap(),
-            ToGateway::State { state: State { room: Room::NoMajority, .. }, .. }
+            ToGateway::State {
+                state: State {
+                    room: Room::NoMajority,
+                    ..
+                },
+                ..
+            }
         )
     })
     .await;
@@ -100,7 +133,9 @@ async fn reopen_gives_no_order_to_a_fleet_that_serves_or_is_reseating() {
     let rig = Rig::five().await;
     let era = rig.boxes()[4].status().await.unwrap().era;
     stdout_of(rig.run_reopen());
-    rig.boxes()[..2].iter().for_each(|one| one.restart().unwrap());
+    rig.boxes()[..2]
+        .iter()
+        .for_each(|one| one.restart().unwrap());
     stdout_of(rig.run_reopen());
     rig.all_seated().await;
     for one in rig.boxes() {
@@ -113,12 +148,20 @@ async fn reopen_gives_no_order_to_a_fleet_that_serves_or_is_reseating() {
 async fn rolling_back_every_disk_leaves_the_vault_closed_until_a_latest_disk_returns() {
     let rig = Rig::five().await;
     let people = rig.people();
-    let images = || rig.boxes().iter().map(|one| one.image().unwrap()).collect::<Vec<_>>();
+    let images = || {
+        rig.boxes()
+            .iter()
+            .map(|one| one.image().unwrap())
+            .collect::<Vec<_>>()
+    };
     people.enroll(0..1);
     let old = images();
     people.lock(0);
     for number in 0..5 {
-        assert_eq!(people.ask_one(with(status(0), "box", number))["result"], "locked");
+        assert_eq!(
+            people.ask_one(with(status(0), "box", number))["result"],
+            "locked"
+        );
     }
     rig.boxes().iter().for_each(LocalBox::kill);
     let latest = images();
@@ -127,14 +170,20 @@ async fn rolling_back_every_disk_leaves_the_vault_closed_until_a_latest_disk_ret
         one.restore(image).and_then(|()| one.restart()).unwrap();
     }
     assert_fails(&rig.run_reopen(), "more than any disk now holds");
-    assert_eq!(people.ask_one(with(recover(0), "deadline_ms", BRIEF_MS))["result"], "refused");
+    assert_eq!(
+        people.ask_one(with(recover(0), "deadline_ms", BRIEF_MS))["result"],
+        "refused"
+    );
 
     for (one, image) in rig.boxes().iter().zip(&latest).skip(2) {
         one.restore(image).and_then(|()| one.restart()).unwrap();
     }
     stdout_of(rig.run_reopen());
     let at_every_box = (0..5).map(|number| with(recover(0), "box", number));
-    assert_eq!(people.ask(at_every_box), vec![json!({"result": "locked"}); 5]);
+    assert_eq!(
+        people.ask(at_every_box),
+        vec![json!({"result": "locked"}); 5]
+    );
 }
 
 #[tokio::test]
@@ -146,13 +195,22 @@ async fn no_disk_or_log_holds_a_name_a_password_or_a_key() {
     people.recover(0..1, 9, None);
     let raw_key = serde_json::from_value::<BackupKey>(Value::from(key(0))).unwrap();
     let (name, password, hex_key) = (account(0), password(0), key(0));
-    let secrets = [name.as_str().as_bytes(), password.as_bytes(), hex_key.as_bytes(), raw_key.expose()];
+    let secrets = [
+        name.as_str().as_bytes(),
+        password.as_bytes(),
+        hex_key.as_bytes(),
+        raw_key.expose(),
+    ];
     for one in rig.boxes() {
         one.kill();
-        let files = crate::disks::files(one).into_iter().map(|file| std::fs::read(file).unwrap());
+        let files = crate::disks::files(one)
+            .into_iter()
+            .map(|file| std::fs::read(file).unwrap());
         for bytes in files.chain([one.log().into_bytes()]) {
             assert!(
-                !secrets.iter().any(|secret| bytes.windows(secret.len()).any(|window| window == *secret))
+                !secrets
+                    .iter()
+                    .any(|secret| bytes.windows(secret.len()).any(|window| window == *secret))
             );
         }
     }

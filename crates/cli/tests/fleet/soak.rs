@@ -18,12 +18,30 @@ phase = [{ name = "before", seconds = 2, recoveries = 10 }, { name = "after", se
 #[tokio::test]
 async fn five_boxes_come_through_a_short_soak() {
     let (_turn, out) = (turn(15).await, TempDir::new().unwrap());
-    let mut soak = hushvault(["soak", "--faults", "40", "--seconds", "45", "--boxes-per-site", "1"]);
-    soak.args(["--gateways-per-site", "1", "--rate-scale", "0.001", "--account-scale", "0.0002"]);
+    let mut soak = hushvault([
+        "soak",
+        "--faults",
+        "40",
+        "--seconds",
+        "45",
+        "--boxes-per-site",
+        "1",
+    ]);
+    soak.args([
+        "--gateways-per-site",
+        "1",
+        "--rate-scale",
+        "0.001",
+        "--account-scale",
+        "0.0002",
+    ]);
     succeed(soak.arg("--out").arg(out.path()), "");
 
     let report = report(out.path());
-    assert_eq!((&report["violations"], &report["soak"]["faults"]), (&json!([]), &json!(40)));
+    assert_eq!(
+        (&report["violations"], &report["soak"]["faults"]),
+        (&json!([]), &json!(40))
+    );
     assert_eq!(report["reopenings"][0]["granted"], true);
     assert!(report["soak"]["service"]["owed_calls"].as_u64().unwrap() > 1000);
 }
@@ -32,13 +50,27 @@ async fn five_boxes_come_through_a_short_soak() {
 async fn an_outage_that_no_fault_explains_fails_a_soak() {
     let (rig, dir) = (Rig::five().await, folder_with(CALM));
     let step = |step| {
-        succeed(bench(dir.path(), "a").args(["--steps", step, "--remote"]).arg(rig.folder().path()), "")
+        succeed(
+            bench(dir.path(), "a")
+                .args(["--steps", step, "--remote"])
+                .arg(rig.folder().path()),
+            "",
+        )
     };
     step("enroll");
     rig.boxes()[..3].iter().for_each(LocalBox::pause);
     step("load");
-    assert!(!run(hushvault(["merge", "a", "--out", "all"]).current_dir(&dir), "").status.success());
     assert!(
-        report(&dir.path().join("all"))["violations"].to_string().contains("calls owed in second 1 failed")
+        !run(
+            hushvault(["merge", "a", "--out", "all"]).current_dir(&dir),
+            ""
+        )
+        .status
+        .success()
+    );
+    assert!(
+        report(&dir.path().join("all"))["violations"]
+            .to_string()
+            .contains("calls owed in second 1 failed")
     );
 }

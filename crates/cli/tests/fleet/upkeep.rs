@@ -22,7 +22,13 @@ use crate::operator::up;
 use crate::rig::*;
 
 fn fleet(rig: &Rig, arguments: &[&str]) -> Output {
-    run(hushvault(["fleet"]).args(arguments).arg("--dir").arg(rig.folder().path()), "")
+    run(
+        hushvault(["fleet"])
+            .args(arguments)
+            .arg("--dir")
+            .arg(rig.folder().path()),
+        "",
+    )
 }
 
 fn standing(rig: &Rig) -> Value {
@@ -33,30 +39,50 @@ fn standing(rig: &Rig) -> Value {
 async fn status_counts_down_the_boxes_that_may_be_lost_and_fails_without_a_majority() {
     let rig = Rig::five().await;
     for (lost, one) in rig.boxes()[..3].iter().enumerate() {
-        eventually("the rest serve", async || standing(&rig)["spare"] == 2 - lost).await;
+        eventually("the rest serve", async || {
+            standing(&rig)["spare"] == 2 - lost
+        })
+        .await;
         one.kill();
     }
     let closed = fleet(&rig, &["status"]);
     assert_eq!(closed.status.code(), Some(1));
     let table = String::from_utf8_lossy(&closed.stdout);
-    assert!(table.matches("it is down").count() == 3 && table.contains("does not serve"), "{table}");
+    assert!(
+        table.matches("it is down").count() == 3 && table.contains("does not serve"),
+        "{table}"
+    );
 
-    let twice = [3, 3, 3, 4, 4].map(|number| rig.boxes()[number].admin.0.clone()).join(",");
-    let muddled =
-        run(hushvault(["fleet", "status", "--admins", &twice]).current_dir(rig.folder().path()), "");
+    let twice = [3, 3, 3, 4, 4]
+        .map(|number| rig.boxes()[number].admin.0.clone())
+        .join(",");
+    let muddled = run(
+        hushvault(["fleet", "status", "--admins", &twice]).current_dir(rig.folder().path()),
+        "",
+    );
     let table = String::from_utf8_lossy(&muddled.stdout);
-    assert!(muddled.status.code() == Some(1) && table.matches("by seat").count() == 4, "{muddled:?}");
+    assert!(
+        muddled.status.code() == Some(1) && table.matches("by seat").count() == 4,
+        "{muddled:?}"
+    );
 }
 
 #[tokio::test]
 async fn a_stopping_box_hands_over_its_logs_before_it_goes() {
     let rig = Rig::five().await;
-    let leader = standing(&rig)["boxes"].as_array().unwrap().iter().position(|one| one["leads"] != json!([]));
+    let leader = standing(&rig)["boxes"]
+        .as_array()
+        .unwrap()
+        .iter()
+        .position(|one| one["leads"] != json!([]));
     let leader = &rig.boxes()[leader.unwrap()];
     leader.stop().await;
     let log = leader.log();
     let (_, last_words) = log.split_once("stopping on SIGTERM").unwrap();
-    assert!(last_words.contains("handing log") && last_words.contains("in_time=true"), "{last_words}");
+    assert!(
+        last_words.contains("handing log") && last_words.contains("in_time=true"),
+        "{last_words}"
+    );
 }
 
 #[tokio::test]
@@ -66,10 +92,19 @@ async fn a_stopping_box_takes_no_new_link_and_goes_though_calls_keep_coming() {
     let status = opening(&rig, rig.token(0), Purpose::Status);
     link.ask(&status).await;
     let mut frame = Vec::new();
-    link::write(&ToBox::Call { number: 0, suspect: false, call: &status.bytes }, &mut frame);
+    link::write(
+        &ToBox::Call {
+            number: 0,
+            suspect: false,
+            call: &status.bytes,
+        },
+        &mut frame,
+    );
 
     let takes_a_link = async || {
-        let Ok(mut newcomer) = TcpStream::connect(rig.layout().boxes[0].calls()).await else { return false };
+        let Ok(mut newcomer) = TcpStream::connect(rig.layout().boxes[0].calls()).await else {
+            return false;
+        };
         newcomer.write_all(GREETING).await.is_ok() && newcomer.read_u8().await.is_ok()
     };
     assert!(takes_a_link().await, "a box that serves speaks first");
@@ -80,17 +115,26 @@ async fn a_stopping_box_takes_no_new_link_and_goes_though_calls_keep_coming() {
     // Reading goes on after the box has hung up, so a test that has fallen behind still finds the warning.
     loop {
         link.stream.write_all(&frame).await.ok();
-        assert!(Instant::now() < deadline, "one link keeps the box from stopping");
+        assert!(
+            Instant::now() < deadline,
+            "one link keeps the box from stopping"
+        );
         match timeout(Duration::from_millis(5), link.hear()).await {
             Ok(None) => break,
             Ok(Some(ToGateway::State { state, .. })) if state.room == Room::Leaving => {
                 was_warned = true;
-                assert!(!takes_a_link().await, "a box that is leaving took a new link");
+                assert!(
+                    !takes_a_link().await,
+                    "a box that is leaving took a new link"
+                );
             }
             _ => {}
         }
     }
-    assert!(was_warned, "the box went without a warning, so nothing was checked");
+    assert!(
+        was_warned,
+        "the box went without a warning, so nothing was checked"
+    );
     eventually("the box has gone", async || !first.is_alive()).await;
 }
 
@@ -100,9 +144,18 @@ async fn a_stopping_box_warns_its_gateways_and_answers_the_calls_that_it_has() {
     rig.boxes()[0].kill();
     let mut command = crate::chips::by_hand(&rig.folder().home(0));
     command.args(["--log-json", "--config"]);
-    let mut started = Started(command.arg(rig.folder().config(0)).stderr(Stdio::piped()).spawn().unwrap());
+    let mut started = Started(
+        command
+            .arg(rig.folder().config(0))
+            .stderr(Stdio::piped())
+            .spawn()
+            .unwrap(),
+    );
     rig.all_seated().await;
-    let (mut link, status) = (Link::to(&rig, 0).await, opening(&rig, rig.token(0), Purpose::Status));
+    let (mut link, status) = (
+        Link::to(&rig, 0).await,
+        opening(&rig, rig.token(0), Purpose::Status),
+    );
     assert!(matches!(link.ask(&status).await, Answer::NoAccount));
 
     // Both the call and the signal wait for the box, so it has the call when it begins to stop.
@@ -110,17 +163,42 @@ async fn a_stopping_box_warns_its_gateways_and_answers_the_calls_that_it_has() {
     kill_process(pid, Signal::STOP).unwrap();
     let status = opening(&rig, rig.token(0), Purpose::Status);
     link.send(&status.bytes).await;
-    [Signal::TERM, Signal::CONT].into_iter().for_each(|signal| kill_process(pid, signal).unwrap());
+    [Signal::TERM, Signal::CONT]
+        .into_iter()
+        .for_each(|signal| kill_process(pid, signal).unwrap());
     let (mut warned, mut answered) = (false, false);
     while let Some(frame) = link.hear().await {
-        warned |= matches!(frame, ToGateway::State { state: State { room: Room::Leaving, .. }, .. });
-        answered |= matches!(frame, ToGateway::Reply { reply: Reply::Answer(_), .. });
+        warned |= matches!(
+            frame,
+            ToGateway::State {
+                state: State {
+                    room: Room::Leaving,
+                    ..
+                },
+                ..
+            }
+        );
+        answered |= matches!(
+            frame,
+            ToGateway::Reply {
+                reply: Reply::Answer(_),
+                ..
+            }
+        );
     }
     assert!(warned && answered);
     let log = std::io::read_to_string(started.0.stderr.take().unwrap()).unwrap();
     assert!(started.0.wait().unwrap().success());
-    let lines: Vec<Value> = log.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
-    assert!(lines.iter().any(|line| line["message"] == "stopped" && line["in_time"] == true), "{log}");
+    let lines: Vec<Value> = log
+        .lines()
+        .map(|line| serde_json::from_str(line).unwrap())
+        .collect();
+    assert!(
+        lines
+            .iter()
+            .any(|line| line["message"] == "stopped" && line["in_time"] == true),
+        "{log}"
+    );
 }
 
 #[tokio::test]
@@ -133,24 +211,38 @@ async fn restarting_every_box_fails_no_recovery_and_needs_no_custodian() {
     let output = std::thread::scope(|scope| {
         scope.spawn(|| {
             while !over.load(Ordering::Relaxed) {
-                let answers = people.ask((0..50).map(|one| with(recover(one), "deadline_ms", 10_000)));
-                assert_eq!(answers, (0..50).map(|one| key_answer(one, 9)).collect::<Vec<_>>());
+                let answers =
+                    people.ask((0..50).map(|one| with(recover(one), "deadline_ms", 10_000)));
+                assert_eq!(
+                    answers,
+                    (0..50).map(|one| key_answer(one, 9)).collect::<Vec<_>>()
+                );
             }
         });
-        let output = run(hushvault(["fleet", "restart", "--patience", "90", "--dir"]).arg(dir.path()), "");
+        let output = run(
+            hushvault(["fleet", "restart", "--patience", "90", "--dir"]).arg(dir.path()),
+            "",
+        );
         over.store(true, Ordering::Relaxed);
         output
     });
     assert_eq!(stdout_of(output).lines().count(), 5);
-    let after: Vec<hushvault_lab::local::Listing> = files::read(&dir.path().join("boxes.json")).unwrap();
-    assert!(before.iter().zip(after).all(|(before, after)| before.pid != after.pid));
+    let after: Vec<hushvault_lab::local::Listing> =
+        files::read(&dir.path().join("boxes.json")).unwrap();
+    assert!(
+        before
+            .iter()
+            .zip(after)
+            .all(|(before, after)| before.pid != after.pid)
+    );
 }
 
 /// A short patience also bounds the wait for a whole fleet, which a busy machine may miss. No command has run by then.
 async fn once_safe(restart: impl Fn() -> Output) -> Output {
     let mut output = None;
     eventually("a restart is safe", async || {
-        !String::from_utf8_lossy(&output.insert(restart()).stderr).contains("it is not safe to restart")
+        !String::from_utf8_lossy(&output.insert(restart()).stderr)
+            .contains("it is not safe to restart")
     })
     .await;
     output.unwrap()
@@ -161,13 +253,33 @@ async fn a_restart_goes_no_further_if_a_box_is_not_back_or_the_majority_is_at_st
     let rig = Rig::five().await;
     let asked = rig.folder().path().join("asked");
     let command = format!("echo $SEAT $HOST >> {}", asked.display());
-    let restart =
-        |more: &[&str]| fleet(&rig, &[&["restart", "--patience", "3", "--command", &command], more].concat());
+    let restart = |more: &[&str]| {
+        fleet(
+            &rig,
+            &[&["restart", "--patience", "3", "--command", &command], more].concat(),
+        )
+    };
 
-    assert_fails(&once_safe(|| restart(&["--skip", "0"])).await, "box 1 was not restarted");
+    assert_fails(
+        &once_safe(|| restart(&["--skip", "0"])).await,
+        "box 1 was not restarted",
+    );
     let kill = format!("kill -9 {}", rig.boxes()[4].pid());
-    let killed =
-        once_safe(|| fleet(&rig, &["restart", "--only", "4", "--patience", "3", "--command", &kill])).await;
+    let killed = once_safe(|| {
+        fleet(
+            &rig,
+            &[
+                "restart",
+                "--only",
+                "4",
+                "--patience",
+                "3",
+                "--command",
+                &kill,
+            ],
+        )
+    })
+    .await;
     assert_fails(&killed, "box 4 has not come back");
     assert_fails(&restart(&[]), "not safe to restart box 0");
     rig.boxes()[3].pause();
@@ -180,10 +292,15 @@ async fn a_restart_says_at_once_that_a_box_was_started_by_hand() {
     let rig = Rig::five().await;
     rig.boxes()[0].kill();
     let _by_hand = Started::quietly(
-        crate::chips::by_hand(&rig.folder().home(0)).arg("--config").arg(rig.folder().config(0)),
+        crate::chips::by_hand(&rig.folder().home(0))
+            .arg("--config")
+            .arg(rig.folder().config(0)),
     );
     rig.all_seated().await;
-    assert_fails(&fleet(&rig, &["restart", "--only", "0", "--patience", "30"]), "box 0 was started by hand");
+    assert_fails(
+        &fleet(&rig, &["restart", "--only", "0", "--patience", "30"]),
+        "box 0 was started by hand",
+    );
 }
 
 #[tokio::test]
@@ -206,7 +323,10 @@ async fn a_box_at_a_new_address_logs_why_it_has_no_seat_and_gets_one_with_no_oth
     let earlier = moved.log().len();
     tell(moved.number);
     moved.restart().unwrap();
-    eventually("it says why", async || moved.log()[earlier..].contains("seats=[0, 1, 2, 3]")).await;
+    eventually("it says why", async || {
+        moved.log()[earlier..].contains("seats=[0, 1, 2, 3]")
+    })
+    .await;
 
     others.iter().for_each(|one| tell(one.number));
     rig.all_seated().await;
@@ -220,12 +340,25 @@ async fn a_disk_or_a_fleet_file_from_a_later_release_is_refused_and_left_alone()
     let one = &rig.boxes()[0];
     one.kill();
     let words = "hushvault disk format 2";
-    let marker = format!("{words} {}\n", &blake3::hash(words.as_bytes()).to_hex()[..16]);
+    let marker = format!(
+        "{words} {}\n",
+        &blake3::hash(words.as_bytes()).to_hex()[..16]
+    );
     fs::write(one.disk().join("version"), marker).unwrap();
-    let contents = || crate::disks::files(one).iter().map(|file| fs::read(file).unwrap()).collect::<Vec<_>>();
+    let contents = || {
+        crate::disks::files(one)
+            .iter()
+            .map(|file| fs::read(file).unwrap())
+            .collect::<Vec<_>>()
+    };
     let before = contents();
     assert_fails(
-        &run(crate::chips::by_hand(&rig.folder().home(0)).arg("--config").arg(rig.folder().config(0)), ""),
+        &run(
+            crate::chips::by_hand(&rig.folder().home(0))
+                .arg("--config")
+                .arg(rig.folder().config(0)),
+            "",
+        ),
         "in format 2",
     );
     assert!(contents() == before);
@@ -233,7 +366,18 @@ async fn a_disk_or_a_fleet_file_from_a_later_release_is_refused_and_left_alone()
     let (token, path) = (rig.credentials(0).to_string(), rig.folder().fleet_path());
     files::publish(&path, &with(files::read(&path).unwrap(), "version", 3)).unwrap();
     assert_fails(
-        &run(hushvault(["status", "--account", "person-0", "--token", &token, "--fleet"]).arg(path), ""),
+        &run(
+            hushvault([
+                "status",
+                "--account",
+                "person-0",
+                "--token",
+                &token,
+                "--fleet",
+            ])
+            .arg(path),
+            "",
+        ),
         "in format 3",
     );
 }
@@ -242,6 +386,12 @@ async fn a_disk_or_a_fleet_file_from_a_later_release_is_refused_and_left_alone()
 fn the_five_site_example_is_a_config_that_lists_its_hosts_in_order() {
     let example = crate::monitoring::deploy("five-sites");
     let hosts = fs::read_to_string(example.join("hosts")).unwrap();
-    let peers: Vec<_> = hosts.split_whitespace().map(|host| format!("{host}:7001")).collect();
-    assert_eq!(Config::load(&example.join("config.toml")).unwrap().peers, peers);
+    let peers: Vec<_> = hosts
+        .split_whitespace()
+        .map(|host| format!("{host}:7001"))
+        .collect();
+    assert_eq!(
+        Config::load(&example.join("config.toml")).unwrap().peers,
+        peers
+    );
 }

@@ -47,7 +47,13 @@ type Stretching = Pin<Box<dyn Future<Output = StretchResult> + Send>>;
 
 impl Account {
     pub(super) fn new(session: Session, wires: Wires) -> Self {
-        Self { session, wires, epoch: Instant::now(), watch: None, tell: None }
+        Self {
+            session,
+            wires,
+            epoch: Instant::now(),
+            watch: None,
+            tell: None,
+        }
     }
 
     pub fn watch(&mut self) -> Watch {
@@ -74,34 +80,60 @@ impl Account {
 
     /// Stores `key` under `password`.
     pub async fn enroll(&mut self, password: impl Into<Secret>, key: &BackupKey) -> Outcome {
-        self.call(Request::Enroll { password: password.into(), key: key.clone() }).await
+        self.call(Request::Enroll {
+            password: password.into(),
+            key: key.clone(),
+        })
+        .await
     }
 
     /// Makes one try. A wrong password costs one guess, however many boxes hear it, and a right one none.
     pub async fn recover(&mut self, password: impl Into<Secret>) -> Outcome {
-        self.call(Request::Recover { password: password.into() }).await
+        self.call(Request::Recover {
+            password: password.into(),
+        })
+        .await
     }
 
     /// Puts the same key under a new password. It costs one guess if `current` is wrong.
     ///
     /// No box can wrap the key anew, so this recovers it first. Each half has the whole deadline.
-    pub async fn change_password(&mut self, current: impl Into<Secret>, new: impl Into<Secret>) -> Outcome {
-        self.call(Request::ChangePassword { current: current.into(), new: new.into() }).await
+    pub async fn change_password(
+        &mut self,
+        current: impl Into<Secret>,
+        new: impl Into<Secret>,
+    ) -> Outcome {
+        self.call(Request::ChangePassword {
+            current: current.into(),
+            new: new.into(),
+        })
+        .await
     }
 
     /// Puts a new key under the same password. It costs one guess if `password` is wrong.
     pub async fn replace_key(&mut self, password: impl Into<Secret>, key: &BackupKey) -> Outcome {
-        self.call(Request::ReplaceKey { password: password.into(), key: key.clone() }).await
+        self.call(Request::ReplaceKey {
+            password: password.into(),
+            key: key.clone(),
+        })
+        .await
     }
 
     /// Erases the record, and keeps the count of wrong guesses. It costs one guess if `password` is wrong.
     pub async fn erase(&mut self, password: impl Into<Secret>) -> Outcome {
-        self.call(Request::Erase { password: password.into() }).await
+        self.call(Request::Erase {
+            password: password.into(),
+        })
+        .await
     }
 
     /// Replaces a forgotten password, for a phone that still holds the key. It costs no guess and returns none.
     pub async fn reset_password(&mut self, key: &BackupKey, new: impl Into<Secret>) -> Outcome {
-        self.call(Request::ResetPassword { key: key.clone(), new: new.into() }).await
+        self.call(Request::ResetPassword {
+            key: key.clone(),
+            new: new.into(),
+        })
+        .await
     }
 
     /// Erases the key and locks the name for good, without a password. Success is [`Outcome::Locked`].
@@ -114,7 +146,9 @@ impl Account {
     }
 
     async fn call(&mut self, request: Request) -> Outcome {
-        self.run(request).await.expect("only preparing ends without an outcome")
+        self.run(request)
+            .await
+            .expect("only preparing ends without an outcome")
     }
 
     async fn run(&mut self, request: Request) -> Option<Outcome> {
@@ -140,13 +174,17 @@ impl Account {
             if let Poll::Ready(ending) = self.carry_out(stretching) {
                 return Poll::Ready(ending);
             }
-            if let Some(Poll::Ready(result)) = stretching.as_mut().map(|work| work.as_mut().poll(context)) {
+            if let Some(Poll::Ready(result)) =
+                stretching.as_mut().map(|work| work.as_mut().poll(context))
+            {
                 *stretching = None;
                 self.handle(Event::Stretched(result));
             } else if let Poll::Ready(event) = self.wires.poll(context, &mut buffer) {
                 self.handle(event);
             } else {
-                let Some(wake_at) = self.session.wake_at() else { return Poll::Pending };
+                let Some(wake_at) = self.session.wake_at() else {
+                    return Poll::Pending;
+                };
                 let wake_at = self.epoch + wake_at.min(self.epoch.elapsed() + LONGEST_SLEEP);
                 if timer.deadline() != wake_at {
                     timer.as_mut().reset(wake_at);
@@ -160,7 +198,8 @@ impl Account {
     }
 
     fn handle(&mut self, event: Event) {
-        self.session.handle(self.epoch.elapsed(), event, &mut rand::rng());
+        self.session
+            .handle(self.epoch.elapsed(), event, &mut rand::rng());
     }
 
     /// Leaves no effect waiting, since the future may be dropped as soon as this returns.
@@ -171,11 +210,16 @@ impl Account {
             match effect {
                 Effect::Stretch(stretch) => {
                     let client = self.wires.client.clone();
-                    *stretching = Some(Box::pin(client.off_thread(stretch.cost(), || stretch.run())));
+                    *stretching = Some(Box::pin(
+                        client.off_thread(stretch.cost(), || stretch.run()),
+                    ));
                 }
                 Effect::Datagram { gateway, bytes } => self.wires.send(gateway, bytes),
                 Effect::CloseSocket(gateway) => self.wires.close_socket(gateway),
-                Effect::Connect { connection, gateway } => self.wires.connect(connection, gateway),
+                Effect::Connect {
+                    connection,
+                    gateway,
+                } => self.wires.connect(connection, gateway),
                 Effect::Post { connection, bytes } => self.wires.post(connection, bytes),
                 Effect::Disconnect(connection) => self.wires.disconnect(connection),
                 Effect::Obstacle(obstacle) => self.tell.iter_mut().for_each(|tell| tell(obstacle)),
@@ -190,6 +234,8 @@ impl Account {
     }
 
     fn set_watch(&self, may_be_committed: bool) {
-        self.watch.iter().for_each(|watch| watch.0.store(may_be_committed, Ordering::Release));
+        self.watch
+            .iter()
+            .for_each(|watch| watch.0.store(may_be_committed, Ordering::Release));
     }
 }

@@ -60,23 +60,45 @@ impl Http {
         let origin = |gateway: &crate::Gateway| {
             Origin::parse(&gateway.url).ok_or_else(|| BadFleet::Url(gateway.url.clone()))
         };
-        let origins = (fleet.sites.iter().map(Vec::as_slice).chain([fleet.nearest.as_slice()]))
-            .map(|site| site.iter().map(origin).collect())
-            .collect::<Result<_, _>>()?;
-        Ok(Self { tls: connector(roots(fleet.gateway_roots.as_deref()).ok_or(BadFleet::Roots)?), origins })
+        let origins = (fleet
+            .sites
+            .iter()
+            .map(Vec::as_slice)
+            .chain([fleet.nearest.as_slice()]))
+        .map(|site| site.iter().map(origin).collect())
+        .collect::<Result<_, _>>()?;
+        Ok(Self {
+            tls: connector(roots(fleet.gateway_roots.as_deref()).ok_or(BadFleet::Roots)?),
+            origins,
+        })
     }
 
     pub fn address(&self, gateway: GatewayId) -> &str {
         &self.origins[gateway.site][gateway.number].address
     }
 
-    pub async fn post(&self, line: Line, to: GatewayId, body: Vec<u8>) -> io::Result<(Line, Vec<u8>)> {
-        self.post_to(packet::PATH, MAX_DATAGRAM, line, to, body).await
+    pub async fn post(
+        &self,
+        line: Line,
+        to: GatewayId,
+        body: Vec<u8>,
+    ) -> io::Result<(Line, Vec<u8>)> {
+        self.post_to(packet::PATH, MAX_DATAGRAM, line, to, body)
+            .await
     }
 
     /// Gateways take an empty POST for a GET, so an app's own stack needs no second method.
     pub async fn fleet_file(&self, line: Line, from: GatewayId) -> io::Result<Vec<u8>> {
-        Ok(self.post_to(signed_file::PATH, signed_file::MAX_LEN, line, from, Vec::new()).await?.1)
+        Ok(self
+            .post_to(
+                signed_file::PATH,
+                signed_file::MAX_LEN,
+                line,
+                from,
+                Vec::new(),
+            )
+            .await?
+            .1)
     }
 
     async fn post_to(
@@ -106,33 +128,55 @@ impl Http {
         Ok((Line::Used(exchanger), reply))
     }
 
-    async fn handshake(&self, stream: Box<dyn Stream>, origin: &Origin) -> io::Result<Box<Exchanger>> {
+    async fn handshake(
+        &self,
+        stream: Box<dyn Stream>,
+        origin: &Origin,
+    ) -> io::Result<Box<Exchanger>> {
         let stream: Box<dyn Stream> = match &origin.tls_name {
             Some(name) => Box::new(self.tls.connect(name.clone(), stream).await?),
             None => stream,
         };
         // Head and body leave in one write, and so in one packet.
-        let handshake = http1::Builder::new().writev(false).handshake(TokioIo::new(stream));
+        let handshake = http1::Builder::new()
+            .writev(false)
+            .handshake(TokioIo::new(stream));
         let (sender, connection) = handshake.await.map_err(io::Error::other)?;
-        Ok(Box::new(Exchanger { sender, connection: Some(connection) }))
+        Ok(Box::new(Exchanger {
+            sender,
+            connection: Some(connection),
+        }))
     }
 }
 
-async fn by_stack(mut stack: Box<dyn Post>, url: &str, body: Vec<u8>) -> io::Result<(Line, Vec<u8>)> {
+async fn by_stack(
+    mut stack: Box<dyn Post>,
+    url: &str,
+    body: Vec<u8>,
+) -> io::Result<(Line, Vec<u8>)> {
     let reply = stack.post(url, body).await?;
     Ok((Line::New(Connection::Stack(stack)), reply))
 }
 
 impl Exchanger {
-    async fn exchange(&mut self, request: Request<Full<Bytes>>, longest_reply: usize) -> io::Result<Vec<u8>> {
+    async fn exchange(
+        &mut self,
+        request: Request<Full<Bytes>>,
+        longest_reply: usize,
+    ) -> io::Result<Vec<u8>> {
         let Self { sender, connection } = self;
         let mut exchange = pin!(async {
             sender.ready().await.map_err(io::Error::other)?;
-            let response = sender.send_request(request).await.map_err(io::Error::other)?;
+            let response = sender
+                .send_request(request)
+                .await
+                .map_err(io::Error::other)?;
             if response.status() != StatusCode::OK {
                 return Err(io::Error::other("the gateway did not answer 200"));
             }
-            let body = Limited::new(response.into_body(), longest_reply).collect().await;
+            let body = Limited::new(response.into_body(), longest_reply)
+                .collect()
+                .await;
             Ok(body.map_err(io::Error::other)?.to_bytes().into())
         });
         poll_fn(|context| {
@@ -149,20 +193,34 @@ impl Exchanger {
 
 impl Origin {
     fn parse(url: &str) -> Option<Self> {
-        let uri: Uri = url.parse().ok().filter(|uri: &Uri| uri.path() == "/" && uri.query().is_none())?;
-        let (scheme, host, authority) = (uri.scheme_str()?, uri.host()?, uri.authority()?.to_string());
+        let uri: Uri = url
+            .parse()
+            .ok()
+            .filter(|uri: &Uri| uri.path() == "/" && uri.query().is_none())?;
+        let (scheme, host, authority) =
+            (uri.scheme_str()?, uri.host()?, uri.authority()?.to_string());
         let (port, tls_name) = match scheme {
-            "https" => (443, Some(ServerName::try_from(host.trim_matches(['[', ']']).to_owned()).ok()?)),
+            "https" => (
+                443,
+                Some(ServerName::try_from(host.trim_matches(['[', ']']).to_owned()).ok()?),
+            ),
             "http" => (80, None),
             _ => return None,
         };
         let address = format!("{host}:{}", uri.port_u16().unwrap_or(port));
-        Some(Self { url: format!("{scheme}://{authority}"), authority, address, tls_name })
+        Some(Self {
+            url: format!("{scheme}://{authority}"),
+            authority,
+            address,
+            tls_name,
+        })
     }
 }
 
 fn roots(pem: Option<&str>) -> Option<RootCertStore> {
-    let Some(pem) = pem else { return Some(webpki_roots::TLS_SERVER_ROOTS.iter().cloned().collect()) };
+    let Some(pem) = pem else {
+        return Some(webpki_roots::TLS_SERVER_ROOTS.iter().cloned().collect());
+    };
     let mut roots = RootCertStore::empty();
     for certificate in CertificateDer::pem_slice_iter(pem.as_bytes()) {
         roots.add(certificate.ok()?).ok()?;
@@ -173,7 +231,10 @@ fn roots(pem: Option<&str>) -> Option<RootCertStore> {
 fn connector(roots: RootCertStore) -> TlsConnector {
     // The seal is post-quantum already. A hybrid key share here would only add a packet to lose.
     let kx_groups = vec![aws_lc_rs::kx_group::X25519, aws_lc_rs::kx_group::SECP256R1];
-    let provider = CryptoProvider { kx_groups, ..aws_lc_rs::default_provider() };
+    let provider = CryptoProvider {
+        kx_groups,
+        ..aws_lc_rs::default_provider()
+    };
     let mut config = ClientConfig::builder_with_provider(Arc::new(provider))
         .with_safe_default_protocol_versions()
         .expect("the provider has TLS 1.3")

@@ -42,7 +42,10 @@ struct Edition {
 
 impl Edition {
     fn of(fleet: Fleet) -> Result<Self, BadFleet> {
-        Ok(Self { http: Http::new(fleet.file())?, fleet: fleet.into() })
+        Ok(Self {
+            http: Http::new(fleet.file())?,
+            fleet: fleet.into(),
+        })
     }
 }
 
@@ -51,7 +54,10 @@ impl Client {
         Self::with_transport(fleet, System)
     }
 
-    pub fn with_transport(fleet: FleetFile, transport: impl Transport + 'static) -> Result<Self, BadFleet> {
+    pub fn with_transport(
+        fleet: FleetFile,
+        transport: impl Transport + 'static,
+    ) -> Result<Self, BadFleet> {
         Self::of(Fleet::new(fleet)?, Box::new(transport))
     }
 
@@ -66,7 +72,11 @@ impl Client {
     fn of(fleet: Fleet, transport: Box<dyn Transport>) -> Result<Self, BadFleet> {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let stretches = Arc::new(Semaphore::new(cores.min(MAX_STRETCHES)));
-        Ok(Self(Arc::new(Shared { edition: RwLock::new(Edition::of(fleet)?.into()), transport, stretches })))
+        Ok(Self(Arc::new(Shared {
+            edition: RwLock::new(Edition::of(fleet)?.into()),
+            transport,
+            stretches,
+        })))
     }
 
     /// The file in use. [`Client::refresh`] and [`Client::adopt`] replace it, for all clones.
@@ -75,7 +85,11 @@ impl Client {
     }
 
     fn edition(&self) -> Arc<Edition> {
-        self.0.edition.read().unwrap_or_else(PoisonError::into_inner).clone()
+        self.0
+            .edition
+            .read()
+            .unwrap_or_else(PoisonError::into_inner)
+            .clone()
     }
 
     /// Sends nothing. Credentials for another account or fleet are an error.
@@ -89,8 +103,17 @@ impl Client {
         options: Options,
     ) -> Result<Account, BadAccount> {
         let (site, edition) = (options.site, self.edition());
-        let session = Session::new(edition.fleet.clone(), name, credentials, options, &mut rand::rng())?;
-        Ok(Account::new(session, Wires::new(self.clone(), edition, site)))
+        let session = Session::new(
+            edition.fleet.clone(),
+            name,
+            credentials,
+            options,
+            &mut rand::rng(),
+        )?;
+        Ok(Account::new(
+            session,
+            Wires::new(self.clone(), edition, site),
+        ))
     }
 
     /// Runs Argon2id without holding up the async threads.

@@ -24,7 +24,9 @@ impl Client {
         let in_use = self.edition();
         in_use.fleet.file().root?;
         for gateway in in_any_order(&in_use.fleet) {
-            let Some((file, signed)) = self.fetch(&in_use, gateway).await else { continue };
+            let Some((file, signed)) = self.fetch(&in_use, gateway).await else {
+                continue;
+            };
             if file.serial == in_use.fleet.file().serial {
                 return None;
             }
@@ -46,7 +48,11 @@ impl Client {
 
     /// The serials are compared under the lock, or two refreshes at once could end on the older file.
     fn advance_to(&self, later: Edition) -> bool {
-        let mut in_use = self.0.edition.write().unwrap_or_else(PoisonError::into_inner);
+        let mut in_use = self
+            .0
+            .edition
+            .write()
+            .unwrap_or_else(PoisonError::into_inner);
         let is_later = later.fleet.file().serial > in_use.fleet.file().serial;
         if is_later {
             *in_use = Arc::new(later);
@@ -68,8 +74,19 @@ impl Client {
         let (in_use, address) = (edition.fleet.file(), edition.http.address(gateway));
         let to_site = (gateway.site < in_use.sites.len()).then_some(gateway.site);
         let fetch = async {
-            let connection = self.0.transport.connect(Route { from_site: None, to_site, address }).await?;
-            edition.http.fleet_file(Line::New(connection), gateway).await
+            let connection = self
+                .0
+                .transport
+                .connect(Route {
+                    from_site: None,
+                    to_site,
+                    address,
+                })
+                .await?;
+            edition
+                .http
+                .fleet_file(Line::New(connection), gateway)
+                .await
         };
         let signed = tokio::time::timeout(FETCH_WITHIN, fetch).await.ok()?.ok()?;
         let file = match &signed[..] {

@@ -36,7 +36,8 @@ pub trait Datagrams: Send {
     fn send(&mut self, datagram: &[u8]) -> io::Result<()>;
 
     /// Gives the length of the next datagram, which it has put into `buffer`.
-    fn poll_receive(&mut self, context: &mut Context, buffer: &mut [u8]) -> Poll<io::Result<usize>>;
+    fn poll_receive(&mut self, context: &mut Context, buffer: &mut [u8])
+    -> Poll<io::Result<usize>>;
 }
 
 pub enum Connection {
@@ -94,7 +95,11 @@ impl System {
 /// Connecting binds as well, and makes the kernel report a port at which nothing listens.
 fn connected(address: SocketAddr) -> io::Result<UdpSocket> {
     #[cfg(any(target_os = "linux", target_os = "android"))]
-    let socket = Socket::new(Domain::for_address(address), Type::DGRAM.nonblocking(), None)?;
+    let socket = Socket::new(
+        Domain::for_address(address),
+        Type::DGRAM.nonblocking(),
+        None,
+    )?;
     #[cfg(not(any(target_os = "linux", target_os = "android")))]
     let socket = Socket::new(Domain::for_address(address), Type::DGRAM, None)
         .and_then(|socket| socket.set_nonblocking(true).map(|()| socket))?;
@@ -111,7 +116,11 @@ impl Datagrams for UdpSocket {
         }
     }
 
-    fn poll_receive(&mut self, context: &mut Context, buffer: &mut [u8]) -> Poll<io::Result<usize>> {
+    fn poll_receive(
+        &mut self,
+        context: &mut Context,
+        buffer: &mut [u8],
+    ) -> Poll<io::Result<usize>> {
         let mut buffer = ReadBuf::new(buffer);
         ready!(self.poll_recv(context, &mut buffer))?;
         Poll::Ready(Ok(buffer.filled().len()))

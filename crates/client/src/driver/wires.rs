@@ -23,7 +23,10 @@ pub struct Wires {
 }
 
 enum Socket {
-    Opening { opening: Pending<Box<dyn Datagrams>>, waiting: Vec<Vec<u8>> },
+    Opening {
+        opening: Pending<Box<dyn Datagrams>>,
+        waiting: Vec<Vec<u8>>,
+    },
     Open(Box<dyn Datagrams>),
     Failed,
 }
@@ -36,17 +39,41 @@ enum Stage {
 
 impl Wires {
     pub fn new(client: Client, edition: Arc<Edition>, site: Option<usize>) -> Self {
-        Self { client, edition, site, sockets: Vec::new(), connections: Vec::new() }
+        Self {
+            client,
+            edition,
+            site,
+            sockets: Vec::new(),
+            connections: Vec::new(),
+        }
     }
 
     pub fn send(&mut self, gateway: GatewayId, datagram: Vec<u8>) {
         let Some((_, socket)) = self.sockets.iter_mut().find(|(to, _)| *to == gateway) else {
-            let address = self.edition.fleet.gateway(gateway).datagrams.as_deref().unwrap_or_default();
-            let opening = self.client.0.transport.datagrams(self.route(gateway, address));
-            return self.sockets.push((gateway, Socket::Opening { opening, waiting: vec![datagram] }));
+            let address = self
+                .edition
+                .fleet
+                .gateway(gateway)
+                .datagrams
+                .as_deref()
+                .unwrap_or_default();
+            let opening = self
+                .client
+                .0
+                .transport
+                .datagrams(self.route(gateway, address));
+            return self.sockets.push((
+                gateway,
+                Socket::Opening {
+                    opening,
+                    waiting: vec![datagram],
+                },
+            ));
         };
         match socket {
-            Socket::Opening { waiting, .. } if waiting.len() < MOST_WAITING => waiting.push(datagram),
+            Socket::Opening { waiting, .. } if waiting.len() < MOST_WAITING => {
+                waiting.push(datagram)
+            }
             Socket::Open(open) => {
                 if open.send(&datagram).is_err() {
                     *socket = Socket::Failed;
@@ -63,15 +90,20 @@ impl Wires {
     pub fn connect(&mut self, id: ConnectionId, gateway: GatewayId) {
         let route = self.route(gateway, self.edition.http.address(gateway));
         let connecting = self.client.0.transport.connect(route);
-        self.connections.push((id, gateway, Stage::Connecting(connecting)));
+        self.connections
+            .push((id, gateway, Stage::Connecting(connecting)));
     }
 
     pub fn post(&mut self, id: ConnectionId, body: Vec<u8>) {
-        let found = self.connections.extract_if(.., |connection| connection.0 == id).next();
+        let found = self
+            .connections
+            .extract_if(.., |connection| connection.0 == id)
+            .next();
         if let Some((_, gateway, Stage::Idle(line))) = found {
             let edition = self.edition.clone();
             let posting = Box::pin(async move { edition.http.post(line, gateway, body).await });
-            self.connections.push((id, gateway, Stage::Posting(posting)));
+            self.connections
+                .push((id, gateway, Stage::Posting(posting)));
         }
     }
 
@@ -99,13 +131,19 @@ impl Wires {
                     Poll::Ready(Err(error)) => error,
                     Poll::Ready(Ok((line, body))) => {
                         (*stage, *buffer) = (Stage::Idle(line), body);
-                        return Poll::Ready(Event::Response { connection, bytes: buffer });
+                        return Poll::Ready(Event::Response {
+                            connection,
+                            bytes: buffer,
+                        });
                     }
                 },
             };
             self.connections.swap_remove(at);
             let bad_certificate = is_bad_certificate(&error);
-            return Poll::Ready(Event::ConnectionFailed { connection, bad_certificate });
+            return Poll::Ready(Event::ConnectionFailed {
+                connection,
+                bad_certificate,
+            });
         }
         let mut datagram = [0; MAX_DATAGRAM];
         for (at, (gateway, socket)) in self.sockets.iter_mut().enumerate() {
@@ -114,7 +152,10 @@ impl Wires {
                 Poll::Pending => {}
                 Poll::Ready(Ok(length)) => {
                     datagram[..length].clone_into(buffer);
-                    return Poll::Ready(Event::Datagram { gateway, bytes: buffer });
+                    return Poll::Ready(Event::Datagram {
+                        gateway,
+                        bytes: buffer,
+                    });
                 }
                 Poll::Ready(Err(_)) => {
                     self.sockets.swap_remove(at);
@@ -126,8 +167,13 @@ impl Wires {
     }
 
     fn route<'a>(&self, gateway: GatewayId, address: &'a str) -> Route<'a> {
-        let to_site = (gateway.site < self.edition.fleet.file().sites.len()).then_some(gateway.site);
-        Route { from_site: self.site, to_site, address }
+        let to_site =
+            (gateway.site < self.edition.fleet.file().sites.len()).then_some(gateway.site);
+        Route {
+            from_site: self.site,
+            to_site,
+            address,
+        }
     }
 }
 
@@ -136,7 +182,9 @@ impl Socket {
         match self {
             Self::Opening { opening, waiting } => {
                 let mut open = ready!(opening.as_mut().poll(context))?;
-                waiting.iter().try_for_each(|datagram| open.send(datagram))?;
+                waiting
+                    .iter()
+                    .try_for_each(|datagram| open.send(datagram))?;
                 *self = Self::Open(open);
                 self.poll(context, buffer)
             }

@@ -42,11 +42,22 @@ pub struct Record {
 
 impl Attempt {
     pub fn new(deed: Deed) -> Self {
-        Self { deed, unsettled: 0, last_finish: None, is_followed: false }
+        Self {
+            deed,
+            unsettled: 0,
+            last_finish: None,
+            is_followed: false,
+        }
     }
 
     pub fn writes(&self) -> bool {
-        !matches!(self.deed, Deed::Try { aim: Aim::Recover, .. })
+        !matches!(
+            self.deed,
+            Deed::Try {
+                aim: Aim::Recover,
+                ..
+            }
+        )
     }
 
     /// `None` if the box's share is no valid point, or a try has no record.
@@ -60,7 +71,13 @@ impl Attempt {
             Deed::Try { typed, aim, .. } => {
                 let (exchange, proof) = typed.prove(binding, &record?.share).ok()?;
                 let (account, share) = (binding.account.clone(), typed.share());
-                let body = wire::Try { account, share, proof, aim: aim.clone(), earlier: earlier.to_vec() };
+                let body = wire::Try {
+                    account,
+                    share,
+                    proof,
+                    aim: aim.clone(),
+                    earlier: earlier.to_vec(),
+                };
                 (Finish::Try(body), Some(exchange))
             }
             Deed::Enroll(enroll) => (Finish::Enroll(enroll.clone()), None),

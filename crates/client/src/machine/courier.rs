@@ -61,7 +61,11 @@ impl Call {
     }
 
     fn packer(&self, id: CallId) -> Packer<'_> {
-        Packer { credentials: &self.credentials, id, only_box: self.only_box }
+        Packer {
+            credentials: &self.credentials,
+            id,
+            only_box: self.only_box,
+        }
     }
 }
 
@@ -81,7 +85,9 @@ pub struct Courier {
 impl Courier {
     pub fn new(fleet: &Fleet, options: &Options, turn: &mut Turn) -> Self {
         let file = fleet.file();
-        let sites: Vec<_> = (0..file.sites.len()).filter(|site| !fleet.site(*site).is_empty()).collect();
+        let sites: Vec<_> = (0..file.sites.len())
+            .filter(|site| !fleet.site(*site).is_empty())
+            .collect();
         let named = options.site.filter(|site| sites.contains(site));
         let known = named.or(file.nearest.as_ref().map(|_| file.sites.len()));
         let home = known.unwrap_or_else(|| sites[turn.below(sites.len())]);
@@ -113,8 +119,15 @@ impl Courier {
         turn: &mut Turn,
     ) {
         let (id, probe_id) = (CallId(turn.bytes()), CallId(turn.bytes()));
-        let call =
-            Call { sealed, credentials, only_box: self.only_box, id, probe_id, work, sent_at: turn.now };
+        let call = Call {
+            sealed,
+            credentials,
+            only_box: self.only_box,
+            id,
+            probe_id,
+            work,
+            sent_at: turn.now,
+        };
         if let Some(datagrams) = &mut self.datagrams {
             datagrams.begin(&call, turn);
         }
@@ -148,8 +161,14 @@ impl Courier {
 
     pub fn wake_at(&self) -> Option<Duration> {
         let call = self.call.as_ref()?;
-        let datagrams = self.datagrams.as_ref().and_then(|datagrams| datagrams.wake_at(call));
-        earliest([datagrams, self.https.wake_at(call).filter(|_| self.by_https)])
+        let datagrams = self
+            .datagrams
+            .as_ref()
+            .and_then(|datagrams| datagrams.wake_at(call));
+        earliest([
+            datagrams,
+            self.https.wake_at(call).filter(|_| self.by_https),
+        ])
     }
 
     /// Gives the call's answer, once. Whatever else the event sets off waits for [`Self::advance`].
@@ -158,7 +177,9 @@ impl Courier {
         match event {
             Event::Datagram { gateway, bytes } => {
                 let heard = self.read(gateway, bytes, &mut answer)?;
-                self.datagrams.as_mut()?.heard(gateway, heard, self.call.as_ref()?, turn);
+                self.datagrams
+                    .as_mut()?
+                    .heard(gateway, heard, self.call.as_ref()?, turn);
             }
             Event::SocketFailed(gateway) => self.datagrams.as_mut()?.failed(gateway, turn),
             Event::Connected { connection, timed } => self.https.connected(connection, timed, turn),
@@ -170,14 +191,24 @@ impl Courier {
                     None => Heard::Setback(Setback::Dead),
                 };
                 let call = self.call.as_ref()?;
-                self.https.heard(gateway, heard, took.filter(|_| call.times_the_link(heard)), turn);
+                self.https.heard(
+                    gateway,
+                    heard,
+                    took.filter(|_| call.times_the_link(heard)),
+                    turn,
+                );
             }
-            Event::ConnectionFailed { connection, bad_certificate } => {
+            Event::ConnectionFailed {
+                connection,
+                bad_certificate,
+            } => {
                 if bad_certificate {
                     self.obstacle = self.obstacle.max(Obstacle::Certificate);
                 }
                 let refused_by = self.https.failed(connection, bad_certificate, turn);
-                self.datagrams.as_mut()?.connection_refused(refused_by?, turn);
+                self.datagrams
+                    .as_mut()?
+                    .connection_refused(refused_by?, turn);
             }
             Event::Start(_) | Event::Timer | Event::Stretched(_) => {}
         }
@@ -200,7 +231,12 @@ impl Courier {
     }
 
     /// `None` for a reply to anything but the present call or its probes.
-    fn read(&mut self, from: GatewayId, bytes: &[u8], answer: &mut Option<Answer>) -> Option<Heard> {
+    fn read(
+        &mut self,
+        from: GatewayId,
+        bytes: &[u8],
+        answer: &mut Option<Answer>,
+    ) -> Option<Heard> {
         let (call, (id, reply)) = (self.call.as_ref()?, Reply::decode(bytes)?);
         let hint = match reply {
             Reply::Answer(sealed) if id == call.id => {
@@ -218,7 +254,9 @@ impl Courier {
             Hint::Working if id == call.id => (Obstacle::NoAnswer, Heard::Working),
             Hint::Working => (Obstacle::NoAnswer, Heard::Ready),
             // A gateway says this while it starts or stops, when its neighbour in the same site would serve.
-            Hint::NoBox if self.only_box.is_none() => (Obstacle::NoAnswer, Heard::Setback(Setback::Dead)),
+            Hint::NoBox if self.only_box.is_none() => {
+                (Obstacle::NoAnswer, Heard::Setback(Setback::Dead))
+            }
             Hint::GaveUp | Hint::NoBox => (Obstacle::NoAnswer, refused),
             Hint::NoMajority => (Obstacle::NoMajority, refused),
             Hint::Overload => (Obstacle::Overload, Heard::Setback(Setback::Overloaded)),
@@ -226,7 +264,9 @@ impl Courier {
             Hint::BadPass => (Obstacle::Credentials, refused),
         };
         self.obstacle = self.obstacle.max(obstacle);
-        if matches!(hint, Hint::Unreadable | Hint::BadPass) && !self.rejected_by.contains(&from.site) {
+        if matches!(hint, Hint::Unreadable | Hint::BadPass)
+            && !self.rejected_by.contains(&from.site)
+        {
             self.rejected_by.push(from.site);
         }
         Some(heard)

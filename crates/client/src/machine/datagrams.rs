@@ -55,7 +55,16 @@ struct Visit {
 impl Datagrams {
     pub fn new(tour: Tour, copies: u8, must_locate: bool) -> Self {
         let (home, sockets, visit) = (tour.current().site, Vec::new(), Visit::default());
-        Self { tour, home, copies, must_locate, sockets, path: Path::Unknown, followed_a_scout: false, visit }
+        Self {
+            tour,
+            home,
+            copies,
+            must_locate,
+            sockets,
+            path: Path::Unknown,
+            followed_a_scout: false,
+            visit,
+        }
     }
 
     /// Whether there is no need for HTTPS.
@@ -69,22 +78,38 @@ impl Datagrams {
 
     pub fn begin(&mut self, call: &Call, turn: &mut Turn) {
         let current = self.tour.current();
-        for socket in self.sockets.extract_if(.., |socket| socket.gateway != current) {
+        for socket in self
+            .sockets
+            .extract_if(.., |socket| socket.gateway != current)
+        {
             turn.emit(Effect::CloseSocket(socket.gateway));
         }
-        self.sockets.iter_mut().for_each(|socket| socket.asked_at = None);
+        self.sockets
+            .iter_mut()
+            .for_each(|socket| socket.asked_at = None);
         self.tour.begin_call();
         self.followed_a_scout = false;
-        self.visit = Visit { begins: turn.now, ..Visit::default() };
+        self.visit = Visit {
+            begins: turn.now,
+            ..Visit::default()
+        };
         self.advance(call, turn);
         if std::mem::take(&mut self.must_locate) {
-            self.tour.other_sites().into_iter().for_each(|gateway| self.send(gateway, call.probe(), turn));
+            self.tour
+                .other_sites()
+                .into_iter()
+                .for_each(|gateway| self.send(gateway, call.probe(), turn));
         }
     }
 
     pub fn wake_at(&self, call: &Call) -> Option<Duration> {
         let probe_at = earliest([self.probe_at(call), self.first_scout_at()]);
-        earliest([Some(self.send_at(call)), self.copy_at(), probe_at, Some(self.leave_at(call))])
+        earliest([
+            Some(self.send_at(call)),
+            self.copy_at(),
+            probe_at,
+            Some(self.leave_at(call)),
+        ])
     }
 
     pub fn advance(&mut self, call: &Call, turn: &mut Turn) {
@@ -93,9 +118,13 @@ impl Datagrams {
         }
         if turn.now >= self.send_at(call) {
             // A live gateway answers a repeated call at once, with `Working` if it has nothing better.
-            let ignored =
-                self.visit.sends > 1 && self.visit.heard_at.is_none_or(|at| at < self.visit.sent_at);
-            self.visit.copies_left = if self.visit.sends == 0 { self.copies - 1 } else { 0 };
+            let ignored = self.visit.sends > 1
+                && self.visit.heard_at.is_none_or(|at| at < self.visit.sent_at);
+            self.visit.copies_left = if self.visit.sends == 0 {
+                self.copies - 1
+            } else {
+                0
+            };
             (self.visit.sends, self.visit.sent_at) = (self.visit.sends + 1, turn.now);
             self.transmit(call, turn);
             if ignored {
@@ -115,15 +144,25 @@ impl Datagrams {
     }
 
     pub fn heard(&mut self, gateway: GatewayId, heard: Heard, call: &Call, turn: &mut Turn) {
-        let Some(socket) = self.sockets.iter_mut().find(|socket| socket.gateway == gateway) else { return };
+        let Some(socket) = self
+            .sockets
+            .iter_mut()
+            .find(|socket| socket.gateway == gateway)
+        else {
+            return;
+        };
         if self.path == Path::Unknown || heard != Heard::Ready {
             self.path = Path::Open;
         }
         if let Some(asked_at) = socket.asked_at.filter(|_| call.times_the_link(heard)) {
-            self.tour.measured(gateway, turn.now.saturating_sub(asked_at));
+            self.tour
+                .measured(gateway, turn.now.saturating_sub(asked_at));
         }
         let is_current = gateway == self.tour.current() && self.visit.sends > 0;
-        let is_silent = self.visit.heard_at.is_none_or(|at| self.visit.scouts > 0 && at < self.visit.sent_at);
+        let is_silent = self
+            .visit
+            .heard_at
+            .is_none_or(|at| self.visit.scouts > 0 && at < self.visit.sent_at);
         if is_current {
             self.visit.heard_at = Some(turn.now);
             self.visit.call_arrived |= heard == Heard::Working;
@@ -137,7 +176,11 @@ impl Datagrams {
                     self.stall(turn);
                 }
                 self.tour.go_to(gateway);
-                self.visit = Visit { begins: turn.now, heard_at: Some(turn.now), ..Visit::default() };
+                self.visit = Visit {
+                    begins: turn.now,
+                    heard_at: Some(turn.now),
+                    ..Visit::default()
+                };
             }
             Heard::Setback(setback) if is_current => self.set_back(setback, turn),
             Heard::Ready | Heard::Working | Heard::Setback(_) => {}
@@ -162,7 +205,10 @@ impl Datagrams {
         let is_silent =
             gateway == self.tour.current() && self.visit.sends > 0 && self.visit.heard_at.is_none();
         if is_silent && gateway.site == self.home && self.tour.skip() {
-            self.visit = Visit { begins: turn.now, ..Visit::default() };
+            self.visit = Visit {
+                begins: turn.now,
+                ..Visit::default()
+            };
         }
     }
 
@@ -183,7 +229,11 @@ impl Datagrams {
         }
         let next = self.tour.set_back(setback, 1, turn);
         let probing = next.probe || (setback == Setback::Stalled && self.visit.probing);
-        self.visit = Visit { begins: turn.now + next.rest, probing, ..Visit::default() };
+        self.visit = Visit {
+            begins: turn.now + next.rest,
+            probing,
+            ..Visit::default()
+        };
     }
 
     fn round_trip(&self) -> Duration {
@@ -191,7 +241,11 @@ impl Datagrams {
     }
 
     fn work(&self, call: &Call) -> Duration {
-        if self.visit.probing { Duration::ZERO } else { call.work }
+        if self.visit.probing {
+            Duration::ZERO
+        } else {
+            call.work
+        }
     }
 
     fn send_at(&self, call: &Call) -> Duration {
@@ -211,26 +265,52 @@ impl Datagrams {
 
     /// A probe beside the call says at once what the call would say only when a box has answered.
     fn probe_at(&self, call: &Call) -> Option<Duration> {
-        let Visit { sends, probing, has_probed, begins, .. } = self.visit;
-        let at = if self.path == Path::Unknown { begins + FIRST_PROBE } else { call.sent_at + LATE_PROBE };
+        let Visit {
+            sends,
+            probing,
+            has_probed,
+            begins,
+            ..
+        } = self.visit;
+        let at = if self.path == Path::Unknown {
+            begins + FIRST_PROBE
+        } else {
+            call.sent_at + LATE_PROBE
+        };
         (sends > 0 && !probing && !has_probed && at > begins).then_some(at)
     }
 
     /// With a measured round trip, it takes an ignored repeat to send out a scout.
     fn first_scout_at(&self) -> Option<Duration> {
-        let Visit { sends, scouts, heard_at, begins, .. } = self.visit;
+        let Visit {
+            sends,
+            scouts,
+            heard_at,
+            begins,
+            ..
+        } = self.visit;
         (sends > 0 && scouts == 0 && heard_at.is_none() && self.tour.round_trip().is_none())
             .then_some(begins + FIRST_SCOUT)
     }
 
     fn leave_at(&self, call: &Call) -> Duration {
-        self.visit.begins + doubled(stall(self.round_trip()) + self.work(call), self.tour.doublings())
+        self.visit.begins
+            + doubled(
+                stall(self.round_trip()) + self.work(call),
+                self.tour.doublings(),
+            )
     }
 
     fn transmit(&mut self, call: &Call, turn: &mut Turn) {
         let gateway = self.tour.current();
-        let datagrams = if self.visit.probing { vec![call.probe()] } else { call.datagrams() };
-        datagrams.into_iter().for_each(|datagram| self.send(gateway, datagram, turn));
+        let datagrams = if self.visit.probing {
+            vec![call.probe()]
+        } else {
+            call.datagrams()
+        };
+        datagrams
+            .into_iter()
+            .for_each(|datagram| self.send(gateway, datagram, turn));
     }
 
     /// A probe costs no box anything, so it can leave long before a second copy of the call should.
@@ -243,9 +323,16 @@ impl Datagrams {
     }
 
     fn send(&mut self, gateway: GatewayId, bytes: Vec<u8>, turn: &mut Turn) {
-        match self.sockets.iter_mut().find(|socket| socket.gateway == gateway) {
+        match self
+            .sockets
+            .iter_mut()
+            .find(|socket| socket.gateway == gateway)
+        {
             Some(socket) => _ = socket.asked_at.get_or_insert(turn.now),
-            None => self.sockets.push(Socket { gateway, asked_at: Some(turn.now) }),
+            None => self.sockets.push(Socket {
+                gateway,
+                asked_at: Some(turn.now),
+            }),
         }
         turn.emit(Effect::Datagram { gateway, bytes });
     }

@@ -20,7 +20,9 @@ pub enum BadFleet {
     Roots,
     #[error("the fleet file lists no gateways; get the file again")]
     NoGateways,
-    #[error("the fleet file's gateway {0} is not a URL such as https://vault.example; get the file again")]
+    #[error(
+        "the fleet file's gateway {0} is not a URL such as https://vault.example; get the file again"
+    )]
     Url(String),
     #[error(
         "the fleet file is a test fleet's, whose secrets are public; never give it a real password or key"
@@ -43,7 +45,11 @@ pub struct GatewayId {
 
 impl Fleet {
     pub fn new(file: FleetFile) -> Result<Self, BadFleet> {
-        if file.test_fleet { Err(BadFleet::TestFleet) } else { Self::allowing_test_fleets(file) }
+        if file.test_fleet {
+            Err(BadFleet::TestFleet)
+        } else {
+            Self::allowing_test_fleets(file)
+        }
     }
 
     /// For load tests, never for an app: anyone can read the keys in a test fleet.
@@ -52,7 +58,10 @@ impl Fleet {
         if file.sites.iter().all(Vec::is_empty) && file.nearest.is_none() {
             return Err(BadFleet::NoGateways);
         }
-        Ok(Self { recipient: Recipient::new(file.fleet, &file.key)?, file: file.into() })
+        Ok(Self {
+            recipient: Recipient::new(file.fleet, &file.key)?,
+            file: file.into(),
+        })
     }
 
     pub fn file(&self) -> &Arc<FleetFile> {
@@ -68,11 +77,15 @@ impl Fleet {
     }
 
     pub fn gateways(&self) -> impl Iterator<Item = GatewayId> {
-        (0..=self.file.sites.len())
-            .flat_map(|site| (0..self.site(site).len()).map(move |number| GatewayId { site, number }))
+        (0..=self.file.sites.len()).flat_map(|site| {
+            (0..self.site(site).len()).map(move |number| GatewayId { site, number })
+        })
     }
 
     pub(super) fn site(&self, site: usize) -> &[Gateway] {
-        self.file.sites.get(site).map_or(self.file.nearest.as_slice(), Vec::as_slice)
+        self.file
+            .sites
+            .get(site)
+            .map_or(self.file.nearest.as_slice(), Vec::as_slice)
     }
 }

@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use super::courier::{Call, Heard};
 use super::timing::{
-    EARLIEST_TLS, FAR, HEAD_START, LOSSY, SECOND_CONNECTION, UNMEASURED, doubled, https_stall, patience,
+    EARLIEST_TLS, FAR, HEAD_START, LOSSY, SECOND_CONNECTION, UNMEASURED, doubled, https_stall,
+    patience,
 };
 use super::tour::{Setback, Tour};
 use super::{ConnectionId, Effect, GatewayId, Turn, earliest};
@@ -66,7 +67,14 @@ struct Visit {
 
 impl Https {
     pub fn new(tour: Tour, must_locate: bool) -> Self {
-        Self { tour, must_locate, connections: Vec::new(), next_id: 0, race: None, visit: Visit::default() }
+        Self {
+            tour,
+            must_locate,
+            connections: Vec::new(),
+            next_id: 0,
+            race: None,
+            visit: Visit::default(),
+        }
     }
 
     pub fn move_on(&mut self) {
@@ -77,11 +85,15 @@ impl Https {
     pub fn begin(&mut self, racing: bool, turn: &mut Turn) {
         let current = self.tour.current();
         self.close(|connection| connection.gateway != current, turn);
-        let has_posted = self.here().any(|connection| connection.state != State::Connecting);
+        let has_posted = self
+            .here()
+            .any(|connection| connection.state != State::Connecting);
         self.race = (racing && !has_posted).then_some(turn.now);
         self.tour.begin_call();
-        self.visit =
-            Visit { begins: self.race.map_or(turn.now, |race| race + HEAD_START), ..Visit::default() };
+        self.visit = Visit {
+            begins: self.race.map_or(turn.now, |race| race + HEAD_START),
+            ..Visit::default()
+        };
     }
 
     pub fn disconnect(&mut self, turn: &mut Turn) {
@@ -103,15 +115,23 @@ impl Https {
             (self.visit.connects, self.visit.connected_at) = (self.visit.connects + 1, turn.now);
             self.connect(self.tour.current(), turn);
             if self.must_locate && self.connections.len() == 1 {
-                self.tour.other_sites().into_iter().for_each(|gateway| self.connect(gateway, turn));
+                self.tour
+                    .other_sites()
+                    .into_iter()
+                    .for_each(|gateway| self.connect(gateway, turn));
             }
         }
     }
 
     pub fn connected(&mut self, id: ConnectionId, timed: bool, turn: &mut Turn) {
-        let Some(connection) = self.find(id) else { return };
+        let Some(connection) = self.find(id) else {
+            return;
+        };
         connection.state = State::Cold;
-        let (gateway, took) = (connection.gateway, turn.now.saturating_sub(connection.since));
+        let (gateway, took) = (
+            connection.gateway,
+            turn.now.saturating_sub(connection.since),
+        );
         if timed {
             self.tour.measured(gateway, took);
         }
@@ -122,13 +142,27 @@ impl Https {
     }
 
     /// Frees the connection, whichever call it had carried. Gives its gateway, and the time of a warm post.
-    pub fn responded(&mut self, id: ConnectionId, now: Duration) -> Option<(GatewayId, Option<Duration>)> {
+    pub fn responded(
+        &mut self,
+        id: ConnectionId,
+        now: Duration,
+    ) -> Option<(GatewayId, Option<Duration>)> {
         let connection = self.find(id)?;
-        let was_warm = std::mem::replace(&mut connection.state, State::Warm) == State::Posting { warm: true };
-        Some((connection.gateway, was_warm.then(|| now.saturating_sub(connection.since))))
+        let was_warm =
+            std::mem::replace(&mut connection.state, State::Warm) == State::Posting { warm: true };
+        Some((
+            connection.gateway,
+            was_warm.then(|| now.saturating_sub(connection.since)),
+        ))
     }
 
-    pub fn heard(&mut self, gateway: GatewayId, heard: Heard, took: Option<Duration>, turn: &mut Turn) {
+    pub fn heard(
+        &mut self,
+        gateway: GatewayId,
+        heard: Heard,
+        took: Option<Duration>,
+        turn: &mut Turn,
+    ) {
         if let Some(took) = took {
             self.tour.measured(gateway, took);
         }
@@ -136,7 +170,10 @@ impl Https {
         match heard {
             Heard::Answer => self.tour.answered_by(gateway),
             Heard::Ready if is_current && self.visit.probing => {
-                self.visit = Visit { begins: turn.now, ..Visit::default() };
+                self.visit = Visit {
+                    begins: turn.now,
+                    ..Visit::default()
+                };
             }
             Heard::Setback(setback) if is_current => self.set_back(setback, turn),
             Heard::Ready | Heard::Working | Heard::Setback(_) => {}
@@ -144,8 +181,16 @@ impl Https {
     }
 
     /// Gives the current gateway, if it has refused the connection.
-    pub fn failed(&mut self, id: ConnectionId, bad_certificate: bool, turn: &mut Turn) -> Option<GatewayId> {
-        let connection = self.connections.extract_if(.., |connection| connection.id == id).next()?;
+    pub fn failed(
+        &mut self,
+        id: ConnectionId,
+        bad_certificate: bool,
+        turn: &mut Turn,
+    ) -> Option<GatewayId> {
+        let connection = self
+            .connections
+            .extract_if(.., |connection| connection.id == id)
+            .next()?;
         if connection.gateway != self.tour.current() {
             return None;
         }
@@ -167,14 +212,23 @@ impl Https {
         // A post that has stalled may still be answered.
         let is_idle = |connection: &Connection| !matches!(connection.state, State::Posting { .. });
         if !self.must_locate {
-            self.close(|connection| connection.gateway != current && is_idle(connection), turn);
+            self.close(
+                |connection| connection.gateway != current && is_idle(connection),
+                turn,
+            );
         }
         let probing = next.probe || (setback == Setback::Stalled && self.visit.probing);
-        self.visit = Visit { begins: turn.now + next.rest, probing, ..Visit::default() };
+        self.visit = Visit {
+            begins: turn.now + next.rest,
+            probing,
+            ..Visit::default()
+        };
     }
 
     fn here(&self) -> impl Iterator<Item = &Connection> {
-        self.connections.iter().filter(|connection| connection.gateway == self.tour.current())
+        self.connections
+            .iter()
+            .filter(|connection| connection.gateway == self.tour.current())
     }
 
     fn best_idle(&self) -> Option<&Connection> {
@@ -198,20 +252,46 @@ impl Https {
         self.best_idle().filter(|_| self.may_post())?;
         let measured = self.tour.round_trip().unwrap_or_default();
         // Datagrams that pass are back in one round trip. Waiting for two costs HTTPS one.
-        let race_lost = self.race.map(|race| race + EARLIEST_TLS.max(measured * 2)).unwrap_or_default();
-        let due = if self.visit.posts == 0 || measured >= FAR { self.visit.begins } else { self.visit.due };
+        let race_lost = self
+            .race
+            .map(|race| race + EARLIEST_TLS.max(measured * 2))
+            .unwrap_or_default();
+        let due = if self.visit.posts == 0 || measured >= FAR {
+            self.visit.begins
+        } else {
+            self.visit.due
+        };
         Some(due.max(race_lost))
     }
 
     fn connect_at(&self) -> Option<Duration> {
-        let Visit { begins, connects, connected_at, posts, .. } = self.visit;
+        let Visit {
+            begins,
+            connects,
+            connected_at,
+            posts,
+            ..
+        } = self.visit;
         if !self.may_post() || connects >= CONNECTS || self.best_idle().is_some() {
             return None;
         }
-        if connects > 0 && self.here().any(|connection| connection.state == State::Connecting) {
-            let unmeasured = if self.race.is_some() { UNMEASURED } else { SECOND_CONNECTION * connects };
+        if connects > 0
+            && self
+                .here()
+                .any(|connection| connection.state == State::Connecting)
+        {
+            let unmeasured = if self.race.is_some() {
+                UNMEASURED
+            } else {
+                SECOND_CONNECTION * connects
+            };
             return Some(
-                connected_at + self.tour.round_trip().map_or(unmeasured, patience).max(SECOND_CONNECTION),
+                connected_at
+                    + self
+                        .tour
+                        .round_trip()
+                        .map_or(unmeasured, patience)
+                        .max(SECOND_CONNECTION),
             );
         }
         // The spare is connected as soon as there is a post to back up. One that is busy gets time to finish.
@@ -227,19 +307,34 @@ impl Https {
     }
 
     fn leave_at(&self, call: &Call) -> Duration {
-        self.visit.begins + doubled(https_stall(self.round_trip()) + call.work, self.tour.doublings())
+        self.visit.begins
+            + doubled(
+                https_stall(self.round_trip()) + call.work,
+                self.tour.doublings(),
+            )
     }
 
     fn post(&mut self, call: &Call, turn: &mut Turn) {
         let id = self.best_idle().expect("a post is due").id;
         let connection = self.find(id).expect("it was just found");
-        (connection.state, connection.since) =
-            (State::Posting { warm: connection.state == State::Warm }, turn.now);
+        (connection.state, connection.since) = (
+            State::Posting {
+                warm: connection.state == State::Warm,
+            },
+            turn.now,
+        );
         let posting = *connection;
         self.visit.due = self.late_at(&posting) + call.work;
         (self.visit.posts, self.race) = (self.visit.posts + 1, None);
-        let bytes = if self.visit.probing { call.probe() } else { call.whole() };
-        turn.emit(Effect::Post { connection: id, bytes });
+        let bytes = if self.visit.probing {
+            call.probe()
+        } else {
+            call.whole()
+        };
+        turn.emit(Effect::Post {
+            connection: id,
+            bytes,
+        });
     }
 
     fn connect(&mut self, gateway: GatewayId, turn: &mut Turn) {
@@ -248,16 +343,29 @@ impl Https {
         }
         self.next_id += 1;
         let id = ConnectionId(self.next_id);
-        self.connections.push(Connection { id, gateway, state: State::Connecting, since: turn.now });
-        turn.emit(Effect::Connect { connection: id, gateway });
+        self.connections.push(Connection {
+            id,
+            gateway,
+            state: State::Connecting,
+            since: turn.now,
+        });
+        turn.emit(Effect::Connect {
+            connection: id,
+            gateway,
+        });
     }
 
     fn find(&mut self, id: ConnectionId) -> Option<&mut Connection> {
-        self.connections.iter_mut().find(|connection| connection.id == id)
+        self.connections
+            .iter_mut()
+            .find(|connection| connection.id == id)
     }
 
     fn close(&mut self, unwanted: impl Fn(&Connection) -> bool, turn: &mut Turn) {
-        for connection in self.connections.extract_if(.., |connection| unwanted(connection)) {
+        for connection in self
+            .connections
+            .extract_if(.., |connection| unwanted(connection))
+        {
             turn.emit(Effect::Disconnect(connection.id));
         }
     }

@@ -45,10 +45,20 @@ impl Stretch {
     }
 
     pub fn run(self) -> StretchResult {
-        let Self { serial, password, binding, cost } = self;
-        let password =
-            password.stretch(&binding.fleet, &binding.account, cost).expect("the cost was checked");
-        StretchResult { serial, cost, password }
+        let Self {
+            serial,
+            password,
+            binding,
+            cost,
+        } = self;
+        let password = password
+            .stretch(&binding.fleet, &binding.account, cost)
+            .expect("the cost was checked");
+        StretchResult {
+            serial,
+            cost,
+            password,
+        }
     }
 }
 
@@ -113,9 +123,13 @@ impl Operation {
             Request::ChangePassword { current, new } => {
                 (Goal::ChangePassword, Some(current), Some(new), None)
             }
-            Request::ReplaceKey { password, key } => (Goal::ReplaceKey, Some(password), None, Some(key)),
+            Request::ReplaceKey { password, key } => {
+                (Goal::ReplaceKey, Some(password), None, Some(key))
+            }
             Request::Erase { password } => (Goal::Erase, Some(password), None, None),
-            Request::ResetPassword { key, new } => (Goal::ResetPassword, None, Some(new), Some(key)),
+            Request::ResetPassword { key, new } => {
+                (Goal::ResetPassword, None, Some(new), Some(key))
+            }
             Request::Delete => (Goal::Delete, None, None, None),
             Request::Status => (Goal::Status, None, None, None),
         };
@@ -123,13 +137,26 @@ impl Operation {
             return Err("the password is empty, so no guess was spent on it".into());
         }
         if let Some(Secret::Typed(typed)) = &new {
-            least.check(typed).map_err(|weakness| weakness.to_string())?;
+            least
+                .check(typed)
+                .map_err(|weakness| weakness.to_string())?;
         }
         let slot = |secret| match secret {
-            Secret::Typed(typed) => Slot { typed: Some(typed), stretched: None },
-            Secret::Stretched(password) => Slot { typed: None, stretched: Some((fleet_cost, password)) },
+            Secret::Typed(typed) => Slot {
+                typed: Some(typed),
+                stretched: None,
+            },
+            Secret::Stretched(password) => Slot {
+                typed: None,
+                stretched: Some((fleet_cost, password)),
+            },
         };
-        Ok(Self { goal, passwords: [current.map(slot), new.map(slot)], key, fleet_cost })
+        Ok(Self {
+            goal,
+            passwords: [current.map(slot), new.map(slot)],
+            key,
+            fleet_cost,
+        })
     }
 
     pub fn purpose(&self) -> Purpose {
@@ -146,9 +173,13 @@ impl Operation {
 
     pub fn need(&self, record_cost: Stretching) -> Need {
         for (role, cost) in [(Role::New, self.fleet_cost), (Role::Current, record_cost)] {
-            let Some(Slot { typed, stretched }) = &self.passwords[role as usize] else { continue };
+            let Some(Slot { typed, stretched }) = &self.passwords[role as usize] else {
+                continue;
+            };
             if stretched.as_ref().is_none_or(|(at, _)| *at != cost) {
-                return typed.clone().map_or(Need::Impossible, |typed| Need::Stretch(role, typed, cost));
+                return typed
+                    .clone()
+                    .map_or(Need::Impossible, |typed| Need::Stretch(role, typed, cost));
             }
         }
         Need::Nothing
@@ -167,7 +198,12 @@ impl Operation {
     /// Call this, and what follows, only when the operation needs nothing.
     pub fn intent(&self) -> Intent {
         let mut hash = Sha256::new().chain_update([self.goal as u8]);
-        for (_, password) in self.passwords.iter().flatten().filter_map(|slot| slot.stretched.as_ref()) {
+        for (_, password) in self
+            .passwords
+            .iter()
+            .flatten()
+            .filter_map(|slot| slot.stretched.as_ref())
+        {
             hash.update(password.wrap(&BackupKey::new([0; 32])).expose());
         }
         self.key.iter().for_each(|key| hash.update(key.expose()));
@@ -183,12 +219,18 @@ impl Operation {
             Goal::Recover | Goal::ChangePassword => self.a_try(Aim::Recover, None, turn),
             Goal::ReplaceKey => self.a_try(Aim::Change(record(Role::Current)), None, turn),
             Goal::Erase => self.a_try(Aim::Erase, None, turn),
-            Goal::Enroll => {
-                Deed::Enroll(Enroll { id: EnrollmentId(turn.bytes()), version: 0, record: record(Role::New) })
-            }
+            Goal::Enroll => Deed::Enroll(Enroll {
+                id: EnrollmentId(turn.bytes()),
+                version: 0,
+                record: record(Role::New),
+            }),
             Goal::ResetPassword => {
                 let secret = ResetSecret::of(key(), binding);
-                Deed::Reset(Reset { id: ResetId(turn.bytes()), secret, record: record(Role::New) })
+                Deed::Reset(Reset {
+                    id: ResetId(turn.bytes()),
+                    secret,
+                    record: record(Role::New),
+                })
             }
             Goal::Delete => Deed::Delete,
             Goal::Prepare | Goal::Status => unreachable!("these send no `Finish`"),
@@ -196,14 +238,29 @@ impl Operation {
     }
 
     /// The second half of a change of password.
-    pub fn rewrap(&self, key: &BackupKey, read_from: Version, binding: &Binding, turn: &mut Turn) -> Deed {
-        self.a_try(Aim::Change(self.record(Role::New, key, binding)), Some(read_from), turn)
+    pub fn rewrap(
+        &self,
+        key: &BackupKey,
+        read_from: Version,
+        binding: &Binding,
+        turn: &mut Turn,
+    ) -> Deed {
+        self.a_try(
+            Aim::Change(self.record(Role::New, key, binding)),
+            Some(read_from),
+            turn,
+        )
     }
 
     fn a_try(&self, aim: Aim, only_from: Option<Version>, turn: &mut Turn) -> Deed {
         let (cost, password) = self.password(Role::Current);
         let typed = Box::new(Try::new(password.clone(), &Zeroizing::new(turn.bytes())));
-        Deed::Try { typed, cost: *cost, aim, only_from }
+        Deed::Try {
+            typed,
+            cost: *cost,
+            aim,
+            only_from,
+        }
     }
 
     fn record(&self, role: Role, key: &BackupKey, binding: &Binding) -> NewRecord {
@@ -213,6 +270,7 @@ impl Operation {
 
     fn password(&self, role: Role) -> &(Stretching, Stretched) {
         let slot = self.passwords[role as usize].as_ref();
-        slot.and_then(|slot| slot.stretched.as_ref()).expect("the operation needs nothing")
+        slot.and_then(|slot| slot.stretched.as_ref())
+            .expect("the operation needs nothing")
     }
 }

@@ -62,12 +62,24 @@ pub struct Backoff {
 }
 
 /// A gateway refuses a connection at no cost.
-pub const AFTER_DEAD: Backoff = Backoff { first: ms(100), longest: ms(500) };
+pub const AFTER_DEAD: Backoff = Backoff {
+    first: ms(100),
+    longest: ms(500),
+};
 /// A resting phone sends only probes, which no box sees. So it can afford to notice a majority within a second.
-pub const AFTER_REFUSAL: Backoff = Backoff { first: ms(200), longest: ms(800) };
-pub const AFTER_OVERLOAD: Backoff = Backoff { first: ms(100), longest: ms(1600) };
+pub const AFTER_REFUSAL: Backoff = Backoff {
+    first: ms(200),
+    longest: ms(800),
+};
+pub const AFTER_OVERLOAD: Backoff = Backoff {
+    first: ms(100),
+    longest: ms(1600),
+};
 /// A box that lags is given time to catch up.
-pub const AFTER_AGAIN: Backoff = Backoff { first: ms(50), longest: ms(800) };
+pub const AFTER_AGAIN: Backoff = Backoff {
+    first: ms(50),
+    longest: ms(800),
+};
 
 impl Backoff {
     pub fn after(&self, earlier_waits: u32) -> Duration {

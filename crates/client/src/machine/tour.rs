@@ -53,21 +53,46 @@ pub struct Next {
 impl Tour {
     /// Other sites follow `home` in an order of this phone's own, so that a dead site's load is spread.
     /// The same `lot` gives the same order.
-    pub fn new(fleet: &Fleet, home: usize, usable: fn(&Gateway) -> bool, lot: usize) -> Option<Self> {
-        let mut sites: Vec<_> = (0..fleet.file().sites.len()).filter(|site| *site != home).collect();
+    pub fn new(
+        fleet: &Fleet,
+        home: usize,
+        usable: fn(&Gateway) -> bool,
+        lot: usize,
+    ) -> Option<Self> {
+        let mut sites: Vec<_> = (0..fleet.file().sites.len())
+            .filter(|site| *site != home)
+            .collect();
         let (rotation, first) = (lot % sites.len().max(1), lot / sites.len().max(1));
         sites.rotate_left(rotation);
         sites.insert(0, home);
         let rounds = sites.iter().map(|site| fleet.site(*site).len()).max()?;
         let stops: Vec<_> = (0..rounds)
-            .flat_map(|round| sites.iter().map(move |&site| (round, site, fleet.site(site).len())))
+            .flat_map(|round| {
+                sites
+                    .iter()
+                    .map(move |&site| (round, site, fleet.site(site).len()))
+            })
             .filter(|(round, _, gateways)| round < gateways)
-            .map(|(round, site, gateways)| GatewayId { site, number: (first + round) % gateways })
+            .map(|(round, site, gateways)| GatewayId {
+                site,
+                number: (first + round) % gateways,
+            })
             .filter(|gateway| usable(fleet.gateway(*gateway)))
-            .map(|gateway| Stop { gateway, dead: false, round_trip: None })
+            .map(|gateway| Stop {
+                gateway,
+                dead: false,
+                round_trip: None,
+            })
             .collect();
-        let mut tour = Self { stops, setbacks: Setbacks::default() };
-        let start = tour.stops.iter().find(|stop| stop.gateway.site == home)?.gateway;
+        let mut tour = Self {
+            stops,
+            setbacks: Setbacks::default(),
+        };
+        let start = tour
+            .stops
+            .iter()
+            .find(|stop| stop.gateway.site == home)?
+            .gateway;
         tour.go_to(start);
         Some(tour)
     }
@@ -79,7 +104,10 @@ impl Tour {
     /// The gateways of other sites, in their turn.
     pub fn elsewhere(&self) -> impl Iterator<Item = GatewayId> + Clone {
         let here = self.current().site;
-        self.stops.iter().map(|stop| stop.gateway).filter(move |gateway| gateway.site != here)
+        self.stops
+            .iter()
+            .map(|stop| stop.gateway)
+            .filter(move |gateway| gateway.site != here)
     }
 
     /// One gateway of each other site.
@@ -92,7 +120,9 @@ impl Tour {
 
     /// To the current gateway: as measured, or else as far as another site than the nearest one measured.
     pub fn round_trip(&self) -> Option<Duration> {
-        self.stops[0].round_trip.or_else(|| Some(self.nearest()? + SITE_DISTANCE))
+        self.stops[0]
+            .round_trip
+            .or_else(|| Some(self.nearest()? + SITE_DISTANCE))
     }
 
     /// The shortest round trip measured, which is that of the phone's own link.
@@ -118,7 +148,11 @@ impl Tour {
     /// The next call goes to the gateway that answered this one, unless the current one is known to be nearer.
     pub fn answered_by(&mut self, gateway: GatewayId) {
         let theirs = self.stops[self.position(gateway)].round_trip;
-        if self.stops[0].round_trip.zip(theirs).is_none_or(|(ours, theirs)| theirs <= ours) {
+        if self.stops[0]
+            .round_trip
+            .zip(theirs)
+            .is_none_or(|(ours, theirs)| theirs <= ours)
+        {
             self.go_to(gateway);
         }
     }
@@ -138,7 +172,11 @@ impl Tour {
     /// How often the waits of a visit are doubled. Were it once for each stall, a few silent gateways would hold a
     /// call until its deadline. When five have stalled the fleet itself is slow, and more copies would not help.
     pub fn doublings(&self) -> u32 {
-        if self.stalls() < 5 { self.stalls().min(1) } else { self.stalls() }
+        if self.stalls() < 5 {
+            self.stalls().min(1)
+        } else {
+            self.stalls()
+        }
     }
 
     /// Moves on from the current gateway. A phone that has to rest moves only at one setback in `stay`.
@@ -146,15 +184,21 @@ impl Tour {
         let counted = |count: &mut u32| std::mem::replace(count, count.saturating_add(1));
         let (rest, probe, earlier) = match setback {
             Setback::Dead => {
-                let rests = counted(&mut self.setbacks.dead).checked_sub(self.stops.len() as u32 - 1);
+                let rests =
+                    counted(&mut self.setbacks.dead).checked_sub(self.stops.len() as u32 - 1);
                 self.leave_the_dead();
                 let rest = rests.map(|rests| AFTER_DEAD.after(rests));
                 let probe = rest.is_some() || self.setbacks.refused > FREE_REFUSALS;
-                return Next { rest: jittered(rest, turn), probe };
+                return Next {
+                    rest: jittered(rest, turn),
+                    probe,
+                };
             }
             Setback::Refused => {
                 let earlier = counted(&mut self.setbacks.refused);
-                let rest = earlier.checked_sub(FREE_REFUSALS).map(|rests| AFTER_REFUSAL.after(rests));
+                let rest = earlier
+                    .checked_sub(FREE_REFUSALS)
+                    .map(|rests| AFTER_REFUSAL.after(rests));
                 (rest, earlier > 0, earlier)
             }
             // The gateway has looked for room in every site already, so there is no hurry to ask another.
@@ -167,7 +211,10 @@ impl Tour {
         if rest.is_none() || earlier % stay == stay - 1 {
             self.move_on();
         }
-        Next { rest: jittered(rest, turn), probe }
+        Next {
+            rest: jittered(rest, turn),
+            probe,
+        }
     }
 
     /// Moves on from a gateway that is probably dead, unless it has been taken for dead before. It costs no setback.
@@ -183,20 +230,33 @@ impl Tour {
     fn leave_the_dead(&mut self) {
         self.stops[0].dead = true;
         let site = self.current().site;
-        let dead_here = self.stops.iter().filter(|stop| stop.dead && stop.gateway.site == site).count();
+        let dead_here = self
+            .stops
+            .iter()
+            .filter(|stop| stop.dead && stop.gateway.site == site)
+            .count();
         let stay = dead_here < DEAD_TO_LEAVE_A_SITE;
-        match self.stops.iter().find(|stop| !stop.dead && (stop.gateway.site == site) == stay) {
+        match self
+            .stops
+            .iter()
+            .find(|stop| !stop.dead && (stop.gateway.site == site) == stay)
+        {
             Some(next) => self.go_to(next.gateway),
             None => self.move_on(),
         }
     }
 
     fn position(&self, gateway: GatewayId) -> usize {
-        self.stops.iter().position(|stop| stop.gateway == gateway).expect("only the tour names gateways")
+        self.stops
+            .iter()
+            .position(|stop| stop.gateway == gateway)
+            .expect("only the tour names gateways")
     }
 }
 
 /// From a half to one and a half times the rest, so that phones refused together do not return together.
 fn jittered(rest: Option<Duration>, turn: &mut Turn) -> Duration {
-    rest.map_or(Duration::ZERO, |rest| rest * (50 + turn.below(100) as u32) / 100)
+    rest.map_or(Duration::ZERO, |rest| {
+        rest * (50 + turn.below(100) as u32) / 100
+    })
 }

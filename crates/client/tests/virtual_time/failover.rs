@@ -14,7 +14,16 @@ const NO_MAJORITY: Mood = Mood::Says(Hint::NoMajority);
 
 /// Both ways to a gateway, each with this many seeds.
 fn worlds(seeds: u64) -> impl Iterator<Item = World> {
-    (0..2 * seeds).map(|seed| World::new(seed, NONE, Options { https_only: seed % 2 == 1, ..at_home() }))
+    (0..2 * seeds).map(|seed| {
+        World::new(
+            seed,
+            NONE,
+            Options {
+                https_only: seed % 2 == 1,
+                ..at_home()
+            },
+        )
+    })
 }
 
 #[test]
@@ -23,7 +32,13 @@ fn healthy_phones_call_only_their_own_site_and_spread_over_its_gateways() {
     for mut world in worlds(10) {
         assert_eq!(key_of(world.recover(PASSWORD)), KEY);
         assert_eq!(world.seen.calls.len(), 2);
-        asked.extend(world.seen.packets.iter().map(|(_, gateway, _)| (gateway.site, gateway.number)));
+        asked.extend(
+            world
+                .seen
+                .packets
+                .iter()
+                .map(|(_, gateway, _)| (gateway.site, gateway.number)),
+        );
     }
     assert_eq!(asked, HashSet::from([(HOME, 0), (HOME, 1)]));
 }
@@ -32,12 +47,13 @@ fn healthy_phones_call_only_their_own_site_and_spread_over_its_gateways() {
 fn the_only_live_gateway_is_found() {
     for live in 0..10 {
         for mut world in worlds(2) {
-            world.mood =
-                Box::new(
-                    move |gateway, _| {
-                        if 2 * gateway.site + gateway.number == live { Mood::Serving } else { Mood::Dead }
-                    },
-                );
+            world.mood = Box::new(move |gateway, _| {
+                if 2 * gateway.site + gateway.number == live {
+                    Mood::Serving
+                } else {
+                    Mood::Dead
+                }
+            });
             assert_eq!(key_of(world.recover(PASSWORD)), KEY);
         }
     }
@@ -55,11 +71,17 @@ fn a_key_comes_back_when_the_first_five_gateways_asked_are_dead_silent_or_refusi
                 if !asked.contains(&gateway) {
                     asked.push(gateway);
                 }
-                let turn = asked.iter().position(|earlier| *earlier == gateway).unwrap();
+                let turn = asked
+                    .iter()
+                    .position(|earlier| *earlier == gateway)
+                    .unwrap();
                 moods.get(turn).copied().unwrap_or(Mood::Serving)
             });
             let outcome = world.recover(PASSWORD);
-            assert!(matches!(outcome, Outcome::Key { .. }), "{moods:?}, seed {seed}: {outcome:?}");
+            assert!(
+                matches!(outcome, Outcome::Key { .. }),
+                "{moods:?}, seed {seed}: {outcome:?}"
+            );
         }
     }
 }
@@ -67,10 +89,24 @@ fn a_key_comes_back_when_the_first_five_gateways_asked_are_dead_silent_or_refusi
 #[test]
 fn a_site_that_has_said_it_is_cut_off_gets_no_more_calls_even_if_another_is_too() {
     for mut world in worlds(10) {
-        world.mood = Box::new(|gateway, _| if gateway.site / 2 == 1 { NO_MAJORITY } else { Mood::Serving });
+        world.mood = Box::new(|gateway, _| {
+            if gateway.site / 2 == 1 {
+                NO_MAJORITY
+            } else {
+                Mood::Serving
+            }
+        });
         assert_eq!(key_of(world.recover(PASSWORD)), KEY);
-        let sites = world.seen.packets.iter().map(|(_, gateway, _)| gateway.site);
-        assert!(sites.skip_while(|site| *site == HOME).all(|site| site != HOME));
+        let sites = world
+            .seen
+            .packets
+            .iter()
+            .map(|(_, gateway, _)| gateway.site);
+        assert!(
+            sites
+                .skip_while(|site| *site == HOME)
+                .all(|site| site != HOME)
+        );
     }
 }
 
@@ -78,11 +114,14 @@ fn a_site_that_has_said_it_is_cut_off_gets_no_more_calls_even_if_another_is_too(
 fn a_stalled_call_can_still_win() {
     for mut world in worlds(2) {
         let mut finishes = 0..;
-        world.conduct = Box::new(move |vault, call| match is_finish(call).then(|| finishes.next()) {
-            None => vec![vault.serve(call)],
-            Some(Some(0)) => vec![(ms(1000), vault.serve(call).1)],
-            Some(_) => vec![],
-        });
+        world.conduct =
+            Box::new(
+                move |vault, call| match is_finish(call).then(|| finishes.next()) {
+                    None => vec![vault.serve(call)],
+                    Some(Some(0)) => vec![(ms(1000), vault.serve(call).1)],
+                    Some(_) => vec![],
+                },
+            );
         assert!(world.wait_for_key() < ms(1010));
     }
 }
@@ -92,25 +131,64 @@ fn a_slow_fleet_is_not_asked_over_and_over() {
     for mut world in worlds(2) {
         world.conduct = Box::new(|vault, call| vec![(ms(1000), vault.serve(call).1)]);
         assert_eq!(key_of(world.recover(PASSWORD)), KEY);
-        let finishes = world.seen.calls.iter().filter(|call| is_finish(call)).count();
-        assert!(finishes <= 4 && world.seen.calls.len() - finishes <= 4, "{}", world.seen.calls.len());
+        let finishes = world
+            .seen
+            .calls
+            .iter()
+            .filter(|call| is_finish(call))
+            .count();
+        assert!(
+            finishes <= 4 && world.seen.calls.len() - finishes <= 4,
+            "{}",
+            world.seen.calls.len()
+        );
     }
 }
 
 #[test]
 fn a_client_held_to_one_box_names_it_in_every_retry() {
-    let mut world = World::new(1, NONE, Options { only_box: Some(20), ..at_home() });
-    world.mood = Box::new(|_, now| if now < ms(700) { NO_MAJORITY } else { Mood::Serving });
+    let mut world = World::new(
+        1,
+        NONE,
+        Options {
+            only_box: Some(20),
+            ..at_home()
+        },
+    );
+    world.mood = Box::new(|_, now| {
+        if now < ms(700) {
+            NO_MAJORITY
+        } else {
+            Mood::Serving
+        }
+    });
     assert_eq!(key_of(world.recover(PASSWORD)), KEY);
     let named = |packet| Packet::decode(packet).unwrap().label.only_box;
-    assert!(world.seen.packets.iter().all(|(_, _, packet)| named(packet) == Some(20)));
+    assert!(
+        world
+            .seen
+            .packets
+            .iter()
+            .all(|(_, _, packet)| named(packet) == Some(20))
+    );
 }
 
 #[test]
 fn an_enrollment_that_every_gateway_refuses_is_refused_wherever_the_deadline_falls() {
     for deadline in (100..2000).step_by(20).map(ms) {
-        let mut world = World::new(1, NONE, Options { deadline, ..at_home() });
+        let mut world = World::new(
+            1,
+            NONE,
+            Options {
+                deadline,
+                ..at_home()
+            },
+        );
         world.mood = Box::new(|_, _| NO_MAJORITY);
-        assert_eq!(world.call(enroll(PASSWORD)).name(), "refused", "at {deadline:?}");
+        assert_eq!(
+            world.call(enroll(PASSWORD)).name(),
+            "refused",
+            "at {deadline:?}"
+        );
     }
 }

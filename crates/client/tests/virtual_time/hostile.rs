@@ -11,7 +11,9 @@ use rand::{RngExt, SeedableRng};
 
 use crate::requests::{DEARER, change_to, enroll, key_of};
 use crate::vault::{KEY, PASSWORD, Vault, denied, record, unsealer};
-use crate::world::{Conduct, GOOD, Mood, World, at_home, credentials, honest, is_finish, ms, typed};
+use crate::world::{
+    Conduct, GOOD, Mood, World, at_home, credentials, honest, is_finish, ms, typed,
+};
 
 const HINTS: [(Hint, Obstacle); 7] = [
     (Hint::Working, Obstacle::NoAnswer),
@@ -24,13 +26,18 @@ const HINTS: [(Hint, Obstacle); 7] = [
 ];
 
 /// Opens are served. `finish` is told how many finishes came before, and gives the reply, if any.
-fn at_finish(mut finish: impl FnMut(&mut Vault, &[u8], usize) -> Option<Reply> + 'static) -> Conduct {
+fn at_finish(
+    mut finish: impl FnMut(&mut Vault, &[u8], usize) -> Option<Reply> + 'static,
+) -> Conduct {
     let mut count = 0..;
     Box::new(move |vault, call| {
         if !is_finish(call) {
             return vec![vault.serve(call)];
         }
-        finish(vault, call, count.next().unwrap()).map(|reply| (ms(1), reply)).into_iter().collect()
+        finish(vault, call, count.next().unwrap())
+            .map(|reply| (ms(1), reply))
+            .into_iter()
+            .collect()
     })
 }
 
@@ -40,7 +47,11 @@ fn loses_verdicts() -> Conduct {
 
 /// The gateway delivers all that it has ever carried.
 fn deliver_everything(world: &mut World) {
-    world.seen.calls.iter().for_each(|call| drop(world.vault.serve(call)));
+    world
+        .seen
+        .calls
+        .iter()
+        .for_each(|call| drop(world.vault.serve(call)));
 }
 
 fn is_unknown(outcome: &Outcome, expected: Obstacle) -> bool {
@@ -62,23 +73,32 @@ fn a_second_ticket_spliced_into_the_finish_does_not_make_a_right_password_wrong(
 }
 
 #[test]
-fn the_tenth_wrong_try_hears_wrong_though_another_box_said_again_and_the_next_open_finds_it_locked() {
+fn the_tenth_wrong_try_hears_wrong_though_another_box_said_again_and_the_next_open_finds_it_locked()
+{
     let mut world = World::usual();
     (0..9).for_each(|typo| assert_eq!(world.recover(&format!("typo {typo}")).name(), "wrong"));
     world.conduct = at_finish(|vault, call, earlier| {
         let counted = vault.serve(call).1;
         vault.say = (earlier == 0).then_some(Answer::Again);
-        let reply = if earlier == 0 { vault.serve(call).1 } else { counted };
+        let reply = if earlier == 0 {
+            vault.serve(call).1
+        } else {
+            counted
+        };
         vault.say = None;
         Some(reply)
     });
-    assert!(matches!(world.recover("the tenth"), Outcome::Wrong { guesses_left: 0 }));
+    assert!(matches!(
+        world.recover("the tenth"),
+        Outcome::Wrong { guesses_left: 0 }
+    ));
 }
 
 #[test]
 fn an_open_that_is_answered_twice_gets_one_proof() {
     let mut world = World::usual();
-    world.conduct = Box::new(|vault, call| vec![(ms(9), vault.serve(call).1), (ms(3), vault.serve(call).1)]);
+    world.conduct =
+        Box::new(|vault, call| vec![(ms(9), vault.serve(call).1), (ms(3), vault.serve(call).1)]);
     assert_eq!(key_of(world.recover(PASSWORD)), KEY);
     assert_eq!(world.seen.calls.len(), 2);
 }
@@ -86,13 +106,19 @@ fn an_open_that_is_answered_twice_gets_one_proof() {
 #[test]
 fn the_answer_to_one_call_is_not_believed_for_another() {
     let status = || Request::Status;
-    let typo = || Request::Recover { password: typed("typo") };
-    for (request, first, second) in [(status as fn() -> _, "active", "refused"), (typo, "wrong", "unknown")] {
+    let typo = || Request::Recover {
+        password: typed("typo"),
+    };
+    for (request, first, second) in [
+        (status as fn() -> _, "active", "refused"),
+        (typo, "wrong", "unknown"),
+    ] {
         let mut world = World::usual();
         world.prepare(ms(100));
         let mut recorded = None;
-        world.conduct =
-            Box::new(move |vault, call| vec![recorded.get_or_insert_with(|| vault.serve(call)).clone()]);
+        world.conduct = Box::new(move |vault, call| {
+            vec![recorded.get_or_insert_with(|| vault.serve(call)).clone()]
+        });
         assert_eq!(world.call(request()).name(), first);
         assert_eq!(world.call(request()).name(), second);
     }
@@ -100,11 +126,19 @@ fn the_answer_to_one_call_is_not_believed_for_another() {
 
 #[test]
 fn no_hint_clears_the_doubt_and_the_reason_is_kept() {
-    let reset = || Request::ResetPassword { key: BackupKey::new(KEY), new: typed("medlar-row-9") };
+    let reset = || Request::ResetPassword {
+        key: BackupKey::new(KEY),
+        new: typed("medlar-row-9"),
+    };
     for (hint, obstacle) in HINTS {
-        for request in
-            [Request::Recover { password: typed("typo") }, enroll(PASSWORD), reset(), Request::Delete]
-        {
+        for request in [
+            Request::Recover {
+                password: typed("typo"),
+            },
+            enroll(PASSWORD),
+            reset(),
+            Request::Delete,
+        ] {
             let mut world = World::usual();
             world.conduct = at_finish(move |_, _, _| Some(Reply::Hint(hint)));
             let outcome = world.call(request);
@@ -130,9 +164,10 @@ fn before_any_finish_every_hint_is_a_refusal_and_nothing_can_be_delivered_later(
 
 #[test]
 fn a_sealed_refusal_from_one_box_does_not_speak_for_a_copy_at_another() {
-    for (answer, obstacle) in
-        [(denied(), Obstacle::Credentials), (Answer::AllowanceSpent, Obstacle::AllowanceSpent)]
-    {
+    for (answer, obstacle) in [
+        (denied(), Obstacle::Credentials),
+        (Answer::AllowanceSpent, Obstacle::AllowanceSpent),
+    ] {
         let mut world = World::usual();
         world.prepare(ms(100));
         world.vault.say = Some(answer);
@@ -149,7 +184,10 @@ fn a_reset_with_another_key_is_invalid_even_if_it_had_to_open_again() {
         vault.say = (earlier == 0).then_some(Answer::Again);
         Some(vault.serve(call).1)
     });
-    let reset = Request::ResetPassword { key: BackupKey::new([6; 32]), new: typed("medlar-row-9") };
+    let reset = Request::ResetPassword {
+        key: BackupKey::new([6; 32]),
+        new: typed("medlar-row-9"),
+    };
     assert_eq!(world.call(reset).name(), "invalid");
 }
 
@@ -161,7 +199,12 @@ fn an_erasure_hidden_behind_another_boxs_again_is_not_reported_as_no_account() {
         vault.say = Some(Answer::Again);
         Some(vault.serve(call).1)
     });
-    assert!(is_unknown(&world.call(Request::Erase { password: typed(PASSWORD) }), Obstacle::Overtaken));
+    assert!(is_unknown(
+        &world.call(Request::Erase {
+            password: typed(PASSWORD)
+        }),
+        Obstacle::Overtaken
+    ));
 }
 
 #[test]
@@ -171,24 +214,50 @@ fn the_same_password_typed_again_after_unknown_is_the_same_guess() {
     for password in ["typo", "another", "typo"] {
         assert_eq!(world.recover(password).name(), "unknown");
     }
-    world.run(Request::Recover { password: typed("another") }, world.now + ms(50));
+    world.run(
+        Request::Recover {
+            password: typed("another"),
+        },
+        world.now + ms(50),
+    );
     assert!(world.session.is_in_doubt());
     world.session.renew(credentials()).unwrap();
     world.conduct = honest();
-    assert!(matches!(world.recover("another"), Outcome::Wrong { guesses_left: 8 }));
-    assert!(matches!(world.recover("typo"), Outcome::Wrong { guesses_left: 8 }));
+    assert!(matches!(
+        world.recover("another"),
+        Outcome::Wrong { guesses_left: 8 }
+    ));
+    assert!(matches!(
+        world.recover("typo"),
+        Outcome::Wrong { guesses_left: 8 }
+    ));
     // It is settled now, so typing it once more is a new guess.
-    assert!(matches!(world.recover("typo"), Outcome::Wrong { guesses_left: 7 }));
+    assert!(matches!(
+        world.recover("typo"),
+        Outcome::Wrong { guesses_left: 7 }
+    ));
 }
 
 #[test]
 fn one_x_is_never_put_to_two_purposes() {
     let mut world = World::usual();
     world.conduct = at_finish(|_, _, _| None);
-    let replace = |key| Request::ReplaceKey { password: typed(PASSWORD), key: BackupKey::new([key; 32]) };
-    let recover = Request::Recover { password: typed(PASSWORD) };
-    for request in [recover, Request::Erase { password: typed(PASSWORD) }, replace(1), replace(2), replace(1)]
-    {
+    let replace = |key| Request::ReplaceKey {
+        password: typed(PASSWORD),
+        key: BackupKey::new([key; 32]),
+    };
+    let recover = Request::Recover {
+        password: typed(PASSWORD),
+    };
+    for request in [
+        recover,
+        Request::Erase {
+            password: typed(PASSWORD),
+        },
+        replace(1),
+        replace(2),
+        replace(1),
+    ] {
         assert_eq!(world.call(request).name(), "unknown");
     }
     deliver_everything(&mut world);
@@ -198,16 +267,23 @@ fn one_x_is_never_put_to_two_purposes() {
 #[test]
 fn a_write_repeated_after_unknown_learns_that_it_took_effect() {
     let mut world = World::usual();
-    let erase = || Request::Erase { password: typed(PASSWORD) };
-    for (request, result) in [(erase as fn() -> _, "erased"), (|| enroll(PASSWORD), "enrolled")] {
+    let erase = || Request::Erase {
+        password: typed(PASSWORD),
+    };
+    for (request, result) in [
+        (erase as fn() -> _, "erased"),
+        (|| enroll(PASSWORD), "enrolled"),
+    ] {
         let version = world.vault.version;
-        world.conduct =
-            at_finish(move |vault, call, _| Some(vault.serve(call).1).filter(|_| vault.version == version));
+        world.conduct = at_finish(move |vault, call, _| {
+            Some(vault.serve(call).1).filter(|_| vault.version == version)
+        });
         assert_eq!(world.call(request()).name(), "unknown");
         world.conduct = honest();
         assert_eq!(world.call(request()).name(), result);
     }
-    world.conduct = at_finish(|vault, call, earlier| Some(vault.serve(call).1).filter(|_| earlier == 0));
+    world.conduct =
+        at_finish(|vault, call, earlier| Some(vault.serve(call).1).filter(|_| earlier == 0));
     assert_eq!(world.call(change_to("quince-hedge-7")).name(), "unknown");
     world.conduct = honest();
     assert_eq!(world.call(change_to("quince-hedge-7")).name(), "changed");
@@ -222,7 +298,10 @@ fn a_try_answers_four_shares_with_one_x_and_no_more() {
         Some(vault.serve(call).1)
     });
     assert_eq!(world.recover(PASSWORD).name(), "unknown");
-    assert_eq!((world.vault.tries.len(), world.vault.shares().len()), (4, 1));
+    assert_eq!(
+        (world.vault.tries.len(), world.vault.shares().len()),
+        (4, 1)
+    );
 }
 
 #[test]
@@ -239,13 +318,19 @@ fn a_try_whose_proof_has_left_takes_no_second_x_for_another_cost() {
 #[test]
 fn a_share_for_an_older_record_than_one_already_seen_gets_no_proof() {
     let mut world = World::usual();
-    world.vault.write(Some(record("quince-hedge-7", Stretching::CHEAP, KEY)));
+    world
+        .vault
+        .write(Some(record("quince-hedge-7", Stretching::CHEAP, KEY)));
     world.prepare(ms(100));
     world.vault.era += 1;
     let mut lagging = Vault::enrolled(9);
     world.conduct = Box::new(move |vault, call| {
         let lags = !is_finish(call) && lagging.opens < 6;
-        vec![if lags { lagging.serve(call) } else { vault.serve(call) }]
+        vec![if lags {
+            lagging.serve(call)
+        } else {
+            vault.serve(call)
+        }]
     });
     assert_eq!(key_of(world.recover("quince-hedge-7")), KEY);
     assert_eq!(world.vault.tries.len(), 2);
@@ -261,18 +346,27 @@ fn a_change_of_password_never_puts_an_outdated_key_over_a_newer_record() {
         }
         Some(reply)
     });
-    assert!(is_unknown(&world.call(change_to("quince-hedge-7")), Obstacle::Overtaken));
+    assert!(is_unknown(
+        &world.call(change_to("quince-hedge-7")),
+        Obstacle::Overtaken
+    ));
     deliver_everything(&mut world);
     assert_eq!(key_of(world.recover(PASSWORD)), [6; 32]);
 }
 
 #[test]
 fn a_false_fleet_gets_no_proof_and_is_named_at_once() {
-    let forges: Conduct = Box::new(|_, _| vec![(ms(1), Reply::Answer(SealedAnswer([1; 432]).into()))]);
+    let forges: Conduct =
+        Box::new(|_, _| vec![(ms(1), Reply::Answer(SealedAnswer([1; 432]).into()))]);
     for conduct in [honest(), forges] {
         let mut world = World::usual();
         (world.vault.unsealer, world.conduct) = (unsealer(2), conduct);
-        assert!(matches!(world.recover(PASSWORD), Outcome::Refused { reason: Obstacle::FalseFleet }));
+        assert!(matches!(
+            world.recover(PASSWORD),
+            Outcome::Refused {
+                reason: Obstacle::FalseFleet
+            }
+        ));
         assert!(world.now < ms(1000) && !world.seen.calls.iter().any(|call| is_finish(call)));
     }
 }
@@ -281,8 +375,13 @@ fn a_false_fleet_gets_no_proof_and_is_named_at_once() {
 fn two_lying_sites_cannot_end_a_call() {
     for (hint, _) in HINTS {
         let mut world = World::usual();
-        world.mood =
-            Box::new(move |gateway, _| if gateway.site / 2 == 1 { Mood::Says(hint) } else { Mood::Serving });
+        world.mood = Box::new(move |gateway, _| {
+            if gateway.site / 2 == 1 {
+                Mood::Says(hint)
+            } else {
+                Mood::Serving
+            }
+        });
         assert_eq!(key_of(world.recover(PASSWORD)), KEY, "{hint:?}");
     }
 }
@@ -291,9 +390,16 @@ fn two_lying_sites_cannot_end_a_call() {
 fn neither_the_token_nor_the_key_of_the_pass_is_ever_on_the_wire() {
     let (mut world, credentials) = (World::usual(), credentials());
     let _ = world.recover(PASSWORD);
-    for secret in [&credentials.token.as_bytes()[..16], &credentials.key.expose()[..16]] {
+    for secret in [
+        &credentials.token.as_bytes()[..16],
+        &credentials.key.expose()[..16],
+    ] {
         assert!(
-            world.seen.packets.iter().all(|(_, _, packet)| packet.windows(16).all(|bytes| bytes != secret))
+            world
+                .seen
+                .packets
+                .iter()
+                .all(|(_, _, packet)| packet.windows(16).all(|bytes| bytes != secret))
         );
     }
 }
@@ -302,7 +408,10 @@ fn neither_the_token_nor_the_key_of_the_pass_is_ever_on_the_wire() {
 fn whatever_a_gateway_does_the_outcome_is_true_and_a_typo_costs_one_guess() {
     let mut results = std::collections::HashSet::new();
     for seed in 0..300 {
-        let (mut world, mut random) = (World::new(seed, GOOD, at_home()), StdRng::seed_from_u64(seed));
+        let (mut world, mut random) = (
+            World::new(seed, GOOD, at_home()),
+            StdRng::seed_from_u64(seed),
+        );
         let (mut calls, mut replies) = (Vec::<Vec<u8>>::new(), vec![Reply::Hint(Hint::Working)]);
         world.conduct = Box::new(move |vault, call| {
             calls.push(call.to_vec());
@@ -330,20 +439,31 @@ fn whatever_a_gateway_does_the_outcome_is_true_and_a_typo_costs_one_guess() {
             Outcome::Unknown { .. } => {}
             other => panic!("seed {seed}: {other:?}"),
         }
-        assert!(sent <= 1 && counted <= usize::from(!is_right), "seed {seed}");
+        assert!(
+            sent <= 1 && counted <= usize::from(!is_right),
+            "seed {seed}"
+        );
         results.insert(outcome.name());
     }
-    assert!(["key", "wrong", "refused", "unknown"].iter().all(|result| results.contains(result)));
+    assert!(
+        ["key", "wrong", "refused", "unknown"]
+            .iter()
+            .all(|result| results.contains(result))
+    );
 }
 
 #[test]
 fn a_write_taken_up_again_does_not_claim_a_record_that_a_later_write_may_have_replaced() {
     let mut world = World::usual();
-    let replace = |key| Request::ReplaceKey { password: typed(PASSWORD), key: BackupKey::new([key; 32]) };
+    let replace = |key| Request::ReplaceKey {
+        password: typed(PASSWORD),
+        key: BackupKey::new([key; 32]),
+    };
     for key in [1, 2] {
         let version = world.vault.version;
-        world.conduct =
-            at_finish(move |vault, call, _| Some(vault.serve(call).1).filter(|_| vault.version == version));
+        world.conduct = at_finish(move |vault, call, _| {
+            Some(vault.serve(call).1).filter(|_| vault.version == version)
+        });
         assert_eq!(world.call(replace(key)).name(), "unknown");
     }
     world.conduct = honest();
@@ -356,9 +476,16 @@ fn a_write_taken_up_again_does_not_claim_a_record_that_a_later_write_may_have_re
 
 #[test]
 fn a_request_that_takes_up_a_doubt_is_unknown_whatever_its_open_hears() {
-    let refusals =
-        [denied(), Answer::NoAccount, Answer::AllowanceSpent, Answer::Invalid(Objection::Malformed)];
-    for (answer, stretching) in refusals.iter().flat_map(|answer| [(answer, 0), (answer, 500)]) {
+    let refusals = [
+        denied(),
+        Answer::NoAccount,
+        Answer::AllowanceSpent,
+        Answer::Invalid(Objection::Malformed),
+    ];
+    for (answer, stretching) in refusals
+        .iter()
+        .flat_map(|answer| [(answer, 0), (answer, 500)])
+    {
         let mut world = World::usual();
         world.conduct = at_finish(|_, _, _| None);
         assert_eq!(world.recover("typo").name(), "unknown");
@@ -372,7 +499,11 @@ fn a_request_that_takes_up_a_doubt_is_unknown_whatever_its_open_hears() {
 
 #[test]
 fn no_refusal_of_a_later_open_or_finish_speaks_for_the_first_finish() {
-    for answer in [denied(), Answer::NoAccount, Answer::Invalid(Objection::Malformed)] {
+    for answer in [
+        denied(),
+        Answer::NoAccount,
+        Answer::Invalid(Objection::Malformed),
+    ] {
         for (refused_call, enrolls) in [(2, false), (3, false), (2, true), (3, true)] {
             let (mut world, answer, mut count) = (World::usual(), answer.clone(), 0..);
             world.conduct = Box::new(move |vault, call| {
@@ -383,7 +514,11 @@ fn no_refusal_of_a_later_open_or_finish_speaks_for_the_first_finish() {
                 }
                 vec![vault.serve(call)]
             });
-            let outcome = if enrolls { world.call(enroll(PASSWORD)) } else { world.recover(PASSWORD) };
+            let outcome = if enrolls {
+                world.call(enroll(PASSWORD))
+            } else {
+                world.recover(PASSWORD)
+            };
             assert_eq!(outcome.name(), "unknown");
         }
     }

@@ -23,7 +23,12 @@ fn row(name: &str, link: &Link, options: &Options) -> String {
             }
             waits.push(world.wait_for_key());
             let seen = &world.seen;
-            let cost = [seen.packets.len(), seen.calls.len(), seen.connections, seen.handshakes];
+            let cost = [
+                seen.packets.len(),
+                seen.calls.len(),
+                seen.connections,
+                seen.handshakes,
+            ];
             costs = std::array::from_fn(|at| costs[at] + cost[at]);
         }
         waits.sort();
@@ -39,27 +44,71 @@ fn row(name: &str, link: &Link, options: &Options) -> String {
 #[test]
 #[ignore = "prints a table, and checks nothing"]
 fn model_of_the_links() {
-    let (usual, copies) = (at_home(), |copies| Options { copies, ..at_home() });
-    let https = Options { https_only: true, ..at_home() };
-    let mut rows =
-        vec![("none".to_owned(), NONE, usual.clone()), ("none, HTTPS only".into(), NONE, https.clone())];
+    let (usual, copies) = (at_home(), |copies| Options {
+        copies,
+        ..at_home()
+    });
+    let https = Options {
+        https_only: true,
+        ..at_home()
+    };
+    let mut rows = vec![
+        ("none".to_owned(), NONE, usual.clone()),
+        ("none, HTTPS only".into(), NONE, https.clone()),
+    ];
     for (name, link) in [("good", GOOD), ("poor", POOR)] {
         let variants = [
             ("1 copy", link.clone(), copies(1)),
             ("2 copies", link.clone(), usual.clone()),
             ("3 copies", link.clone(), copies(3)),
-            ("loss both ways", Link { loses_replies_too: true, ..link.clone() }, usual.clone()),
-            ("loss in bursts of 5 ms", Link { burst_ms: Some(5), ..link.clone() }, usual.clone()),
-            ("loss in bursts of 20 ms", Link { burst_ms: Some(20), ..link.clone() }, usual.clone()),
+            (
+                "loss both ways",
+                Link {
+                    loses_replies_too: true,
+                    ..link.clone()
+                },
+                usual.clone(),
+            ),
+            (
+                "loss in bursts of 5 ms",
+                Link {
+                    burst_ms: Some(5),
+                    ..link.clone()
+                },
+                usual.clone(),
+            ),
+            (
+                "loss in bursts of 20 ms",
+                Link {
+                    burst_ms: Some(20),
+                    ..link.clone()
+                },
+                usual.clone(),
+            ),
             ("HTTPS only", link.clone(), https.clone()),
-            ("datagrams blocked", Link { udp: Udp::Dropped, ..link }, usual.clone()),
+            (
+                "datagrams blocked",
+                Link {
+                    udp: Udp::Dropped,
+                    ..link
+                },
+                usual.clone(),
+            ),
         ];
-        rows.extend(variants.map(|(variant, link, options)| (format!("{name}, {variant}"), link, options)));
+        rows.extend(
+            variants.map(|(variant, link, options)| (format!("{name}, {variant}"), link, options)),
+        );
     }
-    println!("| p50 / p99 / p99.9 in ms | cold | prepared | packets | calls to boxes | TCP | TLS |");
+    println!(
+        "| p50 / p99 / p99.9 in ms | cold | prepared | packets | calls to boxes | TCP | TLS |"
+    );
     std::thread::scope(|scope| {
-        let spawn = |(name, link, options): (String, _, _)| scope.spawn(move || row(&name, &link, &options));
+        let spawn = |(name, link, options): (String, _, _)| {
+            scope.spawn(move || row(&name, &link, &options))
+        };
         let running: Vec<_> = rows.into_iter().map(spawn).collect();
-        running.into_iter().for_each(|row| println!("{}", row.join().unwrap()));
+        running
+            .into_iter()
+            .for_each(|row| println!("{}", row.join().unwrap()));
     });
 }

@@ -41,11 +41,16 @@ pub struct Vault {
 }
 
 pub fn binding() -> Binding {
-    Binding { fleet: FLEET, account: AccountId::new("ana").unwrap() }
+    Binding {
+        fleet: FLEET,
+        account: AccountId::new("ana").unwrap(),
+    }
 }
 
 pub fn record(password: &str, cost: Stretching, key: [u8; 32]) -> NewRecord {
-    let password = Password::new(password).stretch(&FLEET, &binding().account, cost).unwrap();
+    let password = Password::new(password)
+        .stretch(&FLEET, &binding().account, cost)
+        .unwrap();
     NewRecord::new(&binding(), &password, cost, &BackupKey::new(key))
 }
 
@@ -89,24 +94,39 @@ impl Vault {
             Some(Envelope::Open(envelope)) => self.unsealer.open(envelope).map(|open| {
                 self.opens += 1;
                 let purpose = open.message.unwrap().purpose;
-                (self.say.take().unwrap_or_else(|| self.open(purpose)), open.answers)
+                (
+                    self.say.take().unwrap_or_else(|| self.open(purpose)),
+                    open.answers,
+                )
             }),
-            Some(Envelope::Finish(envelope)) => self.unsealer.finish(envelope).map(|(contents, finish)| {
-                let message = finish.message.unwrap();
-                if let Finish::Try(tried) = &message {
-                    self.tries.push(tried.clone());
-                }
-                (self.say.take().unwrap_or_else(|| self.finish(contents, message)), finish.answers)
-            }),
+            Some(Envelope::Finish(envelope)) => {
+                self.unsealer.finish(envelope).map(|(contents, finish)| {
+                    let message = finish.message.unwrap();
+                    if let Finish::Try(tried) = &message {
+                        self.tries.push(tried.clone());
+                    }
+                    (
+                        self.say
+                            .take()
+                            .unwrap_or_else(|| self.finish(contents, message)),
+                        finish.answers,
+                    )
+                })
+            }
             None => None,
         };
-        let Some((answer, key)) = served else { return (Duration::ZERO, Reply::Hint(Hint::Unreadable)) };
+        let Some((answer, key)) = served else {
+            return (Duration::ZERO, Reply::Hint(Hint::Unreadable));
+        };
         let takes = match answer {
             Answer::Exchange { .. } | Answer::Ticket(_) => Duration::from_millis(1),
             Answer::Wrong { .. } => WRONG,
             _ => COMMIT,
         };
-        (takes, Reply::Answer(key.seal(&answer, self.random.random()).into()))
+        (
+            takes,
+            Reply::Answer(key.seal(&answer, self.random.random()).into()),
+        )
     }
 
     fn guesses_left(&self) -> u8 {
@@ -116,17 +136,28 @@ impl Vault {
     fn open(&mut self, purpose: Purpose) -> Answer {
         let (key, salt, entropy) = self.random.random();
         let issue = |exchange: Option<BoxExchange>| {
-            Box::new(self.unsealer.issue(&(self.era, self.version, exchange), TicketKey::new(key), salt))
+            Box::new(self.unsealer.issue(
+                &(self.era, self.version, exchange),
+                TicketKey::new(key),
+                salt,
+            ))
         };
         match (purpose, &self.record) {
             _ if self.locked => Answer::Locked,
             (Purpose::Write, _) => Answer::Ticket(issue(None)),
             (_, None) => Answer::NoAccount,
-            (Purpose::Status, Some(_)) => Answer::Active { guesses_left: self.guesses_left() },
+            (Purpose::Status, Some(_)) => Answer::Active {
+                guesses_left: self.guesses_left(),
+            },
             (Purpose::Exchange, Some(record)) => {
                 let exchange = BoxExchange::open(record.verifier.clone(), &entropy);
                 let (share, version, cost) = (exchange.share(), self.version, record.cost);
-                Answer::Exchange { ticket: issue(Some(exchange)), share, version, cost }
+                Answer::Exchange {
+                    ticket: issue(Some(exchange)),
+                    share,
+                    version,
+                    cost,
+                }
             }
         }
     }
@@ -134,24 +165,30 @@ impl Vault {
     fn finish(&mut self, (era, version, exchange): Contents, finish: Finish) -> Answer {
         let is_current = era == self.era && version == self.version;
         match finish {
-            Finish::Try(tried) if self.wrong.contains(&tried.share) => {
-                Answer::Wrong { guesses_left: self.guesses_left() }
-            }
+            Finish::Try(tried) if self.wrong.contains(&tried.share) => Answer::Wrong {
+                guesses_left: self.guesses_left(),
+            },
             Finish::Try(tried) if self.changed.contains(&tried.share) => Answer::Changed,
             _ if self.locked => Answer::Locked,
             Finish::Try(tried) if is_current => self.judge(&exchange.unwrap(), tried),
             Finish::Enroll(enroll) if self.enrollment == Some(enroll.id) => Answer::Enrolled,
             Finish::Enroll(_) if self.record.is_some() => Answer::Exists,
-            Finish::Enroll(enroll) if enroll.version != self.version => {
-                Answer::Vacant { version: self.version }
-            }
+            Finish::Enroll(enroll) if enroll.version != self.version => Answer::Vacant {
+                version: self.version,
+            },
             Finish::Enroll(enroll) => {
                 self.write(Some(enroll.record));
                 self.enrollment = Some(enroll.id);
                 Answer::Enrolled
             }
             Finish::Reset(reset) if is_current => {
-                if !self.record.as_ref().unwrap().reset_check.accepts(&reset.secret) {
+                if !self
+                    .record
+                    .as_ref()
+                    .unwrap()
+                    .reset_check
+                    .accepts(&reset.secret)
+                {
                     return Answer::Invalid(Objection::OtherKey);
                 }
                 self.write(Some(reset.record));
@@ -170,13 +207,23 @@ impl Vault {
         if expected.expose() != tried.proof.expose() {
             self.wrong.insert(tried.share);
             self.locked = self.guesses_left() == 0;
-            return Answer::Wrong { guesses_left: self.guesses_left() };
+            return Answer::Wrong {
+                guesses_left: self.guesses_left(),
+            };
         }
         match tried.aim {
             Aim::Recover => {
                 let (proof, parcel) = reply.release(&self.record.as_ref().unwrap().wrapped_key);
-                let proof = if self.forges_its_proof { Proof::new([0; 32]) } else { proof };
-                return Answer::Key { proof, parcel, guesses_left: self.guesses_left() };
+                let proof = if self.forges_its_proof {
+                    Proof::new([0; 32])
+                } else {
+                    proof
+                };
+                return Answer::Key {
+                    proof,
+                    parcel,
+                    guesses_left: self.guesses_left(),
+                };
             }
             Aim::Change(record) => self.write(Some(record)),
             Aim::Erase => self.write(None),

@@ -17,20 +17,35 @@ use crate::world::{
 
 /// The links at their slowest, without loss.
 fn steady() -> [(Link, Duration); 3] {
-    [1, 80, 300].map(|round_trip| (Link { round_trip_ms: round_trip..=round_trip, ..NONE }, ms(round_trip)))
+    [1, 80, 300].map(|round_trip| {
+        (
+            Link {
+                round_trip_ms: round_trip..=round_trip,
+                ..NONE
+            },
+            ms(round_trip),
+        )
+    })
 }
 
 fn https_only() -> Options {
-    Options { https_only: true, ..at_home() }
+    Options {
+        https_only: true,
+        ..at_home()
+    }
 }
 
 /// The longest wait, over moments at which the phone's own site may fall into this mood.
 fn worst_wait(mood: Mood, options: &Options) -> Duration {
     let wait = |from| {
         let mut world = World::new(from, NONE, options.clone());
-        world.mood = Box::new(
-            move |gateway, now| if gateway.site == HOME && now >= ms(from) { mood } else { Mood::Serving },
-        );
+        world.mood = Box::new(move |gateway, now| {
+            if gateway.site == HOME && now >= ms(from) {
+                mood
+            } else {
+                Mood::Serving
+            }
+        });
         world.wait_for_key()
     };
     (0..100).map(wait).max().unwrap()
@@ -66,14 +81,38 @@ fn a_network_that_blocks_datagrams_costs_one_round_trip_more_than_https_alone() 
     for (link, round_trip) in steady() {
         let alone = World::new(1, link.clone(), https_only()).wait_for_key();
         for udp in [Udp::Dropped, Udp::Rejected] {
-            let wait = World::new(1, Link { udp, ..link.clone() }, at_home()).wait_for_key();
+            let wait = World::new(
+                1,
+                Link {
+                    udp,
+                    ..link.clone()
+                },
+                at_home(),
+            )
+            .wait_for_key();
             // With no distance a round trip is nothing, and the floor of 100 ms shows.
             assert!(
-                wait <= alone + if round_trip > ms(50) { round_trip } else { ms(100) },
+                wait <= alone
+                    + if round_trip > ms(50) {
+                        round_trip
+                    } else {
+                        ms(100)
+                    },
                 "{wait:?} {alone:?}"
             );
         }
-        assert!(World::new(1, Link { udp: Udp::SmallOnly, ..link }, at_home()).wait_for_key() < ms(5000));
+        assert!(
+            World::new(
+                1,
+                Link {
+                    udp: Udp::SmallOnly,
+                    ..link
+                },
+                at_home()
+            )
+            .wait_for_key()
+                < ms(5000)
+        );
     }
 }
 
@@ -91,12 +130,19 @@ fn where_datagrams_pass_hardly_any_try_pays_for_a_handshake() {
 
 #[test]
 fn a_site_that_fails_at_any_point_of_a_try_costs_little() {
-    for (mood, limit) in
-        [(Mood::Dead, 350), (Mood::Paused, 550), (Mood::Cut, 550), (Mood::Says(Hint::NoMajority), 350)]
-    {
+    for (mood, limit) in [
+        (Mood::Dead, 350),
+        (Mood::Paused, 550),
+        (Mood::Cut, 550),
+        (Mood::Says(Hint::NoMajority), 350),
+    ] {
         let wait = worst_wait(mood, &at_home());
         assert!(wait <= ms(limit), "{wait:?} is over {limit}");
-        let limit = if mood == Mood::Says(Hint::NoMajority) { 490 } else { 1060 };
+        let limit = if mood == Mood::Says(Hint::NoMajority) {
+            490
+        } else {
+            1060
+        };
         assert!(worst_wait(mood, &https_only()) <= ms(limit));
     }
 }
@@ -105,8 +151,13 @@ fn a_site_that_fails_at_any_point_of_a_try_costs_little() {
 fn a_refused_connection_moves_the_datagrams_on_when_nothing_else_says_that_a_site_is_dead() {
     for seed in 0..20 {
         let mut world = World::new(seed, NONE, at_home());
-        world.mood =
-            Box::new(|gateway, _| if gateway.site == HOME { Mood::DeadInACrowd } else { Mood::Serving });
+        world.mood = Box::new(|gateway, _| {
+            if gateway.site == HOME {
+                Mood::DeadInACrowd
+            } else {
+                Mood::Serving
+            }
+        });
         assert!(world.wait_for_key() <= ms(300));
     }
 }
@@ -119,9 +170,15 @@ fn a_phone_does_not_knock_at_every_gateway_of_a_large_dead_site() {
     for seed in 0..20 {
         let mut world = World::new(seed, NONE, at_home());
         let mut random = StdRng::seed_from_u64(seed);
-        world.session = Session::new(fleet.clone(), "ana", credentials(), at_home(), &mut random).unwrap();
-        world.mood =
-            Box::new(|gateway, _| if gateway.site == HOME { Mood::DeadInACrowd } else { Mood::Serving });
+        world.session =
+            Session::new(fleet.clone(), "ana", credentials(), at_home(), &mut random).unwrap();
+        world.mood = Box::new(|gateway, _| {
+            if gateway.site == HOME {
+                Mood::DeadInACrowd
+            } else {
+                Mood::Serving
+            }
+        });
         assert!(world.wait_for_key() <= ms(300));
         assert!(world.seen.connections <= 4, "{}", world.seen.connections);
     }
@@ -131,7 +188,13 @@ fn a_phone_does_not_knock_at_every_gateway_of_a_large_dead_site() {
 fn a_dead_gateways_phones_stay_in_their_site() {
     for (seed, options) in (0..8).zip([at_home(), https_only()].iter().cycle()) {
         let mut world = World::new(seed, NONE, options.clone());
-        world.mood = Box::new(|gateway, _| if gateway.number == 0 { Mood::Dead } else { Mood::Serving });
+        world.mood = Box::new(|gateway, _| {
+            if gateway.number == 0 {
+                Mood::Dead
+            } else {
+                Mood::Serving
+            }
+        });
         assert!(world.wait_for_key() < ms(105));
     }
 }
@@ -140,8 +203,15 @@ fn a_dead_gateways_phones_stay_in_their_site() {
 fn without_a_site_the_phone_finds_the_nearest() {
     for seed in 0..20 {
         for (link, round_trip) in steady() {
-            let mut world =
-                World::new(seed, link, Options { site: None, https_only: seed % 2 == 0, ..at_home() });
+            let mut world = World::new(
+                seed,
+                link,
+                Options {
+                    site: None,
+                    https_only: seed % 2 == 0,
+                    ..at_home()
+                },
+            );
             world.prepare(ms(3000));
             assert_eq!(world.wait_for_key(), round_trip + COMMIT, "seed {seed}");
         }
@@ -154,7 +224,15 @@ fn a_wrong_password_is_sent_to_two_boxes_at_most() {
         for options in [at_home(), https_only()] {
             let mut world = World::new(1, link.clone(), options);
             assert_eq!(world.recover("typo").name(), "wrong");
-            assert!(world.seen.calls.iter().filter(|call| is_finish(call)).count() <= 2);
+            assert!(
+                world
+                    .seen
+                    .calls
+                    .iter()
+                    .filter(|call| is_finish(call))
+                    .count()
+                    <= 2
+            );
         }
     }
 }
@@ -162,13 +240,29 @@ fn a_wrong_password_is_sent_to_two_boxes_at_most() {
 #[test]
 fn an_outage_is_told_within_two_seconds_waited_out_with_probes_and_left_soon_after_it_ends() {
     for (seed, options) in (0..40).zip([at_home(), https_only()].iter().cycle()) {
-        let mut world = World::new(seed, NONE, Options { deadline: ms(60_000), ..options.clone() });
-        world.mood =
-            Box::new(|_, now| if now < ms(30_000) { Mood::Says(Hint::NoMajority) } else { Mood::Serving });
+        let mut world = World::new(
+            seed,
+            NONE,
+            Options {
+                deadline: ms(60_000),
+                ..options.clone()
+            },
+        );
+        world.mood = Box::new(|_, now| {
+            if now < ms(30_000) {
+                Mood::Says(Hint::NoMajority)
+            } else {
+                Mood::Serving
+            }
+        });
         assert!(world.wait_for_key() < ms(32_000));
         assert!(matches!(world.seen.obstacles[..], [(at, Obstacle::NoMajority)] if at <= ms(2000)));
 
-        let late = world.seen.packets.iter().filter(|(at, ..)| (ms(1000)..ms(30_000)).contains(at));
+        let late = world
+            .seen
+            .packets
+            .iter()
+            .filter(|(at, ..)| (ms(1000)..ms(30_000)).contains(at));
         assert!(late.clone().all(|(_, _, packet)| packet.len() < 50) && late.count() < 45);
         assert!(world.seen.handshakes <= if options.https_only { 14 } else { 0 });
     }
@@ -178,27 +272,56 @@ fn an_outage_is_told_within_two_seconds_waited_out_with_probes_and_left_soon_aft
 fn a_majority_that_is_lost_under_a_call_is_told_within_two_seconds() {
     for noticed in (100..1700).step_by(100).map(ms) {
         let mut world = World::usual();
-        world.mood =
-            Box::new(move |_, now| if now < noticed { Mood::Cut } else { Mood::Says(Hint::NoMajority) });
-        assert!(matches!(world.recover(PASSWORD), Outcome::Unknown { reason: Obstacle::NoMajority }));
+        world.mood = Box::new(move |_, now| {
+            if now < noticed {
+                Mood::Cut
+            } else {
+                Mood::Says(Hint::NoMajority)
+            }
+        });
+        assert!(matches!(
+            world.recover(PASSWORD),
+            Outcome::Unknown {
+                reason: Obstacle::NoMajority
+            }
+        ));
         let told = world.seen.obstacles.last().unwrap();
-        assert!(told.0 <= ms(2000) && told.1 == Obstacle::NoMajority, "{noticed:?}: {told:?}");
+        assert!(
+            told.0 <= ms(2000) && told.1 == Obstacle::NoMajority,
+            "{noticed:?}: {told:?}"
+        );
     }
 }
 
 #[test]
 fn a_fleet_in_any_trouble_is_sent_little() {
-    for mood in [Mood::Dead, Mood::Paused, Mood::Cut, Mood::Says(Hint::Overload), Mood::Says(Hint::Working)] {
+    for mood in [
+        Mood::Dead,
+        Mood::Paused,
+        Mood::Cut,
+        Mood::Says(Hint::Overload),
+        Mood::Says(Hint::Working),
+    ] {
         for options in [at_home(), https_only()] {
             let mut world = World::new(1, NONE, options);
             world.mood = Box::new(move |_, _| mood);
             // Only gateways that are cut off serve the `open`, and so get a proof.
-            assert_eq!(world.recover(PASSWORD).name(), if mood == Mood::Cut { "unknown" } else { "refused" });
+            assert_eq!(
+                world.recover(PASSWORD).name(),
+                if mood == Mood::Cut {
+                    "unknown"
+                } else {
+                    "refused"
+                }
+            );
             assert_eq!(world.now, ms(10_000));
             let seen = &world.seen;
             assert!(seen.obstacles[0].0 <= ms(2000));
             let sent = (seen.packets.len(), seen.calls.len(), seen.handshakes);
-            assert!(sent.0 <= 100 && sent.1 <= 7 && sent.2 <= 6, "{mood:?}: {sent:?}");
+            assert!(
+                sent.0 <= 100 && sent.1 <= 7 && sent.2 <= 6,
+                "{mood:?}: {sent:?}"
+            );
         }
     }
 }

@@ -6,7 +6,9 @@ use std::ops::RangeInclusive;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
-use hushvault_client::machine::{ConnectionId, Effect, Event, Fleet, GatewayId, Request, Session, Stretch};
+use hushvault_client::machine::{
+    ConnectionId, Effect, Event, Fleet, GatewayId, Request, Session, Stretch,
+};
 use hushvault_client::{
     Credentials, FleetFile, Gateway, Obstacle, Options, Outcome, Password, Secret, Stretching,
 };
@@ -47,10 +49,23 @@ pub enum Udp {
     SmallOnly,
 }
 
-pub const NONE: Link =
-    Link { round_trip_ms: 1..=1, loss: 0.0, loses_replies_too: false, burst_ms: None, udp: Udp::Passes };
-pub const GOOD: Link = Link { round_trip_ms: 60..=80, loss: 0.005, ..NONE };
-pub const POOR: Link = Link { round_trip_ms: 250..=300, loss: 0.02, ..NONE };
+pub const NONE: Link = Link {
+    round_trip_ms: 1..=1,
+    loss: 0.0,
+    loses_replies_too: false,
+    burst_ms: None,
+    udp: Udp::Passes,
+};
+pub const GOOD: Link = Link {
+    round_trip_ms: 60..=80,
+    loss: 0.005,
+    ..NONE
+};
+pub const POOR: Link = Link {
+    round_trip_ms: 250..=300,
+    loss: 0.02,
+    ..NONE
+};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Mood {
@@ -129,8 +144,10 @@ pub struct World {
 }
 
 pub fn fleet_file() -> FleetFile {
-    let gateway =
-        Gateway { url: "https://vault.example".into(), datagrams: Some("vault.example:443".into()) };
+    let gateway = Gateway {
+        url: "https://vault.example".into(),
+        datagrams: Some("vault.example:443".into()),
+    };
     FleetFile {
         version: Format,
         fleet: FLEET,
@@ -146,12 +163,16 @@ pub fn fleet_file() -> FleetFile {
 }
 
 pub fn credentials() -> Credentials {
-    let token = Issuer::from_seed([9; 32]).mint_with_id(&FLEET, &binding().account, ms(1 << 40), [0; 12]);
+    let token =
+        Issuer::from_seed([9; 32]).mint_with_id(&FLEET, &binding().account, ms(1 << 40), [0; 12]);
     PassSecret::new([3; 32]).credentials(Pass::new(1 << 30, [1; 12]), token)
 }
 
 pub fn at_home() -> Options {
-    Options { site: Some(HOME), ..Options::default() }
+    Options {
+        site: Some(HOME),
+        ..Options::default()
+    }
 }
 
 pub fn typed(password: &str) -> Secret {
@@ -175,7 +196,14 @@ impl World {
             mood: Box::new(|_, _| Mood::Serving),
             conduct: honest(),
             stretching_takes: Duration::ZERO,
-            session: Session::new(SHARED.0.clone(), "ana", SHARED.1.clone(), options, &mut random).unwrap(),
+            session: Session::new(
+                SHARED.0.clone(),
+                "ana",
+                SHARED.1.clone(),
+                options,
+                &mut random,
+            )
+            .unwrap(),
             seen: Seen::default(),
             seed,
             random,
@@ -188,17 +216,24 @@ impl World {
     }
 
     pub fn call(&mut self, request: Request) -> Outcome {
-        self.run(request, Duration::MAX).expect("a call ends with an outcome")
+        self.run(request, Duration::MAX)
+            .expect("a call ends with an outcome")
     }
 
     pub fn recover(&mut self, password: &str) -> Outcome {
-        self.call(Request::Recover { password: typed(password) })
+        self.call(Request::Recover {
+            password: typed(password),
+        })
     }
 
     /// How long the right password takes, or `Duration::MAX` if it fails.
     pub fn wait_for_key(&mut self) -> Duration {
         let start = self.now;
-        if let Outcome::Key { .. } = self.recover(PASSWORD) { self.now - start } else { Duration::MAX }
+        if let Outcome::Key { .. } = self.recover(PASSWORD) {
+            self.now - start
+        } else {
+            Duration::MAX
+        }
     }
 
     /// Prepares while the person types for this long.
@@ -211,7 +246,8 @@ impl World {
 
     /// Stops at the request's end, or leaves it as it is at `until`.
     pub fn run(&mut self, request: Request, until: Duration) -> Option<Outcome> {
-        self.session.handle(self.now, Event::Start(request), &mut self.random);
+        self.session
+            .handle(self.now, Event::Start(request), &mut self.random);
         self.go_on(until)
     }
 
@@ -221,9 +257,18 @@ impl World {
             while let Some(effect) = self.session.next_effect() {
                 ending = self.carry_out(effect).or(ending);
             }
-            let (queued, timer) = (self.queue.keys().next().map(|key| key.0), self.session.wake_at());
-            let next = queued.into_iter().chain(timer).min().filter(|next| *next <= until);
-            let (None, Some(next)) = (&ending, next) else { return ending.flatten() };
+            let (queued, timer) = (
+                self.queue.keys().next().map(|key| key.0),
+                self.session.wake_at(),
+            );
+            let next = queued
+                .into_iter()
+                .chain(timer)
+                .min()
+                .filter(|next| *next <= until);
+            let (None, Some(next)) = (&ending, next) else {
+                return ending.flatten();
+            };
             self.now = self.now.max(next);
             if queued == Some(next) {
                 let happening = self.queue.pop_first().unwrap().1;
@@ -250,7 +295,9 @@ impl World {
     }
 
     fn is_lost(&mut self, at: Duration) -> bool {
-        let Some(burst) = self.link.burst_ms else { return self.random.random_bool(self.link.loss) };
+        let Some(burst) = self.link.burst_ms else {
+            return self.random.random_bool(self.link.loss);
+        };
         let mut hasher = DefaultHasher::new();
         (self.seed, (at.as_millis() + u128::from(self.seed)) / burst).hash(&mut hasher);
         (hasher.finish() as f64) < self.link.loss * u64::MAX as f64
@@ -259,7 +306,11 @@ impl World {
     /// How long TCP takes to get one packet across. It repeats a lost one as Linux does.
     fn by_tcp(&mut self, gateway: GatewayId, is_first: bool, is_reply: bool) -> Duration {
         let one_way = self.one_way(gateway);
-        let mut timeout = if is_first { ms(1000) } else { one_way * 2 + ms(200).max(one_way * 4) };
+        let mut timeout = if is_first {
+            ms(1000)
+        } else {
+            one_way * 2 + ms(200).max(one_way * 4)
+        };
         let mut waited = Duration::ZERO;
         while (!is_reply || self.link.loses_replies_too) && self.is_lost(self.now + waited) {
             (waited, timeout) = (waited + timeout, timeout * 2);
@@ -269,7 +320,9 @@ impl World {
 
     fn carry_out(&mut self, effect: Effect) -> Option<Option<Outcome>> {
         match effect {
-            Effect::Stretch(stretch) => self.after(self.stretching_takes, Happening::Stretched(stretch)),
+            Effect::Stretch(stretch) => {
+                self.after(self.stretching_takes, Happening::Stretched(stretch))
+            }
             Effect::Datagram { gateway, bytes } => {
                 assert!(bytes.len() <= MAX_DATAGRAM);
                 self.seen.packets.push((self.now, gateway, bytes.clone()));
@@ -287,15 +340,21 @@ impl World {
                 }
             }
             Effect::CloseSocket(gateway) => self.sockets.retain(|open| *open != gateway),
-            Effect::Connect { connection, gateway } => {
+            Effect::Connect {
+                connection,
+                gateway,
+            } => {
                 self.seen.connections += 1;
                 self.connections.push((connection, gateway, false));
                 let takes = self.by_tcp(gateway, true, false) + self.by_tcp(gateway, true, true);
                 self.after(takes, Happening::Connected(connection, gateway));
             }
             Effect::Post { connection, bytes } => {
-                let (_, gateway, warm) =
-                    self.connections.iter_mut().find(|open| open.0 == connection).unwrap();
+                let (_, gateway, warm) = self
+                    .connections
+                    .iter_mut()
+                    .find(|open| open.0 == connection)
+                    .unwrap();
                 let (gateway, was_warm) = (*gateway, std::mem::replace(warm, true));
                 self.seen.packets.push((self.now, gateway, bytes.clone()));
                 let mut takes = self.by_tcp(gateway, false, false);
@@ -306,7 +365,10 @@ impl World {
                     self.seen.handshakes += 1;
                     takes += self.by_tcp(gateway, false, false) + self.by_tcp(gateway, false, true);
                 }
-                self.after(takes, Happening::Arrives(Way::Post(connection, gateway), bytes));
+                self.after(
+                    takes,
+                    Happening::Arrives(Way::Post(connection, gateway), bytes),
+                );
             }
             Effect::Disconnect(connection) => self.connections.retain(|open| open.0 != connection),
             Effect::Obstacle(obstacle) => self.seen.obstacles.push((self.now, obstacle)),
@@ -329,11 +391,15 @@ impl World {
             Happening::Arrives(way, bytes) => self.arrive(way, &bytes),
             Happening::Served(gateway, id, reply) => self.served(gateway, id, reply),
             Happening::Returns(way, _) | Happening::Fails(way) if !self.is_open(way) => {}
-            Happening::Returns(Way::Datagram(gateway), bytes) => {
-                self.tell(Event::Datagram { gateway, bytes: &bytes })
-            }
+            Happening::Returns(Way::Datagram(gateway), bytes) => self.tell(Event::Datagram {
+                gateway,
+                bytes: &bytes,
+            }),
             Happening::Returns(Way::Post(connection, _), bytes) => {
-                self.tell(Event::Response { connection, bytes: &bytes });
+                self.tell(Event::Response {
+                    connection,
+                    bytes: &bytes,
+                });
             }
             Happening::Fails(Way::Datagram(gateway)) => {
                 self.sockets.retain(|open| *open != gateway);
@@ -341,14 +407,23 @@ impl World {
             }
             Happening::Fails(Way::Post(connection, _)) => {
                 self.connections.retain(|open| open.0 != connection);
-                self.tell(Event::ConnectionFailed { connection, bad_certificate: false });
+                self.tell(Event::ConnectionFailed {
+                    connection,
+                    bad_certificate: false,
+                });
             }
             Happening::Connected(connection, gateway)
-                if matches!((self.mood)(gateway, self.now), Mood::Dead | Mood::DeadInACrowd) =>
+                if matches!(
+                    (self.mood)(gateway, self.now),
+                    Mood::Dead | Mood::DeadInACrowd
+                ) =>
             {
                 self.happen(Happening::Fails(Way::Post(connection, gateway)));
             }
-            Happening::Connected(connection, _) => self.tell(Event::Connected { connection, timed: true }),
+            Happening::Connected(connection, _) => self.tell(Event::Connected {
+                connection,
+                timed: true,
+            }),
         }
     }
 
@@ -358,7 +433,10 @@ impl World {
         let packet = Packet::decode(bytes).unwrap();
         assert!(packet.is_under(&SHARED.1.key));
         let (id, is_last, now) = (packet.label.id, packet.index + 1 == packet.count, self.now);
-        let (mood, key) = ((self.mood)(gateway, now), (gateway.site, gateway.number, id));
+        let (mood, key) = (
+            (self.mood)(gateway, now),
+            (gateway.site, gateway.number, id),
+        );
         match mood {
             Mood::DeadInACrowd if matches!(way, Way::Datagram(_)) => return,
             Mood::Dead | Mood::DeadInACrowd => {
@@ -367,16 +445,25 @@ impl World {
             }
             Mood::Paused => return,
             // A call that is under way is seen through, whatever new ones hear.
-            _ if self.carried.get(&key).is_some_and(|carried| carried.since.is_some()) => {}
+            _ if self
+                .carried
+                .get(&key)
+                .is_some_and(|carried| carried.since.is_some()) => {}
             Mood::Says(hint) if is_last => return self.reply(way, id, &Reply::Hint(hint)),
             Mood::Says(_) => return,
-            _ if packet.piece.is_empty() => return self.reply(way, id, &Reply::Hint(Hint::Working)),
+            _ if packet.piece.is_empty() => {
+                return self.reply(way, id, &Reply::Hint(Hint::Working));
+            }
             Mood::Serving | Mood::Cut => {}
         }
         let carried = self.carried.entry(key).or_default();
-        let is_late =
-            carried.since.is_some_and(|since| now >= since + ms(60)) && carried.callers.contains(&way);
-        if let Some(reply) = carried.answer.clone().or(is_late.then_some(Reply::Hint(Hint::Working))) {
+        let is_late = carried.since.is_some_and(|since| now >= since + ms(60))
+            && carried.callers.contains(&way);
+        if let Some(reply) = carried
+            .answer
+            .clone()
+            .or(is_late.then_some(Reply::Hint(Hint::Working)))
+        {
             return if is_last {
                 self.reply(way, id, &reply)
             };
@@ -388,7 +475,10 @@ impl World {
         carried.pieces.insert(packet.index, packet.piece.to_vec());
         if carried.since.is_none() && carried.pieces.len() == usize::from(packet.count) {
             carried.since = Some(now);
-            let call = std::mem::take(&mut carried.pieces).into_values().collect::<Vec<_>>().concat();
+            let call = std::mem::take(&mut carried.pieces)
+                .into_values()
+                .collect::<Vec<_>>()
+                .concat();
             if !(mood == Mood::Cut && is_finish(&call)) {
                 for (takes, reply) in (self.conduct)(&mut self.vault, &call) {
                     self.after(takes, Happening::Served(gateway, id, reply));
@@ -401,15 +491,28 @@ impl World {
     fn served(&mut self, gateway: GatewayId, id: CallId, reply: Reply) {
         let key = (gateway.site, gateway.number, id);
         let callers = self.carried.remove(&key).unwrap_or_default().callers;
-        if matches!((self.mood)(gateway, self.now), Mood::Dead | Mood::DeadInACrowd | Mood::Paused) {
+        if matches!(
+            (self.mood)(gateway, self.now),
+            Mood::Dead | Mood::DeadInACrowd | Mood::Paused
+        ) {
             return;
         }
         // A second reply to one call, which only a hostile gateway has, goes to where datagrams came from.
-        for way in if callers.is_empty() { vec![Way::Datagram(gateway)] } else { callers } {
+        for way in if callers.is_empty() {
+            vec![Way::Datagram(gateway)]
+        } else {
+            callers
+        } {
             self.reply(way, id, &reply);
         }
         if let Reply::Answer(_) = reply {
-            self.carried.insert(key, Carried { answer: Some(reply), ..Carried::default() });
+            self.carried.insert(
+                key,
+                Carried {
+                    answer: Some(reply),
+                    ..Carried::default()
+                },
+            );
         }
     }
 

@@ -20,9 +20,19 @@ pub struct Caller {
 }
 
 impl Caller {
-    pub(crate) fn new(token: Fingerprint, account: AccountHash, call: u64, finishing: bool) -> Self {
+    pub(crate) fn new(
+        token: Fingerprint,
+        account: AccountHash,
+        call: u64,
+        finishing: bool,
+    ) -> Self {
         let name = |bytes: &[u8]| std::array::from_fn(|at| bytes[at]);
-        Self { token: name(&token.0), account: name(&account.0), call, finishing }
+        Self {
+            token: name(&token.0),
+            account: name(&account.0),
+            call,
+            finishing,
+        }
     }
 
     /// Notes the call, and adds what the other boxes should hear of it to `news`.
@@ -31,9 +41,15 @@ impl Caller {
     pub fn arrive(&self, now: Duration, recent: &Recent, news: &mut Vec<Usage>) -> Option<Rank> {
         let call = self.call as u8;
         let mut note = |usage| news.extend(recent.note(now, usage).then_some(usage));
-        note(Usage::Token { name: self.token, call });
+        note(Usage::Token {
+            name: self.token,
+            call,
+        });
         if self.finishing {
-            note(Usage::Account { name: self.account, call });
+            note(Usage::Account {
+                name: self.account,
+                call,
+            });
         }
         // A repeat sinks only itself, or a gateway could replay one call until its owner's token looked hostile.
         let (repeats, calls) = (recent.repeat(self.call), recent.calls(now, self.token));
@@ -69,7 +85,12 @@ mod tests {
 
     fn caller(token: u8, call: u8, finishing: bool) -> Caller {
         let call = u64::from_le_bytes([call, token, 0, 0, 0, 0, 1, 1]);
-        Caller { token: [token, 0, 0, 1, 1], account: [7, 1, 0, 1, 1], call, finishing }
+        Caller {
+            token: [token, 0, 0, 1, 1],
+            account: [7, 1, 0, 1, 1],
+            call,
+            finishing,
+        }
     }
 
     fn arrive(recent: &Recent, caller: Caller) -> Option<Rank> {
@@ -79,8 +100,13 @@ mod tests {
     #[test]
     fn a_token_sinks_with_use_and_the_accounts_owner_stays_above_it() {
         let recent = Recent::default();
-        let ranks: Vec<_> = (0..13).filter_map(|call| arrive(&recent, caller(1, call, true))).collect();
-        assert_eq!(ranks[2..7], [Finishing, BusyAccount, BusyAccount, BusyAccount, Repeated]);
+        let ranks: Vec<_> = (0..13)
+            .filter_map(|call| arrive(&recent, caller(1, call, true)))
+            .collect();
+        assert_eq!(
+            ranks[2..7],
+            [Finishing, BusyAccount, BusyAccount, BusyAccount, Repeated]
+        );
         assert_eq!(ranks[11..], [Repeated, Hostile]);
         assert_eq!(arrive(&recent, caller(2, 20, false)), None);
         assert_eq!(arrive(&recent, caller(2, 21, true)), Some(BusyAccount));
@@ -97,7 +123,9 @@ mod tests {
     #[test]
     fn a_replayed_call_sinks_itself_and_not_its_token() {
         let recent = Recent::default();
-        let ranks: Vec<_> = (0..1000).filter_map(|_| arrive(&recent, caller(1, 0, true))).collect();
+        let ranks: Vec<_> = (0..1000)
+            .filter_map(|_| arrive(&recent, caller(1, 0, true)))
+            .collect();
         assert_eq!(ranks[..3], [Finishing, Repeated, Hostile]);
         assert_eq!(ranks[999], Hostile);
         assert_eq!(arrive(&recent, caller(1, 1, true)), Some(Finishing));

@@ -11,11 +11,14 @@ use strum::{EnumCount, IntoStaticStr, VariantArray};
 
 use crate::base::LOGS;
 use crate::base::tuning::{
-    BUSY_ROUND, CALM_ROUND, FULL_BACKLOG, FULL_DELAY, HOSTILE_PER_SECOND, OPEN_ROOM_CALLS, QUIET_ROUNDS,
+    BUSY_ROUND, CALM_ROUND, FULL_BACKLOG, FULL_DELAY, HOSTILE_PER_SECOND, OPEN_ROOM_CALLS,
+    QUIET_ROUNDS,
 };
 
 /// Best first.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, EnumCount, IntoStaticStr, VariantArray)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, EnumCount, IntoStaticStr, VariantArray,
+)]
 #[strum(serialize_all = "snake_case")]
 pub enum Rank {
     /// A `finish` with nothing against it. Refusing one would waste what its `open` has cost.
@@ -83,16 +86,28 @@ impl Rank {
             ..suspect(50.0, 400.0, 1.0)
         };
         match self {
-            Self::Finishing => {
-                Rules { threads_ms: 200.0, log_ms: 1000.0, backlog: 2.0, burst: OPEN_ROOM_CALLS, ..honest }
-            }
+            Self::Finishing => Rules {
+                threads_ms: 200.0,
+                log_ms: 1000.0,
+                backlog: 2.0,
+                burst: OPEN_ROOM_CALLS,
+                ..honest
+            },
             Self::Opening => honest,
             // Its owner must get through by retrying, even if an insider's flood looks just the same.
-            Self::BusyAccount => Rules { threads_ms: 30.0, log_ms: 300.0, least_share: 0.25, ..honest },
+            Self::BusyAccount => Rules {
+                threads_ms: 30.0,
+                log_ms: 300.0,
+                least_share: 0.25,
+                ..honest
+            },
             // A leader's move to another site adds 80 ms, and must not shut out someone's fifth try.
             Self::Repeated => suspect(10.0, 120.0, 0.8),
             // A gateway that has just started must be able to prove itself, even in a flood.
-            Self::Stranger => Rules { least: 1.0, ..suspect(5.0, 120.0, 0.8) },
+            Self::Stranger => Rules {
+                least: 1.0,
+                ..suspect(5.0, 120.0, 0.8)
+            },
             Self::Hostile => suspect(3.0, 30.0, 0.5),
         }
     }
@@ -102,9 +117,19 @@ impl Rank {
         // One slow log is reason to refuse suspects. It may have other causes than load, so the rest take most logs.
         let mut logs = pressure.logs;
         logs.sort();
-        let log = logs[if self >= Self::Repeated { LOGS - 1 } else { LOGS / 2 }];
-        let Rules { threads_ms, log_ms, .. } = self.rules();
-        1000.0 * f32::max(pressure.threads.as_secs_f32() / threads_ms, log.as_secs_f32() / log_ms)
+        let log = logs[if self >= Self::Repeated {
+            LOGS - 1
+        } else {
+            LOGS / 2
+        }];
+        let Rules {
+            threads_ms, log_ms, ..
+        } = self.rules();
+        1000.0
+            * f32::max(
+                pressure.threads.as_secs_f32() / threads_ms,
+                log.as_secs_f32() / log_ms,
+            )
     }
 }
 
@@ -130,7 +155,14 @@ struct Gate {
 
 impl Default for Gate {
     fn default() -> Self {
-        Self { width: None, room: OPEN_ROOM_CALLS, asked: 0, passed: 0, late_rounds: 0.0, quiet_rounds: 0 }
+        Self {
+            width: None,
+            room: OPEN_ROOM_CALLS,
+            asked: 0,
+            passed: 0,
+            late_rounds: 0.0,
+            quiet_rounds: 0,
+        }
     }
 }
 
@@ -194,12 +226,20 @@ impl Gate {
     }
 
     fn next_round(&mut self, strain: f32, rules: &Rules) {
-        let (asked, passed) = (std::mem::take(&mut self.asked), std::mem::take(&mut self.passed));
+        let (asked, passed) = (
+            std::mem::take(&mut self.asked),
+            std::mem::take(&mut self.passed),
+        );
         let refused = asked > passed;
         // A round that only the bound on bursts kept short was late as well.
         let late = strain > 1.0 || (refused && self.width.is_none());
-        self.late_rounds = (self.late_rounds + if late { 1.0 } else { -0.5 }).clamp(0.0, rules.grace);
-        self.quiet_rounds = if refused { 0 } else { self.quiet_rounds.saturating_add(1) };
+        self.late_rounds =
+            (self.late_rounds + if late { 1.0 } else { -0.5 }).clamp(0.0, rules.grace);
+        self.quiet_rounds = if refused {
+            0
+        } else {
+            self.quiet_rounds.saturating_add(1)
+        };
         let width = match self.width {
             None if self.late_rounds >= rules.grace && asked > 0 => {
                 self.quiet_rounds = 0;
@@ -207,8 +247,12 @@ impl Gate {
             }
             Some(_) if self.quiet_rounds >= QUIET_ROUNDS => None,
             // One late round may be the operating system's doing.
-            Some(width) if late && self.late_rounds > 1.0 => Some(width * strain.powf(-0.25).max(0.5)),
-            Some(width) if refused => Some(width + (width + 2.0) * rules.growth * (1.0 - strain).max(0.0)),
+            Some(width) if late && self.late_rounds > 1.0 => {
+                Some(width * strain.powf(-0.25).max(0.5))
+            }
+            Some(width) if refused => {
+                Some(width + (width + 2.0) * rules.growth * (1.0 - strain).max(0.0))
+            }
             unchanged => unchanged,
         };
         self.width = width.map(|width| width.max(rules.least));
@@ -242,8 +286,18 @@ mod tests {
         fn offer<const N: usize>(&mut self, rates: [(Rank, f64); N]) -> [f64; N] {
             let (mut time, mut asked, mut admitted) = (0.0, [0.0; N], [0.0; N]);
             while time < 10.0 {
-                let Self { queue: threads, logs, backlog, .. } = *self;
-                let pressure = Pressure { serving: true, threads, logs, backlog };
+                let Self {
+                    queue: threads,
+                    logs,
+                    backlog,
+                    ..
+                } = *self;
+                let pressure = Pressure {
+                    serving: true,
+                    threads,
+                    logs,
+                    backlog,
+                };
                 let round = self.gates.next_round(pressure).max(self.queue);
                 time += round.as_secs_f64();
                 for (at, (rank, rate)) in rates.into_iter().enumerate() {
@@ -262,13 +316,21 @@ mod tests {
 
     #[test]
     fn with_time_to_spare_nobody_is_refused() {
-        assert_eq!(Model::default().offer([(Opening, 900.0), (Hostile, 900.0)]), [1.0, 1.0]);
+        assert_eq!(
+            Model::default().offer([(Opening, 900.0), (Hostile, 900.0)]),
+            [1.0, 1.0]
+        );
     }
 
     #[test]
     fn the_worst_rank_is_refused_first_and_the_others_not_at_all() {
         let mut model = Model::default();
-        let flood = [(Opening, 600.0), (BusyAccount, 300.0), (Repeated, 300.0), (Hostile, 20_000.0)];
+        let flood = [
+            (Opening, 600.0),
+            (BusyAccount, 300.0),
+            (Repeated, 300.0),
+            (Hostile, 20_000.0),
+        ];
         model.offer(flood);
         let [openings, owners, repeated, hostile] = model.offer(flood);
         assert_eq!([openings, owners, repeated], [1.0; 3]);
@@ -289,7 +351,13 @@ mod tests {
 
     #[test]
     fn a_gate_that_a_crowd_has_narrowed_takes_bursts_again_once_nothing_queues() {
-        let (mut model, calm) = (Model::default(), Pressure { serving: true, ..Pressure::default() });
+        let (mut model, calm) = (
+            Model::default(),
+            Pressure {
+                serving: true,
+                ..Pressure::default()
+            },
+        );
         model.offer([(Opening, 40_000.0)]);
         for _ in 0..10 {
             (0..20).for_each(|_| _ = model.gates.next_round(calm));
@@ -318,26 +386,41 @@ mod tests {
             model.backlog = backlog;
             model.offer([(Opening, 500.0), (Repeated, 100.0), (Hostile, 100.0)])
         });
-        assert_eq!(shares, [[1.0, 1.0, 0.0], [1.0, 0.0, 0.0], [0.0; 3], [1.0; 3]]);
+        assert_eq!(
+            shares,
+            [[1.0, 1.0, 0.0], [1.0, 0.0, 0.0], [0.0; 3], [1.0; 3]]
+        );
     }
 
     #[test]
     fn gateways_hear_of_a_queue_before_any_honest_call_is_refused() {
         let mut model = Model::default();
         assert_eq!(model.gates.room(), Room::NoMajority);
-        let rooms =
-            [(500.0, 0.1), (500.0, 20_000.0), (2005.0, 0.1), (500.0, 0.1)].map(|(honest, hostile)| {
+        let rooms = [(500.0, 0.1), (500.0, 20_000.0), (2005.0, 0.1), (500.0, 0.1)].map(
+            |(honest, hostile)| {
                 assert!(model.offer([(Opening, honest), (Hostile, hostile)])[0] > 0.99);
                 model.gates.room()
-            });
-        assert_eq!(rooms, [Room::Everyone, Room::NoSuspects, Room::Full, Room::Everyone]);
+            },
+        );
+        assert_eq!(
+            rooms,
+            [Room::Everyone, Room::NoSuspects, Room::Full, Room::Everyone]
+        );
     }
 
     #[test]
     fn every_gate_opens_again_after_a_flood() {
         let mut model = Model::default();
-        model.offer([(Opening, 40_000.0), (Repeated, 40_000.0), (Hostile, 40_000.0)]);
+        model.offer([
+            (Opening, 40_000.0),
+            (Repeated, 40_000.0),
+            (Hostile, 40_000.0),
+        ]);
         model.offer([(Opening, 500.0), (Repeated, 100.0), (Hostile, 100.0)]);
-        assert!(!Rank::VARIANTS.iter().any(|rank| model.gates.is_narrowed(*rank)));
+        assert!(
+            !Rank::VARIANTS
+                .iter()
+                .any(|rank| model.gates.is_narrowed(*rank))
+        );
     }
 }

@@ -20,12 +20,23 @@ impl LogDelay {
         }
         let took = now.saturating_sub(closed);
         self.quickest[1] = Some(self.quickest[1].map_or(took, |quickest| quickest.min(took)));
-        self.last = (took - self.quickest.into_iter().flatten().fold(took, Duration::min), now);
+        self.last = (
+            took - self
+                .quickest
+                .into_iter()
+                .flatten()
+                .fold(took, Duration::min),
+            now,
+        );
     }
 
     pub fn at(&self, now: Duration) -> Duration {
         let (delay, seen) = self.last;
-        if now <= seen + LOG_DELAY_FRESH { delay } else { Duration::ZERO }
+        if now <= seen + LOG_DELAY_FRESH {
+            delay
+        } else {
+            Duration::ZERO
+        }
     }
 }
 

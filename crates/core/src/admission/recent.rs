@@ -12,7 +12,9 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::base::tuning::{ACCOUNT_MEMORY_S, RECENT_BUCKETS, RECENT_CALLS, RECENT_WAYS, TOKEN_MEMORY_S};
+use crate::base::tuning::{
+    ACCOUNT_MEMORY_S, RECENT_BUCKETS, RECENT_CALLS, RECENT_WAYS, TOKEN_MEMORY_S,
+};
 
 /// The start of a hash that only its owner knows, so nobody can aim at someone else's place in the table.
 pub(super) type Name = [u8; 5];
@@ -49,7 +51,9 @@ struct Slot {
 impl Default for Recent {
     fn default() -> Self {
         Self {
-            names: (0..RECENT_BUCKETS * RECENT_WAYS).map(|_| AtomicU64::new(0)).collect(),
+            names: (0..RECENT_BUCKETS * RECENT_WAYS)
+                .map(|_| AtomicU64::new(0))
+                .collect(),
             served: (0..RECENT_CALLS).map(|_| AtomicU32::new(0)).collect(),
         }
     }
@@ -74,19 +78,35 @@ impl Recent {
         };
         let (bucket, tag) = self.bucket(name);
         let slots = bucket.iter().map(|cell| (cell, Slot::read(cell, now)));
-        let worth = |slot: &Slot| (slot.tag != tag, slot.calls.count_ones(), slot.seconds_left(now));
-        let (cell, slot) = slots.min_by_key(|(_, slot)| worth(slot)).expect("a bucket has slots");
+        let worth = |slot: &Slot| {
+            (
+                slot.tag != tag,
+                slot.calls.count_ones(),
+                slot.seconds_left(now),
+            )
+        };
+        let (cell, slot) = slots
+            .min_by_key(|(_, slot)| worth(slot))
+            .expect("a bucket has slots");
         let known = if slot.tag == tag { slot.calls } else { 0 };
         let calls = known | 1 << (call % 32);
         if calls != known {
-            Slot { tag, forget_at: seconds(now).wrapping_add(memory), calls }.write(cell);
+            Slot {
+                tag,
+                forget_at: seconds(now).wrapping_add(memory),
+                calls,
+            }
+            .write(cell);
         }
         calls != known
     }
 
     pub(super) fn calls(&self, now: Duration, name: Name) -> u32 {
         let (bucket, tag) = self.bucket(name);
-        let own = bucket.iter().map(|cell| Slot::read(cell, now)).find(|slot| slot.tag == tag);
+        let own = bucket
+            .iter()
+            .map(|cell| Slot::read(cell, now))
+            .find(|slot| slot.tag == tag);
         own.map_or(0, |slot| slot.calls.count_ones())
     }
 
@@ -97,7 +117,13 @@ impl Recent {
 
     /// Takes back one [`Self::repeat`]. A count that has reached its ceiling stays there.
     pub(super) fn unrepeat(&self, call: u64) {
-        self.recount(call, |count| if count < 3 { count.saturating_sub(1) } else { count });
+        self.recount(call, |count| {
+            if count < 3 {
+                count.saturating_sub(1)
+            } else {
+                count
+            }
+        });
     }
 
     fn recount(&self, call: u64, change: impl Fn(u32) -> u32) -> u32 {
@@ -111,14 +137,21 @@ impl Recent {
 
     fn bucket(&self, [a, b, c, d, e]: Name) -> (&[AtomicU64], u16) {
         let bucket = u32::from_le_bytes([a, b, c, 0]) as usize % RECENT_BUCKETS;
-        (&self.names[bucket * RECENT_WAYS..][..RECENT_WAYS], u16::from_le_bytes([d, e]))
+        (
+            &self.names[bucket * RECENT_WAYS..][..RECENT_WAYS],
+            u16::from_le_bytes([d, e]),
+        )
     }
 }
 
 impl Slot {
     fn read(cell: &AtomicU64, now: Duration) -> Self {
         let bits = cell.load(Relaxed);
-        let slot = Self { tag: (bits >> 48) as u16, forget_at: (bits >> 32) as u16, calls: bits as u32 };
+        let slot = Self {
+            tag: (bits >> 48) as u16,
+            forget_at: (bits >> 32) as u16,
+            calls: bits as u32,
+        };
         // A time that has passed looks further ahead than any that is written.
         if (1..=TOKEN_MEMORY_S + 1).contains(&slot.seconds_left(now)) {
             slot
@@ -152,24 +185,47 @@ mod tests {
     #[test]
     fn different_calls_add_up_and_are_forgotten_even_as_the_clock_wraps() {
         for start in [0, 65_500] {
-            let (recent, at) = (Recent::default(), |seconds: u64| Duration::from_secs(start + seconds));
-            recent.note_all(at(0), &[0, 1, 1, 2, 0].map(|call| Usage::Token { name: NAME, call }));
-            assert_eq!([0, 299, 300, 9999].map(|then| recent.calls(at(then), NAME)), [3, 3, 0, 0]);
+            let (recent, at) = (Recent::default(), |seconds: u64| {
+                Duration::from_secs(start + seconds)
+            });
+            recent.note_all(
+                at(0),
+                &[0, 1, 1, 2, 0].map(|call| Usage::Token { name: NAME, call }),
+            );
+            assert_eq!(
+                [0, 299, 300, 9999].map(|then| recent.calls(at(then), NAME)),
+                [3, 3, 0, 0]
+            );
         }
     }
 
     #[test]
     fn an_account_is_forgiven_soon_after_the_worst_flood() {
         let recent = Recent::default();
-        (0..=255).for_each(|call| _ = recent.note(Duration::ZERO, Usage::Account { name: NAME, call }));
-        assert_eq!([0, 45].map(|then| recent.calls(Duration::from_secs(then), NAME)), [32, 0]);
+        (0..=255)
+            .for_each(|call| _ = recent.note(Duration::ZERO, Usage::Account { name: NAME, call }));
+        assert_eq!(
+            [0, 45].map(|then| recent.calls(Duration::from_secs(then), NAME)),
+            [32, 0]
+        );
     }
 
     #[test]
     fn a_flood_of_names_neither_hides_a_used_one_nor_uses_a_strangers() {
         let (recent, now) = (Recent::default(), Duration::ZERO);
         (0..10).for_each(|call| _ = recent.note(now, Usage::Token { name: NAME, call }));
-        (0..=255).for_each(|call| _ = recent.note(now, Usage::Token { name: [1, 2, 3, call, 9], call }));
-        assert_eq!([NAME, [1, 2, 3, 7, 7]].map(|name| recent.calls(now, name)), [10, 0]);
+        (0..=255).for_each(|call| {
+            _ = recent.note(
+                now,
+                Usage::Token {
+                    name: [1, 2, 3, call, 9],
+                    call,
+                },
+            )
+        });
+        assert_eq!(
+            [NAME, [1, 2, 3, 7, 7]].map(|name| recent.calls(now, name)),
+            [10, 0]
+        );
     }
 }

@@ -33,7 +33,9 @@ impl Standing {
     /// Call for each call that the link delivered as unsuspected, once it has opened or failed to.
     pub fn carried(&self, good: bool) {
         let step = if good { 1 } else { -1 };
-        self.credit.update(Relaxed, Relaxed, |credit| (credit + step).clamp(0, MOST_CREDIT_CALLS));
+        self.credit.update(Relaxed, Relaxed, |credit| {
+            (credit + step).clamp(0, MOST_CREDIT_CALLS)
+        });
     }
 }
 

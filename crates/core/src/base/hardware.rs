@@ -13,7 +13,9 @@ secret_bytes! {
 }
 
 /// The last entry of a log. A term's upper half is its era, so positions compare across eras as well.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub struct Position {
     pub term: u64,
     pub index: u64,
@@ -23,7 +25,10 @@ impl Position {
     /// Where every log starts. Every box has this copy, whatever is on its disk.
     pub const GENESIS: Self = Self { term: 1, index: 1 };
     /// What a chip that has lost its marks reports: it may have acknowledged anything.
-    pub const UNKNOWN: Self = Self { term: u64::MAX, index: u64::MAX };
+    pub const UNKNOWN: Self = Self {
+        term: u64::MAX,
+        index: u64::MAX,
+    };
 }
 
 /// The term before an era's first election.

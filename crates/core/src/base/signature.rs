@@ -16,11 +16,15 @@ public_bytes! {
 
 impl PublicKey {
     pub fn signed(&self, message: &[u8], signature: &Signature) -> bool {
-        UnparsedPublicKey::new(&ED25519, &self.0).verify(message, &signature.0).is_ok()
+        UnparsedPublicKey::new(&ED25519, &self.0)
+            .verify(message, &signature.0)
+            .is_ok()
     }
 
     /// Anyone can sign for a key of small order, such as a placeholder of zeros.
     pub(crate) fn is_anyones(&self) -> bool {
-        CompressedEdwardsY(self.0).decompress().is_some_and(|point| point.is_small_order())
+        CompressedEdwardsY(self.0)
+            .decompress()
+            .is_some_and(|point| point.is_small_order())
     }
 }

@@ -283,14 +283,18 @@ const _: () = {
 
     // A box is close while no heartbeat is missed, and the other degrees of touch follow in order.
     assert!(heartbeat < CLOSE_TICKS && CLOSE_TICKS < 2 * heartbeat);
-    assert!(CLOSE_TICKS < election && 2 * election < INTERRUPTED_TICKS && INTERRUPTED_TICKS < OUT_TICKS);
+    assert!(
+        CLOSE_TICKS < election && 2 * election < INTERRUPTED_TICKS && INTERRUPTED_TICKS < OUT_TICKS
+    );
     assert!(3 * ANNOUNCE_TICKS <= JOIN_MEMORY_TICKS);
 
     // A request outlasts an election and a resend, and is given up in time even if its tick comes late.
     assert!(LATE_TICKS < RESEND_TICKS && INTERRUPTED_TICKS + RESEND_TICKS < PATIENCE_TICKS);
     assert!(PATIENCE_TICKS + 2 <= OUTCOME_TICKS && REPAIR_PATIENCE_TICKS + 2 <= OUTCOME_TICKS);
     // At the usual tick, stopping cuts no request short.
-    assert!(usual.tick.as_millis() * OUTCOME_TICKS as u128 <= LONGEST_WAIT_WHEN_LEAVING.as_millis());
+    assert!(
+        usual.tick.as_millis() * OUTCOME_TICKS as u128 <= LONGEST_WAIT_WHEN_LEAVING.as_millis()
+    );
 
     // A leader drops a batch that is larger than an entry, however often it is sent. A usage takes 7 bytes.
     assert!(MAX_BATCH_COMMANDS * COMMAND_BYTES + MAX_USAGES * 7 + 1024 <= ENTRY_BYTES);
@@ -307,7 +311,10 @@ const _: () = {
     assert!(LAGGARDS_IN_TURN * APPENDS_IN_TURN < APPENDS_IN_FLIGHT);
 
     // A lender gives all that is asked for. It fits in a frame, and five logs' ranges fit in a link's queue.
-    assert!(usual.chunk_records <= MAX_LENT_RECORDS && MAX_LENT_RECORDS * (RECORD_BYTES + 32) < MAX_FRAME);
+    assert!(
+        usual.chunk_records <= MAX_LENT_RECORDS
+            && MAX_LENT_RECORDS * (RECORD_BYTES + 32) < MAX_FRAME
+    );
     assert!(LOGS * RANGES_IN_FLIGHT * usual.chunk_records * RECORD_BYTES < LINK_QUEUE_BYTES);
     assert!(REPLY_TICKS < REPAIR_PATIENCE_TICKS && REPLY_TICKS < IMPORT_TICKS);
 

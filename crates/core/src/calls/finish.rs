@@ -1,7 +1,9 @@
 //! The second call: a try, or a write. Each becomes a command that is harmless to repeat.
 
 use hushvault_protocol::exchange::{Binding, BoxReply, WrappedKey};
-use hushvault_protocol::wire::{Aim, Answer, Enroll, Finish, MAX_EARLIER, NewRecord, Objection, Reset, Try};
+use hushvault_protocol::wire::{
+    Aim, Answer, Enroll, Finish, MAX_EARLIER, NewRecord, Objection, Reset, Try,
+};
 use hushvault_protocol::{EnrollmentId, MAX_VERSION, Version};
 
 use super::ticket::{Opened, Ticket};
@@ -15,9 +17,10 @@ pub(super) fn start(line: Line, ticket: Ticket, finish: Finish, current: bool) -
     let (keys, account) = (&*line.keys, ticket.account);
     let request = match finish {
         // Its try may have been counted while the ticket was current, and the person must hear of that.
-        Finish::Try(typed) if !current => {
-            Ok((Operation::Read(Read::Recall(keys.try_id(account, &typed.share))), Waiting::Answer))
-        }
+        Finish::Try(typed) if !current => Ok((
+            Operation::Read(Read::Recall(keys.try_id(account, &typed.share))),
+            Waiting::Answer,
+        )),
         _ if !current => return line.answer(Answer::Again),
         Finish::Try(typed) => judge(keys, ticket, typed),
         Finish::Enroll(enroll) => enrollment(keys, account, enroll),
@@ -34,19 +37,39 @@ pub(super) fn start(line: Line, ticket: Ticket, finish: Finish, current: bool) -
 /// nothing depends on the password. No objection does either.
 fn judge(keys: &Keys, ticket: Ticket, typed: Try) -> Result<(Operation, Waiting), Objection> {
     let account = ticket.account;
-    let opened = ticket.record.filter(|_| keys.hash(&typed.account) == account);
-    let Opened { version, exchange, enrollment_id, wrapped_key, .. } =
-        *opened.ok_or(Objection::OtherTicket)?;
+    let opened = ticket
+        .record
+        .filter(|_| keys.hash(&typed.account) == account);
+    let Opened {
+        version,
+        exchange,
+        enrollment_id,
+        wrapped_key,
+        ..
+    } = *opened.ok_or(Objection::OtherTicket)?;
     if typed.earlier.len() > MAX_EARLIER {
         return Err(Objection::Malformed);
     }
     let successor = match typed.aim {
         Aim::Recover => None,
-        Aim::Change(new) => Some(Successor::Record(seal(keys, account, version, enrollment_id, new)?)),
-        Aim::Erase => Some(Successor::Nothing { enrollment: keys.enrollment(account, &enrollment_id) }),
+        Aim::Change(new) => Some(Successor::Record(seal(
+            keys,
+            account,
+            version,
+            enrollment_id,
+            new,
+        )?)),
+        Aim::Erase => Some(Successor::Nothing {
+            enrollment: keys.enrollment(account, &enrollment_id),
+        }),
     };
-    let binding = Binding { fleet: keys.fleet(), account: typed.account };
-    let (expected, reply) = exchange.finish(&binding, &typed.share).map_err(|_| Objection::Share)?;
+    let binding = Binding {
+        fleet: keys.fleet(),
+        account: typed.account,
+    };
+    let (expected, reply) = exchange
+        .finish(&binding, &typed.share)
+        .map_err(|_| Objection::Share)?;
     // The id leaves out the ticket, or a retry under a new one would be another guess.
     let try_id = keys.try_id(account, &typed.share);
     let attempt = Attempt::new(account, version, try_id, &expected, &typed.proof);
@@ -54,8 +77,19 @@ fn judge(keys: &Keys, ticket: Ticket, typed: Try) -> Result<(Operation, Waiting)
         None => Waiting::Verdict(Unjudged { reply, wrapped_key }),
         Some(_) => Waiting::Answer,
     };
-    let earlier = typed.earlier.iter().map(|share| keys.try_id(account, share)).collect();
-    Ok((Operation::Try(Trying { attempt, successor, earlier }), waiting))
+    let earlier = typed
+        .earlier
+        .iter()
+        .map(|share| keys.try_id(account, share))
+        .collect();
+    Ok((
+        Operation::Try(Trying {
+            attempt,
+            successor,
+            earlier,
+        }),
+        waiting,
+    ))
 }
 
 /// The answer to a right password, held while the attempt is in the log.
@@ -67,23 +101,56 @@ pub(super) struct Unjudged {
 impl Unjudged {
     pub fn release(self, _: Matched, guesses_left: u8) -> Answer {
         let (proof, parcel) = self.reply.release(&self.wrapped_key);
-        Answer::Key { proof, parcel, guesses_left }
+        Answer::Key {
+            proof,
+            parcel,
+            guesses_left,
+        }
     }
 }
 
 /// It never looks at the old verifier, so it says nothing of the old password, even if the new one is the same.
 fn reset(keys: &Keys, ticket: Ticket, reset: Reset) -> Result<(Operation, Waiting), Objection> {
-    let Opened { version, enrollment_id, reset_check, .. } = *ticket.record.ok_or(Objection::OtherTicket)?;
-    let (of, id) = (Milestone { account: ticket.account, version }, keys.reset(ticket.account, &reset.id));
+    let Opened {
+        version,
+        enrollment_id,
+        reset_check,
+        ..
+    } = *ticket.record.ok_or(Objection::OtherTicket)?;
+    let (of, id) = (
+        Milestone {
+            account: ticket.account,
+            version,
+        },
+        keys.reset(ticket.account, &reset.id),
+    );
     let record = seal(keys, of.account, version, enrollment_id, reset.record)?;
     let change = Change::reset(of, id, (&reset_check, &reset.secret), record);
-    Ok((Operation::Reset(Resetting { of, id, change }), Waiting::Answer))
+    Ok((
+        Operation::Reset(Resetting { of, id, change }),
+        Waiting::Answer,
+    ))
 }
 
-fn enrollment(keys: &Keys, account: AccountHash, enroll: Enroll) -> Result<(Operation, Waiting), Objection> {
-    let Enroll { id, version, record } = enroll;
+fn enrollment(
+    keys: &Keys,
+    account: AccountHash,
+    enroll: Enroll,
+) -> Result<(Operation, Waiting), Objection> {
+    let Enroll {
+        id,
+        version,
+        record,
+    } = enroll;
     let record = seal(keys, account, version, id, record)?;
-    Ok((Operation::Enroll(Enrollment { account, version, record }), Waiting::Locator(Reader::Enrollment(id))))
+    Ok((
+        Operation::Enroll(Enrollment {
+            account,
+            version,
+            record,
+        }),
+        Waiting::Locator(Reader::Enrollment(id)),
+    ))
 }
 
 /// Checks and seals a record that is to follow this version. The last version is kept for an erasure.

@@ -35,7 +35,11 @@ impl Rehearsal {
         let attempt = Attempt::new(*account, 1, TryId(number.to_le_bytes()), proof, proof);
         Request {
             account: *account,
-            operation: Operation::Try(Trying { attempt, successor: None, earlier: Vec::new() }),
+            operation: Operation::Try(Trying {
+                attempt,
+                successor: None,
+                earlier: Vec::new(),
+            }),
         }
     }
 

@@ -49,7 +49,10 @@ pub struct Ending {
 
 impl From<Hint> for Ending {
     fn from(hint: Hint) -> Self {
-        Self { reply: Reply::Hint(hint), name: hint.into() }
+        Self {
+            reply: Reply::Hint(hint),
+            name: hint.into(),
+        }
     }
 }
 
@@ -71,7 +74,11 @@ pub struct Call {
 
 enum Content {
     Open(Ticket, Purpose),
-    Finish { ticket: Ticket, finish: Box<Finish>, current: bool },
+    Finish {
+        ticket: Ticket,
+        finish: Box<Finish>,
+        current: bool,
+    },
 }
 
 /// The way back to one caller.
@@ -89,37 +96,63 @@ impl Call {
         bytes: &[u8],
         entropy: [u8; 32],
     ) -> Result<Self, Ending> {
-        let line = |answers| Line { keys: keys.clone(), answers, entropy: Zeroizing::new(entropy) };
+        let line = |answers| Line {
+            keys: keys.clone(),
+            answers,
+            entropy: Zeroizing::new(entropy),
+        };
         let (line, content) = match Envelope::of(bytes).ok_or(Hint::Unreadable)? {
             Envelope::Open(envelope) => {
-                let Unsealed { message, answers } = keys.envelopes.open(envelope).ok_or(Hint::Unreadable)?;
-                (line(answers), message.map(|open| check_token(keys, circumstances, &open)))
+                let Unsealed { message, answers } =
+                    keys.envelopes.open(envelope).ok_or(Hint::Unreadable)?;
+                (
+                    line(answers),
+                    message.map(|open| check_token(keys, circumstances, &open)),
+                )
             }
             Envelope::Finish(envelope) => {
-                let (ticket, Unsealed { message, answers }) =
-                    keys.envelopes.finish::<Ticket>(envelope).ok_or(Hint::Unreadable)?;
+                let (ticket, Unsealed { message, answers }) = keys
+                    .envelopes
+                    .finish::<Ticket>(envelope)
+                    .ok_or(Hint::Unreadable)?;
                 let current = ticket.is_current(circumstances);
-                let finish = |finish| Ok(Content::Finish { ticket, finish: Box::new(finish), current });
+                let finish = |finish| {
+                    Ok(Content::Finish {
+                        ticket,
+                        finish: Box::new(finish),
+                        current,
+                    })
+                };
                 (line(answers), message.map(finish))
             }
         };
         match content {
             None => Err(line.ending(Answer::Invalid(Objection::Malformed))),
             Some(Err(denial)) => Err(line.ending(Answer::Denied(denial))),
-            Some(Ok(content)) => Ok(Self { caller: content.caller(keys, bytes), line, content }),
+            Some(Ok(content)) => Ok(Self {
+                caller: content.caller(keys, bytes),
+                line,
+                content,
+            }),
         }
     }
 
     pub fn start(self) -> Step {
         match self.content {
             Content::Open(ticket, purpose) => open::start(self.line, ticket, purpose),
-            Content::Finish { ticket, finish, current } => finish::start(self.line, ticket, *finish, current),
+            Content::Finish {
+                ticket,
+                finish,
+                current,
+            } => finish::start(self.line, ticket, *finish, current),
         }
     }
 }
 
 fn check_token(keys: &Keys, circumstances: Circumstances, open: &Open) -> Result<Content, Denial> {
-    let bearer = circumstances.issuers.verify(&open.token, &keys.fleet(), circumstances.now)?;
+    let bearer = circumstances
+        .issuers
+        .verify(&open.token, &keys.fleet(), circumstances.now)?;
     // The name is the app's. Whoever could choose it by choosing the token would get ten guesses for each.
     if bearer.account != open.account {
         return Err(Denial::OtherAccount);
@@ -132,20 +165,31 @@ impl Content {
     fn caller(&self, keys: &Keys, bytes: &[u8]) -> Caller {
         let (Self::Open(ticket, _) | Self::Finish { ticket, .. }) = self;
         let finishing = matches!(self, Self::Finish { .. });
-        Caller::new(ticket.token, ticket.account, keys.call_name(bytes), finishing)
+        Caller::new(
+            ticket.token,
+            ticket.account,
+            keys.call_name(bytes),
+            finishing,
+        )
     }
 }
 
 impl Line {
     fn random<const N: usize>(&self, purpose: &str) -> Zeroizing<[u8; N]> {
         let mut bytes = Zeroizing::new([0; N]);
-        blake3::Hasher::new_keyed(&self.entropy).update(purpose.as_bytes()).finalize_xof().fill(&mut *bytes);
+        blake3::Hasher::new_keyed(&self.entropy)
+            .update(purpose.as_bytes())
+            .finalize_xof()
+            .fill(&mut *bytes);
         bytes
     }
 
     fn ending(self, answer: Answer) -> Ending {
         let sealed = self.answers.seal(&answer, *self.random("answer's salt"));
-        Ending { reply: Reply::Answer(sealed.into()), name: answer.into() }
+        Ending {
+            reply: Reply::Answer(sealed.into()),
+            name: answer.into(),
+        }
     }
 
     fn answer(self, answer: Answer) -> Step {
@@ -153,7 +197,10 @@ impl Line {
     }
 
     fn request(self, account: AccountHash, operation: Operation, waiting: Waiting) -> Step {
-        Step::Request(Request { account, operation }, Requesting(Box::new((self, waiting))))
+        Step::Request(
+            Request { account, operation },
+            Requesting(Box::new((self, waiting))),
+        )
     }
 
     /// Passes on what the vault has decided.
@@ -192,10 +239,16 @@ impl Requesting {
     pub fn answered(self, outcome: Outcome) -> Step {
         let (line, waiting) = *self.0;
         match (waiting, outcome) {
-            (Waiting::Verdict(unjudged), Outcome::Right { matched, guesses_left }) => {
-                line.answer(unjudged.release(matched, guesses_left))
+            (
+                Waiting::Verdict(unjudged),
+                Outcome::Right {
+                    matched,
+                    guesses_left,
+                },
+            ) => line.answer(unjudged.release(matched, guesses_left)),
+            (Waiting::Locator(reader), Outcome::Located(at)) => {
+                Step::Read(at, Reading { line, at, reader })
             }
-            (Waiting::Locator(reader), Outcome::Located(at)) => Step::Read(at, Reading { line, at, reader }),
             (Waiting::Record(at, reader), Outcome::Fetched(sealed)) => {
                 match sealed.and_then(|sealed| at.open(&line.keys, &sealed)) {
                     Some(record) => reader.has(line, at, record),
@@ -219,7 +272,11 @@ impl Reading {
         let Self { line, at, reader } = self;
         match at.open(&line.keys, &Sealed::from_slice(bytes)) {
             Some(record) => reader.has(line, at, record),
-            None => line.request(at.account, Operation::Fetch(at), Waiting::Record(at, reader)),
+            None => line.request(
+                at.account,
+                Operation::Fetch(at),
+                Waiting::Record(at, reader),
+            ),
         }
     }
 }

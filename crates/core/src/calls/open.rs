@@ -17,7 +17,11 @@ pub(super) fn start(line: Line, ticket: Ticket, purpose: Purpose) -> Step {
             Operation::Read(Read::Locate),
             Waiting::Locator(Reader::Open(ticket)),
         ),
-        Purpose::Status => line.request(ticket.account, Operation::Read(Read::Status), Waiting::Answer),
+        Purpose::Status => line.request(
+            ticket.account,
+            Operation::Read(Read::Status),
+            Waiting::Answer,
+        ),
         Purpose::Write => {
             let ticket = issue(&line, &ticket);
             line.answer(Answer::Ticket(ticket))
@@ -26,15 +30,38 @@ pub(super) fn start(line: Line, ticket: Ticket, purpose: Purpose) -> Step {
 }
 
 pub(super) fn exchange(line: Line, mut ticket: Ticket, version: Version, record: Record) -> Step {
-    let Record { enrollment_id, verifier, wrapped_key, cost, reset_check } = record;
+    let Record {
+        enrollment_id,
+        verifier,
+        wrapped_key,
+        cost,
+        reset_check,
+    } = record;
     let exchange = BoxExchange::open(verifier, &line.random("y"));
     let share = exchange.share();
-    ticket.record = Some(Opened { version, exchange, enrollment_id, wrapped_key, reset_check }.into());
+    ticket.record = Some(
+        Opened {
+            version,
+            exchange,
+            enrollment_id,
+            wrapped_key,
+            reset_check,
+        }
+        .into(),
+    );
     let ticket = issue(&line, &ticket);
-    line.answer(Answer::Exchange { ticket, share, version, cost })
+    line.answer(Answer::Exchange {
+        ticket,
+        share,
+        version,
+        cost,
+    })
 }
 
 fn issue(line: &Line, ticket: &Ticket) -> Box<envelope::Ticket> {
     let key = TicketKey::new(*line.random("ticket's key"));
-    line.keys.envelopes.issue(ticket, key, *line.random("ticket's salt")).into()
+    line.keys
+        .envelopes
+        .issue(ticket, key, *line.random("ticket's salt"))
+        .into()
 }

@@ -18,7 +18,11 @@ use crate::requests::{Read, Trying};
 const RIGHT: u8 = 1;
 const WRONG: u8 = 2;
 /// The longest that a cost can be when it is encoded.
-const COST: Stretching = Stretching { memory_kib: 4 << 20, passes: 255, lanes: 255 };
+const COST: Stretching = Stretching {
+    memory_kib: 4 << 20,
+    passes: 255,
+    lanes: 255,
+};
 
 struct Scene {
     keys: Arc<Keys>,
@@ -46,54 +50,95 @@ fn typed(number: u8) -> exchange::Try {
 
 fn answer(call: &SealedCall, step: Step) -> Answer {
     match step {
-        Step::End(Ending { reply: Reply::Answer(sealed), .. }) => call.answers.open(&sealed).unwrap(),
+        Step::End(Ending {
+            reply: Reply::Answer(sealed),
+            ..
+        }) => call.answers.open(&sealed).unwrap(),
         _ => panic!("the call was not answered"),
     }
 }
 
 fn is_unreadable(step: &Step) -> bool {
-    matches!(step, Step::End(Ending { reply: Reply::Hint(Hint::Unreadable), .. }))
+    matches!(
+        step,
+        Step::End(Ending {
+            reply: Reply::Hint(Hint::Unreadable),
+            ..
+        })
+    )
 }
 
 fn operation(step: Step) -> Operation {
-    let Step::Request(request, _) = step else { panic!("the call did not reach the vault") };
+    let Step::Request(request, _) = step else {
+        panic!("the call did not reach the vault")
+    };
     request.operation
 }
 
 fn trying(step: Step) -> Trying {
-    let Operation::Try(trying) = operation(step) else { panic!("the call is not a try") };
+    let Operation::Try(trying) = operation(step) else {
+        panic!("the call is not a try")
+    };
     trying
 }
 
 impl Scene {
     /// The numbers are large, so that tickets and answers are as long as they can be.
     fn new() -> Self {
-        Self { keys: context(3).keys, now: UNIX_EPOCH + Duration::from_secs(1 << 40), era: u32::MAX - 1 }
+        Self {
+            keys: context(3).keys,
+            now: UNIX_EPOCH + Duration::from_secs(1 << 40),
+            era: u32::MAX - 1,
+        }
     }
 
     fn binding(&self) -> Binding {
-        Binding { fleet: self.keys.fleet(), account: ana() }
+        Binding {
+            fleet: self.keys.fleet(),
+            account: ana(),
+        }
     }
 
     fn record(&self, number: u8) -> NewRecord {
-        NewRecord::new(&self.binding(), &password(number), COST, &BackupKey::new([5; 32]))
+        NewRecord::new(
+            &self.binding(),
+            &password(number),
+            COST,
+            &BackupKey::new([5; 32]),
+        )
     }
 
     fn seal(&self, account: AccountId, token: String, purpose: Purpose) -> SealedCall {
         let fleet = Recipient::new(self.keys.fleet(), &self.keys.public_key()).unwrap();
-        fleet.seal(&Open { account, token, purpose }, &mut rand::rng())
+        fleet.seal(
+            &Open {
+                account,
+                token,
+                purpose,
+            },
+            &mut rand::rng(),
+        )
     }
 
     fn opening(&self, purpose: Purpose) -> SealedCall {
-        let token =
-            Issuer::from_seed([9; 32]).mint(&self.keys.fleet(), &ana(), self.now, Duration::from_secs(60));
+        let token = Issuer::from_seed([9; 32]).mint(
+            &self.keys.fleet(),
+            &ana(),
+            self.now,
+            Duration::from_secs(60),
+        );
         self.seal(ana(), token, purpose)
     }
 
     fn deliver(&self, bytes: &[u8]) -> Step {
         let issuers = &self.keys.founding().charter.issuers;
-        let circumstances = Circumstances { now: self.now, era: self.era, issuers };
-        Call::unseal(&self.keys, circumstances, bytes, rand::random()).map_or_else(Step::End, Call::start)
+        let circumstances = Circumstances {
+            now: self.now,
+            era: self.era,
+            issuers,
+        };
+        Call::unseal(&self.keys, circumstances, bytes, rand::random())
+            .map_or_else(Step::End, Call::start)
     }
 
     /// Delivers an `open` while the account has this password at this version.
@@ -101,13 +146,26 @@ impl Scene {
         let Step::Request(request, requesting) = self.deliver(&call.bytes) else {
             panic!("the box did not look")
         };
-        let at = Locator { log: 0, slot: 0, account: request.account, version };
-        let Step::Read(_, reading) = requesting.answered(Outcome::Located(at)) else { panic!() };
+        let at = Locator {
+            log: 0,
+            slot: 0,
+            account: request.account,
+            version,
+        };
+        let Step::Read(_, reading) = requesting.answered(Outcome::Located(at)) else {
+            panic!()
+        };
         let record = Record::new(EnrollmentId([1; 16]), self.record(number));
-        match answer(call, reading.read(&record.seal(&self.keys, at.account, version).0)) {
-            Answer::Exchange { ticket, share, version: told, cost: COST } if told == version => {
-                Opened { ticket, share }
-            }
+        match answer(
+            call,
+            reading.read(&record.seal(&self.keys, at.account, version).0),
+        ) {
+            Answer::Exchange {
+                ticket,
+                share,
+                version: told,
+                cost: COST,
+            } if told == version => Opened { ticket, share },
             other => panic!("{other:?}"),
         }
     }
@@ -118,11 +176,19 @@ impl Scene {
 
     fn message(&self, opened: &Opened, typed: &exchange::Try) -> Try {
         let (_, proof) = typed.prove(&self.binding(), &opened.share).unwrap();
-        Try { account: ana(), share: typed.share(), proof, aim: Aim::Recover, earlier: Vec::new() }
+        Try {
+            account: ana(),
+            share: typed.share(),
+            proof,
+            aim: Aim::Recover,
+            earlier: Vec::new(),
+        }
     }
 
     fn finishing(&self, opened: &Opened, typed: &exchange::Try) -> SealedCall {
-        opened.ticket.seal(&Finish::Try(self.message(opened, typed)), rand::random())
+        opened
+            .ticket
+            .seal(&Finish::Try(self.message(opened, typed)), rand::random())
     }
 }
 
@@ -142,11 +208,17 @@ fn the_ticket_from_a_replayed_open_cannot_be_spliced_into_a_finish() {
 fn an_open_that_is_replayed_gets_a_new_y_and_an_answer_under_a_new_key() {
     let scene = Scene::new();
     let open = scene.opening(Purpose::Exchange);
-    assert_ne!(scene.open(&open, RIGHT, 1).share, scene.open(&open, RIGHT, 1).share);
+    assert_ne!(
+        scene.open(&open, RIGHT, 1).share,
+        scene.open(&open, RIGHT, 1).share
+    );
 
     let denied = scene.seal(ana(), "junk".into(), Purpose::Status);
     let [one, two] = [(); 2].map(|()| match scene.deliver(&denied.bytes) {
-        Step::End(Ending { reply: Reply::Answer(sealed), .. }) => sealed,
+        Step::End(Ending {
+            reply: Reply::Answer(sealed),
+            ..
+        }) => sealed,
         _ => panic!(),
     });
     assert!(one.0.iter().zip(two.0).filter(|(a, b)| *a == b).count() < 20);
@@ -155,12 +227,16 @@ fn an_open_that_is_replayed_gets_a_new_y_and_an_answer_under_a_new_key() {
 #[test]
 fn no_bit_of_a_call_can_be_changed() {
     let scene = Scene::new();
-    for call in [scene.opening(Purpose::Write), scene.finishing(&scene.opened(), &typed(RIGHT))] {
+    for call in [
+        scene.opening(Purpose::Write),
+        scene.finishing(&scene.opened(), &typed(RIGHT)),
+    ] {
         for at in 0..call.bytes.len() {
             let mut changed = call.bytes.clone();
             changed[at] ^= 1 << (at % 8);
             assert!(
-                is_unreadable(&scene.deliver(&changed)) && is_unreadable(&scene.deliver(&call.bytes[..at]))
+                is_unreadable(&scene.deliver(&changed))
+                    && is_unreadable(&scene.deliver(&call.bytes[..at]))
             );
         }
     }
@@ -170,9 +246,17 @@ fn no_bit_of_a_call_can_be_changed() {
 fn an_answer_opens_only_for_its_own_call_even_under_the_same_ticket() {
     let (scene, open) = (Scene::new(), Scene::new().opened());
     let [first, second] = [WRONG, RIGHT].map(|number| scene.finishing(&open, &typed(number)));
-    let Step::Request(_, requesting) = scene.deliver(&first.bytes) else { panic!() };
+    let Step::Request(_, requesting) = scene.deliver(&first.bytes) else {
+        panic!()
+    };
     let wrong = Outcome::Answer(Answer::Wrong { guesses_left: 9 });
-    let Step::End(Ending { reply: Reply::Answer(sealed), .. }) = requesting.answered(wrong) else { panic!() };
+    let Step::End(Ending {
+        reply: Reply::Answer(sealed),
+        ..
+    }) = requesting.answered(wrong)
+    else {
+        panic!()
+    };
     assert!(first.answers.open(&sealed).is_some() && second.answers.open(&sealed).is_none());
 }
 
@@ -181,11 +265,22 @@ fn right_and_wrong_passwords_and_every_aim_look_alike_until_the_commit() {
     let scene = Scene::new();
     let opened = scene.opened();
     let mut sizes = Vec::new();
-    for (number, aim) in [(RIGHT, Aim::Recover), (WRONG, Aim::Erase), (WRONG, Aim::Change(scene.record(3)))] {
-        let call =
-            opened.ticket.seal(&Finish::Try(Try { aim, ..scene.message(&opened, &typed(number)) }), [0; 16]);
-        sizes
-            .push((call.bytes.len(), crate::base::encode(&trying(scene.deliver(&call.bytes)).attempt).len()));
+    for (number, aim) in [
+        (RIGHT, Aim::Recover),
+        (WRONG, Aim::Erase),
+        (WRONG, Aim::Change(scene.record(3))),
+    ] {
+        let call = opened.ticket.seal(
+            &Finish::Try(Try {
+                aim,
+                ..scene.message(&opened, &typed(number))
+            }),
+            [0; 16],
+        );
+        sizes.push((
+            call.bytes.len(),
+            crate::base::encode(&trying(scene.deliver(&call.bytes)).attempt).len(),
+        ));
     }
     assert!(sizes.iter().all(|size| *size == sizes[0]), "{sizes:?}");
 }
@@ -197,8 +292,15 @@ fn a_try_keeps_its_id_under_any_ticket_and_names_the_version_of_that_ticket() {
         let opened = scene.open(&scene.opening(Purpose::Exchange), RIGHT, version);
         trying(scene.deliver(&scene.finishing(&opened, typed).bytes)).attempt
     };
-    let (first, second, other) = (attempt(1, &retried), attempt(2, &retried), attempt(2, &typed(WRONG)));
-    assert_eq!((first.try_id, first.version, second.version), (second.try_id, 1, 2));
+    let (first, second, other) = (
+        attempt(1, &retried),
+        attempt(2, &retried),
+        attempt(2, &typed(WRONG)),
+    );
+    assert_eq!(
+        (first.try_id, first.version, second.version),
+        (second.try_id, 1, 2)
+    );
     assert_ne!(first.try_id, other.try_id);
 }
 
@@ -208,38 +310,76 @@ fn a_ticket_from_another_era_or_long_ago_compares_nothing_but_still_asks_what_be
     let opened = scene.opened();
     let finish = scene.finishing(&opened, &typed(WRONG));
     let try_id = trying(scene.deliver(&finish.bytes)).attempt.try_id;
-    let enroll = Finish::Enroll(Enroll { id: EnrollmentId([1; 16]), version: 0, record: scene.record(3) });
+    let enroll = Finish::Enroll(Enroll {
+        id: EnrollmentId([1; 16]),
+        version: 0,
+        record: scene.record(3),
+    });
     let enroll = opened.ticket.seal(&enroll, rand::random());
     for later in [
-        Scene { era: scene.era + 1, ..Scene::new() },
-        Scene { now: scene.now + Duration::from_secs(600), ..Scene::new() },
+        Scene {
+            era: scene.era + 1,
+            ..Scene::new()
+        },
+        Scene {
+            now: scene.now + Duration::from_secs(600),
+            ..Scene::new()
+        },
     ] {
         assert!(
             matches!(operation(later.deliver(&finish.bytes)), Operation::Read(Read::Recall(id)) if id == try_id)
         );
-        assert!(matches!(answer(&enroll, later.deliver(&enroll.bytes)), Answer::Again));
+        assert!(matches!(
+            answer(&enroll, later.deliver(&enroll.bytes)),
+            Answer::Again
+        ));
     }
 }
 
 #[test]
 fn a_call_for_another_fleet_does_not_open_even_if_both_have_one_seed() {
-    let (scene, other) = (Scene::new(), Scene { keys: context(5).keys, ..Scene::new() });
-    assert!(is_unreadable(&other.deliver(&scene.opening(Purpose::Write).bytes)));
-    assert!(is_unreadable(&other.deliver(&scene.finishing(&scene.opened(), &typed(RIGHT)).bytes)));
+    let (scene, other) = (
+        Scene::new(),
+        Scene {
+            keys: context(5).keys,
+            ..Scene::new()
+        },
+    );
+    assert!(is_unreadable(
+        &other.deliver(&scene.opening(Purpose::Write).bytes)
+    ));
+    assert!(is_unreadable(&other.deliver(
+        &scene.finishing(&scene.opened(), &typed(RIGHT)).bytes
+    )));
 }
 
 #[test]
 fn a_token_or_a_ticket_serves_only_its_own_account() {
     let (scene, bo) = (Scene::new(), AccountId::new("bo").unwrap());
-    let token = Issuer::from_seed([9; 32]).mint(&scene.keys.fleet(), &bo, scene.now, Duration::from_secs(60));
+    let token = Issuer::from_seed([9; 32]).mint(
+        &scene.keys.fleet(),
+        &bo,
+        scene.now,
+        Duration::from_secs(60),
+    );
     let open = scene.seal(ana(), token, Purpose::Exchange);
-    assert!(matches!(answer(&open, scene.deliver(&open.bytes)), Answer::Denied(Denial::OtherAccount)));
+    assert!(matches!(
+        answer(&open, scene.deliver(&open.bytes)),
+        Answer::Denied(Denial::OtherAccount)
+    ));
 
     let opened = scene.opened();
-    let finish = opened
-        .ticket
-        .seal(&Finish::Try(Try { account: bo, ..scene.message(&opened, &typed(RIGHT)) }), [0; 16]);
-    assert!(matches!(answer(&finish, scene.deliver(&finish.bytes)), Answer::Invalid(Objection::OtherTicket)));
+    let finish = opened.ticket.seal(
+        &Finish::Try(Try {
+            account: bo,
+            ..scene.message(&opened, &typed(RIGHT))
+        }),
+        [0; 16],
+    );
+    assert!(matches!(
+        answer(&finish, scene.deliver(&finish.bytes)),
+        Answer::Invalid(Objection::OtherTicket)
+    ));
 }
 
 #[test]
@@ -247,13 +387,40 @@ fn a_bad_share_or_record_is_invalid_and_never_reaches_the_vault() {
     let scene = Scene::new();
     let opened = scene.opened();
     let good = scene.message(&opened, &typed(RIGHT));
-    let change = |record| Try { aim: Aim::Change(record), ..good.clone() };
+    let change = |record| Try {
+        aim: Aim::Change(record),
+        ..good.clone()
+    };
     for (bad, objection) in [
-        (Try { share: Share([0; 32]), ..good.clone() }, Objection::Share),
-        (Try { earlier: vec![good.share; 10], ..good.clone() }, Objection::Malformed),
-        (change(NewRecord { cost: Stretching { passes: 256, ..COST }, ..scene.record(3) }), Objection::Cost),
         (
-            change(NewRecord { verifier: exchange::Verifier::new([255; 64]), ..scene.record(3) }),
+            Try {
+                share: Share([0; 32]),
+                ..good.clone()
+            },
+            Objection::Share,
+        ),
+        (
+            Try {
+                earlier: vec![good.share; 10],
+                ..good.clone()
+            },
+            Objection::Malformed,
+        ),
+        (
+            change(NewRecord {
+                cost: Stretching {
+                    passes: 256,
+                    ..COST
+                },
+                ..scene.record(3)
+            }),
+            Objection::Cost,
+        ),
+        (
+            change(NewRecord {
+                verifier: exchange::Verifier::new([255; 64]),
+                ..scene.record(3)
+            }),
             Objection::Verifier,
         ),
     ] {
@@ -267,5 +434,11 @@ fn a_bad_share_or_record_is_invalid_and_never_reaches_the_vault() {
 #[test]
 fn the_longest_name_and_token_fit_into_a_call() {
     let name = AccountId::new("n".repeat(255)).unwrap();
-    assert!(Scene::new().seal(name, "t".repeat(MAX_TOKEN), Purpose::Status).bytes.len() <= MAX_CALL);
+    assert!(
+        Scene::new()
+            .seal(name, "t".repeat(MAX_TOKEN), Purpose::Status)
+            .bytes
+            .len()
+            <= MAX_CALL
+    );
 }

@@ -38,9 +38,20 @@ pub(super) struct Opened {
 }
 
 impl Ticket {
-    pub fn new(Circumstances { now, era, .. }: Circumstances, account: AccountHash, bearer: &Bearer) -> Self {
+    pub fn new(
+        Circumstances { now, era, .. }: Circumstances,
+        account: AccountHash,
+        bearer: &Bearer,
+    ) -> Self {
         let (issuer, token) = (bearer.issuer, bearer.fingerprint);
-        Self { era, expiry: seconds(now + TICKET_LIFETIME), issuer, account, token, record: None }
+        Self {
+            era,
+            expiry: seconds(now + TICKET_LIFETIME),
+            issuer,
+            account,
+            token,
+            record: None,
+        }
     }
 
     pub fn is_current(&self, Circumstances { now, era, issuers }: Circumstances) -> bool {
@@ -49,5 +60,7 @@ impl Ticket {
 }
 
 fn seconds(time: SystemTime) -> u64 {
-    time.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs()
+    time.duration_since(UNIX_EPOCH)
+        .unwrap_or_default()
+        .as_secs()
 }

@@ -27,34 +27,23 @@ pub struct Amendment {
 #[serde(rename_all = "snake_case")]
 pub enum Provision {
     /// Adds to the allowance of wrong guesses.
-    TopUp {
-        guesses: u64,
-    },
+    TopUp { guesses: u64 },
     Custodians {
         custodians: Vec<PublicKey>,
         threshold: u8,
     },
     /// Retires the seat's chip for good.
-    NewChip {
-        seat: Seat,
-        chip: PublicKey,
-    },
+    NewChip { seat: Seat, chip: PublicKey },
     /// Replaces the list of those whose tokens the boxes accept.
-    Issuers {
-        issuers: Issuers,
-    },
+    Issuers { issuers: Issuers },
     /// Replaces the list of programs that may hold the secrets, in a fleet on TPMs.
     Releases(Approvals),
     /// Adds to the budget for deletions.
-    TopUpDeletions {
-        deletions: u64,
-    },
+    TopUpDeletions { deletions: u64 },
     /// Replaces the gateways and the cost in the file that the fleet signs for phones.
     FleetFile(Edition),
     /// Sets the budget for writes, counted from founding. It may be lower than before.
-    WriteBudget {
-        writes: u64,
-    },
+    WriteBudget { writes: u64 },
 }
 
 impl Order for Amendment {
@@ -96,7 +85,13 @@ pub struct InForce {
 
 impl InForce {
     pub fn at_founding(fleet: FleetId, charter: Charter) -> Self {
-        Self { fleet, charter, amendments: Vec::new(), retired: Vec::new(), changing_hands: Vec::new() }
+        Self {
+            fleet,
+            charter,
+            amendments: Vec::new(),
+            retired: Vec::new(),
+            changing_hands: Vec::new(),
+        }
     }
 
     /// Of the last amendment.
@@ -106,7 +101,14 @@ impl InForce {
 
     /// The tenure of the chip that the seat now belongs to.
     pub fn tenure(&self, seat: Seat) -> Tenure {
-        Tenure { seat, generation: self.retired.iter().filter(|(theirs, _)| *theirs == seat).count() as u8 }
+        Tenure {
+            seat,
+            generation: self
+                .retired
+                .iter()
+                .filter(|(theirs, _)| *theirs == seat)
+                .count() as u8,
+        }
     }
 
     pub fn is_retired(&self, tenure: Tenure) -> bool {
@@ -118,7 +120,9 @@ impl InForce {
     /// A tenure from the future is believed, or a box with an empty disk could not reach peers with new chips.
     /// A link gives no vote: only a log does, by its own amendments.
     pub fn may_link_with(&self, chip: &PublicKey, tenure: Tenure) -> bool {
-        let Some(holder) = self.charter.seats.get(usize::from(tenure.seat)) else { return false };
+        let Some(holder) = self.charter.seats.get(usize::from(tenure.seat)) else {
+            return false;
+        };
         match tenure.generation.cmp(&self.tenure(tenure.seat).generation) {
             Ordering::Less => false,
             Ordering::Equal => holder.chip == *chip,
@@ -133,7 +137,10 @@ impl InForce {
     }
 
     pub(crate) fn counted(&self) -> impl Iterator<Item = Tenure> {
-        self.charter.all_seats().map(|seat| self.tenure(seat)).filter(|tenure| self.counts(*tenure))
+        self.charter
+            .all_seats()
+            .map(|seat| self.tenure(seat))
+            .filter(|tenure| self.counts(*tenure))
     }
 
     /// What would be in force after the amendment, whoever signs it.
@@ -155,7 +162,10 @@ impl InForce {
             edition.may_follow(self)?;
         }
         let mut next = self.clone();
-        next.apply(&CharterCommand::Amend(Signed { order: amendment.clone(), signatures: Vec::new() }));
+        next.apply(&CharterCommand::Amend(Signed {
+            order: amendment.clone(),
+            signatures: Vec::new(),
+        }));
         next.charter.validate()?;
         Ok(next)
     }
@@ -163,7 +173,8 @@ impl InForce {
     pub(crate) fn allows(&self, command: &CharterCommand) -> bool {
         match command {
             CharterCommand::Amend(signed) => {
-                self.preview(&signed.order).is_ok() && signed.check(self.fleet, &self.charter).is_ok()
+                self.preview(&signed.order).is_ok()
+                    && signed.check(self.fleet, &self.charter).is_ok()
             }
             CharterCommand::Swapped(tenure) => {
                 self.changing_hands.contains(&tenure.seat) && self.tenure(tenure.seat) == *tenure
@@ -178,41 +189,56 @@ impl InForce {
                 self.change(&signed.order.change);
                 self.amendments.push(signed.clone());
             }
-            CharterCommand::Swapped(tenure) => self.changing_hands.retain(|seat| *seat != tenure.seat),
+            CharterCommand::Swapped(tenure) => {
+                self.changing_hands.retain(|seat| *seat != tenure.seat)
+            }
         }
     }
 
     /// How many enrollments and changes the fleet takes in all. Each uses memory and disk on every box for good.
     pub fn write_budget(&self) -> u64 {
-        let set = self.amendments.iter().rev().find_map(|signed| match signed.order.change {
-            Provision::WriteBudget { writes } => Some(writes),
-            _ => None,
-        });
+        let set = self
+            .amendments
+            .iter()
+            .rev()
+            .find_map(|signed| match signed.order.change {
+                Provision::WriteBudget { writes } => Some(writes),
+                _ => None,
+            });
         set.unwrap_or(Charter::WRITES)
     }
 
     fn change(&mut self, change: &Provision) {
         let charter = &mut self.charter;
         match change {
-            Provision::TopUp { guesses } => charter.allowance = charter.allowance.saturating_add(*guesses),
+            Provision::TopUp { guesses } => {
+                charter.allowance = charter.allowance.saturating_add(*guesses)
+            }
             Provision::TopUpDeletions { deletions } => {
                 charter.deletions = charter.deletions.saturating_add(*deletions)
             }
             // `write_budget` reads it from the list of amendments.
             Provision::WriteBudget { .. } => {}
-            Provision::Custodians { custodians, threshold } => {
+            Provision::Custodians {
+                custodians,
+                threshold,
+            } => {
                 (charter.custodians, charter.threshold) = (custodians.clone(), *threshold);
             }
             Provision::Issuers { issuers } => charter.issuers = issuers.clone(),
-            Provision::Releases(approvals) => {
-                charter.tpm.iter_mut().for_each(|it| it.approvals = approvals.clone())
-            }
+            Provision::Releases(approvals) => charter
+                .tpm
+                .iter_mut()
+                .for_each(|it| it.approvals = approvals.clone()),
             // The charter keeps the founders' cost, which is the floor for every edition.
             Provision::FleetFile(_) => {}
             Provision::NewChip { seat, chip } => {
                 // A ledger's facts are believed without `allows`, and even a false one must not crash the box.
-                let Some(holder) = charter.seats.get_mut(usize::from(*seat)) else { return };
-                self.retired.push((*seat, std::mem::replace(&mut holder.chip, *chip)));
+                let Some(holder) = charter.seats.get_mut(usize::from(*seat)) else {
+                    return;
+                };
+                self.retired
+                    .push((*seat, std::mem::replace(&mut holder.chip, *chip)));
                 self.changing_hands.retain(|other| other != seat);
                 self.changing_hands.push(*seat);
             }
@@ -232,11 +258,16 @@ impl InForce {
                 serial = signed.order.serial;
             }
         }
-        if later.charter.validate().is_ok() { later.charter } else { self.charter.clone() }
+        if later.charter.validate().is_ok() {
+            later.charter
+        } else {
+            self.charter.clone()
+        }
     }
 
     fn has_seated(&self, chip: &PublicKey) -> bool {
-        self.charter.seat_of(chip).is_some() || self.retired.iter().any(|(_, retired)| retired == chip)
+        self.charter.seat_of(chip).is_some()
+            || self.retired.iter().any(|(_, retired)| retired == chip)
     }
 }
 
@@ -250,14 +281,20 @@ mod tests {
 
     fn custodian(number: u8) -> (PublicKey, Ed25519KeyPair) {
         let pair = Ed25519KeyPair::from_seed_unchecked(&[number; 32]).unwrap();
-        (PublicKey(pair.public_key().as_ref().try_into().unwrap()), pair)
+        (
+            PublicKey(pair.public_key().as_ref().try_into().unwrap()),
+            pair,
+        )
     }
 
     /// Three seats, and custodian 0 alone in office.
     fn founding() -> InForce {
         let charter = Charter {
             seats: (0..3)
-                .map(|site| crate::charter::SeatHolder { site, chip: PublicKey([site; 32]) })
+                .map(|site| crate::charter::SeatHolder {
+                    site,
+                    chip: PublicKey([site; 32]),
+                })
                 .collect(),
             custodians: vec![custodian(0).0],
             threshold: 1,
@@ -274,22 +311,47 @@ mod tests {
     }
 
     fn signed(by: u8, serial: u32, change: Provision) -> Signed<Amendment> {
-        let (order, (key, pair)) = (Amendment { fleet: founding().fleet, serial, change }, custodian(by));
+        let (order, (key, pair)) = (
+            Amendment {
+                fleet: founding().fleet,
+                serial,
+                change,
+            },
+            custodian(by),
+        );
         let signature = Signature(pair.sign(&order.digest()).as_ref().try_into().unwrap());
-        Signed { order, signatures: vec![(key, signature)] }
+        Signed {
+            order,
+            signatures: vec![(key, signature)],
+        }
     }
 
     fn succession(by: u8, serial: u32, to: u8) -> Signed<Amendment> {
-        signed(by, serial, Provision::Custodians { custodians: vec![custodian(to).0], threshold: 1 })
+        signed(
+            by,
+            serial,
+            Provision::Custodians {
+                custodians: vec![custodian(to).0],
+                threshold: 1,
+            },
+        )
     }
 
     #[test]
     fn retired_custodians_cannot_name_heirs_at_any_serial() {
         let mut in_force = founding();
-        assert_eq!(in_force.after(&[succession(0, 4, 1), succession(1, 6, 2)]).custodians, [custodian(2).0]);
+        assert_eq!(
+            in_force
+                .after(&[succession(0, 4, 1), succession(1, 6, 2)])
+                .custodians,
+            [custodian(2).0]
+        );
         in_force.apply(&CharterCommand::Amend(succession(0, 1, 1)));
         for serial in 0..4 {
-            assert_eq!(in_force.after(&[succession(0, serial, 9)]), in_force.charter);
+            assert_eq!(
+                in_force.after(&[succession(0, serial, 9)]),
+                in_force.charter
+            );
             assert!(!in_force.allows(&CharterCommand::Amend(succession(0, serial, 9))));
         }
     }
@@ -300,17 +362,26 @@ mod tests {
             CharterCommand::Amend(signed(
                 0,
                 serial,
-                Provision::NewChip { seat: 1, chip: PublicKey([chip; 32]) },
+                Provision::NewChip {
+                    seat: 1,
+                    chip: PublicKey([chip; 32]),
+                },
             ))
         };
-        let tenure = |generation| Tenure { seat: 1, generation };
+        let tenure = |generation| Tenure {
+            seat: 1,
+            generation,
+        };
         let mut in_force = founding();
         in_force.apply(&new_chip(1, 11));
         in_force.apply(&new_chip(2, 12));
         assert!((0..3).all(|generation| !in_force.counts(tenure(generation))));
         assert!(!in_force.allows(&CharterCommand::Swapped(tenure(1))));
         in_force.apply(&CharterCommand::Swapped(tenure(2)));
-        assert_eq!([0, 1, 2].map(|generation| in_force.counts(tenure(generation))), [false, false, true]);
+        assert_eq!(
+            [0, 1, 2].map(|generation| in_force.counts(tenure(generation))),
+            [false, false, true]
+        );
         assert_eq!(
             [0, 1, 11, 13].map(|chip| in_force.allows(&new_chip(3, chip))),
             [false, false, false, true]

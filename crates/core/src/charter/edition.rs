@@ -37,18 +37,29 @@ impl Edition {
         let address = |Gateway { url, datagrams }| Address { url, datagrams };
         Self {
             stretching: file.stretching,
-            sites: file.sites.into_iter().map(|site| site.into_iter().map(address).collect()).collect(),
+            sites: file
+                .sites
+                .into_iter()
+                .map(|site| site.into_iter().map(address).collect())
+                .collect(),
             nearest: file.nearest.map(address),
             gateway_roots: file.gateway_roots,
         }
     }
 
     pub fn replacing(&self, founding: FleetFile, serial: u32) -> FleetFile {
-        let gateway = |it: &Address| Gateway { url: it.url.clone(), datagrams: it.datagrams.clone() };
+        let gateway = |it: &Address| Gateway {
+            url: it.url.clone(),
+            datagrams: it.datagrams.clone(),
+        };
         FleetFile {
             serial,
             stretching: self.stretching,
-            sites: self.sites.iter().map(|site| site.iter().map(gateway).collect()).collect(),
+            sites: self
+                .sites
+                .iter()
+                .map(|site| site.iter().map(gateway).collect())
+                .collect(),
             nearest: self.nearest.as_ref().map(gateway),
             gateway_roots: self.gateway_roots.clone(),
             ..founding
@@ -56,7 +67,13 @@ impl Edition {
     }
 
     pub(crate) fn may_follow(&self, in_force: &InForce) -> Result<(), BadEdition> {
-        let rule = |holds, otherwise| if holds { Ok(()) } else { Err(BadEdition(otherwise)) };
+        let rule = |holds, otherwise| {
+            if holds {
+                Ok(())
+            } else {
+                Err(BadEdition(otherwise))
+            }
+        };
         // A record keeps its cost for life. A cheap one stays cheap to guess at, and one beyond the clients'
         // bound could not be recovered once a later edition has named another. More lanes help a parallel attacker.
         let (cost, founding) = (self.stretching, in_force.charter.stretching);
@@ -66,7 +83,11 @@ impl Edition {
                 && cost.lanes <= founding.lanes,
             "its cost must be from the founders' to 256 MiB and 12 passes, with no more lanes than theirs",
         )?;
-        let sites = in_force.charter.seats.last().map_or(0, |seat| usize::from(seat.site) + 1);
+        let sites = in_force
+            .charter
+            .seats
+            .last()
+            .map_or(0, |seat| usize::from(seat.site) + 1);
         rule(
             self.sites.len() == sites,
             "it must list as many sites as the charter, since apps name them by number",
@@ -79,8 +100,14 @@ impl Edition {
         )?;
         let size = |edition: &Self| crate::base::encode(edition).len();
         let earlier: usize = in_force.editions().map(|(_, edition)| size(edition)).sum();
-        rule(size(self) <= Self::MAX_BYTES, "its addresses and roots take more than 8 KiB")?;
-        rule(earlier + size(self) <= Self::MAX_BYTES_IN_ALL, "the fleet's files have taken 512 KiB in all")
+        rule(
+            size(self) <= Self::MAX_BYTES,
+            "its addresses and roots take more than 8 KiB",
+        )?;
+        rule(
+            earlier + size(self) <= Self::MAX_BYTES_IN_ALL,
+            "the fleet's files have taken 512 KiB in all",
+        )
     }
 }
 
@@ -88,9 +115,15 @@ impl Address {
     /// Custodians must see where it leads: no `user@`, no look-alike letters, and nothing that draws on a terminal.
     fn is_plain(&self) -> bool {
         let is_host = |text: &str| {
-            !text.is_empty() && text.bytes().all(|it| it.is_ascii_alphanumeric() || b"-.:[]".contains(&it))
+            !text.is_empty()
+                && text
+                    .bytes()
+                    .all(|it| it.is_ascii_alphanumeric() || b"-.:[]".contains(&it))
         };
-        self.url.strip_prefix("https://").or(self.url.strip_prefix("http://")).is_some_and(is_host)
+        self.url
+            .strip_prefix("https://")
+            .or(self.url.strip_prefix("http://"))
+            .is_some_and(is_host)
             && self.datagrams.as_deref().is_none_or(is_host)
     }
 }
@@ -98,10 +131,12 @@ impl Address {
 impl InForce {
     /// With their serials, the oldest first.
     pub fn editions(&self) -> impl DoubleEndedIterator<Item = (u32, &Edition)> {
-        self.amendments.iter().filter_map(|signed| match &signed.order.change {
-            Provision::FleetFile(edition) => Some((signed.order.serial, edition)),
-            _ => None,
-        })
+        self.amendments
+            .iter()
+            .filter_map(|signed| match &signed.order.change {
+                Provision::FleetFile(edition) => Some((signed.order.serial, edition)),
+                _ => None,
+            })
     }
 }
 
@@ -114,28 +149,51 @@ mod tests {
     fn founding() -> (InForce, Edition) {
         let mut in_force = crate::fixtures::context(3).keys.founding().clone();
         in_force.charter.stretching = Stretching::STANDARD;
-        let site = vec![Address { url: "https://[::1]:443".into(), datagrams: None }];
+        let site = vec![Address {
+            url: "https://[::1]:443".into(),
+            datagrams: None,
+        }];
         let sites = vec![site; usize::from(in_force.charter.seats[2].site) + 1];
-        (in_force, Edition { stretching: Stretching::STANDARD, sites, nearest: None, gateway_roots: None })
+        (
+            in_force,
+            Edition {
+                stretching: Stretching::STANDARD,
+                sites,
+                nearest: None,
+                gateway_roots: None,
+            },
+        )
     }
 
     fn amended(in_force: &InForce, edition: Edition) -> Result<InForce, OrderError> {
         let change = Provision::FleetFile(edition);
-        in_force.preview(&Amendment { fleet: in_force.fleet, serial: in_force.serial() + 1, change })
+        in_force.preview(&Amendment {
+            fleet: in_force.fleet,
+            serial: in_force.serial() + 1,
+            change,
+        })
     }
 
     #[test]
     fn a_cost_may_rise_and_come_back_but_never_fall_below_the_founders() {
         let (in_force, edition) = founding();
         let at = |memory_kib, passes, lanes| Edition {
-            stretching: Stretching { memory_kib, passes, lanes },
+            stretching: Stretching {
+                memory_kib,
+                passes,
+                lanes,
+            },
             ..edition.clone()
         };
         let dearer = amended(&in_force, at(256 << 10, 12, 1)).unwrap();
         assert!(amended(&dearer, edition.clone()).is_ok());
-        for (kib, passes, lanes) in
-            [(65_535, 3, 4), (65_536, 2, 4), (65_536, 3, 5), (262_145, 3, 4), (65_536, 13, 4)]
-        {
+        for (kib, passes, lanes) in [
+            (65_535, 3, 4),
+            (65_536, 2, 4),
+            (65_536, 3, 5),
+            (262_145, 3, 4),
+            (65_536, 13, 4),
+        ] {
             assert!(amended(&dearer, at(kib, passes, lanes)).is_err());
         }
     }
@@ -150,23 +208,51 @@ mod tests {
             "ftp://a",
             "http://",
         ] {
-            let nearest = Some(Address { url: url.into(), datagrams: None });
-            assert!(amended(&in_force, Edition { nearest, ..edition.clone() }).is_err(), "{url}");
+            let nearest = Some(Address {
+                url: url.into(),
+                datagrams: None,
+            });
+            assert!(
+                amended(
+                    &in_force,
+                    Edition {
+                        nearest,
+                        ..edition.clone()
+                    }
+                )
+                .is_err(),
+                "{url}"
+            );
         }
         for sites in [vec![], vec![vec![]; edition.sites.len()]] {
-            assert!(amended(&in_force, Edition { sites, ..edition.clone() }).is_err());
+            assert!(
+                amended(
+                    &in_force,
+                    Edition {
+                        sites,
+                        ..edition.clone()
+                    }
+                )
+                .is_err()
+            );
         }
     }
 
     #[test]
     fn editions_survive_the_logs_format_and_cannot_outgrow_a_block() {
         let (mut in_force, edition) = founding();
-        let with_roots = |bytes| Edition { gateway_roots: Some("A".repeat(bytes)), ..edition.clone() };
+        let with_roots = |bytes| Edition {
+            gateway_roots: Some("A".repeat(bytes)),
+            ..edition.clone()
+        };
         assert!(amended(&in_force, with_roots(Edition::MAX_BYTES)).is_err());
         while let Ok(next) = amended(&in_force, with_roots(8000)) {
             in_force = next;
         }
         assert_eq!(in_force.editions().next_back().unwrap().0, 64);
-        assert_eq!(postcard::from_bytes(&crate::base::encode(&in_force)), Ok(in_force));
+        assert_eq!(
+            postcard::from_bytes(&crate::base::encode(&in_force)),
+            Ok(in_force)
+        );
     }
 }

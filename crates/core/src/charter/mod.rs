@@ -62,20 +62,56 @@ impl Charter {
     pub const WRITES: u64 = 750_000_000;
 
     pub fn validate(&self) -> Result<(), BadCharter> {
-        let rule = |holds, otherwise| if holds { Ok(()) } else { Err(BadCharter(otherwise)) };
-        let no_gaps = self.seats.windows(2).all(|pair| pair[1].site.wrapping_sub(pair[0].site) <= 1);
-        rule((1..=255).contains(&self.seats.len()), "it needs 1 to 255 seats")?;
-        rule(self.seats[0].site == 0 && no_gaps, "seats must be sorted by site, from site 0, with no gap")?;
-        rule(distinct(self.seats.iter().map(|seat| &seat.chip)), "a chip can hold only one seat")?;
-        rule(self.custodians.len() <= 32, "it can name at most 32 custodians")?;
-        rule(distinct(self.custodians.iter()), "a custodian is named twice")?;
-        rule(!self.custodians.iter().any(PublicKey::is_anyones), "a custodian's key is a placeholder")?;
+        let rule = |holds, otherwise| {
+            if holds {
+                Ok(())
+            } else {
+                Err(BadCharter(otherwise))
+            }
+        };
+        let no_gaps = self
+            .seats
+            .windows(2)
+            .all(|pair| pair[1].site.wrapping_sub(pair[0].site) <= 1);
+        rule(
+            (1..=255).contains(&self.seats.len()),
+            "it needs 1 to 255 seats",
+        )?;
+        rule(
+            self.seats[0].site == 0 && no_gaps,
+            "seats must be sorted by site, from site 0, with no gap",
+        )?;
+        rule(
+            distinct(self.seats.iter().map(|seat| &seat.chip)),
+            "a chip can hold only one seat",
+        )?;
+        rule(
+            self.custodians.len() <= 32,
+            "it can name at most 32 custodians",
+        )?;
+        rule(
+            distinct(self.custodians.iter()),
+            "a custodian is named twice",
+        )?;
+        rule(
+            !self.custodians.iter().any(PublicKey::is_anyones),
+            "a custodian's key is a placeholder",
+        )?;
         let signers = 1..=self.custodians.len();
-        rule(signers.contains(&self.threshold.into()), "the threshold must be from 1 to all custodians")?;
+        rule(
+            signers.contains(&self.threshold.into()),
+            "the threshold must be from 1 to all custodians",
+        )?;
         let approved = self.tpm.iter().all(|terms| terms.approvals.is_valid());
-        rule(approved, "it must approve 1 to 4 releases, none of them below the least version")?;
+        rule(
+            approved,
+            "it must approve 1 to 4 releases, none of them below the least version",
+        )?;
         rule(self.guesses == GUESSES, "the limit must be 10 guesses")?;
-        rule((1..=Self::BLOCK_FACTS).contains(&self.block_facts), "a block must have 1 to 2048 facts")
+        rule(
+            (1..=Self::BLOCK_FACTS).contains(&self.block_facts),
+            "a block must have 1 to 2048 facts",
+        )
     }
 
     pub fn majority(&self) -> usize {
@@ -83,7 +119,10 @@ impl Charter {
     }
 
     pub fn seat_of(&self, chip: &PublicKey) -> Option<Seat> {
-        self.seats.iter().position(|seat| seat.chip == *chip).map(|seat| seat as Seat)
+        self.seats
+            .iter()
+            .position(|seat| seat.chip == *chip)
+            .map(|seat| seat as Seat)
     }
 
     pub fn site_of(&self, seat: Seat) -> Option<u8> {

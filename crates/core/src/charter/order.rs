@@ -30,7 +30,10 @@ impl Incarnation {
     }
 
     pub fn tenure(self) -> Tenure {
-        Tenure { seat: self.seat(), generation: self.0[6] }
+        Tenure {
+            seat: self.seat(),
+            generation: self.0[6],
+        }
     }
 
     /// The top bit keeps it apart from a vacancy.
@@ -104,7 +107,9 @@ pub enum OrderError {
     OldEra(u32),
     #[error("the order skips eras: it must follow one that a chip has reached; draft a new one")]
     SkipsEras,
-    #[error("this chip has acknowledged more of log {0} than the order's copy holds; find a fresher disk")]
+    #[error(
+        "this chip has acknowledged more of log {0} than the order's copy holds; find a fresher disk"
+    )]
     MarkAhead(usize),
     #[error("the order counts on chips that are retired, or not yet swapped in; draft a new one")]
     Uncounted,
@@ -112,11 +117,15 @@ pub enum OrderError {
     OutOfTurn(u32),
     #[error("a new chip needs a seat that exists, and must never have held one")]
     BadChip,
-    #[error("this chip has lost its marks, and has no say in a reopening until it has served again")]
+    #[error(
+        "this chip has lost its marks, and has no say in a reopening until it has served again"
+    )]
     MarksLost,
     #[error("this fleet's chips are stand-in files, which cannot tell one release from another")]
     NoTpms,
-    #[error("the least version cannot fall, and one of the releases that are approved now must stay")]
+    #[error(
+        "the least version cannot fall, and one of the releases that are approved now must stay"
+    )]
     BadReleases,
     #[error(transparent)]
     BadCharter(#[from] BadCharter),
@@ -163,8 +172,17 @@ impl<T: Order> Signed<T> {
     /// Counting custodians rather than signatures keeps one signature, repeated, from passing as several.
     pub fn signers(&self, charter: &Charter) -> impl Iterator<Item = (PublicKey, Signature)> {
         let digest = self.order.digest();
-        let theirs = |custodian| self.signatures.iter().copied().find(|(key, _)| key == custodian);
-        charter.custodians.iter().filter_map(theirs).filter(move |(key, it)| key.signed(&digest, it))
+        let theirs = |custodian| {
+            self.signatures
+                .iter()
+                .copied()
+                .find(|(key, _)| key == custodian)
+        };
+        charter
+            .custodians
+            .iter()
+            .filter_map(theirs)
+            .filter(move |(key, it)| key.signed(&digest, it))
     }
 }
 
@@ -173,7 +191,10 @@ impl SignedOrder {
         let charter = &in_force.after(&self.order.successions);
         self.check(in_force.fleet, charter)?;
         let named = &self.order.incarnations;
-        let seats = charter.all_seats().filter(|seat| named.iter().any(|one| one.seat() == *seat)).count();
+        let seats = charter
+            .all_seats()
+            .filter(|seat| named.iter().any(|one| one.seat() == *seat))
+            .count();
         if seats != named.len() || seats < charter.majority() {
             return Err(OrderError::BadIncarnations);
         }

@@ -44,18 +44,26 @@ impl Approvals {
     pub const MAX_RELEASES: usize = 4;
 
     pub fn cover(&self, measurement: Measurement) -> bool {
-        self.releases.iter().any(|release| release.measurement == measurement)
+        self.releases
+            .iter()
+            .any(|release| release.measurement == measurement)
     }
 
     pub fn is_valid(&self) -> bool {
         (1..=Self::MAX_RELEASES).contains(&self.releases.len())
-            && self.releases.iter().all(|release| release.version >= self.least_version)
+            && self
+                .releases
+                .iter()
+                .all(|release| release.version >= self.least_version)
     }
 
     /// Retiring every release at once would lose the secrets for good if the new measurements were mistyped.
     pub(crate) fn may_follow(&self, old: Option<&TpmTerms>) -> Result<(), OrderError> {
         let old = &old.ok_or(OrderError::NoTpms)?.approvals;
-        let keeps_one = old.releases.iter().any(|release| self.releases.contains(release));
+        let keeps_one = old
+            .releases
+            .iter()
+            .any(|release| self.releases.contains(release));
         if keeps_one && self.least_version >= old.least_version {
             Ok(())
         } else {
@@ -70,7 +78,10 @@ impl InForce {
         let mut orders = self.amendments.iter().map(|signed| &signed.order);
         let latest = orders.rfind(|order| matches!(order.change, Provision::Releases(_)));
         let approvals = self.charter.tpm.as_ref()?.approvals.clone();
-        Some(DatedApprovals { serial: latest.map_or(0, |order| order.serial), approvals })
+        Some(DatedApprovals {
+            serial: latest.map_or(0, |order| order.serial),
+            approvals,
+        })
     }
 }
 
@@ -80,27 +91,55 @@ mod tests {
     use crate::charter::amendment::Amendment;
 
     fn approvals(least_version: u32, versions: &[u8]) -> Approvals {
-        let release = |&n| Release { version: u32::from(n), measurement: Measurement([n; 32]) };
-        Approvals { least_version, releases: versions.iter().map(release).collect() }
+        let release = |&n| Release {
+            version: u32::from(n),
+            measurement: Measurement([n; 32]),
+        };
+        Approvals {
+            least_version,
+            releases: versions.iter().map(release).collect(),
+        }
     }
 
     fn amended(in_force: &InForce, approvals: Approvals) -> Result<InForce, OrderError> {
         let change = Provision::Releases(approvals);
-        in_force.preview(&Amendment { fleet: in_force.fleet, serial: in_force.serial() + 1, change })
+        in_force.preview(&Amendment {
+            fleet: in_force.fleet,
+            serial: in_force.serial() + 1,
+            change,
+        })
     }
 
     #[test]
     fn the_least_version_only_rises_and_one_known_release_always_stays() {
         let mut in_force = crate::fixtures::context(3).keys.founding().clone();
-        assert_eq!(amended(&in_force, approvals(1, &[1])), Err(OrderError::NoTpms));
+        assert_eq!(
+            amended(&in_force, approvals(1, &[1])),
+            Err(OrderError::NoTpms)
+        );
 
-        in_force.charter.tpm =
-            Some(TpmTerms { makers: vec!["a root".into()], approvals: approvals(1, &[1]) });
-        assert_eq!(amended(&in_force, approvals(2, &[2])), Err(OrderError::BadReleases));
+        in_force.charter.tpm = Some(TpmTerms {
+            makers: vec!["a root".into()],
+            approvals: approvals(1, &[1]),
+        });
+        assert_eq!(
+            amended(&in_force, approvals(2, &[2])),
+            Err(OrderError::BadReleases)
+        );
         let both = amended(&in_force, approvals(1, &[1, 2])).unwrap();
         let later = amended(&both, approvals(2, &[2])).unwrap();
-        assert_eq!(later.approvals(), Some(DatedApprovals { serial: 2, approvals: approvals(2, &[2]) }));
-        for back in [approvals(1, &[1, 2]), approvals(2, &[1, 2]), approvals(2, &[2, 3, 4, 5, 6])] {
+        assert_eq!(
+            later.approvals(),
+            Some(DatedApprovals {
+                serial: 2,
+                approvals: approvals(2, &[2])
+            })
+        );
+        for back in [
+            approvals(1, &[1, 2]),
+            approvals(2, &[1, 2]),
+            approvals(2, &[2, 3, 4, 5, 6]),
+        ] {
             assert!(amended(&later, back).is_err());
         }
     }

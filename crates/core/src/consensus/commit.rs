@@ -32,14 +32,33 @@ impl Consensus {
         let (weight, entry) = (memory_log::weight(entry), Entry::from(entry));
         let is_committed = index <= self.node.raw.raft.raft_log.committed;
         is_committed.then(|| {
-            let batches = Batch::all_in(&entry).map(|batches| batches.into_iter().map(mark).collect());
-            CommittedEntry { at: entry.at, weight, batches }
+            let batches =
+                Batch::all_in(&entry).map(|batches| batches.into_iter().map(mark).collect());
+            CommittedEntry {
+                at: entry.at,
+                weight,
+                batches,
+            }
         })
     }
 }
 
-fn mark(Batch { origin, number, seen, commands, usages }: Batch) -> Batch<Committed<Command>> {
-    Batch { origin, number, seen, commands: commands.into_iter().map(witnessed).collect(), usages }
+fn mark(
+    Batch {
+        origin,
+        number,
+        seen,
+        commands,
+        usages,
+    }: Batch,
+) -> Batch<Committed<Command>> {
+    Batch {
+        origin,
+        number,
+        seen,
+        commands: commands.into_iter().map(witnessed).collect(),
+        usages,
+    }
 }
 
 fn witnessed(command: Command) -> Committed<Command> {

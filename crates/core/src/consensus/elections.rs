@@ -36,7 +36,10 @@ impl Candidates {
     }
 
     fn end_of(&self, cx: &Context, seat: Seat, ticks: u32) -> Option<Position> {
-        self.0.get(&seat).filter(|(_, at)| cx.within(ticks, *at)).map(|(end, _)| *end)
+        self.0
+            .get(&seat)
+            .filter(|(_, at)| cx.within(ticks, *at))
+            .map(|(end, _)| *end)
     }
 
     /// How many boxes should stand before this one.
@@ -58,8 +61,11 @@ impl Candidates {
         };
         let mut field: Vec<_> = succession.iter().copied().filter(could_stand).collect();
         // The sort is stable, so the succession decides between equals, and for those who have said nothing.
-        let end =
-            |seat: Seat| self.end_of(cx, seat, 2 * CANDIDACY_TICKS).filter(|_| seat != me).unwrap_or(mine);
+        let end = |seat: Seat| {
+            self.end_of(cx, seat, 2 * CANDIDACY_TICKS)
+                .filter(|_| seat != me)
+                .unwrap_or(mine)
+        };
         field[1..].sort_by_key(|seat| Reverse(end(*seat)));
         field.iter().take_while(|seat| **seat != me).count()
     }
@@ -78,9 +84,8 @@ impl Node {
     pub fn tick(&mut self, rank: Option<usize>) {
         let (jitter, raft) = (self.jitter(), &mut self.raw.raft);
         match rank {
-            Some(rank) => {
-                raft.set_randomized_election_timeout(ELECTION_TICKS + 2 + rank * RANK_TICKS + jitter)
-            }
+            Some(rank) => raft
+                .set_randomized_election_timeout(ELECTION_TICKS + 2 + rank * RANK_TICKS + jitter),
             None => {
                 raft.election_elapsed = raft.election_elapsed.min(ELECTION_TICKS);
                 raft.set_randomized_election_timeout(ELECTION_TICKS + 2);

@@ -25,7 +25,9 @@ impl Handover {
         self.heir = match &frame.kind {
             Kind::TimeoutNow => Some((frame.to.seat(), frame.term.saturating_add(1))),
             // Only an heir gives a reason for standing.
-            Kind::RequestVote { context, .. } if !context.is_empty() => Some((frame.from.seat(), frame.term)),
+            Kind::RequestVote { context, .. } if !context.is_empty() => {
+                Some((frame.from.seat(), frame.term))
+            }
             _ => self.heir,
         };
     }
@@ -41,14 +43,18 @@ impl Leader {
         succession: &[Seat],
     ) -> bool {
         let at_home = |seat| cx.charter.site_of(seat) == Some(home(&cx.charter, self.log));
-        let stuck =
-            node.is_choked() || node.unsynced_since().is_some_and(|at| !cx.within(SLOW_DISK_TICKS, at));
-        let content = cx.within(SETTLE_TICKS, self.last_handover) || (at_home(cx.me.seat()) && !stuck);
+        let stuck = node.is_choked()
+            || node
+                .unsynced_since()
+                .is_some_and(|at| !cx.within(SLOW_DISK_TICKS, at));
+        let content =
+            cx.within(SETTLE_TICKS, self.last_handover) || (at_home(cx.me.seat()) && !stuck);
         if content && !cx.leaving {
             return false;
         }
         let settled = |seat: &Seat| {
-            (stuck || cx.leaving || at_home(*seat)) && joiners.recent(cx, *seat, SETTLE_TICKS).is_none()
+            (stuck || cx.leaving || at_home(*seat))
+                && joiners.recent(cx, *seat, SETTLE_TICKS).is_none()
         };
         let voters = succession
             .iter()
@@ -58,10 +64,17 @@ impl Leader {
         let mut heirs = voters.filter(|voter| self.keeps_up(cx, node, *voter));
         // When boxes restart in turn, the one that has just done so, or else the last, keeps the log longest.
         let staying = |seat| (at_home(seat), joiners.last_heard(seat), seat);
-        let heir = if cx.leaving { heirs.max_by_key(|heir| staying(heir.seat())) } else { heirs.next() };
+        let heir = if cx.leaving {
+            heirs.max_by_key(|heir| staying(heir.seat()))
+        } else {
+            heirs.next()
+        };
         let Some(heir) = heir else { return false };
         self.last_handover = cx.now;
-        cx.notice(Notice::HandingOver { log: self.log, to: heir.seat() });
+        cx.notice(Notice::HandingOver {
+            log: self.log,
+            to: heir.seat(),
+        });
         node.raw.transfer_leader(heir.raft_id());
         true
     }
@@ -95,8 +108,10 @@ impl Node {
     pub fn vote_for_heir_if_due(&mut self, cx: &Context) {
         let log = &self.raw.raft.raft_log;
         let done = !self.leads() || self.memory().applied.index == log.last_index();
-        if let Some((frame, _)) =
-            self.handover.request.take_if(|(_, at)| done || !cx.within(LINGER_TICKS, *at))
+        if let Some((frame, _)) = self
+            .handover
+            .request
+            .take_if(|(_, at)| done || !cx.within(LINGER_TICKS, *at))
         {
             self.step(frame);
         }

@@ -39,7 +39,11 @@ impl Inbox {
     /// A neighbour's batch that just missed an entry would wait a whole beat, so a regular is given a little longer.
     fn cuts_at(&self, cx: &Context) -> Duration {
         self.next_entry
-            + if self.regulars.is_subset(&self.arrived) { Duration::ZERO } else { cx.tuning.batch / 4 }
+            + if self.regulars.is_subset(&self.arrived) {
+                Duration::ZERO
+            } else {
+                cx.tuning.batch / 4
+            }
     }
 
     pub fn cut_entries(&mut self, cx: &Context, node: &mut Node) {
@@ -48,12 +52,15 @@ impl Inbox {
         }
         self.next_entry = cx.next_beat(Duration::ZERO);
         self.regulars = std::mem::take(&mut self.arrived);
-        let has_room =
-            |node: &Node| node.raw.raft.uncommitted_size() < MAX_UNCOMMITTED_BYTES && !node.is_choked();
-        while !self.batches.is_empty() && node.raw.raft.lead_transferee.is_none() && has_room(node) {
+        let has_room = |node: &Node| {
+            node.raw.raft.uncommitted_size() < MAX_UNCOMMITTED_BYTES && !node.is_choked()
+        };
+        while !self.batches.is_empty() && node.raw.raft.lead_transferee.is_none() && has_room(node)
+        {
             let mut entry = Vec::with_capacity(self.bytes.min(ENTRY_BYTES));
-            while let Some(batch) =
-                self.batches.pop_front_if(|batch| entry.len() + batch.len() <= ENTRY_BYTES)
+            while let Some(batch) = self
+                .batches
+                .pop_front_if(|batch| entry.len() + batch.len() <= ENTRY_BYTES)
             {
                 entry.extend_from_slice(&batch);
             }

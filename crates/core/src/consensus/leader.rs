@@ -62,12 +62,17 @@ impl Leader {
         self.pacing.tick(
             cx,
             committed,
-            node.raw.raft.mut_prs().iter_mut().filter(|(_, at)| !is_presumed(at)),
+            node.raw
+                .raft
+                .mut_prs()
+                .iter_mut()
+                .filter(|(_, at)| !is_presumed(at)),
         );
         if cx.tuning.relays {
             self.choose_routes(cx, node, joiners);
         }
-        if node.raw.raft.lead_transferee.is_none() && !self.hand_over(cx, node, joiners, succession) {
+        if node.raw.raft.lead_transferee.is_none() && !self.hand_over(cx, node, joiners, succession)
+        {
             self.seat_newcomers(cx, node, joiners, in_force);
         }
     }
@@ -76,7 +81,11 @@ impl Leader {
         let (raft, id) = (&node.raw.raft, one.raft_id());
         let close = raft.prs().get(id).is_some_and(|progress| {
             // After a snapshot Raft probes until the next entry, which in an idle log never comes.
-            let slack = if progress.state == ProgressState::Replicate { 64 } else { 0 };
+            let slack = if progress.state == ProgressState::Replicate {
+                64
+            } else {
+                0
+            };
             progress.matched + slack >= raft.raft_log.committed
         });
         close && self.heard.is_close(cx, id)

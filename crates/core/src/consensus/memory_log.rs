@@ -26,15 +26,24 @@ pub(super) fn weight(entry: &Entry) -> usize {
 
 impl MemoryLog {
     pub fn at(at: Position, seats: ConfState) -> Self {
-        Self { floor: at, applied: at, seats, ..Self::default() }
+        Self {
+            floor: at,
+            applied: at,
+            seats,
+            ..Self::default()
+        }
     }
 
     pub fn last(&self) -> Position {
-        self.entries.back().map_or(self.floor, |entry| Position { term: entry.term, index: entry.index })
+        self.entries.back().map_or(self.floor, |entry| Position {
+            term: entry.term,
+            index: entry.index,
+        })
     }
 
     pub fn get(&self, index: u64) -> Option<&Entry> {
-        self.entries.get(index.checked_sub(self.floor.index + 1)? as usize)
+        self.entries
+            .get(index.checked_sub(self.floor.index + 1)? as usize)
     }
 
     pub fn after(&self, index: u64) -> impl Iterator<Item = &Entry> {
@@ -55,9 +64,15 @@ impl MemoryLog {
 
     /// Forgets the oldest entries, up to `index`, while more than `bytes` are held.
     pub fn trim(&mut self, index: u64, bytes: usize) {
-        while let Some(old) = self.entries.pop_front_if(|first| first.index <= index && self.bytes > bytes) {
+        while let Some(old) = self
+            .entries
+            .pop_front_if(|first| first.index <= index && self.bytes > bytes)
+        {
             self.bytes -= weight(&old);
-            self.floor = Position { term: old.term, index: old.index };
+            self.floor = Position {
+                term: old.term,
+                index: old.index,
+            };
         }
     }
 }

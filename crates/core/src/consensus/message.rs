@@ -18,20 +18,45 @@ pub(super) fn frame_of(
     let reject = message.reject;
     let kind = match message.msg_type {
         MessageType::MsgAppend => Kind::Append(message.entries.iter().map(Entry::from).collect()),
-        MessageType::MsgAppendResponse => Kind::AppendResponse { reject, hint: message.reject_hint },
+        MessageType::MsgAppendResponse => Kind::AppendResponse {
+            reject,
+            hint: message.reject_hint,
+        },
         MessageType::MsgHeartbeat => Kind::Heartbeat,
         MessageType::MsgHeartbeatResponse => Kind::HeartbeatResponse,
-        MessageType::MsgRequestPreVote => Kind::RequestVote { pre: true, context: message.take_context() },
-        MessageType::MsgRequestVote => Kind::RequestVote { pre: false, context: message.take_context() },
+        MessageType::MsgRequestPreVote => Kind::RequestVote {
+            pre: true,
+            context: message.take_context(),
+        },
+        MessageType::MsgRequestVote => Kind::RequestVote {
+            pre: false,
+            context: message.take_context(),
+        },
         MessageType::MsgRequestPreVoteResponse => Kind::RequestVoteResponse { pre: true, reject },
         MessageType::MsgRequestVoteResponse => Kind::RequestVoteResponse { pre: false, reject },
         MessageType::MsgTimeoutNow => Kind::TimeoutNow,
         MessageType::MsgSnapshot => {
             let mut metadata = message.take_snapshot().take_metadata();
-            let at = Position { term: metadata.term, index: metadata.index };
-            let ConfState { voters, voters_outgoing: outgoing, learners, .. } = metadata.take_conf_state();
-            let checkpoint = Checkpoint { at, tip: tip.clone() };
-            Kind::Snapshot(Box::new(Snapshot { checkpoint, voters, outgoing, learners }))
+            let at = Position {
+                term: metadata.term,
+                index: metadata.index,
+            };
+            let ConfState {
+                voters,
+                voters_outgoing: outgoing,
+                learners,
+                ..
+            } = metadata.take_conf_state();
+            let checkpoint = Checkpoint {
+                at,
+                tip: tip.clone(),
+            };
+            Kind::Snapshot(Box::new(Snapshot {
+                checkpoint,
+                voters,
+                outgoing,
+                learners,
+            }))
         }
         _ => return None,
     };
@@ -41,8 +66,14 @@ pub(super) fn frame_of(
         from: Incarnation::of_raft_id(message.from),
         to: Incarnation::of_raft_id(message.to),
         term: message.term,
-        at: Position { term: message.log_term, index: message.index },
-        commit: Position { term: message.commit_term, index: message.commit },
+        at: Position {
+            term: message.log_term,
+            index: message.index,
+        },
+        commit: Position {
+            term: message.commit_term,
+            index: message.commit,
+        },
         backed,
         kind,
     })
@@ -73,15 +104,28 @@ impl From<RaftFrame> for Message {
             Kind::HeartbeatResponse => MessageType::MsgHeartbeatResponse,
             Kind::RequestVote { pre, context } => {
                 message.context = context;
-                if pre { MessageType::MsgRequestPreVote } else { MessageType::MsgRequestVote }
+                if pre {
+                    MessageType::MsgRequestPreVote
+                } else {
+                    MessageType::MsgRequestVote
+                }
             }
             Kind::RequestVoteResponse { pre, reject } => {
                 message.reject = reject;
-                if pre { MessageType::MsgRequestPreVoteResponse } else { MessageType::MsgRequestVoteResponse }
+                if pre {
+                    MessageType::MsgRequestPreVoteResponse
+                } else {
+                    MessageType::MsgRequestVoteResponse
+                }
             }
             Kind::TimeoutNow => MessageType::MsgTimeoutNow,
             Kind::Snapshot(snapshot) => {
-                let Snapshot { checkpoint, voters, outgoing: voters_outgoing, learners } = *snapshot;
+                let Snapshot {
+                    checkpoint,
+                    voters,
+                    outgoing: voters_outgoing,
+                    learners,
+                } = *snapshot;
                 let metadata = message.mut_snapshot().mut_metadata();
                 (metadata.term, metadata.index) = (checkpoint.at.term, checkpoint.at.index);
                 metadata.set_conf_state(ConfState {
@@ -103,16 +147,30 @@ impl From<&eraftpb::Entry> for Entry {
             EntryType::EntryNormal => Payload::Batches(entry.data.clone()),
             _ => Payload::Seats(entry.context.clone()),
         };
-        Self { at: Position { term: entry.term, index: entry.index }, payload }
+        Self {
+            at: Position {
+                term: entry.term,
+                index: entry.index,
+            },
+            payload,
+        }
     }
 }
 
 impl From<Entry> for eraftpb::Entry {
     fn from(entry: Entry) -> Self {
-        let blank = Self { term: entry.at.term, index: entry.at.index, ..Self::default() };
+        let blank = Self {
+            term: entry.at.term,
+            index: entry.at.index,
+            ..Self::default()
+        };
         match entry.payload {
             Payload::Batches(data) => Self { data, ..blank },
-            Payload::Seats(context) => Self { entry_type: EntryType::EntryConfChangeV2, context, ..blank },
+            Payload::Seats(context) => Self {
+                entry_type: EntryType::EntryConfChangeV2,
+                context,
+                ..blank
+            },
         }
     }
 }

@@ -119,17 +119,25 @@ impl Consensus {
 
     /// Raft may panic on a frame that fails this.
     pub fn could_get(&self, frame: &RaftFrame) -> bool {
-        frame.is_possible(self.node.raw.raft.term, self.node.raw.raft.raft_log.last_index())
+        frame.is_possible(
+            self.node.raw.raft.term,
+            self.node.raw.raft.raft_log.last_index(),
+        )
     }
 
     /// Takes any message but a snapshot. `sender` may be a relay.
     pub fn receive(&mut self, cx: &Context, sender: Seat, frame: RaftFrame) {
-        let Some(frame) = self.node.unless_handing_over(cx, frame) else { return };
+        let Some(frame) = self.node.unless_handing_over(cx, frame) else {
+            return;
+        };
         if self.node.is_choked() || self.node.repeats_a_gap(cx, &frame) {
             return;
         }
         let (from, backed) = (frame.from, frame.backed);
-        let follows = matches!(frame.kind, Kind::AppendResponse { .. } | Kind::HeartbeatResponse);
+        let follows = matches!(
+            frame.kind,
+            Kind::AppendResponse { .. } | Kind::HeartbeatResponse
+        );
         if matches!(frame.kind, Kind::Append(_)) {
             self.node.fed_by = (sender != from.seat()).then_some(sender);
         }
@@ -174,13 +182,18 @@ impl Consensus {
 /// snapshot promises a ledger that reaches it.
 impl Consensus {
     pub fn tick(&mut self, cx: &mut Context, joiners: &Joiners) {
-        let rank = self.node.is_overdue().then(|| self.offer_to_stand(cx, joiners));
+        let rank = self
+            .node
+            .is_overdue()
+            .then(|| self.offer_to_stand(cx, joiners));
         self.node.tick(rank);
     }
 
     /// The rest of a tick, once its first part has been carried out.
     pub fn tick_as_leader(&mut self, cx: &mut Context, joiners: &Joiners, in_force: &InForce) {
-        let Some(leader) = &mut self.leader else { return };
+        let Some(leader) = &mut self.leader else {
+            return;
+        };
         let contact = leader.heard.majority(cx, &self.node);
         self.contact = Some((cx.me.seat(), contact));
         // A leader that has lost its majority goes on for a second or more. Its followers must not count on it, or
@@ -192,7 +205,10 @@ impl Consensus {
     /// Forgets old entries, and tells the operator of a seat.
     pub fn end_tick(&mut self, cx: &mut Context) {
         let saved = self.node.saved.as_ref().map_or(0, |saved| saved.at.index);
-        self.node.raw.mut_store().trim(saved, cx.tuning.memory_log_bytes);
+        self.node
+            .raw
+            .mut_store()
+            .trim(saved, cx.tuning.memory_log_bytes);
         if self.node.is_seated() && !self.was_seated {
             cx.notice(Notice::Seated(self.log));
         }
@@ -233,7 +249,10 @@ impl Consensus {
             waiting.sort_unstable();
             waiting.dedup();
             let (index, term) = self.node.raw.raft.raft_log.commit_info();
-            let frame = Frame::Log(self.log as u8, LogFrame::Committed(Position { term, index }));
+            let frame = Frame::Log(
+                self.log as u8,
+                LogFrame::Committed(Position { term, index }),
+            );
             waiting.into_iter().for_each(|seat| cx.send(seat, &frame));
         }
     }
@@ -247,16 +266,27 @@ impl Consensus {
 
     pub fn wake_at(&self, cx: &Context) -> Option<Duration> {
         let ready = self.node.raw.has_ready().then_some(cx.now);
-        ready.into_iter().chain(self.leader.as_ref().and_then(|leader| leader.inbox.wake_at(cx))).min()
+        ready
+            .into_iter()
+            .chain(
+                self.leader
+                    .as_ref()
+                    .and_then(|leader| leader.inbox.wake_at(cx)),
+            )
+            .min()
     }
 
     /// Returns this box's rank among the candidates.
     fn offer_to_stand(&mut self, cx: &mut Context, joiners: &Joiners) -> usize {
-        let (end, lost) = (self.node.memory().last(), self.contact.map(|(leader, _)| leader));
+        let (end, lost) = (
+            self.node.memory().last(),
+            self.contact.map(|(leader, _)| leader),
+        );
         if self.candidates.should_tell(cx, end) {
             cx.broadcast(&Frame::Log(self.log as u8, LogFrame::Leaderless(end)));
         }
-        self.candidates.rank(cx, &self.node, &self.succession, joiners, lost)
+        self.candidates
+            .rank(cx, &self.node, &self.succession, joiners, lost)
     }
 }
 
@@ -265,8 +295,15 @@ impl Consensus {
     /// When its edits should be synced. A leader's own can wait for a round of the relay to bring company, since its
     /// distant followers take far longer to answer.
     pub fn sync_at(&self, cx: &Context) -> Option<Duration> {
-        let since = self.node.unsynced_since().filter(|_| !self.node.edits.is_empty())?;
-        Some(if self.leads() { since + 3 * cx.tuning.batch } else { since })
+        let since = self
+            .node
+            .unsynced_since()
+            .filter(|_| !self.node.edits.is_empty())?;
+        Some(if self.leads() {
+            since + 3 * cx.tuning.batch
+        } else {
+            since
+        })
     }
 
     /// This log's edits for the journal, and the number to pass to `synced` afterwards.
@@ -292,8 +329,17 @@ impl Consensus {
     /// The whole log, to begin a segment with.
     pub fn whole_copy(&self) -> Option<Edit> {
         let base = self.node.saved.clone()?;
-        let entries = self.node.memory().after(base.at.index).map(Entry::from).collect();
-        Some(Edit { log: self.log as u8, base: Some(base), entries })
+        let entries = self
+            .node
+            .memory()
+            .after(base.at.index)
+            .map(Entry::from)
+            .collect();
+        Some(Edit {
+            log: self.log as u8,
+            base: Some(base),
+            entries,
+        })
     }
 }
 
@@ -329,17 +375,24 @@ impl Consensus {
 
     /// With a leader that has a majority.
     pub fn touch(&self, cx: &Context, now: Duration) -> Touch {
-        self.contact.map_or(Touch::Gone, |(_, at)| Touch::after(cx, now.saturating_sub(at)))
+        self.contact.map_or(Touch::Gone, |(_, at)| {
+            Touch::after(cx, now.saturating_sub(at))
+        })
     }
 
     pub fn reach(&self, cx: &Context) -> Reach {
         let linked = |leader: &Seat| *leader == cx.me.seat() || cx.linked.contains(leader);
-        let leader =
-            self.node.leader_or_heir().filter(linked).filter(|_| self.touch(cx, cx.now) == Touch::Close);
+        let leader = self
+            .node
+            .leader_or_heir()
+            .filter(linked)
+            .filter(|_| self.touch(cx, cx.now) == Touch::Close);
         match leader {
             None => Reach::Lost,
             Some(leader) if !cx.is_in_this_site(leader) => Reach::LedElsewhere,
-            Some(leader) if cx.charter.site_of(leader) == Some(seats::home(&cx.charter, self.log)) => {
+            Some(leader)
+                if cx.charter.site_of(leader) == Some(seats::home(&cx.charter, self.log)) =>
+            {
                 Reach::LedInThisSite
             }
             Some(_) => Reach::LedHereForNow,

@@ -14,8 +14,8 @@ use super::seats::SeatChange;
 use crate::base::Seat;
 use crate::base::hardware::{Position, first_term};
 use crate::base::tuning::{
-    APPENDS_IN_FLIGHT, BEHIND_ENTRIES, ELECTION_TICKS, HEARTBEAT_TICKS, MAX_HELD_READIES, MAX_LOG_BYTES,
-    RAFT_UNCOMMITTED_BYTES, RANK_TICKS,
+    APPENDS_IN_FLIGHT, BEHIND_ENTRIES, ELECTION_TICKS, HEARTBEAT_TICKS, MAX_HELD_READIES,
+    MAX_LOG_BYTES, RAFT_UNCOMMITTED_BYTES, RANK_TICKS,
 };
 use crate::charter::order::{Incarnation, OrderId};
 use crate::consensus::opening::Opening;
@@ -111,8 +111,18 @@ impl Node {
         if self.raw.raft.raft_log.last_index() > 0 {
             return;
         }
-        let voters = opening.voters(cx).iter().map(|voter| voter.raft_id()).collect();
-        let mut memory = MemoryLog::at(base.at, ConfState { voters, ..ConfState::default() });
+        let voters = opening
+            .voters(cx)
+            .iter()
+            .map(|voter| voter.raft_id())
+            .collect();
+        let mut memory = MemoryLog::at(
+            base.at,
+            ConfState {
+                voters,
+                ..ConfState::default()
+            },
+        );
         // The tail stays uncommitted until this era commits it. Its seat changes name incarnations that are gone.
         for entry in &mut entries {
             if let Payload::Seats(_) = entry.payload {
@@ -121,8 +131,16 @@ impl Node {
             memory.push(entry.clone().into());
         }
         // A vote that was given while the log was empty still stands.
-        let (term, vote) = (self.raw.raft.term.max(first_term(self.era)), self.raw.raft.vote);
-        memory.first_state = HardState { term, vote, commit: base.at.index, ..HardState::default() };
+        let (term, vote) = (
+            self.raw.raft.term.max(first_term(self.era)),
+            self.raw.raft.vote,
+        );
+        memory.first_state = HardState {
+            term,
+            vote,
+            commit: base.at.index,
+            ..HardState::default()
+        };
         *self = Self {
             opened: named,
             order: opening.id,
@@ -182,7 +200,9 @@ impl Node {
 
     /// Raft takes this only if its own entry at that index has that term, and so is the same entry.
     pub fn learn_commit(&mut self, at: Position) {
-        if self.raw.raft.state == StateRole::Follower && at.index <= self.raw.raft.raft_log.last_index() {
+        if self.raw.raft.state == StateRole::Follower
+            && at.index <= self.raw.raft.raft_log.last_index()
+        {
             self.raw.raft.raft_log.maybe_commit(at.index, at.term);
         }
     }
@@ -202,7 +222,10 @@ impl Node {
         };
         // Raft reports messages from nodes that it no longer knows, which need nothing done.
         let _ = self.raw.step(frame.into());
-        let taken = self.raw.snap().map(|snapshot| snapshot.get_metadata().index);
+        let taken = self
+            .raw
+            .snap()
+            .map(|snapshot| snapshot.get_metadata().index);
         if let Some(checkpoint) = offered.filter(|checkpoint| Some(checkpoint.at.index) == taken) {
             self.restoring = Some(checkpoint);
         }
@@ -216,10 +239,15 @@ impl Node {
             self.send(cx, ready.take_messages(), tip);
             let base = self.restoring.take();
             if let Some(base) = &base {
-                *self.raw.mut_store() =
-                    MemoryLog::at(base.at, ready.snapshot().get_metadata().get_conf_state().clone());
+                *self.raw.mut_store() = MemoryLog::at(
+                    base.at,
+                    ready.snapshot().get_metadata().get_conf_state().clone(),
+                );
                 self.saved = Some(base.clone());
-                cx.notice(Notice::Snapshot { log: self.log, index: base.at.index });
+                cx.notice(Notice::Snapshot {
+                    log: self.log,
+                    index: base.at.index,
+                });
             }
             let entries = ready.take_entries();
             if base.is_some() || !entries.is_empty() {
@@ -230,7 +258,10 @@ impl Node {
                     cx.notice(Notice::Truncated(self.log));
                 }
             }
-            let (committed, messages) = (ready.take_committed_entries(), ready.take_persisted_messages());
+            let (committed, messages) = (
+                ready.take_committed_entries(),
+                ready.take_persisted_messages(),
+            );
             self.held.push_back(Held {
                 edits: self.edits_made,
                 ready: ready.number(),
@@ -244,13 +275,20 @@ impl Node {
     }
 
     fn edit(&mut self, base: Option<Checkpoint>, entries: Vec<Entry>) {
-        self.edits.push(Edit { log: self.log as u8, base, entries });
+        self.edits.push(Edit {
+            log: self.log as u8,
+            base,
+            entries,
+        });
         self.edits_made += 1;
     }
 
     /// The journal has synced this many of the node's edits.
     pub fn synced(&mut self, cx: &mut Context, edits: u64, tip: &Tip) {
-        assert!(edits <= self.edits_made, "a sync covers only edits that this node has made");
+        assert!(
+            edits <= self.edits_made,
+            "a sync covers only edits that this node has made"
+        );
         self.edits_synced = edits;
         let mut messages = Vec::new();
         while let Some(held) = self.held.pop_front_if(|held| held.edits <= edits) {
@@ -258,8 +296,9 @@ impl Node {
             messages.extend(held.messages);
         }
         messages.dedup_by(|later, earlier| {
-            let repeats =
-                is_ack(earlier) && is_ack(later) && (earlier.to, earlier.term) == (later.to, later.term);
+            let repeats = is_ack(earlier)
+                && is_ack(later)
+                && (earlier.to, earlier.term) == (later.to, later.term);
             if repeats && later.index > earlier.index {
                 std::mem::swap(earlier, later);
             }
@@ -275,8 +314,14 @@ impl Node {
     fn send(&mut self, cx: &mut Context, mut messages: Vec<Message>, tip: &Tip) {
         let (log, me) = (self.log as u8, cx.me.seat());
         let relayed = self.routes.gather(cx, self.raw.raft.prs(), &mut messages);
-        let frame = |message: Message| frame_of(self.era, self.order, self.backs(message.to), message, tip);
-        for Relayed { relay, mut message, to } in relayed {
+        let frame =
+            |message: Message| frame_of(self.era, self.order, self.backs(message.to), message, tip);
+        for Relayed {
+            relay,
+            mut message,
+            to,
+        } in relayed
+        {
             message.commit_term = self.raw.raft.raft_log.term(message.commit).unwrap_or(0);
             match frame(message) {
                 Some(frame) if relay == cx.me => cx.relay.hold_append(cx.now, log, &frame, &to),
@@ -285,11 +330,16 @@ impl Node {
             }
         }
         for message in messages {
-            let relay =
-                self.fed_by.filter(|relay| is_ack(&message) && (*relay == me || cx.linked.contains(relay)));
-            let Some(frame) = frame(message) else { continue };
+            let relay = self
+                .fed_by
+                .filter(|relay| is_ack(&message) && (*relay == me || cx.linked.contains(relay)));
+            let Some(frame) = frame(message) else {
+                continue;
+            };
             match relay.map(|relay| if relay == me { frame.to.seat() } else { relay }) {
-                Some(next) => cx.relay.hold_acknowledgement(cx.now, next, Parcel { log, frame }),
+                Some(next) => cx
+                    .relay
+                    .hold_acknowledgement(cx.now, next, Parcel { log, frame }),
                 None => cx.send(frame.to.seat(), &Frame::Log(log, LogFrame::Raft(frame))),
             }
         }
@@ -298,18 +348,24 @@ impl Node {
     /// Whether this node leads with a majority, and the follower is close enough behind to serve clients.
     fn backs(&self, follower: u64) -> bool {
         let raft = &self.raw.raft;
-        let close = |progress: &Progress| progress.next_idx + BEHIND_ENTRIES > raft.raft_log.committed;
+        let close =
+            |progress: &Progress| progress.next_idx + BEHIND_ENTRIES > raft.raft_log.committed;
         self.backed && self.leads() && raft.prs().get(follower).is_some_and(close)
     }
 
     /// Only seat changes are applied here. The ledger follows the commit index by itself.
     fn apply(&mut self, cx: &mut Context, entry: &eraftpb::Entry) {
-        self.raw.mut_store().applied = Position { term: entry.term, index: entry.index };
+        self.raw.mut_store().applied = Position {
+            term: entry.term,
+            index: entry.index,
+        };
         if entry.entry_type == EntryType::EntryNormal {
             return;
         }
         let change = postcard::from_bytes::<SeatChange>(&entry.context).ok();
-        let Some(seats) = change.and_then(|change| self.raw.apply_conf_change(&change.to_raft()).ok()) else {
+        let Some(seats) =
+            change.and_then(|change| self.raw.apply_conf_change(&change.to_raft()).ok())
+        else {
             return cx.notice(Notice::BadEntry(self.log));
         };
         let me = self.raw.raft.id;

@@ -26,7 +26,13 @@ pub(crate) struct Opening {
 
 impl Opening {
     pub fn new(signed: SignedOrder, own: Option<Signature>) -> Self {
-        Self { id: signed.order.id(), signed, own, accepted: BTreeMap::new(), to_open: Vec::new() }
+        Self {
+            id: signed.order.id(),
+            signed,
+            own,
+            accepted: BTreeMap::new(),
+            to_open: Vec::new(),
+        }
     }
 
     pub fn era(&self) -> u32 {
@@ -35,7 +41,10 @@ impl Opening {
 
     pub fn announce(&self, cx: &mut Context) {
         if let Some(signature) = self.own {
-            cx.broadcast(&Frame::Accepted { order: self.id, signature });
+            cx.broadcast(&Frame::Accepted {
+                order: self.id,
+                signature,
+            });
         }
     }
 
@@ -45,13 +54,25 @@ impl Opening {
 
     /// Returns true once: for the acceptance that completes the majority.
     pub fn count(&mut self, cx: &Context, seat: Seat, signature: Signature) -> bool {
-        !self.has_majority(cx) && self.accepted.insert(seat, signature).is_none() && self.has_majority(cx)
+        !self.has_majority(cx)
+            && self.accepted.insert(seat, signature).is_none()
+            && self.has_majority(cx)
     }
 
     /// One for every seat, whether or not its box was there.
     pub fn voters(&self, cx: &Context) -> Vec<Incarnation> {
-        let named = |seat| self.signed.order.incarnations.iter().copied().find(|one| one.seat() == seat);
-        cx.charter.all_seats().map(|seat| named(seat).unwrap_or(Incarnation::vacancy(seat))).collect()
+        let named = |seat| {
+            self.signed
+                .order
+                .incarnations
+                .iter()
+                .copied()
+                .find(|one| one.seat() == seat)
+        };
+        cx.charter
+            .all_seats()
+            .map(|seat| named(seat).unwrap_or(Incarnation::vacancy(seat)))
+            .collect()
     }
 
     /// Each seat that counts has had one chip from the copy's last commit to its end. So a majority of them
@@ -64,7 +85,12 @@ impl Opening {
             !copy.changing_hands.contains(seat)
                 && holder.is_some_and(|it| it.chip.signed(&acceptance, signature))
         });
-        let all_count = self.signed.order.incarnations.iter().all(|one| copy.counts(one.tenure()));
+        let all_count = self
+            .signed
+            .order
+            .incarnations
+            .iter()
+            .all(|one| copy.counts(one.tenure()));
         if all_count && genuine.count() >= copy.charter.majority() {
             Ok(())
         } else {

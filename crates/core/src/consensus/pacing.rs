@@ -12,7 +12,8 @@ use raft::{Progress, ProgressState, SnapshotStatus};
 use super::leader::Leader;
 use super::node::Node;
 use crate::base::tuning::{
-    APPENDS_IN_FLIGHT, APPENDS_IN_TURN, GAP_TICKS, LAG_ENTRIES, LAGGARDS_IN_TURN, SNAPSHOT_TICKS, STALL_TICKS,
+    APPENDS_IN_FLIGHT, APPENDS_IN_TURN, GAP_TICKS, LAG_ENTRIES, LAGGARDS_IN_TURN, SNAPSHOT_TICKS,
+    STALL_TICKS,
 };
 use crate::context::Context;
 use crate::frames::{Kind, RaftFrame};
@@ -35,7 +36,9 @@ impl Pacing {
             } else if follower.state != ProgressState::Replicate {
                 follower.ins.set_cap(1);
             } else {
-                let unmoved = before.get(&id).filter(|(matched, _)| *matched == follower.matched);
+                let unmoved = before
+                    .get(&id)
+                    .filter(|(matched, _)| *matched == follower.matched);
                 let since = unmoved.map_or(cx.now, |(_, since)| *since);
                 if cx.within(STALL_TICKS, since) {
                     self.0.insert(id, (follower.matched, since));
@@ -47,7 +50,11 @@ impl Pacing {
         }
         queue.sort_unstable_by_key(|(id, follower)| Reverse((follower.matched, *id)));
         for (turn, (_, follower)) in queue.into_iter().enumerate() {
-            follower.ins.set_cap(if turn < LAGGARDS_IN_TURN { APPENDS_IN_TURN } else { 1 });
+            follower.ins.set_cap(if turn < LAGGARDS_IN_TURN {
+                APPENDS_IN_TURN
+            } else {
+                1
+            });
         }
     }
 }
@@ -55,11 +62,18 @@ impl Pacing {
 impl Leader {
     /// Raft sends a follower nothing more until it hears what became of its snapshot.
     pub fn retry_snapshots(&mut self, cx: &Context, node: &mut Node) {
-        let waiting =
-            node.raw.raft.prs().iter().filter(|(_, progress)| progress.state == ProgressState::Snapshot);
+        let waiting = node
+            .raw
+            .raft
+            .prs()
+            .iter()
+            .filter(|(_, progress)| progress.state == ProgressState::Snapshot);
         let sent = |id: &u64| self.snapshots_sent.get(id).copied().unwrap_or(cx.now);
         self.snapshots_sent = waiting.map(|(id, _)| (*id, sent(id))).collect();
-        for (id, _) in self.snapshots_sent.extract_if(.., |_, sent| !cx.within(SNAPSHOT_TICKS, *sent)) {
+        for (id, _) in self
+            .snapshots_sent
+            .extract_if(.., |_, sent| !cx.within(SNAPSHOT_TICKS, *sent))
+        {
             node.raw.report_snapshot(id, SnapshotStatus::Failure);
         }
     }
@@ -71,8 +85,12 @@ impl Node {
     pub fn presume_followers_are_level(&mut self) {
         let (me, last) = (self.raw.raft.id, self.raw.raft.raft_log.last_index());
         (self.first_own_index, self.backed) = (last, true);
-        for (_, follower) in
-            self.raw.raft.mut_prs().iter_mut().filter(|(id, at)| **id != me && at.matched == 0)
+        for (_, follower) in self
+            .raw
+            .raft
+            .mut_prs()
+            .iter_mut()
+            .filter(|(id, at)| **id != me && at.matched == 0)
         {
             follower.become_replicate();
             follower.next_idx = last + 1;
@@ -81,7 +99,11 @@ impl Node {
 
     pub fn doubt_the_silent(&mut self) {
         let first = self.first_own_index;
-        self.raw.raft.mut_prs().iter_mut().for_each(|(_, follower)| doubt(follower, first));
+        self.raw
+            .raft
+            .mut_prs()
+            .iter_mut()
+            .for_each(|(_, follower)| doubt(follower, first));
     }
 
     pub fn doubt_if_rejected(&mut self, frame: &RaftFrame) {
@@ -99,8 +121,9 @@ impl Node {
         if !frame.leaves_a_gap(self.raw.raft.raft_log.last_index()) {
             return false;
         }
-        let repeats =
-            self.gap_reported.is_some_and(|(term, at)| term == frame.term && cx.within(GAP_TICKS, at));
+        let repeats = self
+            .gap_reported
+            .is_some_and(|(term, at)| term == frame.term && cx.within(GAP_TICKS, at));
         if !repeats {
             self.gap_reported = Some((frame.term, cx.now));
         }

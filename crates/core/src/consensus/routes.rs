@@ -15,8 +15,8 @@ use super::pacing::is_presumed;
 use super::seats::Joiners;
 use crate::base::Seat;
 use crate::base::tuning::{
-    RELAY_BEGIN_ENTRIES, RELAY_LONG_REST_TICKS, RELAY_MOVE_TICKS, RELAY_REST_TICKS, RELAY_SLOW_ENTRIES,
-    RELAY_STEP_ENTRIES, RELAY_TRAIL_TICKS, SETTLE_TICKS,
+    RELAY_BEGIN_ENTRIES, RELAY_LONG_REST_TICKS, RELAY_MOVE_TICKS, RELAY_REST_TICKS,
+    RELAY_SLOW_ENTRIES, RELAY_STEP_ENTRIES, RELAY_TRAIL_TICKS, SETTLE_TICKS,
 };
 use crate::charter::order::Incarnation;
 use crate::context::Context;
@@ -57,16 +57,33 @@ impl Leader {
         };
         let mut streaming: Streaming = raft.prs().iter().filter_map(streams).collect();
         // The leader may be its own site's relay, and is always in step with the best of its neighbours.
-        let neighbours = streaming.iter().filter(|(one, _)| cx.is_in_this_site(one.seat()));
-        streaming.extend(neighbours.map(|(_, matched)| *matched).max().map(|best| (cx.me, best)));
+        let neighbours = streaming
+            .iter()
+            .filter(|(one, _)| cx.is_in_this_site(one.seat()));
+        streaming.extend(
+            neighbours
+                .map(|(_, matched)| *matched)
+                .max()
+                .map(|best| (cx.me, best)),
+        );
         // A box that is about to stop announces itself, and one that leads has work enough.
         let unsettled = |seat| {
-            if seat == cx.me.seat() { cx.leaving } else { joiners.recent(cx, seat, SETTLE_TICKS).is_some() }
+            if seat == cx.me.seat() {
+                cx.leaving
+            } else {
+                joiners.recent(cx, seat, SETTLE_TICKS).is_some()
+            }
         };
         let rank = |seat| (unsettled(seat), self.favourites.contains(&seat), seat);
-        for one in node.routes.choose(cx, &streaming, raft.raft_log.committed, rank) {
+        for one in node
+            .routes
+            .choose(cx, &streaming, raft.raft_log.committed, rank)
+        {
             // Sending again what it has not acknowledged spares it a gap, and the round trip of reporting one.
-            if let Some(progress) = raft.mut_prs().get_mut(one.raft_id()).filter(|_| one != cx.me)
+            if let Some(progress) = raft
+                .mut_prs()
+                .get_mut(one.raft_id())
+                .filter(|_| one != cx.me)
                 && progress.state == ProgressState::Replicate
             {
                 progress.become_replicate();
@@ -90,25 +107,39 @@ impl Routes {
         self.resting_until.retain(|_, until| cx.now < *until);
         let mut left = Vec::new();
         for site in 0..=cx.charter.seats.last().map_or(0, |seat| seat.site) {
-            let here = || streaming.iter().filter(|(one, _)| cx.charter.site_of(one.seat()) == Some(site));
-            let best =
-                here().map(|(_, at)| *at).fold(committed.saturating_sub(RELAY_BEGIN_ENTRIES), u64::max);
-            let fit = here().filter(|(one, at)| self.is_in_step(**one, **at, best)).map(|(one, _)| *one);
+            let here = || {
+                streaming
+                    .iter()
+                    .filter(|(one, _)| cx.charter.site_of(one.seat()) == Some(site))
+            };
+            let best = here()
+                .map(|(_, at)| *at)
+                .fold(committed.saturating_sub(RELAY_BEGIN_ENTRIES), u64::max);
+            let fit = here()
+                .filter(|(one, at)| self.is_in_step(**one, **at, best))
+                .map(|(one, _)| *one);
             let first = fit.min_by_key(|one| rank(one.seat()));
             let route = match self.by_site.remove(&site) {
-                Some(route) if first.is_some_and(|first| rank(first.seat()) < rank(route.relay.seat())) => {
+                Some(route)
+                    if first.is_some_and(|first| rank(first.seat()) < rank(route.relay.seat())) =>
+                {
                     let until = cx.now + cx.ticks(RELAY_MOVE_TICKS);
-                    self.resting_until.extend(route.members.keys().map(|one| (*one, until)));
+                    self.resting_until
+                        .extend(route.members.keys().map(|one| (*one, until)));
                     left.extend(route.members.into_keys());
                     None
                 }
                 Some(mut route) => {
-                    let relayed = self.drop_the_troubled(cx, &mut route, streaming, committed, &mut left);
+                    let relayed =
+                        self.drop_the_troubled(cx, &mut route, streaming, committed, &mut left);
                     let belongs = |(one, at): &(&Incarnation, &u64)| {
                         route.members.contains_key(one)
                             || relayed.is_some_and(|with| self.is_in_step(**one, **at, with))
                     };
-                    route.members = here().filter(belongs).map(|(one, at)| (*one, *at)).collect();
+                    route.members = here()
+                        .filter(belongs)
+                        .map(|(one, at)| (*one, *at))
+                        .collect();
                     relayed.map(|_| route)
                 }
                 None => first.map(|relay| Route {
@@ -136,15 +167,27 @@ impl Routes {
             self.resting_until.insert(one, cx.now + cx.ticks(ticks));
             left.push(one);
         };
-        let relayed = streaming.get(&route.relay).copied().filter(|at| at + RELAY_SLOW_ENTRIES >= committed);
+        let relayed = streaming
+            .get(&route.relay)
+            .copied()
+            .filter(|at| at + RELAY_SLOW_ENTRIES >= committed);
         let troubled = |one: &_, _: &mut _| relayed.is_none() || !streaming.contains_key(one);
         for (one, at) in route.members.extract_if(.., troubled) {
             let alone = relayed.is_some_and(|relayed| at + RELAY_STEP_ENTRIES < relayed);
-            rest(one, if alone { RELAY_LONG_REST_TICKS } else { RELAY_REST_TICKS });
+            rest(
+                one,
+                if alone {
+                    RELAY_LONG_REST_TICKS
+                } else {
+                    RELAY_REST_TICKS
+                },
+            );
         }
         let relayed = relayed?;
         if !cx.within(RELAY_TRAIL_TICKS, route.checked.1) {
-            let trailing = route.members.extract_if(.., |one, _| streaming[one] < route.checked.0);
+            let trailing = route
+                .members
+                .extract_if(.., |one, _| streaming[one] < route.checked.0);
             trailing.for_each(|(one, _)| rest(one, RELAY_LONG_REST_TICKS));
             route.checked = (relayed, cx.now);
         }
@@ -163,22 +206,43 @@ impl Routes {
         followers: &ProgressTracker,
         messages: &mut Vec<Message>,
     ) -> Vec<Relayed> {
-        let content =
-            |message: &Message| (message.term, message.index, message.entries.len(), message.commit);
+        let content = |message: &Message| {
+            (
+                message.term,
+                message.index,
+                message.entries.len(),
+                message.commit,
+            )
+        };
         let mut gathered: Vec<Relayed> = Vec::new();
         for message in std::mem::take(messages) {
             let to = Incarnation::of_raft_id(message.to);
-            let streams = followers.get(message.to).is_some_and(|at| at.state == ProgressState::Replicate);
-            let route = cx.charter.site_of(to.seat()).and_then(|site| self.by_site.get_mut(&site));
-            match (route.filter(|route| streams && route.members.contains_key(&to)), message.msg_type) {
+            let streams = followers
+                .get(message.to)
+                .is_some_and(|at| at.state == ProgressState::Replicate);
+            let route = cx
+                .charter
+                .site_of(to.seat())
+                .and_then(|site| self.by_site.get_mut(&site));
+            match (
+                route.filter(|route| streams && route.members.contains_key(&to)),
+                message.msg_type,
+            ) {
                 (Some(route), MessageType::MsgHeartbeat) if cx.within(1, route.last_append) => {}
                 (Some(route), MessageType::MsgAppend) => {
                     route.last_append = cx.now;
-                    match gathered.iter_mut().rfind(|earlier| earlier.relay == route.relay) {
+                    match gathered
+                        .iter_mut()
+                        .rfind(|earlier| earlier.relay == route.relay)
+                    {
                         Some(earlier) if content(&earlier.message) == content(&message) => {
                             earlier.to.push(to)
                         }
-                        _ => gathered.push(Relayed { relay: route.relay, message, to: vec![to] }),
+                        _ => gathered.push(Relayed {
+                            relay: route.relay,
+                            message,
+                            to: vec![to],
+                        }),
                     }
                 }
                 _ => messages.push(message),

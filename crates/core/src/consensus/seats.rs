@@ -37,7 +37,11 @@ impl SeatChange {
         let mut change = ConfChangeV2::default();
         for (change_type, incarnations) in lists {
             for node_id in incarnations.iter().map(|incarnation| incarnation.raft_id()) {
-                change.changes.push(ConfChangeSingle { change_type, node_id, ..ConfChangeSingle::default() });
+                change.changes.push(ConfChangeSingle {
+                    change_type,
+                    node_id,
+                    ..ConfChangeSingle::default()
+                });
                 change.transition = ConfChangeTransition::Explicit;
             }
         }
@@ -59,22 +63,35 @@ impl Joiners {
     }
 
     pub(super) fn recent(&self, cx: &Context, seat: Seat, ticks: u32) -> Option<&Join> {
-        self.0.get(&seat).filter(|(_, at)| cx.within(ticks, *at)).map(|(join, _)| join)
+        self.0
+            .get(&seat)
+            .filter(|(_, at)| cx.within(ticks, *at))
+            .map(|(join, _)| join)
     }
 }
 
 impl Leader {
     /// Proposes the next step for every box that has asked for its seat.
-    pub fn seat_newcomers(&self, cx: &mut Context, node: &mut Node, joiners: &Joiners, in_force: &InForce) {
+    pub fn seat_newcomers(
+        &self,
+        cx: &mut Context,
+        node: &mut Node,
+        joiners: &Joiners,
+        in_force: &InForce,
+    ) {
         if node.raw.raft.has_pending_conf() || !node.is_current() {
             return;
         }
         let mut change = SeatChange::default();
         if node.memory().seats.voters_outgoing.is_empty() {
-            let joins = cx.charter.all_seats().filter_map(|seat| joiners.recent(cx, seat, JOIN_MEMORY_TICKS));
+            let joins = cx
+                .charter
+                .all_seats()
+                .filter_map(|seat| joiners.recent(cx, seat, JOIN_MEMORY_TICKS));
             // A seat goes only to the chip that this log's own amendments give it to.
-            let rightful =
-                |join: &&Join| join.incarnation.tenure() == in_force.tenure(join.incarnation.seat());
+            let rightful = |join: &&Join| {
+                join.incarnation.tenure() == in_force.tenure(join.incarnation.seat())
+            };
             for join in joins.filter(rightful).filter(|join| join.era <= node.era) {
                 self.plan(cx, node, join, &mut change);
             }
@@ -88,12 +105,20 @@ impl Leader {
             });
         }
         // If Raft drops it, the next tick plans afresh.
-        let _ = node.raw.propose_conf_change(encode(&change), change.to_raft());
+        let _ = node
+            .raw
+            .propose_conf_change(encode(&change), change.to_raft());
     }
 
     fn plan(&self, cx: &Context, node: &Node, join: &Join, change: &mut SeatChange) {
-        let (newcomer, seat, seats) = (join.incarnation, join.incarnation.seat(), &node.memory().seats);
-        let Some(voter) = holder(&seats.voters, seat).filter(|voter| *voter != newcomer) else { return };
+        let (newcomer, seat, seats) = (
+            join.incarnation,
+            join.incarnation.seat(),
+            &node.memory().seats,
+        );
+        let Some(voter) = holder(&seats.voters, seat).filter(|voter| *voter != newcomer) else {
+            return;
+        };
         let silent = |one: Incarnation| self.heard.touch(cx, one.raft_id()) > Touch::Late;
         match holder(&seats.learners, seat) {
             Some(learner) if learner == newcomer => {
@@ -113,7 +138,9 @@ impl Leader {
 
 /// The one of these Raft ids that belongs to a seat.
 pub(super) fn holder(ids: &[u64], seat: Seat) -> Option<Incarnation> {
-    ids.iter().map(|id| Incarnation::of_raft_id(*id)).find(|one| one.seat() == seat)
+    ids.iter()
+        .map(|id| Incarnation::of_raft_id(*id))
+        .find(|one| one.seat() == seat)
 }
 
 /// Each log has a home site, so that no site leads them all.
@@ -122,7 +149,10 @@ pub(super) fn home(charter: &Charter, log: usize) -> u8 {
 }
 
 fn sites(charter: &Charter) -> usize {
-    charter.seats.last().map_or(1, |seat| usize::from(seat.site) + 1)
+    charter
+        .seats
+        .last()
+        .map_or(1, |seat| usize::from(seat.site) + 1)
 }
 
 /// The order in which boxes would rather lead a log. It starts at the log's home and takes the sites in
@@ -134,7 +164,10 @@ pub(super) fn succession(charter: &Charter, log: usize) -> Vec<Seat> {
         let first = charter.seats.partition_point(|other| other.site < site);
         let size = charter.seats.partition_point(|other| other.site <= site) - first;
         let turn = (usize::from(seat) - first + size - log % size) % size;
-        (turn, (usize::from(site) + sites(charter) - usize::from(home(charter, log))) % sites(charter))
+        (
+            turn,
+            (usize::from(site) + sites(charter) - usize::from(home(charter, log))) % sites(charter),
+        )
     });
     seats
 }

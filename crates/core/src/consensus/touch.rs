@@ -7,7 +7,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::node::Node;
-use crate::base::tuning::{CLOSE_TICKS, ELECTION_TICKS, HICCUP_TICKS, INTERRUPTED_TICKS, OUT_TICKS};
+use crate::base::tuning::{
+    CLOSE_TICKS, ELECTION_TICKS, HICCUP_TICKS, INTERRUPTED_TICKS, OUT_TICKS,
+};
 use crate::context::Context;
 
 /// Best first.
@@ -39,7 +41,9 @@ impl Touch {
     }
 
     pub(super) fn after(cx: &Context, silence: Duration) -> Self {
-        let mut allowing = Self::SILENCES.into_iter().filter(|(_, ticks)| silence <= cx.ticks(*ticks));
+        let mut allowing = Self::SILENCES
+            .into_iter()
+            .filter(|(_, ticks)| silence <= cx.ticks(*ticks));
         allowing.next().map_or(Self::Gone, |(touch, _)| touch)
     }
 }
@@ -52,7 +56,10 @@ pub(super) struct Heard {
 
 impl Heard {
     pub fn new(elected: Duration) -> Self {
-        Self { elected, last: BTreeMap::new() }
+        Self {
+            elected,
+            last: BTreeMap::new(),
+        }
     }
 
     pub fn note(&mut self, cx: &Context, id: u64) {
@@ -60,12 +67,15 @@ impl Heard {
     }
 
     pub fn forget_the_removed(&mut self, node: &Node) {
-        self.last.retain(|id, _| node.raw.raft.prs().get(*id).is_some());
+        self.last
+            .retain(|id, _| node.raw.raft.prs().get(*id).is_some());
     }
 
     /// It has answered this leader, and lately.
     pub fn is_close(&self, cx: &Context, id: u64) -> bool {
-        self.last.get(&id).is_some_and(|at| Touch::since(cx, *at) == Touch::Close)
+        self.last
+            .get(&id)
+            .is_some_and(|at| Touch::since(cx, *at) == Touch::Close)
     }
 
     pub fn touch(&self, cx: &Context, id: u64) -> Touch {
@@ -87,7 +97,10 @@ impl Heard {
             return;
         }
         for (id, follower) in node.raw.raft.mut_prs().iter_mut() {
-            follower.recent_active |= self.last.get(id).is_some_and(|at| cx.within(HICCUP_TICKS, *at));
+            follower.recent_active |= self
+                .last
+                .get(id)
+                .is_some_and(|at| cx.within(HICCUP_TICKS, *at));
         }
     }
 
@@ -98,7 +111,13 @@ impl Heard {
 
     /// When each was last heard, earliest first.
     fn voters(&self, cx: &Context, node: &Node) -> Vec<Duration> {
-        let heard = |&id: &u64| if id == cx.me.raft_id() { cx.now } else { self.at(id) };
+        let heard = |&id: &u64| {
+            if id == cx.me.raft_id() {
+                cx.now
+            } else {
+                self.at(id)
+            }
+        };
         let mut times: Vec<_> = node.memory().seats.voters.iter().map(heard).collect();
         times.sort_unstable();
         times

@@ -30,20 +30,35 @@ impl Context {
     /// Each site follows its first box, and that box follows the fleet's first.
     pub fn keep_the_beat(&mut self) {
         let earlier = || self.linked.range(..self.me.seat()).copied();
-        let source = earlier().find(|seat| self.is_in_this_site(*seat)).or(earlier().next());
+        let source = earlier()
+            .find(|seat| self.is_in_this_site(*seat))
+            .or(earlier().next());
         if let Some(source) = source.filter(|_| self.now >= self.beat.next_ask) {
             self.beat.next_ask = self.now + self.ticks(PHASE_READING_TICKS);
-            self.send(source, &Frame::AskPhase { asked_us: micros(self.now) });
+            self.send(
+                source,
+                &Frame::AskPhase {
+                    asked_us: micros(self.now),
+                },
+            );
         }
     }
 
     pub fn tell_phase(&mut self, to: Seat, asked_us: u64) {
-        self.send(to, &Frame::Phase { asked_us, phase_us: self.phase_us(self.now) });
+        self.send(
+            to,
+            &Frame::Phase {
+                asked_us,
+                phase_us: self.phase_us(self.now),
+            },
+        );
     }
 
     /// The quickest round trip has queued least, so its two halves are the most alike.
     pub fn learn_phase(&mut self, from: Seat, asked_us: u64, phase_us: u64) {
-        let Some(round_trip) = self.now.checked_sub(Duration::from_micros(asked_us)) else { return };
+        let Some(round_trip) = self.now.checked_sub(Duration::from_micros(asked_us)) else {
+            return;
+        };
         match &mut self.beat.source {
             Some((source, best)) if *source == from && round_trip > *best => *best += PHASE_AGING,
             _ => {

@@ -15,7 +15,10 @@ pub enum Effect {
     /// Frames may be lost, repeated or reordered.
     Send { to: Seat, frame: Bytes },
     /// Each request gets exactly one, within `tuning::OUTCOME_TICKS`.
-    Outcome { request_id: RequestId, outcome: Outcome },
+    Outcome {
+        request_id: RequestId,
+        outcome: Outcome,
+    },
     /// Run it with `Journal::run`. Only one is under way at a time.
     Journal(JournalJob),
     /// Run these with `Store::run`, in order. The core bounds how many wait.

@@ -101,17 +101,27 @@ impl Context {
 
     pub fn send(&mut self, to: Seat, frame: &Frame) {
         if self.linked.contains(&to) {
-            self.effects.push(Effect::Send { to, frame: frame.encode() });
+            self.effects.push(Effect::Send {
+                to,
+                frame: frame.encode(),
+            });
         }
     }
 
     pub fn broadcast(&mut self, frame: &Frame) {
         let frame = frame.encode();
-        self.effects.extend(self.linked.iter().map(|&to| Effect::Send { to, frame: frame.clone() }));
+        self.effects
+            .extend(self.linked.iter().map(|&to| Effect::Send {
+                to,
+                frame: frame.clone(),
+            }));
     }
 
     pub fn answer(&mut self, request_id: RequestId, outcome: Outcome) {
-        self.effects.push(Effect::Outcome { request_id, outcome });
+        self.effects.push(Effect::Outcome {
+            request_id,
+            outcome,
+        });
     }
 
     pub fn store(&mut self, log: usize, task: Task) {

@@ -43,7 +43,10 @@ impl Relay {
     pub fn new(charter: &Charter, me: Seat, beat: Duration) -> Self {
         Self {
             me,
-            site: charter.all_seats().filter(|seat| charter.site_of(*seat) == charter.site_of(me)).collect(),
+            site: charter
+                .all_seats()
+                .filter(|seat| charter.site_of(*seat) == charter.site_of(me))
+                .collect(),
             beat,
             appends: BTreeMap::new(),
             arrived: [None; LOGS],
@@ -57,7 +60,10 @@ impl Relay {
     pub fn hold_append(&mut self, now: Duration, log: u8, frame: &RaftFrame, to: &[Incarnation]) {
         for &to in to.iter().filter(|one| self.site.contains(&one.seat())) {
             let (_, parcels) = self.appends.entry(to.seat()).or_insert((now, Vec::new()));
-            parcels.push(Parcel { log, frame: frame.readdressed(to) });
+            parcels.push(Parcel {
+                log,
+                frame: frame.readdressed(to),
+            });
         }
         // The log that is led here has time to spare, and rides along with the next round.
         if !self.site.contains(&frame.from.seat()) {
@@ -76,15 +82,32 @@ impl Relay {
     }
 
     fn release_appends(&mut self, now: Duration) -> Bundles {
-        let overdue = self.appends.iter().filter(|(_, (since, _))| now >= *since + self.longest_hold());
+        let overdue = self
+            .appends
+            .iter()
+            .filter(|(_, (since, _))| now >= *since + self.longest_hold());
         let mut fed: BTreeSet<Seat> = overdue.map(|(seat, _)| *seat).collect();
-        if self.round_due.is_some_and(|due| now >= due || !self.expects_more(now, due)) {
-            let mut neighbours: Vec<_> = self.appends.keys().filter(|seat| **seat != self.me).collect();
+        if self
+            .round_due
+            .is_some_and(|due| now >= due || !self.expects_more(now, due))
+        {
+            let mut neighbours: Vec<_> = self
+                .appends
+                .keys()
+                .filter(|seat| **seat != self.me)
+                .collect();
             neighbours.sort_by_key(|seat| self.appends[seat].0);
-            fed.extend(neighbours.into_iter().take(self.site.len() / 2).chain([&self.me]));
+            fed.extend(
+                neighbours
+                    .into_iter()
+                    .take(self.site.len() / 2)
+                    .chain([&self.me]),
+            );
             (self.round_due, self.awaited) = (None, fed.clone());
         }
-        let held = fed.into_iter().filter_map(|seat| Some((seat, self.appends.remove(&seat)?.1)));
+        let held = fed
+            .into_iter()
+            .filter_map(|seat| Some((seat, self.appends.remove(&seat)?.1)));
         held.flat_map(within_frames).collect()
     }
 
@@ -93,15 +116,27 @@ impl Relay {
             return Vec::new();
         }
         // A box that has stopped being a relay must not wait for ever for those whom it fed last.
-        if self.arrived.iter().flatten().all(|at| now > *at + self.longest_hold()) {
+        if self
+            .arrived
+            .iter()
+            .flatten()
+            .all(|at| now > *at + self.longest_hold())
+        {
             self.awaited.clear();
         }
-        std::mem::take(&mut self.acknowledgements).into_iter().flat_map(within_frames).collect()
+        std::mem::take(&mut self.acknowledgements)
+            .into_iter()
+            .flat_map(within_frames)
+            .collect()
     }
 
     pub fn wake_at(&self) -> Option<Duration> {
-        let overdue = self.appends.values().map(|(since, _)| *since + self.longest_hold());
-        let acknowledgements = (!self.acknowledgements.is_empty()).then_some(self.acknowledgements_due);
+        let overdue = self
+            .appends
+            .values()
+            .map(|(since, _)| *since + self.longest_hold());
+        let acknowledgements =
+            (!self.acknowledgements.is_empty()).then_some(self.acknowledgements_due);
         overdue.chain(self.round_due).chain(acknowledgements).min()
     }
 
@@ -148,7 +183,8 @@ impl Context {
             neighbour && frame.from.seat() == from && frame.to.seat() != me
         };
         for parcel in parcels.extract_if(.., onward) {
-            self.relay.hold_acknowledgement(self.now, parcel.frame.to.seat(), parcel);
+            self.relay
+                .hold_acknowledgement(self.now, parcel.frame.to.seat(), parcel);
         }
         parcels
     }
@@ -157,7 +193,11 @@ impl Context {
     pub fn feed_site(&mut self) -> Vec<Parcel> {
         let mut own = Vec::new();
         for (to, parcels) in self.relay.release_appends(self.now) {
-            if to == self.me.seat() { own.extend(parcels) } else { self.send(to, &Frame::Bundle(parcels)) }
+            if to == self.me.seat() {
+                own.extend(parcels)
+            } else {
+                self.send(to, &Frame::Bundle(parcels))
+            }
         }
         own
     }

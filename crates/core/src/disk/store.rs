@@ -86,7 +86,11 @@ pub struct Store<D> {
 
 impl<D: Disk> Store<D> {
     pub fn new(disk: D, keys: Arc<Keys>) -> Self {
-        Self { disk, keys, failed: false }
+        Self {
+            disk,
+            keys,
+            failed: false,
+        }
     }
 
     pub fn run(&mut self, StoreJob { log, task }: StoreJob) -> StoreDone {
@@ -94,43 +98,83 @@ impl<D: Disk> Store<D> {
             _ if self.failed => Err(io::Error::other("an earlier write failed")),
             Task::Put(puts) => self.put(log, &puts).map(|()| Done::Put),
             Task::Flush(pieces) => self.flush(log, &pieces).map(|()| Done::Flushed),
-            Task::ReadRecords { asker, wanted, mut reply } => {
-                let slots = wanted.iter().map(|locator| locator.slot).zip(self.read_records(log, &wanted));
-                reply.found = slots.filter(|(_, sealed)| *sealed != Sealed::ERASED).collect();
-                Ok(Done::Read { asker, reply: LogFrame::Records(reply) })
+            Task::ReadRecords {
+                asker,
+                wanted,
+                mut reply,
+            } => {
+                let slots = wanted
+                    .iter()
+                    .map(|locator| locator.slot)
+                    .zip(self.read_records(log, &wanted));
+                reply.found = slots
+                    .filter(|(_, sealed)| *sealed != Sealed::ERASED)
+                    .collect();
+                Ok(Done::Read {
+                    asker,
+                    reply: LogFrame::Records(reply),
+                })
             }
             Task::ReadBlocks { asker, offset } => {
                 let bytes = self.read_blocks(log, offset).into();
-                Ok(Done::Read { asker, reply: LogFrame::Blocks { offset, bytes } })
+                Ok(Done::Read {
+                    asker,
+                    reply: LogFrame::Blocks { offset, bytes },
+                })
             }
-            Task::ReadRange { asker, first, slots } => {
-                let bytes = self.disk.read(RECORD_FILES[log], slot_offset(first), slots * Locator::LEN);
-                let reply = LogFrame::Range { first, bytes: bytes.unwrap_or_default().into() };
+            Task::ReadRange {
+                asker,
+                first,
+                slots,
+            } => {
+                let bytes =
+                    self.disk
+                        .read(RECORD_FILES[log], slot_offset(first), slots * Locator::LEN);
+                let reply = LogFrame::Range {
+                    first,
+                    bytes: bytes.unwrap_or_default().into(),
+                };
                 Ok(Done::Read { asker, reply })
             }
             Task::FindMissing(wanted) => Ok(Done::FoundMissing(self.find_missing(log, &wanted))),
-            Task::PutRange { wanted, first, bytes } => {
-                self.put_range(log, wanted, first, &bytes).map(Done::PutRange)
+            Task::PutRange {
+                wanted,
+                first,
+                bytes,
+            } => self
+                .put_range(log, wanted, first, &bytes)
+                .map(Done::PutRange),
+            Task::CheckRecords(locators) => {
+                self.check_records(log, &locators).map(Done::DamagedRecords)
             }
-            Task::CheckRecords(locators) => self.check_records(log, &locators).map(Done::DamagedRecords),
-            Task::CheckBlocks(from) => {
-                Ok(Done::CheckedBlocks(from.verify(&self.keys, log, &self.read_blocks(log, from.offset))))
-            }
+            Task::CheckBlocks(from) => Ok(Done::CheckedBlocks(from.verify(
+                &self.keys,
+                log,
+                &self.read_blocks(log, from.offset),
+            ))),
         };
         self.failed = result.is_err();
         StoreDone { log, result }
     }
 
     fn put(&mut self, log: usize, puts: &[Put]) -> io::Result<()> {
-        puts.chunk_by(|(a, _), (b, _)| a + 1 == *b).try_for_each(|run| {
-            let bytes: Vec<_> = run.iter().map(|(_, sealed)| sealed.0).collect();
-            self.disk.write(RECORD_FILES[log], slot_offset(run[0].0), bytes.as_flattened())
-        })
+        puts.chunk_by(|(a, _), (b, _)| a + 1 == *b)
+            .try_for_each(|run| {
+                let bytes: Vec<_> = run.iter().map(|(_, sealed)| sealed.0).collect();
+                self.disk.write(
+                    RECORD_FILES[log],
+                    slot_offset(run[0].0),
+                    bytes.as_flattened(),
+                )
+            })
     }
 
     fn flush(&mut self, log: usize, pieces: &[Piece]) -> io::Result<()> {
         self.disk.sync(RECORD_FILES[log])?;
-        pieces.iter().try_for_each(|piece| self.disk.write(LEDGER_FILES[log], piece.offset, &piece.bytes))?;
+        pieces.iter().try_for_each(|piece| {
+            self.disk
+                .write(LEDGER_FILES[log], piece.offset, &piece.bytes)
+        })?;
         self.disk.sync(LEDGER_FILES[log])
     }
 
@@ -138,21 +182,34 @@ impl<D: Disk> Store<D> {
     fn read_records(&self, log: usize, locators: &[Locator]) -> Vec<Sealed> {
         let mut records = Vec::with_capacity(locators.len());
         for run in locators.chunk_by(|a, b| a.slot.checked_add(1) == Some(b.slot)) {
-            let bytes = self.disk.read(RECORD_FILES[log], run[0].offset(), run.len() * Locator::LEN);
-            let slots = bytes.as_deref().unwrap_or_default().chunks(Locator::LEN).map(Sealed::from_slice);
-            records.extend(slots.chain(std::iter::repeat(Sealed::ERASED)).take(run.len()));
+            let bytes =
+                self.disk
+                    .read(RECORD_FILES[log], run[0].offset(), run.len() * Locator::LEN);
+            let slots = bytes
+                .as_deref()
+                .unwrap_or_default()
+                .chunks(Locator::LEN)
+                .map(Sealed::from_slice);
+            records.extend(
+                slots
+                    .chain(std::iter::repeat(Sealed::ERASED))
+                    .take(run.len()),
+            );
         }
         records
     }
 
     fn read_blocks(&self, log: usize, offset: u64) -> Vec<u8> {
-        self.disk.read(LEDGER_FILES[log], offset, CHUNK).unwrap_or_default()
+        self.disk
+            .read(LEDGER_FILES[log], offset, CHUNK)
+            .unwrap_or_default()
     }
 
     fn find_missing(&self, log: usize, wanted: &[Locator]) -> Vec<Locator> {
         let found = wanted.iter().zip(self.read_records(log, wanted));
-        let missing =
-            found.filter(|(at, sealed)| *sealed == Sealed::ERASED || at.open(&self.keys, sealed).is_none());
+        let missing = found.filter(|(at, sealed)| {
+            *sealed == Sealed::ERASED || at.open(&self.keys, sealed).is_none()
+        });
         missing.map(|(at, _)| *at).collect()
     }
 
@@ -165,7 +222,10 @@ impl<D: Disk> Store<D> {
     ) -> io::Result<Vec<Locator>> {
         let mut puts = Vec::with_capacity(wanted.len());
         wanted.retain(|at| {
-            let sealed = bytes.chunks(Locator::LEN).nth((at.slot - first) as usize).map(Sealed::from_slice);
+            let sealed = bytes
+                .chunks(Locator::LEN)
+                .nth((at.slot - first) as usize)
+                .map(Sealed::from_slice);
             let sound = sealed.filter(|sealed| at.open(&self.keys, sealed).is_some());
             puts.extend(sound.map(|sealed| (at.slot, sealed)));
             sound.is_none()
@@ -178,7 +238,12 @@ impl<D: Disk> Store<D> {
         let mut damaged = Vec::new();
         for (locator, sealed) in locators.iter().zip(self.read_records(log, locators)) {
             if locator.version != NO_VERSION {
-                damaged.extend(locator.open(&self.keys, &sealed).is_none().then_some(*locator));
+                damaged.extend(
+                    locator
+                        .open(&self.keys, &sealed)
+                        .is_none()
+                        .then_some(*locator),
+                );
             } else if sealed != Sealed::ERASED {
                 self.put(log, &[(locator.slot, Sealed::ERASED)])?;
             }

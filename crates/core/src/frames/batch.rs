@@ -55,10 +55,27 @@ mod tests {
 
     #[test]
     fn the_largest_command_and_a_usage_are_no_larger_than_the_tuning_assumes() {
-        let (of, secret) =
-            (Milestone { account: AccountHash::unused(0), version: Version::MAX }, ResetSecret::new([1; _]));
-        let change = Change::reset(of, TryId([0; _]), (&secret.check(), &secret), Sealed::ERASED.into());
+        let (of, secret) = (
+            Milestone {
+                account: AccountHash::unused(0),
+                version: Version::MAX,
+            },
+            ResetSecret::new([1; _]),
+        );
+        let change = Change::reset(
+            of,
+            TryId([0; _]),
+            (&secret.check(), &secret),
+            Sealed::ERASED.into(),
+        );
         assert!(encode(&Command::Change(change.unwrap())).len() <= COMMAND_BYTES);
-        assert_eq!(encode(&Usage::Token { name: [255; _], call: 255 }).len(), 7);
+        assert_eq!(
+            encode(&Usage::Token {
+                name: [255; _],
+                call: 255
+            })
+            .len(),
+            7
+        );
     }
 }

@@ -109,7 +109,11 @@ impl Frame {
         match postcard::from_bytes(bytes).ok()? {
             Self::Log(log, _) | Self::Relay { log, .. } if usize::from(log) >= LOGS => None,
             Self::Relay { to, .. } if to.len() > 512 => None,
-            Self::Bundle(parcels) if parcels.iter().any(|parcel| usize::from(parcel.log) >= LOGS) => None,
+            Self::Bundle(parcels)
+                if parcels.iter().any(|parcel| usize::from(parcel.log) >= LOGS) =>
+            {
+                None
+            }
             frame => Some(frame),
         }
     }

@@ -50,7 +50,10 @@ impl Snapshot {
         let distinct = |voters: &[u64]| {
             // Raft takes the id 0 for nobody.
             let mut seen = BTreeSet::from([0]);
-            voters.iter().chain(&self.learners).all(|id| seen.insert(*id))
+            voters
+                .iter()
+                .chain(&self.learners)
+                .all(|id| seen.insert(*id))
         };
         let Position { term, index } = self.checkpoint.at;
         let has_place = term != 0 && (1..1 << 63).contains(&index);
@@ -80,25 +83,34 @@ impl RaftFrame {
 
     /// At least the length of its encoding, if it is an append or an acknowledgement.
     pub fn weight(&self) -> usize {
-        let Kind::Append(entries) = &self.kind else { return 2 * size_of::<Self>() };
-        let weight = |Entry { payload: Payload::Batches(bytes) | Payload::Seats(bytes), .. }: &Entry| {
-            size_of::<Entry>() + bytes.len()
+        let Kind::Append(entries) = &self.kind else {
+            return 2 * size_of::<Self>();
         };
+        let weight = |Entry {
+                          payload: Payload::Batches(bytes) | Payload::Seats(bytes),
+                          ..
+                      }: &Entry| { size_of::<Entry>() + bytes.len() };
         2 * size_of::<Self>() + entries.iter().map(weight).sum::<usize>()
     }
 
     /// Takes the leader's commit out of an append that reaches it, if the append names that entry's term.
     pub fn take_commit(&mut self) -> Option<Position> {
-        let Kind::Append(entries) = &self.kind else { return None };
+        let Kind::Append(entries) = &self.kind else {
+            return None;
+        };
         let end = entries.last().map_or(self.at, |last| last.at);
-        (self.commit.term != 0 && self.commit.index <= end.index).then(|| std::mem::take(&mut self.commit))
+        (self.commit.term != 0 && self.commit.index <= end.index)
+            .then(|| std::mem::take(&mut self.commit))
     }
 
     /// Makes an append begin later, as its leader might have. Raft ignores all of one that begins before the commit.
     pub fn skip_through(&mut self, committed: u64) {
         if let Kind::Append(entries) = &mut self.kind {
             let known = entries.partition_point(|entry| entry.at.index <= committed);
-            self.at = entries.drain(..known).next_back().map_or(self.at, |last| last.at);
+            self.at = entries
+                .drain(..known)
+                .next_back()
+                .map_or(self.at, |last| last.at);
         }
     }
 
@@ -113,7 +125,8 @@ impl RaftFrame {
             let next_index = last.index.checked_add(1) == Some(next.at.index);
             (next_index && next.at.term >= last.term.max(1)).then_some(next.at)
         };
-        (self.at.term != 0 || self.at.index == 0) && entries.iter().try_fold(self.at, follow).is_some()
+        (self.at.term != 0 || self.at.index == 0)
+            && entries.iter().try_fold(self.at, follow).is_some()
     }
 }
 
@@ -124,15 +137,36 @@ mod tests {
 
     /// For a node in term 2 whose log ends at index 8.
     fn is_possible(term: u64, at: (u64, u64), commit: u64, kind: Kind) -> bool {
-        let (one, at) = (Incarnation::vacancy(0), Position { term: at.0, index: at.1 });
-        let commit = Position { term: 0, index: commit };
-        RaftFrame { era: 0, order: OrderId([0; _]), from: one, to: one, term, at, commit, backed: true, kind }
-            .is_possible(2, 8)
+        let (one, at) = (
+            Incarnation::vacancy(0),
+            Position {
+                term: at.0,
+                index: at.1,
+            },
+        );
+        let commit = Position {
+            term: 0,
+            index: commit,
+        };
+        RaftFrame {
+            era: 0,
+            order: OrderId([0; _]),
+            from: one,
+            to: one,
+            term,
+            at,
+            commit,
+            backed: true,
+            kind,
+        }
+        .is_possible(2, 8)
     }
 
     fn append(entries: &[(u64, u64)]) -> Kind {
-        let entry =
-            |&(term, index)| Entry { at: Position { term, index }, payload: Payload::Batches(Bytes::new()) };
+        let entry = |&(term, index)| Entry {
+            at: Position { term, index },
+            payload: Payload::Batches(Bytes::new()),
+        };
         Kind::Append(entries.iter().map(entry).collect())
     }
 
@@ -141,16 +175,41 @@ mod tests {
     }
 
     fn snapshot_at(at: Position, voters: &[u64], outgoing: &[u64], learners: &[u64]) -> bool {
-        let checkpoint = Checkpoint { at, tip: Tip::genesis() };
+        let checkpoint = Checkpoint {
+            at,
+            tip: Tip::genesis(),
+        };
         let (voters, outgoing, learners) = (voters.into(), outgoing.into(), learners.into());
-        is_possible(2, (0, 0), 0, Kind::Snapshot(Snapshot { checkpoint, voters, outgoing, learners }.into()))
+        is_possible(
+            2,
+            (0, 0),
+            0,
+            Kind::Snapshot(
+                Snapshot {
+                    checkpoint,
+                    voters,
+                    outgoing,
+                    learners,
+                }
+                .into(),
+            ),
+        )
     }
 
     #[test]
     fn no_commit_or_acknowledgement_lies_past_the_end_of_the_log() {
-        let appended = || Kind::AppendResponse { reject: false, hint: 0 };
-        assert!(is_possible(2, (0, 0), 8, Kind::Heartbeat) && is_possible(1, (0, 0), 9, Kind::Heartbeat));
-        assert!(!is_possible(2, (0, 0), 9, Kind::Heartbeat) && !is_possible(0, (0, 0), 9, Kind::Heartbeat));
+        let appended = || Kind::AppendResponse {
+            reject: false,
+            hint: 0,
+        };
+        assert!(
+            is_possible(2, (0, 0), 8, Kind::Heartbeat)
+                && is_possible(1, (0, 0), 9, Kind::Heartbeat)
+        );
+        assert!(
+            !is_possible(2, (0, 0), 9, Kind::Heartbeat)
+                && !is_possible(0, (0, 0), 9, Kind::Heartbeat)
+        );
         assert!(is_possible(2, (0, 8), 0, appended()) && !is_possible(2, (0, 9), 0, appended()));
     }
 
@@ -165,7 +224,11 @@ mod tests {
     #[test]
     fn a_snapshot_has_a_place_and_voters_and_names_nobody_twice() {
         assert!(snapshot(&[1, 2], &[1, 3], &[4]));
-        assert!(!snapshot(&[], &[1], &[2]) && !snapshot(&[1, 1], &[], &[]) && !snapshot(&[0, 1], &[], &[]));
+        assert!(
+            !snapshot(&[], &[1], &[2])
+                && !snapshot(&[1, 1], &[], &[])
+                && !snapshot(&[0, 1], &[], &[])
+        );
         assert!(!snapshot(&[1], &[2], &[2]));
         for (term, index) in [(0, 9), (1, 0)] {
             assert!(!snapshot_at(Position { term, index }, &[1], &[], &[]));

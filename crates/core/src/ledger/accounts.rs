@@ -42,11 +42,18 @@ impl Accounts {
 
     pub fn slot_of(&self, account: AccountHash) -> Option<Slot> {
         let theirs = |slot: &Slot| self.rows[*slot as usize].account == account;
-        self.index.of(account).find(spread(account), theirs).copied()
+        self.index
+            .of(account)
+            .find(spread(account), theirs)
+            .copied()
     }
 
     pub fn insert(&mut self, account: AccountHash) -> Slot {
-        let version = if self.past(account).is_some() { self.next_version(account) } else { 1 };
+        let version = if self.past(account).is_some() {
+            self.next_version(account)
+        } else {
+            1
+        };
         let row = Row { account, version };
         let slot = self.free.pop().unwrap_or(self.slots());
         match self.rows.get_mut(slot as usize) {
@@ -54,7 +61,9 @@ impl Accounts {
             None => self.rows.push(row),
         }
         let rehash = |slot: &Slot| spread(self.rows[*slot as usize].account);
-        self.index.of_mut(account).insert_unique(spread(account), slot, rehash);
+        self.index
+            .of_mut(account)
+            .insert_unique(spread(account), slot, rehash);
         slot
     }
 
@@ -66,7 +75,12 @@ impl Accounts {
 
     pub fn remove(&mut self, account: AccountHash) -> Option<Slot> {
         let theirs = |slot: &Slot| self.rows[*slot as usize].account == account;
-        let (slot, _) = self.index.of_mut(account).find_entry(spread(account), theirs).ok()?.remove();
+        let (slot, _) = self
+            .index
+            .of_mut(account)
+            .find_entry(spread(account), theirs)
+            .ok()?
+            .remove();
         self.rows[slot as usize].version = NO_VERSION;
         self.free.push(slot);
         Some(slot)
@@ -77,7 +91,14 @@ impl Accounts {
     }
 
     pub fn past_mut(&mut self, account: AccountHash) -> &mut Past {
-        self.pasts.get_or(account, Past { version: 1, unsettled: None, done: Vec::new() })
+        self.pasts.get_or(
+            account,
+            Past {
+                version: 1,
+                unsettled: None,
+                done: Vec::new(),
+            },
+        )
     }
 
     /// Gives the account's slot its next version, which is unsettled.
@@ -96,13 +117,21 @@ impl Accounts {
 
     pub fn save(&self, parts: &mut Parts<&mut impl Disk>) -> io::Result<()> {
         parts.write(&(self.rows.len(), self.free.len()))?;
-        self.rows.chunks(PART).try_for_each(|rows| parts.write(rows))?;
-        self.free.chunks(PART).try_for_each(|free| parts.write(free))?;
-        self.index.0.iter().zip(&self.pasts.0).try_for_each(|(index, pasts)| {
-            let mut slots = Vec::from_iter(index.iter().copied());
-            slots.sort_unstable();
-            parts.write(&(slots, Vec::from_iter(pasts)))
-        })
+        self.rows
+            .chunks(PART)
+            .try_for_each(|rows| parts.write(rows))?;
+        self.free
+            .chunks(PART)
+            .try_for_each(|free| parts.write(free))?;
+        self.index
+            .0
+            .iter()
+            .zip(&self.pasts.0)
+            .try_for_each(|(index, pasts)| {
+                let mut slots = Vec::from_iter(index.iter().copied());
+                slots.sort_unstable();
+                parts.write(&(slots, Vec::from_iter(pasts)))
+            })
     }
 
     /// The index is built one shard at a time, at its final size, so that the shard stays in the processor's cache.
@@ -143,7 +172,11 @@ const SHARDS: usize = 2048;
 
 impl<T> Default for Shards<T> {
     fn default() -> Self {
-        Self(std::iter::repeat_with(HashTable::new).take(SHARDS).collect())
+        Self(
+            std::iter::repeat_with(HashTable::new)
+                .take(SHARDS)
+                .collect(),
+        )
     }
 }
 
@@ -159,12 +192,17 @@ impl<T> Shards<T> {
 
 impl<T> Shards<(AccountHash, T)> {
     fn get(&self, account: AccountHash) -> Option<&T> {
-        self.of(account).find(spread(account), |entry| entry.0 == account).map(|entry| &entry.1)
+        self.of(account)
+            .find(spread(account), |entry| entry.0 == account)
+            .map(|entry| &entry.1)
     }
 
     fn get_or(&mut self, account: AccountHash, first: T) -> &mut T {
-        let entry =
-            self.of_mut(account).entry(spread(account), |entry| entry.0 == account, |entry| spread(entry.0));
+        let entry = self.of_mut(account).entry(
+            spread(account),
+            |entry| entry.0 == account,
+            |entry| spread(entry.0),
+        );
         &mut entry.or_insert((account, first)).into_mut().1
     }
 }

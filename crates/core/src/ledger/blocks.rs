@@ -11,7 +11,8 @@ use crate::base::hardware::{Disk, Position};
 use crate::base::{LOGS, encode};
 use crate::keys::{Keys, TAG};
 
-pub(crate) const LEDGER_FILES: [&str; LOGS] = ["ledger-0", "ledger-1", "ledger-2", "ledger-3", "ledger-4"];
+pub(crate) const LEDGER_FILES: [&str; LOGS] =
+    ["ledger-0", "ledger-1", "ledger-2", "ledger-3", "ledger-4"];
 
 /// How much of a ledger file is read or sent at once. It is more than any block.
 pub(crate) const CHUNK: usize = 1 << 20;
@@ -35,7 +36,12 @@ pub(crate) struct Tip {
 
 impl Tip {
     pub fn genesis() -> Self {
-        Self { head: Head::default(), tail: Vec::new(), through: Position::GENESIS.index, horizon: [0; LOGS] }
+        Self {
+            head: Head::default(),
+            tail: Vec::new(),
+            through: Position::GENESIS.index,
+            horizon: [0; LOGS],
+        }
     }
 }
 
@@ -70,8 +76,12 @@ impl Head {
     fn next(&mut self, keys: &Keys, log: u8, bytes: &mut &[u8]) -> Option<Block> {
         let (len, rest) = bytes.split_first_chunk()?;
         let (sealed, rest) = rest.split_at_checked(u32::from_le_bytes(*len) as usize)?;
-        let block =
-            postcard::from_bytes(keys.blocks.open(self.nonce(log), &self.tag, &mut sealed.to_vec())?).ok()?;
+        let block = postcard::from_bytes(keys.blocks.open(
+            self.nonce(log),
+            &self.tag,
+            &mut sealed.to_vec(),
+        )?)
+        .ok()?;
         self.pass(sealed);
         *bytes = rest;
         Some(block)
@@ -79,8 +89,11 @@ impl Head {
 
     /// Whether the block that ends at this head is in the log's ledger file.
     pub(super) fn is_on(&self, disk: &impl Disk, log: usize) -> bool {
-        let Some(tag_at) = self.offset.checked_sub(TAG as u64) else { return true };
-        disk.read(LEDGER_FILES[log], tag_at, TAG).is_ok_and(|tag| tag == self.tag)
+        let Some(tag_at) = self.offset.checked_sub(TAG as u64) else {
+            return true;
+        };
+        disk.read(LEDGER_FILES[log], tag_at, TAG)
+            .is_ok_and(|tag| tag == self.tag)
     }
 
     /// The head after all the valid blocks that `bytes` begins with.
@@ -94,7 +107,11 @@ impl Ledger {
     /// Reads what is valid of this log's ledger file. Damage is no error: the rest comes from peers.
     pub fn load(mut self, disk: &impl Disk, keys: &Keys) -> Self {
         loop {
-            let chunk = disk.read(LEDGER_FILES[usize::from(self.log)], self.tip.head.offset, CHUNK);
+            let chunk = disk.read(
+                LEDGER_FILES[usize::from(self.log)],
+                self.tip.head.offset,
+                CHUNK,
+            );
             if self.absorb_blocks(keys, chunk.as_deref().unwrap_or_default(), |_| ()) == 0 {
                 self.found_damage = !chunk.is_ok_and(|rest| rest.is_empty());
                 return self;
@@ -108,22 +125,41 @@ impl Ledger {
     }
 
     pub(crate) fn begin_entry(&mut self, index: u64) {
-        assert_eq!(index, self.tip.through + 1, "entries are applied in order, and each once");
+        assert_eq!(
+            index,
+            self.tip.through + 1,
+            "entries are applied in order, and each once"
+        );
         self.tip.through = index;
     }
 
     /// Closes a block if enough facts have gathered. A charter command closes it at once, so that a restart finds it.
     pub(crate) fn end_entry(&mut self, keys: &Keys, block_facts: u32) -> Option<Piece> {
-        let enacted = self.charter_commands.last().is_some_and(|(index, _)| *index == self.tip.through);
+        let enacted = self
+            .charter_commands
+            .last()
+            .is_some_and(|(index, _)| *index == self.tip.through);
         if self.tip.tail.len() < block_facts as usize && !enacted {
             return None;
         }
-        let Tip { head, tail, through, horizon } = &mut self.tip;
-        let mut sealed = encode(&Block { through: *through, horizon: *horizon, facts: std::mem::take(tail) });
+        let Tip {
+            head,
+            tail,
+            through,
+            horizon,
+        } = &mut self.tip;
+        let mut sealed = encode(&Block {
+            through: *through,
+            horizon: *horizon,
+            facts: std::mem::take(tail),
+        });
         sealed.extend([0; TAG]);
-        keys.blocks.seal(head.nonce(self.log), &head.tag, &mut sealed);
-        let piece =
-            Piece { offset: head.offset, bytes: [&(sealed.len() as u32).to_le_bytes(), &*sealed].concat() };
+        keys.blocks
+            .seal(head.nonce(self.log), &head.tag, &mut sealed);
+        let piece = Piece {
+            offset: head.offset,
+            bytes: [&(sealed.len() as u32).to_le_bytes(), &*sealed].concat(),
+        };
         head.pass(&sealed);
         Some(piece)
     }
@@ -158,7 +194,11 @@ impl Ledger {
     fn absorb(&mut self, facts: &[Fact], changed: impl FnMut(SlotChange)) {
         self.last_tallies.forget_through(self.tip.through);
         let known = self.tip.tail.len();
-        facts.iter().skip(known).filter_map(|fact| self.learn_unflushed(fact.clone())).for_each(changed);
+        facts
+            .iter()
+            .skip(known)
+            .filter_map(|fact| self.learn_unflushed(fact.clone()))
+            .for_each(changed);
     }
 
     pub(crate) fn digest(&self) -> u64 {

@@ -11,7 +11,10 @@ pub(crate) type Enacted = (u64, CharterCommand);
 impl Ledger {
     pub(crate) fn enact(&mut self, command: Committed<Box<CharterCommand>>) -> Ruling {
         if self.in_force.allows(&command) {
-            self.learn(Fact::Enacted(Box::new((self.through(), CharterCommand::clone(&command)))));
+            self.learn(Fact::Enacted(Box::new((
+                self.through(),
+                CharterCommand::clone(&command),
+            ))));
         }
         Ruling::Passed
     }
@@ -20,7 +23,13 @@ impl Ledger {
         &self.in_force
     }
 
-    pub(crate) fn charter_commands_through(&self, index: u64) -> impl Iterator<Item = &CharterCommand> {
-        self.charter_commands.iter().take_while(move |(at, _)| *at <= index).map(|(_, command)| command)
+    pub(crate) fn charter_commands_through(
+        &self,
+        index: u64,
+    ) -> impl Iterator<Item = &CharterCommand> {
+        self.charter_commands
+            .iter()
+            .take_while(move |(at, _)| *at <= index)
+            .map(|(_, command)| command)
     }
 }

@@ -96,13 +96,22 @@ pub(crate) enum Successor {
 
 impl Change {
     pub fn new(attempt: &Attempt, _: Matched, successor: Successor) -> Self {
-        Self { account: attempt.account, from: attempt.version, by: attempt.try_id, successor, earned: () }
+        Self {
+            account: attempt.account,
+            from: attempt.version,
+            by: attempt.try_id,
+            successor,
+            earned: (),
+        }
     }
 
     /// `check` must come from the record at version `from`. The secret has 256 bits and nothing to do with any
     /// password, so this comparison is no guess, and needs no commit before it.
     pub fn reset(
-        Milestone { account, version: from }: Milestone,
+        Milestone {
+            account,
+            version: from,
+        }: Milestone,
         by: TryId,
         (check, secret): (&ResetCheck, &ResetSecret),
         record: Box<Sealed>,

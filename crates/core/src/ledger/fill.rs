@@ -27,11 +27,19 @@ impl Ledger {
     pub(crate) fn fill_in(
         &mut self,
         keys: &Keys,
-        Account { hash, record, wrong_tries }: Account,
+        Account {
+            hash,
+            record,
+            wrong_tries,
+        }: Account,
     ) -> Option<Put> {
         let mut put = None;
         self.begin_entry(self.through() + 1);
-        let fact = if record.is_some() { Fact::Enrolled } else { Fact::Placeholder };
+        let fact = if record.is_some() {
+            Fact::Enrolled
+        } else {
+            Fact::Placeholder
+        };
         if hash.home() == usize::from(self.log)
             && let Some(SlotChange::Filled(at)) = self.learn(fact(hash))
             && let Some(body) = record.filter(|_| wrong_tries < GUESSES)

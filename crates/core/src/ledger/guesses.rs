@@ -46,7 +46,11 @@ pub(super) enum Edit {
 impl Guesses {
     pub fn for_each_log() -> [Self; LOGS] {
         let shards = Arc::new(std::array::from_fn(|_| Mutex::default()));
-        std::array::from_fn(|log| Self { log, shards: shards.clone(), unwritten: Vec::new() })
+        std::array::from_fn(|log| Self {
+            log,
+            shards: shards.clone(),
+            unwritten: Vec::new(),
+        })
     }
 
     pub fn log(&self) -> usize {
@@ -59,7 +63,10 @@ impl Guesses {
 
     /// Whether this lane has charged the try to its allowance, and not refunded it since.
     pub fn is_charged(&self, account: AccountHash, id: TryId) -> bool {
-        self.read(account).tries.iter().any(|one| one.id == id.0 && one.charged & (1 << self.log) != 0)
+        self.read(account)
+            .tries
+            .iter()
+            .any(|one| one.id == id.0 && one.charged & (1 << self.log) != 0)
     }
 
     pub fn fence(&self, account: AccountHash) -> Version {
@@ -68,8 +75,17 @@ impl Guesses {
 
     /// In the order in which they were tallied. Only the home log has any.
     pub fn tallied(&self, account: AccountHash) -> impl Iterator<Item = WrongTry> + use<> {
-        let tries = if account.home() == self.log { self.read(account).tries } else { ArrayVec::new() };
-        tries.into_iter().filter_map(|one| Some(WrongTry { id: TryId(one.id), lane: one.tallied_from? }))
+        let tries = if account.home() == self.log {
+            self.read(account).tries
+        } else {
+            ArrayVec::new()
+        };
+        tries.into_iter().filter_map(|one| {
+            Some(WrongTry {
+                id: TryId(one.id),
+                lane: one.tallied_from?,
+            })
+        })
     }
 
     /// It takes effect at the next [`Self::flush`].
@@ -81,16 +97,27 @@ impl Guesses {
     pub fn flush(&mut self) {
         // The sort is stable, so each account's edits keep their order. Each log begins at another shard.
         let first = self.log * SHARDS / LOGS;
-        self.unwritten
-            .sort_by_key(|(account, _)| ((shard_of(*account) + first) % SHARDS, account.0[0], account.0[1]));
-        for edits in self.unwritten.chunk_by(|a, b| shard_of(a.0) == shard_of(b.0)) {
+        self.unwritten.sort_by_key(|(account, _)| {
+            (
+                (shard_of(*account) + first) % SHARDS,
+                account.0[0],
+                account.0[1],
+            )
+        });
+        for edits in self
+            .unwritten
+            .chunk_by(|a, b| shard_of(a.0) == shard_of(b.0))
+        {
             let mut shard = self.shard(edits[0].0);
             for together in edits.chunks(PREFETCHED) {
                 PackedMap::prefetch(together.iter().map(|(account, _)| (&*shard, *account)));
                 for own in together.chunk_by(|a, b| a.0 == b.0) {
                     let account = own[0].0;
-                    let mut entry = shard.get(account).map_or_else(Entry::default, Entry::unpack);
-                    own.iter().for_each(|(_, edit)| entry.edit(self.log, account.home(), *edit));
+                    let mut entry = shard
+                        .get(account)
+                        .map_or_else(Entry::default, Entry::unpack);
+                    own.iter()
+                        .for_each(|(_, edit)| entry.edit(self.log, account.home(), *edit));
                     shard.set(account, &entry.pack());
                 }
             }
@@ -101,7 +128,8 @@ impl Guesses {
     /// For accounts that are about to be read. Taking a lock waits for all earlier reads, so the locks come first.
     pub fn prefetch(&self, accounts: &[AccountHash]) {
         for together in accounts.chunks(PREFETCHED) {
-            let lock = |one: &AccountHash| Some((self.shards[shard_of(*one)].try_lock().ok()?, *one));
+            let lock =
+                |one: &AccountHash| Some((self.shards[shard_of(*one)].try_lock().ok()?, *one));
             let locked: Vec<_> = together.iter().filter_map(lock).collect();
             PackedMap::prefetch(locked.iter().map(|(shard, one)| (&**shard, *one)));
         }
@@ -113,7 +141,8 @@ impl Guesses {
     }
 
     pub fn restore(&mut self, parts: &mut Parts<&impl Disk>) -> Option<()> {
-        self.fifth().try_for_each(|mut shard| PackedMap::restore(parts).map(|saved| *shard = saved))
+        self.fifth()
+            .try_for_each(|mut shard| PackedMap::restore(parts).map(|saved| *shard = saved))
     }
 
     fn fifth(&self) -> impl Iterator<Item = MutexGuard<'_, PackedMap>> {
@@ -122,17 +151,27 @@ impl Guesses {
     }
 
     fn read(&self, account: AccountHash) -> Entry {
-        assert!(self.unwritten.is_empty(), "a ledger that misses a hold could compare an eleventh guess");
-        self.shard(account).get(account).map_or_else(Entry::default, Entry::unpack)
+        assert!(
+            self.unwritten.is_empty(),
+            "a ledger that misses a hold could compare an eleventh guess"
+        );
+        self.shard(account)
+            .get(account)
+            .map_or_else(Entry::default, Entry::unpack)
     }
 
     fn shard(&self, account: AccountHash) -> MutexGuard<'_, PackedMap> {
-        self.shards[shard_of(account)].lock().expect("a panic ends the process")
+        self.shards[shard_of(account)]
+            .lock()
+            .expect("a panic ends the process")
     }
 
     #[cfg(test)]
     pub fn footprint(&self) -> usize {
-        self.shards.iter().map(|shard| shard.lock().unwrap().footprint()).sum()
+        self.shards
+            .iter()
+            .map(|shard| shard.lock().unwrap().footprint())
+            .sum()
     }
 }
 
@@ -166,13 +205,19 @@ impl Entry {
                 }
             }
             Edit::Refund(id) => {
-                self.tries.iter_mut().filter(|one| one.id == id.0).for_each(|one| one.charged &= !(1 << log));
+                self.tries
+                    .iter_mut()
+                    .filter(|one| one.id == id.0)
+                    .for_each(|one| one.charged &= !(1 << log));
             }
             Edit::Fence(version) => self.fences[log] = version,
             Edit::Tally(WrongTry { id, lane }) if log == home && usize::from(lane) < LOGS => {
                 // A lane may have added the try before earlier ones were tallied, so it moves to the end.
                 if let Some(one) = self.find_or_add(id).map(|at| self.tries.remove(at)) {
-                    self.tries.push(Try { tallied_from: Some(lane), ..one });
+                    self.tries.push(Try {
+                        tallied_from: Some(lane),
+                        ..one
+                    });
                 }
             }
             Edit::Tally(_) => {}
@@ -183,7 +228,13 @@ impl Entry {
     fn find_or_add(&mut self, TryId(id): TryId) -> Option<usize> {
         let known = self.tries.iter().position(|one| one.id == id);
         known.or_else(|| {
-            self.tries.try_push(Try { id, ..Try::default() }).is_none().then(|| self.tries.len() - 1)
+            self.tries
+                .try_push(Try {
+                    id,
+                    ..Try::default()
+                })
+                .is_none()
+                .then(|| self.tries.len() - 1)
         })
     }
 
@@ -193,7 +244,12 @@ impl Entry {
     /// | 9 for each try | its id; five bits of `charged`; three of `tallied_from`, counted from 1 |
     /// | 10, or none | the five fences, unless all are zero |
     fn pack(&self) -> ArrayVec<[u8; 256]> {
-        let number = |held: TryId| self.tries.iter().position(|one| one.id == held.0).map_or(0, |at| at + 1);
+        let number = |held: TryId| {
+            self.tries
+                .iter()
+                .position(|one| one.id == held.0)
+                .map_or(0, |at| at + 1)
+        };
         let numbers = self.holds.iter().rev().map(|held| held.map_or(0, number));
         let head = numbers.fold(self.tries.len(), |head, number| head << 4 | number);
         let mut bytes = ArrayVec::new();
@@ -220,10 +276,14 @@ impl Entry {
         };
         Self {
             holds: std::array::from_fn(|lane| {
-                number(lane).checked_sub(1).map(|at| TryId(one(&tries[at]).id))
+                number(lane)
+                    .checked_sub(1)
+                    .map(|at| TryId(one(&tries[at]).id))
             }),
             fences: std::array::from_fn(|lane| {
-                fences.get(lane).map_or(0, |fence| Version::from_le_bytes(*fence))
+                fences
+                    .get(lane)
+                    .map_or(0, |fence| Version::from_le_bytes(*fence))
             }),
             tries: tries.iter().map(one).collect(),
         }

@@ -33,7 +33,11 @@ impl LastTallies {
             std::mem::swap(newer, older);
         }
         newer.last = index;
-        let entry = newer.indexes.entry(spread(account), |entry| entry.0 == account, |entry| spread(entry.0));
+        let entry = newer.indexes.entry(
+            spread(account),
+            |entry| entry.0 == account,
+            |entry| spread(entry.0),
+        );
         entry.insert((account, index));
     }
 
@@ -44,7 +48,15 @@ impl LastTallies {
 
     /// An index at or after the account's last tally.
     pub fn at_or_after(&self, account: AccountHash) -> u64 {
-        let find = |of: &Generation| of.indexes.find(spread(account), |entry| entry.0 == account).copied();
-        self.generations.iter().find_map(find).map_or(0, |(_, index)| index).max(self.forgotten_through)
+        let find = |of: &Generation| {
+            of.indexes
+                .find(spread(account), |entry| entry.0 == account)
+                .copied()
+        };
+        self.generations
+            .iter()
+            .find_map(find)
+            .map_or(0, |(_, index)| index)
+            .max(self.forgotten_through)
     }
 }

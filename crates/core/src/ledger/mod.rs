@@ -186,7 +186,11 @@ impl Ledger {
                 let slot = self.accounts.supersede(account, by)?;
                 self.locator(slot).map(SlotChange::Filled)
             }
-            Fact::Erased { account, by, enrollment } => {
+            Fact::Erased {
+                account,
+                by,
+                enrollment,
+            } => {
                 self.accounts.supersede(account, by);
                 self.accounts.past_mut(account).done.push(enrollment);
                 self.accounts.remove(account).map(SlotChange::Freed)
@@ -239,7 +243,12 @@ impl Ledger {
     /// What belongs in a slot. A free slot has `NO_VERSION`.
     pub(crate) fn locator(&self, slot: Slot) -> Option<Locator> {
         let row = self.accounts.row(slot)?;
-        Some(Locator { log: self.log, slot, account: row.account, version: row.version })
+        Some(Locator {
+            log: self.log,
+            slot,
+            account: row.account,
+            version: row.version,
+        })
     }
 
     /// Whether the record is still the one in its slot.
@@ -258,7 +267,10 @@ impl Ledger {
 
     /// An index at or after the account's last tally.
     pub(crate) fn last_tally(&self, account: AccountHash) -> u64 {
-        self.guesses.tallied(account).next().map_or(0, |_| self.last_tallies.at_or_after(account))
+        self.guesses
+            .tallied(account)
+            .next()
+            .map_or(0, |_| self.last_tallies.at_or_after(account))
     }
 
     /// For each log, the furthest that the sender of any batch in this log had applied it.

@@ -33,10 +33,15 @@ impl PackedMap {
     pub fn prefetch<'a>(wanted: impl Iterator<Item = (&'a Self, AccountHash)> + Clone) {
         let buckets = wanted.filter_map(|(map, account)| map.buckets.get(map.bucket_of(account)));
         std::hint::black_box(
-            buckets.clone().filter_map(|bucket| bucket.first()).fold(0, |all, byte| all ^ byte),
+            buckets
+                .clone()
+                .filter_map(|bucket| bucket.first())
+                .fold(0, |all, byte| all ^ byte),
         );
         std::hint::black_box(
-            buckets.flat_map(|bucket| bucket.iter().step_by(64)).fold(0, |all, byte| all ^ byte),
+            buckets
+                .flat_map(|bucket| bucket.iter().step_by(64))
+                .fold(0, |all, byte| all ^ byte),
         );
     }
 
@@ -53,12 +58,22 @@ impl PackedMap {
         }
         let len = u8::try_from(value.len()).expect("a value is short");
         self.bytes = self.bytes - old.len() + KEY + 1 + value.len();
-        *bucket = [&bucket[..old.start], &account.0, &[len], value, &bucket[old.end..]].concat().into();
+        *bucket = [
+            &bucket[..old.start],
+            &account.0,
+            &[len],
+            value,
+            &bucket[old.end..],
+        ]
+        .concat()
+        .into();
     }
 
     pub fn save(&self, parts: &mut Parts<&mut impl Disk>) -> io::Result<()> {
         parts.write(&(self.buckets.len(), self.bytes))?;
-        self.buckets.chunks(BUCKETS_IN_A_PART).try_for_each(|buckets| parts.write(buckets))
+        self.buckets
+            .chunks(BUCKETS_IN_A_PART)
+            .try_for_each(|buckets| parts.write(buckets))
     }
 
     pub fn restore(parts: &mut Parts<&impl Disk>) -> Option<Self> {
@@ -74,7 +89,11 @@ impl PackedMap {
     fn bucket_of(&self, account: AccountHash) -> usize {
         let span = self.buckets.len().next_power_of_two();
         let at = spread(account) as usize & (span - 1);
-        if at < self.buckets.len() { at } else { at - span / 2 }
+        if at < self.buckets.len() {
+            at
+        } else {
+            at - span / 2
+        }
     }
 
     /// Takes from one older bucket the entries that now belong in the new one.
@@ -82,7 +101,10 @@ impl PackedMap {
         let new = self.buckets.len();
         self.buckets.push(Box::default());
         let old = new - self.buckets.len().next_power_of_two() / 2;
-        let (split, mut halves) = (std::mem::take(&mut self.buckets[old]), [Vec::new(), Vec::new()]);
+        let (split, mut halves) = (
+            std::mem::take(&mut self.buckets[old]),
+            [Vec::new(), Vec::new()],
+        );
         for (account, entry) in entries(&split) {
             halves[usize::from(self.bucket_of(account) == new)].extend(&split[entry]);
         }
@@ -92,12 +114,17 @@ impl PackedMap {
     /// What it takes from an allocator that adds 16 bytes to each allocation, as glibc's does on average.
     #[cfg(test)]
     pub fn footprint(&self) -> usize {
-        self.buckets.iter().map(|bucket| size_of_val(bucket) + 16 + bucket.len()).sum()
+        self.buckets
+            .iter()
+            .map(|bucket| size_of_val(bucket) + 16 + bucket.len())
+            .sum()
     }
 }
 
 fn find(bucket: &[u8], account: AccountHash) -> Option<Range<usize>> {
-    entries(bucket).find(|(theirs, _)| *theirs == account).map(|(_, entry)| entry)
+    entries(bucket)
+        .find(|(theirs, _)| *theirs == account)
+        .map(|(_, entry)| entry)
 }
 
 fn entries(bucket: &[u8]) -> impl Iterator<Item = (AccountHash, Range<usize>)> {

@@ -40,24 +40,46 @@ impl Sealed {
         bytes.try_into().map_or(Self::ERASED, Self)
     }
 
-    pub(crate) fn open(&self, keys: &Keys, account: AccountHash, version: Version) -> Option<Record> {
+    pub(crate) fn open(
+        &self,
+        keys: &Keys,
+        account: AccountHash,
+        version: Version,
+    ) -> Option<Record> {
         let mut buffer = Zeroizing::new(self.0);
-        postcard::from_bytes(keys.records.open(account.0, &version.to_le_bytes(), &mut *buffer)?).ok()
+        postcard::from_bytes(
+            keys.records
+                .open(account.0, &version.to_le_bytes(), &mut *buffer)?,
+        )
+        .ok()
     }
 }
 
 impl Record {
     /// The cost must be valid, or it may not fit.
     pub fn new(enrollment_id: EnrollmentId, new: NewRecord) -> Self {
-        let NewRecord { verifier, wrapped_key, cost, reset_check } = new;
-        Self { enrollment_id, verifier, wrapped_key, cost, reset_check }
+        let NewRecord {
+            verifier,
+            wrapped_key,
+            cost,
+            reset_check,
+        } = new;
+        Self {
+            enrollment_id,
+            verifier,
+            wrapped_key,
+            cost,
+            reset_check,
+        }
     }
 
     /// Binding the account and the version means that a disk can withhold a record but never lie about it.
     pub fn seal(&self, keys: &Keys, account: AccountHash, version: Version) -> Sealed {
         let mut sealed = Sealed::ERASED;
-        postcard::to_slice(self, &mut sealed.0[..Locator::LEN - TAG]).expect("a record fits its slot");
-        keys.records.seal(account.0, &version.to_le_bytes(), &mut sealed.0);
+        postcard::to_slice(self, &mut sealed.0[..Locator::LEN - TAG])
+            .expect("a record fits its slot");
+        keys.records
+            .seal(account.0, &version.to_le_bytes(), &mut sealed.0);
         sealed
     }
 }
@@ -71,8 +93,13 @@ pub struct Locator {
     pub(crate) version: Version,
 }
 
-pub(crate) const RECORD_FILES: [&str; LOGS] =
-    ["records-0", "records-1", "records-2", "records-3", "records-4"];
+pub(crate) const RECORD_FILES: [&str; LOGS] = [
+    "records-0",
+    "records-1",
+    "records-2",
+    "records-3",
+    "records-4",
+];
 
 impl Locator {
     pub const LEN: usize = 168;

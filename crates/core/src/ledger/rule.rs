@@ -71,8 +71,17 @@ impl Ledger {
     /// Asked of the home ledger: may `lane`, which holds the try `held`, compare again?
     ///
     /// A pardon or a final hold never changes, so a box may go by a stale home ledger.
-    pub(crate) fn pardon(&self, account: AccountHash, lane: usize, held: TryId) -> Result<Pardon, Hold> {
-        let tallied = self.guesses.tallied(account).enumerate().find(|(_, wrong)| wrong.id == held);
+    pub(crate) fn pardon(
+        &self,
+        account: AccountHash,
+        lane: usize,
+        held: TryId,
+    ) -> Result<Pardon, Hold> {
+        let tallied = self
+            .guesses
+            .tallied(account)
+            .enumerate()
+            .find(|(_, wrong)| wrong.id == held);
         match tallied {
             None => Err(Hold::Untallied),
             // A retry may have reached several lanes. It is one guess, so it blocks only one of them.
@@ -88,7 +97,10 @@ impl Ledger {
     /// It counts even if its record has since been changed or erased: the next may have the same password.
     pub(crate) fn tally(&mut self, tally: Committed<Tally>, puts: &mut Vec<Put>) -> Ruling {
         if self.guesses_left(tally.account) > 0
-            && self.guesses.tallied(tally.account).all(|wrong| wrong.id != tally.wrong.id)
+            && self
+                .guesses
+                .tallied(tally.account)
+                .all(|wrong| wrong.id != tally.wrong.id)
         {
             self.last_tallies.record(tally.account, self.through());
             self.learn(Fact::Wrong(tally.account, tally.wrong));
@@ -103,9 +115,19 @@ impl Ledger {
 
     /// The record that a try may be compared with, or the answer that it gets with no comparison.
     pub(crate) fn comparable(&self, account: AccountHash, try_id: TryId) -> Result<Locator, Known> {
-        match self.guesses.tallied(account).position(|wrong| wrong.id == try_id) {
-            Some(earlier) => Err(Known::Wrong { guesses_left: GUESSES - earlier as u8 - 1 }),
-            None if self.accounts.past(account).is_some_and(|past| past.done.contains(&try_id)) => {
+        match self
+            .guesses
+            .tallied(account)
+            .position(|wrong| wrong.id == try_id)
+        {
+            Some(earlier) => Err(Known::Wrong {
+                guesses_left: GUESSES - earlier as u8 - 1,
+            }),
+            None if self
+                .accounts
+                .past(account)
+                .is_some_and(|past| past.done.contains(&try_id)) =>
+            {
                 Err(Known::Changed)
             }
             None => self.locate(account).map_err(Known::NoRecord),
@@ -119,7 +141,10 @@ impl Ledger {
 
     /// The record that is in force.
     pub(crate) fn locate(&self, account: AccountHash) -> Result<Locator, NoRecord> {
-        let record = self.accounts.slot_of(account).and_then(|slot| self.locator(slot));
+        let record = self
+            .accounts
+            .slot_of(account)
+            .and_then(|slot| self.locator(slot));
         match self.accounts.past(account) {
             _ if record.is_none() && self.guesses_left(account) == 0 => Err(NoRecord::Locked),
             Some(past) if past.unsettled.is_some() => Err(NoRecord::Unsettled(past.version)),

@@ -46,12 +46,20 @@ pub(super) enum Maker {
 }
 
 impl Ledger {
-    pub(crate) fn enroll(&mut self, new: Committed<Enrollment>, keys: &Keys, puts: &mut Vec<Put>) -> Ruling {
+    pub(crate) fn enroll(
+        &mut self,
+        new: Committed<Enrollment>,
+        keys: &Keys,
+        puts: &mut Vec<Put>,
+    ) -> Ruling {
         let Some(record) = new.record.open(keys, new.account, NO_VERSION) else {
             return Ruling::Enrollment(Enrolling::Unreadable);
         };
         let past = self.accounts.past(new.account);
-        if past.is_some_and(|past| past.done.contains(&keys.enrollment(new.account, &record.enrollment_id))) {
+        if past.is_some_and(|past| {
+            past.done
+                .contains(&keys.enrollment(new.account, &record.enrollment_id))
+        }) {
             return Ruling::Enrollment(Enrolling::Enrolled);
         }
         let version = past.map_or(NO_VERSION, |past| past.version);
@@ -72,9 +80,18 @@ impl Ledger {
     /// Step 1. Of two changes from one version, or two copies of one, only the first does anything.
     ///
     /// Nor does one that is done already. A reset that is retried under a new ticket names the version then in force.
-    pub(crate) fn change(&mut self, change: Committed<Change>, keys: &Keys, puts: &mut Vec<Put>) -> Ruling {
+    pub(crate) fn change(
+        &mut self,
+        change: Committed<Change>,
+        keys: &Keys,
+        puts: &mut Vec<Put>,
+    ) -> Ruling {
         let (account, by) = (change.account, change.by);
-        let Some(old) = self.comparable(account, by).ok().filter(|old| old.version == change.from) else {
+        let Some(old) = self
+            .comparable(account, by)
+            .ok()
+            .filter(|old| old.version == change.from)
+        else {
             return Ruling::Passed;
         };
         match &change.successor {
@@ -85,7 +102,11 @@ impl Ledger {
                 }
             }
             &Successor::Nothing { enrollment } => {
-                self.learn(Fact::Erased { account, by, enrollment });
+                self.learn(Fact::Erased {
+                    account,
+                    by,
+                    enrollment,
+                });
                 puts.push((old.slot, Sealed::ERASED));
             }
         }
@@ -97,8 +118,10 @@ impl Ledger {
     /// A name with no record is locked too, or an enrollment that is still on its way would outlive the deletion.
     pub(crate) fn delete(&mut self, deletion: Committed<Deletion>, puts: &mut Vec<Put>) -> Ruling {
         let Deletion(account) = *deletion;
-        if !matches!(self.locate(account), Err(NoRecord::Locked | NoRecord::Unsettled(DELETED)))
-            && self.totals.deletions < self.deletions_granted()
+        if !matches!(
+            self.locate(account),
+            Err(NoRecord::Locked | NoRecord::Unsettled(DELETED))
+        ) && self.totals.deletions < self.deletions_granted()
             && let Some(SlotChange::Freed(slot)) = self.learn(Fact::Deleted(account))
         {
             puts.push((slot, Sealed::ERASED));
@@ -130,7 +153,13 @@ impl Ledger {
 
     /// How many guesses are left, if the attempt's record is still in force. Otherwise, the attempt's answer.
     pub(crate) fn review(&self, attempt: &Attempt) -> Result<u8, Known> {
-        self.review_at(Milestone { account: attempt.account, version: attempt.version }, attempt.try_id)
+        self.review_at(
+            Milestone {
+                account: attempt.account,
+                version: attempt.version,
+            },
+            attempt.try_id,
+        )
     }
 
     /// The same for any try or reset that was made against this version.

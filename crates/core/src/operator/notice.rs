@@ -6,7 +6,9 @@ use crate::charter::order::OrderError;
 #[derive(Clone, Debug, thiserror::Error, strum::IntoStaticStr)]
 #[strum(serialize_all = "snake_case")]
 pub enum Notice {
-    #[error("the disk or chip failed ({0}); this box acknowledges nothing more: mend it and restart the box")]
+    #[error(
+        "the disk or chip failed ({0}); this box acknowledges nothing more: mend it and restart the box"
+    )]
     Halted(String),
     #[error("the disk holds less than the chip has acknowledged, so it is old, empty or damaged")]
     StaleDisk,
@@ -20,13 +22,25 @@ pub enum Notice {
     RecordsSuperseded { log: usize, count: usize },
     #[error("log {log} fetched its ledger up to byte {offset} of {goal}")]
     FetchedBlocks { log: usize, offset: u64, goal: u64 },
-    #[error("log {log} has fetched {percent}% of its ledger and records, and needs about {seconds} s more")]
-    Rebuilding { log: usize, percent: u64, seconds: u64 },
+    #[error(
+        "log {log} has fetched {percent}% of its ledger and records, and needs about {seconds} s more"
+    )]
+    Rebuilding {
+        log: usize,
+        percent: u64,
+        seconds: u64,
+    },
     #[error("log {log} is fetching {count} records from box {from}")]
-    FetchingRecords { log: usize, count: usize, from: Seat },
+    FetchingRecords {
+        log: usize,
+        count: usize,
+        from: Seat,
+    },
     #[error("box {seat} has stopped sending records of log {log}; asking others")]
     SilentSource { log: usize, seat: Seat },
-    #[error("box {0} sent a frame that this version cannot read; check that both run compatible versions")]
+    #[error(
+        "box {0} sent a frame that this version cannot read; check that both run compatible versions"
+    )]
     BadFrame(Seat),
     #[error("log {0} has an entry that this version cannot read; upgrade this box")]
     BadEntry(usize),
@@ -35,7 +49,11 @@ pub enum Notice {
     #[error("handing log {log} over to box {to}")]
     HandingOver { log: usize, to: Seat },
     #[error("log {log} is adding {learners} learners and swapping {seats} seats")]
-    Seating { log: usize, learners: usize, seats: usize },
+    Seating {
+        log: usize,
+        learners: usize,
+        seats: usize,
+    },
     #[error("this box is seated in log {0}")]
     Seated(usize),
     #[error("this incarnation has lost its place in log {0}")]
@@ -54,7 +72,9 @@ pub enum Notice {
     Entered(u32),
     #[error("log {0} opens from this box's copy")]
     Opened(usize),
-    #[error("this disk no longer holds the copy of log {0} that the order names; draft a new order")]
+    #[error(
+        "this disk no longer holds the copy of log {0} that the order names; draft a new order"
+    )]
     CopyGone(usize),
 }
 

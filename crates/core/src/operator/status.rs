@@ -36,7 +36,10 @@ impl Status {
 
     /// The logs are fetched side by side, so the slowest decides.
     pub fn rebuild_seconds_left(&self) -> Option<u64> {
-        self.logs.iter().filter_map(|log| log.rebuild_seconds_left).max()
+        self.logs
+            .iter()
+            .filter_map(|log| log.rebuild_seconds_left)
+            .max()
     }
 }
 

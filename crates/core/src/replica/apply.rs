@@ -12,21 +12,38 @@ impl Replica {
     /// Applies what is newly committed, and returns the boxes that it came from.
     pub(super) fn apply(&mut self, cx: &mut Context, ruled: &mut Rulings) -> Vec<Seat> {
         let mut origins = Vec::new();
-        while let Some(CommittedEntry { at, weight, batches }) =
-            self.consensus.committed(self.ledger.through() + 1)
+        while let Some(CommittedEntry {
+            at,
+            weight,
+            batches,
+        }) = self.consensus.committed(self.ledger.through() + 1)
         {
             let Some(batches) = batches else {
                 cx.notice(Notice::BadEntry(self.log));
                 break;
             };
             let commands = batches.iter().flat_map(|batch| &batch.commands);
-            self.ledger.prefetch(&commands.filter_map(|command| command.usual_account()).collect::<Vec<_>>());
+            self.ledger.prefetch(
+                &commands
+                    .filter_map(|command| command.usual_account())
+                    .collect::<Vec<_>>(),
+            );
             self.ledger.begin_entry(at.index);
-            for Batch { origin, number, seen, commands, usages } in batches {
+            for Batch {
+                origin,
+                number,
+                seen,
+                commands,
+                usages,
+            } in batches
+            {
                 let (ledger, puts) = (&mut self.ledger, self.storage.puts());
                 ledger.widen_horizon(seen.map(|at| at.index));
-                cx.seen_elsewhere = std::array::from_fn(|log| cx.seen_elsewhere[log].max(seen[log]));
-                let rulings = commands.into_iter().map(|command| ledger.rule_on(command, &cx.keys, puts));
+                cx.seen_elsewhere =
+                    std::array::from_fn(|log| cx.seen_elsewhere[log].max(seen[log]));
+                let rulings = commands
+                    .into_iter()
+                    .map(|command| ledger.rule_on(command, &cx.keys, puts));
                 if origin == cx.me {
                     ruled.extend(self.proposer.committed(cx.now, number, rulings.collect()));
                 } else {
@@ -43,7 +60,10 @@ impl Replica {
         }
         // The ledger also grows by blocks from peers, which name no term.
         if cx.seen[self.log].index != self.ledger.through() {
-            cx.seen[self.log] = Position { term: 0, index: self.ledger.through() };
+            cx.seen[self.log] = Position {
+                term: 0,
+                index: self.ledger.through(),
+            };
         }
         origins
     }

@@ -78,19 +78,25 @@ impl Replica {
     }
 
     pub fn open(&mut self, reopened: Reopened) {
-        self.pending.get_or_insert(PendingRestore::Copy(reopened.into()));
+        self.pending
+            .get_or_insert(PendingRestore::Copy(reopened.into()));
     }
 
     pub fn fetch_record(&mut self, cx: &mut Context, request_id: RequestId, locator: Locator) {
-        self.storage.fetch_for(cx, &self.ledger, request_id, locator);
+        self.storage
+            .fetch_for(cx, &self.ledger, request_id, locator);
     }
 
     pub fn receive(&mut self, cx: &mut Context, from: Seat, frame: LogFrame) {
         match frame {
-            LogFrame::Raft(frame) if self.consensus.could_get(&frame) => self.receive_raft(cx, from, frame),
+            LogFrame::Raft(frame) if self.consensus.could_get(&frame) => {
+                self.receive_raft(cx, from, frame)
+            }
             LogFrame::Raft(_) => cx.notice(Notice::BadFrame(from)),
             // Once committed, an entry that does not parse would stop the log at every box, and for good.
-            LogFrame::Propose(batch) if !Batch::is_whole(&batch) => cx.notice(Notice::BadFrame(from)),
+            LogFrame::Propose(batch) if !Batch::is_whole(&batch) => {
+                cx.notice(Notice::BadFrame(from))
+            }
             LogFrame::Propose(batch) => self.consensus.propose(cx, from, batch),
             LogFrame::Committed(at) => self.consensus.hear_of_commit(at),
             LogFrame::Leaderless(end) => self.consensus.hear_of_candidate(cx, from, end),
@@ -100,7 +106,9 @@ impl Replica {
 
     fn receive_raft(&mut self, cx: &mut Context, sender: Seat, frame: RaftFrame) {
         self.open_older_copy(cx, &frame);
-        let Kind::Snapshot(snapshot) = &frame.kind else { return self.consensus.receive(cx, sender, frame) };
+        let Kind::Snapshot(snapshot) = &frame.kind else {
+            return self.consensus.receive(cx, sender, frame);
+        };
         let tip = snapshot.checkpoint.tip.clone();
         // A copy, or a dead leader's snapshot, may stand on blocks that no peer can write until this node
         // helps to commit them.
@@ -109,7 +117,8 @@ impl Replica {
             PendingRestore::Copy(_) => true,
         });
         // Keeping a leader's first makes sure that fetching ends, however fast the ledger grows.
-        self.pending.get_or_insert(PendingRestore::Snapshot(frame.into(), tip));
+        self.pending
+            .get_or_insert(PendingRestore::Snapshot(frame.into(), tip));
     }
 
     pub fn store_done(&mut self, cx: &mut Context, done: store::Done) {
@@ -125,7 +134,8 @@ impl Replica {
     pub fn tick(&mut self, cx: &mut Context, joiners: &Joiners, ruled: &mut Rulings) {
         self.consensus.tick(cx, joiners);
         self.advance(cx, ruled);
-        self.consensus.tick_as_leader(cx, joiners, self.ledger.in_force());
+        self.consensus
+            .tick_as_leader(cx, joiners, self.ledger.in_force());
         self.send_batches(cx);
         let view = self.consensus.view();
         self.storage.tick(cx, &self.ledger, view.is_current);
@@ -134,7 +144,10 @@ impl Replica {
     }
 
     pub fn poll(&mut self, cx: &mut Context, ruled: &mut Rulings) {
-        match self.pending.take_if(|pending| self.storage.holds(pending.tip())) {
+        match self
+            .pending
+            .take_if(|pending| self.storage.holds(pending.tip()))
+        {
             Some(PendingRestore::Snapshot(frame, _)) => self.consensus.restore(*frame),
             Some(PendingRestore::Copy(reopened)) => self.judge_copy(cx, reopened),
             None => {}
@@ -143,13 +156,16 @@ impl Replica {
         self.advance(cx, ruled);
         let view = self.consensus.view();
         let term = view.leader.map_or(0, |_| view.term);
-        if self.proposer.close_if_due(cx) | (std::mem::replace(&mut self.proposer_term, term) != term) {
+        if self.proposer.close_if_due(cx)
+            | (std::mem::replace(&mut self.proposer_term, term) != term)
+        {
             self.send_batches(cx);
         }
         self.consensus.cut_entries(cx);
         self.advance(cx, ruled);
         let goal = self.pending.as_ref().map(PendingRestore::tip);
-        self.storage.poll(cx, &mut self.ledger, goal, self.consensus.view().applied);
+        self.storage
+            .poll(cx, &mut self.ledger, goal, self.consensus.view().applied);
         self.consensus.end_poll();
     }
 
@@ -172,7 +188,11 @@ impl Replica {
     }
 
     pub fn wake_at(&self, cx: &Context) -> Option<Duration> {
-        self.consensus.wake_at(cx).into_iter().chain(self.proposer.wake_at()).min()
+        self.consensus
+            .wake_at(cx)
+            .into_iter()
+            .chain(self.proposer.wake_at())
+            .min()
     }
 
     pub fn give_up(&mut self, cx: &mut Context, serving: bool) {
@@ -198,7 +218,9 @@ impl Replica {
         LogStatus {
             seated: self.is_seated(cx),
             swapping: view.swapping,
-            leader: view.leader.filter(|_| self.consensus.touch(cx, now) <= Touch::Interrupted),
+            leader: view
+                .leader
+                .filter(|_| self.consensus.touch(cx, now) <= Touch::Interrupted),
             term: view.term,
             committed: view.committed,
             applied: view.applied.index,

@@ -35,7 +35,11 @@ impl Replica {
             Err(error) => {
                 cx.notice(Notice::RefusedOrder(error));
                 let (era, why) = (reopened.opening.era(), error.to_string());
-                self.objection = Some(RefusedCopy { era, why, counted: in_force.counted().collect() });
+                self.objection = Some(RefusedCopy {
+                    era,
+                    why,
+                    counted: in_force.counted().collect(),
+                });
             }
         }
     }
@@ -43,31 +47,65 @@ impl Replica {
     /// An older copy cannot tell whether the order is good. Retired chips may have accepted a rival with other
     /// voters, so it waits until Raft speaks under that same order.
     pub(super) fn open_older_copy(&mut self, cx: &mut Context, frame: &RaftFrame) {
-        if let Some(reopened) = self.older_copy.take().filter(|older| older.opening.id == frame.order) {
+        if let Some(reopened) = self
+            .older_copy
+            .take()
+            .filter(|older| older.opening.id == frame.order)
+        {
             self.begin_with(cx, *reopened);
         }
     }
 
-    fn begin_with(&mut self, cx: &mut Context, Reopened { copy, opening, named }: Reopened) {
+    fn begin_with(
+        &mut self,
+        cx: &mut Context,
+        Reopened {
+            copy,
+            opening,
+            named,
+        }: Reopened,
+    ) {
         self.consensus.open(cx, copy, &opening, named);
     }
 
     /// As leader, takes the next amendment that log 0 has `decided`, and records the swaps that have finished.
     pub fn carry_out(&mut self, cx: &Context, decided: &InForce) {
         let (view, in_force) = (self.consensus.view(), self.ledger.in_force());
-        if !self.consensus.leads() || !view.is_current || (view.term, cx.now) < self.next_charter_commands {
+        if !self.consensus.leads()
+            || !view.is_current
+            || (view.term, cx.now) < self.next_charter_commands
+        {
             return;
         }
-        let next = decided.amendments.get(in_force.amendments.len()).cloned().map(CharterCommand::Amend);
-        let tenures = in_force.changing_hands.iter().map(|seat| in_force.tenure(*seat));
-        let swapped = tenures.filter(|tenure| self.consensus.has_voter(*tenure)).map(CharterCommand::Swapped);
-        let commands: Vec<_> = swapped.chain(next).map(|command| Command::Enact(command.into())).collect();
+        let next = decided
+            .amendments
+            .get(in_force.amendments.len())
+            .cloned()
+            .map(CharterCommand::Amend);
+        let tenures = in_force
+            .changing_hands
+            .iter()
+            .map(|seat| in_force.tenure(*seat));
+        let swapped = tenures
+            .filter(|tenure| self.consensus.has_voter(*tenure))
+            .map(CharterCommand::Swapped);
+        let commands: Vec<_> = swapped
+            .chain(next)
+            .map(|command| Command::Enact(command.into()))
+            .collect();
         if !commands.is_empty() {
             self.next_charter_commands = (view.term, cx.now + cx.ticks(CHARTER_COMMAND_TICKS));
             // Charter commands go into this term's log or nowhere: a proposer might resend them to a leader with an older log.
             // No proposer waits for a batch with the number 0.
-            let batch = Batch { origin: cx.me, number: 0, seen: cx.seen, commands, usages: Vec::new() };
-            self.consensus.propose(cx, cx.me.seat(), encode(&batch).into());
+            let batch = Batch {
+                origin: cx.me,
+                number: 0,
+                seen: cx.seen,
+                commands,
+                usages: Vec::new(),
+            };
+            self.consensus
+                .propose(cx, cx.me.seat(), encode(&batch).into());
         }
     }
 }
@@ -75,9 +113,14 @@ impl Replica {
 /// What is in force at the end of a copy. The ledger supplies only what precedes its checkpoint.
 fn in_force_after(copy: &LogCopy, cx: &Context, ledger: &Ledger) -> Option<InForce> {
     let mut in_force = cx.keys.founding().clone();
-    ledger.charter_commands_through(copy.base.at.index).for_each(|command| in_force.apply(command));
+    ledger
+        .charter_commands_through(copy.base.at.index)
+        .for_each(|command| in_force.apply(command));
     for entry in &copy.entries {
-        for command in Batch::all_in(entry)?.into_iter().flat_map(|batch| batch.commands) {
+        for command in Batch::all_in(entry)?
+            .into_iter()
+            .flat_map(|batch| batch.commands)
+        {
             if let Command::Enact(command) = command
                 && in_force.allows(&command)
             {

@@ -10,7 +10,9 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use crate::admission::{LogDelay, Usage};
-use crate::base::tuning::{LATE_TICKS, MAX_BATCH_COMMANDS, MAX_ENROLLMENTS, PATIENCE_TICKS, RESEND_TICKS};
+use crate::base::tuning::{
+    LATE_TICKS, MAX_BATCH_COMMANDS, MAX_ENROLLMENTS, PATIENCE_TICKS, RESEND_TICKS,
+};
 use crate::base::{RequestId, encode};
 use crate::context::Context;
 use crate::frames::Batch;
@@ -76,7 +78,11 @@ impl Proposer {
 
     /// Enrollments are large, and have only one log to go to. If it slows down, all who retry end up at it.
     pub fn is_full_of_enrollments(&self) -> bool {
-        let waiters = self.pending.values().map(|pending| &pending.waiters).chain([&self.waiters]);
+        let waiters = self
+            .pending
+            .values()
+            .map(|pending| &pending.waiters)
+            .chain([&self.waiters]);
         waiters.map(|waiters| waiters.enrollments).sum::<usize>() >= MAX_ENROLLMENTS
     }
 
@@ -87,10 +93,24 @@ impl Proposer {
     fn close(&mut self, cx: &Context, usages: Vec<Usage>) {
         self.number += 1;
         let commands = std::mem::take(&mut self.commands);
-        let batch =
-            encode(&Batch { origin: cx.me, number: self.number, seen: cx.seen, commands, usages }).into();
+        let batch = encode(&Batch {
+            origin: cx.me,
+            number: self.number,
+            seen: cx.seen,
+            commands,
+            usages,
+        })
+        .into();
         let waiters = std::mem::take(&mut self.waiters);
-        self.pending.insert(self.number, Pending { waiters, batch, closed: cx.now, sent: None });
+        self.pending.insert(
+            self.number,
+            Pending {
+                waiters,
+                batch,
+                closed: cx.now,
+                sent: None,
+            },
+        );
     }
 
     pub fn wake_at(&self) -> Option<Duration> {
@@ -118,14 +138,19 @@ impl Proposer {
     pub fn unsent(&mut self, cx: &Context, term: u64) -> Vec<Bytes> {
         let newest = self.pending.last_key_value().map(|(number, _)| *number);
         let lost = |number, last| {
-            !cx.within(RESEND_TICKS, last) && (Some(number) == newest || (last, number) < self.got_through)
+            !cx.within(RESEND_TICKS, last)
+                && (Some(number) == newest || (last, number) < self.got_through)
         };
         let send = |(&number, pending): (_, &mut Pending)| {
             let first = match pending.sent.filter(|sent| sent.term == term) {
                 Some(sent) => lost(number, sent.last).then_some(sent.first)?,
                 None => cx.now,
             };
-            pending.sent = Some(Sent { term, first, last: cx.now });
+            pending.sent = Some(Sent {
+                term,
+                first,
+                last: cx.now,
+            });
             Some(pending.batch.clone())
         };
         self.pending.iter_mut().filter_map(send).collect()
@@ -133,22 +158,37 @@ impl Proposer {
 
     /// One of this box's batches has been applied, with these rulings on its commands.
     pub fn committed(&mut self, now: Duration, number: u64, rulings: Vec<Ruling>) -> Rulings {
-        let Some(Pending { waiters, closed, sent, .. }) = self.pending.remove(&number) else {
+        let Some(Pending {
+            waiters,
+            closed,
+            sent,
+            ..
+        }) = self.pending.remove(&number)
+        else {
             return Vec::new();
         };
         // It may be the first copy that has committed, so a later one proves nothing.
-        self.got_through =
-            self.got_through.max(sent.map_or_else(Default::default, |sent| (sent.first, number)));
+        self.got_through = self
+            .got_through
+            .max(sent.map_or_else(Default::default, |sent| (sent.first, number)));
         self.delay.committed(now, closed);
-        let barriers = waiters.barriers.into_iter().map(|request_id| (request_id, Ruling::Passed));
+        let barriers = waiters
+            .barriers
+            .into_iter()
+            .map(|request_id| (request_id, Ruling::Passed));
         let all = waiters.commands.into_iter().zip(rulings).chain(barriers);
-        all.filter_map(|(request_id, ruling)| Some((request_id?, ruling))).collect()
+        all.filter_map(|(request_id, ruling)| Some((request_id?, ruling)))
+            .collect()
     }
 
     /// Stops sending the batches that nobody waits for any longer, and counts what is late.
     pub fn tick(&mut self, cx: &Context, serving: bool) {
-        self.pending.retain(|_, pending| serving && cx.within(PATIENCE_TICKS, pending.closed));
-        let late = self.pending.values().take_while(|pending| !cx.within(LATE_TICKS, pending.closed));
+        self.pending
+            .retain(|_, pending| serving && cx.within(PATIENCE_TICKS, pending.closed));
+        let late = self
+            .pending
+            .values()
+            .take_while(|pending| !cx.within(LATE_TICKS, pending.closed));
         self.late_attempts = late.map(|pending| pending.waiters.attempts).sum();
     }
 }
@@ -204,7 +244,13 @@ mod tests {
         proposer.commit(
             &cx,
             None,
-            Command::Attempt(Attempt::new(AccountHash::unused(0), 1, TryId([0; _]), &proof, &proof)),
+            Command::Attempt(Attempt::new(
+                AccountHash::unused(0),
+                1,
+                TryId([0; _]),
+                &proof,
+                &proof,
+            )),
         );
         proposer.close_if_due(&mut cx);
         let late = [LATE_TICKS, 1, PATIENCE_TICKS].map(|ticks| {
@@ -218,8 +264,11 @@ mod tests {
     #[test]
     fn enrollments_fill_the_proposer_until_they_commit_or_are_given_up() {
         let (mut proposer, mut cx) = (Proposer::default(), context(3));
-        let enrollment =
-            Enrollment { account: AccountHash::unused(0), version: 0, record: Sealed::ERASED.into() };
+        let enrollment = Enrollment {
+            account: AccountHash::unused(0),
+            version: 0,
+            record: Sealed::ERASED.into(),
+        };
         for commits in [true, false, true] {
             for _ in 0..MAX_ENROLLMENTS {
                 assert!(!proposer.is_full_of_enrollments());

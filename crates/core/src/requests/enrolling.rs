@@ -7,7 +7,10 @@ use crate::ledger::command::{Command, Enrollment};
 use crate::ledger::rulings::{Enrolling, Ruling};
 
 pub(super) fn begin(enrollment: &Enrollment, scene: &mut Scene) -> Next {
-    if scene.logs[scene.account.home()].proposer.is_full_of_enrollments() {
+    if scene.logs[scene.account.home()]
+        .proposer
+        .is_full_of_enrollments()
+    {
         return Next::Reply(Outcome::Hint(Hint::Overload));
     }
     scene.propose_at_home(Command::Enroll(enrollment.clone()))

@@ -36,10 +36,16 @@ pub(crate) fn place(
         {
             let mut attempt = attempt.clone();
             attempt.pardon = pardon;
-            logs[lane].proposer.commit(cx, Some(request_id), Command::Attempt(attempt));
+            logs[lane]
+                .proposer
+                .commit(cx, Some(request_id), Command::Attempt(attempt));
             return lane;
         }
-        if let Some(id) = logs[lane].ledger.held(account).filter(|id| !judged || *id == attempt.try_id) {
+        if let Some(id) = logs[lane]
+            .ledger
+            .held(account)
+            .filter(|id| !judged || *id == attempt.try_id)
+        {
             tally(cx, logs, lane, account, id);
         }
     }
@@ -49,8 +55,9 @@ pub(crate) fn place(
 
 /// Whether `place` would find the attempt a lane that has a leader.
 pub(crate) fn can_move(cx: &Context, logs: &[Replica; LOGS], attempt: &Attempt) -> bool {
-    let open =
-        |lane: usize| logs[lane].consensus.reach(cx) != Reach::Lost && is_free(logs, lane, attempt.account);
+    let open = |lane: usize| {
+        logs[lane].consensus.reach(cx) != Reach::Lost && is_free(logs, lane, attempt.account)
+    };
     !is_judged(logs, attempt) && (0..LOGS).any(open)
 }
 
@@ -64,8 +71,12 @@ pub(crate) fn refund(
     earlier: &[TryId],
 ) {
     for lane in logs {
-        for &id in earlier.iter().filter(|id| lane.ledger.is_charged(right.account, **id)) {
-            lane.proposer.commit(cx, None, Command::Refund(Refund::new(right, matched, id)));
+        for &id in earlier
+            .iter()
+            .filter(|id| lane.ledger.is_charged(right.account, **id))
+        {
+            lane.proposer
+                .commit(cx, None, Command::Refund(Refund::new(right, matched, id)));
         }
     }
 }
@@ -85,14 +96,23 @@ pub(crate) fn settle(
     for lane in 0..LOGS {
         if logs[lane].ledger.fence(account) < change.version {
             logs[lane].proposer.commit(cx, None, Command::Fence(change));
-            awaited = awaited.into_iter().chain([lane]).max_by_key(|&log| logs[log].consensus.reach(cx));
-        } else if logs[lane].ledger.held(account).is_some_and(|id| tally(cx, logs, lane, account, id)) {
+            awaited = awaited
+                .into_iter()
+                .chain([lane])
+                .max_by_key(|&log| logs[log].consensus.reach(cx));
+        } else if logs[lane]
+            .ledger
+            .held(account)
+            .is_some_and(|id| tally(cx, logs, lane, account, id))
+        {
             awaited.get_or_insert(home);
         }
     }
     match awaited {
         Some(log) => logs[log].proposer.barrier(Some(request_id)),
-        None => logs[home].proposer.commit(cx, Some(request_id), Command::Settle(change)),
+        None => logs[home]
+            .proposer
+            .commit(cx, Some(request_id), Command::Settle(change)),
     }
     awaited.unwrap_or(home)
 }
@@ -100,12 +120,17 @@ pub(crate) fn settle(
 /// Whether no lane needs to compare it: it is known to be wrong, or its record is outdated.
 pub(crate) fn is_judged(
     logs: &[Replica; LOGS],
-    attempt @ &Attempt { account, version, try_id, .. }: &Attempt,
+    attempt @ &Attempt {
+        account,
+        version,
+        try_id,
+        ..
+    }: &Attempt,
 ) -> bool {
     logs[account.home()].ledger.review(attempt).is_err()
-        || logs
-            .iter()
-            .any(|lane| lane.ledger.held(account) == Some(try_id) || lane.ledger.fence(account) > version)
+        || logs.iter().any(|lane| {
+            lane.ledger.held(account) == Some(try_id) || lane.ledger.fence(account) > version
+        })
 }
 
 fn is_free(logs: &[Replica; LOGS], lane: usize, account: AccountHash) -> bool {
@@ -113,9 +138,14 @@ fn is_free(logs: &[Replica; LOGS], lane: usize, account: AccountHash) -> bool {
 }
 
 /// What an attempt must show in this lane. A lane that holds nothing needs no pardon.
-fn pardon(logs: &[Replica; LOGS], lane: usize, account: AccountHash) -> Result<Option<Pardon>, Hold> {
+fn pardon(
+    logs: &[Replica; LOGS],
+    lane: usize,
+    account: AccountHash,
+) -> Result<Option<Pardon>, Hold> {
     let held = logs[lane].ledger.held(account);
-    held.map(|held| logs[account.home()].ledger.pardon(account, lane, held)).transpose()
+    held.map(|held| logs[account.home()].ledger.pardon(account, lane, held))
+        .transpose()
 }
 
 /// Whether every lane in which the account has a guess left has spent its allowance.
@@ -126,14 +156,26 @@ pub(crate) fn is_out_of_allowance(logs: &[Replica; LOGS], account: AccountHash) 
 }
 
 /// Proposes the tally of a held try, and says whether it needed one.
-fn tally(cx: &Context, logs: &mut [Replica; LOGS], lane: usize, account: AccountHash, id: TryId) -> bool {
+fn tally(
+    cx: &Context,
+    logs: &mut [Replica; LOGS],
+    lane: usize,
+    account: AccountHash,
+    id: TryId,
+) -> bool {
     let home = &mut logs[account.home()];
     let untallied = home.ledger.pardon(account, lane, id) == Err(Hold::Untallied);
     if untallied {
         home.proposer.commit(
             cx,
             None,
-            Command::Tally(Tally { account, wrong: WrongTry { id, lane: lane as u8 } }),
+            Command::Tally(Tally {
+                account,
+                wrong: WrongTry {
+                    id,
+                    lane: lane as u8,
+                },
+            }),
         );
     }
     untallied

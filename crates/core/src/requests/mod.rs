@@ -51,7 +51,10 @@ impl Request {
     /// One for each log: the status of an account that nobody has.
     pub fn barriers() -> [Self; LOGS] {
         let operation = || Operation::Read(Read::Status);
-        std::array::from_fn(|log| Self { account: AccountHash::unused(log), operation: operation() })
+        std::array::from_fn(|log| Self {
+            account: AccountHash::unused(log),
+            operation: operation(),
+        })
     }
 }
 
@@ -131,12 +134,16 @@ impl Scene<'_> {
     }
 
     fn barrier_at_home(&mut self) -> Next {
-        self.logs[self.account.home()].proposer.barrier(Some(self.request_id));
+        self.logs[self.account.home()]
+            .proposer
+            .barrier(Some(self.request_id));
         Next::Await(self.account.home())
     }
 
     fn propose_at_home(&mut self, command: crate::ledger::command::Command) -> Next {
-        self.logs[self.account.home()].proposer.commit(self.cx, Some(self.request_id), command);
+        self.logs[self.account.home()]
+            .proposer
+            .commit(self.cx, Some(self.request_id), command);
         Next::Await(self.account.home())
     }
 }
@@ -172,7 +179,15 @@ impl Requests {
         request_id: RequestId,
         request: Request,
     ) {
-        let (since, scene) = (cx.now, &mut Scene { cx, logs, request_id, account: request.account });
+        let (since, scene) = (
+            cx.now,
+            &mut Scene {
+                cx,
+                logs,
+                request_id,
+                account: request.account,
+            },
+        );
         let next = match &request.operation {
             Operation::Fetch(at) => {
                 return scene.logs[request.account.home()].fetch_record(scene.cx, request_id, *at);
@@ -195,21 +210,37 @@ impl Requests {
             }
         }
         for home in 0..LOGS {
-            while let Some(request_id) = pop_through(&mut self.catching_up[home], logs[home].ledger.through())
+            while let Some(request_id) =
+                pop_through(&mut self.catching_up[home], logs[home].ledger.through())
             {
-                if let Some(Open { request, since, stage: Stage::CatchingUp(matched) }) =
-                    self.open.remove(&request_id)
+                if let Some(Open {
+                    request,
+                    since,
+                    stage: Stage::CatchingUp(matched),
+                }) = self.open.remove(&request_id)
                     && let Operation::Try(trying) = &request.operation
                 {
-                    let scene = &mut Scene { cx, logs, request_id, account: request.account };
+                    let scene = &mut Scene {
+                        cx,
+                        logs,
+                        request_id,
+                        account: request.account,
+                    };
                     let next = trying.caught_up(scene, matched);
                     self.go_on(scene, request, since, next);
                 }
             }
             let lanes = (0..LOGS).filter(|lane| *lane != home);
-            let passed = lanes.map(|lane| logs[lane].ledger.horizon()[home]).min().unwrap_or(u64::MAX);
+            let passed = lanes
+                .map(|lane| logs[lane].ledger.horizon()[home])
+                .min()
+                .unwrap_or(u64::MAX);
             while let Some(request_id) = pop_through(&mut self.decided[home], passed) {
-                if let Some(Open { stage: Stage::Decided(outcome), .. }) = self.open.remove(&request_id) {
+                if let Some(Open {
+                    stage: Stage::Decided(outcome),
+                    ..
+                }) = self.open.remove(&request_id)
+                {
                     cx.answer(request_id, outcome);
                 }
             }
@@ -227,12 +258,19 @@ impl Requests {
         // An attempt may be in two lanes at once. Only a verdict matters from the one that it has left.
         let is_verdict = matches!(ruling, Ruling::Right(_) | Ruling::Held);
         let awaited = |_: &RequestId, open: &mut Open| matches!(open.stage, Stage::Awaiting(awaited) if awaited == log || is_verdict);
-        let Some((_, Open { request, since, .. })) =
-            self.open.extract_if(request_id..=request_id, awaited).next()
+        let Some((_, Open { request, since, .. })) = self
+            .open
+            .extract_if(request_id..=request_id, awaited)
+            .next()
         else {
             return;
         };
-        let scene = &mut Scene { cx, logs, request_id, account: request.account };
+        let scene = &mut Scene {
+            cx,
+            logs,
+            request_id,
+            account: request.account,
+        };
         let next = match &request.operation {
             Operation::Read(read) => read.passed_barrier(scene),
             Operation::Enroll(enrollment) => enrolling::ruled(enrollment, scene, ruling),
@@ -245,14 +283,19 @@ impl Requests {
     }
 
     fn go_on(&mut self, scene: &mut Scene, request: Request, since: Duration, next: Next) {
-        let (request_id, account, home) = (scene.request_id, request.account, request.account.home());
+        let (request_id, account, home) =
+            (scene.request_id, request.account, request.account.home());
         let stage = match next {
             Next::Await(log) => Stage::Awaiting(log),
-            Next::Settle(version) => {
-                Stage::Awaiting(settle(scene.cx, scene.logs, request_id, Milestone { account, version }))
-            }
+            Next::Settle(version) => Stage::Awaiting(settle(
+                scene.cx,
+                scene.logs,
+                request_id,
+                Milestone { account, version },
+            )),
             Next::CatchUp { lane, matched } => {
-                self.catching_up[home].insert((scene.logs[lane].ledger.horizon()[home], request_id));
+                self.catching_up[home]
+                    .insert((scene.logs[lane].ledger.horizon()[home], request_id));
                 Stage::CatchingUp(matched)
             }
             Next::Decide(outcome) => {
@@ -261,26 +304,45 @@ impl Requests {
             }
             Next::Reply(outcome) => return scene.cx.answer(request_id, outcome),
         };
-        let earlier = self.open.insert(request_id, Open { request, since, stage });
+        let earlier = self.open.insert(
+            request_id,
+            Open {
+                request,
+                since,
+                stage,
+            },
+        );
         assert!(earlier.is_none(), "a request's id is never reused");
     }
 
     pub fn tick(&mut self, cx: &mut Context, logs: &mut [Replica; LOGS]) {
-        self.give_up(cx, Hint::GaveUp, |cx, open| cx.is_out_of_patience(PATIENCE_TICKS, open.since));
-        let lost = logs.each_ref().map(|log| log.consensus.reach(cx) == Reach::Lost);
+        self.give_up(cx, Hint::GaveUp, |cx, open| {
+            cx.is_out_of_patience(PATIENCE_TICKS, open.since)
+        });
+        let lost = logs
+            .each_ref()
+            .map(|log| log.consensus.reach(cx) == Reach::Lost);
         for (&request_id, Open { request, stage, .. }) in
             self.open.iter_mut().filter(|_| lost.contains(&true))
         {
             if let (Stage::Awaiting(lane), Operation::Try(trying)) = (stage, &request.operation)
                 && lost[*lane]
-                && let Some(other) =
-                    trying.move_on(&mut Scene { cx, logs, request_id, account: request.account })
+                && let Some(other) = trying.move_on(&mut Scene {
+                    cx,
+                    logs,
+                    request_id,
+                    account: request.account,
+                })
             {
                 *lane = other;
             }
         }
         // Any batch widens a horizon, so only a lane that this box is not using needs an empty one.
-        for (lane, log) in logs.iter_mut().enumerate().filter(|(_, log)| log.proposer.is_idle()) {
+        for (lane, log) in logs
+            .iter_mut()
+            .enumerate()
+            .filter(|(_, log)| log.proposer.is_idle())
+        {
             let awaited = |home: usize| self.decided[home].last().map_or(0, |(index, _)| *index);
             if (0..LOGS).any(|home| home != lane && log.ledger.horizon()[home] < awaited(home)) {
                 log.proposer.barrier(None);
@@ -296,7 +358,11 @@ impl Requests {
 
     /// A command that has left this box may still commit. A hint promises nothing else.
     fn give_up(&mut self, cx: &mut Context, why: Hint, over: impl Fn(&Context, &Open) -> bool) {
-        for (request_id, _) in self.open.extract_if(.., |_, open| over(cx, open)).collect::<Vec<_>>() {
+        for (request_id, _) in self
+            .open
+            .extract_if(.., |_, open| over(cx, open))
+            .collect::<Vec<_>>()
+        {
             cx.answer(request_id, Outcome::Hint(why));
         }
     }

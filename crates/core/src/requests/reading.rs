@@ -31,15 +31,17 @@ impl Read {
     pub(super) fn passed_barrier(&self, scene: &Scene) -> Next {
         let (home, account) = (scene.home(), scene.account);
         match self {
-            Self::Locate => {
-                home.locate(account).map_or_else(Next::from, |at| Next::Reply(Outcome::Located(at)))
-            }
+            Self::Locate => home
+                .locate(account)
+                .map_or_else(Next::from, |at| Next::Reply(Outcome::Located(at))),
             Self::Status => home
                 .standing(account)
-                .map_or_else(Next::from, |guesses_left| Answer::Active { guesses_left }.into()),
-            Self::Recall(try_id) => {
-                home.comparable(account, *try_id).map_or_else(Next::from, |_| Answer::Again.into())
-            }
+                .map_or_else(Next::from, |guesses_left| {
+                    Answer::Active { guesses_left }.into()
+                }),
+            Self::Recall(try_id) => home
+                .comparable(account, *try_id)
+                .map_or_else(Next::from, |_| Answer::Again.into()),
         }
     }
 }

@@ -28,7 +28,11 @@ fn account() -> AccountHash {
 fn trying(number: u8) -> Operation {
     let (expected, presented) = (Proof::new([RIGHT; _]), Proof::new([number; _]));
     let attempt = Attempt::new(account(), 1, TryId([number; _]), &expected, &presented);
-    Operation::Try(Trying { attempt, successor: None, earlier: Vec::new() })
+    Operation::Try(Trying {
+        attempt,
+        successor: None,
+        earlier: Vec::new(),
+    })
 }
 
 struct Bench {
@@ -43,7 +47,12 @@ impl Bench {
         let (mut cx, mut numbers) = (context(1), 0..);
         let ledgers = Ledger::for_each_log(&cx.keys);
         let logs = ledgers.map(|ledger| Replica::new(&mut cx, numbers.next().unwrap(), 1, ledger));
-        Self { cx, logs, requests: Requests::default(), last_id: 0 }
+        Self {
+            cx,
+            logs,
+            requests: Requests::default(),
+            last_id: 0,
+        }
     }
 
     fn enrolled() -> Self {
@@ -56,14 +65,22 @@ impl Bench {
     fn enrolling(&self) -> Operation {
         let record: Record = postcard::from_bytes(&[0; 200]).unwrap();
         let record = record.seal(&self.cx.keys, account(), NO_VERSION).into();
-        Operation::Enroll(Enrollment { account: account(), version: 0, record })
+        Operation::Enroll(Enrollment {
+            account: account(),
+            version: 0,
+            record,
+        })
     }
 
     /// This and the next two return the outcome of the last request, if it has just come.
     fn request(&mut self, operation: Operation) -> Option<Outcome> {
         self.last_id += 1;
-        let request = Request { account: account(), operation };
-        self.requests.request(&mut self.cx, &mut self.logs, self.last_id, request);
+        let request = Request {
+            account: account(),
+            operation,
+        };
+        self.requests
+            .request(&mut self.cx, &mut self.logs, self.last_id, request);
         self.outcome()
     }
 
@@ -75,7 +92,12 @@ impl Bench {
 
     /// Commits and applies all that has been proposed in one log.
     fn commit(&mut self, log: usize) -> Option<Outcome> {
-        let (cx, Replica { proposer, ledger, .. }) = (&mut self.cx, &mut self.logs[log]);
+        let (
+            cx,
+            Replica {
+                proposer, ledger, ..
+            },
+        ) = (&mut self.cx, &mut self.logs[log]);
         let mut ruled: [Rulings; LOGS] = Default::default();
         cx.now += cx.tuning.batch;
         proposer.close_if_due(cx);
@@ -84,7 +106,8 @@ impl Bench {
             ledger.begin_entry(ledger.through() + 1);
             ledger.widen_horizon(batch.seen.map(|at| at.index));
             let commands = batch.commands.into_iter().map(Committed::assumed);
-            let rulings = commands.map(|command| ledger.rule_on(command, &cx.keys, &mut Vec::new()));
+            let rulings =
+                commands.map(|command| ledger.rule_on(command, &cx.keys, &mut Vec::new()));
             ruled[log].extend(proposer.committed(cx.now, batch.number, rulings.collect()));
             cx.seen[log].index = ledger.through();
         }
@@ -94,7 +117,10 @@ impl Bench {
 
     fn outcome(&mut self) -> Option<Outcome> {
         let mut outcomes = self.cx.effects.drain(..).filter_map(|effect| match effect {
-            Effect::Outcome { request_id, outcome } => Some((request_id, outcome)),
+            Effect::Outcome {
+                request_id,
+                outcome,
+            } => Some((request_id, outcome)),
             _ => None,
         });
         let (id, outcome) = outcomes.next()?;
@@ -108,7 +134,13 @@ fn a_right_try_needs_one_commit_and_hears_nothing_before_it() {
     let mut bench = Bench::enrolled();
     assert!(bench.request(trying(RIGHT)).is_none());
     assert!((1..LOGS).all(|other| bench.commit(other).is_none()));
-    assert!(matches!(bench.commit(HOME), Some(Outcome::Right { guesses_left: 10, .. })));
+    assert!(matches!(
+        bench.commit(HOME),
+        Some(Outcome::Right {
+            guesses_left: 10,
+            ..
+        })
+    ));
 }
 
 #[test]
@@ -118,7 +150,10 @@ fn a_wrong_try_is_answered_only_once_it_is_tallied_and_every_lane_has_heard_of_t
     let (held, tallied) = (bench.commit(HOME), bench.commit(HOME));
     assert!(held.is_none() && tallied.is_none() && bench.tick().is_none());
     assert!((1..LOGS - 1).all(|lane| bench.commit(lane).is_none()));
-    assert!(matches!(bench.commit(LOGS - 1), Some(Outcome::Answer(Answer::Wrong { guesses_left: 9 }))));
+    assert!(matches!(
+        bench.commit(LOGS - 1),
+        Some(Outcome::Answer(Answer::Wrong { guesses_left: 9 }))
+    ));
 }
 
 #[test]
@@ -137,25 +172,51 @@ fn only_a_barrier_lets_a_box_say_that_there_is_no_account_but_a_record_is_found_
     for read in [Read::Locate, Read::Status, Read::Recall(TryId([1; _]))] {
         let mut bench = Bench::empty();
         assert!(bench.request(Operation::Read(read)).is_none());
-        assert!(matches!(bench.commit(HOME), Some(Outcome::Answer(Answer::NoAccount))));
+        assert!(matches!(
+            bench.commit(HOME),
+            Some(Outcome::Answer(Answer::NoAccount))
+        ));
     }
-    assert!(matches!(Bench::enrolled().request(Operation::Read(Read::Locate)), Some(Outcome::Located(_))));
+    assert!(matches!(
+        Bench::enrolled().request(Operation::Read(Read::Locate)),
+        Some(Outcome::Located(_))
+    ));
 }
 
 #[test]
 fn a_second_enrollment_is_sent_to_look_at_the_first() {
     let mut bench = Bench::empty();
     assert!(bench.request(bench.enrolling()).is_none());
-    assert!(matches!(bench.commit(HOME), Some(Outcome::Answer(Answer::Enrolled))));
+    assert!(matches!(
+        bench.commit(HOME),
+        Some(Outcome::Answer(Answer::Enrolled))
+    ));
     bench.request(bench.enrolling());
     assert!(matches!(bench.commit(HOME), Some(Outcome::Located(_))));
 }
 
 #[test]
 fn a_reset_with_another_key_is_refused_only_after_a_barrier() {
-    let (mut bench, of) = (Bench::enrolled(), Milestone { account: account(), version: 1 });
-    assert!(bench.request(Operation::Reset(Resetting { of, id: TryId([1; _]), change: None })).is_none());
-    assert!(matches!(bench.commit(HOME), Some(Outcome::Answer(Answer::Invalid(Objection::OtherKey)))));
+    let (mut bench, of) = (
+        Bench::enrolled(),
+        Milestone {
+            account: account(),
+            version: 1,
+        },
+    );
+    assert!(
+        bench
+            .request(Operation::Reset(Resetting {
+                of,
+                id: TryId([1; _]),
+                change: None
+            }))
+            .is_none()
+    );
+    assert!(matches!(
+        bench.commit(HOME),
+        Some(Outcome::Answer(Answer::Invalid(Objection::OtherKey)))
+    ));
 }
 
 #[test]
@@ -164,7 +225,11 @@ fn a_deletion_is_answered_only_once_every_lane_is_fenced() {
         let mut bench = Bench::enrolled();
         bench.request(Operation::Delete);
         let rounds = || (0..5).flat_map(|_| 0..LOGS);
-        assert!(rounds().filter(|log| *log != slow).all(|log| bench.commit(log).is_none()));
+        assert!(
+            rounds()
+                .filter(|log| *log != slow)
+                .all(|log| bench.commit(log).is_none())
+        );
         let outcome = rounds().find_map(|log| bench.commit(log));
         assert!(matches!(outcome, Some(Outcome::Answer(Answer::Locked))));
     }
@@ -181,7 +246,10 @@ fn a_request_that_is_given_up_or_dismissed_gets_no_second_outcome_when_it_commit
 
     bench.request(trying(RIGHT));
     bench.requests.dismiss(&mut bench.cx);
-    assert!(matches!(bench.outcome(), Some(Outcome::Hint(Hint::NoMajority))));
+    assert!(matches!(
+        bench.outcome(),
+        Some(Outcome::Hint(Hint::NoMajority))
+    ));
     assert!(bench.commit(HOME).is_none());
 }
 
@@ -193,6 +261,9 @@ fn a_box_that_is_leaving_ends_its_requests_in_time_with_any_tick_that_a_config_a
         bench.request(trying(RIGHT));
         let began = bench.cx.now;
         while bench.tick().is_none() {}
-        assert!(bench.cx.now - began <= LONGEST_WAIT_WHEN_LEAVING, "{tick_ms} ms");
+        assert!(
+            bench.cx.now - began <= LONGEST_WAIT_WHEN_LEAVING,
+            "{tick_ms} ms"
+        );
     }
 }

@@ -22,7 +22,8 @@ impl Trying {
     /// The ticket may come from a box that was ahead of this one. `place` then waits for a barrier.
     pub(super) fn begin(&self, scene: &mut Scene) -> Next {
         let writes = matches!(self.successor, Some(Successor::Record(_)));
-        let no_room = writes && scene.home().is_full() && scene.home().review(&self.attempt).is_ok();
+        let no_room =
+            writes && scene.home().is_full() && scene.home().review(&self.attempt).is_ok();
         if (no_room || is_out_of_allowance(scene.logs, scene.account))
             && !is_judged(scene.logs, &self.attempt)
         {
@@ -37,9 +38,9 @@ impl Trying {
         }
         match (ruling, &self.successor) {
             (Ruling::Right(matched), None) => Next::CatchUp { lane: log, matched },
-            (Ruling::Right(matched), Some(successor)) => {
-                scene.propose_at_home(Command::Change(Change::new(&self.attempt, matched, successor.clone())))
-            }
+            (Ruling::Right(matched), Some(successor)) => scene.propose_at_home(Command::Change(
+                Change::new(&self.attempt, matched, successor.clone()),
+            )),
             // Nothing but the home ledger says `wrong` or `changed`. Until it does, the try goes round again.
             (Ruling::Held | Ruling::Declined | Ruling::Passed | Ruling::Enrollment(_), _) => {
                 match scene.home().review(&self.attempt) {
@@ -57,8 +58,16 @@ impl Trying {
 
     /// The password was right, and the home ledger now shows every tally that anybody had heard of by then.
     pub(super) fn caught_up(&self, scene: &Scene, matched: Matched) -> Next {
-        let right = |guesses_left| Next::Decide(Outcome::Right { matched, guesses_left });
-        scene.home().review(&self.attempt).map_or_else(Next::from, right)
+        let right = |guesses_left| {
+            Next::Decide(Outcome::Right {
+                matched,
+                guesses_left,
+            })
+        };
+        scene
+            .home()
+            .review(&self.attempt)
+            .map_or_else(Next::from, right)
     }
 
     /// Its lane has lost its leader, which holds up nobody who can be judged elsewhere.

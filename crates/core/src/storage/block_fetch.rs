@@ -52,7 +52,10 @@ impl BlockFetch {
             // A useful reply makes this peer the source again.
             source.pass_over(peer);
             self.next_request = cx.now + cx.ticks(REPLY_TICKS);
-            cx.send(peer, &Frame::Log(self.log as u8, LogFrame::GetBlocks { offset }));
+            cx.send(
+                peer,
+                &Frame::Log(self.log as u8, LogFrame::GetBlocks { offset }),
+            );
         }
     }
 
@@ -60,7 +63,12 @@ impl BlockFetch {
     fn choose(&self, cx: &Context, ledger: &Ledger, source: &Source) -> Option<Seat> {
         let is_long = self.missing_bytes(ledger) > cx.tuning.segment_bytes as u64 / 32;
         let ahead = source.importers_ahead(cx);
-        if is_long && ahead > 0 && cx.within(IMPORT_TICKS + ahead * IMPORT_STAGGER_TICKS, self.waiting_since)
+        if is_long
+            && ahead > 0
+            && cx.within(
+                IMPORT_TICKS + ahead * IMPORT_STAGGER_TICKS,
+                self.waiting_since,
+            )
         {
             source.current_neighbour(cx)
         } else {
@@ -75,6 +83,11 @@ impl BlockFetch {
     /// A reply held valid blocks, which end at `offset`.
     pub fn got(&mut self, cx: &mut Context, ledger: &Ledger, offset: u64) {
         (self.next_request, self.waiting_since) = (cx.now, cx.now);
-        self.progress.fetched(cx, self.log, offset, self.goal_offset.max(ledger.head().offset));
+        self.progress.fetched(
+            cx,
+            self.log,
+            offset,
+            self.goal_offset.max(ledger.head().offset),
+        );
     }
 }

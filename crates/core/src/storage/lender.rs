@@ -19,7 +19,10 @@ pub(super) struct Lender {
 
 impl Lender {
     pub fn new(log: usize) -> Self {
-        Self { log, throttle: Throttle::default() }
+        Self {
+            log,
+            throttle: Throttle::default(),
+        }
     }
 
     pub fn receive(
@@ -34,22 +37,56 @@ impl Lender {
             _ if cx.store_is_busy() => {}
             // With nothing, the asker goes on to the next peer. Records are not refused: they end what was begun.
             LogFrame::GetBlocks { offset } if !self.throttle.is_open(cx) => {
-                cx.send(asker, &Frame::Log(self.log as u8, LogFrame::Blocks { offset, bytes: Bytes::new() }));
+                cx.send(
+                    asker,
+                    &Frame::Log(
+                        self.log as u8,
+                        LogFrame::Blocks {
+                            offset,
+                            bytes: Bytes::new(),
+                        },
+                    ),
+                );
             }
-            LogFrame::GetBlocks { offset } => cx.store(self.log, Task::ReadBlocks { asker, offset }),
+            LogFrame::GetBlocks { offset } => {
+                cx.store(self.log, Task::ReadBlocks { asker, offset })
+            }
             LogFrame::GetRange { first, slots } => {
                 writer.write_records(cx);
                 cx.store(
                     self.log,
-                    Task::ReadRange { asker, first, slots: MAX_LENT_RECORDS.min(slots as usize) },
+                    Task::ReadRange {
+                        asker,
+                        first,
+                        slots: MAX_LENT_RECORDS.min(slots as usize),
+                    },
                 );
             }
-            LogFrame::GetRecords { request, through, wanted } => {
-                let superseded = |locator: &Locator| ledger.through() >= through && !ledger.holds(locator);
-                let (superseded, wanted) = wanted.into_iter().take(MAX_LENT_RECORDS).partition(superseded);
-                let reply = Records { request, found: Vec::new(), superseded };
+            LogFrame::GetRecords {
+                request,
+                through,
+                wanted,
+            } => {
+                let superseded =
+                    |locator: &Locator| ledger.through() >= through && !ledger.holds(locator);
+                let (superseded, wanted) = wanted
+                    .into_iter()
+                    .take(MAX_LENT_RECORDS)
+                    .partition(superseded);
+                let reply = Records {
+                    request,
+                    found: Vec::new(),
+                    superseded,
+                };
                 writer.write_records(cx);
-                cx.store(self.log, Task::ReadRecords { asker, wanted, reply });
+                cx.store(
+                    self.log,
+                    Task::ReadRecords {
+                        asker,
+                        wanted,
+                        reply,
+                    },
+                );
             }
             _ => {}
         }

@@ -105,7 +105,13 @@ impl Storage {
         self.writer.add(log_bytes, block);
     }
 
-    pub fn fetch_for(&mut self, cx: &mut Context, ledger: &Ledger, request_id: RequestId, locator: Locator) {
+    pub fn fetch_for(
+        &mut self,
+        cx: &mut Context,
+        ledger: &Ledger,
+        request_id: RequestId,
+        locator: Locator,
+    ) {
         self.repair.for_client(cx, ledger, request_id, locator);
     }
 
@@ -115,7 +121,8 @@ impl Storage {
 
     /// Free slots are only certain, and so only scrubbed, on a box whose ledger is `current`.
     pub fn tick(&mut self, cx: &mut Context, ledger: &Ledger, current: bool) {
-        let scrubs = current && self.lacks_no_record() && !cx.store_is_busy() && self.scrub.is_due(cx);
+        let scrubs =
+            current && self.lacks_no_record() && !cx.store_is_busy() && self.scrub.is_due(cx);
         self.writer.tick(cx);
         if scrubs {
             self.writer.write_records(cx);
@@ -124,7 +131,13 @@ impl Storage {
     }
 
     /// Works toward the `goal`, if there is one. `applied` is where a checkpoint would stand.
-    pub fn poll(&mut self, cx: &mut Context, ledger: &mut Ledger, goal: Option<&Tip>, applied: Position) {
+    pub fn poll(
+        &mut self,
+        cx: &mut Context,
+        ledger: &mut Ledger,
+        goal: Option<&Tip>,
+        applied: Position,
+    ) {
         self.blocks.goal_offset = goal.map_or(0, |goal| goal.head.offset);
         if let Some(goal) = goal {
             ledger.absorb_tip(goal, |change| self.repair.absorbed(change));
@@ -149,13 +162,26 @@ impl Storage {
         }
     }
 
-    fn flush_if_due(&mut self, cx: &mut Context, ledger: &Ledger, goal: Option<&Tip>, applied: Position) {
-        let awaited = goal.is_some_and(|goal| ledger.through() >= goal.through && !self.holds(goal));
+    fn flush_if_due(
+        &mut self,
+        cx: &mut Context,
+        ledger: &Ledger,
+        goal: Option<&Tip>,
+        applied: Position,
+    ) {
+        let awaited =
+            goal.is_some_and(|goal| ledger.through() >= goal.through && !self.holds(goal));
         if self.writer.is_flush_due(cx, awaited) {
             if self.missing_bytes(ledger) > 0 && self.writer.has_blocks() {
                 self.source.look_nearer();
             }
-            self.writer.flush(cx, Checkpoint { at: applied, tip: ledger.tip().clone() });
+            self.writer.flush(
+                cx,
+                Checkpoint {
+                    at: applied,
+                    tip: ledger.tip().clone(),
+                },
+            );
         }
     }
 
@@ -172,37 +198,64 @@ impl Storage {
 
     pub fn receive(&mut self, cx: &mut Context, ledger: &mut Ledger, from: Seat, frame: LogFrame) {
         match frame {
-            LogFrame::Blocks { offset, bytes } => self.take_blocks(cx, ledger, from, offset, &bytes),
+            LogFrame::Blocks { offset, bytes } => {
+                self.take_blocks(cx, ledger, from, offset, &bytes)
+            }
             LogFrame::Range { first, bytes } => self.ranges.take(cx, ledger, first, bytes),
             LogFrame::Records(reply) => {
                 if from != cx.me.seat() && self.missing_bytes(ledger) > 0 {
                     self.throttle.fetched(cx, reply.found.len() * Locator::LEN);
                 }
-                if self.repair.take(cx, ledger, reply, &mut self.writer.records) {
+                if self
+                    .repair
+                    .take(cx, ledger, reply, &mut self.writer.records)
+                {
                     self.source.prefer(from);
                 }
             }
-            request => self.lender.receive(cx, ledger, &mut self.writer, from, request),
+            request => self
+                .lender
+                .receive(cx, ledger, &mut self.writer, from, request),
         }
     }
 
-    fn take_blocks(&mut self, cx: &mut Context, ledger: &mut Ledger, from: Seat, offset: u64, bytes: &[u8]) {
+    fn take_blocks(
+        &mut self,
+        cx: &mut Context,
+        ledger: &mut Ledger,
+        from: Seat,
+        offset: u64,
+        bytes: &[u8],
+    ) {
         let valid = if offset == ledger.head().offset && self.missing_bytes(ledger) > 0 {
             self.absorb_blocks(cx, ledger, from, bytes)
         } else {
-            self.scrub.mend(cx, offset, bytes, self.writer.flushed_offset())
+            self.scrub
+                .mend(cx, offset, bytes, self.writer.flushed_offset())
         };
         if valid == 0 {
             return self.blocks.got_nothing(cx);
         }
-        self.writer.add(0, Some(Piece { offset, bytes: bytes[..valid].to_vec() }));
+        self.writer.add(
+            0,
+            Some(Piece {
+                offset,
+                bytes: bytes[..valid].to_vec(),
+            }),
+        );
         self.source.prefer(from);
         self.throttle.fetched(cx, valid);
         self.blocks.got(cx, ledger, offset + valid as u64);
     }
 
     /// New slots at the end of the file make one range. Older ones that were filled anew lie scattered.
-    fn absorb_blocks(&mut self, cx: &mut Context, ledger: &mut Ledger, from: Seat, bytes: &[u8]) -> usize {
+    fn absorb_blocks(
+        &mut self,
+        cx: &mut Context,
+        ledger: &mut Ledger,
+        from: Seat,
+        bytes: &[u8],
+    ) -> usize {
         let end = ledger.slots();
         let valid = ledger.absorb_blocks(&cx.keys, bytes, |change| match change {
             SlotChange::Filled(locator) if locator.slot >= end => {}
@@ -215,11 +268,18 @@ impl Storage {
     }
 
     /// Takes the result of a job of the store's. Returns a checkpoint that has just become durable.
-    pub fn done(&mut self, cx: &mut Context, ledger: &mut Ledger, done: Done) -> Option<Checkpoint> {
+    pub fn done(
+        &mut self,
+        cx: &mut Context,
+        ledger: &mut Ledger,
+        done: Done,
+    ) -> Option<Checkpoint> {
         match done {
             Done::Put => {}
             Done::Flushed => return self.writer.flushed(),
-            Done::Read { asker, reply } if asker == cx.me.seat() => self.receive(cx, ledger, asker, reply),
+            Done::Read { asker, reply } if asker == cx.me.seat() => {
+                self.receive(cx, ledger, asker, reply)
+            }
             Done::Read { asker, reply } => self.lender.reply(cx, asker, reply),
             Done::FoundMissing(missing) => self.ranges.found_missing(cx, &missing),
             Done::PutRange(missing) => {
@@ -229,7 +289,9 @@ impl Storage {
             Done::DamagedRecords(mut damaged) => {
                 damaged.retain(|locator| ledger.holds(locator));
                 self.scrub.checked_records(cx, damaged.len());
-                damaged.into_iter().for_each(|locator| self.repair.damaged(locator));
+                damaged
+                    .into_iter()
+                    .for_each(|locator| self.repair.damaged(locator));
             }
             Done::CheckedBlocks(head) => self.scrub.checked_blocks(cx, head),
         }

@@ -34,7 +34,10 @@ pub(super) struct RangeFetch {
 
 impl RangeFetch {
     pub fn new(log: usize) -> Self {
-        Self { log, ..Self::default() }
+        Self {
+            log,
+            ..Self::default()
+        }
     }
 
     pub fn is_idle(&self) -> bool {
@@ -43,7 +46,9 @@ impl RangeFetch {
 
     /// This disk comes first: after damage to the ledger file, it still has all the records.
     pub fn begin(&mut self, cx: &mut Context, ledger: &Ledger, peer: Seat, slots: Range<Slot>) {
-        let filled = slots.filter_map(|slot| ledger.locator(slot)).filter(|at| at.version != NO_VERSION);
+        let filled = slots
+            .filter_map(|slot| ledger.locator(slot))
+            .filter(|at| at.version != NO_VERSION);
         self.peer = peer;
         self.store(cx, Task::FindMissing(filled.collect()));
     }
@@ -51,9 +56,17 @@ impl RangeFetch {
     pub fn found_missing(&mut self, cx: &mut Context, missing: &[Locator]) {
         self.store_jobs -= 1;
         let span = cx.tuning.chunk_records as Slot;
-        self.unasked.extend(missing.chunk_by(|a, b| a.slot / span == b.slot / span).map(<[_]>::to_vec));
+        self.unasked.extend(
+            missing
+                .chunk_by(|a, b| a.slot / span == b.slot / span)
+                .map(<[_]>::to_vec),
+        );
         if !missing.is_empty() {
-            cx.notice(Notice::FetchingRecords { log: self.log, count: missing.len(), from: self.peer });
+            cx.notice(Notice::FetchingRecords {
+                log: self.log,
+                count: missing.len(),
+                from: self.peer,
+            });
         }
     }
 
@@ -67,7 +80,10 @@ impl RangeFetch {
             && let Some(range) = self.unasked.pop_front()
         {
             let (first, last) = (range[0].slot, range[range.len() - 1].slot);
-            let frame = LogFrame::GetRange { first, slots: last - first + 1 };
+            let frame = LogFrame::GetRange {
+                first,
+                slots: last - first + 1,
+            };
             cx.send(self.peer, &Frame::Log(self.log as u8, frame));
             throttle.fetched(cx, range.len() * Locator::LEN);
             self.asked.insert(first, range);
@@ -75,16 +91,32 @@ impl RangeFetch {
         if self.asked.is_empty() || cx.within(REPLY_TICKS, self.last_progress) {
             return Vec::new();
         }
-        cx.notice(Notice::SilentSource { log: self.log, seat: self.peer });
-        std::mem::take(&mut self.asked).into_values().chain(self.unasked.drain(..)).flatten().collect()
+        cx.notice(Notice::SilentSource {
+            log: self.log,
+            seat: self.peer,
+        });
+        std::mem::take(&mut self.asked)
+            .into_values()
+            .chain(self.unasked.drain(..))
+            .flatten()
+            .collect()
     }
 
     pub fn take(&mut self, cx: &mut Context, ledger: &Ledger, first: Slot, bytes: Bytes) {
-        let Some(mut wanted) = self.asked.remove(&first) else { return };
+        let Some(mut wanted) = self.asked.remove(&first) else {
+            return;
+        };
         self.last_progress = cx.now;
         // A slot may have been erased or filled anew meanwhile, and must not get its old record back.
         wanted.retain(|locator| ledger.holds(locator));
-        self.store(cx, Task::PutRange { wanted, first, bytes });
+        self.store(
+            cx,
+            Task::PutRange {
+                wanted,
+                first,
+                bytes,
+            },
+        );
     }
 
     pub fn written(&mut self) {

@@ -34,7 +34,12 @@ pub(super) struct Scrub {
 impl Scrub {
     pub fn new(log: usize, ledger: &Ledger) -> Self {
         let slots = ledger.slots();
-        Self { log, place: Place::Records(slots), urgent: slots > 0, next_step: Some(Duration::ZERO) }
+        Self {
+            log,
+            place: Place::Records(slots),
+            urgent: slots > 0,
+            next_step: Some(Duration::ZERO),
+        }
     }
 
     pub fn is_urgent(&self) -> bool {
@@ -48,13 +53,19 @@ impl Scrub {
     /// `flushed` is how much of the ledger file has been written.
     pub fn step(&mut self, cx: &mut Context, ledger: &Ledger, flushed: u64) {
         match self.place {
-            Place::Records(0) => (self.place, self.urgent) = (Place::Blocks(Head::default()), false),
+            Place::Records(0) => {
+                (self.place, self.urgent) = (Place::Blocks(Head::default()), false)
+            }
             Place::Records(end) => {
                 let start = end.saturating_sub(cx.tuning.chunk_records as Slot);
                 (self.place, self.next_step) = (Place::Records(start), None);
                 cx.store(
                     self.log,
-                    Task::CheckRecords((start..end).filter_map(|slot| ledger.locator(slot)).collect()),
+                    Task::CheckRecords(
+                        (start..end)
+                            .filter_map(|slot| ledger.locator(slot))
+                            .collect(),
+                    ),
                 );
             }
             Place::Blocks(head) if head.offset < flushed => {
@@ -62,7 +73,8 @@ impl Scrub {
                 cx.store(self.log, Task::CheckBlocks(head));
             }
             Place::Blocks(_) => {
-                (self.place, self.next_step) = (Place::Resting, Some(cx.now + cx.ticks(SCRUB_PASS_TICKS)))
+                (self.place, self.next_step) =
+                    (Place::Resting, Some(cx.now + cx.ticks(SCRUB_PASS_TICKS)))
             }
             Place::Broken(_) => {}
             Place::Resting => self.place = Place::Records(ledger.slots()),
@@ -73,7 +85,10 @@ impl Scrub {
         self.urgent = damaged > 0;
         self.next_step = Some(cx.now + cx.ticks(if self.urgent { 0 } else { SCRUB_STEP_TICKS }));
         if self.urgent {
-            cx.notice(Notice::DamagedRecords { log: self.log, count: damaged });
+            cx.notice(Notice::DamagedRecords {
+                log: self.log,
+                count: damaged,
+            });
         }
     }
 
@@ -96,7 +111,9 @@ impl Scrub {
 
     /// How many of a peer's bytes mend the broken block. Blocks past `flushed` are not yet this box's to write.
     pub fn mend(&mut self, cx: &Context, offset: u64, bytes: &[u8], flushed: u64) -> usize {
-        let Some(head) = self.broken_block().filter(|head| head.offset == offset) else { return 0 };
+        let Some(head) = self.broken_block().filter(|head| head.offset == offset) else {
+            return 0;
+        };
         let ours = bytes.len().min(flushed.saturating_sub(offset) as usize);
         let mended = head.verify(&cx.keys, self.log, &bytes[..ours]);
         if mended != head {

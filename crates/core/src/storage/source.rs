@@ -21,15 +21,25 @@ impl Source {
         let (me, charter) = (cx.me.seat(), &cx.charter);
         let mut peers: Vec<_> = charter.all_seats().filter(|seat| *seat != me).collect();
         let shuffled = |seat: Seat| *blake3::hash(&[me, log as u8, seat]).as_bytes();
-        peers
-            .sort_by_cached_key(|&seat| (!cx.is_in_this_site(seat), busyness(charter, seat), shuffled(seat)));
+        peers.sort_by_cached_key(|&seat| {
+            (
+                !cx.is_in_this_site(seat),
+                busyness(charter, seat),
+                shuffled(seat),
+            )
+        });
         let neighbours = peers.partition_point(|&seat| cx.is_in_this_site(seat));
 
         let mut site = site_of(charter, me);
         let first = log % site.len().max(1);
         site.rotate_left(first);
         let importers = site.into_iter().take_while(|seat| *seat != me).collect();
-        Self { peers, neighbours, turn: 0, importers }
+        Self {
+            peers,
+            neighbours,
+            turn: 0,
+            importers,
+        }
     }
 
     pub fn current(&self, cx: &Context) -> Option<Seat> {
@@ -42,20 +52,34 @@ impl Source {
 
     fn next_among(&self, cx: &Context, peers: &[Seat]) -> Option<Seat> {
         let (asked, rest) = peers.split_at(self.turn.min(peers.len()));
-        rest.iter().chain(asked).copied().find(|seat| cx.linked.contains(seat))
+        rest.iter()
+            .chain(asked)
+            .copied()
+            .find(|seat| cx.linked.contains(seat))
     }
 
     /// How many neighbours are up that would import this log before this box does.
     pub fn importers_ahead(&self, cx: &Context) -> u32 {
-        self.importers.iter().filter(|seat| cx.linked.contains(seat)).count() as u32
+        self.importers
+            .iter()
+            .filter(|seat| cx.linked.contains(seat))
+            .count() as u32
     }
 
     pub fn pass_over(&mut self, seat: Seat) {
-        self.turn = self.peers.iter().position(|peer| *peer == seat).map_or(0, |at| at + 1);
+        self.turn = self
+            .peers
+            .iter()
+            .position(|peer| *peer == seat)
+            .map_or(0, |at| at + 1);
     }
 
     pub fn prefer(&mut self, seat: Seat) {
-        self.turn = self.peers.iter().position(|peer| *peer == seat).unwrap_or(self.turn);
+        self.turn = self
+            .peers
+            .iter()
+            .position(|peer| *peer == seat)
+            .unwrap_or(self.turn);
     }
 
     /// Asks the neighbours again, as one may have come up or caught up. A distant source is next after them.
@@ -69,11 +93,15 @@ impl Source {
 
 /// The seats of this seat's site, in order.
 fn site_of(charter: &Charter, seat: Seat) -> Vec<Seat> {
-    charter.all_seats().filter(|other| charter.site_of(*other) == charter.site_of(seat)).collect()
+    charter
+        .all_seats()
+        .filter(|other| charter.site_of(*other) == charter.site_of(seat))
+        .collect()
 }
 
 /// A site's first five seats may lead or relay, and gateways fill it from the last. The sixth of nine is idlest.
 fn busyness(charter: &Charter, seat: Seat) -> usize {
     let site = site_of(charter, seat);
-    site.partition_point(|other| *other < seat).abs_diff(site.len() * 5 / 9)
+    site.partition_point(|other| *other < seat)
+        .abs_diff(site.len() * 5 / 9)
 }

@@ -9,7 +9,10 @@ use crate::frames::Frame;
 /// One of 45 boxes in five sites, linked to all the others.
 fn one_of_45(seat: Seat) -> Context {
     let mut cx = context(45);
-    cx.charter.seats.iter_mut().for_each(|holder| holder.site /= 9);
+    cx.charter
+        .seats
+        .iter_mut()
+        .for_each(|holder| holder.site /= 9);
     cx.me = incarnation(seat, 0, 0);
     cx.linked = (0..45).filter(|other| *other != seat).collect();
     cx
@@ -27,27 +30,43 @@ fn asked(mut cx: Context, log: usize, seconds: u64) -> Vec<Seat> {
     }
     cx.effects
         .iter()
-        .filter_map(|effect| if let Effect::Send { to, .. } = effect { Some(*to) } else { None })
+        .filter_map(|effect| {
+            if let Effect::Send { to, .. } = effect {
+                Some(*to)
+            } else {
+                None
+            }
+        })
         .collect()
 }
 
 #[test]
-fn in_a_wiped_site_one_box_imports_each_log_and_the_next_takes_over_from_one_that_is_dead_or_stuck() {
+fn in_a_wiped_site_one_box_imports_each_log_and_the_next_takes_over_from_one_that_is_dead_or_stuck()
+{
     let goes_afar = |cx, log, seconds| asked(cx, log, seconds).iter().any(|seat| seat / 9 != 2);
     for log in 0..LOGS {
-        let importers: Vec<_> = (18..27).filter(|seat| goes_afar(one_of_45(*seat), log, 4)).collect();
+        let importers: Vec<_> = (18..27)
+            .filter(|seat| goes_afar(one_of_45(*seat), log, 4))
+            .collect();
         assert_eq!(importers, [18 + log as Seat]);
     }
     let mut bereft = one_of_45(19);
     bereft.linked.remove(&18);
-    assert!(goes_afar(bereft, 0, 1) && goes_afar(one_of_45(19), 0, 5) && !goes_afar(one_of_45(26), 0, 5));
+    assert!(
+        goes_afar(bereft, 0, 1)
+            && goes_afar(one_of_45(19), 0, 5)
+            && !goes_afar(one_of_45(26), 0, 5)
+    );
 }
 
 #[test]
 fn the_middle_seats_are_asked_first_and_neighbours_before_all_others() {
     let asked = asked(one_of_45(18), 0, 1);
     assert_eq!(asked[0], 23);
-    assert!(asked[..8].iter().all(|seat| seat / 9 == 2) && asked[8..12].iter().all(|seat| seat % 9 == 5));
+    assert!(
+        asked[..8].iter().all(|seat| seat / 9 == 2)
+            && asked[8..12].iter().all(|seat| seat % 9 == 5)
+    );
 }
 
 #[test]
@@ -59,13 +78,26 @@ fn a_box_with_clients_lends_an_eighth_of_what_a_voter_does() {
         let bytes = bytes::Bytes::from(vec![0; 1_000_000]);
         cx.duty = duty;
         for _ in 0..500 {
-            lender.receive(&mut cx, &ledger, &mut writer, 1, LogFrame::GetBlocks { offset: 0 });
+            lender.receive(
+                &mut cx,
+                &ledger,
+                &mut writer,
+                1,
+                LogFrame::GetBlocks { offset: 0 },
+            );
             match cx.effects.pop() {
                 Some(Effect::Send { frame, .. }) => assert!(
                     matches!(Frame::decode(&frame), Some(Frame::Log(0, LogFrame::Blocks { bytes, .. })) if bytes.is_empty())
                 ),
                 _ => {
-                    lender.reply(&mut cx, 1, LogFrame::Blocks { offset: 0, bytes: bytes.clone() });
+                    lender.reply(
+                        &mut cx,
+                        1,
+                        LogFrame::Blocks {
+                            offset: 0,
+                            bytes: bytes.clone(),
+                        },
+                    );
                     lent += 1;
                 }
             }
@@ -74,5 +106,8 @@ fn a_box_with_clients_lends_an_eighth_of_what_a_voter_does() {
         }
         lent
     };
-    assert_eq!([Duty::Clients, Duty::Votes, Duty::Nothing].map(megabytes_in_ten_seconds), [51, 408, 500]);
+    assert_eq!(
+        [Duty::Clients, Duty::Votes, Duty::Nothing].map(megabytes_in_ten_seconds),
+        [51, 408, 500]
+    );
 }

@@ -87,7 +87,8 @@ impl Writer {
     /// Returns the checkpoint that is now durable.
     pub fn flushed(&mut self) -> Option<Checkpoint> {
         let flushed = self.flushing.take()?;
-        (self.flushed_through, self.flushed_offset) = (flushed.tip.through, flushed.tip.head.offset);
+        (self.flushed_through, self.flushed_offset) =
+            (flushed.tip.through, flushed.tip.head.offset);
         Some(flushed)
     }
 }

@@ -28,7 +28,13 @@ struct Underway {
 
 impl Journaling {
     pub fn new(found: Found, now: Duration) -> Self {
-        Self { found, underway: None, next_sync: now, segment_end: None, segment_is_full: false }
+        Self {
+            found,
+            underway: None,
+            next_sync: now,
+            segment_end: None,
+            segment_is_full: false,
+        }
     }
 }
 
@@ -36,35 +42,58 @@ impl Vault {
     /// A relay's round brings one bundle, and so one sync. The spacing is for a box that is sent to directly.
     pub(super) fn sync_at(&self) -> Option<Duration> {
         let free = self.halted.is_none() && self.journal.underway.is_none();
-        let wanted = self.logs.iter().filter_map(|log| log.consensus.sync_at(&self.cx)).min();
-        wanted.filter(|_| free).map(|at| at.max(self.journal.next_sync))
+        let wanted = self
+            .logs
+            .iter()
+            .filter_map(|log| log.consensus.sync_at(&self.cx))
+            .min();
+        wanted
+            .filter(|_| free)
+            .map(|at| at.max(self.journal.next_sync))
     }
 
     pub(super) fn start_journal_job(&mut self) {
         if self.journal.underway.is_some() {
             return;
         }
-        let mut underway = Underway { era: self.era, edits: [0; LOGS] };
+        let mut underway = Underway {
+            era: self.era,
+            edits: [0; LOGS],
+        };
         let job = if let Some(order) = self.submitted.take() {
             Job::Accept(Box::new(order))
         } else if let Some(opening) = &mut self.opening
             && let Some(log) = opening.to_open.pop()
         {
             // An older copy matters too: it may hold enrollments that only a damaged store has taken in.
-            Job::Read { log, at: opening.signed.order.copies[log].min(self.journal.found.copies[log]) }
+            Job::Read {
+                log,
+                at: opening.signed.order.copies[log].min(self.journal.found.copies[log]),
+            }
         } else if self.sync_at().is_none_or(|at| at > self.cx.now) {
             return;
         } else {
             self.journal.next_sync = self.cx.now + self.cx.tuning.batch / 3;
             let mut edits = Vec::new();
-            underway.edits = self.logs.each_mut().map(|log| log.consensus.take_edits(&mut edits));
+            underway.edits = self
+                .logs
+                .each_mut()
+                .map(|log| log.consensus.take_edits(&mut edits));
             let mut next_segment = Vec::new();
             if self.journal.segment_is_full {
-                next_segment.extend(self.logs.iter().filter_map(|log| log.consensus.whole_copy()));
+                next_segment.extend(
+                    self.logs
+                        .iter()
+                        .filter_map(|log| log.consensus.whole_copy()),
+                );
                 self.journal.segment_end = None;
                 self.cx.notice(Notice::Rotated);
             }
-            Job::Write { era: self.era, edits, next_segment }
+            Job::Write {
+                era: self.era,
+                edits,
+                next_segment,
+            }
         };
         self.journal.underway = Some(underway);
         self.cx.effects.push(Effect::Journal(JournalJob(job)));
@@ -72,7 +101,11 @@ impl Vault {
 
     pub(super) fn end_journal_job(&mut self, JournalDone { result, found }: JournalDone) {
         self.journal.found = found;
-        let job = self.journal.underway.take().expect("the journal ends only the job that it was given");
+        let job = self
+            .journal
+            .underway
+            .take()
+            .expect("the journal ends only the job that it was given");
         match result {
             Ok(done) => self.journal_done(done, &job),
             Err(error) => self.halt(&error),
@@ -87,7 +120,12 @@ impl Vault {
                 let room = room * 3 / 4 + room / 512 * u64::from(self.cx.me.0[1]);
                 self.journal.segment_is_full =
                     segment_bytes >= *self.journal.segment_end.get_or_insert(segment_bytes + room);
-                for (log, edits) in self.logs.iter_mut().zip(job.edits).filter(|_| job.era == self.era) {
+                for (log, edits) in self
+                    .logs
+                    .iter_mut()
+                    .zip(job.edits)
+                    .filter(|_| job.era == self.era)
+                {
                     log.synced(&mut self.cx, edits);
                 }
             }
@@ -106,13 +144,18 @@ impl Vault {
                 self.cx.notice(Notice::RefusedOrder(error));
             }
             Done::Read { log, at, copy } => {
-                let carried = |opening: &&Opening| job.era == self.era && opening.has_majority(&self.cx);
-                let Some(opening) = self.opening.as_ref().filter(carried) else { return };
+                let carried =
+                    |opening: &&Opening| job.era == self.era && opening.has_majority(&self.cx);
+                let Some(opening) = self.opening.as_ref().filter(carried) else {
+                    return;
+                };
                 let named = at == opening.signed.order.copies[log];
                 match copy {
-                    Some(copy) => {
-                        self.logs[log].open(Reopened { copy: *copy, opening: opening.clone(), named })
-                    }
+                    Some(copy) => self.logs[log].open(Reopened {
+                        copy: *copy,
+                        opening: opening.clone(),
+                        named,
+                    }),
                     None if named => self.cx.notice(Notice::CopyGone(log)),
                     None => {}
                 }

@@ -83,7 +83,17 @@ pub struct Vault {
 
 impl Vault {
     /// `now` is any monotonic clock, here and below.
-    pub fn new(Start { keys, tenure, entropy, tuning, found, ledgers }: Start, now: Duration) -> Self {
+    pub fn new(
+        Start {
+            keys,
+            tenure,
+            entropy,
+            tuning,
+            found,
+            ledgers,
+        }: Start,
+        now: Duration,
+    ) -> Self {
         let me = Incarnation::new(tenure, &entropy);
         let mut cx = Context::new(now, me, tuning, keys);
         if found.is_stale() {
@@ -91,8 +101,9 @@ impl Vault {
         }
         let (era, mut numbers) = (found.marks.era, 0..);
         Self {
-            logs: ledgers
-                .map(|ledger| Replica::new(&mut cx, numbers.next().unwrap_or_default(), era, ledger)),
+            logs: ledgers.map(|ledger| {
+                Replica::new(&mut cx, numbers.next().unwrap_or_default(), era, ledger)
+            }),
             cx,
             era,
             requests: Requests::default(),
@@ -113,11 +124,17 @@ impl Vault {
     pub fn handle(&mut self, now: Duration, event: Event) {
         self.cx.now = now;
         match event {
-            Event::Request { request_id, request } if self.serves() => {
+            Event::Request {
+                request_id,
+                request,
+            } if self.serves() => {
                 self.last_request = Some(now);
-                self.requests.request(&mut self.cx, &mut self.logs, request_id, request)
+                self.requests
+                    .request(&mut self.cx, &mut self.logs, request_id, request)
             }
-            Event::Request { request_id, .. } => self.cx.answer(request_id, Outcome::Hint(Hint::NoMajority)),
+            Event::Request { request_id, .. } => {
+                self.cx.answer(request_id, Outcome::Hint(Hint::NoMajority))
+            }
             _ if self.halted.is_some() => {}
             Event::Leave => self.cx.leaving = true,
             Event::Linked(seat) => {
@@ -128,7 +145,9 @@ impl Vault {
             }
             Event::Unlinked(seat) => {
                 self.cx.linked.remove(&seat);
-                self.logs.iter_mut().for_each(|log| log.consensus.unlinked(seat));
+                self.logs
+                    .iter_mut()
+                    .for_each(|log| log.consensus.unlinked(seat));
             }
             Event::Frame { from, frame } => match Frame::decode(&frame) {
                 Some(frame) => self.receive(from, frame),
@@ -136,7 +155,11 @@ impl Vault {
             },
             Event::Journal(done) => self.end_journal_job(done),
             Event::Store(StoreDone { log, result }) => {
-                self.cx.store_backlog = self.cx.store_backlog.checked_sub(1).expect("each job ends once");
+                self.cx.store_backlog = self
+                    .cx
+                    .store_backlog
+                    .checked_sub(1)
+                    .expect("each job ends once");
                 match result {
                     Ok(done) => self.logs[log].store_done(&mut self.cx, done),
                     Err(error) => self.halt(&error),
@@ -151,7 +174,8 @@ impl Vault {
         // Missed ticks are not made up, so a box that wakes from a pause listens before it suspects anyone.
         let tick = now >= self.next_tick;
         if tick {
-            self.next_tick = (self.next_tick + self.cx.tuning.tick).max(now + self.cx.tuning.tick / 2);
+            self.next_tick =
+                (self.next_tick + self.cx.tuning.tick).max(now + self.cx.tuning.tick / 2);
         }
         if self.halted.is_none() {
             let mut ruled: [Rulings; LOGS] = Default::default();
@@ -172,7 +196,9 @@ impl Vault {
 
     /// Passes usages to every box, this one included.
     pub fn spread(&mut self, usages: impl Iterator<Item = Usage>) {
-        self.cx.usages.extend(usages.take(MAX_USAGES - self.cx.usages.len()));
+        self.cx
+            .usages
+            .extend(usages.take(MAX_USAGES - self.cx.usages.len()));
         if self.cx.usages.len() >= USAGES_FOR_A_BATCH
             && self.serves()
             && let Some(log) = self.logs.iter_mut().find(|log| log.proposer.is_idle())
@@ -188,7 +214,10 @@ impl Vault {
     /// For admission. The delay of the box's threads is for the caller to add.
     pub fn pressure(&self, now: Duration) -> Pressure {
         // Attempts leave a lane that is lost, and the copies that stay behind are no reason to refuse anyone.
-        let lanes = self.logs.iter().filter(|log| log.consensus.reach(&self.cx) != Reach::Lost);
+        let lanes = self
+            .logs
+            .iter()
+            .filter(|log| log.consensus.reach(&self.cx) != Reach::Lost);
         let attempts: usize = lanes.map(|log| log.proposer.late_attempts).sum();
         Pressure {
             serving: self.serves(),
@@ -201,10 +230,12 @@ impl Vault {
     /// Whether this box could stop now without leaving any log to wait for an election.
     pub fn has_handed_over(&self) -> bool {
         !self.serves()
-            || self
-                .logs
-                .iter()
-                .all(|log| log.consensus.view().leader.is_some_and(|leader| leader != self.cx.me.seat()))
+            || self.logs.iter().all(|log| {
+                log.consensus
+                    .view()
+                    .leader
+                    .is_some_and(|leader| leader != self.cx.me.seat())
+            })
     }
 
     pub fn wake_at(&self) -> Duration {
@@ -216,7 +247,8 @@ impl Vault {
             .filter_map(|log| log.wake_at(&self.cx))
             .chain(self.sync_at())
             .chain(self.cx.relay.wake_at());
-        work.filter(|_| self.halted.is_none()).fold(tick, Duration::min)
+        work.filter(|_| self.halted.is_none())
+            .fold(tick, Duration::min)
     }
 
     pub fn status(&self, now: Duration) -> Status {
@@ -247,7 +279,10 @@ impl Vault {
     }
 
     fn logs_in_touch(&self, at_worst: Touch) -> usize {
-        self.logs.iter().filter(|log| log.consensus.touch(&self.cx, self.cx.now) <= at_worst).count()
+        self.logs
+            .iter()
+            .filter(|log| log.consensus.touch(&self.cx, self.cx.now) <= at_worst)
+            .count()
     }
 
     fn is_seated(&self) -> bool {
@@ -261,7 +296,9 @@ impl Vault {
         }
         let [first, others @ ..] = &mut self.logs;
         first.carry_out(&self.cx, self.cx.keys.founding());
-        others.iter_mut().for_each(|log| log.carry_out(&self.cx, first.ledger.in_force()));
+        others
+            .iter_mut()
+            .for_each(|log| log.carry_out(&self.cx, first.ledger.in_force()));
         self.attend_clients();
         self.cx.duty = self.duty();
         // No leader hands its log to a box that has lately announced itself, so one that is leaving does.
@@ -269,17 +306,24 @@ impl Vault {
             (self.last_join, self.opening) = (None, None);
             return;
         }
-        let join =
-            Join { incarnation: self.cx.me, era: self.era, fit: self.logs.each_ref().map(Replica::is_fit) };
+        let join = Join {
+            incarnation: self.cx.me,
+            era: self.era,
+            fit: self.logs.each_ref().map(Replica::is_fit),
+        };
         if self.last_join.replace(join) != Some(join) || self.cx.now >= self.next_announcement {
             self.next_announcement = self.cx.now + self.cx.ticks(ANNOUNCE_TICKS);
             self.cx.broadcast(&Frame::Join(join));
-            self.opening.iter().for_each(|opening| opening.announce(&mut self.cx));
+            self.opening
+                .iter()
+                .for_each(|opening| opening.announce(&mut self.cx));
         }
     }
 
     fn duty(&self) -> Duty {
-        let takes_calls = self.last_request.is_some_and(|at| self.cx.within(CALLS_TICKS, at));
+        let takes_calls = self
+            .last_request
+            .is_some_and(|at| self.cx.within(CALLS_TICKS, at));
         if takes_calls || self.logs.iter().any(|log| log.consensus.leads()) {
             Duty::Clients
         } else if self.serves() {
@@ -291,7 +335,9 @@ impl Vault {
 
     fn attend_clients(&mut self) {
         let serving = self.serves();
-        self.logs.iter_mut().for_each(|log| log.give_up(&mut self.cx, serving));
+        self.logs
+            .iter_mut()
+            .for_each(|log| log.give_up(&mut self.cx, serving));
         if serving {
             self.orphans.tick(&self.cx, &mut self.logs);
             self.requests.tick(&mut self.cx, &mut self.logs);
@@ -313,14 +359,18 @@ impl Vault {
                 }
                 self.logs[usize::from(log)].receive(&mut self.cx, from, frame);
             }
-            Frame::Relay { log, frame, to } => self.cx.relay.hold_append(self.cx.now, log, &frame, &to),
+            Frame::Relay { log, frame, to } => {
+                self.cx.relay.hold_append(self.cx.now, log, &frame, &to)
+            }
             Frame::Bundle(parcels) => {
                 let own = self.cx.unbundle(from, parcels);
                 self.receive_parcels(from, own);
             }
             Frame::AskPhase { asked_us } => self.cx.tell_phase(from, asked_us),
             Frame::Phase { asked_us, phase_us } => self.cx.learn_phase(from, asked_us, phase_us),
-            Frame::Join(join) if join.incarnation.seat() == from => self.joiners.heard(&self.cx, join),
+            Frame::Join(join) if join.incarnation.seat() == from => {
+                self.joiners.heard(&self.cx, join)
+            }
             Frame::Accepted { order, signature } => self.count_acceptance(order, from, signature),
             Frame::Join(_) => {}
         }
@@ -337,7 +387,9 @@ impl Vault {
         if era > self.era {
             self.era = era;
             self.opening.take_if(|opening| opening.era() < era);
-            self.logs.iter_mut().for_each(|log| log.enter(&self.cx, era));
+            self.logs
+                .iter_mut()
+                .for_each(|log| log.enter(&self.cx, era));
             self.cx.notice(Notice::Entered(era));
         }
     }

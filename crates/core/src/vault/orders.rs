@@ -37,13 +37,22 @@ impl Vault {
         signed.check(in_force.fleet, &in_force.charter)?;
         // Seats that are changing hands have no say in a reopening, so a majority must stay as it is.
         let next = in_force.preview(&signed.order)?;
-        let steady = |tenure: &Tenure| self.logs.iter().all(|log| log.ledger.in_force().counts(*tenure));
+        let steady = |tenure: &Tenure| {
+            self.logs
+                .iter()
+                .all(|log| log.ledger.in_force().counts(*tenure))
+        };
         if next.counted().filter(steady).count() < next.charter.majority() {
             return Err(OrderError::TooManyNewChips);
         }
         let signatures = signed.signers(&in_force.charter).collect();
-        let command = CharterCommand::Amend(Signed { signatures, ..signed });
-        self.logs[0].proposer.commit(&self.cx, None, Command::Enact(command.into()));
+        let command = CharterCommand::Amend(Signed {
+            signatures,
+            ..signed
+        });
+        self.logs[0]
+            .proposer
+            .commit(&self.cx, None, Command::Enact(command.into()));
         Ok(())
     }
 
@@ -55,7 +64,12 @@ impl Vault {
     /// Counts others' acceptances of an order that this chip has not accepted.
     pub(super) fn follow(&mut self, signed: SignedOrder) {
         let era = signed.order.era;
-        if era >= self.era && self.opening.as_ref().is_none_or(|opening| opening.era() < era) {
+        if era >= self.era
+            && self
+                .opening
+                .as_ref()
+                .is_none_or(|opening| opening.era() < era)
+        {
             self.opening = Some(Opening::new(signed, None));
         }
     }

@@ -8,7 +8,13 @@ const NAMED: Position = Position { term: 1, index: 9 };
 
 /// Which copy a box asks its journal for, once the other two chips have accepted an order that its own refused.
 fn copy_read(own: Position) -> Option<Position> {
-    let (cx, found) = (context(3), Found { marks: Marks::default(), copies: [own; LOGS] });
+    let (cx, found) = (
+        context(3),
+        Found {
+            marks: Marks::default(),
+            copies: [own; LOGS],
+        },
+    );
     let (keys, ledgers) = (cx.keys.clone(), Ledger::for_each_log(&cx.keys));
     let start = Start {
         keys,
@@ -23,12 +29,18 @@ fn copy_read(own: Position) -> Option<Position> {
     vault.poll(Duration::ZERO);
     let id = Opening::new(signed.clone(), None).id;
     let result = Ok(Done::Refused(signed.into(), OrderError::MarkAhead(1)));
-    vault.handle(Duration::ZERO, Event::Journal(JournalDone { result, found }));
+    vault.handle(
+        Duration::ZERO,
+        Event::Journal(JournalDone { result, found }),
+    );
     (1..3).for_each(|seat| vault.count_acceptance(id, seat, Signature([0; 64])));
-    vault.poll(Duration::ZERO).into_iter().find_map(|effect| match effect {
-        Effect::Journal(JournalJob(Job::Read { at, .. })) => Some(at),
-        _ => None,
-    })
+    vault
+        .poll(Duration::ZERO)
+        .into_iter()
+        .find_map(|effect| match effect {
+            Effect::Journal(JournalJob(Job::Read { at, .. })) => Some(at),
+            _ => None,
+        })
 }
 
 /// It may be the only box that has it.

@@ -8,7 +8,12 @@ use crate::ledger::command::{Attempt, Command, Matched, Refund};
 use crate::ledger::rule::Pardon;
 use crate::ledger::{Committed, Ledger};
 
-fn honest_use_compiles(home: &Ledger, mut attempt: Attempt, committed: Committed<Attempt>, held: TryId) {
+fn honest_use_compiles(
+    home: &Ledger,
+    mut attempt: Attempt,
+    committed: Committed<Attempt>,
+    held: TryId,
+) {
     attempt.pardon = home.pardon(attempt.account, 0, held).ok();
     let _: Option<Matched> = committed.compare();
 }

@@ -8,14 +8,26 @@ const FILE: &str = "tests/forgeries/attempts.rs";
 
 #[test]
 fn no_proof_token_can_be_forged_even_inside_the_core() {
-    let check = "rustc --package hushvault-core --lib --profile check --offline --message-format short";
+    let check =
+        "rustc --package hushvault-core --lib --profile check --offline --message-format short";
     let output = Command::new(env!("CARGO"))
         .args(check.split(' '))
-        .args(["--color", "never", "--", "--cfg", "forgeries", "--allow", "warnings"])
+        .args([
+            "--color",
+            "never",
+            "--",
+            "--cfg",
+            "forgeries",
+            "--allow",
+            "warnings",
+        ])
         .output()
         .unwrap();
     let printed = String::from_utf8_lossy(&output.stderr);
-    let errors: Vec<_> = printed.lines().filter(|line| line.contains(": error")).collect();
+    let errors: Vec<_> = printed
+        .lines()
+        .filter(|line| line.contains(": error"))
+        .collect();
 
     let lines = (1..).zip(include_str!("attempts.rs").lines());
     let expected: Vec<_> = lines
@@ -23,11 +35,19 @@ fn no_proof_token_can_be_forged_even_inside_the_core() {
         .collect();
     for (number, (code, words)) in &expected {
         let place = format!("{FILE}:{number}:");
-        let found = errors.iter().any(|error| [&*place, code, words].iter().all(|part| error.contains(part)));
+        let found = errors.iter().any(|error| {
+            [&*place, code, words]
+                .iter()
+                .all(|part| error.contains(part))
+        });
         assert!(
             found,
             "line {number} of {FILE} should get {code}, \"{words}\". The compiler said:\n{printed}"
         );
     }
-    assert_eq!(errors.len(), expected.len(), "something else does not compile:\n{printed}");
+    assert_eq!(
+        errors.len(),
+        expected.len(),
+        "something else does not compile:\n{printed}"
+    );
 }

@@ -12,7 +12,12 @@ pub struct Budget {
 impl Budget {
     /// It starts full.
     pub fn new(per_s: f64, most: f64, now: Instant) -> Self {
-        Self { per_s, most, left: most, at: now }
+        Self {
+            per_s,
+            most,
+            left: most,
+            at: now,
+        }
     }
 
     pub fn earn(&mut self, amount: f64) {

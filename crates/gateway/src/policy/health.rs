@@ -51,8 +51,15 @@ impl Health {
 
     /// `None` unless the box has been measured and still answers.
     pub fn room(&self) -> Option<Room> {
-        let room = self.state.filter(|_| self.distance.is_some() && !self.silent)?.room;
-        Some(if self.under_way >= MAX_UNDER_WAY { room.max(Room::Full) } else { room })
+        let room = self
+            .state
+            .filter(|_| self.distance.is_some() && !self.silent)?
+            .room;
+        Some(if self.under_way >= MAX_UNDER_WAY {
+            room.max(Room::Full)
+        } else {
+            room
+        })
     }
 
     pub fn takes_calls(&self) -> bool {
@@ -87,9 +94,10 @@ impl Health {
     pub fn hear_state(&mut self, ping: Option<u64>, state: State, now: Instant) {
         match self.state.replace(state) {
             None => self.ping(now),
-            Some(State { room: Room::NoMajority, .. }) => {
-                self.probation = (PRICE_AFTER_NO_MAJORITY, now + PROBATION)
-            }
+            Some(State {
+                room: Room::NoMajority,
+                ..
+            }) => self.probation = (PRICE_AFTER_NO_MAJORITY, now + PROBATION),
             Some(_) => {}
         }
         if self.awaits_pong && ping == Some(self.pings) {
@@ -97,12 +105,16 @@ impl Health {
             // Routes change, so the quickest ping of all would not do. A queue seldom lasts this long.
             let (least, since) = self.window;
             let (distance, window) = if now - since < DISTANCE_WINDOW {
-                (self.distance.unwrap_or(took).min(took), (least.min(took), since))
+                (
+                    self.distance.unwrap_or(took).min(took),
+                    (least.min(took), since),
+                )
             } else {
                 (least.min(took), (took, now))
             };
             self.window = window;
-            (self.distance, self.queue, self.awaits_pong) = (Some(distance), took - distance, false);
+            (self.distance, self.queue, self.awaits_pong) =
+                (Some(distance), took - distance, false);
         }
     }
 
@@ -127,8 +139,11 @@ impl Health {
     pub fn price(&self, near: bool, now: Instant) -> Duration {
         let distance = self.distance.unwrap_or_default();
         let steps = (distance.div_duration_f64(DISTANCE_STEP).round() as u32).max(u32::from(!near));
-        let overdue =
-            if self.awaits_pong { (now - self.pinged).saturating_sub(distance) } else { Duration::ZERO };
+        let overdue = if self.awaits_pong {
+            (now - self.pinged).saturating_sub(distance)
+        } else {
+            Duration::ZERO
+        };
         let fill = FILL_PER_S * LOAD_WINDOW.as_secs_f64() * if near { 1.0 } else { 0.5 };
         let for_room = match self.room() {
             Some(Room::Everyone) => Duration::ZERO,

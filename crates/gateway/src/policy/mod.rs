@@ -159,7 +159,11 @@ impl<W> Policy<W> {
     pub fn snapshot(&self) -> Snapshot {
         Snapshot {
             counts: self.counts.clone(),
-            rooms: self.boxes.seats().map(|seat| self.boxes.room(seat)).collect(),
+            rooms: self
+                .boxes
+                .seats()
+                .map(|seat| self.boxes.room(seat))
+                .collect(),
             incomplete: self.incomplete.len(),
             under_way: self.under_way.len(),
             answers_kept: self.answers.len(),
@@ -206,7 +210,12 @@ impl<W> Policy<W> {
             return self.refuse_cheaply(caller, label.id, Hint::Overload, now);
         };
         let callers = Vec::from_iter(caller);
-        let mut call = Incomplete { pieces: Default::default(), count: packet.count, standing, callers };
+        let mut call = Incomplete {
+            pieces: Default::default(),
+            count: packet.count,
+            standing,
+            callers,
+        };
         if call.add(packet) {
             self.forward(label, call, now)
         } else {
@@ -215,7 +224,12 @@ impl<W> Policy<W> {
     }
 
     fn forward(&mut self, label: Label, call: Incomplete<W>, now: Instant) {
-        let Incomplete { pieces, standing, callers, .. } = call;
+        let Incomplete {
+            pieces,
+            standing,
+            callers,
+            ..
+        } = call;
         let bytes = pieces.concat();
         let Some(envelope) = Envelope::of(&bytes) else {
             self.suspects.blame(label.pass, standing, false, now);
@@ -229,13 +243,27 @@ impl<W> Policy<W> {
         if self.boxes.is_refusing(seat, now) && matches!(envelope, Envelope::Open(_)) {
             return self.end_with_hint(callers, label.id, Hint::Overload);
         }
-        self.counts.add(if standing.suspect { Event::ForwardedSuspect } else { Event::Forwarded });
+        self.counts.add(if standing.suspect {
+            Event::ForwardedSuspect
+        } else {
+            Event::Forwarded
+        });
         self.retries.earn(RETRY_SHARE);
         self.boxes.count_call();
         self.next_number += 1;
         let (number, tried) = (self.next_number, ArrayVec::new());
         self.labels.insert(number, label);
-        self.under_way.insert(label, UnderWay { number, bytes, standing, callers, since: now, tried });
+        self.under_way.insert(
+            label,
+            UnderWay {
+                number,
+                bytes,
+                standing,
+                callers,
+                since: now,
+                tried,
+            },
+        );
         self.send(&label, seat, now);
     }
 
@@ -253,11 +281,21 @@ impl<W> Policy<W> {
         if !self.boxes.is_near(seat) {
             self.counts.add(Event::ForwardedFar);
         }
-        let call = self.under_way.get_mut(label).expect("only calls under way are sent");
-        let health = self.boxes.get_mut(seat).expect("only boxes with a link are chosen");
+        let call = self
+            .under_way
+            .get_mut(label)
+            .expect("only calls under way are sent");
+        let health = self
+            .boxes
+            .get_mut(seat)
+            .expect("only boxes with a link are chosen");
         call.tried.push(seat);
         health.send(
-            &ToBox::Call { number: call.number, suspect: call.standing.suspect, call: &call.bytes },
+            &ToBox::Call {
+                number: call.number,
+                suspect: call.standing.suspect,
+                call: &call.bytes,
+            },
             now,
         );
     }
@@ -272,8 +310,11 @@ impl<W> Policy<W> {
     }
 
     fn deliver(&mut self, callers: impl IntoIterator<Item = Caller<W>>, id: CallId, reply: &Reply) {
-        let deliveries =
-            callers.into_iter().map(|Caller { way, .. }| Delivery { way, id, reply: reply.clone() });
+        let deliveries = callers.into_iter().map(|Caller { way, .. }| Delivery {
+            way,
+            id,
+            reply: reply.clone(),
+        });
         self.deliveries.extend(deliveries);
     }
 }
@@ -284,7 +325,11 @@ impl<W> Incomplete<W> {
         if packet.count != self.count {
             (self.pieces, self.count) = (Default::default(), packet.count);
         }
-        packet.piece.clone_into(&mut self.pieces[usize::from(packet.index)]);
-        self.pieces[..usize::from(self.count)].iter().all(|piece| !piece.is_empty())
+        packet
+            .piece
+            .clone_into(&mut self.pieces[usize::from(packet.index)]);
+        self.pieces[..usize::from(self.count)]
+            .iter()
+            .all(|piece| !piece.is_empty())
     }
 }

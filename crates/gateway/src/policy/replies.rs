@@ -24,10 +24,16 @@ impl<W> Policy<W> {
     }
 
     pub fn hear(&mut self, seat: Seat, frame: ToGateway, now: Instant) {
-        let Some(health) = self.boxes.get_mut(seat) else { return };
+        let Some(health) = self.boxes.get_mut(seat) else {
+            return;
+        };
         health.hear(now);
         match frame {
-            ToGateway::Reply { number, reply, suspect } => {
+            ToGateway::Reply {
+                number,
+                reply,
+                suspect,
+            } => {
                 health.under_way = health.under_way.saturating_sub(1);
                 self.hear_reply(seat, number, reply, suspect, now);
             }
@@ -35,8 +41,12 @@ impl<W> Policy<W> {
                 let is_news = health.state.is_none_or(|before| before.room != state.room);
                 health.hear_state(ping, state, now);
                 match state.room {
-                    Room::NoSuspects | Room::Full if health.under_way > 0 => self.suspects.press(state.room),
-                    Room::NoMajority if is_news => self.move_calls(seat, Some(Hint::NoMajority), now),
+                    Room::NoSuspects | Room::Full if health.under_way > 0 => {
+                        self.suspects.press(state.room)
+                    }
+                    Room::NoMajority if is_news => {
+                        self.move_calls(seat, Some(Hint::NoMajority), now)
+                    }
                     _ => {}
                 }
             }
@@ -44,7 +54,12 @@ impl<W> Policy<W> {
     }
 
     pub fn next_tick(&self) -> Instant {
-        self.ticked + if self.has_calls_under_way() { BUSY_TICK } else { IDLE_TICK }
+        self.ticked
+            + if self.has_calls_under_way() {
+                BUSY_TICK
+            } else {
+                IDLE_TICK
+            }
     }
 
     /// Call it only once all that the boxes have sent is heard, or our own delays would be taken for their
@@ -61,24 +76,40 @@ impl<W> Policy<W> {
         }
         if now - self.swept >= Duration::from_millis(500) {
             self.swept = now;
-            let overdue = self.under_way.iter().filter(|(_, call)| now - call.since >= GIVE_UP);
+            let overdue = self
+                .under_way
+                .iter()
+                .filter(|(_, call)| now - call.since >= GIVE_UP);
             for label in Vec::from_iter(overdue.map(|(label, _)| *label)) {
                 self.end(&label, Reply::Hint(Hint::GaveUp), now);
             }
         }
-        let is_dead =
-            |seat: &Seat| self.boxes.get(*seat).is_some_and(|health| health.lateness(now) >= HANG_UP);
+        let is_dead = |seat: &Seat| {
+            self.boxes
+                .get(*seat)
+                .is_some_and(|health| health.lateness(now) >= HANG_UP)
+        };
         self.boxes.seats().filter(is_dead).collect()
     }
 
     fn hear_reply(&mut self, seat: Seat, number: u64, reply: Reply, flagged: bool, now: Instant) {
-        let Some(&label) = self.labels.get(&number) else { return };
+        let Some(&label) = self.labels.get(&number) else {
+            return;
+        };
         let call = &self.under_way[&label];
         if flagged {
-            self.suspects.blame(label.pass, call.standing, matches!(reply, Reply::Answer(_)), now);
+            self.suspects.blame(
+                label.pass,
+                call.standing,
+                matches!(reply, Reply::Answer(_)),
+                now,
+            );
         }
         if reply == Reply::Hint(Hint::Overload) && !call.standing.suspect && !flagged {
-            self.boxes.get_mut(seat).into_iter().for_each(|health| health.hear_refusal(now));
+            self.boxes
+                .get_mut(seat)
+                .into_iter()
+                .for_each(|health| health.hear_refusal(now));
         }
         let is_final = match reply {
             Reply::Answer(_) | Reply::Hint(Hint::Unreadable) => true,
@@ -97,7 +128,10 @@ impl<W> Policy<W> {
 
     /// `otherwise` ends the calls that no other box can take.
     fn move_calls(&mut self, seat: Seat, otherwise: Option<Hint>, now: Instant) {
-        let waiting = self.under_way.iter().filter(|(_, call)| call.tried.last() == Some(&seat));
+        let waiting = self
+            .under_way
+            .iter()
+            .filter(|(_, call)| call.tried.last() == Some(&seat));
         for label in Vec::from_iter(waiting.map(|(label, _)| *label)) {
             if !self.resend(&label, now)
                 && let Some(hint) = otherwise
@@ -114,7 +148,9 @@ impl<W> Policy<W> {
             return false;
         }
         let next = self.boxes.cheapest(&tried, now).ok();
-        let Some(seat) = next.filter(|seat| !self.boxes.is_refusing(*seat, now)) else { return false };
+        let Some(seat) = next.filter(|seat| !self.boxes.is_refusing(*seat, now)) else {
+            return false;
+        };
         if !self.retries.spend(now) {
             self.counts.add(Event::RetryBudgetSpent);
             return false;
@@ -125,7 +161,9 @@ impl<W> Policy<W> {
     }
 
     fn end(&mut self, label: &Label, reply: Reply, now: Instant) {
-        let Some(call) = self.under_way.remove(label) else { return };
+        let Some(call) = self.under_way.remove(label) else {
+            return;
+        };
         self.labels.remove(&call.number);
         match reply {
             // A hint is not kept: the next copy of the call may fare better.

@@ -24,7 +24,12 @@ pub struct Boxes {
 impl Boxes {
     pub fn new(site: u8, count: usize, seed: u64) -> Self {
         let first_far = (seed % count as u64) as usize;
-        Self { site, first_far, links: (0..count).map(|_| None).collect(), run: (0, 0) }
+        Self {
+            site,
+            first_far,
+            links: (0..count).map(|_| None).collect(),
+            run: (0, 0),
+        }
     }
 
     pub fn set(&mut self, seat: Seat, health: Option<Health>) {
@@ -59,7 +64,11 @@ impl Boxes {
     pub fn choose(&mut self, only: Option<Seat>, now: Instant) -> Result<Seat, Hint> {
         if let Some(seat) = only {
             let takes_calls = self.get(seat).is_some_and(Health::takes_calls);
-            return if takes_calls { Ok(seat) } else { Err(why_not(self.room(seat))) };
+            return if takes_calls {
+                Ok(seat)
+            } else {
+                Err(why_not(self.room(seat)))
+            };
         }
         let (seat, left) = self.run;
         if left == 0 || self.room(seat).is_none_or(|room| room > Room::NoSuspects) {
@@ -79,7 +88,10 @@ impl Boxes {
             Some((health.price(self.is_near(seat), now), self.turn(seat), seat))
         });
         let best_room = || others().filter_map(|seat| self.room(seat)).min();
-        priced.min().map(|(.., seat)| seat).ok_or_else(|| why_not(best_room()))
+        priced
+            .min()
+            .map(|(.., seat)| seat)
+            .ok_or_else(|| why_not(best_room()))
     }
 
     /// Breaks ties, the same way at all gateways of a site, so that light traffic meets at few boxes and is
@@ -88,7 +100,11 @@ impl Boxes {
     /// fails or fills, and a distant box's queue shows too late for them to make way for each other.
     fn turn(&self, seat: Seat) -> usize {
         let (count, place, start) = (self.links.len(), usize::from(seat), self.first_far);
-        if self.is_near(seat) { count - place } else { count + 1 + (place + count - start) % count }
+        if self.is_near(seat) {
+            count - place
+        } else {
+            count + 1 + (place + count - start) % count
+        }
     }
 
     /// Sends the pings that are due. Gives the boxes that have just fallen silent.
@@ -96,10 +112,18 @@ impl Boxes {
         self.run.1 = 0;
         // Sites fail whole. Finding that out one box after another would take nine times as long.
         let in_doubt = |health: &&Health| !health.silent && health.lateness(now) >= DOUBT;
-        let doubted: Vec<_> = self.links.iter().flatten().filter(in_doubt).map(Health::site).collect();
+        let doubted: Vec<_> = self
+            .links
+            .iter()
+            .flatten()
+            .filter(in_doubt)
+            .map(Health::site)
+            .collect();
         let mut fallen = Vec::new();
         for seat in self.seats() {
-            let Some(health) = self.get_mut(seat) else { continue };
+            let Some(health) = self.get_mut(seat) else {
+                continue;
+            };
             health.watch(doubted.contains(&health.site()), now);
             if !health.silent && health.lateness(now) >= SILENCE {
                 health.silent = true;

@@ -76,16 +76,35 @@ impl Suspects {
     }
 
     /// `None` if the call is refused. `room` is that of the box that would get it.
-    pub fn admit(&mut self, label: &Label, source: Source, room: Room, now: Instant) -> Option<Standing> {
+    pub fn admit(
+        &mut self,
+        label: &Label,
+        source: Source,
+        room: Room,
+        now: Instant,
+    ) -> Option<Standing> {
         let (pass, call) = (self.hash(label.pass), self.hash(label));
         let crowded = self.is_crowded(source, pass, now);
         let (standing, blamed) = self.passes.update(pass, now, |[low, high, marked]| {
-            let (word, bit) = (if call & 32 == 0 { &mut *low } else { &mut *high }, 1 << (call % 32));
+            let (word, bit) = (
+                if call & 32 == 0 {
+                    &mut *low
+                } else {
+                    &mut *high
+                },
+                1 << (call % 32),
+            );
             let fresh = *word & bit == 0;
             *word |= bit;
             *marked |= u32::from(crowded && fresh);
             let used_much = low.count_ones() + high.count_ones() > BITS_OF_A_PHONE;
-            (Standing { suspect: crowded || used_much || *marked != 0, fresh }, *marked & BLAMED != 0)
+            (
+                Standing {
+                    suspect: crowded || used_much || *marked != 0,
+                    fresh,
+                },
+                *marked & BLAMED != 0,
+            )
         });
         if !standing.suspect {
             self.since.others += 1;
@@ -95,10 +114,18 @@ impl Suspects {
             // The other pieces and copies of a refused call would only waste the budget.
             Some(age) if age < PATIENCE => return None,
             // A box holds junk against the link unless it was warned, so it always hears of a blamed pass.
-            Some(_) if self.patient.spend(now) => return Some(Standing { suspect: blamed, ..standing }),
+            Some(_) if self.patient.spend(now) => {
+                return Some(Standing {
+                    suspect: blamed,
+                    ..standing
+                });
+            }
             _ if self.fits(room) && self.budget.spend(now) => {
                 self.since.suspects += 1;
-                return Some(Standing { suspect: blamed || !self.is_quiet(), ..standing });
+                return Some(Standing {
+                    suspect: blamed || !self.is_quiet(),
+                    ..standing
+                });
             }
             _ => self.refuse(label, now),
         }
@@ -116,8 +143,13 @@ impl Suspects {
     /// the holder of a pass could otherwise send any junk under one label, as fast as the hints came back.
     pub fn blame(&mut self, pass: Pass, standing: Standing, was_answered: bool, now: Instant) {
         self.since.junk += 1;
-        let mark = if standing.fresh || !was_answered { BLAMED } else { 0 };
-        self.passes.update(self.hash(pass), now, |[.., marked]| *marked |= mark);
+        let mark = if standing.fresh || !was_answered {
+            BLAMED
+        } else {
+            0
+        };
+        self.passes
+            .update(self.hash(pass), now, |[.., marked]| *marked |= mark);
     }
 
     /// A box that has calls of ours has this much room.
@@ -136,10 +168,19 @@ impl Suspects {
         if passed < BUDGET_PERIOD {
             return;
         }
-        let Period { pressed, others, suspects, junk } = std::mem::take(&mut self.since);
+        let Period {
+            pressed,
+            others,
+            suspects,
+            junk,
+        } = std::mem::take(&mut self.since);
         self.revised = now;
-        self.others_per_s = self.others_per_s.midpoint(f64::from(others) / passed.as_secs_f64());
-        self.junk_share = self.junk_share.midpoint(f64::from(junk) / f64::from(others + suspects + 1));
+        self.others_per_s = self
+            .others_per_s
+            .midpoint(f64::from(others) / passed.as_secs_f64());
+        self.junk_share = self
+            .junk_share
+            .midpoint(f64::from(junk) / f64::from(others + suspects + 1));
         let (least, most) = SUSPECTS_PER_S;
         let ceiling = most / (1.0 + self.others_per_s / OTHERS_THAT_HALVE);
         let wanted = self.budget.per_s * if pressed { 0.6 } else { 1.25 };
@@ -152,7 +193,11 @@ impl Suspects {
     }
 
     fn fits(&self, room: Room) -> bool {
-        room <= if self.is_quiet() { Room::NoSuspects } else { Room::Everyone }
+        room <= if self.is_quiet() {
+            Room::NoSuspects
+        } else {
+            Room::Everyone
+        }
     }
 
     fn is_crowded(&mut self, source: Source, pass: u64, now: Instant) -> bool {
@@ -162,7 +207,10 @@ impl Suspects {
             Source::Proxy => return false,
         };
         let (source, pass) = (self.hash(source), fingerprint(pass));
-        let recent = self.sources.get(source, now).filter(|(_, quiet)| *quiet < kept);
+        let recent = self
+            .sources
+            .get(source, now)
+            .filter(|(_, quiet)| *quiet < kept);
         let mut seen = recent.map(|(seen, _)| *seen).unwrap_or_default();
         let [passes @ .., crowded] = &mut seen;
         match passes.iter_mut().find(|place| [0, pass].contains(place)) {

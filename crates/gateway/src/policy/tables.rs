@@ -14,7 +14,12 @@ pub struct Expiring<K, V> {
 
 impl<K: Copy + Eq + Hash, V> Expiring<K, V> {
     pub fn new(life: Duration, most: usize) -> Self {
-        Self { entries: HashMap::new(), order: VecDeque::new(), life, most }
+        Self {
+            entries: HashMap::new(),
+            order: VecDeque::new(),
+            life,
+            most,
+        }
     }
 
     pub fn len(&self) -> usize {
@@ -38,15 +43,25 @@ impl<K: Copy + Eq + Hash, V> Expiring<K, V> {
     }
 
     pub fn expire(&mut self, now: Instant) {
-        while self.order.front().is_some_and(|(since, _)| now - *since >= self.life) {
+        while self
+            .order
+            .front()
+            .is_some_and(|(since, _)| now - *since >= self.life)
+        {
             self.drop_oldest();
         }
     }
 
     fn drop_oldest(&mut self) {
-        let Some((since, key)) = self.order.pop_front() else { return };
+        let Some((since, key)) = self.order.pop_front() else {
+            return;
+        };
         // The key may have been removed and inserted again since.
-        if self.entries.get(&key).is_some_and(|(inserted, _)| *inserted == since) {
+        if self
+            .entries
+            .get(&key)
+            .is_some_and(|(inserted, _)| *inserted == since)
+        {
             self.entries.remove(&key);
         }
     }
@@ -63,12 +78,19 @@ pub struct Forgetful<const WORDS: usize> {
 
 impl<const WORDS: usize> Forgetful<WORDS> {
     pub fn new(places: usize, life: Duration, now: Instant) -> Self {
-        Self { places: vec![(0, 0, [0; WORDS]); places], life, start: now }
+        Self {
+            places: vec![(0, 0, [0; WORDS]); places],
+            life,
+            start: now,
+        }
     }
 
     /// It empties the places that it touches.
     pub fn touch_every_page(&mut self) {
-        self.places.iter_mut().step_by(64).for_each(|place| place.0 = std::hint::black_box(0));
+        self.places
+            .iter_mut()
+            .step_by(64)
+            .for_each(|place| place.0 = std::hint::black_box(0));
     }
 
     /// The entry and its age, unless it is too old.
@@ -84,7 +106,12 @@ impl<const WORDS: usize> Forgetful<WORDS> {
     }
 
     /// Changes the entry, which starts as zeros. That does not make it any younger.
-    pub fn update<T>(&mut self, hash: u64, now: Instant, change: impl FnOnce(&mut [u32; WORDS]) -> T) -> T {
+    pub fn update<T>(
+        &mut self,
+        hash: u64,
+        now: Instant,
+        change: impl FnOnce(&mut [u32; WORDS]) -> T,
+    ) -> T {
         if self.get(hash, now).is_none() {
             self.put(hash, [0; WORDS], now);
         }

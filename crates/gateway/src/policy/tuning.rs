@@ -105,7 +105,11 @@ const _: () = {
     assert!(IDLE_PING.as_secs() < hushvault_protocol::link::SILENCE_S);
     // By the time a box counts as silent, its silent neighbours must cost more than a site 80 ms away.
     assert!(
-        2 * (SILENCE.as_millis() - DOUBT.as_millis() - BUSY_TICK.as_millis() - PING_NOISE.as_millis()) > 80
+        2 * (SILENCE.as_millis()
+            - DOUBT.as_millis()
+            - BUSY_TICK.as_millis()
+            - PING_NOISE.as_millis())
+            > 80
     );
     assert!(HANG_UP.as_millis() < GIVE_UP.as_millis());
 };

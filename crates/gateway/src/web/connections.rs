@@ -37,7 +37,10 @@ pub struct Slot {
 
 impl Connections {
     pub fn new(most: usize) -> Arc<Self> {
-        Arc::new(Self { most, table: Mutex::default() })
+        Arc::new(Self {
+            most,
+            table: Mutex::default(),
+        })
     }
 
     /// A newcomer always gets in, or whoever filled the table first would own it.
@@ -47,22 +50,37 @@ impl Connections {
         if strangers.len() + known.len() >= self.most {
             // Strangers may keep a quarter of the places: enough to finish a handshake during a flood, and
             // too few to push out all who have a pass.
-            let gives_way = if strangers.len() * 4 > self.most { strangers } else { known };
+            let gives_way = if strangers.len() * 4 > self.most {
+                strangers
+            } else {
+                known
+            };
             if let Some((_, eviction)) = gives_way.pop_first() {
                 eviction.notify_one();
                 table.evicted += 1;
             }
         }
         table.accepted += 1;
-        let (place, eviction) = ((false, Instant::now() + STRANGER_KEPT, table.accepted), Arc::default());
+        let (place, eviction) = (
+            (false, Instant::now() + STRANGER_KEPT, table.accepted),
+            Arc::default(),
+        );
         table.insert(place, Arc::clone(&eviction));
-        Slot { connections: self.clone(), place: Mutex::new(place), eviction }
+        Slot {
+            connections: self.clone(),
+            place: Mutex::new(place),
+            eviction,
+        }
     }
 
     /// How many are open, have been accepted, and have been closed to make room.
     pub fn counts(&self) -> (usize, u64, u64) {
         let table = lock(&self.table);
-        (table.open.iter().map(BTreeMap::len).sum(), table.accepted, table.evicted)
+        (
+            table.open.iter().map(BTreeMap::len).sum(),
+            table.accepted,
+            table.evicted,
+        )
     }
 }
 
@@ -117,13 +135,18 @@ mod tests {
     use super::*;
 
     async fn is_evicted(slot: &Slot) -> bool {
-        tokio::time::timeout(Duration::ZERO, slot.evicted()).await.is_ok()
+        tokio::time::timeout(Duration::ZERO, slot.evicted())
+            .await
+            .is_ok()
     }
 
     #[tokio::test(start_paused = true)]
     async fn strangers_push_out_each_other_and_only_the_idlest_quarter_of_the_rest() {
         let connections = Connections::new(8);
-        let known: Vec<_> = (0..8).map(|_| connections.take_slot()).inspect(Slot::renew).collect();
+        let known: Vec<_> = (0..8)
+            .map(|_| connections.take_slot())
+            .inspect(Slot::renew)
+            .collect();
         let strangers: Vec<_> = (0..100).map(|_| connections.take_slot()).collect();
         assert_eq!(connections.counts(), (8, 108, 100));
         assert!(is_evicted(&known[2]).await && !is_evicted(&known[3]).await);

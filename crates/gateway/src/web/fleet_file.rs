@@ -20,12 +20,18 @@ impl FleetFile {
             }
             Ok(Bytes::copy_from_slice(bytes))
         };
-        Ok(Self(path.map(|path| Reloaded::await_file(path, parse)).transpose()?))
+        Ok(Self(
+            path.map(|path| Reloaded::await_file(path, parse))
+                .transpose()?,
+        ))
     }
 
     /// Empty while there is none, which tells a phone that it need not ask the other gateways.
     pub fn bytes(&self) -> Bytes {
-        self.0.as_ref().map(|file| Bytes::clone(&file.get())).unwrap_or_default()
+        self.0
+            .as_ref()
+            .map(|file| Bytes::clone(&file.get()))
+            .unwrap_or_default()
     }
 
     pub fn is_stale(&self) -> bool {

@@ -38,7 +38,11 @@ const MAX_STREAMS: (u32, u32) = (16, 256);
 pub const CLOSE_WITHIN: Duration = GIVE_UP.saturating_add(Duration::from_secs(1));
 
 pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
-    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    let socket = if address.is_ipv4() {
+        TcpSocket::new_v4()
+    } else {
+        TcpSocket::new_v6()
+    }?;
     socket.set_reuseaddr(true)?;
     // Accepted connections inherit this.
     socket.set_nodelay(true)?;
@@ -75,9 +79,19 @@ impl Door {
                 _ = self.stopping.changed() => return,
             };
             let slot = self.connections.take_slot();
-            let source = if self.tls.is_some() { Source::Connection(slot.number()) } else { Source::Proxy };
+            let source = if self.tls.is_some() {
+                Source::Connection(slot.number())
+            } else {
+                Source::Proxy
+            };
             let (hub, fleet_file) = (self.hub.clone(), self.fleet_file.clone());
-            let visitor = Arc::new(Visitor { hub, fleet_file, slot, source, mistakes: 0.into() });
+            let visitor = Arc::new(Visitor {
+                hub,
+                fleet_file,
+                slot,
+                source,
+                mistakes: 0.into(),
+            });
             let door = self.clone();
             tokio::spawn(async move {
                 tokio::select! {
@@ -89,7 +103,9 @@ impl Door {
     }
 
     async fn shake_hands(self, stream: TcpStream, visitor: &Arc<Visitor>) {
-        let Some(tls) = &self.tls else { return self.converse(stream, visitor).await };
+        let Some(tls) = &self.tls else {
+            return self.converse(stream, visitor).await;
+        };
         let handshake = TlsAcceptor::from(tls.get()).accept(stream);
         tokio::select! {
             secured = handshake => if let Ok(stream) = secured { self.converse(stream, visitor).await },
@@ -110,7 +126,11 @@ impl Door {
         builder.http1().max_buf_size(MAX_HEAD);
         builder
             .http2()
-            .max_concurrent_streams(if self.tls.is_some() { MAX_STREAMS.0 } else { MAX_STREAMS.1 })
+            .max_concurrent_streams(if self.tls.is_some() {
+                MAX_STREAMS.0
+            } else {
+                MAX_STREAMS.1
+            })
             .max_header_list_size(MAX_HEAD as u32)
             .initial_stream_window_size(65_535)
             .initial_connection_window_size(if self.tls.is_some() { 65_535 } else { 1 << 20 });

@@ -41,13 +41,17 @@ impl Visitor {
         let mistakes = self.mistakes.fetch_add(1, Ordering::Relaxed);
         let response = match (request.method(), request.uri().path()) {
             (&Method::POST, PATH) => self.call(request.into_body()).await,
-            (&Method::GET | &Method::POST, signed_file::PATH) => {
-                with(Response::new(self.fleet_file.bytes().into()), header::CONTENT_TYPE, "application/json")
-            }
+            (&Method::GET | &Method::POST, signed_file::PATH) => with(
+                Response::new(self.fleet_file.bytes().into()),
+                header::CONTENT_TYPE,
+                "application/json",
+            ),
             (&Method::OPTIONS, PATH) => preflight(),
-            (_, PATH) => {
-                with(text(StatusCode::METHOD_NOT_ALLOWED, "use POST\n"), header::ALLOW, "POST, OPTIONS")
-            }
+            (_, PATH) => with(
+                text(StatusCode::METHOD_NOT_ALLOWED, "use POST\n"),
+                header::ALLOW,
+                "POST, OPTIONS",
+            ),
             _ => text(StatusCode::NOT_FOUND, "calls go to POST /v2/call\n"),
         };
         // A good pass has cleared the count by now. A proxy's connection is not the sender's own.
@@ -62,10 +66,15 @@ impl Visitor {
 
     /// The content type is ignored: a browser that sends none needs no preflight.
     async fn call(&self, body: Incoming) -> Response {
-        let body = match tokio::time::timeout(BODY_WITHIN, Limited::new(body, MAX_PACKET).collect()).await {
+        let body = match tokio::time::timeout(BODY_WITHIN, Limited::new(body, MAX_PACKET).collect())
+            .await
+        {
             Ok(Ok(body)) => body.to_bytes(),
             Ok(Err(_)) => {
-                return text(StatusCode::PAYLOAD_TOO_LARGE, "the body is too long, or was cut off\n");
+                return text(
+                    StatusCode::PAYLOAD_TOO_LARGE,
+                    "the body is too long, or was cut off\n",
+                );
             }
             Err(_) => return text(StatusCode::REQUEST_TIMEOUT, "the body came too slowly\n"),
         };
@@ -76,15 +85,28 @@ impl Visitor {
             self.slot.renew();
         }
         let (way, reply) = oneshot::channel();
-        self.hub.receive([(checked, Caller { source: self.source, way: Way::Request(way) })]);
+        self.hub.receive([(
+            checked,
+            Caller {
+                source: self.source,
+                way: Way::Request(way),
+            },
+        )]);
         // The body is a slice of the connection's read buffer, which could not be used again meanwhile.
         drop(body);
         if is_call && reply.is_empty() {
             self.hub.wake_pump();
         }
         match reply.await {
-            Ok(reply) => with(Response::new(reply.into()), header::CONTENT_TYPE, "application/octet-stream"),
-            Err(_) => text(StatusCode::BAD_REQUEST, "the body is not one whole packet of version 2\n"),
+            Ok(reply) => with(
+                Response::new(reply.into()),
+                header::CONTENT_TYPE,
+                "application/octet-stream",
+            ),
+            Err(_) => text(
+                StatusCode::BAD_REQUEST,
+                "the body is not one whole packet of version 2\n",
+            ),
         }
     }
 }
@@ -104,6 +126,8 @@ pub fn text(status: StatusCode, body: impl Into<Bytes>) -> Response {
 }
 
 fn with(mut response: Response, name: header::HeaderName, value: &'static str) -> Response {
-    response.headers_mut().insert(name, HeaderValue::from_static(value));
+    response
+        .headers_mut()
+        .insert(name, HeaderValue::from_static(value));
     response
 }

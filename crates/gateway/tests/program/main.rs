@@ -43,7 +43,13 @@ async fn by_datagram(phone: &UdpSocket, number: u8) -> Reply {
 }
 
 async fn probe(rig: &Rig, secret: u8) -> Reply {
-    served(async || reply_in(&rig.plain(post(pack(secret, 1, |packer, _| packer.whole(&[])))).await)).await
+    served(async || {
+        reply_in(
+            &rig.plain(post(pack(secret, 1, |packer, _| packer.whole(&[]))))
+                .await,
+        )
+    })
+    .await
 }
 
 fn header<'a>(response: &'a Response<Bytes>, name: &str) -> &'a str {
@@ -54,26 +60,46 @@ fn header<'a>(response: &'a Response<Bytes>, name: &str) -> &'a str {
 async fn a_call_is_served_by_every_way_in() {
     let rig = Rig::start().await;
     assert!(is_answer_to(1, &by_datagram(&rig.phone().await, 1).await));
-    assert!(is_answer_to(2, &served(async || reply_in(&rig.plain(call(2)).await)).await));
+    assert!(is_answer_to(
+        2,
+        &served(async || reply_in(&rig.plain(call(2)).await)).await
+    ));
     for (number, http2) in [(3, false), (4, true)] {
         let address = rig.listen.https.unwrap();
-        let ask = async || reply_in(&https(address, &rig.certificate, http2, call(number)).await.unwrap());
+        let ask = async || {
+            reply_in(
+                &https(address, &rig.certificate, http2, call(number))
+                    .await
+                    .unwrap(),
+            )
+        };
         assert!(is_answer_to(number, &served(ask).await));
     }
     assert_eq!(probe(&rig, 7).await, Reply::Hint(Hint::Working));
     let (_, metrics) = rig.admin("/metrics").await.unwrap();
-    for line in ["hushvault_gateway_events_total{event=\"answered\"} 4\n", "\nprocess_cpu_seconds_total "] {
+    for line in [
+        "hushvault_gateway_events_total{event=\"answered\"} 4\n",
+        "\nprocess_cpu_seconds_total ",
+    ] {
         assert!(metrics.contains(line), "{metrics}");
     }
 }
 
 #[tokio::test]
 async fn a_reply_leaves_from_the_address_that_was_asked() {
-    let port = UdpSocket::bind("0.0.0.0:0").await.unwrap().local_addr().unwrap().port();
+    let port = UdpSocket::bind("0.0.0.0:0")
+        .await
+        .unwrap()
+        .local_addr()
+        .unwrap()
+        .port();
     let rig = Rig::with_datagrams(([0, 0, 0, 0], port).into()).await;
     // A connected socket, like a NAT, takes datagrams from that one address.
     let phone = rig.phone().await;
-    phone.connect(SocketAddr::from(([127, 9, 9, 9], port))).await.unwrap();
+    phone
+        .connect(SocketAddr::from(([127, 9, 9, 9], port)))
+        .await
+        .unwrap();
     assert!(is_answer_to(1, &by_datagram(&phone, 1).await));
 }
 
@@ -91,13 +117,24 @@ async fn junk_gets_a_short_error_that_a_browser_may_read() {
     ] {
         let response = rig.plain(request).await;
         assert_eq!(
-            (response.status().as_u16(), header(&response, "access-control-allow-origin")),
+            (
+                response.status().as_u16(),
+                header(&response, "access-control-allow-origin")
+            ),
             (status, "*")
         );
         assert!((1..80).contains(&response.body().len()));
     }
-    let preflight = rig.plain(Request::options(PATH).body(Default::default()).unwrap()).await;
-    assert_eq!((preflight.status().as_u16(), header(&preflight, "access-control-max-age")), (204, "86400"));
+    let preflight = rig
+        .plain(Request::options(PATH).body(Default::default()).unwrap())
+        .await;
+    assert_eq!(
+        (
+            preflight.status().as_u16(),
+            header(&preflight, "access-control-max-age")
+        ),
+        (204, "86400")
+    );
     assert_eq!(probe(&rig, 8).await, Reply::Hint(Hint::BadPass));
 }
 
@@ -105,14 +142,23 @@ async fn junk_gets_a_short_error_that_a_browser_may_read() {
 #[tokio::test]
 async fn a_pipeline_of_requests_with_no_pass_is_made_to_wait() {
     let rig = Rig::start().await;
-    for request in ["GET / HTTP/1.1", "OPTIONS /v2/call HTTP/1.1", "POST /v2/call HTTP/1.1"] {
+    for request in [
+        "GET / HTTP/1.1",
+        "OPTIONS /v2/call HTTP/1.1",
+        "POST /v2/call HTTP/1.1",
+    ] {
         let (started, mut answers) = (Instant::now(), Vec::new());
-        let mut stream = tls(rig.listen.https.unwrap(), &rig.certificate, false).await.unwrap();
+        let mut stream = tls(rig.listen.https.unwrap(), &rig.certificate, false)
+            .await
+            .unwrap();
         let pipeline =
             format!("{request}\r\n\r\n").repeat(12) + "GET / HTTP/1.1\r\nConnection: close\r\n\r\n";
         stream.write_all(pipeline.as_bytes()).await.unwrap();
         stream.read_to_end(&mut answers).await.ok();
-        assert!(answers.starts_with(b"HTTP/1.1 ") && started.elapsed() > Duration::from_secs(1), "{request}");
+        assert!(
+            answers.starts_with(b"HTTP/1.1 ") && started.elapsed() > Duration::from_secs(1),
+            "{request}"
+        );
     }
 }
 
@@ -124,7 +170,10 @@ async fn a_sender_who_never_finishes_is_closed_and_holds_up_nobody() {
         (rig.listen.https, &b"\x16\x03"[..]),
         (rig.listen.http, b"PRI"),
         (rig.listen.http, b"POST /v2/call HTTP/1.1\r\n"),
-        (rig.listen.http, b"POST /v2/call HTTP/1.1\r\nContent-Length: 9\r\n\r\n1"),
+        (
+            rig.listen.http,
+            b"POST /v2/call HTTP/1.1\r\nContent-Length: 9\r\n\r\n1",
+        ),
     ] {
         let mut stream = TcpStream::connect(address.unwrap()).await.unwrap();
         stream.write_all(start).await.unwrap();
@@ -132,7 +181,9 @@ async fn a_sender_who_never_finishes_is_closed_and_holds_up_nobody() {
     }
     assert_eq!(probe(&rig, 7).await, Reply::Hint(Hint::Working));
     for mut stream in stalled {
-        let _ = tokio::time::timeout(PATIENCE, stream.read_to_end(&mut Vec::new())).await.unwrap();
+        let _ = tokio::time::timeout(PATIENCE, stream.read_to_end(&mut Vec::new()))
+            .await
+            .unwrap();
     }
 }
 
@@ -141,18 +192,36 @@ async fn the_certificate_and_the_pass_secrets_are_reloaded_and_bad_ones_ignored(
     let rig = Rig::start().await;
     let renewed = write_certificate(rig.folder.path());
     write_secret(rig.folder.path(), 8);
-    until(async || https(rig.listen.https.unwrap(), &renewed, false, call(1)).await.is_some()).await;
+    until(async || {
+        https(rig.listen.https.unwrap(), &renewed, false, call(1))
+            .await
+            .is_some()
+    })
+    .await;
     until(async || probe(&rig, 8).await == Reply::Hint(Hint::Working)).await;
     assert_eq!(probe(&rig, 7).await, Reply::Hint(Hint::BadPass));
 
     std::fs::write(rig.folder.path().join("key.pem"), "half a file").unwrap();
-    until(async || rig.admin("/metrics").await.unwrap().1.contains("reload_failed 1")).await;
-    assert!(https(rig.listen.https.unwrap(), &renewed, false, call(1)).await.is_some());
+    until(async || {
+        rig.admin("/metrics")
+            .await
+            .unwrap()
+            .1
+            .contains("reload_failed 1")
+    })
+    .await;
+    assert!(
+        https(rig.listen.https.unwrap(), &renewed, false, call(1))
+            .await
+            .is_some()
+    );
 }
 
 /// Gives a phone whose call a box has, and will not answer until it is told to.
 async fn held_call(rig: &Rig) -> UdpSocket {
-    rig.boxes.iter().for_each(|fake| fake.holding.send_modify(|holding| *holding = true));
+    rig.boxes
+        .iter()
+        .for_each(|fake| fake.holding.send_modify(|holding| *holding = true));
     let phone = rig.phone().await;
     until(async || {
         send(&phone, 1).await;
@@ -190,7 +259,9 @@ async fn a_gateway_that_is_told_to_stop_answers_the_calls_under_way_first() {
     kill_process(Pid::from_child(&rig.process.0), Signal::TERM).unwrap();
     until(async || rig.admin("/ready").await == Some((503, "stopping\n".into()))).await;
     until(async || TcpStream::connect(rig.listen.https.unwrap()).await.is_err()).await;
-    rig.boxes.iter().for_each(|fake| fake.holding.send_modify(|holding| *holding = false));
+    rig.boxes
+        .iter()
+        .for_each(|fake| fake.holding.send_modify(|holding| *holding = false));
     assert!(is_answer_to(1, &hear_answer(&phone).await));
     until(async || rig.process.0.try_wait().unwrap().is_some()).await;
     assert!(rig.process.0.wait().unwrap().success());

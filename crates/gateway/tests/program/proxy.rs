@@ -21,18 +21,36 @@ async fn many_phones_are_served_through_nginx_on_one_connection() {
     );
     std::fs::write(rig.folder.path().join("nginx.conf"), whole).unwrap();
     let arguments = ["-e", "stderr", "-p", &folder, "-c", "nginx.conf"];
-    let _nginx = Process(Command::new("nginx").args(arguments).spawn().expect("nginx is on the path"));
+    let _nginx = Process(
+        Command::new("nginx")
+            .args(arguments)
+            .spawn()
+            .expect("nginx is on the path"),
+    );
     until(async || TcpStream::connect(address).await.is_ok()).await;
 
-    let ask = async |http2, request| https(address, &rig.certificate, http2, request).await.unwrap();
+    let ask = async |http2, request| {
+        https(address, &rig.certificate, http2, request)
+            .await
+            .unwrap()
+    };
     for number in 1..=40 {
         let reply = served(async || reply_in(&ask(number % 2 == 0, call(number)).await)).await;
         assert!(is_answer_to(number, &reply));
     }
     let junk = ask(true, post(b"junk".into())).await;
-    assert_eq!((junk.status().as_u16(), header(&junk, "access-control-allow-origin")), (400, "*"));
+    assert_eq!(
+        (
+            junk.status().as_u16(),
+            header(&junk, "access-control-allow-origin")
+        ),
+        (400, "*")
+    );
     let (_, metrics) = rig.admin("/metrics").await.unwrap();
-    for line in ["{event=\"suspect_refused\"} 0\n", "hushvault_gateway_connections_accepted_total 1\n"] {
+    for line in [
+        "{event=\"suspect_refused\"} 0\n",
+        "hushvault_gateway_connections_accepted_total 1\n",
+    ] {
         assert!(metrics.contains(line), "{metrics}");
     }
 }

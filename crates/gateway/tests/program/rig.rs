@@ -51,14 +51,25 @@ pub struct FakeBox {
 }
 
 pub fn answer(seat: u8, last_byte: u8) -> Reply {
-    Reply::Answer(Box::new(SealedAnswer(std::array::from_fn(|at| if at == 0 { seat } else { last_byte }))))
+    Reply::Answer(Box::new(SealedAnswer(std::array::from_fn(|at| {
+        if at == 0 { seat } else { last_byte }
+    }))))
 }
 
 /// Each has a loopback address of its own, so no other test or program takes its ports.
 pub fn own_address(port: u16) -> SocketAddr {
     static NEXT: AtomicU32 = AtomicU32::new(1);
     let [_, _, high, low] = std::process::id().to_be_bytes();
-    ([127, 128 | high, low, NEXT.fetch_add(1, Ordering::Relaxed) as u8], port).into()
+    (
+        [
+            127,
+            128 | high,
+            low,
+            NEXT.fetch_add(1, Ordering::Relaxed) as u8,
+        ],
+        port,
+    )
+        .into()
 }
 
 impl Rig {
@@ -79,10 +90,19 @@ impl Rig {
                     fake_link(stream, seat, held.clone(), &calls).await;
                 }
             });
-            boxes.push(FakeBox { task, holding, calls: counted });
+            boxes.push(FakeBox {
+                task,
+                holding,
+                calls: counted,
+            });
         }
         let (https, http) = (Some(own_address(7443)), Some(own_address(7080)));
-        let listen = Listen { https, http, datagrams: Some(datagrams), admin: own_address(7002) };
+        let listen = Listen {
+            https,
+            http,
+            datagrams: Some(datagrams),
+            admin: own_address(7002),
+        };
         let config = Config {
             site: 0,
             boxes: addresses,
@@ -91,7 +111,10 @@ impl Rig {
             site_delay_ms: 0,
             workers: Some(2),
             listen,
-            tls: Some(Tls { certificate: "certificate.pem".into(), key: "key.pem".into() }),
+            tls: Some(Tls {
+                certificate: "certificate.pem".into(),
+                key: "key.pem".into(),
+            }),
         };
         let path = folder.path().join("gateway.toml");
         std::fs::write(&path, config.to_toml().unwrap()).unwrap();
@@ -99,32 +122,62 @@ impl Rig {
         let certificate = write_certificate(folder.path());
         let mut command = Command::new(env!("CARGO_BIN_EXE_hushvault-gateway"));
         let process = Process(command.arg("--config").arg(path).spawn().unwrap());
-        let rig = Self { process, folder, listen, certificate, boxes };
-        until(async || rig.admin("/metrics").await.is_some_and(|page| page.1.contains("\"everyone\"} 2")))
-            .await;
+        let rig = Self {
+            process,
+            folder,
+            listen,
+            certificate,
+            boxes,
+        };
+        until(async || {
+            rig.admin("/metrics")
+                .await
+                .is_some_and(|page| page.1.contains("\"everyone\"} 2"))
+        })
+        .await;
         rig
     }
 
     pub async fn admin(&self, path: &str) -> Option<(u16, String)> {
         let stream = TcpStream::connect(self.listen.admin).await.ok()?;
-        let response = exchange(stream, false, Request::get(path).body(Full::default()).unwrap()).await?;
-        Some((response.status().as_u16(), String::from_utf8_lossy(response.body()).into()))
+        let response = exchange(
+            stream,
+            false,
+            Request::get(path).body(Full::default()).unwrap(),
+        )
+        .await?;
+        Some((
+            response.status().as_u16(),
+            String::from_utf8_lossy(response.body()).into(),
+        ))
     }
 
     pub async fn plain(&self, request: Request<Full<Bytes>>) -> Response<Bytes> {
-        exchange(TcpStream::connect(self.listen.http.unwrap()).await.unwrap(), false, request).await.unwrap()
+        exchange(
+            TcpStream::connect(self.listen.http.unwrap()).await.unwrap(),
+            false,
+            request,
+        )
+        .await
+        .unwrap()
     }
 
     pub async fn phone(&self) -> UdpSocket {
         let socket = UdpSocket::bind("127.0.0.1:0").await.unwrap();
-        socket.connect(self.listen.datagrams.unwrap()).await.unwrap();
+        socket
+            .connect(self.listen.datagrams.unwrap())
+            .await
+            .unwrap();
         socket
     }
 }
 
 pub fn write_secret(folder: &Path, byte: u8) {
-    std::fs::write(folder.join("passes.json"), serde_json::to_vec(&[PassSecret::new([byte; 32])]).unwrap())
-        .unwrap();
+    std::fs::write(
+        folder.join("passes.json"),
+        serde_json::to_vec(&[PassSecret::new([byte; 32])]).unwrap(),
+    )
+    .unwrap();
 }
 
 pub fn write_certificate(folder: &Path) -> CertificateDer<'static> {
@@ -140,7 +193,11 @@ async fn fake_link(
     mut held: watch::Receiver<bool>,
     calls: &watch::Sender<usize>,
 ) -> Option<()> {
-    let state = State { seat, site: 0, room: Room::Everyone };
+    let state = State {
+        seat,
+        site: 0,
+        room: Room::Everyone,
+    };
     let (mut unread, mut unsent, mut replies) = (vec![0; GREETING.len()], Vec::new(), Vec::new());
     stream.read_exact(&mut unread).await.ok()?;
     assert_eq!(std::mem::take(&mut unread), GREETING);
@@ -157,11 +214,24 @@ async fn fake_link(
         let mut rest = &unread[..];
         while let Some(frame) = link::read(&mut rest).unwrap() {
             match frame {
-                ToBox::Ping(ping) => link::write(&ToGateway::State { ping: Some(ping), state }, &mut unsent),
+                ToBox::Ping(ping) => link::write(
+                    &ToGateway::State {
+                        ping: Some(ping),
+                        state,
+                    },
+                    &mut unsent,
+                ),
                 ToBox::Call { number, call, .. } => {
                     calls.send_modify(|count| *count += 1);
                     let reply = answer(seat, call[call.len() - 1]);
-                    link::write(&ToGateway::Reply { number, reply, suspect: false }, &mut replies);
+                    link::write(
+                        &ToGateway::Reply {
+                            number,
+                            reply,
+                            suspect: false,
+                        },
+                        &mut replies,
+                    );
                 }
             }
         }
@@ -174,7 +244,14 @@ pub fn pack<T>(secret: u8, number: u8, how: impl Fn(&Packer, &[u8]) -> T) -> T {
     let pass = Pass::new(1 << 33, [number; 12]);
     let credentials = &PassSecret::new([secret; 32]).credentials(pass, String::new());
     let call = [&[1], &[number; 1120 + 512 + 16][..]].concat();
-    how(&Packer { credentials, id: CallId([number; 8]), only_box: None }, &call)
+    how(
+        &Packer {
+            credentials,
+            id: CallId([number; 8]),
+            only_box: None,
+        },
+        &call,
+    )
 }
 
 pub fn call(number: u8) -> Request<Full<Bytes>> {
@@ -182,7 +259,9 @@ pub fn call(number: u8) -> Request<Full<Bytes>> {
 }
 
 pub fn post(body: Vec<u8>) -> Request<Full<Bytes>> {
-    Request::post(format!("https://gateway.example{PATH}")).body(body.into()).unwrap()
+    Request::post(format!("https://gateway.example{PATH}"))
+        .body(body.into())
+        .unwrap()
 }
 
 pub fn reply_in(response: &Response<Bytes>) -> Reply {
@@ -211,17 +290,27 @@ pub async fn tls(
 ) -> Option<tokio_rustls::client::TlsStream<TcpStream>> {
     let mut roots = rustls::RootCertStore::empty();
     roots.add(certificate.clone()).unwrap();
-    let builder =
-        rustls::ClientConfig::builder_with_provider(rustls::crypto::aws_lc_rs::default_provider().into());
+    let builder = rustls::ClientConfig::builder_with_provider(
+        rustls::crypto::aws_lc_rs::default_provider().into(),
+    );
     let mut config = builder
         .with_safe_default_protocol_versions()
         .unwrap()
         .with_root_certificates(roots)
         .with_no_client_auth();
-    config.alpn_protocols = vec![if http2 { b"h2".to_vec() } else { b"http/1.1".to_vec() }];
-    let (connector, stream) =
-        (tokio_rustls::TlsConnector::from(Arc::new(config)), TcpStream::connect(address));
-    connector.connect("gateway.example".try_into().unwrap(), stream.await.ok()?).await.ok()
+    config.alpn_protocols = vec![if http2 {
+        b"h2".to_vec()
+    } else {
+        b"http/1.1".to_vec()
+    }];
+    let (connector, stream) = (
+        tokio_rustls::TlsConnector::from(Arc::new(config)),
+        TcpStream::connect(address),
+    );
+    connector
+        .connect("gateway.example".try_into().unwrap(), stream.await.ok()?)
+        .await
+        .ok()
 }
 
 async fn exchange(
@@ -231,23 +320,32 @@ async fn exchange(
 ) -> Option<Response<Bytes>> {
     use hyper::client::conn::{http1, http2};
     let response = if http2 {
-        let (mut sender, connection) =
-            http2::handshake(TokioExecutor::new(), TokioIo::new(stream)).await.ok()?;
+        let (mut sender, connection) = http2::handshake(TokioExecutor::new(), TokioIo::new(stream))
+            .await
+            .ok()?;
         tokio::spawn(connection);
         sender.send_request(request).await
     } else {
-        request.headers_mut().insert("host", "gateway.example".try_into().unwrap());
+        request
+            .headers_mut()
+            .insert("host", "gateway.example".try_into().unwrap());
         let (mut sender, connection) = http1::handshake(TokioIo::new(stream)).await.ok()?;
         tokio::spawn(connection);
         sender.send_request(request).await
     };
     let (head, body) = response.ok()?.into_parts();
-    Some(Response::from_parts(head, body.collect().await.ok()?.to_bytes()))
+    Some(Response::from_parts(
+        head,
+        body.collect().await.ok()?.to_bytes(),
+    ))
 }
 
 pub async fn hear(socket: &UdpSocket) -> Reply {
     let mut buffer = [0; 2000];
-    let count = tokio::time::timeout(PATIENCE, socket.recv(&mut buffer)).await.unwrap().unwrap();
+    let count = tokio::time::timeout(PATIENCE, socket.recv(&mut buffer))
+        .await
+        .unwrap()
+        .unwrap();
     Reply::decode(&buffer[..count]).unwrap().1
 }
 
@@ -257,5 +355,7 @@ pub async fn until(mut holds: impl AsyncFnMut() -> bool) {
             tokio::time::sleep(Duration::from_millis(10)).await;
         }
     };
-    tokio::time::timeout(PATIENCE, waiting).await.expect("it never came about");
+    tokio::time::timeout(PATIENCE, waiting)
+        .await
+        .expect("it never came about");
 }

@@ -35,10 +35,16 @@ pub async fn run(driver: &Arc<Driver>, timing: &Timing) -> Result<Audit> {
     let attacked = workload.aimed_at(&AttackKind::ON_OTHERS);
     let (sample, attacked_sample) = (SAMPLE.min(workload.accounts), ATTACKED_SAMPLE.min(attacked));
     let spread = |nth: u64, sample: u64, over: u64| driver.people.enrolled(nth * over / sample);
-    let sampled: Vec<_> =
-        driver.part.slice(sample, sites).map(|nth| spread(nth, sample, workload.accounts)).collect();
-    let guessed: Vec<_> =
-        driver.part.slice(attacked_sample, sites).map(|nth| spread(nth, attacked_sample, attacked)).collect();
+    let sampled: Vec<_> = driver
+        .part
+        .slice(sample, sites)
+        .map(|nth| spread(nth, sample, workload.accounts))
+        .collect();
+    let guessed: Vec<_> = driver
+        .part
+        .slice(attacked_sample, sites)
+        .map(|nth| spread(nth, attacked_sample, attacked))
+        .collect();
 
     let mut audit = Audit {
         enrolled_during_run: timing.newcomers,
@@ -56,7 +62,10 @@ pub async fn run(driver: &Arc<Driver>, timing: &Timing) -> Result<Audit> {
     let visits = audit.enrolled_during_run + audit.sampled + audit.guessed_until_locked;
     let boxes = driver.layout.boxes_in(driver.part.sites(sites)).len();
     let workers = (boxes * driver.part.calls_per_box(CALLS_PER_BOX)).min(driver.sockets / 2);
-    Queue::work("auditing", 0..visits, workers, |_, queue| auditor.clone().work(queue)).await?;
+    Queue::work("auditing", 0..visits, workers, |_, queue| {
+        auditor.clone().work(queue)
+    })
+    .await?;
     audit.unanswered = auditor.unanswered.load(Ordering::Relaxed);
     Ok(audit)
 }
@@ -75,7 +84,8 @@ impl Auditor {
         let mut answered = true;
         while let Some(visit) = queue.take() {
             answered = answered && self.visit(visit as usize).await.is_some();
-            self.unanswered.fetch_add((!answered).into(), Ordering::Relaxed);
+            self.unanswered
+                .fetch_add((!answered).into(), Ordering::Relaxed);
         }
         Ok(())
     }
@@ -88,8 +98,11 @@ impl Auditor {
         match self.sampled.get(visit) {
             Some(person) => self.ask(person, Typed::Right).await,
             None => {
-                self.ask(&People::newcomer(&self.run, (visit - self.sampled.len()) as u64), Typed::Right)
-                    .await
+                self.ask(
+                    &People::newcomer(&self.run, (visit - self.sampled.len()) as u64),
+                    Typed::Right,
+                )
+                .await
             }
         }
     }
@@ -108,7 +121,14 @@ impl Auditor {
     async fn ask(&self, person: &Person, typed: Typed) -> Option<Got> {
         for _ in 0..ATTEMPTS {
             let site = rand::random_range(self.driver.part.sites(self.driver.sites()));
-            let mut phone = self.driver.phone(person, 0, Options { site: Some(site), ..Options::default() });
+            let mut phone = self.driver.phone(
+                person,
+                0,
+                Options {
+                    site: Some(site),
+                    ..Options::default()
+                },
+            );
             let answer = self.driver.try_password(&mut phone, person, typed).await;
             if answer.is_answered() {
                 return Some(answer.got);
@@ -131,8 +151,19 @@ impl Audit {
 
 impl fmt::Display for Audit {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { enrolled_during_run, sampled, guessed_until_locked, unanswered } = self;
-        write!(f, "Audit: asked for the keys of {enrolled_during_run} new and {sampled} older accounts, ")?;
-        write!(f, "and guessed at {guessed_until_locked} until they locked; {unanswered} went unanswered.")
+        let Self {
+            enrolled_during_run,
+            sampled,
+            guessed_until_locked,
+            unanswered,
+        } = self;
+        write!(
+            f,
+            "Audit: asked for the keys of {enrolled_during_run} new and {sampled} older accounts, "
+        )?;
+        write!(
+            f,
+            "and guessed at {guessed_until_locked} until they locked; {unanswered} went unanswered."
+        )
     }
 }

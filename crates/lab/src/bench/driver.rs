@@ -44,7 +44,8 @@ impl Driver {
     /// A new phone: fresh credentials, no socket, and nothing learned about the fleet.
     pub fn phone(&self, person: &Person, link_rtt_ms: u64, options: Options) -> Account {
         let credentials = self.tokens.credentials(&person.account);
-        let phone = self.clients[&link_rtt_ms].account(person.account.as_str(), credentials, options);
+        let phone =
+            self.clients[&link_rtt_ms].account(person.account.as_str(), credentials, options);
         phone.expect("the token is this account's, and the options were validated")
     }
 
@@ -58,7 +59,11 @@ impl Driver {
 
     pub async fn enroll(&self, phone: &mut Account, person: &Person) -> Answer {
         let start_us = now_us();
-        let answer = Answer::from(phone.enroll(person.password(Typed::Right), &person.key()).await);
+        let answer = Answer::from(
+            phone
+                .enroll(person.password(Typed::Right), &person.key())
+                .await,
+        );
         self.history.enroll(person, start_us, answer.got);
         answer
     }
@@ -68,7 +73,12 @@ pub fn runtime(name: &str, threads: usize, niceness: i32) -> Result<Runtime> {
     // On Linux this reaches the calling thread alone. If it fails, the thread competes as an equal.
     let give_way = move || _ = rustix::process::nice(niceness);
     let mut builder = Builder::new_multi_thread();
-    Ok(builder.worker_threads(threads).thread_name(name).on_thread_start(give_way).enable_all().build()?)
+    Ok(builder
+        .worker_threads(threads)
+        .thread_name(name)
+        .on_thread_start(give_way)
+        .enable_all()
+        .build()?)
 }
 
 /// It draws on a terminal only. A script gets one line, or a step of many minutes would look like a hang.
@@ -78,7 +88,8 @@ pub fn progress_bar(step: &'static str, length: u64) -> ProgressBar {
     if bar.is_hidden() {
         eprintln!("{step}: {length} to go");
     }
-    bar.with_prefix(step).with_finish(indicatif::ProgressFinish::AndLeave)
+    bar.with_prefix(step)
+        .with_finish(indicatif::ProgressFinish::AndLeave)
 }
 
 /// Numbers for workers to take one at a time, with a progress bar.
@@ -100,9 +111,14 @@ impl Queue {
         F: Future<Output = Result<()>> + Send + 'static,
     {
         let bar = progress_bar(step, numbers.end - numbers.start);
-        let queue = Arc::new(Self { next: numbers.start.into(), end: numbers.end, bar });
-        let mut running: JoinSet<_> =
-            (0..workers.max(1)).map(|number| worker(number, queue.clone())).collect();
+        let queue = Arc::new(Self {
+            next: numbers.start.into(),
+            end: numbers.end,
+            bar,
+        });
+        let mut running: JoinSet<_> = (0..workers.max(1))
+            .map(|number| worker(number, queue.clone()))
+            .collect();
         while let Some(ended) = running.join_next().await {
             ended??;
         }
@@ -110,7 +126,8 @@ impl Queue {
     }
 
     pub fn take(&self) -> Option<u64> {
-        let number = Some(self.next.fetch_add(1, Ordering::Relaxed)).filter(|number| *number < self.end);
+        let number =
+            Some(self.next.fetch_add(1, Ordering::Relaxed)).filter(|number| *number < self.end);
         number.inspect(|_| self.bar.inc(1))
     }
 }

@@ -23,13 +23,18 @@ pub async fn run(driver: &Arc<Driver>) -> Result<()> {
     if driver.filled {
         // The checker holds the fleet to these enrollments as it would to any other.
         accounts.for_each(|number| {
-            driver.history.enroll(&driver.people.enrolled(number), now_us(), Got::Enrolled)
+            driver
+                .history
+                .enroll(&driver.people.enrolled(number), now_us(), Got::Enrolled)
         });
         return Ok(());
     }
     let sites = driver.part.sites(driver.sites());
-    let workers = driver.layout.boxes_in(sites.clone()).len() * driver.part.calls_per_box(CALLS_PER_BOX);
-    let workers = workers.min(CALLS_PER_CORE * machine::cores()).min(driver.sockets / 2);
+    let workers =
+        driver.layout.boxes_in(sites.clone()).len() * driver.part.calls_per_box(CALLS_PER_BOX);
+    let workers = workers
+        .min(CALLS_PER_CORE * machine::cores())
+        .min(driver.sockets / 2);
     Queue::work("enrolling", accounts, workers, |worker, queue| {
         let (driver, site) = (driver.clone(), sites.start + worker % sites.len());
         async move {
@@ -44,10 +49,17 @@ pub async fn run(driver: &Arc<Driver>) -> Result<()> {
 
 async fn enroll(driver: &Driver, person: &Person, site: usize) -> Result<()> {
     let (name, start_us, since) = (person.account.as_str(), now_us(), Instant::now());
-    let options = Options { site: Some(site), deadline: PATIENCE, ..Options::default() };
+    let options = Options {
+        site: Some(site),
+        deadline: PATIENCE,
+        ..Options::default()
+    };
     let mut phone = driver.phone(person, 0, options);
     loop {
-        match phone.enroll(person.password(Typed::Right), &person.key()).await {
+        match phone
+            .enroll(person.password(Typed::Right), &person.key())
+            .await
+        {
             Outcome::Enrolled => break,
             Outcome::Exists => bail!(
                 "account {name} is already enrolled; choose fresh ones with --first-account, or skip the enroll step"
@@ -55,7 +67,10 @@ async fn enroll(driver: &Driver, person: &Person, site: usize) -> Result<()> {
             Outcome::Refused { .. } if since.elapsed() < PATIENCE => {
                 tokio::time::sleep(Duration::from_millis(rand::random_range(50..500))).await;
             }
-            other => bail!("cannot enroll {name} after {:.0?}. {other}", since.elapsed()),
+            other => bail!(
+                "cannot enroll {name} after {:.0?}. {other}",
+                since.elapsed()
+            ),
         }
     }
     driver.history.enroll(person, start_us, Got::Enrolled);

@@ -74,11 +74,17 @@ pub struct Conductor<'a> {
 impl Script {
     pub fn prepare(workload: &Workload, fleet: &LocalFleet) -> Result<Self> {
         let mut random = stream(workload.seed, "faults");
-        let mut script = Self { faults: Vec::new(), images: BTreeMap::new() };
+        let mut script = Self {
+            faults: Vec::new(),
+            images: BTreeMap::new(),
+        };
         for fault in workload.faults() {
             let members = fault.target.members(fleet.layout(), &mut random);
-            let may_be_hit =
-                |one: &&Server| members.as_ref().is_none_or(|members| members.contains(&one.member));
+            let may_be_hit = |one: &&Server| {
+                members
+                    .as_ref()
+                    .is_none_or(|members| members.contains(&one.member))
+            };
             for one in fleet.boxes().iter().filter(may_be_hit) {
                 if fault.kind == FaultKind::Restore && !script.images.contains_key(&one.member) {
                     script.images.insert(one.member, one.image()?);
@@ -100,10 +106,29 @@ impl<'a> Conductor<'a> {
         runtime: &'a Handle,
     ) -> Self {
         let boxes = fleet.boxes().len();
-        let holds = fleet.layout().members().map(|member| (member, Mutex::default())).collect();
-        let outage = Mutex::new(Outage { faults: vec![0; boxes], since_us: None, restarted: false });
+        let holds = fleet
+            .layout()
+            .members()
+            .map(|member| (member, Mutex::default()))
+            .collect();
+        let outage = Mutex::new(Outage {
+            faults: vec![0; boxes],
+            since_us: None,
+            restarted: false,
+        });
         let (ceremony, aftermath) = Default::default();
-        Self { script, fleet, driver, clock, meter, runtime, holds, outage, ceremony, aftermath }
+        Self {
+            script,
+            fleet,
+            driver,
+            clock,
+            meter,
+            runtime,
+            holds,
+            outage,
+            ceremony,
+            aftermath,
+        }
     }
 
     /// Returns once the run's time is up, every fault has ended and any reopening has its answer.
@@ -113,21 +138,32 @@ impl<'a> Conductor<'a> {
                 scope.spawn(|| self.play_one(fault, members.clone()))
             };
             let playing: Vec<_> = self.script.faults.iter().map(spawn).collect();
-            playing.into_iter().try_for_each(|fault| fault.join().expect("a fault does not panic"))
+            playing
+                .into_iter()
+                .try_for_each(|fault| fault.join().expect("a fault does not panic"))
         })?;
-        self.clock.sleep_until(self.driver.workload.seconds() as f64);
+        self.clock
+            .sleep_until(self.driver.workload.seconds() as f64);
         self.fleet.servers().for_each(|one| self.notice_crash(one));
         let mut aftermath = std::mem::take(&mut *lock(&self.aftermath));
         if self.driver.workload.soak {
-            let ready = self.runtime.block_on(self.fleet.wait_until_ready(Duration::from_secs(10)));
-            aftermath.crashes.extend(ready.err().map(|why| format!("after the soak, {why}")));
+            let ready = self
+                .runtime
+                .block_on(self.fleet.wait_until_ready(Duration::from_secs(10)));
+            aftermath
+                .crashes
+                .extend(ready.err().map(|why| format!("after the soak, {why}")));
         }
-        aftermath.faults.sort_by(|one, other| one.start_s.total_cmp(&other.start_s));
+        aftermath
+            .faults
+            .sort_by(|one, other| one.start_s.total_cmp(&other.start_s));
         Ok(aftermath)
     }
 
     fn play_one(&self, fault: &Fault, members: Option<Vec<Member>>) -> Result<()> {
-        let Fault { at, kind, target, .. } = *fault;
+        let Fault {
+            at, kind, target, ..
+        } = *fault;
         self.clock.sleep_until(at);
         let mut members =
             members.unwrap_or_else(|| self.leaders(target).into_iter().map(Member::Box).collect());
@@ -137,7 +173,9 @@ impl<'a> Conductor<'a> {
             FaultKind::Cut => self.cut(fault, &members, Cut::Island)?,
             FaultKind::Mute => self.cut(fault, &members, Cut::Outbound)?,
             FaultKind::Deafen => self.cut(fault, &members, Cut::Inbound)?,
-            FaultKind::FullDisk | FaultKind::Damage | FaultKind::Skew => self.hamper(fault, &members)?,
+            FaultKind::FullDisk | FaultKind::Damage | FaultKind::Skew => {
+                self.hamper(fault, &members)?
+            }
             FaultKind::Restart => self.restart_in_turn(fault, &members)?,
             FaultKind::Kill
             | FaultKind::Pause
@@ -145,7 +183,13 @@ impl<'a> Conductor<'a> {
             | FaultKind::Wipe
             | FaultKind::PowerCut => self.hold(fault, &members)?,
         };
-        lock(&self.aftermath).faults.push(FaultMark { kind, target, members: Some(members), start_s, end_s });
+        lock(&self.aftermath).faults.push(FaultMark {
+            kind,
+            target,
+            members: Some(members),
+            start_s,
+            end_s,
+        });
         self.reopen_if_closed();
         Ok(())
     }
@@ -153,26 +197,44 @@ impl<'a> Conductor<'a> {
     /// This and the next three return the time at which the fault ended.
     fn cut(&self, fault: &Fault, members: &[Member], cut: fn(Vec<Member>) -> Cut) -> Result<f64> {
         let islands = fault.target.islands(members);
-        islands.iter().try_for_each(|island| self.fleet.begin_cut(cut(island.clone())))?;
+        islands
+            .iter()
+            .try_for_each(|island| self.fleet.begin_cut(cut(island.clone())))?;
         // An island that holds a majority is not silenced, and one that is cut in one direction is not certainly so.
-        let is_minority = |island: &&Vec<Member>| boxes_of(island).count() <= self.fleet.boxes().len() / 2;
-        let silenced = islands.iter().filter(is_minority).filter(|_| fault.kind == FaultKind::Cut);
+        let is_minority =
+            |island: &&Vec<Member>| boxes_of(island).count() <= self.fleet.boxes().len() / 2;
+        let silenced = islands
+            .iter()
+            .filter(is_minority)
+            .filter(|_| fault.kind == FaultKind::Cut);
         let silenced: Vec<_> = silenced.flatten().copied().collect();
         self.count_outage(&silenced, 1);
         self.clock.sleep_until(fault.at + fault.seconds);
         self.count_outage(&silenced, -1);
         let end_s = self.clock.now();
-        islands.into_iter().try_for_each(|island| self.fleet.end_cut(&cut(island))).map(|()| end_s)
+        islands
+            .into_iter()
+            .try_for_each(|island| self.fleet.end_cut(&cut(island)))
+            .map(|()| end_s)
     }
 
     fn hold(&self, fault: &Fault, members: &[Member]) -> Result<f64> {
-        let servers: Vec<_> = members.iter().map(|member| self.fleet.server(*member)).collect();
+        let servers: Vec<_> = members
+            .iter()
+            .map(|member| self.fleet.server(*member))
+            .collect();
         self.begin(fault.kind, &servers);
         self.count_outage(members, 1);
-        servers.iter().filter(|one| one.member.is_box()).try_for_each(|one| self.change_disk(fault, one))?;
+        servers
+            .iter()
+            .filter(|one| one.member.is_box())
+            .try_for_each(|one| self.change_disk(fault, one))?;
         self.clock.sleep_until(fault.at + fault.seconds);
         self.count_outage(members, -1);
-        servers.iter().try_for_each(|one| self.end(fault.kind, one)).map(|()| self.clock.now())
+        servers
+            .iter()
+            .try_for_each(|one| self.end(fault.kind, one))
+            .map(|()| self.clock.now())
     }
 
     /// The faults that leave a server running.
@@ -200,27 +262,38 @@ impl<'a> Conductor<'a> {
         servers().try_for_each(|one| change(one, 1))?;
         self.clock.sleep_until(fault.at + fault.seconds);
         servers().try_for_each(|one| change(one, -1))?;
-        servers().filter(|_| fault.kind.restarts()).try_for_each(|one| self.end(fault.kind, one))?;
+        servers()
+            .filter(|_| fault.kind.restarts())
+            .try_for_each(|one| self.end(fault.kind, one))?;
         Ok(self.clock.now())
     }
 
     fn dice(&self, fault: &Fault, one: &Server) -> impl Rng + use<> {
-        stream(self.driver.workload.seed, &format!("{} {} {}", fault.kind, fault.at, one.member))
+        stream(
+            self.driver.workload.seed,
+            &format!("{} {} {}", fault.kind, fault.at, one.member),
+        )
     }
 
     /// The turns are spread evenly over the fault's time, whether or not the last server is back.
     fn restart_in_turn(&self, fault: &Fault, members: &[Member]) -> Result<f64> {
         let restart = |turn: usize, one: &Server| {
-            self.clock.sleep_until(fault.at + fault.seconds * turn as f64 / members.len() as f64);
+            self.clock
+                .sleep_until(fault.at + fault.seconds * turn as f64 / members.len() as f64);
             self.doom(one, &mut lock(&self.holds[&one.member]));
             self.runtime.block_on(one.stop());
             self.end(FaultKind::Restart, one)
         };
         std::thread::scope(|scope| {
-            let turns = in_turn(members, self.fleet.layout()).into_iter().enumerate();
-            let spawn = |(turn, member)| scope.spawn(move || restart(turn, self.fleet.server(member)));
+            let turns = in_turn(members, self.fleet.layout())
+                .into_iter()
+                .enumerate();
+            let spawn =
+                |(turn, member)| scope.spawn(move || restart(turn, self.fleet.server(member)));
             let restarting: Vec<_> = turns.map(spawn).collect();
-            restarting.into_iter().try_for_each(|one| one.join().expect("a restart does not panic"))
+            restarting
+                .into_iter()
+                .try_for_each(|one| one.join().expect("a restart does not panic"))
         })?;
         self.clock.sleep_until(fault.at + fault.seconds);
         Ok(self.clock.now())
@@ -228,15 +301,27 @@ impl<'a> Conductor<'a> {
 
     /// The leaders of the first logs, as the boxes that are in action see them. There may be fewer than asked.
     fn leaders(&self, target: Target) -> Vec<usize> {
-        let Target::Leaders(count) = target else { return Vec::new() };
+        let Target::Leaders(count) = target else {
+            return Vec::new();
+        };
         let faults = lock(&self.outage).faults.clone();
-        let in_action = self.fleet.boxes().iter().filter(|one| faults[one.number] == 0);
+        let in_action = self
+            .fleet
+            .boxes()
+            .iter()
+            .filter(|one| faults[one.number] == 0);
         let admins: Vec<_> = in_action.map(|one| one.admin.clone()).collect();
-        let statuses: Vec<_> = self.runtime.block_on(admin::survey(&admins)).into_iter().flatten().collect();
+        let statuses: Vec<_> = self
+            .runtime
+            .block_on(admin::survey(&admins))
+            .into_iter()
+            .flatten()
+            .collect();
         let mut leaders = Vec::new();
         for log in 0..hushvault_core::LOGS {
-            let views =
-                statuses.iter().filter_map(|status| Some((status.logs[log].term, status.logs[log].leader?)));
+            let views = statuses
+                .iter()
+                .filter_map(|status| Some((status.logs[log].term, status.logs[log].leader?)));
             let leader = views.max().map(|(_, seat)| usize::from(seat));
             leaders.extend(leader.filter(|leader| !leaders.contains(leader)));
         }
@@ -303,13 +388,21 @@ impl<'a> Conductor<'a> {
     /// Call it after a fault has begun and before it ends, so that the spans in the history are certain.
     fn count_outage(&self, members: &[Member], change: i32) {
         let mut outage = lock(&self.outage);
-        boxes_of(members)
-            .for_each(|number| outage.faults[number] = outage.faults[number].saturating_add_signed(change));
+        boxes_of(members).for_each(|number| {
+            outage.faults[number] = outage.faults[number].saturating_add_signed(change)
+        });
         let in_action = outage.faults.iter().filter(|faults| **faults == 0).count();
         if in_action <= outage.faults.len() / 2 {
             outage.since_us.get_or_insert(now_us() + MARGIN_US);
-        } else if let Some(start_us) = outage.since_us.take().filter(|start_us| *start_us < now_us()) {
-            self.driver.history.write(Line::NoMajority { start_us, end_us: now_us() });
+        } else if let Some(start_us) = outage
+            .since_us
+            .take()
+            .filter(|start_us| *start_us < now_us())
+        {
+            self.driver.history.write(Line::NoMajority {
+                start_us,
+                end_us: now_us(),
+            });
         }
     }
 
@@ -317,7 +410,8 @@ impl<'a> Conductor<'a> {
     fn reopen_if_closed(&self) {
         let _one_at_a_time = lock(&self.ceremony);
         let mut outage = lock(&self.outage);
-        if outage.faults.iter().any(|faults| *faults > 0) || !std::mem::take(&mut outage.restarted) {
+        if outage.faults.iter().any(|faults| *faults > 0) || !std::mem::take(&mut outage.restarted)
+        {
             return;
         }
         drop(outage);
@@ -327,18 +421,27 @@ impl<'a> Conductor<'a> {
             Ok(Opened::ByOrder { .. }) => None,
             Err(why) => Some(format!("{why:#}")),
         };
-        let reopening =
-            Reopening { asked_s, answered_s: self.clock.now(), granted: reason.is_none(), reason };
+        let reopening = Reopening {
+            asked_s,
+            answered_s: self.clock.now(),
+            granted: reason.is_none(),
+            reason,
+        };
         lock(&self.aftermath).reopenings.push(reopening);
     }
 
     fn notice_crash(&self, one: &Server) {
         if !one.is_alive() {
-            lock(&self.aftermath).crashes.push(format!("{} died unprovoked; see its log", one.member));
+            lock(&self.aftermath)
+                .crashes
+                .push(format!("{} died unprovoked; see its log", one.member));
         }
     }
 }
 
 fn boxes_of(members: &[Member]) -> impl Iterator<Item = usize> {
-    members.iter().filter(|member| member.is_box()).map(|member| member.number())
+    members
+        .iter()
+        .filter(|member| member.is_box())
+        .map(|member| member.number())
 }

@@ -73,9 +73,13 @@ impl Filling {
         );
         let (membership, chips) = found(folder)?;
         files::publish(&folder.path().join(FILLED), &Filled { seed, accounts })?;
-        let chosen = chips.into_iter().enumerate().filter(|(number, _)| self.boxes.contains(number));
-        let boxes: Vec<_> =
-            chosen.map(|(number, chip)| Ok((empty_disk(folder, number)?, chip))).collect::<Result<_>>()?;
+        let chosen = chips
+            .into_iter()
+            .enumerate()
+            .filter(|(number, _)| self.boxes.contains(number));
+        let boxes: Vec<_> = chosen
+            .map(|(number, chip)| Ok((empty_disk(folder, number)?, chip)))
+            .collect::<Result<_>>()?;
         if boxes.is_empty() {
             return Ok(());
         }
@@ -84,23 +88,37 @@ impl Filling {
         let views = || boxes.iter().map(|(disk, _)| disk.view()).collect();
         let block_facts = membership.charter.block_facts;
         let mut logs = Fill::for_each_log(&keys, block_facts, views);
-        self.write(&keys, membership.charter.stretching, &mut logs).context("cannot write the accounts")?;
+        self.write(&keys, membership.charter.stretching, &mut logs)
+            .context("cannot write the accounts")?;
         for (disk, chip) in boxes {
             let (mut journal, _) = Journal::open(disk, chip, &keys, rand::random());
-            logs.iter().try_for_each(|log| log.finish(&mut journal)).context("cannot write the journal")?;
+            logs.iter()
+                .try_for_each(|log| log.finish(&mut journal))
+                .context("cannot write the journal")?;
         }
         Ok(())
     }
 
-    fn write(&self, keys: &Keys, cost: Stretching, logs: &mut [Fill<FileDisk>]) -> std::io::Result<()> {
-        let (people, shared) = (People::new(&self.workload, 0), enrollment(&People::filler(0), cost));
+    fn write(
+        &self,
+        keys: &Keys,
+        cost: Stretching,
+        logs: &mut [Fill<FileDisk>],
+    ) -> std::io::Result<()> {
+        let (people, shared) = (
+            People::new(&self.workload, 0),
+            enrollment(&People::filler(0), cost),
+        );
         let bar = progress_bar("filling", self.accounts);
         for start in (0..self.accounts).step_by(BATCH as usize) {
             let positions = start..self.accounts.min(start + BATCH);
-            let batch: Vec<_> =
-                positions.into_par_iter().map(|at| self.place(keys, cost, &people, at)).collect();
-            logs.par_iter_mut()
-                .try_for_each(|fill| fill.add(batch.iter().map(|one| self.account(one, &shared))))?;
+            let batch: Vec<_> = positions
+                .into_par_iter()
+                .map(|at| self.place(keys, cost, &people, at))
+                .collect();
+            logs.par_iter_mut().try_for_each(|fill| {
+                fill.add(batch.iter().map(|one| self.account(one, &shared)))
+            })?;
             bar.inc(batch.len() as u64);
         }
         Ok(())
@@ -113,11 +131,20 @@ impl Filling {
     fn place(&self, keys: &Keys, cost: Stretching, people: &People, position: u64) -> Placed {
         let stride = self.with_records() / self.workload.accounts;
         let number = position.checked_sub(self.accounts - self.with_records());
-        let number = number.filter(|at| at.is_multiple_of(stride)).map(|at| at / stride);
+        let number = number
+            .filter(|at| at.is_multiple_of(stride))
+            .map(|at| at / stride);
         let own = number.filter(|number| *number < self.workload.accounts);
-        let person = own.map_or_else(|| People::filler(position), |number| people.enrolled(number));
+        let person = own.map_or_else(
+            || People::filler(position),
+            |number| people.enrolled(number),
+        );
         let hash = keys.hash(&person.account);
-        Placed { position, hash, own: own.map(|_| Box::new(enrollment(&person, cost))) }
+        Placed {
+            position,
+            hash,
+            own: own.map(|_| Box::new(enrollment(&person, cost))),
+        }
     }
 
     fn account<'a>(&self, placed: &'a Placed, shared: &'a Enroll) -> Account<'a> {
@@ -128,7 +155,11 @@ impl Filling {
                 self.wrong_tries(placed.position),
             ),
         };
-        Account { hash: placed.hash, record, wrong_tries }
+        Account {
+            hash: placed.hash,
+            record,
+            wrong_tries,
+        }
     }
 
     fn wrong_tries(&self, position: u64) -> u8 {
@@ -140,28 +171,53 @@ impl Filling {
 }
 
 fn enrollment(person: &Person, cost: Stretching) -> Enroll {
-    Enroll { id: EnrollmentId([0; _]), version: 0, record: person.record(cost) }
+    Enroll {
+        id: EnrollmentId([0; _]),
+        version: 0,
+        record: person.record(cost),
+    }
 }
 
 /// Makes the folder's fleet a test fleet. Its keys come from the public seed, never from a chip: an operator
 /// could put a live fleet's chip in this folder, and have its secrets copied into chips of their own.
 fn found(folder: &Folder) -> Result<(Membership, Vec<FileChip>)> {
     let hold = |number| FileChip::hold(&folder.chip(number), Duration::ZERO);
-    let mut chips = (0..folder.layout()?.boxes.len()).map(hold).collect::<Result<Vec<_>, _>>()?;
+    let mut chips = (0..folder.layout()?.boxes.len())
+        .map(hold)
+        .collect::<Result<Vec<_>, _>>()?;
     ensure!(
         chips.iter().all(|chip| chip.marks().era == 0),
         "this fleet has been opened, and only a new one can be filled; lay out another"
     );
-    let charter = Charter { test_fleet: true, ..folder.charter()? };
+    let charter = Charter {
+        test_fleet: true,
+        ..folder.charter()?
+    };
     for (chip, seat) in chips.iter_mut().zip(0..=u8::MAX) {
-        chip.join_test_fleet(&charter, Tenure { seat, generation: 0 })?;
+        chip.join_test_fleet(
+            &charter,
+            Tenure {
+                seat,
+                generation: 0,
+            },
+        )?;
     }
     files::publish(&folder.path().join("charter.json"), &charter)?;
-    Ok((Membership { seed: Seed::public_for_tests(), charter, tenure: Tenure::default() }, chips))
+    Ok((
+        Membership {
+            seed: Seed::public_for_tests(),
+            charter,
+            tenure: Tenure::default(),
+        },
+        chips,
+    ))
 }
 
 fn empty_disk(folder: &Folder, number: usize) -> Result<FileDisk> {
     let disk = FileDisk::open(&folder.disk(number))?;
-    ensure!(disk.list()?.is_empty(), "the disk of box {number} is not empty; lay out a new fleet");
+    ensure!(
+        disk.list()?.is_empty(),
+        "the disk of box {number} is not empty; lay out a new fleet"
+    );
     Ok(disk)
 }

@@ -28,8 +28,17 @@ pub fn measure() -> Result<f64> {
     let (fleet, person) = (FleetId(rand::random()), People::newcomer("floor", 0));
     let unsealer = Unsealer::new(fleet, &rand::random(), rand::random::<[u8; 32]>().into());
     let recipient = Recipient::new(fleet, &unsealer.public_key())?;
-    let binding = Binding { fleet, account: person.account.clone() };
-    let bench = Bench { binding, person, issuer: Issuer::generate(), unsealer, recipient };
+    let binding = Binding {
+        fleet,
+        account: person.account.clone(),
+    };
+    let bench = Bench {
+        binding,
+        person,
+        issuer: Issuer::generate(),
+        unsealer,
+        recipient,
+    };
     let round = |_| {
         let (opening, ticket, share) = bench.open()?;
         Ok(opening + bench.finish(&ticket, &share)?)
@@ -43,20 +52,44 @@ impl Bench {
     /// HPKE, the token's signature, the box's share, the ticket and the sealed answer.
     fn open(&self) -> Result<(Duration, Ticket, Share)> {
         let (Binding { fleet, account }, now) = (&self.binding, SystemTime::now());
-        let token = self.issuer.mint(fleet, account, now, Duration::from_secs(60));
-        let open = Open { account: account.clone(), token, purpose: Purpose::Exchange };
+        let token = self
+            .issuer
+            .mint(fleet, account, now, Duration::from_secs(60));
+        let open = Open {
+            account: account.clone(),
+            token,
+            purpose: Purpose::Exchange,
+        };
         let call = self.recipient.seal(&open, &mut rand::rng());
-        let (issuers, verifier) =
-            (Issuers::from(&self.issuer), self.person.password(Typed::Right).verifier());
-        let Some(Envelope::Open(envelope)) = Envelope::of(&call.bytes) else { bail!("this is no `Open`") };
+        let (issuers, verifier) = (
+            Issuers::from(&self.issuer),
+            self.person.password(Typed::Right).verifier(),
+        );
+        let Some(Envelope::Open(envelope)) = Envelope::of(&call.bytes) else {
+            bail!("this is no `Open`")
+        };
 
         let start = Instant::now();
-        let opened = self.unsealer.open(envelope).context("the `Open` does not open")?;
-        issuers.verify(&opened.message.context("the `Open` does not decode")?.token, fleet, now)?;
+        let opened = self
+            .unsealer
+            .open(envelope)
+            .context("the `Open` does not open")?;
+        issuers.verify(
+            &opened.message.context("the `Open` does not decode")?.token,
+            fleet,
+            now,
+        )?;
         let exchange = BoxExchange::open(verifier, &rand::random());
-        let ticket = self.unsealer.issue(&exchange, TicketKey::new(rand::random()), rand::random());
+        let ticket = self
+            .unsealer
+            .issue(&exchange, TicketKey::new(rand::random()), rand::random());
         let (share, cost) = (exchange.share(), Stretching::CHEAP);
-        let answer = Answer::Exchange { ticket: ticket.clone().into(), share, version: 1, cost };
+        let answer = Answer::Exchange {
+            ticket: ticket.clone().into(),
+            share,
+            version: 1,
+            cost,
+        };
         std::hint::black_box(opened.answers.seal(&answer, rand::random()));
         Ok((start.elapsed(), ticket, share))
     }
@@ -65,19 +98,34 @@ impl Bench {
     fn finish(&self, ticket: &Ticket, box_share: &Share) -> Result<Duration> {
         let typed = Try::new(self.person.password(Typed::Right), &rand::random());
         let (share, wrapped) = (typed.share(), typed.password().wrap(&self.person.key()));
-        let (account, (_, proof)) = (self.person.account.clone(), typed.prove(&self.binding, box_share)?);
-        let finish = Finish::Try(wire::Try { account, share, proof, aim: Aim::Recover, earlier: Vec::new() });
+        let (account, (_, proof)) = (
+            self.person.account.clone(),
+            typed.prove(&self.binding, box_share)?,
+        );
+        let finish = Finish::Try(wire::Try {
+            account,
+            share,
+            proof,
+            aim: Aim::Recover,
+            earlier: Vec::new(),
+        });
         let call = ticket.seal(&finish, rand::random());
         let Some(Envelope::Finish(envelope)) = Envelope::of(&call.bytes) else {
             bail!("this is no `Finish`")
         };
 
         let start = Instant::now();
-        let (exchange, opened) =
-            self.unsealer.finish::<BoxExchange>(envelope).context("the ticket is bad")?;
+        let (exchange, opened) = self
+            .unsealer
+            .finish::<BoxExchange>(envelope)
+            .context("the ticket is bad")?;
         let (expected, reply) = exchange.finish(&self.binding, &share)?;
         let (proof, parcel) = reply.release(&wrapped);
-        let answer = Answer::Key { proof, parcel, guesses_left: 10 };
+        let answer = Answer::Key {
+            proof,
+            parcel,
+            guesses_left: 10,
+        };
         std::hint::black_box((expected, opened.answers.seal(&answer, rand::random())));
         Ok(start.elapsed())
     }

@@ -61,8 +61,20 @@ struct Recovery {
 }
 
 impl Honest {
-    pub fn new(driver: Arc<Driver>, clock: Arc<Clock>, run: String, room: Arc<Semaphore>) -> Arc<Self> {
-        Arc::new(Self { driver, clock, run, room, newcomers: 0.into(), fresh: Mutex::default() })
+    pub fn new(
+        driver: Arc<Driver>,
+        clock: Arc<Clock>,
+        run: String,
+        room: Arc<Semaphore>,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            driver,
+            clock,
+            run,
+            room,
+            newcomers: 0.into(),
+            fresh: Mutex::default(),
+        })
     }
 
     /// Starts everyone at their time, however the fleet is doing. Returns how many newcomers there were.
@@ -89,10 +101,28 @@ impl Honest {
         let Driver { workload, part, .. } = &*self.driver;
         let shares = part.shares(&phase.shares(self.driver.sites()));
         let sites = WeightedIndex::new(&shares).ok();
-        let stream = |what| stream(workload.seed, &format!("honest {name} {what} {part} {}", span.start));
-        let (mut choices, &Phase { link_rtt_ms, way, copies, .. }) = (stream("choices"), phase);
+        let stream = |what| {
+            stream(
+                workload.seed,
+                &format!("honest {name} {what} {part} {}", span.start),
+            )
+        };
+        let (
+            mut choices,
+            &Phase {
+                link_rtt_ms,
+                way,
+                copies,
+                ..
+            },
+        ) = (stream("choices"), phase);
         arrivals(stream("times"), span, rate * shares.iter().sum::<f64>()).map_while(move |due| {
-            let setting = Setting { site: choices.sample(sites.as_ref()?), link_rtt_ms, way, copies };
+            let setting = Setting {
+                site: choices.sample(sites.as_ref()?),
+                link_rtt_ms,
+                way,
+                copies,
+            };
             Some((due, setting, SmallRng::from_rng(&mut choices)))
         })
     }
@@ -111,7 +141,8 @@ impl Honest {
 
     fn play_recoveries(self: &Arc<Self>, span: &Range<usize>, phase: &Phase, runtime: &Handle) {
         for (due, setting, random) in self.arrivals("recoveries", span, phase, phase.recoveries) {
-            self.clock.sleep_until(if phase.prepared { due - PREPARE_S } else { due });
+            self.clock
+                .sleep_until(if phase.prepared { due - PREPARE_S } else { due });
             let recovery = self.recovery(phase, span, setting, due, random);
             match (self.room.clone().try_acquire_owned(), self.clone()) {
                 (Ok(place), this) => {
@@ -130,12 +161,23 @@ impl Honest {
         due: f64,
         mut random: SmallRng,
     ) -> Recovery {
-        let Driver { people, workload, .. } = &*self.driver;
+        let Driver {
+            people, workload, ..
+        } = &*self.driver;
         let number = people.pick_honest(&mut random, phase.zipf);
-        let fresh = random.random_bool(phase.fresh).then(|| self.pick_fresh()).flatten();
-        let attacked = fresh.is_none() && number < phase.aimed_at(&AttackKind::ON_OTHERS, workload.accounts);
+        let fresh = random
+            .random_bool(phase.fresh)
+            .then(|| self.pick_fresh())
+            .flatten();
+        let attacked =
+            fresh.is_none() && number < phase.aimed_at(&AttackKind::ON_OTHERS, workload.accounts);
         let person = fresh.unwrap_or_else(|| people.enrolled(number));
-        let Phase { typo, vanish, prepared, .. } = *phase;
+        let Phase {
+            typo,
+            vanish,
+            prepared,
+            ..
+        } = *phase;
         Recovery {
             person,
             attacked,
@@ -162,17 +204,38 @@ impl Honest {
         Some(People::newcomer(&self.run, *number))
     }
 
-    fn phone(&self, person: &Person, Setting { site, link_rtt_ms, way, copies }: Setting) -> Account {
+    fn phone(
+        &self,
+        person: &Person,
+        Setting {
+            site,
+            link_rtt_ms,
+            way,
+            copies,
+        }: Setting,
+    ) -> Account {
         let usual = Options::default();
         let (https_only, copies) = (way == Way::Https, copies.unwrap_or(usual.copies));
-        self.driver.phone(person, link_rtt_ms, Options { site: Some(site), https_only, copies, ..usual })
+        self.driver.phone(
+            person,
+            link_rtt_ms,
+            Options {
+                site: Some(site),
+                https_only,
+                copies,
+                ..usual
+            },
+        )
     }
 
     async fn enroll(&self, setting: Setting, due: f64) {
         self.note_lag(due);
         let number = self.newcomers.fetch_add(1, Ordering::Relaxed);
         let person = People::newcomer(&self.run, number);
-        let answer = self.driver.enroll(&mut self.phone(&person, setting), &person).await;
+        let answer = self
+            .driver
+            .enroll(&mut self.phone(&person, setting), &person)
+            .await;
         let wait = (answer.got == Got::Enrolled).then(|| self.clock.since(due));
         if wait.is_some() {
             self.fresh().push_back((self.clock.now(), number));
@@ -191,14 +254,22 @@ impl Honest {
         }
         self.note_lag(recovery.due);
         for tries in 1.. {
-            let typed =
-                if recovery.random.random_bool(recovery.typo) { Typed::wrong() } else { Typed::Right };
+            let typed = if recovery.random.random_bool(recovery.typo) {
+                Typed::wrong()
+            } else {
+                Typed::Right
+            };
             let counts_at = recovery.due.min(recovery.phase_end);
             if recovery.random.random_bool(recovery.vanish) {
                 self.vanish(phone, &mut recovery, typed).await;
-                return self.clock.note(counts_at, |second| second.honest.add("vanished"));
+                return self
+                    .clock
+                    .note(counts_at, |second| second.honest.add("vanished"));
             }
-            let answer = self.driver.try_password(&mut phone, &recovery.person, typed).await;
+            let answer = self
+                .driver
+                .try_password(&mut phone, &recovery.person, typed)
+                .await;
             let wait = self.clock.since(recovery.due);
             self.note_answer(counts_at, &answer);
             match (typed, answer.got, answer.guesses_left) {
@@ -206,10 +277,16 @@ impl Honest {
                 (_, Got::Locked, _) | (Typed::Wrong(_), Got::Wrong, Some(0)) => {
                     return self.clock.note(counts_at, |second| second.spent += 1);
                 }
-                (Typed::Wrong(_), Got::Wrong, _) if tries <= GUESSES => recovery.due = self.clock.now(),
+                (Typed::Wrong(_), Got::Wrong, _) if tries <= GUESSES => {
+                    recovery.due = self.clock.now()
+                }
                 _ => {
-                    let held = answer.key.is_some_and(|key| key.expose() == recovery.person.key().expose());
-                    return self.clock.note(counts_at, |second| recovery.count(second, held.then_some(wait)));
+                    let held = answer
+                        .key
+                        .is_some_and(|key| key.expose() == recovery.person.key().expose());
+                    return self.clock.note(counts_at, |second| {
+                        recovery.count(second, held.then_some(wait))
+                    });
                 }
             }
         }
@@ -217,8 +294,14 @@ impl Honest {
 
     /// The app dies at a random moment of a try.
     async fn vanish(&self, mut phone: Account, recovery: &mut Recovery, typed: Typed) {
-        let Recovery { person, setting, random, .. } = recovery;
-        let within_s = VANISH_WITHIN_S[random.random_range(0..2)] + 2.0 * setting.link_rtt_ms as f64 / 1000.0;
+        let Recovery {
+            person,
+            setting,
+            random,
+            ..
+        } = recovery;
+        let within_s =
+            VANISH_WITHIN_S[random.random_range(0..2)] + 2.0 * setting.link_rtt_ms as f64 / 1000.0;
         let stay = Duration::from_secs_f64(random.random_range(0.0..within_s));
         let (watch, start_us) = (phone.watch(), now_us());
         let answer = match timeout(stay, phone.recover(person.password(typed))).await {
@@ -227,14 +310,18 @@ impl Honest {
             // The checker holds the vault to this having had no effect.
             Err(_) => return,
         };
-        self.driver.history.recover(person, typed, start_us, &answer);
+        self.driver
+            .history
+            .recover(person, typed, start_us, &answer);
     }
 
     fn listen_for_no_majority(&self, phone: &mut Account, due: f64) {
         let mut clock = Some(self.clock.clone());
         phone.on_obstacle(move |obstacle| {
             if let Some(clock) = clock.take_if(|_| obstacle == Obstacle::NoMajority) {
-                clock.note(due, |second| second.told_no_majority.add(Some(clock.since(due))));
+                clock.note(due, |second| {
+                    second.told_no_majority.add(Some(clock.since(due)))
+                });
             }
         });
     }
@@ -252,14 +339,21 @@ impl Honest {
     }
 
     fn note_answer(&self, due: f64, answer: &Answer) {
-        self.clock.note(due, |second| second.honest.add(answer.got.into()));
-        self.clock.note(self.clock.now(), |second| second.served += u64::from(answer.is_answered()));
+        self.clock
+            .note(due, |second| second.honest.add(answer.got.into()));
+        self.clock.note(self.clock.now(), |second| {
+            second.served += u64::from(answer.is_answered())
+        });
     }
 }
 
 impl Recovery {
     fn count(&self, second: &mut Second, wait: Option<Duration>) {
-        second.recoveries.entry(self.setting.site).or_default().add(wait);
+        second
+            .recoveries
+            .entry(self.setting.site)
+            .or_default()
+            .add(wait);
         if self.attacked {
             second.attacked.add(wait);
         }

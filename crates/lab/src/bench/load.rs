@@ -38,16 +38,28 @@ impl Load<'_> {
     pub fn run(&self) -> Result<Timing> {
         let (driver, workload) = (self.driver, &self.driver.workload);
         let crypto_floor_us = floor::measure()?;
-        let script = self.fleet.map(|fleet| Script::prepare(workload, fleet)).transpose()?;
+        let script = self
+            .fleet
+            .map(|fleet| Script::prepare(workload, fleet))
+            .transpose()?;
         let conditions = self.conditions()?;
         let clock = Arc::new(Clock::new(conditions.start_unix_ms, workload.seconds()));
         let meter = Meter::new(&clock);
         let [honest_room, hostile_room] = self.rooms();
-        let rooms = [honest_room, hostile_room].map(|places| Arc::new(Semaphore::new(places as usize)));
-        let honest =
-            Honest::new(driver.clone(), clock.clone(), conditions.name(driver.part), rooms[0].clone());
-        let hostile =
-            Hostile::new(driver.clone(), clock.clone(), rooms[1].clone(), conditions.start_unix_ms)?;
+        let rooms =
+            [honest_room, hostile_room].map(|places| Arc::new(Semaphore::new(places as usize)));
+        let honest = Honest::new(
+            driver.clone(),
+            clock.clone(),
+            conditions.name(driver.part),
+            rooms[0].clone(),
+        );
+        let hostile = Hostile::new(
+            driver.clone(),
+            clock.clone(),
+            rooms[1].clone(),
+            conditions.start_unix_ms,
+        )?;
         let hostile_runtime = runtime(
             "hostile",
             machine::cores().div_ceil(if self.fleet.is_some() { 4 } else { 1 }),
@@ -67,13 +79,20 @@ impl Load<'_> {
                     ..Aftermath::default()
                 }),
             };
-            (newcomers.join().expect("the schedule does not panic"), aftermath)
+            (
+                newcomers.join().expect("the schedule does not panic"),
+                aftermath,
+            )
         });
         // Every place is free again once the last call has ended.
         for (room, places) in rooms.iter().zip([honest_room, hostile_room]) {
             drop(self.runtime.block_on(room.acquire_many(places))?);
         }
-        let Aftermath { faults, reopenings, crashes } = aftermath?;
+        let Aftermath {
+            faults,
+            reopenings,
+            crashes,
+        } = aftermath?;
         let (workload, part, seconds) = (workload.clone(), driver.part, clock.figures());
         Ok(Timing {
             workload,
@@ -89,7 +108,12 @@ impl Load<'_> {
     }
 
     fn conditions(&self) -> Result<Conditions> {
-        let prepared = self.driver.workload.phases.iter().any(|phase| phase.prepared);
+        let prepared = self
+            .driver
+            .workload
+            .phases
+            .iter()
+            .any(|phase| phase.prepared);
         let lead_s = WARM_UP_S + if prepared { PREPARE_S } else { 0.0 };
         let earliest = now_us() / 1000 + (lead_s * 1000.0) as u64 + 100;
         let start_unix_ms = self.start_unix_ms.unwrap_or(earliest);
@@ -109,7 +133,13 @@ impl Load<'_> {
 
     /// How many honest and how many hostile calls may be under way. An honest one may hold two sockets.
     fn rooms(&self) -> [u32; 2] {
-        let Driver { workload, part, sockets, layout, .. } = &**self.driver;
+        let Driver {
+            workload,
+            part,
+            sockets,
+            layout,
+            ..
+        } = &**self.driver;
         let sites = self.driver.sites();
         let rates = workload.phases.iter().map(|phase| {
             phase.attacks.iter().map(|attack| attack.rate).sum::<f64>()
@@ -120,12 +150,25 @@ impl Load<'_> {
         let honest = sockets.saturating_sub(hostile / 3).max(64) / 2;
         // A phone that found no port would turn to HTTPS, and the run would not show it. Loopback has ports to spare.
         let on_loopback = layout.gateways.iter().all(Place::is_local);
-        [if on_loopback { honest } else { honest.min(MOST_PORTS) }, hostile].map(|places| places as u32)
+        [
+            if on_loopback {
+                honest
+            } else {
+                honest.min(MOST_PORTS)
+            },
+            hostile,
+        ]
+        .map(|places| places as u32)
     }
 
     /// Reads the meters at the end of each second, and moves the progress bar.
     fn watch(&self, clock: &Clock, meter: &Meter) {
-        let Driver { workload, part, layout, .. } = &**self.driver;
+        let Driver {
+            workload,
+            part,
+            layout,
+            ..
+        } = &**self.driver;
         let mine = part.slice(layout.members().count() as u64, self.driver.sites());
         let members = &Vec::from_iter(layout.members())[mine.start as usize..mine.end as usize];
         let bar = progress_bar("seconds", workload.seconds() as u64);
@@ -136,19 +179,38 @@ impl Load<'_> {
                 meter.read_generator(time);
                 // Only a box itself may count its open files.
                 match self.fleet.filter(|_| !workload.soak) {
-                    Some(fleet) => fleet.servers().for_each(|one| meter.read_process(one, time)),
+                    Some(fleet) => fleet
+                        .servers()
+                        .for_each(|one| meter.read_process(one, time)),
                     // A silent box must not hold up the next reading of the others.
-                    None => drop(
-                        scope.spawn(move || self.runtime.block_on(meter.read_remote(layout, members, time))),
-                    ),
+                    None => drop(scope.spawn(move || {
+                        self.runtime
+                            .block_on(meter.read_remote(layout, members, time))
+                    })),
                 }
                 bar.set_position(end as u64);
-                clock.note(time, |second| bar.set_message(format!("{} served a second", second.served)));
+                clock.note(time, |second| {
+                    bar.set_message(format!("{} served a second", second.served))
+                });
             }
         });
     }
 }
 
-fn left_to_operator(Fault { at, kind, target, seconds, .. }: Fault) -> FaultMark {
-    FaultMark { kind, target, members: None, start_s: at, end_s: at + seconds }
+fn left_to_operator(
+    Fault {
+        at,
+        kind,
+        target,
+        seconds,
+        ..
+    }: Fault,
+) -> FaultMark {
+    FaultMark {
+        kind,
+        target,
+        members: None,
+        start_s: at,
+        end_s: at + seconds,
+    }
 }

@@ -39,13 +39,26 @@ pub fn merge(
 ) -> Result<Report> {
     fs::create_dir_all(out).with_context(|| format!("cannot create {}", out.display()))?;
     for folder in folders {
-        let found = fs::canonicalize(folder).with_context(|| format!("cannot open {}", folder.display()))?;
-        ensure!(found != fs::canonicalize(out)?, "--out must not be one of the parts' folders");
+        let found = fs::canonicalize(folder)
+            .with_context(|| format!("cannot open {}", folder.display()))?;
+        ensure!(
+            found != fs::canonicalize(out)?,
+            "--out must not be one of the parts' folders"
+        );
     }
     let mut timing = merge_timings(read_each(folders, TIMING)?)?;
     if let Some(path) = applied {
-        let Aftermath { faults, reopenings, crashes } = files::read(path)?;
-        timing = Timing { faults, reopenings, crashes, ..timing };
+        let Aftermath {
+            faults,
+            reopenings,
+            crashes,
+        } = files::read(path)?;
+        timing = Timing {
+            faults,
+            reopenings,
+            crashes,
+            ..timing
+        };
     }
     let audits: Vec<Audit> = read_each(folders, AUDIT)?;
     if let Histories::Check { slack_us } = histories {
@@ -54,7 +67,10 @@ pub fn merge(
         for path in folders.iter().map(|folder| folder.join(HISTORY)) {
             let copied = File::open(&path).and_then(|mut part| io::copy(&mut part, &mut whole));
             copied.with_context(|| {
-                format!("cannot copy {}; without histories, use --timing-only", path.display())
+                format!(
+                    "cannot copy {}; without histories, use --timing-only",
+                    path.display()
+                )
             })?;
         }
     }
@@ -68,8 +84,13 @@ pub fn merge(
 
 /// Checks the history in `out`.
 pub fn check(out: &Path) -> Result<Checked> {
-    let check::Findings { violations, calls, accounts, locked_accounts, .. } =
-        check::file(&out.join(HISTORY))?;
+    let check::Findings {
+        violations,
+        calls,
+        accounts,
+        locked_accounts,
+        ..
+    } = check::file(&out.join(HISTORY))?;
     Ok(Checked {
         violations: violations.iter().map(ToString::to_string).collect(),
         calls,
@@ -90,7 +111,12 @@ fn add_findings(folders: &[PathBuf]) -> Result<Checked> {
     let mut all = Checked::default();
     for folder in folders {
         let found: Findings = files::read(&folder.join(FINDINGS))?;
-        all.violations.extend(found.violations.iter().map(|one| format!("in {}: {one}", folder.display())));
+        all.violations.extend(
+            found
+                .violations
+                .iter()
+                .map(|one| format!("in {}: {one}", folder.display())),
+        );
         all.calls += found.calls;
         all.accounts += found.accounts;
         all.locked_accounts += found.locked_accounts;
@@ -107,12 +133,16 @@ pub fn conclude(
 ) -> Result<Report> {
     let report = Report::new(timing, audit, checked);
     files::publish(&out.join("report.json"), &report)?;
-    fs::write(out.join("report.html"), Page(&report).to_string()).context("cannot write report.html")?;
+    fs::write(out.join("report.html"), Page(&report).to_string())
+        .context("cannot write report.html")?;
     Ok(report)
 }
 
 fn read_each<T: serde::de::DeserializeOwned>(folders: &[PathBuf], name: &str) -> Result<Vec<T>> {
-    let paths = folders.iter().map(|folder| folder.join(name)).filter(|path| path.exists());
+    let paths = folders
+        .iter()
+        .map(|folder| folder.join(name))
+        .filter(|path| path.exists());
     paths.map(|path| files::read(&path)).collect()
 }
 
@@ -120,13 +150,33 @@ fn merge_timings(mut parts: Vec<Timing>) -> Result<Timing> {
     let names: Vec<Part> = parts.iter().map(|timing| timing.part).collect();
     let mut floors: Vec<f64> = parts.iter().map(|timing| timing.crypto_floor_us).collect();
     floors.sort_by(f64::total_cmp);
-    let mut whole =
-        parts.pop().with_context(|| format!("no folder holds a {TIMING}; run the load step first"))?;
-    for Timing { workload, conditions, part, seconds, .. } in &parts {
+    let mut whole = parts
+        .pop()
+        .with_context(|| format!("no folder holds a {TIMING}; run the load step first"))?;
+    for Timing {
+        workload,
+        conditions,
+        part,
+        seconds,
+        ..
+    } in &parts
+    {
         let same = *workload == whole.workload && *conditions == whole.conditions;
-        ensure!(same, "parts {part} and {} differ in workload, scale, accounts or start time", whole.part);
-        whole.seconds.iter_mut().zip(seconds).for_each(|(sum, second)| *sum += second);
+        ensure!(
+            same,
+            "parts {part} and {} differ in workload, scale, accounts or start time",
+            whole.part
+        );
+        whole
+            .seconds
+            .iter_mut()
+            .zip(seconds)
+            .for_each(|(sum, second)| *sum += second);
     }
     Part::complete(&names, whole.conditions.sites)?;
-    Ok(Timing { part: Part::WHOLE, crypto_floor_us: floors[floors.len() / 2], ..whole })
+    Ok(Timing {
+        part: Part::WHOLE,
+        crypto_floor_us: floors[floors.len() / 2],
+        ..whole
+    })
 }

@@ -95,24 +95,37 @@ impl Bench {
     pub fn run_local(&self, options: local::Options) -> Result<Report> {
         self.workload.fits(&options.layout()?)?;
         let cuttable = self.workload.faults().any(|fault| fault.kind.cuts());
-        let bad_hosts = self.workload.faults().any(|fault| fault.kind.needs_bad_host());
+        let bad_hosts = self
+            .workload
+            .faults()
+            .any(|fault| fault.kind.needs_bad_host());
         // Half the cores at most, so that the generator cannot starve the boxes.
         let runtime = runtime("honest", machine::cores().div_ceil(2), 0)?;
-        let fleet =
-            runtime.block_on(LocalFleet::start(&local::Options { cuttable, bad_hosts, ..options }))?;
+        let fleet = runtime.block_on(LocalFleet::start(&local::Options {
+            cuttable,
+            bad_hosts,
+            ..options
+        }))?;
         fs::create_dir_all(self.out.join("logs"))
             .with_context(|| format!("cannot create {}", self.out.display()))?;
         fs::write(self.out.join(HISTORY), "")?;
 
         // The relay that cuts links has three sockets for each link to a box.
         let (boxes, gateways) = (fleet.boxes().len(), fleet.gateways().len());
-        let relayed = if cuttable { 3 * boxes * (boxes / 2 + 4 * gateways) } else { 0 };
+        let relayed = if cuttable {
+            3 * boxes * (boxes / 2 + 4 * gateways)
+        } else {
+            0
+        };
         let driver = self.driver(fleet.folder(), Part::WHOLE, None, relayed)?;
         let ran = self.local_steps(&driver, &fleet, &runtime);
         driver.history.finish()?;
         for one in fleet.servers() {
             let prefix = if one.member.is_box() { "" } else { "gateway-" };
-            fs::write(self.out.join(format!("logs/{prefix}{}.log", one.number)), one.log())?;
+            fs::write(
+                self.out.join(format!("logs/{prefix}{}.log", one.number)),
+                one.log(),
+            )?;
         }
         drop(fleet);
         let (timing, audit) = ran?;
@@ -127,8 +140,13 @@ impl Bench {
     ) -> Result<(Timing, Option<Audit>)> {
         runtime.block_on(enroll::run(driver))?;
         let timing = self.load(driver, Some(fleet), None, runtime)?;
-        let closed = timing.reopenings.last().is_some_and(|reopening| !reopening.granted);
-        let audit = (!closed).then(|| runtime.block_on(audit::run(driver, &timing))).transpose()?;
+        let closed = timing
+            .reopenings
+            .last()
+            .is_some_and(|reopening| !reopening.granted);
+        let audit = (!closed)
+            .then(|| runtime.block_on(audit::run(driver, &timing)))
+            .transpose()?;
         Ok((timing, audit))
     }
 
@@ -136,17 +154,31 @@ impl Bench {
     pub fn run_remote(&self, remote: &Remote) -> Result<Option<Report>> {
         let alone = remote.part == Part::WHOLE;
         let timed = alone || remote.start_unix_ms.is_some() || !remote.steps.contains(&Step::Load);
-        ensure!(timed, "the machines of one run need a common --start-at for the load step");
+        ensure!(
+            timed,
+            "the machines of one run need a common --start-at for the load step"
+        );
         let driver = self.driver(&remote.folder, remote.part, remote.shards, 0)?;
         let ran = self.remote_steps(&driver, remote);
         driver.history.finish()?;
         ran?;
-        let whole = [Step::Enroll, Step::Load, Step::Audit].iter().all(|step| remote.steps.contains(step));
+        let whole = [Step::Enroll, Step::Load, Step::Audit]
+            .iter()
+            .all(|step| remote.steps.contains(step));
         if !(whole && alone && remote.shards.is_none()) {
             return Ok(None);
         }
-        let (timing, audit) = (files::read(&self.out.join(TIMING))?, files::read(&self.out.join(AUDIT))?);
-        merge::conclude(&self.out, timing, Some(audit), Some(merge::check(&self.out)?)).map(Some)
+        let (timing, audit) = (
+            files::read(&self.out.join(TIMING))?,
+            files::read(&self.out.join(AUDIT))?,
+        );
+        merge::conclude(
+            &self.out,
+            timing,
+            Some(audit),
+            Some(merge::check(&self.out)?),
+        )
+        .map(Some)
     }
 
     fn remote_steps(&self, driver: &Arc<Driver>, remote: &Remote) -> Result<()> {
@@ -160,12 +192,21 @@ impl Bench {
             fs::write(self.out.join(TIMING), serde_json::to_vec(&timing)?)?;
         }
         if remote.steps.contains(&Step::Audit) {
-            let timing: Timing =
-                files::read(&self.out.join(TIMING)).context("the audit needs the load step's --out")?;
-            let same = (&timing.workload, timing.part, timing.conditions.first_account)
-                == (&self.workload, remote.part, self.first_account);
-            ensure!(same, "the audit needs the same workload, scales, part and accounts as the load step");
-            files::publish(&self.out.join(AUDIT), &runtime.block_on(audit::run(driver, &timing))?)?;
+            let timing: Timing = files::read(&self.out.join(TIMING))
+                .context("the audit needs the load step's --out")?;
+            let same = (
+                &timing.workload,
+                timing.part,
+                timing.conditions.first_account,
+            ) == (&self.workload, remote.part, self.first_account);
+            ensure!(
+                same,
+                "the audit needs the same workload, scales, part and accounts as the load step"
+            );
+            files::publish(
+                &self.out.join(AUDIT),
+                &runtime.block_on(audit::run(driver, &timing))?,
+            )?;
         }
         Ok(())
     }
@@ -178,7 +219,14 @@ impl Bench {
         runtime: &Runtime,
     ) -> Result<Timing> {
         let first_account = self.first_account;
-        Load { driver, fleet, runtime: runtime.handle(), first_account, start_unix_ms }.run()
+        Load {
+            driver,
+            fleet,
+            runtime: runtime.handle(),
+            first_account,
+            start_unix_ms,
+        }
+        .run()
     }
 
     fn driver(
@@ -190,27 +238,43 @@ impl Bench {
     ) -> Result<Arc<Driver>> {
         let layout = folder.layout()?;
         let client = |link_rtt_ms| {
-            let distance =
-                Distance { rtt: layout.rtt(), link: Duration::from_millis(link_rtt_ms), inner: ManyPhones };
-            Ok((link_rtt_ms, Client::allowing_test_fleets(folder.fleet_file()?, distance)?))
+            let distance = Distance {
+                rtt: layout.rtt(),
+                link: Duration::from_millis(link_rtt_ms),
+                inner: ManyPhones,
+            };
+            Ok((
+                link_rtt_ms,
+                Client::allowing_test_fleets(folder.fleet_file()?, distance)?,
+            ))
         };
-        let links = self.workload.phases.iter().map(|phase| phase.link_rtt_ms).chain([0]);
+        let links = self
+            .workload
+            .phases
+            .iter()
+            .map(|phase| phase.link_rtt_ms)
+            .chain([0]);
         let clients = links.map(client).collect::<Result<_>>()?;
         let histories = match shards {
             None => vec![self.out.join(HISTORY)],
-            Some(count) => {
-                (0..count.max(1)).map(|shard| self.out.join(format!("history-{shard}.jsonl"))).collect()
-            }
+            Some(count) => (0..count.max(1))
+                .map(|shard| self.out.join(format!("history-{shard}.jsonl")))
+                .collect(),
         };
         let sites = layout.sites();
         self.workload.fits(&layout)?;
-        ensure!(part.sites(sites).end <= sites, "--site must be from 0 to {}", sites - 1);
+        ensure!(
+            part.sites(sites).end <= sites,
+            "--site must be from 0 to {}",
+            sites - 1
+        );
         let files = machine::most_open_files().min(MOST_SOCKETS) as usize;
         Ok(Arc::new(Driver {
             workload: self.workload.clone(),
             part,
             people: People::new(&self.workload, self.first_account),
-            sockets: files.saturating_sub(other_files + histories.len() + 100 + 4 * layout.members().count()),
+            sockets: files
+                .saturating_sub(other_files + histories.len() + 100 + 4 * layout.members().count()),
             filled: Filled::covers(folder, &self.workload, self.first_account),
             layout,
             clients,
@@ -225,5 +289,9 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 }
 
 fn remove_stale(path: &Path) -> Result<()> {
-    if path.exists() { Ok(fs::remove_file(path)?) } else { Ok(()) }
+    if path.exists() {
+        Ok(fs::remove_file(path)?)
+    } else {
+        Ok(())
+    }
 }

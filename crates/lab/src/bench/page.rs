@@ -13,15 +13,30 @@ fn escape(text: impl fmt::Display) -> String {
 }
 
 impl Page<'_> {
-    fn line(&self, label: &str, value: impl Fn(&Point) -> Option<f64>) -> (String, Vec<Option<f64>>) {
+    fn line(
+        &self,
+        label: &str,
+        value: impl Fn(&Point) -> Option<f64>,
+    ) -> (String, Vec<Option<f64>>) {
         (label.to_owned(), self.0.series.iter().map(value).collect())
     }
 
     fn charts(&self) -> Vec<Chart<'_>> {
         let report = self.0;
-        let waits = |title, lines| Chart { report, title, lines, logarithmic: true };
-        let linear = |title, lines| Chart { report, title, lines, logarithmic: false };
-        let count = |label, value: fn(&Point) -> u64| self.line(label, |point| Some(value(point) as f64));
+        let waits = |title, lines| Chart {
+            report,
+            title,
+            lines,
+            logarithmic: true,
+        };
+        let linear = |title, lines| Chart {
+            report,
+            title,
+            lines,
+            logarithmic: false,
+        };
+        let count =
+            |label, value: fn(&Point) -> u64| self.line(label, |point| Some(value(point) as f64));
         let site = |site| self.line(&format!("site {site}"), |point| point.site_p99_ms[site]);
         let overall = vec![
             self.line("recovery p99", |point| point.p99_ms),
@@ -33,8 +48,10 @@ impl Page<'_> {
             count("served", |p| p.served),
             count("failed", |p| p.failed),
         ];
-        let hostile =
-            vec![count("offered", |p| p.hostile_offered), count("achieved", |p| p.hostile_achieved)];
+        let hostile = vec![
+            count("offered", |p| p.hostile_offered),
+            count("achieved", |p| p.hostile_achieved),
+        ];
         let cores = vec![
             self.line("all boxes", |point| Some(point.box_cores)),
             self.line("all gateways", |point| Some(point.gateway_cores)),
@@ -42,33 +59,77 @@ impl Page<'_> {
         let mut charts = vec![
             waits("Wait, ms", overall),
             linear("Honest tries and enrollments a second", honest),
-            waits("Recovery p99 by the client's site, ms", (0..report.conditions.sites).map(site).collect()),
+            waits(
+                "Recovery p99 by the client's site, ms",
+                (0..report.conditions.sites).map(site).collect(),
+            ),
             linear("Hostile requests a second", hostile),
             linear("CPU, cores", cores),
-            linear("The generator's own lag, ms", vec![self.line("p99", |point| point.lag_p99_ms)]),
+            linear(
+                "The generator's own lag, ms",
+                vec![self.line("p99", |point| point.lag_p99_ms)],
+            ),
         ];
         charts.retain(|chart| {
-            chart.lines.iter().flat_map(|(_, line)| line).flatten().any(|value| *value > 0.0)
+            chart
+                .lines
+                .iter()
+                .flat_map(|(_, line)| line)
+                .flatten()
+                .any(|value| *value > 0.0)
         });
         charts
     }
 
     fn heading(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Report { violations, workload, crypto_floor_us, .. } = self.0;
-        let Conditions { sites, boxes, gateways, rtt_ms, .. } = self.0.conditions;
-        let delay =
-            rtt_ms.map_or("driven over the network".into(), |ms| format!("on one machine, {ms} ms apart"));
+        let Report {
+            violations,
+            workload,
+            crypto_floor_us,
+            ..
+        } = self.0;
+        let Conditions {
+            sites,
+            boxes,
+            gateways,
+            rtt_ms,
+            ..
+        } = self.0.conditions;
+        let delay = rtt_ms.map_or("driven over the network".into(), |ms| {
+            format!("on one machine, {ms} ms apart")
+        });
         write!(
             f,
             "<h1>Hushvault benchmark</h1><p>{boxes} boxes and {gateways} gateways in {sites} sites, {delay}. "
         )?;
-        write!(f, "{} accounts, seed {}. ", workload.accounts, workload.seed)?;
-        writeln!(f, "Cryptography alone costs a box {crypto_floor_us} µs a try.")?;
-        let class = if violations.as_ref().is_some_and(Vec::is_empty) { "good" } else { "bad" };
+        write!(
+            f,
+            "{} accounts, seed {}. ",
+            workload.accounts, workload.seed
+        )?;
+        writeln!(
+            f,
+            "Cryptography alone costs a box {crypto_floor_us} µs a try."
+        )?;
+        let class = if violations.as_ref().is_some_and(Vec::is_empty) {
+            "good"
+        } else {
+            "bad"
+        };
         writeln!(f, r#"<p class="{class}">{}<ul>"#, self.0.verdict())?;
-        violations.iter().flatten().take(100).try_for_each(|found| writeln!(f, "<li>{}", escape(found)))?;
-        self.0.reopenings.iter().try_for_each(|reopening| writeln!(f, "<li>{}", escape(reopening)))?;
-        self.0.audit.iter().try_for_each(|audit| writeln!(f, "<li>{audit}"))?;
+        violations
+            .iter()
+            .flatten()
+            .take(100)
+            .try_for_each(|found| writeln!(f, "<li>{}", escape(found)))?;
+        self.0
+            .reopenings
+            .iter()
+            .try_for_each(|reopening| writeln!(f, "<li>{}", escape(reopening)))?;
+        self.0
+            .audit
+            .iter()
+            .try_for_each(|audit| writeln!(f, "<li>{audit}"))?;
         if self.0.faults.iter().any(|fault| fault.members.is_none()) {
             writeln!(
                 f,
@@ -124,8 +185,13 @@ impl fmt::Display for Page<'_> {
         writeln!(f, r#"<meta name="viewport" content="width=device-width">"#)?;
         writeln!(f, "<style>{}</style>", include_str!("page.css"))?;
         self.heading(f)?;
-        self.0.phases.iter().try_for_each(|report| phase(f, report))?;
+        self.0
+            .phases
+            .iter()
+            .try_for_each(|report| phase(f, report))?;
         writeln!(f, "<h2>Second by second</h2>")?;
-        self.charts().iter().try_for_each(|chart| write!(f, "{chart}"))
+        self.charts()
+            .iter()
+            .try_for_each(|chart| write!(f, "{chart}"))
     }
 }

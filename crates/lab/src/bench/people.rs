@@ -42,7 +42,10 @@ pub enum Typed {
 
 /// The random numbers of one named stream of a run.
 pub fn stream(seed: u64, name: &str) -> StdRng {
-    StdRng::from_seed(blake3::derive_key("hushvault bench stream", format!("{seed} {name}").as_bytes()))
+    StdRng::from_seed(blake3::derive_key(
+        "hushvault bench stream",
+        format!("{seed} {name}").as_bytes(),
+    ))
 }
 
 /// A rank below `count`, 0 being the most popular.
@@ -53,10 +56,16 @@ pub fn rank(random: &mut impl Rng, count: u64, skew: f64) -> u64 {
 
 impl People {
     pub fn new(workload: &Workload, first: u64) -> Self {
-        let Workload { seed, accounts: enrolled, .. } = *workload;
+        let Workload {
+            seed,
+            accounts: enrolled,
+            ..
+        } = *workload;
         let honest = enrolled - workload.aimed_at(&[AttackKind::Own]);
         // The golden ratio spreads the popular evenly, and a step with no common factor reaches everyone.
-        let step = ((honest as f64 * 0.618_034) as u64..).find(|step| gcd(*step, honest) == 1).unwrap_or(1);
+        let step = ((honest as f64 * 0.618_034) as u64..)
+            .find(|step| gcd(*step, honest) == 1)
+            .unwrap_or(1);
         Self {
             seed,
             first,
@@ -98,11 +107,16 @@ fn gcd(a: u64, b: u64) -> u64 {
 
 impl Person {
     fn named(name: String) -> Self {
-        Self { account: AccountId::new(name).expect("a few numbers make a short name") }
+        Self {
+            account: AccountId::new(name).expect("a few numbers make a short name"),
+        }
     }
 
     pub fn key(&self) -> BackupKey {
-        BackupKey::new(blake3::derive_key("hushvault bench key", self.account.as_str().as_bytes()))
+        BackupKey::new(blake3::derive_key(
+            "hushvault bench key",
+            self.account.as_str().as_bytes(),
+        ))
     }
 
     /// A hash stands in for Argon2id, which the wait excludes. No box can tell.
@@ -114,11 +128,18 @@ impl Person {
     pub fn record(&self, cost: Stretching) -> NewRecord {
         static KNOWN: LazyLock<Vec<(Verifier, Stretched)>> = LazyLock::new(|| {
             let passwords = (0..PASSWORDS).map(|number| stretched(number, Typed::Right));
-            passwords.map(|password| (password.verifier(), password)).collect()
+            passwords
+                .map(|password| (password.verifier(), password))
+                .collect()
         });
         let (verifier, password) = &KNOWN[self.password_number()];
         let (wrapped_key, reset_check) = (password.wrap(&self.key()), ResetCheck::new([0; _]));
-        NewRecord { verifier: verifier.clone(), wrapped_key, cost, reset_check }
+        NewRecord {
+            verifier: verifier.clone(),
+            wrapped_key,
+            cost,
+            reset_check,
+        }
     }
 
     fn password_number(&self) -> usize {
@@ -129,7 +150,10 @@ impl Person {
 
 fn stretched(number: usize, typed: Typed) -> Stretched {
     let text = format!("{number} {}", typed.label());
-    Stretched::from_output(&blake3::derive_key("hushvault bench password", text.as_bytes()))
+    Stretched::from_output(&blake3::derive_key(
+        "hushvault bench password",
+        text.as_bytes(),
+    ))
 }
 
 impl Typed {
@@ -154,11 +178,16 @@ mod tests {
 
     #[test]
     fn honest_people_use_every_account_but_the_attackers_own() {
-        let phase = "{ name = 'a', seconds = 1, attack = [{ kind = 'own', rate = 1, accounts = 20 }] }";
-        let people =
-            People::new(&Workload::parse(&format!("seed = 1\naccounts = 80\nphase = [{phase}]")).unwrap(), 0);
+        let phase =
+            "{ name = 'a', seconds = 1, attack = [{ kind = 'own', rate = 1, accounts = 20 }] }";
+        let people = People::new(
+            &Workload::parse(&format!("seed = 1\naccounts = 80\nphase = [{phase}]")).unwrap(),
+            0,
+        );
         let mut random = stream(1, "test");
-        let used: BTreeSet<_> = (0..5000).map(|_| people.pick_honest(&mut random, 0.0)).collect();
+        let used: BTreeSet<_> = (0..5000)
+            .map(|_| people.pick_honest(&mut random, 0.0))
+            .collect();
         assert_eq!(used, BTreeSet::from_iter(0..60));
         assert_eq!(people.attackers_own(19), 60);
     }

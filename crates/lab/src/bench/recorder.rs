@@ -23,7 +23,10 @@ const BACKLOG: usize = 1 << 17;
 pub fn now_us() -> u64 {
     static ORIGIN: OnceLock<(Instant, SystemTime)> = OnceLock::new();
     let (instant, wall) = ORIGIN.get_or_init(|| (Instant::now(), SystemTime::now()));
-    (*wall + instant.elapsed()).duration_since(UNIX_EPOCH).unwrap_or_default().as_micros() as u64
+    (*wall + instant.elapsed())
+        .duration_since(UNIX_EPOCH)
+        .unwrap_or_default()
+        .as_micros() as u64
 }
 
 /// What came back, from the client library or straight from a box.
@@ -52,10 +55,16 @@ impl Recorder {
         let mut files = paths.iter().map(open).collect::<Result<Vec<_>>>()?;
         let (lines, queue) = sync_channel(BACKLOG);
         let writer = std::thread::spawn(move || {
-            queue.iter().map_while(|line| line).try_for_each(|line| deal(&mut files, &line))?;
+            queue
+                .iter()
+                .map_while(|line| line)
+                .try_for_each(|line| deal(&mut files, &line))?;
             files.iter_mut().try_for_each(Write::flush)
         });
-        Ok(Self { lines, writer: Mutex::new(Some(writer)) })
+        Ok(Self {
+            lines,
+            writer: Mutex::new(Some(writer)),
+        })
     }
 
     pub fn write(&self, line: Line) {
@@ -69,14 +78,19 @@ impl Recorder {
     }
 
     pub fn enroll(&self, person: &Person, start_us: u64, got: Got) {
-        let answer = Answer { key: Some(person.key()), ..got.into() };
+        let answer = Answer {
+            key: Some(person.key()),
+            ..got.into()
+        };
         self.write(Line::Enroll(answer.call(person, Typed::Right, start_us)));
     }
 
     pub fn finish(&self) -> Result<()> {
         let _ = self.lines.send(None);
         let writer = lock(&self.writer).take();
-        let written = writer.map_or(Ok(()), |writer| writer.join().expect("the writer does not panic"));
+        let written = writer.map_or(Ok(()), |writer| {
+            writer.join().expect("the writer does not panic")
+        });
         written.context("the history is incomplete, so the run cannot be checked")
     }
 }
@@ -86,7 +100,8 @@ fn deal(files: &mut [impl Write], line: &Line) -> io::Result<()> {
         return files.iter_mut().try_for_each(|file| write_line(file, line));
     };
     let hash = blake3::hash(call.account.as_bytes());
-    let shard = usize::from(u16::from_be_bytes([hash.as_bytes()[0], hash.as_bytes()[1]])) % files.len();
+    let shard =
+        usize::from(u16::from_be_bytes([hash.as_bytes()[0], hash.as_bytes()[1]])) % files.len();
     write_line(&mut files[shard], line)
 }
 
@@ -112,7 +127,10 @@ impl Answer {
 
     /// Whether the vault said something about the account.
     pub fn is_answered(&self) -> bool {
-        !matches!(self.got, Got::Refused | Got::Unknown | Got::Denied | Got::Invalid)
+        !matches!(
+            self.got,
+            Got::Refused | Got::Unknown | Got::Denied | Got::Invalid
+        )
     }
 
     /// `None` if the answer settles nothing. A key is left sealed, and a `key` that holds none fails the check.
@@ -135,22 +153,30 @@ impl Answer {
     }
 
     fn counted(got: Got, guesses_left: u8) -> Self {
-        Self { guesses_left: Some(guesses_left), ..got.into() }
+        Self {
+            guesses_left: Some(guesses_left),
+            ..got.into()
+        }
     }
 }
 
 impl From<Got> for Answer {
     fn from(got: Got) -> Self {
-        Self { got, key: None, guesses_left: None }
+        Self {
+            got,
+            key: None,
+            guesses_left: None,
+        }
     }
 }
 
 impl From<Outcome> for Answer {
     fn from(outcome: Outcome) -> Self {
         match outcome {
-            Outcome::Key { key, guesses_left } => {
-                Self { key: Some(key), ..Self::counted(Got::Key, guesses_left) }
-            }
+            Outcome::Key { key, guesses_left } => Self {
+                key: Some(key),
+                ..Self::counted(Got::Key, guesses_left)
+            },
             Outcome::Wrong { guesses_left } => Self::counted(Got::Wrong, guesses_left),
             Outcome::Active { guesses_left } => Self::counted(Got::Active, guesses_left),
             Outcome::Enrolled => Got::Enrolled.into(),

@@ -117,12 +117,23 @@ pub struct Point {
 impl Report {
     pub fn new(timing: Timing, audit: Option<Audit>, checked: Option<Checked>) -> Self {
         let soak = timing.workload.soak.then(|| Soak::of(&timing));
-        let Timing { workload, conditions, crypto_floor_us, seconds, faults, reopenings, crashes, .. } =
-            timing;
+        let Timing {
+            workload,
+            conditions,
+            crypto_floor_us,
+            seconds,
+            faults,
+            reopenings,
+            crashes,
+            ..
+        } = timing;
         let unanswered = audit.iter().filter(|audit| audit.unanswered > 0);
-        let unanswered =
-            unanswered.map(|audit| format!("the audit got no answer on {} accounts", audit.unanswered));
-        let in_history = checked.iter().flat_map(|checked| &checked.violations).cloned();
+        let unanswered = unanswered
+            .map(|audit| format!("the audit got no answer on {} accounts", audit.unanswered));
+        let in_history = checked
+            .iter()
+            .flat_map(|checked| &checked.violations)
+            .cloned();
         let violations: Vec<_> = in_history
             .chain(crashes)
             .chain(unanswered)
@@ -134,7 +145,11 @@ impl Report {
             .timeline()
             .map(|(span, phase)| PhaseReport::new(phase, span.start, &seconds[span], sites));
         let phases = phases.collect();
-        let series = seconds.iter().enumerate().map(|(at, second)| Point::new(at, second, sites)).collect();
+        let series = seconds
+            .iter()
+            .enumerate()
+            .map(|(at, second)| Point::new(at, second, sites))
+            .collect();
         Self {
             violations,
             checked,
@@ -151,14 +166,23 @@ impl Report {
     }
 
     pub fn found_violations(&self) -> bool {
-        self.violations.as_ref().is_some_and(|found| !found.is_empty())
+        self.violations
+            .as_ref()
+            .is_some_and(|found| !found.is_empty())
     }
 
     pub fn verdict(&self) -> String {
         match &self.checked {
-            _ if self.found_violations() => "Violations were found. The figures do not count.".into(),
+            _ if self.found_violations() => {
+                "Violations were found. The figures do not count.".into()
+            }
             None => "The answers were not checked: only the timing was merged.".into(),
-            Some(Checked { calls, accounts, locked_accounts, .. }) => {
+            Some(Checked {
+                calls,
+                accounts,
+                locked_accounts,
+                ..
+            }) => {
                 format!(
                     "No violation in {calls} calls on {accounts} accounts, of which {locked_accounts} locked."
                 )
@@ -171,11 +195,15 @@ impl PhaseReport {
     fn new(phase: &Phase, start_s: usize, seconds: &[Second], sites: usize) -> Self {
         let all: Second = seconds.iter().sum();
         let rate = |count: u64| count as f64 / seconds.len() as f64;
-        let figures =
-            |waits: &dyn Fn(&Second) -> Waits| Figures::new(&Vec::from_iter(seconds.iter().map(waits)));
-        let per_try =
-            |cpu_us: u64| (all.served > 0 && cpu_us > 0).then(|| (cpu_us as f64 / all.served as f64).round());
-        let lags = seconds.iter().filter_map(|second| second.lag.percentile_ms(990));
+        let figures = |waits: &dyn Fn(&Second) -> Waits| {
+            Figures::new(&Vec::from_iter(seconds.iter().map(waits)))
+        };
+        let per_try = |cpu_us: u64| {
+            (all.served > 0 && cpu_us > 0).then(|| (cpu_us as f64 / all.served as f64).round())
+        };
+        let lags = seconds
+            .iter()
+            .filter_map(|second| second.lag.percentile_ms(990));
         let enrollments = figures(&|second| second.enrollments.clone());
         Self {
             name: phase.name.clone(),
@@ -193,7 +221,9 @@ impl PhaseReport {
             peak_gateway_memory_bytes: all.gateway_memory,
             spent: all.spent,
             enrollments,
-            sites: (0..sites).map(|site| figures(&|second| second.recoveries_from(site))).collect(),
+            sites: (0..sites)
+                .map(|site| figures(&|second| second.recoveries_from(site)))
+                .collect(),
             attacked_owners: figures(&|second| second.attacked.clone()),
             told_no_majority: figures(&|second| second.told_no_majority.clone()),
             generator: Generator {
@@ -234,8 +264,13 @@ impl Figures {
     /// p50, p99, p99.9 and the worst window's p99, for people to read.
     pub fn waits(&self) -> [String; 4] {
         let missing = if self.count == 0 { "-" } else { "failure" };
-        [self.p50_ms, self.p99_ms, self.p999_ms, self.worst_window_p99_ms]
-            .map(|ms| ms.map_or(missing.into(), |ms| format!("{ms} ms")))
+        [
+            self.p50_ms,
+            self.p99_ms,
+            self.p999_ms,
+            self.worst_window_p99_ms,
+        ]
+        .map(|ms| ms.map_or(missing.into(), |ms| format!("{ms} ms")))
     }
 }
 
@@ -250,7 +285,9 @@ impl Point {
             failed: recoveries.failed,
             p50_ms: recoveries.percentile_ms(500),
             p99_ms: recoveries.percentile_ms(990),
-            site_p99_ms: (0..sites).map(|site| second.recoveries_from(site).percentile_ms(990)).collect(),
+            site_p99_ms: (0..sites)
+                .map(|site| second.recoveries_from(site).percentile_ms(990))
+                .collect(),
             enroll_p99_ms: second.enrollments.percentile_ms(990),
             hostile_offered: second.hostile.values().map(Counts::total).sum(),
             hostile_achieved: second.hostile_achieved,
@@ -264,20 +301,50 @@ impl Point {
 impl PhaseReport {
     /// What is not a wait, as labelled lines for the terminal and the page.
     pub fn remarks(&self) -> Vec<(String, String)> {
-        let Self { offered_per_s, served_per_s, spent, results, hostile, generator, .. } = self;
+        let Self {
+            offered_per_s,
+            served_per_s,
+            spent,
+            results,
+            hostile,
+            generator,
+            ..
+        } = self;
         let usage = |us: Option<f64>, cores: f64, bytes: u64| {
             let cpu = us.map_or(String::new(), |us| format!("{us} µs of CPU a try, "));
             format!("{cpu}{cores:.1} cores, {} MiB in the largest", bytes >> 20)
         };
-        let Generator { dropped_honest, dropped_hostile, cores, .. } = generator;
+        let Generator {
+            dropped_honest,
+            dropped_hostile,
+            cores,
+            ..
+        } = generator;
         let [lag, most] = [generator.lag_p99_ms, generator.lag_max_ms].map(|ms| ms.unwrap_or(0.0));
         let mut remarks = vec![
-            ("honest".into(), format!("{offered_per_s:.0}/s offered, {served_per_s:.0}/s served: {results}")),
-            ("left out".into(), format!("{spent} recoveries on spent accounts")),
-            ("boxes".into(), usage(self.box_cpu_us_per_try, self.box_cores, self.peak_box_memory_bytes)),
+            (
+                "honest".into(),
+                format!("{offered_per_s:.0}/s offered, {served_per_s:.0}/s served: {results}"),
+            ),
+            (
+                "left out".into(),
+                format!("{spent} recoveries on spent accounts"),
+            ),
+            (
+                "boxes".into(),
+                usage(
+                    self.box_cpu_us_per_try,
+                    self.box_cores,
+                    self.peak_box_memory_bytes,
+                ),
+            ),
             (
                 "gateways".into(),
-                usage(self.gateway_cpu_us_per_try, self.gateway_cores, self.peak_gateway_memory_bytes),
+                usage(
+                    self.gateway_cpu_us_per_try,
+                    self.gateway_cores,
+                    self.peak_gateway_memory_bytes,
+                ),
             ),
             (
                 "generator".into(),
@@ -287,17 +354,34 @@ impl PhaseReport {
                 ),
             ),
         ];
-        if let Figures { count, p99_ms: Some(ms), .. } = self.told_no_majority {
-            remarks.push(("no majority".into(), format!("{count} apps were told so, 99% within {ms} ms")));
+        if let Figures {
+            count,
+            p99_ms: Some(ms),
+            ..
+        } = self.told_no_majority
+        {
+            remarks.push((
+                "no majority".into(),
+                format!("{count} apps were told so, 99% within {ms} ms"),
+            ));
         }
         if !hostile.results.is_empty() {
-            let Hostile { offered_per_s, achieved_per_s, fresh_opens_per_s, .. } = hostile;
+            let Hostile {
+                offered_per_s,
+                achieved_per_s,
+                fresh_opens_per_s,
+                ..
+            } = hostile;
             remarks.push((
                 "hostile".into(),
                 format!("{offered_per_s:.0}/s offered, {achieved_per_s:.0}/s sent, {fresh_opens_per_s:.0}/s of them fresh opens"),
             ));
-            remarks
-                .extend(hostile.results.iter().map(|(kind, counts)| (kind.to_string(), counts.to_string())));
+            remarks.extend(
+                hostile
+                    .results
+                    .iter()
+                    .map(|(kind, counts)| (kind.to_string(), counts.to_string())),
+            );
         }
         remarks
     }
@@ -305,7 +389,10 @@ impl PhaseReport {
 
 impl fmt::Display for Counts {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(&Vec::from_iter(self.0.iter().map(|(name, count)| format!("{count} {name}"))).join(", "))
+        f.write_str(
+            &Vec::from_iter(self.0.iter().map(|(name, count)| format!("{count} {name}")))
+                .join(", "),
+        )
     }
 }
 
@@ -323,19 +410,34 @@ impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         for phase in &self.phases {
             writeln!(f, "{}, {} s", phase.name, phase.seconds)?;
-            for (label, figures) in [("recoveries", &phase.recoveries), ("enrollments", &phase.enrollments)] {
-                let ([p50, p99, p999, worst], Figures { count, failed, .. }) = (figures.waits(), figures);
+            for (label, figures) in [
+                ("recoveries", &phase.recoveries),
+                ("enrollments", &phase.enrollments),
+            ] {
+                let ([p50, p99, p999, worst], Figures { count, failed, .. }) =
+                    (figures.waits(), figures);
                 let waits = format!("p50 {p50}, p99 {p99}, p99.9 {p999}, worst window p99 {worst}");
                 writeln!(f, "  {label:12}{waits}; {failed} of {count} failed")?;
             }
-            phase.remarks().iter().try_for_each(|(label, remark)| writeln!(f, "  {label:12}{remark}"))?;
+            phase
+                .remarks()
+                .iter()
+                .try_for_each(|(label, remark)| writeln!(f, "  {label:12}{remark}"))?;
         }
         writeln!(f, "\n{}\n", Summary(&self.phases))?;
         writeln!(f, "Cryptography alone: {} µs a try.", self.crypto_floor_us)?;
-        self.reopenings.iter().try_for_each(|reopening| writeln!(f, "{reopening}"))?;
-        self.audit.iter().try_for_each(|audit| writeln!(f, "{audit}"))?;
+        self.reopenings
+            .iter()
+            .try_for_each(|reopening| writeln!(f, "{reopening}"))?;
+        self.audit
+            .iter()
+            .try_for_each(|audit| writeln!(f, "{audit}"))?;
         self.soak.iter().try_for_each(|soak| write!(f, "{soak}"))?;
-        self.violations.iter().flatten().take(10).try_for_each(|violation| writeln!(f, "  {violation}"))?;
+        self.violations
+            .iter()
+            .flatten()
+            .take(10)
+            .try_for_each(|violation| writeln!(f, "  {violation}"))?;
         f.write_str(&self.verdict())
     }
 }

@@ -24,7 +24,10 @@ pub struct Clock {
 
 impl Clock {
     pub fn new(start_unix_ms: u64, seconds: usize) -> Self {
-        Self { start_us: start_unix_ms * 1000, seconds: (0..seconds).map(|_| Mutex::default()).collect() }
+        Self {
+            start_us: start_unix_ms * 1000,
+            seconds: (0..seconds).map(|_| Mutex::default()).collect(),
+        }
     }
 
     pub fn now(&self) -> f64 {
@@ -52,7 +55,10 @@ impl Clock {
     }
 
     pub fn figures(&self) -> Vec<Second> {
-        self.seconds.iter().map(|second| lock(second).clone()).collect()
+        self.seconds
+            .iter()
+            .map(|second| lock(second).clone())
+            .collect()
     }
 }
 
@@ -62,7 +68,14 @@ pub fn arrivals<R: Rng>(
     phase: &Range<usize>,
     rate: f64,
 ) -> impl Iterator<Item = f64> + use<R> {
-    let (mut time, end) = (if phase.start == 0 { -WARM_UP_S } else { phase.start as f64 }, phase.end as f64);
+    let (mut time, end) = (
+        if phase.start == 0 {
+            -WARM_UP_S
+        } else {
+            phase.start as f64
+        },
+        phase.end as f64,
+    );
     std::iter::from_fn(move || {
         time += random.sample::<f64, _>(Exp1) / rate;
         (time < end).then_some(time)
@@ -84,15 +97,26 @@ mod tests {
         assert_eq!(times_1, times(1, 1000.0));
         assert_ne!(times_1, times(2, 1000.0));
         assert!((99_000..101_000).contains(&times_1.len()));
-        let long_gaps = times_1.windows(2).filter(|pair| pair[1] - pair[0] > 0.001).count();
-        assert!((36_000..37_600).contains(&long_gaps), "1/e of the gaps exceed the mean, not {long_gaps}");
+        let long_gaps = times_1
+            .windows(2)
+            .filter(|pair| pair[1] - pair[0] > 0.001)
+            .count();
+        assert!(
+            (36_000..37_600).contains(&long_gaps),
+            "1/e of the gaps exceed the mean, not {long_gaps}"
+        );
         assert!(times(1, 0.0).is_empty());
     }
 
     #[test]
     fn the_warm_up_is_not_measured() {
         let clock = Clock::new(0, 2);
-        [-0.5, 0.5, 1.5, 2.5].into_iter().for_each(|time| clock.note(time, |second| second.served += 1));
-        assert_eq!(Vec::from_iter(clock.figures().iter().map(|second| second.served)), [1, 1]);
+        [-0.5, 0.5, 1.5, 2.5]
+            .into_iter()
+            .for_each(|time| clock.note(time, |second| second.served += 1));
+        assert_eq!(
+            Vec::from_iter(clock.figures().iter().map(|second| second.served)),
+            [1, 1]
+        );
     }
 }

@@ -39,7 +39,9 @@ pub async fn tcp(address: &str) -> io::Result<TcpStream> {
 /// It takes ports in turn. The system would pick them at random, and a gateway would then take a new phone for
 /// the attacker who had its port a moment ago.
 pub async fn udp(address: &str) -> io::Result<UdpSocket> {
-    let Ok(to @ SocketAddr::V4(_)) = address.parse() else { return System::udp(address).await };
+    let Ok(to @ SocketAddr::V4(_)) = address.parse() else {
+        return System::udp(address).await;
+    };
     let socket = Socket::new(Domain::IPV4, Type::DGRAM, None)?;
     socket.set_nonblocking(true)?;
     // If none of these is free, connecting binds to any port that is.
@@ -50,9 +52,14 @@ pub async fn udp(address: &str) -> io::Result<UdpSocket> {
 
 /// On loopback, each round of the ports has an address of its own.
 fn next_source(to: SocketAddr) -> SocketAddr {
-    static TURN: LazyLock<AtomicUsize> = LazyLock::new(|| rand::random_range(0..256 * PORTS.len()).into());
+    static TURN: LazyLock<AtomicUsize> =
+        LazyLock::new(|| rand::random_range(0..256 * PORTS.len()).into());
     let turn = TURN.fetch_add(1, Ordering::Relaxed);
     let round = (turn / PORTS.len()) as u8;
-    let ip = if to.ip().is_loopback() { Ipv4Addr::new(127, 1, round, 1) } else { Ipv4Addr::UNSPECIFIED };
+    let ip = if to.ip().is_loopback() {
+        Ipv4Addr::new(127, 1, round, 1)
+    } else {
+        Ipv4Addr::UNSPECIFIED
+    };
     (ip, (PORTS.start + turn % PORTS.len()) as u16).into()
 }

@@ -10,7 +10,9 @@ const LEGEND: &str = "Waits are in ms. `worst`, the sites and `owners` (of attac
     CPU is in µs a try.\n`lag` is the generator's p99 in its worst second; more than a few ms means that it fell behind.";
 
 fn wait(figures: &Figures, ms: Option<f64>) -> String {
-    ms.map_or(if figures.count == 0 { "-" } else { "fail" }.into(), |ms| format!("{ms:.0}"))
+    ms.map_or(if figures.count == 0 { "-" } else { "fail" }.into(), |ms| {
+        format!("{ms:.0}")
+    })
 }
 
 fn worst(figures: &Figures) -> String {
@@ -18,7 +20,11 @@ fn worst(figures: &Figures) -> String {
 }
 
 fn columns(phase: &PhaseReport) -> Vec<(String, String)> {
-    let PhaseReport { recoveries, generator, .. } = phase;
+    let PhaseReport {
+        recoveries,
+        generator,
+        ..
+    } = phase;
     let whole = |value: Option<f64>| value.map_or("-".into(), |value| format!("{value:.0}"));
     let waits = [
         ("phase", phase.name.clone()),
@@ -29,27 +35,53 @@ fn columns(phase: &PhaseReport) -> Vec<(String, String)> {
     ];
     let costs = [
         ("owners", worst(&phase.attacked_owners)),
-        ("failed", (recoveries.failed + phase.enrollments.failed).to_string()),
+        (
+            "failed",
+            (recoveries.failed + phase.enrollments.failed).to_string(),
+        ),
         ("box CPU", whole(phase.box_cpu_us_per_try)),
         ("gw CPU", whole(phase.gateway_cpu_us_per_try)),
         ("lag", whole(generator.worst_second_lag_p99_ms)),
         ("dropped", generator.dropped_honest.to_string()),
     ];
-    let sites = phase.sites.iter().enumerate().map(|(site, figures)| (format!("s{site}"), worst(figures)));
+    let sites = phase
+        .sites
+        .iter()
+        .enumerate()
+        .map(|(site, figures)| (format!("s{site}"), worst(figures)));
     let named = |(name, value): (&str, String)| (name.to_owned(), value);
-    waits.into_iter().map(named).chain(sites).chain(costs.map(named)).collect()
+    waits
+        .into_iter()
+        .map(named)
+        .chain(sites)
+        .chain(costs.map(named))
+        .collect()
 }
 
 impl fmt::Display for Summary<'_> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let phases: Vec<(Vec<_>, Vec<_>)> =
-            self.0.iter().map(|phase| columns(phase).into_iter().unzip()).collect();
+        let phases: Vec<(Vec<_>, Vec<_>)> = self
+            .0
+            .iter()
+            .map(|phase| columns(phase).into_iter().unzip())
+            .collect();
         let heading = phases.first().map(|(names, _)| names);
-        let rows: Vec<_> = heading.into_iter().chain(phases.iter().map(|(_, values)| values)).collect();
+        let rows: Vec<_> = heading
+            .into_iter()
+            .chain(phases.iter().map(|(_, values)| values))
+            .collect();
         for row in &rows {
             for (at, cell) in row.iter().enumerate() {
-                let width = rows.iter().map(|row| row[at].chars().count()).max().unwrap_or(0);
-                if at == 0 { write!(f, "{cell:width$}")? } else { write!(f, "  {cell:>width$}")? }
+                let width = rows
+                    .iter()
+                    .map(|row| row[at].chars().count())
+                    .max()
+                    .unwrap_or(0);
+                if at == 0 {
+                    write!(f, "{cell:width$}")?
+                } else {
+                    write!(f, "  {cell:>width$}")?
+                }
             }
             writeln!(f)?;
         }

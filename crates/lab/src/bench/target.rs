@@ -46,16 +46,18 @@ impl Target {
     /// `None` for leaders, who are known only when the time comes.
     pub fn members(self, layout: &Layout, random: &mut impl Rng) -> Option<Vec<Member>> {
         Some(match self {
-            Self::Site(site) => {
-                layout.members().filter(|member| layout.place(*member).site == site).collect()
-            }
+            Self::Site(site) => layout
+                .members()
+                .filter(|member| layout.place(*member).site == site)
+                .collect(),
             Self::Boxes(site) => layout.boxes_in(site..site + 1).map(Member::Box).collect(),
             Self::Box(number) => vec![Member::Box(number)],
             Self::These(bits) => numbers(bits).map(Member::Box).collect(),
             Self::Gateway(number) => vec![Member::Gateway(number)],
-            Self::Random(count) => {
-                sample(random, layout.boxes.len(), count).iter().map(Member::Box).collect()
-            }
+            Self::Random(count) => sample(random, layout.boxes.len(), count)
+                .iter()
+                .map(Member::Box)
+                .collect(),
             Self::Leaders(_) => return None,
             Self::All => layout.members().collect(),
         })
@@ -78,7 +80,11 @@ fn numbers(bits: u128) -> impl Iterator<Item = usize> {
 pub fn in_turn(members: &[Member], layout: &Layout) -> Vec<Member> {
     let progress = |member: &Member| {
         let site = layout.place(*member).site;
-        let like = if member.is_box() { layout.boxes_in(site..site + 1) } else { layout.gateways_in(site) };
+        let like = if member.is_box() {
+            layout.boxes_in(site..site + 1)
+        } else {
+            layout.gateways_in(site)
+        };
         (2 * (member.number() - like.start) + 1) * 1000 / like.len()
     };
     let mut members = members.to_vec();
@@ -92,21 +98,28 @@ impl TryFrom<String> for Target {
     fn try_from(text: String) -> Result<Self> {
         let number = |text: &str| text.parse().ok().filter(|number| *number < 128);
         let list = text.strip_prefix("box:").filter(|list| list.contains(','));
-        if let Some(boxes) = list.and_then(|list| list.split(',').map(number).collect::<Option<Vec<_>>>()) {
+        if let Some(boxes) =
+            list.and_then(|list| list.split(',').map(number).collect::<Option<Vec<_>>>())
+        {
             return Ok(Self::these(boxes));
         }
-        Ok(match text.split_once(':').map(|(kind, number)| (kind, number.parse())) {
-            Some(("site", Ok(site))) => Self::Site(site),
-            Some(("boxes", Ok(site))) => Self::Boxes(site),
-            Some(("box", Ok(number))) => Self::Box(number),
-            Some(("gateway", Ok(number))) => Self::Gateway(number),
-            Some(("random", Ok(count @ 1..))) => Self::Random(count),
-            Some(("leaders", Ok(count @ 1..))) => Self::Leaders(count),
-            None if text == "all" => Self::All,
-            _ => bail!(
-                "\"{text}\" is no target; write site:N, boxes:N, box:N, box:N,M, gateway:N, random:COUNT, leaders:COUNT or all"
-            ),
-        })
+        Ok(
+            match text
+                .split_once(':')
+                .map(|(kind, number)| (kind, number.parse()))
+            {
+                Some(("site", Ok(site))) => Self::Site(site),
+                Some(("boxes", Ok(site))) => Self::Boxes(site),
+                Some(("box", Ok(number))) => Self::Box(number),
+                Some(("gateway", Ok(number))) => Self::Gateway(number),
+                Some(("random", Ok(count @ 1..))) => Self::Random(count),
+                Some(("leaders", Ok(count @ 1..))) => Self::Leaders(count),
+                None if text == "all" => Self::All,
+                _ => bail!(
+                    "\"{text}\" is no target; write site:N, boxes:N, box:N, box:N,M, gateway:N, random:COUNT, leaders:COUNT or all"
+                ),
+            },
+        )
     }
 }
 
@@ -123,7 +136,11 @@ impl fmt::Display for Target {
             Self::Boxes(site) => write!(f, "boxes:{site}"),
             Self::Box(number) => write!(f, "box:{number}"),
             Self::These(bits) => {
-                write!(f, "box:{}", Vec::from_iter(numbers(*bits).map(|it| it.to_string())).join(","))
+                write!(
+                    f,
+                    "box:{}",
+                    Vec::from_iter(numbers(*bits).map(|it| it.to_string())).join(",")
+                )
             }
             Self::Gateway(number) => write!(f, "gateway:{number}"),
             Self::Random(count) => write!(f, "random:{count}"),
@@ -141,7 +158,10 @@ mod tests {
     fn a_site_has_its_gateways_and_its_boxes_do_not() {
         let layout = Layout::on_loopback(3, 2, 1).unwrap();
         let members = |target: Target| target.members(&layout, &mut rand::rng()).unwrap();
-        assert_eq!(members(Target::Site(1)), [Member::Box(2), Member::Box(3), Member::Gateway(1)]);
+        assert_eq!(
+            members(Target::Site(1)),
+            [Member::Box(2), Member::Box(3), Member::Gateway(1)]
+        );
         assert_eq!(members(Target::Boxes(1)), [Member::Box(2), Member::Box(3)]);
     }
 
@@ -149,6 +169,11 @@ mod tests {
     fn planned_restarts_take_the_sites_in_turn() {
         let layout = Layout::on_loopback(5, 9, 3).unwrap();
         let order = in_turn(&Vec::from_iter(layout.members()), &layout);
-        assert!(order.iter().zip((0..5).cycle()).all(|(member, site)| layout.place(*member).site == site));
+        assert!(
+            order
+                .iter()
+                .zip((0..5).cycle())
+                .all(|(member, site)| layout.place(*member).site == site)
+        );
     }
 }

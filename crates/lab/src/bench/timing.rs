@@ -124,7 +124,10 @@ impl Counts {
 
 impl AddAssign<&Counts> for Counts {
     fn add_assign(&mut self, other: &Counts) {
-        other.0.iter().for_each(|(name, count)| *self.0.entry(name.clone()).or_default() += count);
+        other
+            .0
+            .iter()
+            .for_each(|(name, count)| *self.0.entry(name.clone()).or_default() += count);
     }
 }
 
@@ -140,8 +143,14 @@ impl Second {
 
 impl AddAssign<&Second> for Second {
     fn add_assign(&mut self, other: &Second) {
-        other.recoveries.iter().for_each(|(site, waits)| *self.recoveries.entry(*site).or_default() += waits);
-        other.hostile.iter().for_each(|(kind, counts)| *self.hostile.entry(*kind).or_default() += counts);
+        other
+            .recoveries
+            .iter()
+            .for_each(|(site, waits)| *self.recoveries.entry(*site).or_default() += waits);
+        other
+            .hostile
+            .iter()
+            .for_each(|(kind, counts)| *self.hostile.entry(*kind).or_default() += counts);
         self.attacked += &other.attacked;
         self.enrollments += &other.enrollments;
         self.told_no_majority += &other.told_no_majority;

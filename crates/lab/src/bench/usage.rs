@@ -27,28 +27,50 @@ pub struct Meter<'a> {
 
 impl<'a> Meter<'a> {
     pub fn new(clock: &'a Clock) -> Self {
-        Self { clock, totals: Mutex::default() }
+        Self {
+            clock,
+            totals: Mutex::default(),
+        }
     }
 
     pub fn read_generator(&self, time: f64) {
-        self.note(Source::Generator, ProcessUsage::of(std::process::id()), time);
+        self.note(
+            Source::Generator,
+            ProcessUsage::of(std::process::id()),
+            time,
+        );
     }
 
     pub fn read_process(&self, server: &Server, time: f64) {
         let pid = server.pid();
-        self.note(Source::Server(server.member, Some(pid)), ProcessUsage::of(pid), time);
+        self.note(
+            Source::Server(server.member, Some(pid)),
+            ProcessUsage::of(pid),
+            time,
+        );
     }
 
     pub async fn read_remote(&self, layout: &Layout, members: &[Member], time: f64) {
         let read = async |member: &Member| {
             let metrics = layout.place(*member).admin().metrics().await;
-            self.note(Source::Server(*member, None), metrics.ok().and_then(|text| from_metrics(&text)), time);
+            self.note(
+                Source::Server(*member, None),
+                metrics.ok().and_then(|text| from_metrics(&text)),
+                time,
+            );
         };
         join_all(members.iter().map(read)).await;
     }
 
     fn note(&self, source: Source, usage: Option<ProcessUsage>, time: f64) {
-        let Some(ProcessUsage { cpu, resident_bytes, open_files }) = usage else { return };
+        let Some(ProcessUsage {
+            cpu,
+            resident_bytes,
+            open_files,
+        }) = usage
+        else {
+            return;
+        };
         let cpu_us = cpu.as_micros() as u64;
         let before = lock(&self.totals).insert(source, cpu_us);
         // A total that has gone down is a new process's.
@@ -56,12 +78,16 @@ impl<'a> Meter<'a> {
         self.clock.note(time, |second| {
             let (total, memory, files) = match source {
                 Source::Generator => return second.generator_cpu_us += used,
-                Source::Server(Member::Box(_), _) => {
-                    (&mut second.box_cpu_us, &mut second.box_memory, &mut second.box_files)
-                }
-                Source::Server(Member::Gateway(_), _) => {
-                    (&mut second.gateway_cpu_us, &mut second.gateway_memory, &mut second.gateway_files)
-                }
+                Source::Server(Member::Box(_), _) => (
+                    &mut second.box_cpu_us,
+                    &mut second.box_memory,
+                    &mut second.box_files,
+                ),
+                Source::Server(Member::Gateway(_), _) => (
+                    &mut second.gateway_cpu_us,
+                    &mut second.gateway_memory,
+                    &mut second.gateway_files,
+                ),
             };
             *total += used;
             *memory = resident_bytes.max(*memory);
@@ -71,7 +97,10 @@ impl<'a> Meter<'a> {
 }
 
 fn from_metrics(text: &str) -> Option<ProcessUsage> {
-    let value = |name| text.lines().find_map(|line| line.strip_prefix(name)?.trim().parse::<f64>().ok());
+    let value = |name| {
+        text.lines()
+            .find_map(|line| line.strip_prefix(name)?.trim().parse::<f64>().ok())
+    };
     Some(ProcessUsage {
         cpu: Duration::try_from_secs_f64(value("process_cpu_seconds_total")?).ok()?,
         resident_bytes: value("process_resident_memory_bytes")? as u64,
@@ -88,8 +117,13 @@ mod tests {
         let clock = Clock::new(0, 3);
         let meter = Meter::new(&clock);
         for (time, total) in [(-0.5, "10"), (0.5, "10.5"), (1.5, "down"), (2.5, "0.25")] {
-            let text = format!("process_cpu_seconds_total {total}\nprocess_resident_memory_bytes 4096\n");
-            meter.note(Source::Server(Member::Box(0), None), from_metrics(&text), time);
+            let text =
+                format!("process_cpu_seconds_total {total}\nprocess_resident_memory_bytes 4096\n");
+            meter.note(
+                Source::Server(Member::Box(0), None),
+                from_metrics(&text),
+                time,
+            );
         }
         assert_eq!(
             Vec::from_iter(clock.figures().iter().map(|second| second.box_cpu_us)),

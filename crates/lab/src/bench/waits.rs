@@ -21,7 +21,9 @@ pub struct Waits {
 impl Waits {
     /// Counts a wait, or a failure if there is none.
     pub fn add(&mut self, wait: Option<Duration>) {
-        let Some(wait) = wait else { return self.failed += 1 };
+        let Some(wait) = wait else {
+            return self.failed += 1;
+        };
         let us = wait.as_micros() as u64;
         let step = 10u64.pow(us.max(100).ilog10() - 2).max(10);
         *self.us.entry(us.next_multiple_of(step)).or_default() += 1;
@@ -46,14 +48,19 @@ impl Waits {
 /// The highest p99 of any ten seconds in a row, or of all the seconds if there are fewer.
 pub fn worst_window_p99_ms(seconds: &[Waits]) -> Option<f64> {
     let windows = seconds.windows(seconds.len().clamp(1, WINDOW_SECONDS));
-    let busy = windows.map(|window| window.iter().sum::<Waits>()).filter(|window| window.count() > 0);
+    let busy = windows
+        .map(|window| window.iter().sum::<Waits>())
+        .filter(|window| window.count() > 0);
     let each: Option<Vec<f64>> = busy.map(|window| window.percentile_ms(990)).collect();
     each?.into_iter().reduce(f64::max)
 }
 
 impl AddAssign<&Waits> for Waits {
     fn add_assign(&mut self, other: &Waits) {
-        other.us.iter().for_each(|(us, count)| *self.us.entry(*us).or_default() += count);
+        other
+            .us
+            .iter()
+            .for_each(|(us, count)| *self.us.entry(*us).or_default() += count);
         self.failed += other.failed;
     }
 }
@@ -71,7 +78,10 @@ mod tests {
     use super::*;
 
     fn waits(served: usize, ms: u64, failed: u64) -> Waits {
-        let mut waits = Waits { failed, ..Waits::default() };
+        let mut waits = Waits {
+            failed,
+            ..Waits::default()
+        };
         (0..served).for_each(|_| waits.add(Some(Duration::from_millis(ms))));
         waits
     }
@@ -95,7 +105,10 @@ mod tests {
     fn a_good_minute_cannot_hide_an_outage() {
         let mut seconds = vec![waits(100, 170, 0); 60];
         seconds[33] = waits(80, 170, 20);
-        assert_eq!(seconds.iter().sum::<Waits>().percentile_ms(990), Some(170.0));
+        assert_eq!(
+            seconds.iter().sum::<Waits>().percentile_ms(990),
+            Some(170.0)
+        );
         assert_eq!(worst_window_p99_ms(&seconds), None);
     }
 

@@ -111,7 +111,9 @@ fn one_in_ten() -> f64 {
     0.1
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, strum::Display)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, strum::Display,
+)]
 #[serde(rename_all = "snake_case")]
 #[strum(serialize_all = "snake_case")]
 pub enum AttackKind {
@@ -181,8 +183,8 @@ impl FaultKind {
 
 impl Workload {
     pub fn read(path: &Path) -> Result<Self> {
-        let text =
-            std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+        let text = std::fs::read_to_string(path)
+            .with_context(|| format!("cannot read {}", path.display()))?;
         Self::parse(&text).with_context(|| format!("{} is not a valid workload", path.display()))
     }
 
@@ -198,7 +200,12 @@ impl Workload {
 
     /// Multiplies every rate, and every number of accounts.
     pub fn scaled(mut self, rates: f64, accounts: f64) -> Result<Self> {
-        ensure!([rates, accounts].iter().all(|by| by.is_finite() && *by > 0.0), "a scale must be above 0");
+        ensure!(
+            [rates, accounts]
+                .iter()
+                .all(|by| by.is_finite() && *by > 0.0),
+            "a scale must be above 0"
+        );
         let scale = |count: u64| ((count as f64 * accounts).round() as u64).max(1);
         for phase in &mut self.phases {
             phase.recoveries *= rates;
@@ -216,7 +223,11 @@ impl Workload {
     /// Checks that every fault and attack has its targets in this fleet.
     pub fn fits(&self, layout: &Layout) -> Result<()> {
         let (sites, boxes, gateways) = (layout.sites(), layout.boxes.len(), layout.gateways.len());
-        for number in self.phases.iter().flat_map(|phase| &phase.attacks).filter_map(|attack| attack.only_box)
+        for number in self
+            .phases
+            .iter()
+            .flat_map(|phase| &phase.attacks)
+            .filter_map(|attack| attack.only_box)
         {
             ensure!(
                 number < boxes,
@@ -250,21 +261,34 @@ impl Workload {
         self.timeline().flat_map(move |(span, phase)| {
             phase.faults.iter().map(move |fault| {
                 let at = span.start as f64 + fault.at;
-                Fault { at, seconds: fault.seconds.min(self.seconds() as f64 - at), ..*fault }
+                Fault {
+                    at,
+                    seconds: fault.seconds.min(self.seconds() as f64 - at),
+                    ..*fault
+                }
             })
         })
     }
 
     /// The most accounts that any attack of these kinds aims at, in any phase.
     pub fn aimed_at(&self, kinds: &[AttackKind]) -> u64 {
-        self.phases.iter().map(|phase| phase.aimed_at(kinds, self.accounts)).max().unwrap_or(0)
+        self.phases
+            .iter()
+            .map(|phase| phase.aimed_at(kinds, self.accounts))
+            .max()
+            .unwrap_or(0)
     }
 
     fn validate(&self) -> Result<()> {
         ensure!(self.accounts > 0, "`accounts` must be at least 1");
-        ensure!(!self.phases.is_empty(), "a workload needs at least one [[phase]]");
+        ensure!(
+            !self.phases.is_empty(),
+            "a workload needs at least one [[phase]]"
+        );
         for phase in &self.phases {
-            phase.validate(self.accounts).with_context(|| format!("in phase \"{}\"", phase.name))?;
+            phase
+                .validate(self.accounts)
+                .with_context(|| format!("in phase \"{}\"", phase.name))?;
         }
         ensure!(
             self.aimed_at(&[AttackKind::Own]) < self.accounts,
@@ -281,31 +305,66 @@ impl Phase {
             return vec![1.0 / sites as f64; sites];
         }
         let total: f64 = self.sites.iter().sum();
-        (0..sites).map(|site| self.sites.iter().skip(site).step_by(sites).sum::<f64>() / total).collect()
+        (0..sites)
+            .map(|site| self.sites.iter().skip(site).step_by(sites).sum::<f64>() / total)
+            .collect()
     }
 
     pub fn aimed_at(&self, kinds: &[AttackKind], enrolled: u64) -> u64 {
-        let chosen = self.attacks.iter().filter(|attack| kinds.contains(&attack.kind));
-        chosen.map(|attack| attack.accounts(enrolled)).max().unwrap_or(0)
+        let chosen = self
+            .attacks
+            .iter()
+            .filter(|attack| kinds.contains(&attack.kind));
+        chosen
+            .map(|attack| attack.accounts(enrolled))
+            .max()
+            .unwrap_or(0)
     }
 
     fn validate(&self, enrolled: u64) -> Result<()> {
-        ensure!((1..=86_400).contains(&self.seconds), "`seconds` must be from 1 to 86400");
+        ensure!(
+            (1..=86_400).contains(&self.seconds),
+            "`seconds` must be from 1 to 86400"
+        );
         not_negative("recoveries", self.recoveries)?;
         not_negative("enrollments", self.enrollments)?;
         not_negative("zipf", self.zipf)?;
-        for (name, chance) in [("typo", self.typo), ("vanish", self.vanish), ("fresh", self.fresh)] {
-            ensure!((0.0..=1.0).contains(&chance), "`{name}` is {chance}; it must be from 0 to 1");
+        for (name, chance) in [
+            ("typo", self.typo),
+            ("vanish", self.vanish),
+            ("fresh", self.fresh),
+        ] {
+            ensure!(
+                (0.0..=1.0).contains(&chance),
+                "`{name}` is {chance}; it must be from 0 to 1"
+            );
         }
-        ensure!(self.link_rtt_ms <= 2000, "`link_rtt_ms` can be at most 2000");
-        ensure!(self.copies.is_none_or(|copies| (1..=4).contains(&copies)), "`copies` must be from 1 to 4");
-        self.sites.iter().try_for_each(|share| not_negative("sites", *share))?;
-        ensure!(self.sites.is_empty() || self.sites.iter().any(|share| *share > 0.0), "`sites` are all 0");
+        ensure!(
+            self.link_rtt_ms <= 2000,
+            "`link_rtt_ms` can be at most 2000"
+        );
+        ensure!(
+            self.copies.is_none_or(|copies| (1..=4).contains(&copies)),
+            "`copies` must be from 1 to 4"
+        );
+        self.sites
+            .iter()
+            .try_for_each(|share| not_negative("sites", *share))?;
+        ensure!(
+            self.sites.is_empty() || self.sites.iter().any(|share| *share > 0.0),
+            "`sites` are all 0"
+        );
         for attack in &self.attacks {
             not_negative("rate", attack.rate)?;
             not_negative("zipf", attack.zipf)?;
-            ensure!((0.0..=1.0).contains(&attack.hang_up), "`hang_up` must be from 0 to 1");
-            ensure!((0.0..=1.0).contains(&attack.reuse), "`reuse` must be from 0 to 1");
+            ensure!(
+                (0.0..=1.0).contains(&attack.hang_up),
+                "`hang_up` must be from 0 to 1"
+            );
+            ensure!(
+                (0.0..=1.0).contains(&attack.reuse),
+                "`reuse` must be from 0 to 1"
+            );
             let (kind, accounts) = (attack.kind, attack.accounts(enrolled));
             ensure!(
                 (1..=enrolled).contains(&accounts),
@@ -330,7 +389,10 @@ impl Phase {
 }
 
 fn not_negative(name: &str, value: f64) -> Result<()> {
-    ensure!(value.is_finite() && value >= 0.0, "`{name}` is {value}; it must be 0 or more");
+    ensure!(
+        value.is_finite() && value >= 0.0,
+        "`{name}` is {value}; it must be 0 or more"
+    );
     Ok(())
 }
 
@@ -342,7 +404,11 @@ impl AttackKind {
 impl Attack {
     /// How many accounts it aims at. Unless the file says: all of them, or a tenth for `own`.
     pub fn accounts(&self, enrolled: u64) -> u64 {
-        self.accounts.unwrap_or(if self.kind == AttackKind::Own { enrolled.div_ceil(10) } else { enrolled })
+        self.accounts.unwrap_or(if self.kind == AttackKind::Own {
+            enrolled.div_ceil(10)
+        } else {
+            enrolled
+        })
     }
 }
 
@@ -358,7 +424,9 @@ mod tests {
 
     #[test]
     fn every_shipped_workload_parses_and_fits_45_boxes() {
-        for entry in std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads")).unwrap() {
+        for entry in
+            std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads")).unwrap()
+        {
             Workload::read(&entry.unwrap().path())
                 .unwrap()
                 .fits(&Layout::on_loopback(5, 9, 1).unwrap())
@@ -376,11 +444,26 @@ mod tests {
             ("copies = 0", "`copies` must be from 1 to 4"),
             ("way = 'pigeon'", "expected `any` or `https`"),
             ("sites = [0, 0]", "`sites` are all 0"),
-            ("attack = [{ kind = 'shout', rate = 1 }]", "expected one of `guess`"),
-            ("attack = [{ kind = 'guess', rate = 1, accounts = 101 }]", "aims at 101 accounts"),
-            ("attack = [{ kind = 'own', rate = 1, accounts = 100 }]", "none for honest people"),
-            ("fault = [{ kind = 'cut', target = 'rack:1', seconds = 1 }]", "write site:N"),
-            ("fault = [{ at = 10, kind = 'cut', target = 'box:1', seconds = 1 }]", "outside the phase"),
+            (
+                "attack = [{ kind = 'shout', rate = 1 }]",
+                "expected one of `guess`",
+            ),
+            (
+                "attack = [{ kind = 'guess', rate = 1, accounts = 101 }]",
+                "aims at 101 accounts",
+            ),
+            (
+                "attack = [{ kind = 'own', rate = 1, accounts = 100 }]",
+                "none for honest people",
+            ),
+            (
+                "fault = [{ kind = 'cut', target = 'rack:1', seconds = 1 }]",
+                "write site:N",
+            ),
+            (
+                "fault = [{ at = 10, kind = 'cut', target = 'box:1', seconds = 1 }]",
+                "outside the phase",
+            ),
         ] {
             let error = format!("{:#}", with(mistake).unwrap_err());
             assert!(error.contains(named), "{error}");
@@ -392,8 +475,17 @@ mod tests {
         let workload =
             with("recoveries = 50\nattack = [{ kind = 'guess', rate = 8, accounts = 2 }]").unwrap();
         let scaled = workload.scaled(0.5, 0.1).unwrap();
-        assert_eq!((scaled.accounts, scaled.aimed_at(&[AttackKind::Guess])), (10, 1));
-        assert_eq!((scaled.phases[0].recoveries, scaled.phases[0].attacks[0].rate), (25.0, 4.0));
+        assert_eq!(
+            (scaled.accounts, scaled.aimed_at(&[AttackKind::Guess])),
+            (10, 1)
+        );
+        assert_eq!(
+            (
+                scaled.phases[0].recoveries,
+                scaled.phases[0].attacks[0].rate
+            ),
+            (25.0, 4.0)
+        );
     }
 
     #[test]
@@ -401,9 +493,16 @@ mod tests {
         let late = "[[phase]]\nname = 'late'\nseconds = 5\n";
         let fault = "fault = [{ at = 2, kind = 'kill', target = 'site:4', seconds = 99 }]";
         let workload = with(&format!("{late}{fault}")).unwrap();
-        let faults: Vec<_> = workload.faults().map(|fault| (fault.at, fault.seconds)).collect();
+        let faults: Vec<_> = workload
+            .faults()
+            .map(|fault| (fault.at, fault.seconds))
+            .collect();
         assert_eq!(faults, [(12.0, 3.0)]);
-        assert!(workload.fits(&Layout::on_loopback(4, 9, 1).unwrap()).is_err());
+        assert!(
+            workload
+                .fits(&Layout::on_loopback(4, 9, 1).unwrap())
+                .is_err()
+        );
     }
 
     #[test]

@@ -6,8 +6,8 @@ use std::path::PathBuf;
 use anyhow::{Context, Result};
 use hushvault_protocol::pass::PassSecret;
 use rcgen::{
-    BasicConstraints, CertificateParams, CertifiedIssuer, DnType, ExtendedKeyUsagePurpose, IsCa, KeyPair,
-    KeyUsagePurpose, PKCS_ECDSA_P256_SHA256,
+    BasicConstraints, CertificateParams, CertifiedIssuer, DnType, ExtendedKeyUsagePurpose, IsCa,
+    KeyPair, KeyUsagePurpose, PKCS_ECDSA_P256_SHA256,
 };
 
 use super::{Folder, Layout, Member};
@@ -31,7 +31,10 @@ impl Folder {
             let certificate = request(&place.host)?.signed_by(&key, &root)?;
             fs::write(home.join(CERTIFICATE), certificate.pem())?;
             files::create_private(&home.join(KEY), key.serialize_pem().as_bytes())?;
-            self.write_config(Member::Gateway(number), layout.gateway_config(number).to_toml()?)?;
+            self.write_config(
+                Member::Gateway(number),
+                layout.gateway_config(number).to_toml()?,
+            )?;
         }
         Ok(())
     }
@@ -43,23 +46,33 @@ impl Folder {
 
     pub fn pass_secret(&self) -> Result<PassSecret> {
         let secrets: Vec<PassSecret> = files::read(&self.0.join(PASS_SECRETS))?;
-        secrets.into_iter().next_back().with_context(|| format!("{PASS_SECRETS} lists no secret"))
+        secrets
+            .into_iter()
+            .next_back()
+            .with_context(|| format!("{PASS_SECRETS} lists no secret"))
     }
 }
 
 /// Keys are ECDSA on P-256, which every browser accepts.
 fn root() -> Result<CertifiedIssuer<'static, KeyPair>> {
     let mut params = CertificateParams::default();
-    params.distinguished_name.push(DnType::CommonName, "Hushvault rehearsal root");
+    params
+        .distinguished_name
+        .push(DnType::CommonName, "Hushvault rehearsal root");
     params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
     params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
-    Ok(CertifiedIssuer::self_signed(params, KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)?)?)
+    Ok(CertifiedIssuer::self_signed(
+        params,
+        KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)?,
+    )?)
 }
 
 fn request(host: &str) -> Result<CertificateParams> {
     let mut params = CertificateParams::new([host.trim_matches(['[', ']']).to_owned()])
         .with_context(|| format!("`{host}` cannot be named in a certificate"))?;
-    params.distinguished_name.push(DnType::CommonName, "Hushvault rehearsal gateway");
+    params
+        .distinguished_name
+        .push(DnType::CommonName, "Hushvault rehearsal gateway");
     params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth];
     params.use_authority_key_identifier_extension = true;
     Ok(params)

@@ -57,16 +57,24 @@ impl Place {
 
     /// What `fleet.json` says of a gateway in this place.
     pub fn gateway(&self) -> Gateway {
-        Gateway { url: format!("https://{}", self.calls()), datagrams: Some(self.calls()) }
+        Gateway {
+            url: format!("https://{}", self.calls()),
+            datagrams: Some(self.calls()),
+        }
     }
 
     /// The same for a browser on this machine.
     pub fn plain_gateway(&self) -> Gateway {
-        Gateway { url: format!("http://{}", self.listen(1)), datagrams: None }
+        Gateway {
+            url: format!("http://{}", self.listen(1)),
+            datagrams: None,
+        }
     }
 
     pub fn is_local(&self) -> bool {
-        self.host.parse::<Ipv4Addr>().is_ok_and(|ip| ip.is_loopback())
+        self.host
+            .parse::<Ipv4Addr>()
+            .is_ok_and(|ip| ip.is_loopback())
     }
 
     fn listen(&self, offset: u16) -> SocketAddr {
@@ -81,8 +89,16 @@ impl Place {
 
 impl Layout {
     /// One process for each host of each site. A host that is named again gets the next ports.
-    pub fn of_hosts(boxes: &[Vec<String>], gateways: &[Vec<String>], first_port: u16) -> Result<Self> {
-        ensure!(boxes.len() == gateways.len(), "name the gateways of each of the {} sites", boxes.len());
+    pub fn of_hosts(
+        boxes: &[Vec<String>],
+        gateways: &[Vec<String>],
+        first_port: u16,
+    ) -> Result<Self> {
+        ensure!(
+            boxes.len() == gateways.len(),
+            "name the gateways of each of the {} sites",
+            boxes.len()
+        );
         let mut places: Vec<Place> = Vec::new();
         for (site, hosts) in boxes.iter().enumerate().chain(gateways.iter().enumerate()) {
             for host in hosts {
@@ -92,23 +108,46 @@ impl Layout {
                     port > 0 && port.checked_add(Place::PORTS).is_some(),
                     "{host} needs more ports than there are from {first_port}"
                 );
-                places.push(Place { site, host: host.clone(), port });
+                places.push(Place {
+                    site,
+                    host: host.clone(),
+                    port,
+                });
             }
         }
         let gateways = places.split_off(boxes.iter().map(Vec::len).sum());
-        Ok(Self { rtt_ms: 0, boxes: places, gateways })
+        Ok(Self {
+            rtt_ms: 0,
+            boxes: places,
+            gateways,
+        })
     }
 
     /// It has no ports yet. A local fleet takes free ones each time that it starts.
-    pub fn on_loopback(sites: usize, boxes_per_site: usize, gateways_per_site: usize) -> Result<Self> {
+    pub fn on_loopback(
+        sites: usize,
+        boxes_per_site: usize,
+        gateways_per_site: usize,
+    ) -> Result<Self> {
         let places = |name: &str, per_site: usize| {
             let count = sites.saturating_mul(per_site);
-            ensure!((1..=255).contains(&count), "a fleet needs 1 to 255 {name}, not {count}");
-            let place = |number| Place { site: number / per_site, host: "127.0.0.1".into(), port: 0 };
+            ensure!(
+                (1..=255).contains(&count),
+                "a fleet needs 1 to 255 {name}, not {count}"
+            );
+            let place = |number| Place {
+                site: number / per_site,
+                host: "127.0.0.1".into(),
+                port: 0,
+            };
             Ok((0..count).map(place).collect())
         };
         let boxes = places("boxes", boxes_per_site)?;
-        Ok(Self { rtt_ms: 0, boxes, gateways: places("gateways", gateways_per_site)? })
+        Ok(Self {
+            rtt_ms: 0,
+            boxes,
+            gateways: places("gateways", gateways_per_site)?,
+        })
     }
 
     pub fn rtt(&self) -> Duration {
@@ -121,7 +160,9 @@ impl Layout {
 
     /// The boxes, and then the gateways.
     pub fn members(&self) -> impl Iterator<Item = Member> + use<> {
-        (0..self.boxes.len()).map(Member::Box).chain((0..self.gateways.len()).map(Member::Gateway))
+        (0..self.boxes.len())
+            .map(Member::Box)
+            .chain((0..self.gateways.len()).map(Member::Gateway))
     }
 
     pub fn place(&self, member: Member) -> &Place {
@@ -157,7 +198,11 @@ impl Layout {
             rebuild_mb_s: None,
             workers: None,
             site_delay_ms: self.rtt_ms.div_ceil(2),
-            listen: hushvault_box::Listen { gateways: at(0), peers: at(1), admin: at(2) },
+            listen: hushvault_box::Listen {
+                gateways: at(0),
+                peers: at(1),
+                admin: at(2),
+            },
             tpm: None,
         }
     }
@@ -174,8 +219,16 @@ impl Layout {
             fleet_file: Some("signed-fleet.json".into()),
             site_delay_ms: self.rtt_ms.div_ceil(2),
             workers: None,
-            listen: hushvault_gateway::Listen { https: calls, http, datagrams: calls, admin },
-            tls: Some(hushvault_gateway::Tls { certificate: CERTIFICATE.into(), key: KEY.into() }),
+            listen: hushvault_gateway::Listen {
+                https: calls,
+                http,
+                datagrams: calls,
+                admin,
+            },
+            tls: Some(hushvault_gateway::Tls {
+                certificate: CERTIFICATE.into(),
+                key: KEY.into(),
+            }),
         }
     }
 
@@ -185,7 +238,12 @@ impl Layout {
     }
 
     pub fn gateways_by_site_as(&self, gateway: fn(&Place) -> Gateway) -> Vec<Vec<Gateway>> {
-        let of_site = |site| self.gateways[self.gateways_in(site)].iter().map(gateway).collect();
+        let of_site = |site| {
+            self.gateways[self.gateways_in(site)]
+                .iter()
+                .map(gateway)
+                .collect()
+        };
         (0..self.sites()).map(of_site).collect()
     }
 }
@@ -208,6 +266,11 @@ impl Member {
 
 impl fmt::Display for Member {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{} {}", if self.is_box() { "box" } else { "gateway" }, self.number())
+        write!(
+            f,
+            "{} {}",
+            if self.is_box() { "box" } else { "gateway" },
+            self.number()
+        )
     }
 }

@@ -74,11 +74,18 @@ impl Arrangement {
     pub fn make(folder: &Folder, options: &Options) -> Result<Self> {
         let mut layout = options.layout()?;
         ensure!(
-            layout.boxes.iter().chain(&layout.gateways).all(Place::is_local),
+            layout
+                .boxes
+                .iter()
+                .chain(&layout.gateways)
+                .all(Place::is_local),
             "this folder's boxes belong on other machines; start them there"
         );
         layout.rtt_ms = options.rtt_ms.unwrap_or(layout.rtt_ms);
-        ensure!(layout.rtt_ms <= 2000, "the round trip can be at most 2000 ms");
+        ensure!(
+            layout.rtt_ms <= 2000,
+            "the round trip can be at most 2000 ms"
+        );
         if folder.is_laid_out() {
             // A box that was started by hand may still run, and must not have its ports moved under it.
             let is_free = |number| match tpm::is_on_tpms(folder) {
@@ -104,9 +111,16 @@ impl Arrangement {
         for number in (0..layout.boxes.len()).filter(|_| tpm::is_on_tpms(folder)) {
             leases.push(Emulator::of_box(folder, number).wire()?);
         }
-        let relay = options.cuttable.then(|| Relay::start(machine::cores().div_ceil(8))).transpose()?;
+        let relay = options
+            .cuttable
+            .then(|| Relay::start(machine::cores().div_ceil(8)))
+            .transpose()?;
         write_configs(folder, &layout, relay.as_ref())?;
-        Ok(Self { layout, relay, _leases: leases })
+        Ok(Self {
+            layout,
+            relay,
+            _leases: leases,
+        })
     }
 }
 
@@ -114,7 +128,9 @@ fn write_configs(folder: &Folder, layout: &Layout, relay: Option<&Relay>) -> Res
     let reroute = |from: Member, addresses: &mut [String], first: usize| -> Result<()> {
         let Some(relay) = relay else { return Ok(()) };
         for (to, address) in addresses.iter_mut().enumerate().skip(first) {
-            *address = relay.link([from, Member::Box(to)], address.clone())?.to_string();
+            *address = relay
+                .link([from, Member::Box(to)], address.clone())?
+                .to_string();
         }
         Ok(())
     };
@@ -140,9 +156,16 @@ fn write_configs(folder: &Folder, layout: &Layout, relay: Option<&Relay>) -> Res
 /// CPU follows wake-ups and packets. So a box gets no more workers than twice its share of the cores,
 /// and boxes that crowd a core send fewer and fuller packets.
 fn share_cores(config: Config, boxes: usize, cores: usize) -> Config {
-    let config = Config { workers: Some((2 * cores / boxes).clamp(1, cores.min(256))), ..config };
+    let config = Config {
+        workers: Some((2 * cores / boxes).clamp(1, cores.min(256))),
+        ..config
+    };
     match boxes.div_ceil(cores) {
         0..=8 => config,
-        _ => Config { batch_ms: Some(25), tick_ms: Some(40), ..config },
+        _ => Config {
+            batch_ms: Some(25),
+            tick_ms: Some(40),
+            ..config
+        },
     }
 }

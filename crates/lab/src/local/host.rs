@@ -11,13 +11,22 @@ use super::image;
 
 /// Builds the library in `folder`, and returns its path.
 pub(super) fn build(folder: &Path) -> Result<PathBuf> {
-    ensure!(cfg!(target_os = "linux"), "power cuts, full disks and skewed clocks need Linux");
+    ensure!(
+        cfg!(target_os = "linux"),
+        "power cuts, full disks and skewed clocks need Linux"
+    );
     let (source, library) = (folder.join("host.c"), folder.join("host.so"));
     fs::write(&source, include_str!("../../../../bench/rehearsal/host.c"))?;
     let mut cc = Command::new("cc");
-    cc.args(["-O2", "-shared", "-fPIC", "-o"]).args([&library, &source]).arg("-ldl");
+    cc.args(["-O2", "-shared", "-fPIC", "-o"])
+        .args([&library, &source])
+        .arg("-ldl");
     let built = cc.output().context("cannot run cc; install a C compiler")?;
-    ensure!(built.status.success(), "cc failed: {}", String::from_utf8_lossy(&built.stderr));
+    ensure!(
+        built.status.success(),
+        "cc failed: {}",
+        String::from_utf8_lossy(&built.stderr)
+    );
     Ok(library)
 }
 
@@ -38,12 +47,18 @@ impl Host {
     pub(super) fn new(library: &Path, home: PathBuf) -> Result<Self> {
         let settings = File::create(home.join("host"))?;
         settings.set_len(3 * 8)?;
-        let host = Self { library: library.into(), home, settings };
+        let host = Self {
+            library: library.into(),
+            home,
+            settings,
+        };
         host.forget_writes().map(|()| host)
     }
 
     pub(super) fn preload(&self, command: &mut Command) {
-        command.env("LD_PRELOAD", &self.library).env("BAD_HOST", &self.home);
+        command
+            .env("LD_PRELOAD", &self.library)
+            .env("BAD_HOST", &self.home);
     }
 
     /// Only the time of day moves. Timers run as before.
@@ -67,7 +82,9 @@ impl Host {
     }
 
     fn set(&self, setting: Setting, value: i64) -> Result<()> {
-        Ok(self.settings.write_all_at(&value.to_ne_bytes(), 8 * setting as u64)?)
+        Ok(self
+            .settings
+            .write_all_at(&value.to_ne_bytes(), 8 * setting as u64)?)
     }
 }
 
@@ -97,8 +114,17 @@ mod tests {
         let dir = tempfile::TempDir::new().unwrap();
         let path = |name| dir.path().join(name);
         let host = Host::new(&build(dir.path()).unwrap(), dir.path().into()).unwrap();
-        fs::create_dir(path("disk")).and_then(|()| fs::write(path("writer.c"), WRITER)).unwrap();
-        assert!(Command::new("cc").arg("writer.c").current_dir(&dir).status().unwrap().success());
+        fs::create_dir(path("disk"))
+            .and_then(|()| fs::write(path("writer.c"), WRITER))
+            .unwrap();
+        assert!(
+            Command::new("cc")
+                .arg("writer.c")
+                .current_dir(&dir)
+                .status()
+                .unwrap()
+                .success()
+        );
         let run = |words: &[&str]| {
             let mut writer = Command::new(path("a.out"));
             host.preload(writer.args(words).current_dir(&dir));
@@ -106,7 +132,11 @@ mod tests {
         };
 
         let after_a_power_cut = |seed| {
-            assert!(["synced", "-and not synced"].iter().all(|text| run(&[text]).status.success()));
+            assert!(
+                ["synced", "-and not synced"]
+                    .iter()
+                    .all(|text| run(&[text]).status.success())
+            );
             host.cut_power(seed).unwrap();
             run(&[]);
             let left = fs::read_to_string(path("disk/file")).unwrap();
@@ -118,6 +148,12 @@ mod tests {
         host.set_disk_full(true).unwrap();
         assert!(!run(&["more"]).status.success());
         host.set_clock(1 << 40).unwrap();
-        assert!(String::from_utf8(run(&[]).stdout).unwrap().parse::<i64>().unwrap() > 1 << 40);
+        assert!(
+            String::from_utf8(run(&[]).stdout)
+                .unwrap()
+                .parse::<i64>()
+                .unwrap()
+                > 1 << 40
+        );
     }
 }

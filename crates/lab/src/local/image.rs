@@ -31,21 +31,26 @@ pub(super) fn empty(disk: &Path) -> io::Result<()> {
 
 /// Overwrites a random stretch in half of the files, and cuts one in twenty short.
 pub(super) fn damage(disk: &Path, random: &mut impl Rng) -> io::Result<()> {
-    let mut paths = fs::read_dir(disk)?.map(|file| Ok(file?.path())).collect::<io::Result<Vec<_>>>()?;
+    let mut paths = fs::read_dir(disk)?
+        .map(|file| Ok(file?.path()))
+        .collect::<io::Result<Vec<_>>>()?;
     paths.sort();
     let mut spoil = |path| {
         let file = fs::File::options().write(true).open(path)?;
         let size = file.metadata()?.len();
         let at = random.random_range(0..=size);
-        let noise: Vec<u8> =
-            (0..random.random_range(1..4096).min(size - at)).map(|_| random.random()).collect();
+        let noise: Vec<u8> = (0..random.random_range(1..4096).min(size - at))
+            .map(|_| random.random())
+            .collect();
         match random.random_range(0..20) {
             0 => file.set_len(at),
             1..=10 => file.write_all_at(&noise, at),
             _ => Ok(()),
         }
     };
-    paths.into_iter().try_for_each(|path| unless_gone(spoil(path)))
+    paths
+        .into_iter()
+        .try_for_each(|path| unless_gone(spoil(path)))
 }
 
 fn copy_files(from: &Path, to: &Path) -> io::Result<()> {
@@ -56,5 +61,11 @@ fn copy_files(from: &Path, to: &Path) -> io::Result<()> {
 }
 
 fn unless_gone(result: io::Result<()>) -> io::Result<()> {
-    result.or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
+    result.or_else(|error| {
+        if error.kind() == io::ErrorKind::NotFound {
+            Ok(())
+        } else {
+            Err(error)
+        }
+    })
 }

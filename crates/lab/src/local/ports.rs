@@ -23,18 +23,28 @@ impl Lease {
     /// Prefers the port that the box had last time, so that old copies of `fleet.json` still work.
     pub fn take(preferred: u16) -> Result<Self> {
         let start = rand::random_range(BLOCKS);
-        let others = (start..BLOCKS.end).chain(BLOCKS.start..start).map(|block| block * STRIDE);
-        let mut ports = std::iter::once(preferred).filter(|port| *port != 0).chain(others);
+        let others = (start..BLOCKS.end)
+            .chain(BLOCKS.start..start)
+            .map(|block| block * STRIDE);
+        let mut ports = std::iter::once(preferred)
+            .filter(|port| *port != 0)
+            .chain(others);
         ports
             .find_map(Self::try_at)
             .context("no loopback port is free, or this process may open no more files")
     }
 
     fn try_at(port: u16) -> Option<Self> {
-        let bind = |offset| TcpListener::bind((Ipv4Addr::LOCALHOST, port.checked_add(offset)?)).ok();
+        let bind =
+            |offset| TcpListener::bind((Ipv4Addr::LOCALHOST, port.checked_add(offset)?)).ok();
         let guard = bind(Place::PORTS)?;
         UdpSocket::bind((Ipv4Addr::LOCALHOST, port)).ok()?;
-        (0..Place::PORTS).all(|offset| bind(offset).is_some()).then_some(Self { port, _guard: guard })
+        (0..Place::PORTS)
+            .all(|offset| bind(offset).is_some())
+            .then_some(Self {
+                port,
+                _guard: guard,
+            })
     }
 }
 

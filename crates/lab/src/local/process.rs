@@ -27,18 +27,23 @@ impl Process {
         let watched = life.clone();
         let (started, start) = mpsc::channel();
         // A tethered process dies with the thread that spawned it, so that thread must be the one that waits.
-        std::thread::Builder::new().name("box-keeper".into()).spawn(move || match command.spawn() {
-            Err(error) => drop(started.send(Err(error))),
-            Ok(mut child) => {
-                let pid = Pid::from_child(&child);
-                drop(started.send(Ok(pid)));
-                let unreaped = WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
-                let _ = rustix::io::retry_on_intr(|| waitid(WaitId::Pid(pid), unreaped));
-                let _reaping = watched.reaping.lock();
-                watched.end.get_or_init(|| child.wait().ok());
-            }
-        })?;
-        Ok(Self { pid: start.recv().map_err(io::Error::other)??, life })
+        std::thread::Builder::new()
+            .name("box-keeper".into())
+            .spawn(move || match command.spawn() {
+                Err(error) => drop(started.send(Err(error))),
+                Ok(mut child) => {
+                    let pid = Pid::from_child(&child);
+                    drop(started.send(Ok(pid)));
+                    let unreaped = WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
+                    let _ = rustix::io::retry_on_intr(|| waitid(WaitId::Pid(pid), unreaped));
+                    let _reaping = watched.reaping.lock();
+                    watched.end.get_or_init(|| child.wait().ok());
+                }
+            })?;
+        Ok(Self {
+            pid: start.recv().map_err(io::Error::other)??,
+            life,
+        })
     }
 
     pub fn pid(&self) -> u32 {
@@ -51,7 +56,11 @@ impl Process {
 
     /// Does nothing to a process that has ended.
     pub fn signal(&self, signal: Signal) {
-        let _reaping = self.life.reaping.lock().unwrap_or_else(PoisonError::into_inner);
+        let _reaping = self
+            .life
+            .reaping
+            .lock()
+            .unwrap_or_else(PoisonError::into_inner);
         if self.is_alive() {
             // Our own unreaped child can always be signalled.
             let _ = kill_process(self.pid, signal);
@@ -77,6 +86,9 @@ pub fn run_tethered(parent: u32, mut command: Command) -> Result<std::convert::I
     #[cfg(target_os = "linux")]
     rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?;
     let still_there = getppid().is_some_and(|pid| pid.as_raw_pid().unsigned_abs() == parent);
-    ensure!(still_there, "process {parent}, which started this one, is gone");
+    ensure!(
+        still_there,
+        "process {parent}, which started this one, is gone"
+    );
     Err(command.exec()).context("cannot start the program")
 }

@@ -72,7 +72,11 @@ impl Relay {
             }
         })?;
         let runtime = start.recv().map_err(io::Error::other)??;
-        Ok(Self { cuts: watch::Sender::default(), runtime, _stop: stop })
+        Ok(Self {
+            cuts: watch::Sender::default(),
+            runtime,
+            _stop: stop,
+        })
     }
 
     /// The address that the first of `ends` must dial to reach the second, which listens at `target`.
@@ -81,8 +85,12 @@ impl Relay {
         listener.set_nonblocking(true)?;
         let address = listener.local_addr()?;
         let _inside = self.runtime.enter();
-        let wire = Wire { ends, cuts: self.cuts.subscribe() };
-        self.runtime.spawn(wire.serve(TcpListener::from_std(listener)?, target));
+        let wire = Wire {
+            ends,
+            cuts: self.cuts.subscribe(),
+        };
+        self.runtime
+            .spawn(wire.serve(TcpListener::from_std(listener)?, target));
         Ok(address)
     }
 
@@ -91,7 +99,13 @@ impl Relay {
     }
 
     pub fn heal(&self, cut: &Cut) {
-        self.cuts.send_modify(|cuts| drop(cuts.iter().position(|one| one == cut).map(|at| cuts.remove(at))));
+        self.cuts.send_modify(|cuts| {
+            drop(
+                cuts.iter()
+                    .position(|one| one == cut)
+                    .map(|at| cuts.remove(at)),
+            )
+        });
     }
 }
 
@@ -103,7 +117,11 @@ struct Wire {
 
 impl Wire {
     async fn serve(self, listener: TcpListener, target: String) {
-        let most = if self.ends[0].is_box() { 1 } else { LINKS_OF_A_GATEWAY };
+        let most = if self.ends[0].is_box() {
+            1
+        } else {
+            LINKS_OF_A_GATEWAY
+        };
         let mut links = VecDeque::<AbortHandle>::new();
         loop {
             let Ok((near, _)) = listener.accept().await else {
@@ -112,14 +130,19 @@ impl Wire {
             };
             // Both kinds redial all through a cut. Only the latest attempts would have got through.
             links.retain(|link| !link.is_finished());
-            links.drain(..(links.len() + 1).saturating_sub(most)).for_each(|link| link.abort());
+            links
+                .drain(..(links.len() + 1).saturating_sub(most))
+                .for_each(|link| link.abort());
             links.push_back(tokio::spawn(self.clone().carry(near, target.clone())).abort_handle());
         }
     }
 
     async fn carry(mut self, mut near: TcpStream, target: String) -> io::Result<()> {
         // Connecting takes both directions.
-        let mut back = Self { ends: [self.ends[1], self.ends[0]], cuts: self.cuts.clone() };
+        let mut back = Self {
+            ends: [self.ends[1], self.ends[0]],
+            cuts: self.cuts.clone(),
+        };
         self.whole().await?;
         back.whole().await?;
         let mut far = TcpStream::connect(target).await?;
@@ -147,7 +170,10 @@ impl Wire {
     }
 
     async fn whole(&mut self) -> io::Result<()> {
-        let healed = self.cuts.wait_for(|cuts| !cuts.iter().any(|cut| cut.parts(self.ends))).await;
+        let healed = self
+            .cuts
+            .wait_for(|cuts| !cuts.iter().any(|cut| cut.parts(self.ends)))
+            .await;
         healed.map(drop).map_err(io::Error::other)
     }
 }

@@ -74,12 +74,27 @@ impl Server {
         place: &Place,
         host: Option<Host>,
     ) -> Result<Self> {
-        let program = sibling(tether, if member.is_box() { "hushvault-box" } else { "hushvault-gateway" })?;
+        let program = sibling(
+            tether,
+            if member.is_box() {
+                "hushvault-box"
+            } else {
+                "hushvault-gateway"
+            },
+        )?;
         let boots = member.is_box() && tpm::is_on_tpms(folder);
-        let mut command =
-            if boots { tpm::boot_command(tether, folder, member.number()) } else { vec![program] };
+        let mut command = if boots {
+            tpm::boot_command(tether, folder, member.number())
+        } else {
+            vec![program]
+        };
         command.extend(["--config".into(), folder.config_of(member)]);
-        let process = Mutex::new(spawn(tether, &command, host.as_ref(), &log_path(folder, member))?);
+        let process = Mutex::new(spawn(
+            tether,
+            &command,
+            host.as_ref(),
+            &log_path(folder, member),
+        )?);
         Ok(Self {
             member,
             number: member.number(),
@@ -113,7 +128,8 @@ impl Server {
 
     /// All that its incarnations have printed.
     pub fn log(&self) -> String {
-        String::from_utf8_lossy(&fs::read(log_path(&self.folder, self.member)).unwrap_or_default()).into()
+        String::from_utf8_lossy(&fs::read(log_path(&self.folder, self.member)).unwrap_or_default())
+            .into()
     }
 
     /// With SIGKILL. The process is gone when this returns.
@@ -143,8 +159,12 @@ impl Server {
     pub fn restart(&self) -> Result<()> {
         let mut process = self.process();
         process.kill();
-        *process =
-            spawn(&self.tether, &self.command, self.host.as_ref(), &log_path(&self.folder, self.member))?;
+        *process = spawn(
+            &self.tether,
+            &self.command,
+            self.host.as_ref(),
+            &log_path(&self.folder, self.member),
+        )?;
         Ok(())
     }
 
@@ -161,7 +181,9 @@ impl Server {
     /// Kills the box and gives it an old disk, which may be another box's.
     pub fn restore(&self, image: &Image) -> Result<()> {
         self.take_disk_out()?;
-        image.write_to(&self.disk()).context("cannot restore the disk")
+        image
+            .write_to(&self.disk())
+            .context("cannot restore the disk")
     }
 
     fn take_disk_out(&self) -> Result<()> {
@@ -175,18 +197,46 @@ impl Server {
     }
 
     pub fn host(&self) -> Result<&Host> {
-        self.host.as_ref().context("this fleet was not started with bad hosts")
+        self.host
+            .as_ref()
+            .context("this fleet was not started with bad hosts")
     }
 
     pub(super) fn listing(&self) -> Listing {
         let Self { number, site, .. } = *self;
-        let (admin, command, chip) = (self.admin.0.clone(), self.command.clone(), self.folder.chip(number));
-        Listing { number, site, pid: self.pid(), disk: self.disk(), chip, admin, command }
+        let (admin, command, chip) = (
+            self.admin.0.clone(),
+            self.command.clone(),
+            self.folder.chip(number),
+        );
+        Listing {
+            number,
+            site,
+            pid: self.pid(),
+            disk: self.disk(),
+            chip,
+            admin,
+            command,
+        }
     }
 
     pub(super) fn gateway_listing(&self) -> GatewayListing {
-        let Listing { number, site, pid, admin, command, .. } = self.listing();
-        GatewayListing { number, site, pid, url: self.place.gateway().url, admin, command }
+        let Listing {
+            number,
+            site,
+            pid,
+            admin,
+            command,
+            ..
+        } = self.listing();
+        GatewayListing {
+            number,
+            site,
+            pid,
+            url: self.place.gateway().url,
+            admin,
+            command,
+        }
     }
 
     pub(super) fn last_words(&self) -> String {
@@ -209,8 +259,13 @@ fn spawn(tether: &Path, command: &[PathBuf], host: Option<&Host>, log: &Path) ->
         .open(log)
         .with_context(|| format!("cannot open {}", log.display()))?;
     let mut tethered = Command::new(tether);
-    tethered.args(["tethered", &std::process::id().to_string(), "--"]).args(command);
+    tethered
+        .args(["tethered", &std::process::id().to_string(), "--"])
+        .args(command);
     host.inspect(|host| host.preload(&mut tethered));
-    tethered.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
+    tethered
+        .stdin(Stdio::null())
+        .stdout(log.try_clone()?)
+        .stderr(log);
     Process::spawn(tethered).with_context(|| format!("cannot run {}", command[0].display()))
 }

@@ -16,12 +16,23 @@ impl Custodian {
     }
 
     pub fn public_key(&self) -> PublicKey {
-        PublicKey(self.pair().public_key().as_ref().try_into().expect("an Ed25519 key has 32 bytes"))
+        PublicKey(
+            self.pair()
+                .public_key()
+                .as_ref()
+                .try_into()
+                .expect("an Ed25519 key has 32 bytes"),
+        )
     }
 
     pub fn sign(&self, order: &impl Order) -> Signature {
         let signature = self.pair().sign(&order.digest());
-        Signature(signature.as_ref().try_into().expect("an Ed25519 signature has 64 bytes"))
+        Signature(
+            signature
+                .as_ref()
+                .try_into()
+                .expect("an Ed25519 signature has 64 bytes"),
+        )
     }
 
     fn pair(&self) -> Ed25519KeyPair {
@@ -31,6 +42,9 @@ impl Custodian {
 
 /// Has each of `custodians` sign `order`.
 pub fn sign<T: Order>(order: T, custodians: &[Custodian]) -> Signed<T> {
-    let signatures = custodians.iter().map(|one| (one.public_key(), one.sign(&order))).collect();
+    let signatures = custodians
+        .iter()
+        .map(|one| (one.public_key(), one.sign(&order)))
+        .collect();
     Signed { order, signatures }
 }

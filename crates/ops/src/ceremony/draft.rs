@@ -22,7 +22,11 @@ pub enum StaysClosed {
         "the chips of boxes {ahead:?} have acknowledged more than any disk now holds, which leaves {able} \
          boxes that can accept where it takes {needed}; bring back a box with the latest disk"
     )]
-    LatestStateMissing { ahead: Vec<Seat>, able: usize, needed: usize },
+    LatestStateMissing {
+        ahead: Vec<Seat>,
+        able: usize,
+        needed: usize,
+    },
     #[error(
         "the chips of boxes {0:?} have lost their marks, and too few others can accept. Their marks files are \
          missing or were put back from a copy; find out who did that, and bring up the boxes that are down"
@@ -33,14 +37,20 @@ pub enum StaysClosed {
 }
 
 /// Drafts the order for the boxes that answered. Of two incarnations of one seat it names the later given.
-pub fn draft(fleet: FleetId, charter: &Charter, statuses: &[Status]) -> Result<Reopening, StaysClosed> {
+pub fn draft(
+    fleet: FleetId,
+    charter: &Charter,
+    statuses: &[Status],
+) -> Result<Reopening, StaysClosed> {
     let mut named = sound_boxes(charter, statuses);
     let followed = era_to_follow(charter.majority(), statuses);
     named.retain(|_, status| status.era <= followed);
     let all = draft_for(fleet, charter, statuses, &named);
     // An earlier order may have shown that some chips have no say. They take their seats afterwards.
     for log in 0..LOGS {
-        let objections = statuses.iter().filter_map(|status| status.logs[log].objection.as_ref());
+        let objections = statuses
+            .iter()
+            .filter_map(|status| status.logs[log].objection.as_ref());
         if let Some(latest) = objections.max_by_key(|objection| objection.era) {
             named.retain(|_, status| latest.counted.contains(&status.incarnation.tenure()));
         }
@@ -52,8 +62,13 @@ pub fn draft(fleet: FleetId, charter: &Charter, statuses: &[Status]) -> Result<R
 pub fn era_to_follow<'a>(majority: usize, statuses: impl IntoIterator<Item = &'a Status>) -> u32 {
     let mut eras: Vec<u32> = statuses.into_iter().map(|status| status.era).collect();
     eras.sort();
-    let reached = eras.get(eras.len().saturating_sub(majority)).copied().unwrap_or_default();
-    eras.into_iter().rfind(|era| *era <= reached.saturating_add(FOLLOWED_ERAS)).unwrap_or_default()
+    let reached = eras
+        .get(eras.len().saturating_sub(majority))
+        .copied()
+        .unwrap_or_default();
+    eras.into_iter()
+        .rfind(|era| *era <= reached.saturating_add(FOLLOWED_ERAS))
+        .unwrap_or_default()
 }
 
 /// The seats that had the `order`'s copy of some log `before` it was given, and have `since` neither opened that log
@@ -65,20 +80,33 @@ pub fn failed_openers(
     since: &[Status],
 ) -> BTreeSet<Seat> {
     let is_settled = |log: usize| {
-        let logs = || since.iter().filter(|status| status.era == order.era).map(|status| &status.logs[log]);
+        let logs = || {
+            since
+                .iter()
+                .filter(|status| status.era == order.era)
+                .map(|status| &status.logs[log])
+        };
         logs().filter(|log| log.leader.is_some()).count() >= majority
             || logs().any(|log| log.objection.as_ref().is_some_and(|it| it.era == order.era))
     };
     let failed = |status: &&Status| {
         (0..LOGS).any(|log| status.logs[log].copy >= order.copies[log] && !is_settled(log))
     };
-    let named = before.iter().filter(|status| order.incarnations.contains(&status.incarnation));
-    named.filter(failed).map(|status| status.incarnation.seat()).collect()
+    let named = before
+        .iter()
+        .filter(|status| order.incarnations.contains(&status.incarnation));
+    named
+        .filter(failed)
+        .map(|status| status.incarnation.seat())
+        .collect()
 }
 
 /// The latest that any box knows to be committed.
 pub fn latest_in_force(statuses: &[Status]) -> Option<&InForce> {
-    statuses.iter().map(|status| &status.in_force).max_by_key(|in_force| in_force.serial())
+    statuses
+        .iter()
+        .map(|status| &status.in_force)
+        .max_by_key(|in_force| in_force.serial())
 }
 
 fn draft_for(
@@ -89,55 +117,109 @@ fn draft_for(
 ) -> Result<Reopening, StaysClosed> {
     let needed = charter.majority();
     if named.len() < needed {
-        return Err(StaysClosed::TooFewBoxes { up: named.len(), needed });
+        return Err(StaysClosed::TooFewBoxes {
+            up: named.len(),
+            needed,
+        });
     }
     let copies: [Position; LOGS] = std::array::from_fn(|log| {
-        named.values().map(|status| status.logs[log].copy).max().unwrap_or_default()
+        named
+            .values()
+            .map(|status| status.logs[log].copy)
+            .max()
+            .unwrap_or_default()
     });
-    let is_ahead = |status: &Status| status.marks.logs.iter().zip(&copies).any(|(mark, copy)| mark > copy);
-    let ahead: Vec<Seat> =
-        named.iter().filter(|(_, status)| is_ahead(status)).map(|(seat, _)| *seat).collect();
+    let is_ahead = |status: &Status| {
+        status
+            .marks
+            .logs
+            .iter()
+            .zip(&copies)
+            .any(|(mark, copy)| mark > copy)
+    };
+    let ahead: Vec<Seat> = named
+        .iter()
+        .filter(|(_, status)| is_ahead(status))
+        .map(|(seat, _)| *seat)
+        .collect();
     let able = named.len() - ahead.len();
     if able < needed {
         let lost = Vec::from_iter(
-            ahead.iter().copied().filter(|seat| named[seat].marks.logs[0] == Position::UNKNOWN),
+            ahead
+                .iter()
+                .copied()
+                .filter(|seat| named[seat].marks.logs[0] == Position::UNKNOWN),
         );
         if able + lost.len() >= needed {
             return Err(StaysClosed::MarksLost(lost));
         }
-        return Err(StaysClosed::LatestStateMissing { ahead, able, needed });
+        return Err(StaysClosed::LatestStateMissing {
+            ahead,
+            able,
+            needed,
+        });
     }
     let followed = era_to_follow(needed, statuses);
-    let furthest = statuses.iter().find(|status| status.era == followed).expect("it is some box's era");
-    let (era, previous) = (followed.checked_add(1).ok_or(StaysClosed::ErasSpent)?, furthest.era_proof);
+    let furthest = statuses
+        .iter()
+        .find(|status| status.era == followed)
+        .expect("it is some box's era");
+    let (era, previous) = (
+        followed.checked_add(1).ok_or(StaysClosed::ErasSpent)?,
+        furthest.era_proof,
+    );
     let incarnations = named.values().map(|status| status.incarnation).collect();
-    let successions = latest_in_force(statuses).map(successions).unwrap_or_default();
-    Ok(Reopening { fleet, era, previous, incarnations, copies, successions })
+    let successions = latest_in_force(statuses)
+        .map(successions)
+        .unwrap_or_default();
+    Ok(Reopening {
+        fleet,
+        era,
+        previous,
+        incarnations,
+        copies,
+        successions,
+    })
 }
 
 /// The amendments that changed the custodians.
 pub fn successions(in_force: &InForce) -> Vec<Signed<Amendment>> {
     let amendments = in_force.amendments.iter();
-    amendments.filter(|signed| matches!(signed.order.change, Provision::Custodians { .. })).cloned().collect()
+    amendments
+        .filter(|signed| matches!(signed.order.change, Provision::Custodians { .. }))
+        .cloned()
+        .collect()
 }
 
 /// Whether a live majority still votes in every log. Such a vault is at worst electing, and needs no order.
 pub fn has_seated_majority(charter: &Charter, statuses: &[Status]) -> bool {
     let boxes = sound_boxes(charter, statuses);
     // A chip that has accepted a later order acknowledges nothing more in its box's era.
-    let voters = || boxes.values().filter(|status| status.era >= status.marks.era);
-    let seated =
-        |era, log: usize| voters().filter(|status| status.era == era && status.logs[log].seated).count();
+    let voters = || {
+        boxes
+            .values()
+            .filter(|status| status.era >= status.marks.era)
+    };
+    let seated = |era, log: usize| {
+        voters()
+            .filter(|status| status.era == era && status.logs[log].seated)
+            .count()
+    };
     voters().any(|status| (0..LOGS).all(|log| seated(status.era, log) >= charter.majority()))
 }
 
 fn sound_boxes<'a>(charter: &Charter, statuses: &'a [Status]) -> BTreeMap<Seat, &'a Status> {
     let latest = latest_in_force(statuses);
-    let retired =
-        |status: &Status| latest.is_some_and(|latest| latest.is_retired(status.incarnation.tenure()));
-    let sound = statuses.iter().filter(|status| status.halted.is_none() && !retired(status));
+    let retired = |status: &Status| {
+        latest.is_some_and(|latest| latest.is_retired(status.incarnation.tenure()))
+    };
+    let sound = statuses
+        .iter()
+        .filter(|status| status.halted.is_none() && !retired(status));
     let by_seat = sound.map(|status| (status.incarnation.seat(), status));
-    by_seat.filter(|(seat, _)| charter.site_of(*seat).is_some()).collect()
+    by_seat
+        .filter(|(seat, _)| charter.site_of(*seat).is_some())
+        .collect()
 }
 
 #[cfg(test)]
@@ -155,7 +237,12 @@ mod tests {
 
     fn five_seats() -> Charter {
         Charter {
-            seats: (0..5).map(|site| SeatHolder { site, chip: PublicKey([site; 32]) }).collect(),
+            seats: (0..5)
+                .map(|site| SeatHolder {
+                    site,
+                    chip: PublicKey([site; 32]),
+                })
+                .collect(),
             custodians: vec![PublicKey([9; 32])],
             threshold: 1,
             issuers: (&Issuer::from_seed([9; 32])).into(),
@@ -171,8 +258,14 @@ mod tests {
 
     /// A restarted box whose disk reaches index `copy`, and whose chip remembers index `mark`.
     fn waiting(seat: Seat, copy: u64, mark: u64) -> Status {
-        let at = |index| Position { term: 1 << 32, index };
-        let log = |_| LogStatus { copy: at(copy), ..LogStatus::default() };
+        let at = |index| Position {
+            term: 1 << 32,
+            index,
+        };
+        let log = |_| LogStatus {
+            copy: at(copy),
+            ..LogStatus::default()
+        };
         Status {
             release: String::new(),
             incarnation: Incarnation([1, 1, 1, 1, 1, 1, 1, seat]),
@@ -180,7 +273,10 @@ mod tests {
             halted: None,
             era: 1,
             era_proof: EraProof([seat; 32]),
-            marks: Marks { era: 1, logs: [at(mark); LOGS] },
+            marks: Marks {
+                era: 1,
+                logs: [at(mark); LOGS],
+            },
             refused_order: None,
             in_force: InForce::at_founding(FLEET, five_seats()),
             logs: std::array::from_fn(log),
@@ -198,7 +294,10 @@ mod tests {
         let mut statuses = [waiting(0, 5, 5), waiting(1, 9, 9), waiting(2, 0, 9)];
         statuses[2].era = 4;
         let order = draft(FLEET, &five_seats(), &statuses).unwrap();
-        assert_eq!((order.era, order.copies[0].index, order.incarnations.len()), (5, 9, 3));
+        assert_eq!(
+            (order.era, order.copies[0].index, order.incarnations.len()),
+            (5, 9, 3)
+        );
         assert_eq!(order.previous, statuses[2].era_proof);
     }
 
@@ -214,7 +313,10 @@ mod tests {
 
     #[test]
     fn halted_boxes_and_second_copies_of_a_box_make_no_majority() {
-        let halted = Status { halted: Some("disk full".into()), ..waiting(2, 9, 9) };
+        let halted = Status {
+            halted: Some("disk full".into()),
+            ..waiting(2, 9, 9)
+        };
         let statuses = [waiting(0, 9, 9), waiting(1, 9, 9), waiting(1, 9, 9), halted];
         assert_eq!(
             draft(FLEET, &five_seats(), &statuses),
@@ -224,8 +326,17 @@ mod tests {
 
     #[test]
     fn rolled_back_disks_leave_the_vault_closed() {
-        let statuses = [waiting(0, 5, 9), waiting(1, 5, 9), waiting(2, 5, 9), waiting(3, 5, 5)];
-        let why = StaysClosed::LatestStateMissing { ahead: vec![0, 1, 2], able: 1, needed: 3 };
+        let statuses = [
+            waiting(0, 5, 9),
+            waiting(1, 5, 9),
+            waiting(2, 5, 9),
+            waiting(3, 5, 5),
+        ];
+        let why = StaysClosed::LatestStateMissing {
+            ahead: vec![0, 1, 2],
+            able: 1,
+            needed: 3,
+        };
         assert_eq!(draft(FLEET, &five_seats(), &statuses), Err(why));
     }
 

@@ -59,11 +59,20 @@ pub async fn found(
     proven: Option<FleetId>,
 ) -> Result<FleetFile> {
     charter.validate()?;
-    let count = charter.seats.iter().map(|seat| usize::from(seat.site) + 1).max().unwrap_or(0);
-    ensure!(sites.len() == count, "give the gateways of each of the charter's {count} sites");
+    let count = charter
+        .seats
+        .iter()
+        .map(|seat| usize::from(seat.site) + 1)
+        .max()
+        .unwrap_or(0);
+    ensure!(
+        sites.len() == count,
+        "give the gateways of each of the charter's {count} sites"
+    );
 
-    let signed =
-        ask(charter, first).await.with_context(|| format!("the box at {} founded no fleet", first.0))?;
+    let signed = ask(charter, first)
+        .await
+        .with_context(|| format!("the box at {} founded no fleet", first.0))?;
     let fleet = signed.verify(&charter.seats[0].chip)?;
     ensure!(
         fleet.charter == *charter,
@@ -72,9 +81,12 @@ pub async fn found(
     // The signature is not enough: the identity may be a software key, or one that was stolen after `attest`.
     if let Some(terms) = charter.tpm.as_ref().filter(|_| proven != Some(fleet.id)) {
         let founder = prove(first, terms, Claim::Founded(fleet.id)).await;
-        let founder =
-            founder.context("seat 0 has not proved that it made the secrets; do not ship its key")?;
-        ensure!(founder == charter.seats[0].chip, "another chip made the secrets; do not ship its key");
+        let founder = founder
+            .context("seat 0 has not proved that it made the secrets; do not ship its key")?;
+        ensure!(
+            founder == charter.seats[0].chip,
+            "another chip made the secrets; do not ship its key"
+        );
     }
     Ok(fleet.file(sites))
 }

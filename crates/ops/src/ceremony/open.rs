@@ -10,7 +10,8 @@ use hushvault_core::order::Reopening;
 use hushvault_core::{LOGS, Seat, Status};
 
 use super::{
-    Custodian, StaysClosed, draft, era_to_follow, failed_openers, has_seated_majority, latest_in_force, sign,
+    Custodian, StaysClosed, draft, era_to_follow, failed_openers, has_seated_majority,
+    latest_in_force, sign,
 };
 use crate::admin::{AdminError, Admins, one_for_each_seat};
 
@@ -57,7 +58,8 @@ impl Ceremony {
     /// era brings it back, so this interrupts a vault that serves.
     pub async fn rejoin_stranded(&self, patience: Duration) -> Result<Opened> {
         let scene = Scene::of(self.admins.reports().await);
-        self.open_era(era_to_follow(self.charter.majority(), &scene.up), patience).await
+        self.open_era(era_to_follow(self.charter.majority(), &scene.up), patience)
+            .await
     }
 
     /// Boxes in an era before `least` count as neither ready nor seated.
@@ -76,10 +78,16 @@ impl Ceremony {
             if scene.up.iter().filter(|status| status.ready).count() >= self.charter.majority() {
                 return Ok(opened);
             }
-            let due = pacing.order_is_due(Instant::now(), scene.up.len(), scene.wait(&self.charter));
+            let due =
+                pacing.order_is_due(Instant::now(), scene.up.len(), scene.wait(&self.charter));
             let late = Instant::now() >= deadline;
             if let Some((order, before)) = last_order.take_if(|_| due || late) {
-                without.extend(failed_openers(&order, self.charter.majority(), &before, &scene.up));
+                without.extend(failed_openers(
+                    &order,
+                    self.charter.majority(),
+                    &before,
+                    &scene.up,
+                ));
             }
             match self.draft_without(&mut without, &scene.up) {
                 // With every box heard from, waiting can change nothing.
@@ -110,7 +118,13 @@ impl Ceremony {
         without: &mut BTreeSet<Seat>,
         statuses: &[Status],
     ) -> Result<Reopening, StaysClosed> {
-        let draft = |without: &_| draft(self.admins.fleet, &self.charter, &all_but(without, statuses));
+        let draft = |without: &_| {
+            draft(
+                self.admins.fleet,
+                &self.charter,
+                &all_but(without, statuses),
+            )
+        };
         draft(without).or_else(|_| {
             without.clone_from(&self.without);
             draft(without)
@@ -119,7 +133,11 @@ impl Ceremony {
 
     fn check_custodians(&self, charter: &Charter) -> Result<()> {
         let present: Vec<_> = self.custodians.iter().map(Custodian::public_key).collect();
-        let signers = charter.custodians.iter().filter(|key| present.contains(key)).count();
+        let signers = charter
+            .custodians
+            .iter()
+            .filter(|key| present.contains(key))
+            .count();
         let needed = usize::from(charter.threshold);
         ensure!(
             signers >= needed,
@@ -137,15 +155,25 @@ impl Ceremony {
 }
 
 pub(super) fn all_but(seats: &BTreeSet<Seat>, statuses: &[Status]) -> Vec<Status> {
-    statuses.iter().filter(|status| !seats.contains(&status.incarnation.seat())).cloned().collect()
+    statuses
+        .iter()
+        .filter(|status| !seats.contains(&status.incarnation.seat()))
+        .cloned()
+        .collect()
 }
 
 pub(super) fn advice_to_go_without(seats: &BTreeSet<Seat>) -> String {
-    let seats = seats.iter().map(Seat::to_string).collect::<Vec<_>>().join(",");
+    let seats = seats
+        .iter()
+        .map(Seat::to_string)
+        .collect::<Vec<_>>()
+        .join(",");
     if seats.is_empty() {
         return seats;
     }
-    format!("; if boxes {seats} go on failing to open their copies, draft anew with `--without {seats}`")
+    format!(
+        "; if boxes {seats} go on failing to open their copies, draft anew with `--without {seats}`"
+    )
 }
 
 /// What one round of questions showed.
@@ -156,21 +184,31 @@ struct Scene {
 
 impl Scene {
     fn of(answers: Vec<Result<Status, AdminError>>) -> Self {
-        let mut scene = Self { up: Vec::new(), absent: Vec::new() };
+        let mut scene = Self {
+            up: Vec::new(),
+            absent: Vec::new(),
+        };
         for answer in answers {
             match answer {
                 Ok(status) => scene.up.push(status),
                 Err(error) => scene.absent.push(error),
             }
         }
-        Self { up: one_for_each_seat(scene.up), ..scene }
+        Self {
+            up: one_for_each_seat(scene.up),
+            ..scene
+        }
     }
 
     /// How long this scene must last before an order is the right thing. `None` is for ever.
     fn wait(&self, charter: &Charter) -> Option<Duration> {
         if has_seated_majority(charter, &self.up) {
             // One box whose clock is held back would go on seeing its leader for ever.
-            let followers = |log: usize| self.up.iter().filter(move |it| it.logs[log].leader.is_some());
+            let followers = |log: usize| {
+                self.up
+                    .iter()
+                    .filter(move |it| it.logs[log].leader.is_some())
+            };
             let is_led = |log| followers(log).count() >= charter.majority();
             return (!(0..LOGS).all(is_led)).then_some(WAIT_FOR_LEADERS);
         }
@@ -186,11 +224,22 @@ impl Scene {
 
     fn trouble(&self) -> String {
         let complaint = self.up.iter().find_map(|status| {
-            let objection = status.logs.iter().find_map(|log| Some(&log.objection.as_ref()?.why));
-            let why = status.halted.as_ref().or(status.refused_order.as_ref()).or(objection)?;
+            let objection = status
+                .logs
+                .iter()
+                .find_map(|log| Some(&log.objection.as_ref()?.why));
+            let why = status
+                .halted
+                .as_ref()
+                .or(status.refused_order.as_ref())
+                .or(objection)?;
             Some(format!("box {} says: {why}", status.incarnation.seat()))
         });
-        let heard = format!("{} boxes answer and {} do not", self.up.len(), self.absent.len());
+        let heard = format!(
+            "{} boxes answer and {} do not",
+            self.up.len(),
+            self.absent.len()
+        );
         complaint.map_or(heard.clone(), |complaint| format!("{heard}; {complaint}"))
     }
 }
@@ -224,11 +273,20 @@ impl Pacing {
         if wait.is_none() {
             self.at_the_latest = now + WAIT_FOR_STARTING;
         }
-        wait.is_some_and(|wait| now >= self.next_order.max(self.at_the_latest.min(self.stuck_since + wait)))
+        wait.is_some_and(|wait| {
+            now >= self
+                .next_order
+                .max(self.at_the_latest.min(self.stuck_since + wait))
+        })
     }
 
     fn ordered(&mut self, taken: bool) {
-        self.next_order = Instant::now() + if taken { self.order_wait } else { WAIT_FOR_DOWN };
+        self.next_order = Instant::now()
+            + if taken {
+                self.order_wait
+            } else {
+                WAIT_FOR_DOWN
+            };
         if taken {
             self.order_wait *= 2;
         }
@@ -244,7 +302,11 @@ mod tests {
         let start = Instant::now();
         let mut pacing = Pacing::new(start);
         let mut due = |seconds, up| {
-            pacing.order_is_due(start + Duration::from_secs(seconds), up, Some(WAIT_FOR_STARTING))
+            pacing.order_is_due(
+                start + Duration::from_secs(seconds),
+                up,
+                Some(WAIT_FOR_STARTING),
+            )
         };
         assert_eq!([due(0, 23), due(59, 24), due(60, 24)], [false, false, true]);
     }

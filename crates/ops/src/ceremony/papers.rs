@@ -39,9 +39,19 @@ pub enum Paper {
 impl OrderFile {
     pub async fn propose_amendment(admins: &Admins, change: Provision) -> Result<Self> {
         let (_, in_force) = look(admins).await?;
-        let order = Amendment { fleet: in_force.fleet, serial: in_force.serial() + 1, change };
+        let order = Amendment {
+            fleet: in_force.fleet,
+            serial: in_force.serial() + 1,
+            change,
+        };
         in_force.preview(&order)?;
-        Ok(Self { version: Format, paper: Paper::Amendment(Signed { order, signatures: Vec::new() }) })
+        Ok(Self {
+            version: Format,
+            paper: Paper::Amendment(Signed {
+                order,
+                signatures: Vec::new(),
+            }),
+        })
     }
 
     /// `after` are signed changes of custodians that the boxes may have lost sight of.
@@ -52,17 +62,36 @@ impl OrderFile {
     ) -> Result<Self> {
         let (statuses, in_force) = look(admins).await?;
         let ready = statuses.iter().filter(|status| status.ready).count();
-        ensure!(ready < in_force.charter.majority(), "the vault serves, and needs no order");
-        let mut order = draft(in_force.fleet, &in_force.charter, &all_but(without, &statuses))?;
+        ensure!(
+            ready < in_force.charter.majority(),
+            "the vault serves, and needs no order"
+        );
+        let mut order = draft(
+            in_force.fleet,
+            &in_force.charter,
+            &all_but(without, &statuses),
+        )?;
         for file in after {
-            let Paper::Amendment(signed) = file.paper else { bail!("an order can only follow amendments") };
-            match order.successions.iter_mut().find(|known| known.order == signed.order) {
+            let Paper::Amendment(signed) = file.paper else {
+                bail!("an order can only follow amendments")
+            };
+            match order
+                .successions
+                .iter_mut()
+                .find(|known| known.order == signed.order)
+            {
                 Some(known) => known.signatures.extend(signed.signatures),
                 None => order.successions.push(signed),
             }
         }
         order.successions.sort_by_key(|signed| signed.order.serial);
-        Ok(Self { version: Format, paper: Paper::Reopening(Signed { order, signatures: Vec::new() }) })
+        Ok(Self {
+            version: Format,
+            paper: Paper::Reopening(Signed {
+                order,
+                signatures: Vec::new(),
+            }),
+        })
     }
 
     pub fn fleet(&self) -> FleetId {
@@ -81,16 +110,28 @@ impl OrderFile {
 
     /// The signatures that are valid, whoever made them.
     pub fn signatures(&self) -> Vec<(PublicKey, Signature)> {
-        let (Paper::Reopening(Signed { signatures, .. }) | Paper::Amendment(Signed { signatures, .. })) =
-            &self.paper;
-        signatures.iter().copied().filter(|(key, signature)| key.signed(&self.digest(), signature)).collect()
+        let (Paper::Reopening(Signed { signatures, .. })
+        | Paper::Amendment(Signed { signatures, .. })) = &self.paper;
+        signatures
+            .iter()
+            .copied()
+            .filter(|(key, signature)| key.signed(&self.digest(), signature))
+            .collect()
     }
 
     /// Fails if this would reopen the vault from before the statement. Chips whose marks were put back cannot tell.
     pub fn check_against(&self, statement: SignedStatement) -> Result<()> {
         let committed = statement.verify(self.fleet())?.committed;
-        let Paper::Reopening(signed) = &self.paper else { return Ok(()) };
-        match signed.order.copies.iter().zip(committed).position(|(copy, committed)| *copy < committed) {
+        let Paper::Reopening(signed) = &self.paper else {
+            return Ok(());
+        };
+        match signed
+            .order
+            .copies
+            .iter()
+            .zip(committed)
+            .position(|(copy, committed)| *copy < committed)
+        {
             Some(log) => bail!(
                 "the order would undo part of log {log} that your statement shows as committed. Do not sign it; \
                  find out where the latest disks are"
@@ -121,8 +162,8 @@ impl OrderFile {
         all.extend(self.signatures());
         all.sort_by_key(|(key, _)| *key);
         all.dedup_by_key(|(key, _)| *key);
-        let (Paper::Reopening(Signed { signatures, .. }) | Paper::Amendment(Signed { signatures, .. })) =
-            &mut self.paper;
+        let (Paper::Reopening(Signed { signatures, .. })
+        | Paper::Amendment(Signed { signatures, .. })) = &mut self.paper;
         *signatures = all;
     }
 
@@ -139,20 +180,31 @@ async fn reopen(admins: &Admins, signed: &SignedOrder) -> Result<()> {
     let (before, _) = look(admins).await?;
     let answers = join_all(admins.ports.iter().map(|admin| admin.order(signed))).await;
     let taken = answers.iter().flatten().count();
-    ensure!(taken > 0, "no box took the order; for example, {}", commonest_refusal(&answers));
+    ensure!(
+        taken > 0,
+        "no box took the order; for example, {}",
+        commonest_refusal(&answers)
+    );
     let deadline = Instant::now() + PATIENCE;
     loop {
         let (statuses, in_force) = look(admins).await?;
-        let in_era = || statuses.iter().filter(|status| status.era == signed.order.era);
+        let in_era = || {
+            statuses
+                .iter()
+                .filter(|status| status.era == signed.order.era)
+        };
         if in_era().filter(|status| status.ready).count() >= in_force.charter.majority() {
             return Ok(());
         }
-        let mut objections =
-            in_era().flat_map(|status| &status.logs).filter_map(|log| log.objection.as_ref());
+        let mut objections = in_era()
+            .flat_map(|status| &status.logs)
+            .filter_map(|log| log.objection.as_ref());
         if let Some(objection) = objections.find(|objection| objection.era == signed.order.era) {
             bail!("the vault stays closed: {}", objection.why);
         }
-        let why = statuses.iter().find_map(|status| status.refused_order.as_deref());
+        let why = statuses
+            .iter()
+            .find_map(|status| status.refused_order.as_deref());
         ensure!(
             Instant::now() < deadline,
             "{taken} boxes took the order, but the vault is not open yet: {}{}",
@@ -173,23 +225,40 @@ async fn amend(admins: &Admins, signed: &Signed<Amendment>) -> Result<()> {
     let (serial, deadline) = (signed.order.serial, Instant::now() + PATIENCE);
     loop {
         let (statuses, in_force) = look(admins).await?;
-        match in_force.amendments.iter().find(|decided| decided.order.serial == serial) {
+        match in_force
+            .amendments
+            .iter()
+            .find(|decided| decided.order.serial == serial)
+        {
             Some(decided) if decided.order != signed.order => {
                 bail!("another amendment has taken serial {serial}; propose this one again")
             }
-            Some(_) if statuses.iter().any(|it| it.logs.iter().all(|log| log.amendments >= serial)) => {
+            Some(_)
+                if statuses
+                    .iter()
+                    .any(|it| it.logs.iter().all(|log| log.amendments >= serial)) =>
+            {
                 return Ok(());
             }
             Some(_) => {}
             None => {
-                let answers = join_all(admins.ports.iter().map(|admin| admin.amendment(signed))).await;
+                let answers =
+                    join_all(admins.ports.iter().map(|admin| admin.amendment(signed))).await;
                 // Boxes also turn it down once they have carried it out.
-                if answers.iter().all(Result::is_err) && look(admins).await?.1.serial() == in_force.serial() {
-                    bail!("no box took the amendment; for example, {}", commonest_refusal(&answers));
+                if answers.iter().all(Result::is_err)
+                    && look(admins).await?.1.serial() == in_force.serial()
+                {
+                    bail!(
+                        "no box took the amendment; for example, {}",
+                        commonest_refusal(&answers)
+                    );
                 }
             }
         }
-        ensure!(Instant::now() < deadline, "the amendment is not yet in every log; submit it again");
+        ensure!(
+            Instant::now() < deadline,
+            "the amendment is not yet in every log; submit it again"
+        );
         tokio::time::sleep(5 * GLANCE).await;
     }
 }

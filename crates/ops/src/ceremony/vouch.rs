@@ -34,10 +34,18 @@ pub fn vouch_for(fleet_file: &Path, signed: SignedStatement) -> Result<Statement
     // As plain JSON too, since an app may trust a field that this release has never heard of.
     let (fields, genuine_fields): (Map<String, Value>, _) =
         (files::read(fleet_file)?, serde_json::to_value(&genuine)?);
-    if let Some((name, _)) = fields.iter().find(|(name, value)| genuine_fields.get(name) != Some(value)) {
+    if let Some((name, _)) = fields
+        .iter()
+        .find(|(name, value)| genuine_fields.get(name) != Some(value))
+    {
         let name = name.escape_debug();
-        bail!("the fleet did not sign the field `{name}` of this fleet file; ship the file in no app");
+        bail!(
+            "the fleet did not sign the field `{name}` of this fleet file; ship the file in no app"
+        );
     }
-    ensure!(given == genuine, "this fleet file lacks a field that the fleet signed; ship it in no app");
+    ensure!(
+        given == genuine,
+        "this fleet file lacks a field that the fleet signed; ship it in no app"
+    );
     Ok(statement)
 }

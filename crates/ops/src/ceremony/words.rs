@@ -20,15 +20,35 @@ pub struct Words<'a, T>(pub &'a T);
 
 impl Display for Words<'_, OrderFile> {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
-        writeln!(f, "Order {} for fleet {}", hex::encode(&self.0.digest()[..16]), self.0.fleet())?;
+        writeln!(
+            f,
+            "Order {} for fleet {}",
+            hex::encode(&self.0.digest()[..16]),
+            self.0.fleet()
+        )?;
         match &self.0.paper {
             Paper::Reopening(signed) => Words(&signed.order).fmt(f)?,
             Paper::Amendment(signed) => {
-                writeln!(f, "{}{}", Words(&signed.order), caution(&signed.order.change))?;
+                writeln!(
+                    f,
+                    "{}{}",
+                    Words(&signed.order),
+                    caution(&signed.order.change)
+                )?;
             }
         }
-        let signers: Vec<_> = self.0.signatures().into_iter().map(|(key, _)| key).collect();
-        write!(f, "Signatures so far: {}\n{}", signers.len(), Words(&signers))
+        let signers: Vec<_> = self
+            .0
+            .signatures()
+            .into_iter()
+            .map(|(key, _)| key)
+            .collect();
+        write!(
+            f,
+            "Signatures so far: {}\n{}",
+            signers.len(),
+            Words(&signers)
+        )
     }
 }
 
@@ -73,9 +93,15 @@ impl Display for Words<'_, Amendment> {
                 writeln!(f, "allow {deletions} more deletions, across the fleet.")
             }
             Provision::WriteBudget { writes } => {
-                writeln!(f, "allow {writes} enrollments and changes in all, counted from the founding.")
+                writeln!(
+                    f,
+                    "allow {writes} enrollments and changes in all, counted from the founding."
+                )
             }
-            Provision::Custodians { custodians, threshold } => {
+            Provision::Custodians {
+                custodians,
+                threshold,
+            } => {
                 let all = custodians.len();
                 write!(
                     f,
@@ -84,12 +110,21 @@ impl Display for Words<'_, Amendment> {
                 )
             }
             Provision::Issuers { issuers } => {
-                write!(f, "from now on, accept tokens from these issuers only.\n{}", Words(issuers))
+                write!(
+                    f,
+                    "from now on, accept tokens from these issuers only.\n{}",
+                    Words(issuers)
+                )
             }
             Provision::Releases(approvals) => write!(f, "from now on, {}", Words(approvals)),
-            Provision::FleetFile(edition) => write!(f, "give phones a new fleet file.\n{}", Words(edition)),
+            Provision::FleetFile(edition) => {
+                write!(f, "give phones a new fleet file.\n{}", Words(edition))
+            }
             Provision::NewChip { seat, chip } => {
-                writeln!(f, "retire the chip in seat {seat} for good, and give the seat to\n  {chip}")
+                writeln!(
+                    f,
+                    "retire the chip in seat {seat} for good, and give the seat to\n  {chip}"
+                )
             }
         }
     }
@@ -97,15 +132,37 @@ impl Display for Words<'_, Amendment> {
 
 impl Display for Words<'_, Edition> {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
-        let Edition { stretching: Stretching { memory_kib, passes, lanes }, sites, nearest, gateway_roots } =
-            self.0;
-        writeln!(f, "  Argon2id for new records: {memory_kib} KiB, {passes} passes, {lanes} lanes")?;
+        let Edition {
+            stretching:
+                Stretching {
+                    memory_kib,
+                    passes,
+                    lanes,
+                },
+            sites,
+            nearest,
+            gateway_roots,
+        } = self.0;
+        writeln!(
+            f,
+            "  Argon2id for new records: {memory_kib} KiB, {passes} passes, {lanes} lanes"
+        )?;
         for (site, addresses) in sites.iter().enumerate() {
-            addresses.iter().try_for_each(|address| writeln!(f, "  site {site}: {}", Words(address)))?;
+            addresses
+                .iter()
+                .try_for_each(|address| writeln!(f, "  site {site}: {}", Words(address)))?;
         }
-        nearest.iter().try_for_each(|address| writeln!(f, "  nearest: {}", Words(address)))?;
-        match gateway_roots.as_ref().map(|pem| hex::encode(digest(&SHA256, pem.as_bytes()))) {
-            Some(digest) => writeln!(f, "  certificates under the PEM file with the SHA-256 digest {digest}"),
+        nearest
+            .iter()
+            .try_for_each(|address| writeln!(f, "  nearest: {}", Words(address)))?;
+        match gateway_roots
+            .as_ref()
+            .map(|pem| hex::encode(digest(&SHA256, pem.as_bytes())))
+        {
+            Some(digest) => writeln!(
+                f,
+                "  certificates under the PEM file with the SHA-256 digest {digest}"
+            ),
             None => writeln!(f, "  certificates under the web's usual roots"),
         }
     }
@@ -124,11 +181,26 @@ impl Display for Words<'_, Address> {
 
 impl Display for Words<'_, Reopening> {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
-        let Reopening { era, incarnations, copies, successions, .. } = self.0;
+        let Reopening {
+            era,
+            incarnations,
+            copies,
+            successions,
+            ..
+        } = self.0;
         let seats: Vec<_> = incarnations.iter().map(|one| one.seat()).collect();
-        writeln!(f, "Reopen the vault in era {era}, with the {} boxes in seats {seats:?}.", seats.len())?;
+        writeln!(
+            f,
+            "Reopen the vault in era {era}, with the {} boxes in seats {seats:?}.",
+            seats.len()
+        )?;
         for (log, copy) in copies.iter().enumerate() {
-            writeln!(f, "  log {log} goes on from entry {}, written in era {}", copy.index, copy.term >> 32)?;
+            writeln!(
+                f,
+                "  log {log} goes on from entry {}, written in era {}",
+                copy.index,
+                copy.term >> 32
+            )?;
         }
         for signed in successions {
             write!(f, "It relies on {}", Words(&signed.order))?;
@@ -142,33 +214,79 @@ impl Display for Words<'_, Reopening> {
 
 impl Display for Words<'_, Statement> {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
-        let Statement { nonce, in_force, era, enrollments, wrong_guesses, lockouts, allowance_spent, .. } =
-            self.0;
+        let Statement {
+            nonce,
+            in_force,
+            era,
+            enrollments,
+            wrong_guesses,
+            lockouts,
+            allowance_spent,
+            ..
+        } = self.0;
         let charter = &in_force.charter;
-        writeln!(f, "Fleet {} signed this, for the nonce {nonce:?}.", in_force.fleet)?;
+        writeln!(
+            f,
+            "Fleet {} signed this, for the nonce {nonce:?}.",
+            in_force.fleet
+        )?;
         writeln!(
             f,
             "Totals: {enrollments} enrollments, {wrong_guesses} wrong guesses, {lockouts} lockouts."
         )?;
-        writeln!(f, "Allowance: {allowance_spent} of {} spent.", charter.allowance)?;
-        writeln!(f, "Deletions: {} of {} made.", self.0.deletions, charter.deletions)?;
-        writeln!(f, "Writes: {} of {} made.", self.0.writes, self.0.in_force.write_budget())?;
+        writeln!(
+            f,
+            "Allowance: {allowance_spent} of {} spent.",
+            charter.allowance
+        )?;
+        writeln!(
+            f,
+            "Deletions: {} of {} made.",
+            self.0.deletions, charter.deletions
+        )?;
+        writeln!(
+            f,
+            "Writes: {} of {} made.",
+            self.0.writes,
+            self.0.in_force.write_budget()
+        )?;
         writeln!(f, "Last reopened in era {era}.")?;
         match &charter.tpm {
-            None => {
-                writeln!(f, "The chips are stand-in files: whoever is root on one host has the secrets.")?
-            }
+            None => writeln!(
+                f,
+                "The chips are stand-in files: whoever is root on one host has the secrets."
+            )?,
             Some(terms) => Words(terms).fmt(f)?,
         }
-        write!(f, "Orders need {} of these custodians:\n{}", charter.threshold, Words(&charter.custodians))?;
-        write!(f, "Tokens come from these issuers:\n{}", Words(&charter.issuers))?;
+        write!(
+            f,
+            "Orders need {} of these custodians:\n{}",
+            charter.threshold,
+            Words(&charter.custodians)
+        )?;
+        write!(
+            f,
+            "Tokens come from these issuers:\n{}",
+            Words(&charter.issuers)
+        )?;
         writeln!(f, "Seats:")?;
         for (seat, holder) in charter.all_seats().zip(&charter.seats) {
-            let note = if in_force.changing_hands.contains(&seat) { ", not yet swapped in" } else { "" };
-            writeln!(f, "  {seat:>3}, site {}: {}{note}", holder.site, holder.chip)?;
+            let note = if in_force.changing_hands.contains(&seat) {
+                ", not yet swapped in"
+            } else {
+                ""
+            };
+            writeln!(
+                f,
+                "  {seat:>3}, site {}: {}{note}",
+                holder.site, holder.chip
+            )?;
         }
         writeln!(f, "Amendments carried out: {}", in_force.serial())?;
-        in_force.amendments.iter().try_for_each(|signed| Words(&signed.order).fmt(f))
+        in_force
+            .amendments
+            .iter()
+            .try_for_each(|signed| Words(&signed.order).fmt(f))
     }
 }
 
@@ -178,7 +296,10 @@ impl Display for Words<'_, TpmTerms> {
             f,
             "The chips are TPMs: each reopening may have undone the hours before it, wrong guesses included."
         )?;
-        writeln!(f, "Their makers' roots are the PEM files with these SHA-256 digests:")?;
+        writeln!(
+            f,
+            "Their makers' roots are the PEM files with these SHA-256 digests:"
+        )?;
         for maker in &self.0.makers {
             writeln!(f, "  {}", hex::encode(digest(&SHA256, maker.as_bytes())))?;
         }
@@ -188,12 +309,17 @@ impl Display for Words<'_, TpmTerms> {
 
 impl Display for Words<'_, Approvals> {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
-        let Approvals { least_version, releases } = self.0;
+        let Approvals {
+            least_version,
+            releases,
+        } = self.0;
         writeln!(
             f,
             "only these releases may hold the secrets, and never one below version {least_version}:"
         )?;
-        releases.iter().try_for_each(|it| writeln!(f, "  version {}: {}", it.version, it.measurement))
+        releases
+            .iter()
+            .try_for_each(|it| writeln!(f, "  version {}: {}", it.version, it.measurement))
     }
 }
 

@@ -22,7 +22,9 @@ impl Restart<'_> {
     /// Runs `restart` once it is safe, and returns when a new incarnation holds the seat in every log.
     pub async fn one(&self, seat: usize, restart: impl FnOnce() -> Result<()>) -> Result<()> {
         let safe = |standing: &Standing| standing.can_do_without(seat, self.margin);
-        let before = self.until(|_| format!("it is not safe to restart box {seat}"), safe).await?;
+        let before = self
+            .until(|_| format!("it is not safe to restart box {seat}"), safe)
+            .await?;
         restart()?;
         let back = |standing: &Standing| {
             let (old, new) = (&before.boxes[seat], &standing.boxes[seat]);
@@ -31,7 +33,9 @@ impl Restart<'_> {
         let otherwise = |standing: &Standing| {
             let (old, new) = (&before.boxes[seat], &standing.boxes[seat]);
             if new.incarnation.is_some() && new.incarnation == old.incarnation {
-                format!("box {seat} was not restarted by the command: the same process still answers")
+                format!(
+                    "box {seat} was not restarted by the command: the same process still answers"
+                )
             } else if new.ready {
                 format!("box {seat} is back, but the seats are still changing")
             } else {
@@ -54,7 +58,10 @@ impl Restart<'_> {
             }
             let otherwise = otherwise(&standing);
             if started.elapsed() >= self.patience {
-                bail!("{otherwise} after {:?}, so nothing more is restarted\n\n{standing}", self.patience);
+                bail!(
+                    "{otherwise} after {:?}, so nothing more is restarted\n\n{standing}",
+                    self.patience
+                );
             }
             if reminded.elapsed() >= REMINDER {
                 reminded = Instant::now();
@@ -70,7 +77,9 @@ impl Standing {
     /// where another box answers, the command might stop one of those others.
     fn can_do_without(&self, seat: usize, margin: usize) -> bool {
         let others = self.ready - usize::from(self.boxes[seat].ready);
-        others >= self.majority.saturating_add(margin) && !self.swapping && !self.boxes[seat].misplaced
+        others >= self.majority.saturating_add(margin)
+            && !self.swapping
+            && !self.boxes[seat].misplaced
     }
 }
 
@@ -81,9 +90,20 @@ mod tests {
 
     /// Five boxes, of which the first few are ready.
     fn five(ready: usize) -> Standing {
-        let boxes =
-            (0..5).map(|seat| BoxStanding { ready: seat < ready, ..BoxStanding::default() }).collect();
-        Standing { majority: 3, ready, spare: ready as isize - 3, swapping: false, era: 1, boxes }
+        let boxes = (0..5)
+            .map(|seat| BoxStanding {
+                ready: seat < ready,
+                ..BoxStanding::default()
+            })
+            .collect();
+        Standing {
+            majority: 3,
+            ready,
+            spare: ready as isize - 3,
+            swapping: false,
+            era: 1,
+            boxes,
+        }
     }
 
     #[test]
@@ -103,6 +123,12 @@ mod tests {
 
     #[test]
     fn no_box_goes_while_seats_are_changing() {
-        assert!(!Standing { swapping: true, ..five(5) }.can_do_without(0, 0));
+        assert!(
+            !Standing {
+                swapping: true,
+                ..five(5)
+            }
+            .can_do_without(0, 0)
+        );
     }
 }

@@ -52,25 +52,57 @@ impl Operator {
     /// Learns the sites from whichever box answers first.
     pub async fn meet(admins: Admins) -> Result<Self> {
         ensure!(!admins.ports.is_empty(), "give every box's admin address");
-        let first = select_ok(admins.ports.iter().map(|admin| Box::pin(admin.report(admins.fleet)))).await;
-        let seats = first.context("no box answers; the last one asked")?.0.in_force.charter.seats;
+        let first = select_ok(
+            admins
+                .ports
+                .iter()
+                .map(|admin| Box::pin(admin.report(admins.fleet))),
+        )
+        .await;
+        let seats = first
+            .context("no box answers; the last one asked")?
+            .0
+            .in_force
+            .charter
+            .seats;
         let (given, wanted) = (admins.ports.len(), seats.len());
-        ensure!(given == wanted, "the fleet has {wanted} seats; give an admin address for each, not {given}");
-        Ok(Self { admins, sites: seats.iter().map(|seat| seat.site).collect() })
+        ensure!(
+            given == wanted,
+            "the fleet has {wanted} seats; give an admin address for each, not {given}"
+        );
+        Ok(Self {
+            admins,
+            sites: seats.iter().map(|seat| seat.site).collect(),
+        })
     }
 
     pub async fn look(&self) -> Standing {
-        let answers: Vec<_> = self.admins.reports().await.into_iter().enumerate().map(in_its_seat).collect();
+        let answers: Vec<_> = self
+            .admins
+            .reports()
+            .await
+            .into_iter()
+            .enumerate()
+            .map(in_its_seat)
+            .collect();
         let (statuses, majority) = (|| answers.iter().flatten(), answers.len() / 2 + 1);
         // The era of most boxes, since a few may have been left in any.
         let company = |one: &Status| statuses().filter(|other| other.era == one.era).count();
-        let era = statuses().max_by_key(|one| (company(one), one.ready, one.era)).map_or(0, |one| one.era);
+        let era = statuses()
+            .max_by_key(|one| (company(one), one.ready, one.era))
+            .map_or(0, |one| one.era);
         let eras = era..=era_to_follow(majority, statuses());
-        let ends = std::array::from_fn(|log| statuses().map(|status| status.logs[log].committed).max());
+        let ends =
+            std::array::from_fn(|log| statuses().map(|status| status.logs[log].committed).max());
         let mut boxes = Vec::new();
         for (seat, answer) in answers.iter().enumerate() {
             let admin = self.admins.ports[seat].0.clone();
-            let place = BoxStanding { seat, site: self.sites[seat], admin, ..BoxStanding::default() };
+            let place = BoxStanding {
+                seat,
+                site: self.sites[seat],
+                admin,
+                ..BoxStanding::default()
+            };
             boxes.push(match answer {
                 Ok(status) => place.with(status, &eras, ends),
                 Err(why) => BoxStanding {
@@ -81,8 +113,16 @@ impl Operator {
             });
         }
         let ready = boxes.iter().filter(|one| one.ready).count();
-        let swapping = statuses().any(|status| status.ready && status.logs.iter().any(|log| log.swapping));
-        Standing { majority, ready, spare: ready as isize - majority as isize, swapping, era, boxes }
+        let swapping =
+            statuses().any(|status| status.ready && status.logs.iter().any(|log| log.swapping));
+        Standing {
+            majority,
+            ready,
+            spare: ready as isize - majority as isize,
+            swapping,
+            era,
+            boxes,
+        }
     }
 }
 
@@ -91,21 +131,38 @@ impl Operator {
 fn in_its_seat((seat, answer): (usize, Result<Status, AdminError>)) -> Result<Status, AdminError> {
     let status = answer?;
     let theirs = status.incarnation.seat();
-    if usize::from(theirs) == seat { Ok(status) } else { Err(AdminError::OtherSeat(theirs)) }
+    if usize::from(theirs) == seat {
+        Ok(status)
+    } else {
+        Err(AdminError::OtherSeat(theirs))
+    }
 }
 
 impl BoxStanding {
     /// `eras` runs from the fleet's to the highest that an order would follow.
     fn with(self, status: &Status, eras: &RangeInclusive<u32>, ends: [Option<u64>; LOGS]) -> Self {
-        let (seat, ready) = (status.incarnation.seat(), status.ready && status.era == *eras.start());
-        let behind = |log: usize| ends[log].unwrap_or_default().saturating_sub(status.logs[log].applied);
+        let (seat, ready) = (
+            status.incarnation.seat(),
+            status.ready && status.era == *eras.start(),
+        );
+        let behind = |log: usize| {
+            ends[log]
+                .unwrap_or_default()
+                .saturating_sub(status.logs[log].applied)
+        };
         Self {
             ready,
-            state: if ready { "ready".into() } else { why_not_ready(status, eras) },
+            state: if ready {
+                "ready".into()
+            } else {
+                why_not_ready(status, eras)
+            },
             incarnation: Some(status.incarnation.to_string()),
             release: Some(status.release.clone()),
             lag: (0..LOGS).map(behind).max(),
-            leads: (0..LOGS).filter(|&log| status.logs[log].leader == Some(seat)).collect(),
+            leads: (0..LOGS)
+                .filter(|&log| status.logs[log].leader == Some(seat))
+                .collect(),
             ..self
         }
     }
@@ -116,24 +173,40 @@ fn why_not_ready(status: &Status, eras: &RangeInclusive<u32>) -> String {
     if let Some(why) = &status.halted {
         format!("halted: {why}")
     } else if status.era > *eras.end() {
-        format!("driven to era {}, too far for the fleet to follow; give its seat a new chip", status.era)
+        format!(
+            "driven to era {}, too far for the fleet to follow; give its seat a new chip",
+            status.era
+        )
     } else if status.era > era {
-        format!("stranded in era {}, whose order never carried; see `reopen --stranded`", status.era)
+        format!(
+            "stranded in era {}, whose order never carried; see `reopen --stranded`",
+            status.era
+        )
     } else if status.era < era {
         format!("still in era {}", status.era)
     } else if logs().any(|log| log.leader.is_none() && log.missing_ledger_bytes == 0) {
-        let seated = if logs().all(|log| log.seated) { "seated" } else { "not seated" };
+        let seated = if logs().all(|log| log.seated) {
+            "seated"
+        } else {
+            "not seated"
+        };
         format!("{seated}, and hears no leader in some log")
     } else if logs().all(|log| log.seated) {
         "stopping".into()
     } else {
-        let (bytes, records): (u64, u64) =
-            (logs().map(|log| log.missing_ledger_bytes).sum(), logs().map(|log| log.missing_records).sum());
+        let (bytes, records): (u64, u64) = (
+            logs().map(|log| log.missing_ledger_bytes).sum(),
+            logs().map(|log| log.missing_records).sum(),
+        );
         let held = status.total(|log| log.ledger_bytes);
         let percent = 100.0 * held as f64 / (held as f64 + bytes as f64);
         match status.rebuild_seconds_left() {
             Some(left) => {
-                format!("catching up: {percent:.0}% done, about {} min {} s left", left / 60, left % 60)
+                format!(
+                    "catching up: {percent:.0}% done, about {} min {} s left",
+                    left / 60,
+                    left % 60
+                )
             }
             None => format!("catching up: {bytes} ledger bytes and {records} records to go"),
         }
@@ -142,15 +215,47 @@ fn why_not_ready(status: &Status, eras: &RangeInclusive<u32>) -> String {
 
 impl fmt::Display for Standing {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let width = self.boxes.iter().map(|one| one.admin.len()).max().unwrap_or_default();
-        writeln!(f, "seat  site  {:width$}  release     lag  leads      state", "admin")?;
-        for BoxStanding { seat, site, admin, state, release, lag, leads, .. } in &self.boxes {
+        let width = self
+            .boxes
+            .iter()
+            .map(|one| one.admin.len())
+            .max()
+            .unwrap_or_default();
+        writeln!(
+            f,
+            "seat  site  {:width$}  release     lag  leads      state",
+            "admin"
+        )?;
+        for BoxStanding {
+            seat,
+            site,
+            admin,
+            state,
+            release,
+            lag,
+            leads,
+            ..
+        } in &self.boxes
+        {
             let release = release.as_deref().unwrap_or("-");
             let lag = lag.map_or("-".into(), |lag| lag.to_string());
-            let leads = leads.iter().map(usize::to_string).collect::<Vec<_>>().join(",");
-            writeln!(f, "{seat:4}  {site:4}  {admin:width$}  {release:7}  {lag:>6}  {leads:9}  {state}")?;
+            let leads = leads
+                .iter()
+                .map(usize::to_string)
+                .collect::<Vec<_>>()
+                .join(",");
+            writeln!(
+                f,
+                "{seat:4}  {site:4}  {admin:width$}  {release:7}  {lag:>6}  {leads:9}  {state}"
+            )?;
         }
-        let Self { ready, majority, spare, era, .. } = self;
+        let Self {
+            ready,
+            majority,
+            spare,
+            era,
+            ..
+        } = self;
         write!(
             f,
             "\n{ready} of {} boxes are ready in era {era}, and {majority} are needed: ",
@@ -158,7 +263,10 @@ impl fmt::Display for Standing {
         )?;
         match spare {
             ..0 => write!(f, "the vault does not serve; see docs/runbook.md"),
-            _ if self.swapping => write!(f, "{spare} more may be lost once the seats have finished changing"),
+            _ if self.swapping => write!(
+                f,
+                "{spare} more may be lost once the seats have finished changing"
+            ),
             _ => write!(f, "{spare} more may be lost"),
         }
     }

@@ -57,29 +57,50 @@ pub struct Metrics {
 impl Metrics {
     pub fn new(sites: impl Iterator<Item = usize>) -> Self {
         let probes = Family::<Labels, Counter>::default();
-        let seconds = Family::new_with_constructor((|| Histogram::new(SECONDS)) as fn() -> Histogram);
+        let seconds =
+            Family::new_with_constructor((|| Histogram::new(SECONDS)) as fn() -> Histogram);
         // Prometheus sees no rise in a series that appears at 1, and would miss the first failure.
         for (site, way) in sites.flat_map(|site| Way::ALL.map(|way| (site, way))) {
             for verdict in Verdict::VARIANTS {
-                probes.get_or_create(&labels(site, way, Some(*verdict))).inc_by(0);
+                probes
+                    .get_or_create(&labels(site, way, Some(*verdict)))
+                    .inc_by(0);
             }
         }
         let mut registry = Registry::with_prefix("hushvault_prober");
-        registry.register("probes", "Recoveries of a test account, by how they ended", probes.clone());
-        registry.register("recovery_seconds", "From a typed password to the key", seconds.clone());
-        Self { registry, probes, seconds }
+        registry.register(
+            "probes",
+            "Recoveries of a test account, by how they ended",
+            probes.clone(),
+        );
+        registry.register(
+            "recovery_seconds",
+            "From a typed password to the key",
+            seconds.clone(),
+        );
+        Self {
+            registry,
+            probes,
+            seconds,
+        }
     }
 
     pub fn count(&self, site: usize, way: Way, verdict: Verdict) {
-        self.probes.get_or_create(&labels(site, way, Some(verdict))).inc();
+        self.probes
+            .get_or_create(&labels(site, way, Some(verdict)))
+            .inc();
     }
 
     pub fn time(&self, site: usize, way: Way, wait: Duration) {
-        self.seconds.get_or_create(&labels(site, way, None)).observe(wait.as_secs_f64());
+        self.seconds
+            .get_or_create(&labels(site, way, None))
+            .observe(wait.as_secs_f64());
     }
 
     pub async fn serve(&self, listener: TcpListener) {
-        let arrivals = unfold(listener, |listener| async { Some((listener.accept().await, listener)) });
+        let arrivals = unfold(listener, |listener| async {
+            Some((listener.accept().await, listener))
+        });
         let scrapes = arrivals.for_each_concurrent(MAX_SCRAPES, |arrival| async {
             match arrival {
                 Ok((stream, _)) => self.answer(stream).await,
@@ -95,17 +116,23 @@ impl Metrics {
         prometheus_client::encoding::prometheus_text::encode(&mut page, &self.registry)
             .expect("a string takes any text");
         let service = service_fn(|_| {
-            let response = Response::builder().header(header::CONTENT_TYPE, "text/plain; version=0.0.4");
+            let response =
+                Response::builder().header(header::CONTENT_TYPE, "text/plain; version=0.0.4");
             std::future::ready(response.body(page.clone()))
         });
         let mut builder = http1::Builder::new();
-        let connection =
-            builder.keep_alive(false).max_buf_size(8192).serve_connection(TokioIo::new(stream), service);
+        let connection = builder
+            .keep_alive(false)
+            .max_buf_size(8192)
+            .serve_connection(TokioIo::new(stream), service);
         tokio::time::timeout(SCRAPE_WITHIN, connection).await.ok();
     }
 }
 
 fn labels(site: usize, way: Way, verdict: Option<Verdict>) -> Labels {
     let result = verdict.map(|verdict| ("result", verdict.to_string()));
-    [("site", site.to_string()), ("way", way.to_string())].into_iter().chain(result).collect()
+    [("site", site.to_string()), ("way", way.to_string())]
+        .into_iter()
+        .chain(result)
+        .collect()
 }

@@ -10,7 +10,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::join_all;
-use hushvault_client::{Account, BackupKey, Client, FleetFile, Options, Outcome, Password, Stretching};
+use hushvault_client::{
+    Account, BackupKey, Client, FleetFile, Options, Outcome, Password, Stretching,
+};
 use hushvault_protocol::GUESSES;
 use tokio::net::TcpListener;
 use tokio::process::Command;
@@ -39,13 +41,33 @@ impl Prober {
         let site = |(number, gateways): (usize, &Vec<_>)| {
             // The boxes' work is the same at any cost, and the time that is measured should be theirs.
             let (sites, stretching) = (vec![gateways.clone()], Stretching::CHEAP);
-            let client = Client::new(FleetFile { sites, stretching, nearest: None, ..fleet.clone() })?;
-            Ok(Site { number, account: format!("hushvault-prober/{name}/{number}"), client })
+            let client = Client::new(FleetFile {
+                sites,
+                stretching,
+                nearest: None,
+                ..fleet.clone()
+            })?;
+            Ok(Site {
+                number,
+                account: format!("hushvault-prober/{name}/{number}"),
+                client,
+            })
         };
-        let served = fleet.sites.iter().enumerate().filter(|(_, gateways)| !gateways.is_empty());
+        let served = fleet
+            .sites
+            .iter()
+            .enumerate()
+            .filter(|(_, gateways)| !gateways.is_empty());
         let sites: Vec<Site> = served.map(site).collect::<Result<_>>()?;
-        ensure!(!sites.is_empty(), "the fleet file lists no gateway in any site");
-        Ok(Self { sites, sign_in, deadline })
+        ensure!(
+            !sites.is_empty(),
+            "the fleet file lists no gateway in any site"
+        );
+        Ok(Self {
+            sites,
+            sign_in,
+            deadline,
+        })
     }
 
     /// Repeating it is harmless. `run` never enrolls, since that would hide a record that the fleet has lost.
@@ -63,13 +85,19 @@ impl Prober {
     /// Probes each site in each way once in `every`, and serves `/metrics`. It never returns.
     pub async fn run(&self, every: Duration, listener: TcpListener) {
         let metrics = Metrics::new(self.sites.iter().map(|site| site.number));
-        let each = self.sites.iter().map(|site| self.repeat(site, every, &metrics));
+        let each = self
+            .sites
+            .iter()
+            .map(|site| self.repeat(site, every, &metrics));
         tokio::join!(join_all(each), metrics.serve(listener));
     }
 
     /// The ways take turns, so that each probe's status shows what the one before it has cost.
     async fn repeat(&self, site: &Site, every: Duration, metrics: &Metrics) {
-        let (mut turns, mut last) = (tokio::time::interval(every / 2), Way::ALL.map(|_| String::new()));
+        let (mut turns, mut last) = (
+            tokio::time::interval(every / 2),
+            Way::ALL.map(|_| String::new()),
+        );
         turns.set_missed_tick_behavior(MissedTickBehavior::Delay);
         for way in Way::ALL.into_iter().cycle() {
             turns.tick().await;
@@ -103,10 +131,19 @@ impl Prober {
         let output = tokio::time::timeout(self.deadline, command.output()).await;
         let output = output.context("the command for credentials did not end in time")??;
         let why = String::from_utf8_lossy(&output.stderr);
-        ensure!(output.status.success(), "the command for credentials failed: {}", why.trim());
+        ensure!(
+            output.status.success(),
+            "the command for credentials failed: {}",
+            why.trim()
+        );
         let credentials = String::from_utf8_lossy(&output.stdout).trim().parse()?;
         let (https_only, deadline) = (way == Way::Https, self.deadline);
-        let options = Options { site: Some(0), https_only, deadline, ..Options::default() };
+        let options = Options {
+            site: Some(0),
+            https_only,
+            deadline,
+            ..Options::default()
+        };
         Ok(site.client.account(&site.account, credentials, options)?)
     }
 }
@@ -122,7 +159,9 @@ impl Site {
     async fn probe(&self, mut account: Account) -> Result<Duration, (Verdict, String)> {
         // If someone has changed the password, this keeps the prober from guessing on until the account locks.
         match account.status().await {
-            Outcome::Active { guesses_left: GUESSES } => {}
+            Outcome::Active {
+                guesses_left: GUESSES,
+            } => {}
             other => return Err(failure(&other)),
         }
         account.prepare().await;
@@ -131,7 +170,10 @@ impl Site {
             Outcome::Key { key, .. } if key.expose() != self.key().expose() => {
                 Err((Verdict::Altered, "the account holds another key".into()))
             }
-            Outcome::Key { guesses_left: GUESSES, .. } => Ok(typed.elapsed()),
+            Outcome::Key {
+                guesses_left: GUESSES,
+                ..
+            } => Ok(typed.elapsed()),
             other => Err(failure(&other)),
         }
     }

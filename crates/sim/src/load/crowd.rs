@@ -57,8 +57,13 @@ pub struct Door {
 impl Door {
     /// The gates have their real sizes, so each person asks for all whom they stand for.
     fn admits(&mut self) -> bool {
-        self.passed += (0..SCALE).filter(|_| self.gates.admit(Rank::Opening)).count();
-        self.passed.checked_sub(SCALE).inspect(|rest| self.passed = *rest).is_some()
+        self.passed += (0..SCALE)
+            .filter(|_| self.gates.admit(Rank::Opening))
+            .count();
+        self.passed
+            .checked_sub(SCALE)
+            .inspect(|rest| self.passed = *rest)
+            .is_some()
     }
 }
 
@@ -74,27 +79,39 @@ impl Crowd {
 impl World {
     pub(super) fn gather_crowd(&mut self, call: usize) {
         let proof = Proof::new(self.dice.bytes());
-        self.wiretap.expect(&proof, call, ACCOUNTS.start, Share([0; 32]));
+        self.wiretap
+            .expect(&proof, call, ACCOUNTS.start, Share([0; 32]));
         let rehearsal = |account| Rehearsal::new(&self.keys, &account_id(account), &proof);
-        self.crowd =
-            Crowd { arriving: true, accounts: ACCOUNTS.map(rehearsal).collect(), ..Crowd::default() };
+        self.crowd = Crowd {
+            arriving: true,
+            accounts: ACCOUNTS.map(rehearsal).collect(),
+            ..Crowd::default()
+        };
         self.agenda.after(STEP, Happening::Crowd);
     }
 
     pub(super) fn disperse_crowd(&mut self) -> Checked {
         self.crowd.arriving = false;
-        self.demand("the crowd did not disperse", |world| world.crowd.waiting.is_empty())
+        self.demand("the crowd did not disperse", |world| {
+            world.crowd.waiting.is_empty()
+        })
     }
 
     pub fn move_crowd(&mut self) -> Checked {
         let (now, crowd) = (self.agenda.now(), &mut self.crowd);
-        let arrivals = if crowd.arriving { PEAK / SCALE * STEP.as_millis() as usize / 1000 } else { 0 };
+        let arrivals = if crowd.arriving {
+            PEAK / SCALE * STEP.as_millis() as usize / 1000
+        } else {
+            0
+        };
         for _ in 0..arrivals {
             crowd.arrived += 1;
             crowd.waiting.insert(crowd.arrived, now);
             crowd.retry_at(crowd.arrived, now);
         }
-        let Some((_, &first)) = crowd.waiting.first_key_value() else { return Ok(()) };
+        let Some((_, &first)) = crowd.waiting.first_key_value() else {
+            return Ok(());
+        };
         if now > first + PATIENCE {
             let what = format!(
                 "a majority has left someone waiting for {PATIENCE:?}, and {} more",
@@ -106,15 +123,22 @@ impl World {
         while let Some(&(_, person)) = self.crowd.retries.first().filter(|(at, _)| *at <= now) {
             let to = (!boxes.is_empty()).then(|| self.dice.pick(&boxes));
             let admitted = to.filter(|to| self.process(to.machine).door.admits());
-            let pause = if admitted.is_some() { SILENCE } else { self.back_off() };
+            let pause = if admitted.is_some() {
+                SILENCE
+            } else {
+                self.back_off()
+            };
             self.crowd.retry_at(person, now + pause);
-            admitted
-                .into_iter()
-                .for_each(|to| self.agenda.after(Duration::ZERO, Happening::Input(to, Input::Try(person))));
+            admitted.into_iter().for_each(|to| {
+                self.agenda
+                    .after(Duration::ZERO, Happening::Input(to, Input::Try(person)))
+            });
         }
         if now.subsec_millis() < STEP.as_millis() as u32 {
-            let (served, longest) =
-                (std::mem::take(&mut self.crowd.served), std::mem::take(&mut self.crowd.longest_wait));
+            let (served, longest) = (
+                std::mem::take(&mut self.crowd.served),
+                std::mem::take(&mut self.crowd.longest_wait),
+            );
             let (waiting, open) = (self.crowd.waiting.len(), boxes.len());
             self.trace(format_args!(
                 "CROWD: {served} served, the slowest in {longest:?}; {waiting} wait; {open} boxes take calls"
@@ -140,8 +164,16 @@ impl World {
             }
             rooms.push((process.door.gates.room().max(Room::NoSuspects), address));
         }
-        let best = rooms.iter().map(|(room, _)| *room).min().filter(|best| *best < Room::NoMajority);
-        rooms.into_iter().filter(|(room, _)| Some(*room) == best).map(|(_, address)| address).collect()
+        let best = rooms
+            .iter()
+            .map(|(room, _)| *room)
+            .min()
+            .filter(|best| *best < Room::NoMajority);
+        rooms
+            .into_iter()
+            .filter(|(room, _)| Some(*room) == best)
+            .map(|(_, address)| address)
+            .collect()
     }
 
     fn back_off(&mut self) -> Duration {
@@ -150,25 +182,44 @@ impl World {
 
     pub fn take_try(&mut self, machine: usize, person: u64) {
         let accounts = &self.crowd.accounts;
-        let (now, request) = (self.now(), accounts[person as usize % accounts.len()].right_try(person));
+        let (now, request) = (
+            self.now(),
+            accounts[person as usize % accounts.len()].right_try(person),
+        );
         let process = self.process(machine);
         let request_id = process.next_request_id();
         process.door.inside.insert(request_id, person);
         process.processor.spend_on_try(now);
-        self.hand(machine, Event::Request { request_id, request });
+        self.hand(
+            machine,
+            Event::Request {
+                request_id,
+                request,
+            },
+        );
     }
 
     /// Says whether the answer was for one of the crowd.
-    pub fn answer_crowd(&mut self, machine: usize, request_id: RequestId, outcome: &Outcome) -> bool {
-        let Some(person) = self.process(machine).door.inside.remove(&request_id) else { return false };
+    pub fn answer_crowd(
+        &mut self,
+        machine: usize,
+        request_id: RequestId,
+        outcome: &Outcome,
+    ) -> bool {
+        let Some(person) = self.process(machine).door.inside.remove(&request_id) else {
+            return false;
+        };
         let now = self.now();
         if !Rehearsal::succeeded(outcome) {
             let pause = self.back_off();
             if self.crowd.waiting.contains_key(&person) {
                 self.crowd.retry_at(person, now + pause);
             }
-        } else if let Some((arrived, at)) =
-            self.crowd.waiting.remove(&person).zip(self.crowd.next_try.remove(&person))
+        } else if let Some((arrived, at)) = self
+            .crowd
+            .waiting
+            .remove(&person)
+            .zip(self.crowd.next_try.remove(&person))
         {
             self.crowd.retries.remove(&(at, person));
             self.crowd.served += 1;

@@ -52,11 +52,19 @@ pub struct Absence {
 /// The most boxes at any one time that are away, or have not had their time to catch up.
 fn most_absent<'a>(absences: impl Iterator<Item = &'a Absence> + Clone) -> usize {
     let absent_at = |time| {
-        let recent =
-            absences.clone().filter(|one| (one.span.start..one.span.end + TO_CATCH_UP).contains(&time));
-        recent.flat_map(|one| &one.boxes).collect::<BTreeSet<_>>().len()
+        let recent = absences
+            .clone()
+            .filter(|one| (one.span.start..one.span.end + TO_CATCH_UP).contains(&time));
+        recent
+            .flat_map(|one| &one.boxes)
+            .collect::<BTreeSet<_>>()
+            .len()
     };
-    absences.clone().map(|one| absent_at(one.span.start)).max().unwrap_or(0)
+    absences
+        .clone()
+        .map(|one| absent_at(one.span.start))
+        .max()
+        .unwrap_or(0)
 }
 
 /// The real sizes, in proportion.
@@ -74,11 +82,13 @@ impl World {
     /// Takes the place of the storm. The few calls that the history follows go on as in any other seed.
     pub fn run_under_load(&mut self) -> Checked {
         self.note("a crowd loaded the fleet");
-        let enrollments =
-            crowd::ACCOUNTS.map(|account| self.call(account, Op::Enroll, Manner::default(), seconds(5)));
+        let enrollments = crowd::ACCOUNTS
+            .map(|account| self.call(account, Op::Enroll, Manner::default(), seconds(5)));
         let enrollments: Vec<_> = enrollments.collect();
         self.demand("the crowd could not enroll", |world| {
-            enrollments.iter().all(|call| world.clients.calls[*call].result == Some(Got::Enrolled))
+            enrollments
+                .iter()
+                .all(|call| world.clients.calls[*call].result == Some(Got::Enrolled))
         })?;
         self.operator.at_large = true;
         self.gather_crowd(enrollments[0]);
@@ -96,12 +106,18 @@ impl World {
         if !self.plan.load {
             return Some(preferred);
         }
-        let (boxes, minority, absences) =
-            (self.plan.boxes, self.plan.minority(), &mut self.operator.absences);
-        let absence = |one| Absence { boxes: vec![one], span: span.clone() };
+        let (boxes, minority, absences) = (
+            self.plan.boxes,
+            self.plan.minority(),
+            &mut self.operator.absences,
+        );
+        let absence = |one| Absence {
+            boxes: vec![one],
+            span: span.clone(),
+        };
         let mut candidates = (0..boxes).map(|at| (preferred + at) % boxes);
-        let spare =
-            candidates.find(|one| most_absent(absences.iter().chain([&absence(*one)])) <= minority)?;
+        let spare = candidates
+            .find(|one| most_absent(absences.iter().chain([&absence(*one)])) <= minority)?;
         absences.push(absence(spare));
         self.note("a box straggled under load");
         Some(spare)
@@ -109,28 +125,55 @@ impl World {
 
     /// Outages are drawn ahead, so that no box straggles just before one that needs it.
     fn plan_outage(&mut self) -> (Outage, Absence) {
-        let outage = self.dice.pick(&[Outage::Cut, Outage::Cut, Outage::Pause, Outage::Crash, Outage::Wipe]);
+        let outage = self.dice.pick(&[
+            Outage::Cut,
+            Outage::Cut,
+            Outage::Pause,
+            Outage::Crash,
+            Outage::Wipe,
+        ]);
         let (boxes, first) = (self.plan.boxes, self.dice.below(self.plan.boxes));
         // Seats are in the order of their sites, so neighbours make whole sites.
         let victims: Vec<_> = match self.dice.below(3) {
             0 => self.dice.sample(0..boxes, self.plan.minority()),
-            1 => (0..self.plan.minority()).map(|at| (first + at) % boxes).collect(),
-            _ => (0..boxes).filter(|one| one * 5 / boxes == first * 5 / boxes).collect(),
+            1 => (0..self.plan.minority())
+                .map(|at| (first + at) % boxes)
+                .collect(),
+            _ => (0..boxes)
+                .filter(|one| one * 5 / boxes == first * 5 / boxes)
+                .collect(),
         };
-        let span =
-            millis(500) + self.dice.up_to(if outage == Outage::Pause { seconds(3) } else { seconds(12) });
+        let span = millis(500)
+            + self.dice.up_to(if outage == Outage::Pause {
+                seconds(3)
+            } else {
+                seconds(12)
+            });
         let last = self.operator.absences.last();
         let start = last.map_or(self.now() + FIRST_CALM, |last| last.span.end + TO_CATCH_UP);
-        let absence = Absence { boxes: victims, span: start..start + span };
+        let absence = Absence {
+            boxes: victims,
+            span: start..start + span,
+        };
         self.operator.absences.push(absence.clone());
         (outage, absence)
     }
 
-    fn lose_a_minority(&mut self, outage: Outage, Absence { boxes: victims, span }: Absence) -> Checked {
+    fn lose_a_minority(
+        &mut self,
+        outage: Outage,
+        Absence {
+            boxes: victims,
+            span,
+        }: Absence,
+    ) -> Checked {
         let span = span.end - span.start;
         self.trace(format_args!("FAULT {outage:?} on {victims:?} for {span:?}"));
-        let ways: Vec<_> =
-            self.ways_out_of(&victims).into_iter().flat_map(|(a, b)| [(a, b), (b, a)]).collect();
+        let ways: Vec<_> = self
+            .ways_out_of(&victims)
+            .into_iter()
+            .flat_map(|(a, b)| [(a, b), (b, a)])
+            .collect();
         match outage {
             Outage::Cut => {
                 self.network.cut(&ways);
@@ -142,7 +185,11 @@ impl World {
                 self.heal(&ways);
             }
             Outage::Pause => {
-                let processes = self.machines.iter_mut().enumerate().filter(|(at, _)| victims.contains(at));
+                let processes = self
+                    .machines
+                    .iter_mut()
+                    .enumerate()
+                    .filter(|(at, _)| victims.contains(at));
                 processes
                     .flat_map(|(_, one)| &mut one.process)
                     .for_each(|one| one.backlog = Some(Vec::new()));

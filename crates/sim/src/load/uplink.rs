@@ -45,7 +45,9 @@ impl World {
             if wait > Duration::from_millis(1) && !uplink.waiting.is_empty() {
                 return self.agenda.after(wait, Happening::Transmit(sender));
             }
-            let Some(((place, to), frame)) = uplink.waiting.pop_first() else { return };
+            let Some(((place, to), frame)) = uplink.waiting.pop_first() else {
+                return;
+            };
             let takes = wait + Duration::from_secs_f64(frame.len() as f64 / speed);
             (uplink.served, uplink.free_at) = (place, now + takes);
             self.carry(sender.machine, to, frame, takes);

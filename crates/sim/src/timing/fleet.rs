@@ -12,7 +12,9 @@ use hushvault_core::calls::{Call, Circumstances, Requesting, Step};
 use hushvault_core::charter::{Charter, SeatHolder};
 use hushvault_core::hardware::Disk;
 use hushvault_core::keys::{Keys, Membership, Seed};
-use hushvault_core::{Effect, Event, Journal, Ledger, Locator, Outcome, Seat, Start, Store, Tuning, Vault};
+use hushvault_core::{
+    Effect, Event, Journal, Ledger, Locator, Outcome, Seat, Start, Store, Tuning, Vault,
+};
 use hushvault_ops::ceremony::{self, Custodian};
 use hushvault_protocol::GUESSES;
 use hushvault_protocol::envelope::SealedCall;
@@ -84,8 +86,14 @@ pub struct Fleet {
 impl Fleet {
     pub fn found(dice: &mut Dice) -> Self {
         let chips: Vec<_> = (0..BOXES).map(|_| Hardware::new(dice)).collect();
-        let (custodian, issuer) = (Custodian::new(dice.bytes()), Issuer::from_seed(dice.bytes()));
-        let holder = |(seat, chip): (Seat, &Hardware)| SeatHolder { site: seat / 2, chip: chip.public_key() };
+        let (custodian, issuer) = (
+            Custodian::new(dice.bytes()),
+            Issuer::from_seed(dice.bytes()),
+        );
+        let holder = |(seat, chip): (Seat, &Hardware)| SeatHolder {
+            site: seat / 2,
+            chip: chip.public_key(),
+        };
         let charter = Charter {
             seats: (0..).zip(&chips).map(holder).collect(),
             custodians: vec![custodian.public_key()],
@@ -99,12 +107,19 @@ impl Fleet {
             test_fleet: false,
             tpm: None,
         };
-        let membership = Membership { seed: Seed::new(dice.bytes()), charter, tenure: Tenure::default() };
+        let membership = Membership {
+            seed: Seed::new(dice.bytes()),
+            charter,
+            tenure: Tenure::default(),
+        };
         let keys = Arc::new(Keys::new(&membership));
         let others = |seat| (0..BOXES).filter(move |other| *other != seat);
         let links = |seat| others(seat).map(move |other| (usize::from(seat), Event::Linked(other)));
         let mut fleet = Self {
-            members: (0..).zip(chips).map(|(seat, chip)| Member::start(seat, chip, &keys, dice)).collect(),
+            members: (0..)
+                .zip(chips)
+                .map(|(seat, chip)| Member::start(seat, chip, &keys, dice))
+                .collect(),
             keys,
             issuer,
             seen: Vec::new(),
@@ -122,11 +137,19 @@ impl Fleet {
 
     fn open(&mut self, charter: &Charter, custodian: Custodian) {
         self.run_to(millis(100));
-        let statuses: Vec<_> = self.members.iter().map(|member| member.vault.status(self.now)).collect();
-        let order = ceremony::draft(self.keys.fleet(), charter, &statuses).expect("every box is there");
+        let statuses: Vec<_> = self
+            .members
+            .iter()
+            .map(|member| member.vault.status(self.now))
+            .collect();
+        let order =
+            ceremony::draft(self.keys.fleet(), charter, &statuses).expect("every box is there");
         let signed = ceremony::sign(order, &[custodian]);
         for member in &mut self.members {
-            member.vault.submit(signed.clone()).expect("the order is good");
+            member
+                .vault
+                .submit(signed.clone())
+                .expect("the order is good");
         }
         self.run_to(seconds(10));
     }
@@ -141,14 +164,25 @@ impl Fleet {
     }
 
     /// Delivers a try, and runs the fleet until its attempt is in every journal, but not committed.
-    pub fn until_the_commit(&mut self, call: &SealedCall, watch: Stopwatch) -> (Requesting, Stopwatch) {
-        self.run_to(millis((self.now.as_millis() as u64 + 1).next_multiple_of(PERIOD_MS)));
+    pub fn until_the_commit(
+        &mut self,
+        call: &SealedCall,
+        watch: Stopwatch,
+    ) -> (Requesting, Stopwatch) {
+        self.run_to(millis(
+            (self.now.as_millis() as u64 + 1).next_multiple_of(PERIOD_MS),
+        ));
         self.seen.clear();
         (self.watch, self.withheld) = (watch, Some(Vec::new()));
-        let Step::Request(request, requesting) = self.deliver(call) else { panic!("the try was refused") };
+        let Step::Request(request, requesting) = self.deliver(call) else {
+            panic!("the try was refused")
+        };
         self.request(request);
         self.run_to(self.now + BEFORE_THE_COMMIT);
-        assert!(self.outcome.is_none(), "the try was answered before its commit");
+        assert!(
+            self.outcome.is_none(),
+            "the try was answered before its commit"
+        );
         assert_eq!(
             self.withheld.as_ref().map(Vec::len),
             Some(BOXES.into()),
@@ -158,7 +192,8 @@ impl Fleet {
     }
 
     pub fn commit(&mut self, call: &SealedCall, requesting: Requesting) -> Answer {
-        self.events.extend(self.withheld.take().into_iter().flatten());
+        self.events
+            .extend(self.withheld.take().into_iter().flatten());
         let step = requesting.answered(self.await_outcome());
         self.conclude(call, step)
     }
@@ -166,16 +201,26 @@ impl Fleet {
     fn deliver(&mut self, call: &SealedCall) -> Step {
         let (vault, entropy) = (&self.members[CALLED].vault, self.dice.bytes());
         let issuers = &vault.in_force().charter.issuers;
-        let circumstances = Circumstances { now: TIME_OF_DAY, era: self.era(), issuers };
+        let circumstances = Circumstances {
+            now: TIME_OF_DAY,
+            era: self.era(),
+            issuers,
+        };
         self.watch.time(Stage::Call, || {
-            Call::unseal(&self.keys, circumstances, &call.bytes, entropy).map_or_else(Step::End, Call::start)
+            Call::unseal(&self.keys, circumstances, &call.bytes, entropy)
+                .map_or_else(Step::End, Call::start)
         })
     }
 
     fn request(&mut self, request: hushvault_core::Request) {
         self.last_request_id += 1;
-        let event = Event::Request { request_id: self.last_request_id, request };
-        self.watch.time(Stage::Request, || self.members[CALLED].vault.handle(self.now, event));
+        let event = Event::Request {
+            request_id: self.last_request_id,
+            request,
+        };
+        self.watch.time(Stage::Request, || {
+            self.members[CALLED].vault.handle(self.now, event)
+        });
         self.poll(CALLED);
     }
 
@@ -188,11 +233,20 @@ impl Fleet {
                 }
                 Step::Read(at, reading) => {
                     let disk = &self.members[CALLED].hardware;
-                    reading.read(&disk.read(at.file(), at.offset(), Locator::LEN).unwrap_or_default())
+                    reading.read(
+                        &disk
+                            .read(at.file(), at.offset(), Locator::LEN)
+                            .unwrap_or_default(),
+                    )
                 }
                 Step::End(ending) => {
-                    let Reply::Answer(sealed) = ending.reply else { panic!("the box said {}", ending.name) };
-                    return call.answers.open(&sealed).expect("it is this call's answer");
+                    let Reply::Answer(sealed) = ending.reply else {
+                        panic!("the box said {}", ending.name)
+                    };
+                    return call
+                        .answers
+                        .open(&sealed)
+                        .expect("it is this call's answer");
                 }
             }
         }
@@ -210,11 +264,19 @@ impl Fleet {
     fn run_to(&mut self, end: Duration) {
         loop {
             while let Some((at, event)) = self.events.pop_front() {
-                self.watch.time(Stage::Frames, || self.members[at].vault.handle(self.now, event));
+                self.watch.time(Stage::Frames, || {
+                    self.members[at].vault.handle(self.now, event)
+                });
                 self.poll(at);
             }
-            let wakes = self.members.iter().map(|member| member.vault.wake_at()).zip(0..);
-            let Some((time, at)) = wakes.min().filter(|(time, _)| *time < end) else { break };
+            let wakes = self
+                .members
+                .iter()
+                .map(|member| member.vault.wake_at())
+                .zip(0..);
+            let Some((time, at)) = wakes.min().filter(|(time, _)| *time < end) else {
+                break;
+            };
             self.now = time.max(self.now + Duration::from_micros(1));
             self.poll(at);
         }
@@ -223,26 +285,47 @@ impl Fleet {
 
     fn poll(&mut self, at: usize) {
         let member = &mut self.members[at];
-        for effect in self.watch.time(Stage::Frames, || member.vault.poll(self.now)) {
+        for effect in self
+            .watch
+            .time(Stage::Frames, || member.vault.poll(self.now))
+        {
             let mut seen = Seen::Other(std::mem::discriminant(&effect));
             match effect {
                 Effect::Send { to, frame } => {
-                    seen = Seen::Frame { to, bytes: frame.len() };
-                    self.events.push_back((to.into(), Event::Frame { from: at as Seat, frame }));
+                    seen = Seen::Frame {
+                        to,
+                        bytes: frame.len(),
+                    };
+                    self.events.push_back((
+                        to.into(),
+                        Event::Frame {
+                            from: at as Seat,
+                            frame,
+                        },
+                    ));
                 }
                 Effect::Journal(job) => {
-                    let done =
-                        (at, Event::Journal(self.watch.time(Stage::Journal, || member.journal.run(job))));
+                    let done = (
+                        at,
+                        Event::Journal(self.watch.time(Stage::Journal, || member.journal.run(job))),
+                    );
                     match &mut self.withheld {
                         Some(withheld) => withheld.push(done),
                         None => self.events.push_back(done),
                     }
                 }
-                Effect::Store(job) => self.events.push_back((at, Event::Store(member.store.run(job)))),
+                Effect::Store(job) => self
+                    .events
+                    .push_back((at, Event::Store(member.store.run(job)))),
                 Effect::Outcome { outcome, .. } => self.outcome = Some(outcome),
                 Effect::Notice(_) | Effect::Usage(_) => {}
             }
-            self.seen.extend([seen].into_iter().chain(member.tape.0.take()).map(|seen| (self.now, at, seen)));
+            self.seen.extend(
+                [seen]
+                    .into_iter()
+                    .chain(member.tape.0.take())
+                    .map(|seen| (self.now, at, seen)),
+            );
         }
     }
 }
@@ -253,14 +336,23 @@ impl Member {
         let (journal, found) = Journal::open(tape.clone(), hardware.clone(), keys, dice.bytes());
         let start = Start {
             keys: keys.clone(),
-            tenure: Tenure { seat, generation: 0 },
+            tenure: Tenure {
+                seat,
+                generation: 0,
+            },
             entropy: dice.bytes(),
             tuning: Tuning::default(),
             found,
             ledgers: Ledger::for_each_log(keys).map(|ledger| ledger.load(&hardware, keys)),
         };
         let store = Store::new(hardware.clone(), keys.clone());
-        Self { vault: Vault::new(start, Duration::ZERO), journal, store, hardware, tape }
+        Self {
+            vault: Vault::new(start, Duration::ZERO),
+            journal,
+            store,
+            hardware,
+            tape,
+        }
     }
 }
 
@@ -274,7 +366,10 @@ impl Disk for Tape {
     }
 
     fn write(&mut self, _: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.0.borrow_mut().push(Seen::Written { offset, bytes: bytes.len() });
+        self.0.borrow_mut().push(Seen::Written {
+            offset,
+            bytes: bytes.len(),
+        });
         Ok(())
     }
 

@@ -37,14 +37,23 @@ struct Sample {
 
 /// Each seed founds a fleet and times 1,000 tries on it. Returns a table, and whether the password showed.
 pub fn measure(seeds: Range<u64>, blinding: Blinding) -> (String, bool) {
-    let fleets: Vec<_> = seeds.into_par_iter().map(|seed| time_one_fleet(seed, blinding)).collect();
+    let fleets: Vec<_> = seeds
+        .into_par_iter()
+        .map(|seed| time_one_fleet(seed, blinding))
+        .collect();
     let (mut table, mut leaks) = (String::new(), false);
     for &stage in Stage::VARIANTS {
-        let times = |fleet: &Vec<Sample>| fleet.iter().map(|sample| sample.watch.spent(stage)).collect();
+        let times = |fleet: &Vec<Sample>| {
+            fleet
+                .iter()
+                .map(|sample| sample.watch.spent(stage))
+                .collect()
+        };
         let comparison = Comparison::new(fleets.iter().map(times).collect());
         let _ = writeln!(table, "{stage:?}: {comparison}");
         let mut row = |name: String, class: &dyn Fn(&Sample) -> bool| {
-            let difference = comparison.between(&fleets.iter().flatten().map(class).collect::<Vec<_>>());
+            let difference =
+                comparison.between(&fleets.iter().flatten().map(class).collect::<Vec<_>>());
             let _ = writeln!(table, "  {name:<28} {difference}");
             difference.is_noticed()
         };
@@ -67,7 +76,10 @@ fn time_one_fleet(seed: u64, blinding: Blinding) -> Vec<Sample> {
         let calls = classes.map(|right| phone.finish(right, blinding, Aim::Recover, &mut dice));
         for (right, call) in classes.into_iter().zip(calls) {
             let (waiting, watch) = fleet.until_the_commit(&call, Stopwatch::new(&mut dice));
-            assert_eq!(matches!(fleet.commit(&call, waiting), Answer::Key { .. }), right);
+            assert_eq!(
+                matches!(fleet.commit(&call, waiting), Answer::Key { .. }),
+                right
+            );
             samples.push(Sample { right, watch });
         }
     }

@@ -28,19 +28,43 @@ pub struct Phone {
 }
 
 fn record(binding: &Binding, password: &[u8; 32]) -> NewRecord {
-    NewRecord::new(binding, &Stretched::from_output(password), Stretching::CHEAP, &BackupKey::new([5; 32]))
+    NewRecord::new(
+        binding,
+        &Stretched::from_output(password),
+        Stretching::CHEAP,
+        &BackupKey::new([5; 32]),
+    )
 }
 
 impl Phone {
     pub fn enroll(fleet: &mut Fleet, number: usize, dice: &mut Dice) -> Self {
         let account = AccountId::new(format!("person-{number:04}")).expect("it is a good name");
-        let (binding, password) = (Binding { fleet: fleet.keys.fleet(), account }, dice.bytes());
-        let Answer::Ticket(ticket) = open(fleet, &binding, Purpose::Write, dice) else { panic!("no ticket") };
-        let enroll =
-            Enroll { id: EnrollmentId(dice.bytes()), version: 0, record: record(&binding, &password) };
-        assert!(matches!(fleet.call(&ticket.seal(&Finish::Enroll(enroll), dice.bytes())), Answer::Enrolled));
+        let (binding, password) = (
+            Binding {
+                fleet: fleet.keys.fleet(),
+                account,
+            },
+            dice.bytes(),
+        );
+        let Answer::Ticket(ticket) = open(fleet, &binding, Purpose::Write, dice) else {
+            panic!("no ticket")
+        };
+        let enroll = Enroll {
+            id: EnrollmentId(dice.bytes()),
+            version: 0,
+            record: record(&binding, &password),
+        };
+        assert!(matches!(
+            fleet.call(&ticket.seal(&Finish::Enroll(enroll), dice.bytes())),
+            Answer::Enrolled
+        ));
         match open(fleet, &binding, Purpose::Exchange, dice) {
-            Answer::Exchange { ticket, share, .. } => Self { binding, password, ticket, box_share: share },
+            Answer::Exchange { ticket, share, .. } => Self {
+                binding,
+                password,
+                ticket,
+                box_share: share,
+            },
             other => panic!("{other:?}"),
         }
     }
@@ -53,9 +77,17 @@ impl Phone {
             Blinding::Zero => [0; 64],
         };
         let typed = exchange::Try::new(password, &entropy);
-        let (_, proof) = typed.prove(&self.binding, &self.box_share).expect("the box's share is a point");
+        let (_, proof) = typed
+            .prove(&self.binding, &self.box_share)
+            .expect("the box's share is a point");
         let account = self.binding.account.clone();
-        let message = Try { account, share: typed.share(), proof, aim, earlier: Vec::new() };
+        let message = Try {
+            account,
+            share: typed.share(),
+            proof,
+            aim,
+            earlier: Vec::new(),
+        };
         self.ticket.seal(&Finish::Try(message), dice.bytes())
     }
 
@@ -66,8 +98,18 @@ impl Phone {
 }
 
 fn open(fleet: &mut Fleet, binding: &Binding, purpose: Purpose, dice: &mut Dice) -> Answer {
-    let token = fleet.issuer.mint(&binding.fleet, &binding.account, TIME_OF_DAY, Duration::from_secs(60));
-    let recipient = Recipient::new(binding.fleet, &fleet.keys.public_key()).expect("it is the fleet's key");
-    let open = Open { account: binding.account.clone(), token, purpose };
+    let token = fleet.issuer.mint(
+        &binding.fleet,
+        &binding.account,
+        TIME_OF_DAY,
+        Duration::from_secs(60),
+    );
+    let recipient =
+        Recipient::new(binding.fleet, &fleet.keys.public_key()).expect("it is the fleet's key");
+    let open = Open {
+        account: binding.account.clone(),
+        token,
+        purpose,
+    };
     fleet.call(&recipient.seal(&open, &mut dice.generator()))
 }

@@ -32,24 +32,39 @@ impl Comparison {
             [] => 0.0,
             history => times[at] - quantile(history.to_vec(), 0.5),
         };
-        let deviations: Vec<_> =
-            series.iter().flat_map(|times| (0..times.len()).map(|at| deviation(times, at))).collect();
-        let limits = CROPS.map(|crop| quantile(deviations.iter().map(|one| one.abs()).collect(), crop));
-        Self { median: quantile(series.concat(), 0.5), deviations, limits }
+        let deviations: Vec<_> = series
+            .iter()
+            .flat_map(|times| (0..times.len()).map(|at| deviation(times, at)))
+            .collect();
+        let limits =
+            CROPS.map(|crop| quantile(deviations.iter().map(|one| one.abs()).collect(), crop));
+        Self {
+            median: quantile(series.concat(), 0.5),
+            deviations,
+            limits,
+        }
     }
 
     /// The crop under which the classes differ most.
     pub fn between(&self, classes: &[bool]) -> Difference {
         let cropped = |(crop, limit): (f64, f64)| {
             let [(first, first_variance), (second, second_variance)] = [true, false].map(|class| {
-                let kept =
-                    self.deviations.iter().zip(classes).filter(|(x, of)| **of == class && x.abs() <= limit);
+                let kept = self
+                    .deviations
+                    .iter()
+                    .zip(classes)
+                    .filter(|(x, of)| **of == class && x.abs() <= limit);
                 mean_and_its_variance(&kept.map(|(x, _)| *x).collect::<Vec<_>>())
             });
-            Difference { mean: first - second, error: (first_variance + second_variance).sqrt(), crop }
+            Difference {
+                mean: first - second,
+                error: (first_variance + second_variance).sqrt(),
+                crop,
+            }
         };
         let all = CROPS.into_iter().zip(self.limits).map(cropped);
-        all.max_by(|a, b| a.t().abs().total_cmp(&b.t().abs())).expect("there are crops")
+        all.max_by(|a, b| a.t().abs().total_cmp(&b.t().abs()))
+            .expect("there are crops")
     }
 }
 
@@ -71,13 +86,19 @@ pub fn quantile(mut values: Vec<f64>, share: f64) -> f64 {
 fn mean_and_its_variance(values: &[f64]) -> (f64, f64) {
     let count = values.len() as f64;
     let mean = values.iter().sum::<f64>() / count;
-    (mean, values.iter().map(|x| (x - mean).powi(2)).sum::<f64>() / (count - 1.0) / count)
+    (
+        mean,
+        values.iter().map(|x| (x - mean).powi(2)).sum::<f64>() / (count - 1.0) / count,
+    )
 }
 
 impl fmt::Display for Comparison {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let (count, median, spread) = (self.deviations.len(), self.median, self.limits[0]);
-        write!(f, "{count} samples, median {median:.0} ns, half of them within {spread:.0} ns of the trend")
+        write!(
+            f,
+            "{count} samples, median {median:.0} ns, half of them within {spread:.0} ns of the trend"
+        )
     }
 }
 
@@ -85,6 +106,10 @@ impl fmt::Display for Difference {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let (t, Self { mean, error, crop }) = (self.t(), self);
         let verdict = if self.is_noticed() { "  NOTICED" } else { "" };
-        write!(f, "t {t:>7.1}  {mean:>+8.1} ± {error:.1} ns, keeping {:.0}%{verdict}", crop * 100.0)
+        write!(
+            f,
+            "t {t:>7.1}  {mean:>+8.1} ± {error:.1} ns, keeping {:.0}%{verdict}",
+            crop * 100.0
+        )
     }
 }

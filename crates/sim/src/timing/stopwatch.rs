@@ -48,7 +48,12 @@ impl Plant {
             Self::Nothing => {}
             Self::EarlyExit => {
                 let (expected, presented) = black_box(([1; 16], [u8::from(coin); 16]));
-                black_box(expected.iter().zip(presented).all(|(a, b)| black_box(*a) == b));
+                black_box(
+                    expected
+                        .iter()
+                        .zip(presented)
+                        .all(|(a, b)| black_box(*a) == b),
+                );
             }
             Self::Branch(steps) if coin => {
                 black_box((0..steps).fold(black_box(3u64), |x, _| x.wrapping_mul(x) ^ 1));
@@ -77,7 +82,10 @@ pub struct Stopwatch {
 
 impl Stopwatch {
     pub fn new(dice: &mut Dice) -> Self {
-        Self { coins: Plant::ALL.map(|_| dice.chance(0.5)), spent: Default::default() }
+        Self {
+            coins: Plant::ALL.map(|_| dice.chance(0.5)),
+            spent: Default::default(),
+        }
     }
 
     /// A stage may come in many pieces. The plants are in its first.
@@ -85,7 +93,10 @@ impl Stopwatch {
         let spent = &mut self.spent[stage as usize];
         let start = Instant::now();
         if spent.is_zero() {
-            Plant::ALL.iter().zip(self.coins).for_each(|(plant, coin)| plant.run(coin));
+            Plant::ALL
+                .iter()
+                .zip(self.coins)
+                .for_each(|(plant, coin)| plant.run(coin));
         }
         let result = black_box(work());
         *spent += start.elapsed();

@@ -25,17 +25,30 @@ pub fn measure_sustained(seeds: Range<u64>, blinding: Blinding) -> (String, bool
     for mut dice in seeds.map(Dice::new) {
         let mut fleet = Fleet::found(&mut dice);
         let right = dice.chance(0.5);
-        let call = Phone::enroll(&mut fleet, 0, &mut dice).finish(right, blinding, Aim::Recover, &mut dice);
+        let call = Phone::enroll(&mut fleet, 0, &mut dice).finish(
+            right,
+            blinding,
+            Aim::Recover,
+            &mut dice,
+        );
         let (keys, issuers) = (&fleet.keys, &Issuers::from(&fleet.issuer));
-        let circumstances = Circumstances { now: TIME_OF_DAY, era: fleet.era(), issuers };
+        let circumstances = Circumstances {
+            now: TIME_OF_DAY,
+            era: fleet.era(),
+            issuers,
+        };
         let replay = |_| {
             let start = Instant::now();
-            let step = black_box(Call::unseal(keys, circumstances, &call.bytes, [0; 32]).map(Call::start));
+            let step =
+                black_box(Call::unseal(keys, circumstances, &call.bytes, [0; 32]).map(Call::start));
             let time = start.elapsed();
             assert!(matches!(step, Ok(Step::Request(..))));
             time.as_nanos() as f64
         };
-        times.push(quantile(rayon::broadcast(|_| Vec::from_iter((0..REPLAYS).map(replay))).concat(), 0.5));
+        times.push(quantile(
+            rayon::broadcast(|_| Vec::from_iter((0..REPLAYS).map(replay))).concat(),
+            0.5,
+        ));
         classes.push(right);
         controls.push(dice.chance(0.5));
     }

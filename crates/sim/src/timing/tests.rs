@@ -15,18 +15,32 @@ fn compare_twins(earlier: u64, blinding: Blinding, aim: fn(&Phone) -> Aim) {
         let (waiting, _) = fleet.until_the_commit(&call, Stopwatch::default());
         let before = (call.bytes.len(), fleet.seen.clone());
         let answer = fleet.commit(&call, waiting);
-        assert_eq!(matches!(answer, Answer::Key { .. } | Answer::Changed), right, "{answer:?}");
+        assert_eq!(
+            matches!(answer, Answer::Key { .. } | Answer::Changed),
+            right,
+            "{answer:?}"
+        );
         (before, fleet.seen)
     });
-    assert_eq!(right.0, wrong.0, "{blinding:?}, after {earlier} wrong tries");
-    assert_ne!(right.1, wrong.1, "after the commit the twins must differ, or this test sees nothing");
+    assert_eq!(
+        right.0, wrong.0,
+        "{blinding:?}, after {earlier} wrong tries"
+    );
+    assert_ne!(
+        right.1, wrong.1,
+        "after the commit the twins must differ, or this test sees nothing"
+    );
 }
 
 #[test]
 fn until_the_commit_every_frame_and_disk_write_is_the_same_for_a_right_and_a_wrong_password() {
     for earlier in 0..10 {
         for blinding in [Blinding::Honest, Blinding::Zero] {
-            for aim in [|_: &Phone| Aim::Recover, |_: &Phone| Aim::Erase, Phone::change] {
+            for aim in [
+                |_: &Phone| Aim::Recover,
+                |_: &Phone| Aim::Erase,
+                Phone::change,
+            ] {
                 compare_twins(earlier, blinding, aim);
             }
         }

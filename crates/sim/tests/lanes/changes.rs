@@ -24,8 +24,13 @@ type Password = char;
 type Version = usize;
 
 /// What each try types, and what it changes the password to. The account starts with `a`.
-const TRIES: [(Password, Option<Password>); 5] =
-    [('a', Some('b')), ('b', Some('c')), ('a', Some('a')), ('b', None), ('z', None)];
+const TRIES: [(Password, Option<Password>); 5] = [
+    ('a', Some('b')),
+    ('b', Some('c')),
+    ('a', Some('a')),
+    ('b', None),
+    ('z', None),
+];
 /// It sets the password `b`, by the first key. It makes no attempt.
 const RESET: Id = TRIES.len() as Id;
 /// This change also replaces the key.
@@ -93,10 +98,20 @@ struct World {
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Step {
-    Attempt { id: Id, version: Version, lane: usize },
+    Attempt {
+        id: Id,
+        version: Version,
+        lane: usize,
+    },
     Tally(Tally),
-    Change { by: Id, from: Version },
-    Fence { lane: usize, version: Version },
+    Change {
+        by: Id,
+        from: Version,
+    },
+    Fence {
+        lane: usize,
+        version: Version,
+    },
     Settle,
     Delete,
 }
@@ -111,8 +126,15 @@ impl Home {
     }
 
     fn password(&self, version: Version) -> Password {
-        let set_by = |id: &Id| TRIES.get(usize::from(*id)).map_or(Some('b'), |(_, new)| *new);
-        self.makers[..version].last().and_then(set_by).unwrap_or('a')
+        let set_by = |id: &Id| {
+            TRIES
+                .get(usize::from(*id))
+                .map_or(Some('b'), |(_, new)| *new)
+        };
+        self.makers[..version]
+            .last()
+            .and_then(set_by)
+            .unwrap_or('a')
     }
 
     /// The version that the lanes must be fenced at, if anything is unsettled.
@@ -142,7 +164,8 @@ impl Changes {
 
     /// Whether a box with this prefix of home would begin an exchange.
     fn may_compare(&self, home: &Home, id: Id) -> bool {
-        let forgotten = self.has(Flaw::OnlyTheLastChangeRemembered) && home.makers.last() != Some(&id);
+        let forgotten =
+            self.has(Flaw::OnlyTheLastChangeRemembered) && home.makers.last() != Some(&id);
         let settled = !home.unsettled || self.has(Flaw::BeginningBeforeItIsSettled);
         settled
             && home.deletion == Deletion::None
@@ -151,10 +174,19 @@ impl Changes {
     }
 
     fn may_settle(&self, World { home, lanes, .. }: &World) -> bool {
-        let tallied = |id| position(&home.tallies, id).is_some() || self.has(Flaw::SettlingBeforeTheTallies);
-        let clear = |lane: &Lane| lane.held_since_the_fence.iter().any(|held| held.is_none_or(tallied));
+        let tallied =
+            |id| position(&home.tallies, id).is_some() || self.has(Flaw::SettlingBeforeTheTallies);
+        let clear = |lane: &Lane| {
+            lane.held_since_the_fence
+                .iter()
+                .any(|held| held.is_none_or(tallied))
+        };
         let hasty = home.deletion == Deletion::Unsettled && self.has(Flaw::DeletionWithoutFences);
-        let fenced = |version| lanes.iter().all(|lane| lane.fence == version && clear(lane));
+        let fenced = |version| {
+            lanes
+                .iter()
+                .all(|lane| lane.fence == version && clear(lane))
+        };
         hasty || home.awaited_fence().is_some_and(fenced)
     }
 
@@ -163,7 +195,9 @@ impl Changes {
         if fenced || world.lanes[lane].held == Some(id) {
             return;
         }
-        let shown = |&(id, at): &(Id, Version)| at >= version || position(&world.home.tallies, id).is_some();
+        let shown = |&(id, at): &(Id, Version)| {
+            at >= version || position(&world.home.tallies, id).is_some()
+        };
         world.require(EARLIER_GUESSES_SHOW, world.wrong.iter().all(shown));
         world.require(OLD_RECORD_IS_DEAD, version >= world.home.in_force().len());
         world.require(DELETED_IS_DEAD, world.home.deletion != Deletion::Settled);
@@ -189,14 +223,17 @@ impl Changes {
             _ if self.is_locked(&world.home) => {}
             Step::Tally(tally) => self.scope.tally(&mut world.home.tallies, tally),
             Step::Change { by, from } => {
-                let any_version =
-                    self.has(Flaw::NoCompareAndSet) || (by == RESET && self.has(Flaw::ResetNamesNoVersion));
+                let any_version = self.has(Flaw::NoCompareAndSet)
+                    || (by == RESET && self.has(Flaw::ResetNamesNoVersion));
                 let is_steady = !world.home.unsettled && world.home.deletion == Deletion::None;
                 let is_done = by == RESET
                     && world.home.makers.contains(&by)
                     && !self.has(Flaw::ResetRepeatedUnderANewTicket);
                 if is_steady && !is_done && (from == world.home.version() || any_version) {
-                    world.require(REPLACED_KEY_IS_DEAD, by != RESET || !world.home.makers.contains(&NEW_KEY));
+                    world.require(
+                        REPLACED_KEY_IS_DEAD,
+                        by != RESET || !world.home.makers.contains(&NEW_KEY),
+                    );
                     if by == RESET && self.has(Flaw::ResetClearsTheCount) {
                         world.home.tallies.clear();
                         world.lanes.iter_mut().for_each(|lane| lane.held = None);
@@ -210,15 +247,21 @@ impl Changes {
             Step::Settle if world.home.deletion == Deletion::None => world.home.unsettled = false,
             Step::Settle => {
                 world.home.deletion = Deletion::Settled;
-                let tallied = |(id, _): &(Id, Version)| position(&world.home.tallies, *id).is_some();
+                let tallied =
+                    |(id, _): &(Id, Version)| position(&world.home.tallies, *id).is_some();
                 world.require(DELETED_IS_DEAD, world.wrong.iter().all(tallied));
             }
         }
         let charged: BTreeSet<Id> = world.wrong.iter().map(|(id, _)| *id).collect();
         world.require(WITHIN_THE_LIMIT, charged.len() <= self.scope.limit.into());
-        world.require(RETRIES_ARE_FREE, world.home.in_force().iter().all(|id| !charged.contains(id)));
+        world.require(
+            RETRIES_ARE_FREE,
+            world.home.in_force().iter().all(|id| !charged.contains(id)),
+        );
         let admitted = (0..TRIES.len() as Id).filter(|id| self.may_compare(&world.home, *id));
-        world.begun.extend(admitted.map(|id| (id, world.home.version())));
+        world
+            .begun
+            .extend(admitted.map(|id| (id, world.home.version())));
         // A ticket is issued for any settled record, whether or not the reset is done.
         if self.whole_life && !world.home.unsettled && !world.home.makers.contains(&NEW_KEY) {
             world.right_changes.insert((RESET, world.home.version()));
@@ -244,21 +287,40 @@ impl Model for Changes {
     /// Commands that a log would ignore, such as an attempt that names an earlier hold, are not offered.
     fn actions(&self, world: &World, steps: &mut Vec<Step>) {
         for (lane, state) in world.lanes.iter().enumerate() {
-            if self.scope.is_free(&world.home.tallies, lane as u8, state.held) {
-                steps.extend(world.begun.iter().map(|&(id, version)| Step::Attempt { id, version, lane }));
+            if self
+                .scope
+                .is_free(&world.home.tallies, lane as u8, state.held)
+            {
+                steps.extend(world.begun.iter().map(|&(id, version)| Step::Attempt {
+                    id,
+                    version,
+                    lane,
+                }));
             }
-            steps.extend(state.ever_held.iter().map(|&id| Step::Tally(Tally { id, lane: lane as u8 })));
-            let versions =
-                (1..=world.home.version()).chain((world.home.deletion != Deletion::None).then_some(DELETED));
+            steps.extend(state.ever_held.iter().map(|&id| {
+                Step::Tally(Tally {
+                    id,
+                    lane: lane as u8,
+                })
+            }));
+            let versions = (1..=world.home.version())
+                .chain((world.home.deletion != Deletion::None).then_some(DELETED));
             steps.extend(
                 versions
                     .filter(|version| *version > state.fence)
                     .map(|version| Step::Fence { lane, version }),
             );
         }
-        steps.extend(world.right_changes.iter().map(|&(by, from)| Step::Change { by, from }));
+        steps.extend(
+            world
+                .right_changes
+                .iter()
+                .map(|&(by, from)| Step::Change { by, from }),
+        );
         steps.extend(self.may_settle(world).then_some(Step::Settle));
-        steps.extend((self.whole_life && world.home.deletion == Deletion::None).then_some(Step::Delete));
+        steps.extend(
+            (self.whole_life && world.home.deletion == Deletion::None).then_some(Step::Delete),
+        );
     }
 
     fn next_state(&self, before: &World, step: Step) -> Option<World> {
@@ -269,17 +331,27 @@ impl Model for Changes {
 
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
-            Property::<Self>::always(OLD_RECORD_IS_DEAD, |_, world| world.broken != Some(OLD_RECORD_IS_DEAD)),
+            Property::<Self>::always(OLD_RECORD_IS_DEAD, |_, world| {
+                world.broken != Some(OLD_RECORD_IS_DEAD)
+            }),
             Property::<Self>::always(EARLIER_GUESSES_SHOW, |_, world| {
                 world.broken != Some(EARLIER_GUESSES_SHOW)
             }),
-            Property::<Self>::always(WITHIN_THE_LIMIT, |_, world| world.broken != Some(WITHIN_THE_LIMIT)),
-            Property::<Self>::always(RETRIES_ARE_FREE, |_, world| world.broken != Some(RETRIES_ARE_FREE)),
-            Property::<Self>::always(EACH_CHANGE_ONCE, |_, world| world.broken != Some(EACH_CHANGE_ONCE)),
+            Property::<Self>::always(WITHIN_THE_LIMIT, |_, world| {
+                world.broken != Some(WITHIN_THE_LIMIT)
+            }),
+            Property::<Self>::always(RETRIES_ARE_FREE, |_, world| {
+                world.broken != Some(RETRIES_ARE_FREE)
+            }),
+            Property::<Self>::always(EACH_CHANGE_ONCE, |_, world| {
+                world.broken != Some(EACH_CHANGE_ONCE)
+            }),
             Property::<Self>::always(REPLACED_KEY_IS_DEAD, |_, world| {
                 world.broken != Some(REPLACED_KEY_IS_DEAD)
             }),
-            Property::<Self>::always(DELETED_IS_DEAD, |_, world| world.broken != Some(DELETED_IS_DEAD)),
+            Property::<Self>::always(DELETED_IS_DEAD, |_, world| {
+                world.broken != Some(DELETED_IS_DEAD)
+            }),
             Property::<Self>::sometimes(
                 "a deletion follows a reset and overtakes a change",
                 |model, World { home, .. }| {
@@ -300,9 +372,17 @@ impl Model for Changes {
 }
 
 fn assert_sound(lanes: u8, limit: u8, whole_life: bool) {
-    let model = Changes { scope: Scope::new(lanes, limit, 0), flaw: None, whole_life };
+    let model = Changes {
+        scope: Scope::new(lanes, limit, 0),
+        flaw: None,
+        whole_life,
+    };
     let checker = model.checker().threads(2).spawn_dfs().join();
-    println!("{} states in {:?}", checker.unique_state_count(), checker.model());
+    println!(
+        "{} states in {:?}",
+        checker.unique_state_count(),
+        checker.model()
+    );
     checker.assert_properties();
 }
 
@@ -314,10 +394,23 @@ fn assert_broken(flaw: Flaw, property: &'static str) {
             | Flaw::ResetRepeatedUnderANewTicket
             | Flaw::DeletionWithoutFences
     );
-    let model = Changes { scope: Scope::new(2, 3, 0), flaw: Some(flaw), whole_life };
-    let checker = model.checker().finish_when(HasDiscoveries::AnyOf([property].into()));
-    let steps = checker.spawn_bfs().join().assert_any_discovery(property).into_actions();
-    println!("{flaw:?} breaks \"{property}\" in {} steps: {steps:?}", steps.len());
+    let model = Changes {
+        scope: Scope::new(2, 3, 0),
+        flaw: Some(flaw),
+        whole_life,
+    };
+    let checker = model
+        .checker()
+        .finish_when(HasDiscoveries::AnyOf([property].into()));
+    let steps = checker
+        .spawn_bfs()
+        .join()
+        .assert_any_discovery(property)
+        .into_actions();
+    println!(
+        "{flaw:?} breaks \"{property}\" in {} steps: {steps:?}",
+        steps.len()
+    );
 }
 
 #[test]

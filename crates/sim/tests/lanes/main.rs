@@ -31,9 +31,19 @@ fn assert_sound(scope: Scope) {
 
 /// Finds a history in which `flaw` breaks `property`.
 fn assert_broken(flaw: Flaw, property: &'static str) {
-    let checker = TWO_LANES.with(flaw).checker().finish_when(HasDiscoveries::AnyOf([property].into()));
-    let steps = checker.spawn_bfs().join().assert_any_discovery(property).into_actions();
-    println!("{flaw:?} breaks \"{property}\" in {} steps: {steps:?}", steps.len());
+    let checker = TWO_LANES
+        .with(flaw)
+        .checker()
+        .finish_when(HasDiscoveries::AnyOf([property].into()));
+    let steps = checker
+        .spawn_bfs()
+        .join()
+        .assert_any_discovery(property)
+        .into_actions();
+    println!(
+        "{flaw:?} breaks \"{property}\" in {} steps: {steps:?}",
+        steps.len()
+    );
 }
 
 #[test]
@@ -43,7 +53,10 @@ fn two_lanes_count_and_answer_exactly() {
 
 #[test]
 fn two_readers_at_once_are_answered_exactly() {
-    assert_sound(Scope { readers: 2, ..TWO_LANES });
+    assert_sound(Scope {
+        readers: 2,
+        ..TWO_LANES
+    });
 }
 
 #[test]
@@ -84,8 +97,14 @@ fn first_broken_in_random_histories(scope: Scope) -> Option<(u64, &'static str)>
                 let kind = kinds.choose(&mut random).copied();
                 steps.retain(|(step, _)| Some(discriminant(step)) == kind);
             }
-            world = steps.choose(&mut random).expect("a reader can always move").1;
-            if let Some(broken) = invariants.iter().find(|invariant| !(invariant.condition)(&scope, &world)) {
+            world = steps
+                .choose(&mut random)
+                .expect("a reader can always move")
+                .1;
+            if let Some(broken) = invariants
+                .iter()
+                .find(|invariant| !(invariant.condition)(&scope, &world))
+            {
                 return Some((seed, broken.name));
             }
         }
@@ -101,10 +120,17 @@ fn random_histories_of_five_lanes_and_ten_guesses_break_nothing() {
 #[test]
 fn random_histories_find_broken_rules() {
     use Flaw::*;
-    for flaw in
-        [IdsNotBoundToPasswords, OnePardonTooMany, NoAfterCheck, NoPardonForDuplicates, NoWaitBeforeAnswering]
-    {
-        assert!(first_broken_in_random_histories(Scope::new(5, 10, 1).with(flaw)).is_some(), "{flaw:?}");
+    for flaw in [
+        IdsNotBoundToPasswords,
+        OnePardonTooMany,
+        NoAfterCheck,
+        NoPardonForDuplicates,
+        NoWaitBeforeAnswering,
+    ] {
+        assert!(
+            first_broken_in_random_histories(Scope::new(5, 10, 1).with(flaw)).is_some(),
+            "{flaw:?}"
+        );
     }
 }
 

@@ -9,24 +9,32 @@ use crate::world::{Reader, World};
 pub const WITHIN_THE_LIMIT: &str = "wrong passwords compared never pass the limit";
 pub const NEVER_LOCKED_EARLY: &str = "nobody is locked before the limit";
 pub const ONLY_WRONG_TRIES_COST: &str = "a retry or a right password costs nothing";
-pub const NO_DEAD_END: &str = "a fresh try is compared while a guess is left, and is locked out otherwise";
+pub const NO_DEAD_END: &str =
+    "a fresh try is compared while a guess is left, and is locked out otherwise";
 pub const LINEARIZABLE: &str = "answers are linearizable";
 
 pub fn all(scope: &Scope) -> Vec<Property<Scope>> {
     let mut properties = vec![
-        Property::<Scope>::always(WITHIN_THE_LIMIT, |scope, world| world.wrong_passwords <= scope.limit),
+        Property::<Scope>::always(WITHIN_THE_LIMIT, |scope, world| {
+            world.wrong_passwords <= scope.limit
+        }),
         Property::<Scope>::always(NEVER_LOCKED_EARLY, |scope, world| {
             world.count() < scope.limit || world.wrong_ids >= scope.limit
         }),
         Property::always(ONLY_WRONG_TRIES_COST, only_wrong_tries_cost),
         Property::always(NO_DEAD_END, no_dead_end),
-        Property::<Scope>::sometimes("the account locks", |scope, world| world.count() == scope.limit),
+        Property::<Scope>::sometimes("the account locks", |scope, world| {
+            world.count() == scope.limit
+        }),
         Property::<Scope>::sometimes("one try fills every lane", |_, world| {
             world.lanes.iter().all(|lane| lane.held == Some(0))
         }),
-        Property::<Scope>::sometimes("every lane holds a try that is not tallied", |scope, world| {
-            world.wrong_ids == scope.limit && world.count() == scope.limit - scope.lanes
-        }),
+        Property::<Scope>::sometimes(
+            "every lane holds a try that is not tallied",
+            |scope, world| {
+                world.wrong_ids == scope.limit && world.count() == scope.limit - scope.lanes
+            },
+        ),
     ];
     if scope.readers > 0 {
         properties.extend(of_answers());
@@ -37,9 +45,10 @@ pub fn all(scope: &Scope) -> Vec<Property<Scope>> {
 fn of_answers() -> [Property<Scope>; 4] {
     [
         Property::<Scope>::always(LINEARIZABLE, |_, world| !world.misanswered),
-        Property::<Scope>::always("no box waits for a tally that does not exist", |_, world| {
-            world.lanes.iter().all(|lane| lane.horizon <= world.count())
-        }),
+        Property::<Scope>::always(
+            "no box waits for a tally that does not exist",
+            |_, world| world.lanes.iter().all(|lane| lane.horizon <= world.count()),
+        ),
         Property::<Scope>::sometimes("the last guess is answered", |scope, world| {
             world.highest_answered == scope.limit
         }),
@@ -52,14 +61,19 @@ fn of_answers() -> [Property<Scope>; 4] {
 
 fn only_wrong_tries_cost(_: &Scope, world: &World) -> bool {
     let mut tallies = (1..).zip(world.home);
-    tallies.all(|(at, tally)| tally.id < world.wrong_ids && position(&world.home, tally.id) == Some(at))
+    tallies.all(|(at, tally)| {
+        tally.id < world.wrong_ids && position(&world.home, tally.id) == Some(at)
+    })
 }
 
 /// Plays a fresh try at an up-to-date box. Its comparison leads to another state that is checked in turn, so
 /// every remaining guess can be had.
 fn no_dead_end(scope: &Scope, world: &World) -> bool {
-    let any_free =
-        |home: &[Tally]| world.numbered_lanes().any(|(lane, state)| scope.is_free(home, lane, state.held));
+    let any_free = |home: &[Tally]| {
+        world
+            .numbered_lanes()
+            .any(|(lane, state)| scope.is_free(home, lane, state.held))
+    };
     let mut home = world.home;
     if !any_free(&home) {
         for (lane, state) in world.numbered_lanes() {
@@ -69,5 +83,9 @@ fn no_dead_end(scope: &Scope, world: &World) -> bool {
         }
     }
     let locked = home.len() >= scope.limit.into();
-    if world.wrong_ids < scope.limit { !locked && any_free(&home) } else { locked }
+    if world.wrong_ids < scope.limit {
+        !locked && any_free(&home)
+    } else {
+        locked
+    }
 }

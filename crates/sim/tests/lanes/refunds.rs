@@ -9,7 +9,8 @@ use stateright::{Checker, HasDiscoveries, Model, Property};
 use crate::rules::{Id, Tallies, Tally};
 use crate::scope::Scope;
 
-const INSIDER_PAYS: &str = "every guess of the insider's stays charged, and no lane passes its allowance";
+const INSIDER_PAYS: &str =
+    "every guess of the insider's stays charged, and no lane passes its allowance";
 const WITHIN_THE_LIMIT: &str = "wrong passwords compared never pass the limit";
 
 /// The owner's right try lists these. The ids after them are the insider's.
@@ -62,7 +63,11 @@ impl Refunds {
 
 impl World {
     fn compared(&self) -> usize {
-        self.lanes.iter().flat_map(|lane| &lane.ever_held).collect::<BTreeSet<_>>().len()
+        self.lanes
+            .iter()
+            .flat_map(|lane| &lane.ever_held)
+            .collect::<BTreeSet<_>>()
+            .len()
     }
 }
 
@@ -72,19 +77,39 @@ impl Model for Refunds {
 
     fn init_states(&self) -> Vec<World> {
         let lanes = vec![Lane::default(); self.scope.lanes.into()];
-        vec![World { home: Tallies::default(), lanes, recovered: false }]
+        vec![World {
+            home: Tallies::default(),
+            lanes,
+            recovered: false,
+        }]
     }
 
     fn actions(&self, world: &World, steps: &mut Vec<Step>) {
-        let listed = if self.has(Flaw::AnyEarlierTryRefunded) { IDS } else { TYPOS };
+        let listed = if self.has(Flaw::AnyEarlierTryRefunded) {
+            IDS
+        } else {
+            TYPOS
+        };
         for (lane, state) in world.lanes.iter().enumerate() {
             if state.spent < ALLOWANCE && self.scope.is_free(&world.home, lane as u8, state.held) {
-                steps
-                    .extend((0..IDS).filter(|id| state.held != Some(*id)).map(|id| Step::Wrong { id, lane }));
+                steps.extend(
+                    (0..IDS)
+                        .filter(|id| state.held != Some(*id))
+                        .map(|id| Step::Wrong { id, lane }),
+                );
                 steps.push(Step::Right);
             }
-            steps.extend(state.ever_held.iter().map(|&id| Step::Tally(Tally { id, lane: lane as u8 })));
-            steps.extend((0..listed).filter(|_| world.recovered).map(|id| Step::Refund { id, lane }));
+            steps.extend(state.ever_held.iter().map(|&id| {
+                Step::Tally(Tally {
+                    id,
+                    lane: lane as u8,
+                })
+            }));
+            steps.extend(
+                (0..listed)
+                    .filter(|_| world.recovered)
+                    .map(|id| Step::Refund { id, lane }),
+            );
         }
     }
 
@@ -101,7 +126,8 @@ impl Model for Refunds {
             Step::Tally(tally) => self.scope.tally(&mut world.home, tally),
             Step::Refund { id, lane } => {
                 let lane = &mut world.lanes[lane];
-                if lane.charged.remove(&id) || (self.has(Flaw::RefundedAgain) && lane.ever_held.contains(&id))
+                if lane.charged.remove(&id)
+                    || (self.has(Flaw::RefundedAgain) && lane.ever_held.contains(&id))
                 {
                     lane.spent -= 1;
                     lane.held.take_if(|_| self.has(Flaw::RefundFreesTheLane));
@@ -115,29 +141,52 @@ impl Model for Refunds {
         vec![
             Property::<Self>::always(INSIDER_PAYS, |_, world| {
                 let insiders = |lane: &Lane| lane.ever_held.range(TYPOS..).count() as i8;
-                world.lanes.iter().all(|lane| (insiders(lane)..=ALLOWANCE).contains(&lane.spent))
+                world
+                    .lanes
+                    .iter()
+                    .all(|lane| (insiders(lane)..=ALLOWANCE).contains(&lane.spent))
             }),
             Property::<Self>::always(WITHIN_THE_LIMIT, |model, world| {
                 world.compared() <= model.scope.limit.into()
             }),
             Property::<Self>::sometimes("both typos are refunded in every lane", |_, world| {
-                world.lanes.iter().all(|lane| lane.ever_held.len() == usize::from(TYPOS) && lane.spent == 0)
+                world
+                    .lanes
+                    .iter()
+                    .all(|lane| lane.ever_held.len() == usize::from(TYPOS) && lane.spent == 0)
             }),
         ]
     }
 }
 
 fn assert_broken(flaw: Flaw, property: &'static str) {
-    let model = Refunds { scope: Scope::new(2, 3, 0), flaw: Some(flaw) };
-    let checker = model.checker().finish_when(HasDiscoveries::AnyOf([property].into()));
+    let model = Refunds {
+        scope: Scope::new(2, 3, 0),
+        flaw: Some(flaw),
+    };
+    let checker = model
+        .checker()
+        .finish_when(HasDiscoveries::AnyOf([property].into()));
     checker.spawn_bfs().join().assert_any_discovery(property);
 }
 
 #[test]
 fn refunds_leave_the_limit_and_the_insiders_charges_alone() {
-    for scope in [Scope::new(2, 3, 0), Scope::new(2, 4, 0), Scope::new(3, 4, 0)] {
-        let checker = Refunds { scope, flaw: None }.checker().threads(2).spawn_dfs().join();
-        println!("{} states in {:?}", checker.unique_state_count(), checker.model());
+    for scope in [
+        Scope::new(2, 3, 0),
+        Scope::new(2, 4, 0),
+        Scope::new(3, 4, 0),
+    ] {
+        let checker = Refunds { scope, flaw: None }
+            .checker()
+            .threads(2)
+            .spawn_dfs()
+            .join();
+        println!(
+            "{} states in {:?}",
+            checker.unique_state_count(),
+            checker.model()
+        );
         checker.assert_properties();
     }
 }

@@ -53,8 +53,11 @@ impl Scope {
     /// Each of the last `lanes` guesses keeps one lane for good, which is what stops the next comparison.
     pub fn is_free(&self, home: &[Tally], lane: u8, held: Option<Id>) -> bool {
         let Some(id) = held else { return true };
-        let Some(position) = position(home, id) else { return false };
-        let early = position <= self.limit - self.lanes + u8::from(self.has(Flaw::OnePardonTooMany));
+        let Some(position) = position(home, id) else {
+            return false;
+        };
+        let early =
+            position <= self.limit - self.lanes + u8::from(self.has(Flaw::OnePardonTooMany));
         let duplicate = home[usize::from(position) - 1].lane != lane;
         early || (duplicate && !self.has(Flaw::NoPardonForDuplicates))
     }
@@ -78,11 +81,17 @@ impl Scope {
     }
 
     pub fn read(&self, count: u8) -> Answer {
-        if count >= self.limit { Answer::Locked } else { Answer::Active { count } }
+        if count >= self.limit {
+            Answer::Locked
+        } else {
+            Answer::Active { count }
+        }
     }
 }
 
 /// Counted from one.
 pub fn position(home: &[Tally], id: Id) -> Option<u8> {
-    (1..).zip(home).find_map(|(position, tally)| (tally.id == id).then_some(position))
+    (1..)
+        .zip(home)
+        .find_map(|(position, tally)| (tally.id == id).then_some(position))
 }

@@ -24,11 +24,19 @@ pub enum Flaw {
 
 impl Scope {
     pub const fn new(lanes: u8, limit: u8, readers: u8) -> Self {
-        Self { lanes, limit, readers, flaw: None }
+        Self {
+            lanes,
+            limit,
+            readers,
+            flaw: None,
+        }
     }
 
     pub const fn with(self, flaw: Flaw) -> Self {
-        Self { flaw: Some(flaw), ..self }
+        Self {
+            flaw: Some(flaw),
+            ..self
+        }
     }
 
     pub fn has(&self, flaw: Flaw) -> bool {

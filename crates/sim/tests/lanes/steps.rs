@@ -43,7 +43,11 @@ impl Model for Scope {
             self.offer_attempts(world, id, |attempt| steps.push(Step::WrongAttempt(attempt)));
         }
         for (lane, state) in world.numbered_lanes() {
-            steps.extend(state.ids_ever_held().map(|id| Step::Tally(Tally { id, lane })));
+            steps.extend(
+                state
+                    .ids_ever_held()
+                    .map(|id| Step::Tally(Tally { id, lane })),
+            );
         }
         if self.readers > 0 {
             self.offer_batches_and_answers(world, steps);
@@ -71,10 +75,21 @@ impl Model for Scope {
 
 impl Scope {
     fn offer_attempts(&self, world: &World, id: Id, mut offer: impl FnMut(Attempt)) {
-        for seen in (0..=world.count()).filter(|&seen| self.settled(world.prefix(seen), id).is_none()) {
+        for seen in
+            (0..=world.count()).filter(|&seen| self.settled(world.prefix(seen), id).is_none())
+        {
             for (lane, state) in world.numbered_lanes() {
-                let free = state.views().filter(|&after| self.is_free(world.prefix(seen), lane, after));
-                free.for_each(|after| offer(Attempt { id, lane, after, seen }));
+                let free = state
+                    .views()
+                    .filter(|&after| self.is_free(world.prefix(seen), lane, after));
+                free.for_each(|after| {
+                    offer(Attempt {
+                        id,
+                        lane,
+                        after,
+                        seen,
+                    })
+                });
             }
         }
     }
@@ -84,8 +99,12 @@ impl Scope {
             let behind = (0..self.lanes).filter(|&lane| world.horizon(lane) < seen);
             steps.extend(behind.map(|lane| Step::EmptyBatch { lane, seen }));
             if self.may_answer(world, seen) {
-                let answer =
-                    |id| Some(Step::AnswerWrongTry { id, answer: self.settled(world.prefix(seen), id)? });
+                let answer = |id| {
+                    Some(Step::AnswerWrongTry {
+                        id,
+                        answer: self.settled(world.prefix(seen), id)?,
+                    })
+                };
                 steps.extend((0..=world.wrong_ids).filter_map(answer));
             }
         }
@@ -100,21 +119,28 @@ impl Scope {
                     steps.push(Step::RightAttempt { reader, attempt })
                 });
                 if self.settled(&world.home, RIGHT).is_some() {
-                    steps.push(Step::Read { reader, seen: world.count() });
+                    steps.push(Step::Read {
+                        reader,
+                        seen: world.count(),
+                    });
                 }
             }
             Reader::CatchingUp { through, .. } => {
                 steps.extend((through..=world.count()).map(|seen| Step::Read { reader, seen }));
             }
             Reader::Holding { count, .. } if self.may_answer(world, count) => {
-                steps.push(Step::AnswerReader { reader, answer: self.read(count) });
+                steps.push(Step::AnswerReader {
+                    reader,
+                    answer: self.read(count),
+                });
             }
             Reader::Holding { .. } => {}
         }
     }
 
     fn may_answer(&self, world: &World, seen: u8) -> bool {
-        self.has(Flaw::NoWaitBeforeAnswering) || (0..self.lanes).all(|lane| world.horizon(lane) >= seen)
+        self.has(Flaw::NoWaitBeforeAnswering)
+            || (0..self.lanes).all(|lane| world.horizon(lane) >= seen)
     }
 
     fn take(&self, world: &mut World, step: Step) {
@@ -126,26 +152,42 @@ impl Scope {
             Step::EmptyBatch { lane, seen } => self.raise_horizon(world, lane, seen),
             Step::AnswerWrongTry { id, answer } => {
                 // A try that was counted takes effect as that tally, and so has only one true answer.
-                let truth =
-                    position(&world.home, id).map_or(Answer::Locked, |position| Answer::Wrong { position });
+                let truth = position(&world.home, id)
+                    .map_or(Answer::Locked, |position| Answer::Wrong { position });
                 world.misanswered |= answer != truth;
                 world.observe(self, answer, 0);
             }
-            Step::Begin { reader } => world.readers[reader] = Reader::Begun { floor: world.highest_answered },
+            Step::Begin { reader } => {
+                world.readers[reader] = Reader::Begun {
+                    floor: world.highest_answered,
+                }
+            }
             Step::RightAttempt { reader, attempt } => {
                 if self.commit(world, attempt) == Judgement::Right {
                     let waits = attempt.lane == HOME || !self.has(Flaw::NoWaitBeforeReading);
-                    let through = if waits { world.horizon(attempt.lane) } else { attempt.seen };
-                    world.readers[reader] =
-                        Reader::CatchingUp { floor: world.readers[reader].floor(), through };
+                    let through = if waits {
+                        world.horizon(attempt.lane)
+                    } else {
+                        attempt.seen
+                    };
+                    world.readers[reader] = Reader::CatchingUp {
+                        floor: world.readers[reader].floor(),
+                        through,
+                    };
                 }
             }
             Step::Barrier { reader } => {
                 let floor = world.readers[reader].floor();
-                world.readers[reader] = Reader::CatchingUp { floor, through: world.count() };
+                world.readers[reader] = Reader::CatchingUp {
+                    floor,
+                    through: world.count(),
+                };
             }
             Step::Read { reader, seen } => {
-                world.readers[reader] = Reader::Holding { floor: world.readers[reader].floor(), count: seen };
+                world.readers[reader] = Reader::Holding {
+                    floor: world.readers[reader].floor(),
+                    count: seen,
+                };
             }
             Step::AnswerReader { reader, answer } => {
                 world.observe(self, answer, world.readers[reader].floor());
@@ -154,7 +196,16 @@ impl Scope {
         }
     }
 
-    fn commit(&self, world: &mut World, Attempt { id, lane, after, seen }: Attempt) -> Judgement {
+    fn commit(
+        &self,
+        world: &mut World,
+        Attempt {
+            id,
+            lane,
+            after,
+            seen,
+        }: Attempt,
+    ) -> Judgement {
         self.raise_horizon(world, lane, seen);
         let lane = &mut world.lanes[usize::from(lane)];
         let judgement = self.judge(lane.held, id, after);

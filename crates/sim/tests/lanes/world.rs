@@ -57,7 +57,9 @@ impl Reader {
     pub fn floor(self) -> u8 {
         match self {
             Self::Idle => 0,
-            Self::Begun { floor } | Self::CatchingUp { floor, .. } | Self::Holding { floor, .. } => floor,
+            Self::Begun { floor }
+            | Self::CatchingUp { floor, .. }
+            | Self::Holding { floor, .. } => floor,
         }
     }
 }
@@ -96,7 +98,11 @@ impl World {
 
     /// A box that has applied an entry of home has applied every tally before it, so home needs no horizon.
     pub fn horizon(&self, lane: u8) -> u8 {
-        if lane == HOME { self.count() } else { self.lanes[usize::from(lane)].horizon }
+        if lane == HOME {
+            self.count()
+        } else {
+            self.lanes[usize::from(lane)].horizon
+        }
     }
 
     /// Checks an answer against the one order that can explain it: the tallies' own, with each read after

@@ -4,7 +4,8 @@ use tinyvec::ArrayVec;
 
 use crate::count::Answers;
 use crate::log::{
-    self, Configuration, Entry, Incarnation, LONGEST_LOG, Log, Position, SEATS, Seat, Term, Voters, changes,
+    self, Configuration, Entry, Incarnation, LONGEST_LOG, Log, Position, SEATS, Seat, Term, Voters,
+    changes,
 };
 use crate::reopening::Order;
 use crate::scope::{Flaw, Scope};
@@ -43,7 +44,10 @@ impl Node {
     }
 
     pub fn empty(era: u8) -> Node {
-        Node { term: Term { era, round: 0 }, ..Node::default() }
+        Node {
+            term: Term { era, round: 0 },
+            ..Node::default()
+        }
     }
 
     /// The era only goes up, so that no era is entered twice and no vote is forgotten.
@@ -100,9 +104,17 @@ impl Fleet {
     pub fn founded() -> Fleet {
         let term = Term { era: 0, round: 1 };
         let founders = [Some(0); SEATS];
-        let mut fleet = Fleet { disks: Some(Default::default()), ..Fleet::default() };
+        let mut fleet = Fleet {
+            disks: Some(Default::default()),
+            ..Fleet::default()
+        };
         for founder in &mut fleet.boxes {
-            founder.node = Node { term, founders, opened: true, ..Node::default() };
+            founder.node = Node {
+                term,
+                founders,
+                opened: true,
+                ..Node::default()
+            };
         }
         fleet.lead(0);
         fleet
@@ -112,15 +124,22 @@ impl Fleet {
         self.spent.restarts += 1;
         let old = &self.boxes[seat];
         let incarnation = old.incarnation + u8::from(!scope.has(Flaw::SameIdAfterRestart));
-        self.boxes[seat] = VaultBox { chip: old.chip, incarnation, ..VaultBox::default() };
+        self.boxes[seat] = VaultBox {
+            chip: old.chip,
+            incarnation,
+            ..VaultBox::default()
+        };
     }
 
     /// Syncs the disk and raises the mark, as a box must before it acknowledges or counts itself.
     pub fn vouch(&mut self, scope: &Scope, seat: Seat, position: Position) {
         if let Some(disks) = &mut self.disks {
             let overwrite = scope.has(Flaw::FreshestCopyOverwritten);
-            disks[seat] =
-                if overwrite { log::position(&self.boxes[seat].node.log) } else { disks[seat].max(position) };
+            disks[seat] = if overwrite {
+                log::position(&self.boxes[seat].node.log)
+            } else {
+                disks[seat].max(position)
+            };
         }
         let VaultBox { chip, unmarked, .. } = &mut self.boxes[seat];
         match scope.flaw {

@@ -49,12 +49,18 @@ pub struct Entry {
 pub type Log = ArrayVec<[Entry; LONGEST_LOG]>;
 
 pub fn position(log: &[Entry]) -> Position {
-    Position { term: log.last().map_or(Term::default(), |entry| entry.term), index: log.len() as u8 }
+    Position {
+        term: log.last().map_or(Term::default(), |entry| entry.term),
+        index: log.len() as u8,
+    }
 }
 
 /// The configuration changes that count, with their places. Those of other eras are neutralised.
 pub fn changes(log: &[Entry], era: u8) -> impl Iterator<Item = (usize, Command)> {
-    let of_this_era = log.iter().enumerate().filter(move |(_, entry)| entry.term.era == era);
+    let of_this_era = log
+        .iter()
+        .enumerate()
+        .filter(move |(_, entry)| entry.term.era == era);
     of_this_era
         .map(|(place, entry)| (place, entry.command))
         .filter(|(_, command)| matches!(command, Command::BeginSwap(..) | Command::EndSwap))
@@ -72,7 +78,9 @@ impl Configuration {
         let (mut outgoing, mut incoming) = (founders, founders);
         for change in changes {
             match change {
-                Command::BeginSwap(seat, incarnation) => incoming[usize::from(seat)] = Some(incarnation),
+                Command::BeginSwap(seat, incarnation) => {
+                    incoming[usize::from(seat)] = Some(incarnation)
+                }
                 _ => outgoing = incoming,
             }
         }
@@ -88,8 +96,8 @@ impl Configuration {
     }
 
     pub fn has_quorum(&self, agrees: impl Fn(Seat, Incarnation) -> bool) -> bool {
-        [self.outgoing, self.incoming]
-            .iter()
-            .all(|voters| is_majority(|seat| voters[seat].is_some_and(|holder| agrees(seat, holder))))
+        [self.outgoing, self.incoming].iter().all(|voters| {
+            is_majority(|seat| voters[seat].is_some_and(|holder| agrees(seat, holder)))
+        })
     }
 }

@@ -18,20 +18,58 @@ use stateright::{Checker, Expectation, HasDiscoveries, Model};
 use crate::properties::*;
 use crate::scope::{Flaw, Scope};
 
-const COUNT: Scope =
-    Scope { limit: 2, tries: 3, every_kind_of_try: true, elections: 1, rounds: 2, ..Scope::CALM };
-const SWAP: Scope = Scope { elections: 1, rounds: 2, restarts: 1, swaps: 1, ..Scope::CALM };
-const REOPENING: Scope = Scope { elections: 1, restarts: 1, orders: 1, ..Scope::CALM };
-const CONTESTED_REOPENING: Scope = Scope { elections: 2, rounds: 2, orders: 1, ..Scope::CALM };
-const SWAP_AND_REOPENING: Scope = Scope { tries: 1, swaps: 1, ..REOPENING };
-const TWO_REOPENINGS: Scope = Scope { elections: 2, orders: 2, ..Scope::CALM };
-const TWO_ORDERS_AND_A_RESTART: Scope = Scope { tries: 1, restarts: 1, ..TWO_REOPENINGS };
+const COUNT: Scope = Scope {
+    limit: 2,
+    tries: 3,
+    every_kind_of_try: true,
+    elections: 1,
+    rounds: 2,
+    ..Scope::CALM
+};
+const SWAP: Scope = Scope {
+    elections: 1,
+    rounds: 2,
+    restarts: 1,
+    swaps: 1,
+    ..Scope::CALM
+};
+const REOPENING: Scope = Scope {
+    elections: 1,
+    restarts: 1,
+    orders: 1,
+    ..Scope::CALM
+};
+const CONTESTED_REOPENING: Scope = Scope {
+    elections: 2,
+    rounds: 2,
+    orders: 1,
+    ..Scope::CALM
+};
+const SWAP_AND_REOPENING: Scope = Scope {
+    tries: 1,
+    swaps: 1,
+    ..REOPENING
+};
+const TWO_REOPENINGS: Scope = Scope {
+    elections: 2,
+    orders: 2,
+    ..Scope::CALM
+};
+const TWO_ORDERS_AND_A_RESTART: Scope = Scope {
+    tries: 1,
+    restarts: 1,
+    ..TWO_REOPENINGS
+};
 
 /// Visits every state of the scope. No safety property may fail, and all of `reached` must happen.
 fn assert_safe(scope: Scope, reached: &[&'static str]) {
     let checker = scope.checker().spawn_dfs().join();
     println!("{} states in {scope:?}", checker.unique_state_count());
-    for property in scope.properties().iter().filter(|property| property.expectation == Expectation::Always) {
+    for property in scope
+        .properties()
+        .iter()
+        .filter(|property| property.expectation == Expectation::Always)
+    {
         checker.assert_no_discovery(property.name);
     }
     for name in reached {
@@ -41,9 +79,17 @@ fn assert_safe(scope: Scope, reached: &[&'static str]) {
 
 /// Finds a shortest history that breaks `property`.
 fn assert_broken(scope: Scope, property: &'static str) {
-    let checker = scope.checker().finish_when(HasDiscoveries::AnyOf([property].into())).spawn_bfs().join();
+    let checker = scope
+        .checker()
+        .finish_when(HasDiscoveries::AnyOf([property].into()))
+        .spawn_bfs()
+        .join();
     let steps = checker.assert_any_discovery(property).into_actions();
-    println!("{:?} breaks \"{property}\" in {} steps: {steps:?}", scope.flaw, steps.len());
+    println!(
+        "{:?} breaks \"{property}\" in {} steps: {steps:?}",
+        scope.flaw,
+        steps.len()
+    );
 }
 
 #[test]
@@ -68,12 +114,18 @@ fn rival_openers_of_one_era_lose_nothing() {
 
 #[test]
 fn a_reopening_before_during_or_after_a_swap_loses_nothing() {
-    assert_safe(SWAP_AND_REOPENING, &[SWAPPED, REOPENED_MID_SWAP, SWAPPED_AFTER_REOPENING]);
+    assert_safe(
+        SWAP_AND_REOPENING,
+        &[SWAPPED, REOPENED_MID_SWAP, SWAPPED_AFTER_REOPENING],
+    );
 }
 
 #[test]
 fn two_reopenings_in_any_order_lose_nothing() {
-    assert_safe(TWO_REOPENINGS, &[REOPENED_TWICE, HONEST_REOPENING, TAMPERED_REOPENING]);
+    assert_safe(
+        TWO_REOPENINGS,
+        &[REOPENED_TWICE, HONEST_REOPENING, TAMPERED_REOPENING],
+    );
 }
 
 #[test]
@@ -93,7 +145,10 @@ fn acknowledging_before_the_mark_buys_another_guess() {
 
 #[test]
 fn without_the_era_promise_the_commits_of_an_overtaken_era_vanish() {
-    assert_broken(TWO_ORDERS_AND_A_RESTART.with(Flaw::NoEraPromise), NEVER_VANISHES);
+    assert_broken(
+        TWO_ORDERS_AND_A_RESTART.with(Flaw::NoEraPromise),
+        NEVER_VANISHES,
+    );
 }
 
 #[test]
@@ -103,12 +158,18 @@ fn keeping_the_raft_id_across_a_restart_buys_another_guess() {
 
 #[test]
 fn without_the_campaign_rule_a_prefix_of_the_copy_wins_and_commits_vanish() {
-    assert_broken(CONTESTED_REOPENING.with(Flaw::NoCampaignRule), NEVER_VANISHES);
+    assert_broken(
+        CONTESTED_REOPENING.with(Flaw::NoCampaignRule),
+        NEVER_VANISHES,
+    );
 }
 
 #[test]
 fn resetting_raft_on_a_late_acceptance_forgets_a_vote_and_logs_diverge() {
-    assert_broken(CONTESTED_REOPENING.with(Flaw::AcceptingAlwaysResetsRaft), NEVER_DIVERGES);
+    assert_broken(
+        CONTESTED_REOPENING.with(Flaw::AcceptingAlwaysResetsRaft),
+        NEVER_DIVERGES,
+    );
 }
 
 #[test]
@@ -127,40 +188,80 @@ mod larger {
     #[test]
     #[ignore = "takes minutes"]
     fn the_count_is_exact_across_a_reopening() {
-        let scope = Scope { tries: 4, rounds: 1, orders: 1, ..COUNT };
-        assert_safe(scope, &[LOCKED, RETRY_ANSWERED, KEY_AFTER_A_WRONG_TRY, TAMPERED_REOPENING]);
+        let scope = Scope {
+            tries: 4,
+            rounds: 1,
+            orders: 1,
+            ..COUNT
+        };
+        assert_safe(
+            scope,
+            &[
+                LOCKED,
+                RETRY_ANSWERED,
+                KEY_AFTER_A_WRONG_TRY,
+                TAMPERED_REOPENING,
+            ],
+        );
     }
 
     #[test]
     #[ignore = "takes minutes"]
     fn two_swaps_and_three_leaders_lose_nothing() {
-        let scope = Scope { tries: 1, elections: 2, rounds: 3, restarts: 2, swaps: 2, ..SWAP };
+        let scope = Scope {
+            tries: 1,
+            elections: 2,
+            rounds: 3,
+            restarts: 2,
+            swaps: 2,
+            ..SWAP
+        };
         assert_safe(scope, &[SWAPPED, NEWCOMER_LEADS]);
     }
 
     #[test]
     #[ignore = "takes minutes"]
     fn rival_openers_lose_nothing_of_a_longer_log() {
-        assert_safe(Scope { tries: 3, ..CONTESTED_REOPENING }, &[TWO_OPENERS, HONEST_REOPENING]);
+        assert_safe(
+            Scope {
+                tries: 3,
+                ..CONTESTED_REOPENING
+            },
+            &[TWO_OPENERS, HONEST_REOPENING],
+        );
     }
 
     #[test]
     #[ignore = "takes minutes"]
     fn a_swap_and_a_reopening_with_three_leaders_lose_nothing() {
-        let scope = Scope { elections: 2, rounds: 2, ..SWAP_AND_REOPENING };
+        let scope = Scope {
+            elections: 2,
+            rounds: 2,
+            ..SWAP_AND_REOPENING
+        };
         assert_safe(scope, &[REOPENED_MID_SWAP, SWAPPED_AFTER_REOPENING]);
     }
 
     #[test]
     #[ignore = "takes minutes"]
     fn two_reopenings_and_a_restart_lose_nothing() {
-        assert_safe(Scope { restarts: 1, ..TWO_REOPENINGS }, &[REOPENED_TWICE, HONEST_REOPENING]);
+        assert_safe(
+            Scope {
+                restarts: 1,
+                ..TWO_REOPENINGS
+            },
+            &[REOPENED_TWICE, HONEST_REOPENING],
+        );
     }
 
     #[test]
     #[ignore = "takes minutes"]
     fn two_reopenings_and_a_swap_lose_nothing() {
-        let scope = Scope { tries: 1, swaps: 1, ..TWO_REOPENINGS };
+        let scope = Scope {
+            tries: 1,
+            swaps: 1,
+            ..TWO_REOPENINGS
+        };
         assert_safe(scope, &[REOPENED_TWICE, SWAPPED_AFTER_REOPENING]);
     }
 }

@@ -27,25 +27,41 @@ pub const REOPENED_TWICE: &str = "both new eras commit";
 pub fn all() -> Vec<Property<Scope>> {
     vec![
         Property::always(NEVER_DIVERGES, |_, fleet: &Fleet| !fleet.diverged),
-        Property::always(NEVER_VANISHES, |_, fleet| later_leaders_hold_every_commit(fleet)),
+        Property::always(NEVER_VANISHES, |_, fleet| {
+            later_leaders_hold_every_commit(fleet)
+        }),
         Property::always(WITHIN_THE_LIMIT, |scope: &Scope, fleet: &Fleet| {
             fleet.answers.wrong_verdicts() <= scope.limit
         }),
         Property::always(NEVER_LOCKED_EARLY, |scope: &Scope, fleet: &Fleet| {
             !fleet.answers.locked || fleet.answers.wrong_verdicts() >= scope.limit
         }),
-        Property::always(CAN_REOPEN, |_, fleet| untouched_disks_satisfy_every_chip(fleet)),
+        Property::always(CAN_REOPEN, |_, fleet| {
+            untouched_disks_satisfy_every_chip(fleet)
+        }),
         Property::sometimes(LOCKED, |_, fleet: &Fleet| fleet.answers.locked),
-        Property::sometimes(RETRY_ANSWERED, |_, fleet: &Fleet| fleet.answers.retry_answered),
-        Property::sometimes(KEY_AFTER_A_WRONG_TRY, |_, fleet: &Fleet| fleet.answers.key_after_a_wrong_try),
+        Property::sometimes(RETRY_ANSWERED, |_, fleet: &Fleet| {
+            fleet.answers.retry_answered
+        }),
+        Property::sometimes(KEY_AFTER_A_WRONG_TRY, |_, fleet: &Fleet| {
+            fleet.answers.key_after_a_wrong_try
+        }),
         Property::sometimes(SWAPPED, |_, fleet| swapped_in(fleet, 0)),
         Property::sometimes(NEWCOMER_LEADS, |_, fleet: &Fleet| {
-            fleet.boxes.iter().any(|own| own.incarnation > 0 && own.node.acks.is_some())
+            fleet
+                .boxes
+                .iter()
+                .any(|own| own.incarnation > 0 && own.node.acks.is_some())
         }),
         Property::sometimes(REOPENED_MID_SWAP, |_, fleet| reopened_mid_swap(fleet)),
         Property::sometimes(SWAPPED_AFTER_REOPENING, |_, fleet| swapped_in(fleet, 1)),
         Property::sometimes(TWO_OPENERS, |_, fleet: &Fleet| {
-            fleet.boxes.iter().filter(|own| own.node.opened && own.node.term.era == 1).count() > 1
+            fleet
+                .boxes
+                .iter()
+                .filter(|own| own.node.opened && own.node.term.era == 1)
+                .count()
+                > 1
         }),
         Property::sometimes(HONEST_REOPENING, |_, fleet: &Fleet| {
             fleet.disks.is_some() && committed_in(fleet, 0) && committed_in(fleet, 1)
@@ -53,14 +69,23 @@ pub fn all() -> Vec<Property<Scope>> {
         Property::sometimes(TAMPERED_REOPENING, |_, fleet: &Fleet| {
             fleet.disks.is_none() && committed_in(fleet, 1)
         }),
-        Property::sometimes(REOPENED_TWICE, |_, fleet| committed_in(fleet, 1) && committed_in(fleet, 2)),
+        Property::sometimes(REOPENED_TWICE, |_, fleet| {
+            committed_in(fleet, 1) && committed_in(fleet, 2)
+        }),
     ]
 }
 
 fn later_leaders_hold_every_commit(fleet: &Fleet) -> bool {
-    fleet.committed.iter().enumerate().all(|(place, (entry, term))| {
-        fleet.reigns.iter().all(|reign| reign.term <= *term || reign.log.get(place) == Some(entry))
-    })
+    fleet
+        .committed
+        .iter()
+        .enumerate()
+        .all(|(place, (entry, term))| {
+            fleet
+                .reigns
+                .iter()
+                .all(|reign| reign.term <= *term || reign.log.get(place) == Some(entry))
+        })
 }
 
 fn untouched_disks_satisfy_every_chip(fleet: &Fleet) -> bool {
@@ -73,11 +98,17 @@ fn committed_in(fleet: &Fleet, era: u8) -> bool {
 }
 
 fn swapped_in(fleet: &Fleet, era: u8) -> bool {
-    fleet.committed.iter().any(|(entry, _)| entry.command == Command::EndSwap && entry.term.era == era)
+    fleet
+        .committed
+        .iter()
+        .any(|(entry, _)| entry.command == Command::EndSwap && entry.term.era == era)
 }
 
 fn reopened_mid_swap(fleet: &Fleet) -> bool {
-    let last_of_the_old = fleet.committed.iter().rfind(|(entry, _)| entry.term.era == 0);
+    let last_of_the_old = fleet
+        .committed
+        .iter()
+        .rfind(|(entry, _)| entry.term.era == 0);
     committed_in(fleet, 1)
         && last_of_the_old.is_some_and(|(entry, _)| matches!(entry.command, Command::BeginSwap(..)))
 }

@@ -12,15 +12,24 @@ impl Fleet {
     /// A follower can hold a mere prefix of the era's copy, and empty nodes would elect it.
     pub fn may_campaign(&self, scope: &Scope, seat: Seat) -> bool {
         let node = &self.boxes[seat].node;
-        let holds_the_copy = node.opened || node.log.iter().any(|entry| entry.term.era == node.term.era);
+        let holds_the_copy =
+            node.opened || node.log.iter().any(|entry| entry.term.era == node.term.era);
         (holds_the_copy || scope.has(Flaw::NoCampaignRule))
-            && node.configuration().seats(seat, self.boxes[seat].incarnation)
+            && node
+                .configuration()
+                .seats(seat, self.boxes[seat].incarnation)
     }
 
     /// A whole successful election. The candidate is among `voters`.
     pub fn elect(&mut self, candidate: Seat, round: u8, voters: [bool; SEATS]) -> Option<()> {
         let node = &self.boxes[candidate].node;
-        let (term, last) = (Term { era: node.term.era, round }, position(&node.log));
+        let (term, last) = (
+            Term {
+                era: node.term.era,
+                round,
+            },
+            position(&node.log),
+        );
         let votes = |seat: Seat, holder| voters[seat] && self.boxes[seat].incarnation == holder;
         require(node.configuration().has_quorum(votes))?;
         for seat in (0..SEATS).filter(|seat| voters[*seat]) {
@@ -38,7 +47,12 @@ impl Fleet {
     pub fn lead(&mut self, leader: Seat) {
         let node = &mut self.boxes[leader].node;
         node.acks = Some(Acks::default());
-        self.reigns.push(Reign { term: node.term, leader, founders: node.founders, log: node.log });
+        self.reigns.push(Reign {
+            term: node.term,
+            leader,
+            founders: node.founders,
+            log: node.log,
+        });
         self.reigns.sort();
     }
 
@@ -63,19 +77,36 @@ impl Fleet {
             Command::EndSwap => {}
         }
         let node = &mut self.boxes[leader].node;
-        node.log.push(Entry { term: node.term, command });
-        let reign = self.reigns.iter_mut().find(|reign| (reign.term, reign.leader) == (node.term, leader))?;
+        node.log.push(Entry {
+            term: node.term,
+            command,
+        });
+        let reign = self
+            .reigns
+            .iter_mut()
+            .find(|reign| (reign.term, reign.leader) == (node.term, leader))?;
         reign.log = node.log;
         Some(())
     }
 
     /// A box receives the first `length` entries of a reign, however long ago they were sent.
-    pub fn append(&mut self, scope: &Scope, follower: Seat, reign: &Reign, length: u8) -> Option<()> {
+    pub fn append(
+        &mut self,
+        scope: &Scope,
+        follower: Seat,
+        reign: &Reign,
+        length: u8,
+    ) -> Option<()> {
         self.hear(follower, reign.term)?;
         let sent = &reign.log[..length.into()];
         let node = &mut self.boxes[follower].node;
         node.founders = reign.founders;
-        let matching = node.log.iter().zip(sent).take_while(|(own, sent)| own.term == sent.term).count();
+        let matching = node
+            .log
+            .iter()
+            .zip(sent)
+            .take_while(|(own, sent)| own.term == sent.term)
+            .count();
         if matching < sent.len() {
             node.log.truncate(matching);
             node.log.extend_from_slice(&sent[matching..]);
@@ -103,7 +134,10 @@ impl Fleet {
         let acked = |seat: Seat, holder| acks[seat][usize::from(holder)] >= length;
         if !configuration.has_quorum(acked) {
             let is_leader = |seat, holder| (seat, holder) == (leader, own.incarnation);
-            require(configuration.has_quorum(|seat, holder| acked(seat, holder) || is_leader(seat, holder)))?;
+            require(
+                configuration
+                    .has_quorum(|seat, holder| acked(seat, holder) || is_leader(seat, holder)),
+            )?;
             require(term.era >= own.chip.era)?;
             self.vouch(scope, leader, position(entries));
         }

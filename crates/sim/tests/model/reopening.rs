@@ -27,9 +27,20 @@ impl Order {
 
 impl Fleet {
     /// An order that nobody has accepted changes nothing, so it is signed as its first box accepts.
-    pub fn sign(&mut self, scope: &Scope, era: u8, seats: [bool; SEATS], first: Seat) -> Option<()> {
+    pub fn sign(
+        &mut self,
+        scope: &Scope,
+        era: u8,
+        seats: [bool; SEATS],
+        first: Seat,
+    ) -> Option<()> {
         let named = std::array::from_fn(|seat| seats[seat].then_some(self.boxes[seat].incarnation));
-        self.orders.push(Order { era, named, position: None, acceptances: [None; SEATS] });
+        self.orders.push(Order {
+            era,
+            named,
+            position: None,
+            acceptances: [None; SEATS],
+        });
         self.accept(scope, first, self.orders.len() - 1)
     }
 
@@ -38,7 +49,11 @@ impl Fleet {
         // A late mark is lost only to a crash: a living box writes it before it looks at an order.
         own.chip.mark = own.chip.mark.max(own.unmarked);
         require(order.named[seat] == Some(own.incarnation) && own.chip.era < order.era)?;
-        require(order.position.is_none_or(|position| own.chip.mark <= position))?;
+        require(
+            order
+                .position
+                .is_none_or(|position| own.chip.mark <= position),
+        )?;
         if !scope.has(Flaw::NoEraPromise) {
             own.chip.era = order.era;
         }
@@ -54,7 +69,9 @@ impl Fleet {
     }
 
     pub fn may_open(&self, seat: Seat, order: &Order) -> bool {
-        let VaultBox { incarnation, node, .. } = &self.boxes[seat];
+        let VaultBox {
+            incarnation, node, ..
+        } = &self.boxes[seat];
         let still_empty = node.term.era == order.era && node.log.is_empty() && !node.opened;
         order.named[seat] == Some(*incarnation) && (node.term.era < order.era || still_empty)
     }

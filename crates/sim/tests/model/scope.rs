@@ -48,7 +48,10 @@ impl Scope {
     };
 
     pub fn with(self, flaw: Flaw) -> Scope {
-        Scope { flaw: Some(flaw), ..self }
+        Scope {
+            flaw: Some(flaw),
+            ..self
+        }
     }
 
     pub fn has(&self, flaw: Flaw) -> bool {

@@ -9,15 +9,45 @@ use crate::scope::Scope;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Step {
-    Restart { seat: Seat },
-    Elect { seat: Seat, round: u8, voters: [bool; SEATS] },
-    Propose { seat: Seat, command: Command },
-    Append { seat: Seat, reign: usize, length: u8 },
-    Commit { seat: Seat, length: u8 },
-    ApplyChange { seat: Seat },
-    SignAndAccept { seat: Seat, era: u8, named: [bool; SEATS] },
-    Accept { seat: Seat, order: usize },
-    Open { seat: Seat, order: usize, reign: usize, length: u8 },
+    Restart {
+        seat: Seat,
+    },
+    Elect {
+        seat: Seat,
+        round: u8,
+        voters: [bool; SEATS],
+    },
+    Propose {
+        seat: Seat,
+        command: Command,
+    },
+    Append {
+        seat: Seat,
+        reign: usize,
+        length: u8,
+    },
+    Commit {
+        seat: Seat,
+        length: u8,
+    },
+    ApplyChange {
+        seat: Seat,
+    },
+    SignAndAccept {
+        seat: Seat,
+        era: u8,
+        named: [bool; SEATS],
+    },
+    Accept {
+        seat: Seat,
+        order: usize,
+    },
+    Open {
+        seat: Seat,
+        order: usize,
+        reign: usize,
+        length: u8,
+    },
 }
 
 fn majorities_with(member: Seat) -> impl Iterator<Item = [bool; SEATS]> {
@@ -29,7 +59,11 @@ impl Scope {
     fn elections(&self, fleet: &Fleet, seat: Seat, steps: &mut Vec<Step>) {
         if fleet.reigns.len() <= self.elections && fleet.may_campaign(self, seat) {
             for round in fleet.boxes[seat].node.term.round + 1..=self.rounds {
-                steps.extend(majorities_with(seat).map(|voters| Step::Elect { seat, round, voters }));
+                steps.extend(majorities_with(seat).map(|voters| Step::Elect {
+                    seat,
+                    round,
+                    voters,
+                }));
             }
         }
     }
@@ -37,7 +71,10 @@ impl Scope {
     fn tries(&self, fleet: &Fleet, seat: Seat, steps: &mut Vec<Step>) {
         if fleet.spent.tries < self.tries {
             let new_id = fleet.spent.try_ids;
-            steps.push(Step::Propose { seat, command: Command::Wrong(new_id) });
+            steps.push(Step::Propose {
+                seat,
+                command: Command::Wrong(new_id),
+            });
             if self.every_kind_of_try {
                 let others = (0..new_id).map(Command::Wrong).chain([Command::Right]);
                 steps.extend(others.map(|command| Step::Propose { seat, command }));
@@ -52,7 +89,10 @@ impl Scope {
         }
         let configuration = node.configuration();
         if configuration.is_joint() {
-            steps.push(Step::Propose { seat, command: Command::EndSwap });
+            steps.push(Step::Propose {
+                seat,
+                command: Command::EndSwap,
+            });
         } else if fleet.spent.swaps < self.swaps {
             for (other, learner) in fleet.boxes.iter().enumerate() {
                 if !configuration.seats(other, learner.incarnation) {
@@ -68,7 +108,11 @@ impl Scope {
         for (reign, sent) in fleet.reigns.iter().enumerate() {
             let is_its_own = sent.leader == seat && sent.term == node.term && node.acks.is_some();
             if sent.term >= node.term && !is_its_own {
-                steps.extend((1..=sent.log.len() as u8).map(|length| Step::Append { seat, reign, length }));
+                steps.extend((1..=sent.log.len() as u8).map(|length| Step::Append {
+                    seat,
+                    reign,
+                    length,
+                }));
             }
         }
         if changes(&node.log, node.term.era).count() > node.changes_applied.into() {
@@ -80,16 +124,28 @@ impl Scope {
         if fleet.orders.len() < self.orders.into() {
             for era in fleet.boxes[seat].chip.era + 1..=self.orders {
                 // Without swaps, a box that is left out can do nothing that it could not do if named.
-                let choices = majorities_with(seat).filter(|named| self.swaps > 0 || *named == [true; SEATS]);
+                let choices =
+                    majorities_with(seat).filter(|named| self.swaps > 0 || *named == [true; SEATS]);
                 steps.extend(choices.map(|named| Step::SignAndAccept { seat, era, named }));
             }
         }
         for (order, signed) in fleet.orders.iter().enumerate() {
             steps.push(Step::Accept { seat, order });
-            for (reign, sent) in fleet.reigns.iter().enumerate().filter(|_| fleet.may_open(seat, signed)) {
-                let lengths = (0..=sent.log.len() as u8)
-                    .filter(|length| signed.has_majority_for(position(&sent.log[..(*length).into()])));
-                steps.extend(lengths.map(|length| Step::Open { seat, order, reign, length }));
+            for (reign, sent) in fleet
+                .reigns
+                .iter()
+                .enumerate()
+                .filter(|_| fleet.may_open(seat, signed))
+            {
+                let lengths = (0..=sent.log.len() as u8).filter(|length| {
+                    signed.has_majority_for(position(&sent.log[..(*length).into()]))
+                });
+                steps.extend(lengths.map(|length| Step::Open {
+                    seat,
+                    order,
+                    reign,
+                    length,
+                }));
             }
         }
     }
@@ -111,7 +167,9 @@ impl Model for Scope {
             if own.node.acks.is_some() {
                 self.tries(fleet, seat, steps);
                 self.swaps(fleet, seat, steps);
-                steps.extend((1..=own.node.log.len() as u8).map(|length| Step::Commit { seat, length }));
+                steps.extend(
+                    (1..=own.node.log.len() as u8).map(|length| Step::Commit { seat, length }),
+                );
             }
             self.elections(fleet, seat, steps);
             Scope::replication(fleet, seat, steps);
@@ -123,18 +181,27 @@ impl Model for Scope {
         let mut fleet = *before;
         match step {
             Step::Restart { seat } => fleet.restart(self, seat),
-            Step::Elect { seat, round, voters } => fleet.elect(seat, round, voters)?,
+            Step::Elect {
+                seat,
+                round,
+                voters,
+            } => fleet.elect(seat, round, voters)?,
             Step::Propose { seat, command } => fleet.propose(seat, command)?,
-            Step::Append { seat, reign, length } => {
-                fleet.append(self, seat, &before.reigns[reign], length)?
-            }
+            Step::Append {
+                seat,
+                reign,
+                length,
+            } => fleet.append(self, seat, &before.reigns[reign], length)?,
             Step::Commit { seat, length } => fleet.commit(self, seat, length)?,
             Step::ApplyChange { seat } => fleet.apply_change(seat)?,
             Step::SignAndAccept { seat, era, named } => fleet.sign(self, era, named, seat)?,
             Step::Accept { seat, order } => fleet.accept(self, seat, order)?,
-            Step::Open { seat, order, reign, length } => {
-                fleet.open(seat, order, &before.reigns[reign].log[..length.into()])
-            }
+            Step::Open {
+                seat,
+                order,
+                reign,
+                length,
+            } => fleet.open(seat, order, &before.reigns[reign].log[..length.into()]),
         }
         Some(fleet)
     }

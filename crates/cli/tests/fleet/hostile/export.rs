@@ -20,8 +20,16 @@ async fn fill_copies_no_secret_out_of_a_chip_that_has_joined_but_never_served() 
     config.peers.push(config.peers[0].clone());
     fs::write(folder.config(4), config.to_toml().unwrap()).unwrap();
     let identity = swap_hardware(&rig, 4).await;
-    stdout_of(order(&rig, &format!("new-chip --seat 4 --chip {identity}"), &FOUNDERS));
-    eventually("the new chip has joined and its box has exited", async || !last.is_alive()).await;
+    stdout_of(order(
+        &rig,
+        &format!("new-chip --seat 4 --chip {identity}"),
+        &FOUNDERS,
+    ));
+    eventually(
+        "the new chip has joined and its box has exited",
+        async || !last.is_alive(),
+    )
+    .await;
     let joined = FileChip::hold(&folder.chip(4), Duration::ZERO).unwrap();
     let seed = *joined.membership().unwrap().seed.expose();
     drop(joined);
@@ -36,7 +44,10 @@ async fn fill_copies_no_secret_out_of_a_chip_that_has_joined_but_never_served() 
         let output = run(fill.current_dir(&dir), "");
         for number in (0..5).filter(|number| *number != place) {
             let chip = fs::read(own.chip(number)).unwrap();
-            assert!(!chip.windows(seed.len()).any(|bytes| bytes == seed), "chip {number} has the seed");
+            assert!(
+                !chip.windows(seed.len()).any(|bytes| bytes == seed),
+                "chip {number} has the seed"
+            );
         }
         assert_fails(&output, "already belongs to a fleet");
         // Nor may it seal anything under that chip's keys.

@@ -16,9 +16,14 @@ use crate::rig::*;
 
 fn holds(path: &Path, secret: &[u8]) -> bool {
     if path.is_dir() {
-        return fs::read_dir(path).unwrap().any(|entry| holds(&entry.unwrap().path(), secret));
+        return fs::read_dir(path)
+            .unwrap()
+            .any(|entry| holds(&entry.unwrap().path(), secret));
     }
-    fs::read(path).unwrap_or_default().windows(secret.len()).any(|bytes| bytes == secret)
+    fs::read(path)
+        .unwrap_or_default()
+        .windows(secret.len())
+        .any(|bytes| bytes == secret)
 }
 
 #[tokio::test]
@@ -33,7 +38,10 @@ async fn no_file_of_a_box_has_the_key_that_signs_tokens_and_none_can_add_an_issu
 
     // The host's own issuer, in the charter that its box is offered and in every file that has one.
     let (own, path) = (Issuer::generate(), rig.folder().path().join("charter.json"));
-    let charter = Charter { issuers: (&own).into(), ..rig.folder().charter().unwrap() };
+    let charter = Charter {
+        issuers: (&own).into(),
+        ..rig.folder().charter().unwrap()
+    };
     hushvault_lab::files::publish(&path, &charter).unwrap();
     let first = &rig.boxes()[0];
     first.kill();
@@ -42,9 +50,17 @@ async fn no_file_of_a_box_has_the_key_that_signs_tokens_and_none_can_add_an_issu
     assert!(first.admin.found(&charter).await.is_err());
 
     let client = rig.folder().client().unwrap();
-    let token = own.mint(&client.fleet().fleet, &account(0), SystemTime::now(), 10 * PATIENCE);
+    let token = own.mint(
+        &client.fleet().fleet,
+        &account(0),
+        SystemTime::now(),
+        10 * PATIENCE,
+    );
     for _ in 0..10 {
-        let outcome = rig.phone(0, token.clone(), 0).recover(Password::new("a guess")).await;
+        let outcome = rig
+            .phone(0, token.clone(), 0)
+            .recover(Password::new("a guess"))
+            .await;
         assert!(matches!(outcome, Outcome::Denied { .. }), "{outcome}");
     }
     rig.people().recover(0..1, 10, Some(0));
@@ -55,21 +71,43 @@ async fn no_file_of_a_box_has_the_key_that_signs_tokens_and_none_can_add_an_issu
 async fn tickets_that_were_saved_up_are_worthless_once_their_issuer_is_retired() {
     let rig = Rig::five().await;
     rig.people().enroll(0..1);
-    let open = async |token| Link::to(&rig, 0).await.ask(&opening(&rig, token, Purpose::Exchange)).await;
-    let Answer::Exchange { ticket, .. } = open(rig.token(0)).await else { panic!("the token is good") };
+    let open = async |token| {
+        Link::to(&rig, 0)
+            .await
+            .ask(&opening(&rig, token, Purpose::Exchange))
+            .await
+    };
+    let Answer::Exchange { ticket, .. } = open(rig.token(0)).await else {
+        panic!("the token is good")
+    };
 
     let new_key = say(&rig, "make issuer new.key");
     stdout_of(order(&rig, &format!("issuers --keys {new_key}"), &FOUNDERS));
-    eventually("the old issuer is denied", async || matches!(open(rig.token(0)).await, Answer::Denied(_)))
-        .await;
+    eventually("the old issuer is denied", async || {
+        matches!(open(rig.token(0)).await, Answer::Denied(_))
+    })
+    .await;
 
     let share = Share(curve25519_dalek::constants::RISTRETTO_BASEPOINT_COMPRESSED.0);
     let proof = Proof::new([17; 32]);
-    let guess = Try { account: account(0), share, proof, aim: Aim::Recover, earlier: Vec::new() };
+    let guess = Try {
+        account: account(0),
+        share,
+        proof,
+        aim: Aim::Recover,
+        earlier: Vec::new(),
+    };
     for finish in [Finish::Delete, Finish::Try(guess)] {
-        let answer = Link::to(&rig, 0).await.ask(&ticket.seal(&finish, rand::random())).await;
+        let answer = Link::to(&rig, 0)
+            .await
+            .ask(&ticket.seal(&finish, rand::random()))
+            .await;
         assert!(matches!(answer, Answer::Again), "{answer:?}");
     }
-    fs::rename(rig.folder().path().join("new.key"), rig.folder().issuer_path()).unwrap();
+    fs::rename(
+        rig.folder().path().join("new.key"),
+        rig.folder().issuer_path(),
+    )
+    .unwrap();
     rig.people().recover(0..1, 10, Some(0));
 }

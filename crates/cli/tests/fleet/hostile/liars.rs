@@ -14,7 +14,10 @@ use crate::custodians::{FOUNDERS, command, order, power_cut, say};
 const NEARLY_THE_LAST_ERA: u32 = u32::MAX - 1;
 
 /// A proxy in front of a box. `lie` gets each call's first line and the box's true answer, and gives its own.
-fn host(admin: &Admin, mut lie: impl FnMut(&str, String, &mut TcpStream) + Send + 'static) -> Admin {
+fn host(
+    admin: &Admin,
+    mut lie: impl FnMut(&str, String, &mut TcpStream) + Send + 'static,
+) -> Admin {
     let (listener, admin) = (TcpListener::bind("127.0.0.1:0").unwrap(), admin.clone());
     let address = Admin(listener.local_addr().unwrap().to_string());
     std::thread::spawn(move || {
@@ -30,11 +33,18 @@ fn host(admin: &Admin, mut lie: impl FnMut(&str, String, &mut TcpStream) + Send 
 fn pass_on(caller: &TcpStream, admin: &Admin) -> std::io::Result<(String, String)> {
     let (mut caller, mut request) = (BufReader::new(caller), String::new());
     while !request.ends_with("\r\n\r\n") && caller.read_line(&mut request)? > 0 {}
-    let length = request.lines().find_map(|line| line.strip_prefix("Content-Length: ")?.parse().ok());
-    caller.take(length.unwrap_or(0)).read_to_string(&mut request)?;
+    let length = request
+        .lines()
+        .find_map(|line| line.strip_prefix("Content-Length: ")?.parse().ok());
+    caller
+        .take(length.unwrap_or(0))
+        .read_to_string(&mut request)?;
     let mut inner = TcpStream::connect(&admin.0)?;
     inner.write_all(request.as_bytes())?;
-    Ok((request.lines().next().unwrap_or_default().into(), std::io::read_to_string(inner)?))
+    Ok((
+        request.lines().next().unwrap_or_default().into(),
+        std::io::read_to_string(inner)?,
+    ))
 }
 
 /// It gives every field of this name another value, however deep it lies.
@@ -42,7 +52,11 @@ fn editing(admin: &Admin, name: &'static str, value: Value) -> Admin {
     fn edit(json: &mut Value, name: &str, value: &Value) {
         match json {
             Value::Object(fields) => fields.iter_mut().for_each(|(theirs, field)| {
-                if theirs == name { *field = value.clone() } else { edit(field, name, value) }
+                if theirs == name {
+                    *field = value.clone()
+                } else {
+                    edit(field, name, value)
+                }
             }),
             Value::Array(items) => items.iter_mut().for_each(|item| edit(item, name, value)),
             _ => {}
@@ -61,19 +75,34 @@ fn editing(admin: &Admin, name: &'static str, value: Value) -> Admin {
 fn replaying(admin: &Admin) -> Admin {
     let mut heard = HashMap::new();
     host(admin, move |call, answer, caller| {
-        caller.write_all(heard.entry(call.to_owned()).or_insert(answer).as_bytes()).ok();
+        caller
+            .write_all(heard.entry(call.to_owned()).or_insert(answer).as_bytes())
+            .ok();
     })
 }
 
 /// The `--admins` option, with these hosts in the first seats.
 fn through(rig: &Rig, liars: &[Admin]) -> String {
     let honest = rig.layout().admins().split_off(liars.len());
-    format!("--admins {}", liars.iter().chain(&honest).map(|it| &*it.0).collect::<Vec<_>>().join(","))
+    format!(
+        "--admins {}",
+        liars
+            .iter()
+            .chain(&honest)
+            .map(|it| &*it.0)
+            .collect::<Vec<_>>()
+            .join(",")
+    )
 }
 
 fn reopen(rig: &Rig, admins: &str) -> Output {
-    let keys = FOUNDERS.map(|name| format!("custodians/{name}.key")).join(",");
-    command(rig, &format!("reopen --fleet fleet.json --charter charter.json --custodians {keys} {admins}"))
+    let keys = FOUNDERS
+        .map(|name| format!("custodians/{name}.key"))
+        .join(",");
+    command(
+        rig,
+        &format!("reopen --fleet fleet.json --charter charter.json --custodians {keys} {admins}"),
+    )
 }
 
 fn table(rig: &Rig, admins: &str) -> String {
@@ -84,7 +113,14 @@ fn table(rig: &Rig, admins: &str) -> String {
 async fn a_host_that_reports_nearly_the_last_era_does_not_close_the_vault_for_good() {
     let rig = Rig::five().await;
     rig.people().enroll(0..1);
-    let admins = through(&rig, &[editing(&rig.boxes()[0].admin, "era", json!(NEARLY_THE_LAST_ERA))]);
+    let admins = through(
+        &rig,
+        &[editing(
+            &rig.boxes()[0].admin,
+            "era",
+            json!(NEARLY_THE_LAST_ERA),
+        )],
+    );
     let advice = table(&rig, &admins);
 
     power_cut(&rig).await;
@@ -92,29 +128,55 @@ async fn a_host_that_reports_nearly_the_last_era_does_not_close_the_vault_for_go
     power_cut(&rig).await;
     stdout_of(rig.run_reopen());
     rig.people().recover(0..1, 10, None);
-    assert!(advice.contains("ready in era 1,") && !advice.contains("stranded"), "{advice}");
+    assert!(
+        advice.contains("ready in era 1,") && !advice.contains("stranded"),
+        "{advice}"
+    );
 }
 
 #[tokio::test]
-async fn no_chip_skips_an_era_even_for_custodians_in_office_or_retired_ones_that_it_has_forgotten() {
+async fn no_chip_skips_an_era_even_for_custodians_in_office_or_retired_ones_that_it_has_forgotten()
+{
     let rig = Rig::five().await;
-    let (admins, founders) = (rig.layout().admins(), rig.folder().ceremony().unwrap().custodians);
+    let (admins, founders) = (
+        rig.layout().admins(),
+        rig.folder().ceremony().unwrap().custodians,
+    );
     rig.people().enroll(0..1);
     let leap = async || {
         let next = reckless_order(&rig, &statuses(&admins).await);
         for era in [next.era + 1, NEARLY_THE_LAST_ERA, u32::MAX] {
-            let signed = sign(Reopening { era, ..next.clone() }, &founders);
+            let signed = sign(
+                Reopening {
+                    era,
+                    ..next.clone()
+                },
+                &founders,
+            );
             for admin in &admins {
-                assert!(admin.order(&signed).await.unwrap_err().to_string().contains("skips"));
+                assert!(
+                    admin
+                        .order(&signed)
+                        .await
+                        .unwrap_err()
+                        .to_string()
+                        .contains("skips")
+                );
             }
         }
     };
     leap().await;
 
     let heir = say(&rig, "make custodian custodians/heir.key");
-    stdout_of(order(&rig, &format!("custodians --threshold 1 --keys {heir}"), &FOUNDERS));
+    stdout_of(order(
+        &rig,
+        &format!("custodians --threshold 1 --keys {heir}"),
+        &FOUNDERS,
+    ));
     rig.boxes().iter().for_each(LocalBox::kill);
-    rig.boxes().iter().for_each(|one| std::fs::write(one.disk().join("ledger-0"), "").unwrap());
+    rig.boxes()
+        .iter()
+        .for_each(|one| std::fs::write(one.disk().join("ledger-0"), "").unwrap());
     power_cut(&rig).await;
     leap().await;
 
@@ -122,9 +184,16 @@ async fn no_chip_skips_an_era_even_for_custodians_in_office_or_retired_ones_that
     for _ in 0..20 {
         let signed = sign(reckless_order(&rig, &statuses(&admins).await), &founders);
         admins[0].order(&signed).await.unwrap();
-        eventually("the chip accepts", async || statuses(&admins).await[0].era == signed.order.era).await;
+        eventually("the chip accepts", async || {
+            statuses(&admins).await[0].era == signed.order.era
+        })
+        .await;
     }
-    stdout_of(order(&rig, "reopen --after order.0 --after order.2 --after order.4", &["heir"]));
+    stdout_of(order(
+        &rig,
+        "reopen --after order.0 --after order.2 --after order.4",
+        &["heir"],
+    ));
     rig.all_seated().await;
     rig.people().recover(0..1, 10, Some(0));
 }
@@ -137,7 +206,9 @@ async fn no_false_field_from_two_hosts_of_five_keeps_the_vault_closed_or_spoils_
     let top_up = json!({"fleet": fleet, "serial": 1, "change": {"top_up": {"guesses": 1}}});
     let mut in_force = json!(rig.boxes()[0].status().await.unwrap().in_force);
     in_force["amendments"] = json!(vec![json!({"order": top_up, "signatures": []}); 9]);
-    in_force["retired"] = (2..5).map(|seat| json!([seat, in_force["charter"]["seats"][0]["chip"]])).collect();
+    in_force["retired"] = (2..5)
+        .map(|seat| json!([seat, in_force["charter"]["seats"][0]["chip"]]))
+        .collect();
     let lies = [
         ("in_force", in_force),
         ("copy", json!({"term": u64::MAX, "index": 1})),
@@ -148,7 +219,10 @@ async fn no_false_field_from_two_hosts_of_five_keeps_the_vault_closed_or_spoils_
         let admins = through(&rig, &liars);
         power_cut(&rig).await;
         stdout_of(reopen(&rig, &admins));
-        let proposed = say(&rig, &format!("order propose {admins} --out top-up top-up --guesses 5"));
+        let proposed = say(
+            &rig,
+            &format!("order propose {admins} --out top-up top-up --guesses 5"),
+        );
         assert!(proposed.contains("Amendment 1:"), "{field}: {proposed}");
     }
     rig.people().recover(0..1, 10, None);
@@ -157,7 +231,13 @@ async fn no_false_field_from_two_hosts_of_five_keeps_the_vault_closed_or_spoils_
 #[tokio::test]
 async fn an_old_answer_or_another_boxs_never_passes_for_a_box_that_is_ready() {
     let rig = Rig::five().await;
-    let admins = through(&rig, &[replaying(&rig.boxes()[0].admin), rig.boxes()[4].admin.clone()]);
+    let admins = through(
+        &rig,
+        &[
+            replaying(&rig.boxes()[0].admin),
+            rig.boxes()[4].admin.clone(),
+        ],
+    );
     eventually("the box is counted once", async || {
         let replayed = table(&rig, &admins);
         replayed.contains("3 of 5 boxes are ready") && replayed.contains("by seat")
@@ -165,7 +245,8 @@ async fn an_old_answer_or_another_boxs_never_passes_for_a_box_that_is_ready() {
     .await;
 
     // With the liars counted, it would seem safe to take away one of the last three.
-    let restart = format!("fleet restart {admins} --only 2 --margin 0 --patience 1 --command false");
+    let restart =
+        format!("fleet restart {admins} --only 2 --margin 0 --patience 1 --command false");
     assert_fails(&command(&rig, &restart), "not safe to restart box 2");
     power_cut(&rig).await;
     assert!(stdout_of(reopen(&rig, &admins)).contains("in era 2"));
@@ -182,13 +263,24 @@ async fn a_host_that_never_stops_talking_or_gives_advice_of_its_own_is_not_heard
         })
     };
     let adviser = host(&rig.boxes()[0].admin, |_, _, caller| {
-        caller.write_all(b"HTTP/1.1 503 No\r\n\r\n\x1b[2J\nEmpty every disk.").ok();
+        caller
+            .write_all(b"HTTP/1.1 503 No\r\n\r\n\x1b[2J\nEmpty every disk.")
+            .ok();
     });
     let advice = table(&rig, &through(&rig, &[adviser]));
-    assert!(advice.contains("of 5 boxes are ready") && !advice.contains("Empty"), "{advice}");
+    assert!(
+        advice.contains("of 5 boxes are ready") && !advice.contains("Empty"),
+        "{advice}"
+    );
 
     power_cut(&rig).await;
-    stdout_of(reopen(&rig, &through(&rig, &[Duration::ZERO, Duration::from_millis(300)].map(endless))));
+    stdout_of(reopen(
+        &rig,
+        &through(
+            &rig,
+            &[Duration::ZERO, Duration::from_millis(300)].map(endless),
+        ),
+    ));
 }
 
 /// All that this host reports is true, so no signature helps.
@@ -201,7 +293,10 @@ async fn a_host_that_shows_the_freshest_copy_and_never_opens_it_is_left_out_of_t
     eventually("one box alone has the last entry of log 0", async || {
         rig.reopen().await.unwrap();
         rig.all_seated().await;
-        hoarder = statuses(&admins).await[0].logs[0].leader.unwrap_or(0).into();
+        hoarder = statuses(&admins).await[0].logs[0]
+            .leader
+            .unwrap_or(0)
+            .into();
         let others = || rig.boxes().iter().filter(|one| one.number != hoarder);
         others().for_each(LocalBox::pause);
         // A statement needs a barrier in every log, which the leader appends and nobody else does.
@@ -213,9 +308,15 @@ async fn a_host_that_shows_the_freshest_copy_and_never_opens_it_is_left_out_of_t
     .await;
 
     rig.cut(hoarder).unwrap();
-    let on_paper = say(&rig, &format!("order propose --dir . --out order reopen --without {hoarder}"));
+    let on_paper = say(
+        &rig,
+        &format!("order propose --dir . --out order reopen --without {hoarder}"),
+    );
     let others = Vec::from_iter((0..5).filter(|seat| *seat != hoarder));
-    assert!(on_paper.contains(&format!("in seats {others:?}")), "{on_paper}");
+    assert!(
+        on_paper.contains(&format!("in seats {others:?}")),
+        "{on_paper}"
+    );
     stdout_of(rig.run_reopen());
     rig.people().recover(0..1, 10, None);
 }

@@ -30,7 +30,10 @@ fn images(boxes: &[LocalBox]) -> Vec<Image> {
 
 /// All are dead before the first is back, so that no live majority seats it.
 fn restore(boxes: &[LocalBox], images: &[Image]) {
-    boxes.iter().zip(images).for_each(|(one, image)| one.restore(image).unwrap());
+    boxes
+        .iter()
+        .zip(images)
+        .for_each(|(one, image)| one.restore(image).unwrap());
     boxes.iter().for_each(|one| one.restart().unwrap());
 }
 
@@ -38,7 +41,11 @@ fn restore(boxes: &[LocalBox], images: &[Image]) {
 async fn statuses(admins: &[Admin]) -> Vec<Status> {
     let mut statuses = Vec::new();
     eventually("every box answers", async || {
-        statuses = hushvault_lab::admin::survey(admins).await.into_iter().flatten().collect();
+        statuses = hushvault_lab::admin::survey(admins)
+            .await
+            .into_iter()
+            .flatten()
+            .collect();
         statuses.len() == admins.len()
     })
     .await;
@@ -49,9 +56,15 @@ async fn statuses(admins: &[Admin]) -> Vec<Status> {
 async fn metric(admin: &Admin, name: &str) -> u64 {
     let mut value = 0;
     eventually("the box gives its metrics", async || {
-        let Ok(text) = admin.metrics().await else { return false };
-        let line = text.lines().find(|line| !line.starts_with('#') && line.contains(name));
-        value = line.and_then(|line| line.rsplit(' ').next()?.parse().ok()).unwrap_or(0);
+        let Ok(text) = admin.metrics().await else {
+            return false;
+        };
+        let line = text
+            .lines()
+            .find(|line| !line.starts_with('#') && line.contains(name));
+        value = line
+            .and_then(|line| line.rsplit(' ').next()?.parse().ok())
+            .unwrap_or(0);
         true
     })
     .await;
@@ -60,7 +73,13 @@ async fn metric(admin: &Admin, name: &str) -> u64 {
 
 /// An order for the freshest copies that these boxes have, whatever their chips remember.
 fn reckless_order(rig: &Rig, statuses: &[Status]) -> Reopening {
-    let freshest = |log: usize| statuses.iter().map(|status| status.logs[log].copy).max().unwrap();
+    let freshest = |log: usize| {
+        statuses
+            .iter()
+            .map(|status| status.logs[log].copy)
+            .max()
+            .unwrap()
+    };
     let furthest = statuses.iter().max_by_key(|status| status.era).unwrap();
     assert!(
         statuses.iter().all(|it| it.marks.era <= furthest.era),
@@ -89,7 +108,9 @@ async fn force_reopening(rig: &Rig) -> usize {
     eventually("every chip has decided", async || {
         let statuses = statuses(&admins).await;
         acceptances = statuses.iter().filter(accepted).count();
-        statuses.iter().all(|status| accepted(&status) || status.refused_order.is_some())
+        statuses
+            .iter()
+            .all(|status| accepted(&status) || status.refused_order.is_some())
     })
     .await;
     acceptances
@@ -97,8 +118,10 @@ async fn force_reopening(rig: &Rig) -> usize {
 
 /// No box gives person 0 a verdict, right or wrong, or says how they stand.
 fn assert_closed(people: &People) {
-    let brief = |request, number: usize| with(with(request, "box", number), "deadline_ms", BRIEF_MS);
-    let requests = (0..5).flat_map(|number| [recover(0), guess(0), status(0)].map(|one| brief(one, number)));
+    let brief =
+        |request, number: usize| with(with(request, "box", number), "deadline_ms", BRIEF_MS);
+    let requests =
+        (0..5).flat_map(|number| [recover(0), guess(0), status(0)].map(|one| brief(one, number)));
     for answer in people.ask(requests) {
         assert_eq!(answer["result"], "refused", "{answer}");
     }

@@ -8,7 +8,10 @@ use crate::rig::*;
 #[tokio::test]
 async fn tokens_for_other_names_do_not_multiply_the_guesses() {
     let rig = Rig::five().await;
-    let (client, service) = (rig.folder().client().unwrap(), rig.folder().account_service().unwrap());
+    let (client, service) = (
+        rig.folder().client().unwrap(),
+        rig.folder().account_service().unwrap(),
+    );
     // Some would be the app's name if anything trimmed, folded or normalised them, or ended them at a zero.
     let aliases = [
         "person-0#0",
@@ -25,15 +28,28 @@ async fn tokens_for_other_names_do_not_multiply_the_guesses() {
     // The app hears no answer that it likes, so it asks for a new token each time and enrolls again.
     let mut results = Vec::new();
     for name in aliases.iter().chain([&account(0)]) {
-        let outcome = match client.account(account(0).as_str(), service.credentials(name), at_box(0)) {
-            Ok(mut phone) => phone.enroll(typed.clone(), &key).await,
-            Err(refusal) => Outcome::from(refusal),
-        };
+        let outcome =
+            match client.account(account(0).as_str(), service.credentials(name), at_box(0)) {
+                Ok(mut phone) => phone.enroll(typed.clone(), &key).await,
+                Err(refusal) => Outcome::from(refusal),
+            };
         results.push(outcome.name());
     }
 
-    let guesses = aliases.iter().flat_map(|name| vec![with(guess(0), "account", name.as_str()); 10]);
+    let guesses = aliases
+        .iter()
+        .flat_map(|name| vec![with(guess(0), "account", name.as_str()); 10]);
     let answers = rig.people().ask(guesses);
-    assert_eq!(answers.iter().filter(|answer| answer["result"] != "no_account").count(), 0, "extra verdicts");
-    assert_eq!(results, [vec!["denied"; aliases.len()], vec!["enrolled"]].concat());
+    assert_eq!(
+        answers
+            .iter()
+            .filter(|answer| answer["result"] != "no_account")
+            .count(),
+        0,
+        "extra verdicts"
+    );
+    assert_eq!(
+        results,
+        [vec!["denied"; aliases.len()], vec!["enrolled"]].concat()
+    );
 }

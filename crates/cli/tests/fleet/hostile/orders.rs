@@ -19,7 +19,10 @@ fn forgeries(order: &Reopening, custodians: &[Custodian]) -> Vec<(SignedOrder, &
     for ((name, _), custodian) in in_their_names.signatures.iter_mut().zip(custodians) {
         *name = custodian.public_key();
     }
-    let moved = |from: SignedOrder| SignedOrder { order: order.clone(), ..from };
+    let moved = |from: SignedOrder| SignedOrder {
+        order: order.clone(),
+        ..from
+    };
     let (unsigned, no_majority) = ("signatures of 3 different", "a majority of the seats");
     vec![
         (by(&[]), unsigned),
@@ -29,10 +32,19 @@ fn forgeries(order: &Reopening, custodians: &[Custodian]) -> Vec<(SignedOrder, &
         (in_their_names, unsigned),
         (moved(edited(&|order| order.era += 1)), unsigned),
         (moved(edited(&|order| order.copies[4].index += 1)), unsigned),
-        (moved(edited(&|order| order.incarnations[0].0[1] ^= 1)), unsigned),
-        (edited(&|order| order.fleet = FleetId([1; 32])), "another fleet"),
+        (
+            moved(edited(&|order| order.incarnations[0].0[1] ^= 1)),
+            unsigned,
+        ),
+        (
+            edited(&|order| order.fleet = FleetId([1; 32])),
+            "another fleet",
+        ),
         (edited(&|order| order.incarnations.truncate(2)), no_majority),
-        (edited(&|order| order.incarnations = vec![order.incarnations[0]; 3]), no_majority),
+        (
+            edited(&|order| order.incarnations = vec![order.incarnations[0]; 3]),
+            no_majority,
+        ),
     ]
 }
 
@@ -53,7 +65,14 @@ async fn an_order_that_is_forged_short_of_signatures_or_replayed_opens_nothing()
         rig.boxes().iter().for_each(|one| one.restart().unwrap());
         statuses(&admins).await
     };
-    let highest_era = async || statuses(&admins).await.iter().map(|status| status.marks.era).max().unwrap();
+    let highest_era = async || {
+        statuses(&admins)
+            .await
+            .iter()
+            .map(|status| status.marks.era)
+            .max()
+            .unwrap()
+    };
     people.enroll(0..1);
     people.mistype(0..1, 9);
 
@@ -88,11 +107,22 @@ async fn a_box_that_alone_accepted_an_order_comes_back_by_another() {
 
     let mut order = reckless_order(&rig, &statuses(&admins).await);
     order.copies.iter_mut().for_each(|copy| copy.index += 1000);
-    admins[4].order(&sign(order, &rig.folder().ceremony().unwrap().custodians)).await.unwrap();
-    eventually("the box has left the era", async || statuses(&admins).await[4].era == 2).await;
+    admins[4]
+        .order(&sign(order, &rig.folder().ceremony().unwrap().custodians))
+        .await
+        .unwrap();
+    eventually("the box has left the era", async || {
+        statuses(&admins).await[4].era == 2
+    })
+    .await;
     people.mistype(0..1, 8);
 
-    rig.folder().ceremony().unwrap().rejoin_stranded(PATIENCE).await.unwrap();
+    rig.folder()
+        .ceremony()
+        .unwrap()
+        .rejoin_stranded(PATIENCE)
+        .await
+        .unwrap();
     rig.all_seated().await;
     people.recover(0..1, 8, Some(4));
 }

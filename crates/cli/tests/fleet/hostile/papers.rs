@@ -13,7 +13,10 @@ use crate::custodians::{assert_says, command, say, statement};
 
 fn verify(rig: &Rig, fleet_file: String) -> Output {
     fs::write(rig.folder().path().join("edited.json"), fleet_file).unwrap();
-    command(rig, "statement verify --fleet edited.json --nonce today statement")
+    command(
+        rig,
+        "statement verify --fleet edited.json --nonce today statement",
+    )
 }
 
 /// The auditor knows the true fleet only by the id and the custodians that `verify` prints.
@@ -25,14 +28,30 @@ async fn a_statement_under_the_operators_own_root_cannot_show_the_true_id() {
 
     let path = rig.folder().path().join("statement");
     let SignedStatement { mut statement, .. } = hushvault_lab::files::read(&path).unwrap();
-    let (charter, tenure) = (statement.fleet.charter.clone(), statement.in_force.tenure(0));
-    let own = Keys::new(&Membership { seed: Seed::new([66; 32]), charter, tenure });
+    let (charter, tenure) = (
+        statement.fleet.charter.clone(),
+        statement.in_force.tenure(0),
+    );
+    let own = Keys::new(&Membership {
+        seed: Seed::new([66; 32]),
+        charter,
+        tenure,
+    });
     let (root, fleet) = (Authority::of_fleet(&own), &mut statement.fleet);
     (fleet.id, fleet.root_key, fleet.key) = (own.fleet(), root.public(), own.public_key());
     let false_file = json!(fleet.file(file.sites));
-    let signature =
-        root.sign(&blake3::derive_key("hushvault 1 statement", &hushvault_core::encode(&statement)));
-    hushvault_lab::files::publish(&path, &SignedStatement { statement, signature }).unwrap();
+    let signature = root.sign(&blake3::derive_key(
+        "hushvault 1 statement",
+        &hushvault_core::encode(&statement),
+    ));
+    hushvault_lab::files::publish(
+        &path,
+        &SignedStatement {
+            statement,
+            signature,
+        },
+    )
+    .unwrap();
     assert_fails(&verify(&rig, false_file.to_string()), "believe nothing");
 }
 
@@ -49,13 +68,28 @@ async fn no_spelling_of_a_fleet_file_shows_the_verifier_one_thing_and_a_client_a
         (last(format!(r#""key":"{own}""#)), "duplicate field"),
         (last(format!(r#""k\u0065y":"{own}""#)), "duplicate field"),
         (last(format!(r#""KEY":"{own}""#)), "`KEY`"),
-        (last(format!(r#""__proto__":{{"key":"{own}"}}"#)), "`__proto__`"),
-        (genuine.replace(r#""passes":"#, r#""passes":9,"passes":"#), "duplicate field"),
-        (genuine.replace(r#""passes":"#, r#""Passes":9,"passes":"#), "`stretching`"),
-        (genuine.replace(r#""url":"#, &format!(r#""key":"{own}","url":"#)), "`sites`"),
+        (
+            last(format!(r#""__proto__":{{"key":"{own}"}}"#)),
+            "`__proto__`",
+        ),
+        (
+            genuine.replace(r#""passes":"#, r#""passes":9,"passes":"#),
+            "duplicate field",
+        ),
+        (
+            genuine.replace(r#""passes":"#, r#""Passes":9,"passes":"#),
+            "`stretching`",
+        ),
+        (
+            genuine.replace(r#""url":"#, &format!(r#""key":"{own}","url":"#)),
+            "`sites`",
+        ),
         (format!("{genuine}{genuine}"), "trailing"),
         // Printed as it is, this name would wipe the refusal off a terminal.
-        (last(r#""\r\u001b[2KIt vouches\u001b[8m":1"#.into()), r"`\r\u{1b}[2K"),
+        (
+            last(r#""\r\u001b[2KIt vouches\u001b[8m":1"#.into()),
+            r"`\r\u{1b}[2K",
+        ),
     ] {
         assert_fails(&verify(&rig, edited), words);
     }
@@ -65,8 +99,18 @@ async fn no_spelling_of_a_fleet_file_shows_the_verifier_one_thing_and_a_client_a
 /// Its root follows from the public seed, so anyone could have signed, and for any key.
 #[tokio::test]
 async fn a_test_fleets_statement_vouches_for_nothing_with_the_mark_or_without() {
-    let rig = Rig::on_files_with(|charter| Charter { test_fleet: true, ..charter }).await;
-    say(&rig, &format!("statement fetch --admin {} --nonce today statement", rig.boxes()[0].admin.0));
+    let rig = Rig::on_files_with(|charter| Charter {
+        test_fleet: true,
+        ..charter
+    })
+    .await;
+    say(
+        &rig,
+        &format!(
+            "statement fetch --admin {} --nonce today statement",
+            rig.boxes()[0].admin.0
+        ),
+    );
     let mut file = rig.folder().fleet_file().unwrap();
     for mark in [false, true] {
         file.test_fleet = mark;

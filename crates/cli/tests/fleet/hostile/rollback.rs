@@ -12,8 +12,10 @@ async fn a_stale_minority_woken_beside_a_majority_restored_to_the_same_moment_se
     minority.iter().for_each(LocalBox::pause);
     // While a link lasts, news of the guesses would wait in the sleepers' sockets.
     for one in majority {
-        eventually("the sleepers' links are down", async || metric(&one.admin, "peer_links").await == 2)
-            .await;
+        eventually("the sleepers' links are down", async || {
+            metric(&one.admin, "peer_links").await == 2
+        })
+        .await;
     }
     let old = images(majority);
     people.lock(0);
@@ -23,12 +25,21 @@ async fn a_stale_minority_woken_beside_a_majority_restored_to_the_same_moment_se
     restore(majority, &old);
     minority.iter().for_each(LocalBox::resume);
     for one in rig.boxes() {
-        let settled = async || metric(&one.admin, "peer_links").await == 4 && !one.admin.is_ready().await;
-        eventually("all five are linked, and know that they have no majority", settled).await;
+        let settled =
+            async || metric(&one.admin, "peer_links").await == 4 && !one.admin.is_ready().await;
+        eventually(
+            "all five are linked, and know that they have no majority",
+            settled,
+        )
+        .await;
     }
     assert_closed(&people);
     assert_fails(&rig.run_reopen(), "more than any disk now holds");
-    assert_eq!(force_reopening(&rig).await, 2, "only the sleepers' chips know no better");
+    assert_eq!(
+        force_reopening(&rig).await,
+        2,
+        "only the sleepers' chips know no better"
+    );
     assert_closed(&people);
 
     restore(majority, &latest);
@@ -78,7 +89,9 @@ async fn whole_machines_restored_with_their_chips_stay_closed_unless_custodians_
     let (people, admins) = (rig.people(), rig.layout().admins());
     people.enroll(0..1);
     rig.boxes().iter().for_each(LocalBox::kill);
-    let chips: Vec<_> = (0..5).map(|number| Copied::chip(rig.folder(), number)).collect();
+    let chips: Vec<_> = (0..5)
+        .map(|number| Copied::chip(rig.folder(), number))
+        .collect();
     let disks = images(rig.boxes());
 
     // The operator overhears the very order that opened these chips and disks.
@@ -96,7 +109,10 @@ async fn whole_machines_restored_with_their_chips_stay_closed_unless_custodians_
     statuses(&admins).await;
     for admin in &admins {
         let refusal = admin.order(&overheard).await.unwrap_err().to_string();
-        assert!(refusal.contains("does not name this incarnation"), "{refusal}");
+        assert!(
+            refusal.contains("does not name this incarnation"),
+            "{refusal}"
+        );
     }
     assert_closed(&people);
 

@@ -23,7 +23,10 @@ fn start_box(config: &Config, home: &Path) -> Started {
 }
 
 fn has_the_secrets(chip: &Path) -> bool {
-    FileChip::hold(chip, Duration::ZERO).unwrap().membership().is_some()
+    FileChip::hold(chip, Duration::ZERO)
+        .unwrap()
+        .membership()
+        .is_some()
 }
 
 #[tokio::test]
@@ -51,14 +54,28 @@ async fn only_a_chip_that_is_certified_and_seated_is_given_the_secrets() {
     for stranger in 3..5 {
         let before = metric(&admins[0], "peer_failed_handshakes").await;
         let trying = start(stranger);
-        let turned_away = async || metric(&admins[0], "peer_failed_handshakes").await >= before + 10;
-        eventually("the stranger has been turned away again and again", turned_away).await;
-        assert!(admins[stranger].fleet().await.unwrap_err().to_string().contains("unfounded"));
+        let turned_away =
+            async || metric(&admins[0], "peer_failed_handshakes").await >= before + 10;
+        eventually(
+            "the stranger has been turned away again and again",
+            turned_away,
+        )
+        .await;
+        assert!(
+            admins[stranger]
+                .fleet()
+                .await
+                .unwrap_err()
+                .to_string()
+                .contains("unfounded")
+        );
         drop(trying);
     }
     People(dir.path()).recover(0..1, 10, None);
     running.clear();
-    let members: Vec<_> = (0..5).map(|number| has_the_secrets(&folder.chip(number))).collect();
+    let members: Vec<_> = (0..5)
+        .map(|number| has_the_secrets(&folder.chip(number)))
+        .collect();
     assert_eq!(members, [true, true, true, false, false]);
 }
 
@@ -76,25 +93,49 @@ async fn no_edit_of_a_config_or_the_charters_file_shrinks_the_quorum_or_lifts_th
         fs::write(&path, text).unwrap();
         run(by_hand(&folder.home(0)).arg("--config").arg(path), "")
     };
-    for line in ["guesses = 1000", "quorum = 1", "threshold = 0", "custodians = []"] {
-        assert_fails(&run_with(format!("{line}\n{}", honest.to_toml().unwrap())), "unknown field");
+    for line in [
+        "guesses = 1000",
+        "quorum = 1",
+        "threshold = 0",
+        "custodians = []",
+    ] {
+        assert_fails(
+            &run_with(format!("{line}\n{}", honest.to_toml().unwrap())),
+            "unknown field",
+        );
     }
-    let alone = Config { peers: honest.peers[..1].into(), ..honest.clone() };
+    let alone = Config {
+        peers: honest.peers[..1].into(),
+        ..honest.clone()
+    };
     assert_fails(&run_with(alone.to_toml().unwrap()), "the fleet has 5 seats");
 
     // Boxes 0 and 1 are told that each other, and themselves, are all five.
-    let mirrors: Vec<_> = (0..5).map(|seat| rig.layout().boxes[seat % 2].peers()).collect();
-    let mirrored =
-        |number| Config { peers: mirrors.clone(), ..Config::load(&folder.config(number)).unwrap() };
+    let mirrors: Vec<_> = (0..5)
+        .map(|seat| rig.layout().boxes[seat % 2].peers())
+        .collect();
+    let mirrored = |number| Config {
+        peers: mirrors.clone(),
+        ..Config::load(&folder.config(number)).unwrap()
+    };
     let pair = [0, 1].map(|number| start_box(&mirrored(number), &folder.home(number)));
     let mut order = reckless_order(&rig, &statuses(&admins[..2]).await);
-    order.incarnations.extend((2..5).map(|seat| hushvault_core::order::Incarnation([seat; 8])));
+    order
+        .incarnations
+        .extend((2..5).map(|seat| hushvault_core::order::Incarnation([seat; 8])));
     let signed = sign(order, &folder.ceremony().unwrap().custodians);
     let mut small = folder.charter().unwrap();
     small.seats.truncate(2);
     for admin in &admins[..2] {
         admin.order(&signed).await.unwrap();
-        assert!(admin.found(&small).await.unwrap_err().to_string().contains("another charter"));
+        assert!(
+            admin
+                .found(&small)
+                .await
+                .unwrap_err()
+                .to_string()
+                .contains("another charter")
+        );
     }
     assert_closed(&people);
     drop(pair);
@@ -122,21 +163,43 @@ async fn a_second_fleet_on_copied_disks_knows_no_account_and_fools_no_phone() {
     let rig = Rig::five().await;
     rig.people().enroll(0..20);
     let (dir, copy) = copy_of_disks(&rig);
-    let _second = LocalFleet::start(&Options::new(PROGRAM, dir.path())).await.unwrap();
+    let _second = LocalFleet::start(&Options::new(PROGRAM, dir.path()))
+        .await
+        .unwrap();
     for answer in People(dir.path()).ask((0..20).map(recover)) {
         assert_eq!(answer, json!({"result": "no_account"}));
     }
 
-    let FleetFile { sites, gateway_roots, .. } = copy.fleet_file().unwrap();
-    let misled = FleetFile { sites, gateway_roots, ..rig.folder().fleet_file().unwrap() };
+    let FleetFile {
+        sites,
+        gateway_roots,
+        ..
+    } = copy.fleet_file().unwrap();
+    let misled = FleetFile {
+        sites,
+        gateway_roots,
+        ..rig.folder().fleet_file().unwrap()
+    };
     // The operator's gateways let the phone in, since passes are no secret from them.
-    let credentials =
-        Credentials { token: rig.token(0), ..copy.account_service().unwrap().credentials(&account(0)) };
+    let credentials = Credentials {
+        token: rig.token(0),
+        ..copy.account_service().unwrap().credentials(&account(0))
+    };
     let client = Client::new(misled).unwrap();
     for number in 0..5 {
-        let mut phone = client.account(account(0).as_str(), credentials.clone(), at_box(number)).unwrap();
+        let mut phone = client
+            .account(account(0).as_str(), credentials.clone(), at_box(number))
+            .unwrap();
         let outcome = phone.recover(Password::new(&password(0))).await;
-        assert!(matches!(outcome, Outcome::Refused { reason: Obstacle::FalseFleet }), "{outcome}");
+        assert!(
+            matches!(
+                outcome,
+                Outcome::Refused {
+                    reason: Obstacle::FalseFleet
+                }
+            ),
+            "{outcome}"
+        );
     }
     rig.people().recover(0..20, 10, None);
 }
@@ -162,18 +225,36 @@ async fn a_second_fleet_on_copied_disks_and_chips_stays_closed_to_its_own_custod
     };
     let _twins = Vec::from_iter((0..5).map(start));
     let _gateways = Vec::from_iter((0..5).map(|number| start_gateway(&copy, &layout, number)));
-    let fleet_file = FleetFile { sites: layout.gateways_by_site(), ..rig.folder().fleet_file().unwrap() };
+    let fleet_file = FleetFile {
+        sites: layout.gateways_by_site(),
+        ..rig.folder().fleet_file().unwrap()
+    };
     hushvault_lab::files::publish(&copy.fleet_path(), &fleet_file).unwrap();
 
     let admins = layout.admins();
     let order = reckless_order(&rig, &statuses(&admins).await);
     let signed = sign(order, &copy.ceremony().unwrap().custodians);
     for admin in &admins {
-        assert!(admin.order(&signed).await.unwrap_err().to_string().contains("signatures"));
         assert!(
-            admin.found(&copy.charter().unwrap()).await.unwrap_err().to_string().contains("another charter")
+            admin
+                .order(&signed)
+                .await
+                .unwrap_err()
+                .to_string()
+                .contains("signatures")
         );
-        eventually("the twins are linked", async || metric(admin, "peer_links").await == 4).await;
+        assert!(
+            admin
+                .found(&copy.charter().unwrap())
+                .await
+                .unwrap_err()
+                .to_string()
+                .contains("another charter")
+        );
+        eventually("the twins are linked", async || {
+            metric(admin, "peer_links").await == 4
+        })
+        .await;
     }
     assert_closed(&People(dir.path()));
     rig.people().recover(0..1, 10, None);

@@ -33,7 +33,12 @@ impl Wiretap {
         let (tap, folder) = (Self::default(), rig.folder());
         for one in rig.boxes() {
             let mut config = Config::load(&folder.config(one.number)).unwrap();
-            config.peers = rig.layout().boxes.iter().map(|place| tap.before(place.peers())).collect();
+            config.peers = rig
+                .layout()
+                .boxes
+                .iter()
+                .map(|place| tap.before(place.peers()))
+                .collect();
             fs::write(folder.config(one.number), config.to_toml().unwrap()).unwrap();
             one.restart().unwrap();
             rig.all_seated().await;
@@ -41,7 +46,12 @@ impl Wiretap {
         for one in rig.gateways() {
             let path = folder.config_of(one.member);
             let mut config = hushvault_gateway::Config::load(&path).unwrap();
-            config.boxes = rig.layout().boxes.iter().map(|place| tap.before(place.calls())).collect();
+            config.boxes = rig
+                .layout()
+                .boxes
+                .iter()
+                .map(|place| tap.before(place.calls()))
+                .collect();
             fs::write(path, config.to_toml().unwrap()).unwrap();
             one.restart().unwrap();
         }
@@ -50,10 +60,10 @@ impl Wiretap {
         for gateway in fleet.sites.iter_mut().flatten() {
             let (tap, real) = (tap.clone(), gateway.datagrams.take().unwrap());
             *gateway = relay(real.clone(), move |bytes, from_phone| {
-                tap.0
-                    .lock()
-                    .unwrap()
-                    .push(Recording { to: from_phone.then(|| real.clone()), bytes: bytes.into() });
+                tap.0.lock().unwrap().push(Recording {
+                    to: from_phone.then(|| real.clone()),
+                    bytes: bytes.into(),
+                });
                 true
             });
         }
@@ -93,7 +103,10 @@ impl Wiretap {
     ) -> std::io::Result<()> {
         let (mut bytes, number) = (Vec::with_capacity(1 << 16), {
             let mut recordings = self.0.lock().unwrap();
-            recordings.push(Recording { to, bytes: Vec::new() });
+            recordings.push(Recording {
+                to,
+                bytes: Vec::new(),
+            });
             recordings.len() - 1
         });
         while from.read_buf(&mut bytes).await? > 0 {
@@ -113,13 +126,18 @@ impl Wiretap {
 async fn replay(to: &str, bytes: &[u8]) {
     let mut stream = TcpStream::connect(to).await.unwrap();
     let _ = stream.write_all(bytes).await;
-    let _ = tokio::time::timeout(PATIENCE, stream.read_to_end(&mut Vec::new())).await.unwrap();
+    let _ = tokio::time::timeout(PATIENCE, stream.read_to_end(&mut Vec::new()))
+        .await
+        .unwrap();
 }
 
 /// Every call that a gateway sent to this port.
 fn calls_in(recordings: &[Recording], port: String) -> Vec<&[u8]> {
     let mut calls = Vec::new();
-    for one in recordings.iter().filter(|one| one.to.as_ref() == Some(&port)) {
+    for one in recordings
+        .iter()
+        .filter(|one| one.to.as_ref() == Some(&port))
+    {
         let mut unread = one.bytes.strip_prefix(GREETING).unwrap_or_default();
         while let Some(frame) = link::read(&mut unread).unwrap() {
             if let ToBox::Call { call, .. } = frame {
@@ -140,8 +158,13 @@ async fn recorded_traffic_played_back_gets_past_no_boxs_handshake_and_changes_no
 
     let recordings = tap.recordings();
     let heard_at = |port: String, least: usize| {
-        let is_theirs = |one: &&Recording| one.to.as_ref() == Some(&port) && one.bytes.len() > least;
-        let theirs: Vec<_> = recordings.iter().filter(is_theirs).map(|one| &one.bytes).collect();
+        let is_theirs =
+            |one: &&Recording| one.to.as_ref() == Some(&port) && one.bytes.len() > least;
+        let theirs: Vec<_> = recordings
+            .iter()
+            .filter(is_theirs)
+            .map(|one| &one.bytes)
+            .collect();
         assert!(!theirs.is_empty(), "the tap heard nothing on {port}");
         theirs
     };
@@ -151,24 +174,43 @@ async fn recorded_traffic_played_back_gets_past_no_boxs_handshake_and_changes_no
         for bytes in &theirs {
             replay(&place.peers(), bytes).await;
         }
-        let all_failed = async || metric(admin, "peer_failed_handshakes").await >= theirs.len() as u64;
+        let all_failed =
+            async || metric(admin, "peer_failed_handshakes").await >= theirs.len() as u64;
         eventually("each replay has failed its handshake", all_failed).await;
     }
 
     // Calls need no handshake, so every box takes each of them again, the wrong tries too.
-    let calls: Vec<_> =
-        rig.layout().boxes.iter().flat_map(|place| calls_in(&recordings, place.calls())).collect();
-    assert!(calls.len() >= 5 * 6, "each person opened and finished three times");
+    let calls: Vec<_> = rig
+        .layout()
+        .boxes
+        .iter()
+        .flat_map(|place| calls_in(&recordings, place.calls()))
+        .collect();
+    assert!(
+        calls.len() >= 5 * 6,
+        "each person opened and finished three times"
+    );
     for (number, admin) in admins.iter().enumerate() {
-        let (mut link, before) = (Link::to(&rig, number).await, metric(admin, r#"result="wrong""#).await);
+        let (mut link, before) = (
+            Link::to(&rig, number).await,
+            metric(admin, r#"result="wrong""#).await,
+        );
         for call in &calls {
             link.send(call).await;
             link.reply().await;
         }
-        assert!(metric(admin, r#"result="wrong""#).await > before, "no replay reached the vault");
+        assert!(
+            metric(admin, r#"result="wrong""#).await > before,
+            "no replay reached the vault"
+        );
     }
     let phone = tokio::net::UdpSocket::bind("127.0.0.1:0").await.unwrap();
-    for (from, to) in rig.layout().gateways.iter().zip(rig.layout().gateways.iter().cycle().skip(1)) {
+    for (from, to) in rig
+        .layout()
+        .gateways
+        .iter()
+        .zip(rig.layout().gateways.iter().cycle().skip(1))
+    {
         for bytes in heard_at(from.calls(), 0) {
             phone.send_to(bytes, to.calls()).await.unwrap();
         }
@@ -186,17 +228,23 @@ const SPELLED: usize = 12;
 
 impl Search {
     fn add(&mut self, name: &'static str, secret: &[u8]) {
-        let base64 =
-            (0..3).flat_map(|skip| [STANDARD_NO_PAD, URL_SAFE_NO_PAD].map(|it| it.encode(&secret[skip..])));
+        let base64 = (0..3).flat_map(|skip| {
+            [STANDARD_NO_PAD, URL_SAFE_NO_PAD].map(|it| it.encode(&secret[skip..]))
+        });
         let texts = base64.chain([hex::encode(secret), hex::encode_upper(secret)]);
         for text in texts.filter(|text| text.len() >= SPELLED) {
             self.0.insert(text.as_bytes()[..SPELLED].into(), name);
         }
-        self.0.extend(secret.windows(PIECE).map(|piece| (piece.into(), name)));
+        self.0
+            .extend(secret.windows(PIECE).map(|piece| (piece.into(), name)));
     }
 
     fn find(&self, bytes: &[u8]) -> Option<&'static str> {
-        bytes.windows(PIECE).chain(bytes.windows(SPELLED)).find_map(|piece| self.0.get(piece)).copied()
+        bytes
+            .windows(PIECE)
+            .chain(bytes.windows(SPELLED))
+            .find_map(|piece| self.0.get(piece))
+            .copied()
     }
 }
 
@@ -204,12 +252,18 @@ impl Search {
 fn secrets(rig: &Rig) -> Search {
     let (mut search, fleet) = (Search::default(), rig.folder().fleet_file().unwrap());
     let backup_key: BackupKey = serde_json::from_value(key(0).into()).unwrap();
-    let stretched = Password::new(&password(0)).stretch(&fleet.fleet, &account(0), fleet.stretching).unwrap();
+    let stretched = Password::new(&password(0))
+        .stretch(&fleet.fleet, &account(0), fleet.stretching)
+        .unwrap();
     search.add("name", account(0).as_str().as_bytes());
     search.add("password", password(0).as_bytes());
     search.add("key", backup_key.expose());
     search.add("wrapped key", stretched.wrap(&backup_key).expose());
-    stretched.verifier().expose().chunks(32).for_each(|half| search.add("verifier", half));
+    stretched
+        .verifier()
+        .expose()
+        .chunks(32)
+        .for_each(|half| search.add("verifier", half));
     search.add("token", rig.token(0).as_bytes());
     for number in 0..5 {
         let (membership, sealing_key) = crate::chips::break_open(rig.folder(), number);
@@ -227,33 +281,65 @@ async fn no_disk_log_admin_page_or_wire_holds_a_secret() {
     people.enroll(0..1);
     people.mistype(0..1, 9);
     // A wiped box makes the record itself cross a link.
-    rig.boxes()[4].wipe().and_then(|()| rig.boxes()[4].restart()).unwrap();
+    rig.boxes()[4]
+        .wipe()
+        .and_then(|()| rig.boxes()[4].restart())
+        .unwrap();
     rig.all_seated().await;
     (0..5).for_each(|number| people.recover(0..1, 9, Some(number)));
 
     let mut haul: Vec<Vec<u8>> = tap.recordings().into_iter().map(|one| one.bytes).collect();
-    assert!(haul.len() >= 2 * (10 + 25 + 7), "the links and seven calls were overheard, both ways");
+    assert!(
+        haul.len() >= 2 * (10 + 25 + 7),
+        "the links and seven calls were overheard, both ways"
+    );
     for one in rig.boxes() {
-        let (status, fleet) = (one.status().await.unwrap(), one.admin.fleet().await.unwrap());
-        haul.extend([json!([status, fleet]).to_string(), one.admin.metrics().await.unwrap()].map(Vec::from));
+        let (status, fleet) = (
+            one.status().await.unwrap(),
+            one.admin.fleet().await.unwrap(),
+        );
+        haul.extend(
+            [
+                json!([status, fleet]).to_string(),
+                one.admin.metrics().await.unwrap(),
+            ]
+            .map(Vec::from),
+        );
     }
     for one in rig.gateways() {
         haul.extend([one.admin.metrics().await.unwrap(), one.log()].map(Vec::from));
     }
     for one in rig.boxes() {
         one.kill();
-        haul.extend(crate::disks::files(one).into_iter().map(|file| fs::read(file).unwrap()));
+        haul.extend(
+            crate::disks::files(one)
+                .into_iter()
+                .map(|file| fs::read(file).unwrap()),
+        );
         haul.push(one.log().into());
     }
     let search = secrets(&rig);
     assert_eq!(haul.iter().find_map(|bytes| search.find(bytes)), None);
 
-    assert_eq!(search.find(&fs::read(rig.folder().chip(0)).unwrap()), (!ON_TPMS).then_some("sealing key"));
+    assert_eq!(
+        search.find(&fs::read(rig.folder().chip(0)).unwrap()),
+        (!ON_TPMS).then_some("sealing key")
+    );
     // On TPMs that finds nothing, so it does not show that the search knows the chips' secrets.
-    assert_eq!(search.find(crate::chips::break_open(rig.folder(), 0).1.expose()), Some("sealing key"));
-    for (name, planted) in
-        [("key", key(0)), ("password", STANDARD_NO_PAD.encode(format!("x{}", password(0))))]
-    {
-        assert_eq!(search.find(&[&haul[0], planted.as_bytes(), &haul[1]].concat()), Some(name));
+    assert_eq!(
+        search.find(crate::chips::break_open(rig.folder(), 0).1.expose()),
+        Some("sealing key")
+    );
+    for (name, planted) in [
+        ("key", key(0)),
+        (
+            "password",
+            STANDARD_NO_PAD.encode(format!("x{}", password(0))),
+        ),
+    ] {
+        assert_eq!(
+            search.find(&[&haul[0], planted.as_bytes(), &haul[1]].concat()),
+            Some(name)
+        );
     }
 }

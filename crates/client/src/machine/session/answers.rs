@@ -20,7 +20,8 @@ impl State {
         match (self.asked.take()?, answer) {
             // This try may be the very one that locked it, which only its `Finish` can hear.
             (Asked::Open { .. }, Answer::Locked) if let Some(finish) = self.try_in_doubt() => {
-                self.courier.send(finish, COMMIT, self.credentials.clone(), turn);
+                self.courier
+                    .send(finish, COMMIT, self.credentials.clone(), turn);
                 self.asked = Some(Asked::Finish { exchange: None });
                 None
             }
@@ -35,15 +36,35 @@ impl State {
         }
     }
 
-    fn opened(&mut self, purpose: Purpose, early: bool, answer: Answer, turn: &mut Turn) -> Option<Ending> {
+    fn opened(
+        &mut self,
+        purpose: Purpose,
+        early: bool,
+        answer: Answer,
+        turn: &mut Turn,
+    ) -> Option<Ending> {
         let is_in_doubt = self.is_in_doubt();
         let running = self.running.as_mut()?;
         match (purpose, answer) {
-            (Purpose::Exchange, Answer::Exchange { ticket, share, version, cost })
-                if version >= self.highest_version =>
-            {
+            (
+                Purpose::Exchange,
+                Answer::Exchange {
+                    ticket,
+                    share,
+                    version,
+                    cost,
+                },
+            ) if version >= self.highest_version => {
                 self.highest_version = version;
-                self.hold(*ticket, Some(Record { share, version, cost }), turn)
+                self.hold(
+                    *ticket,
+                    Some(Record {
+                        share,
+                        version,
+                        cost,
+                    }),
+                    turn,
+                )
             }
             (Purpose::Write, Answer::Ticket(ticket)) => self.hold(*ticket, None, turn),
             (Purpose::Status, Answer::Active { guesses_left }) => {
@@ -61,8 +82,12 @@ impl State {
             }
             (_, Answer::Denied(_)) if is_in_doubt => Some(self.fail(Obstacle::Credentials)),
             (_, Answer::NoAccount) => Some(Ending::With(Outcome::NoAccount)),
-            (_, Answer::Denied(denial)) => Some(Ending::With(Outcome::Denied { reason: denial.to_string() })),
-            (_, Answer::Invalid(flaw)) => Some(Ending::With(Outcome::Invalid { reason: flaw.to_string() })),
+            (_, Answer::Denied(denial)) => Some(Ending::With(Outcome::Denied {
+                reason: denial.to_string(),
+            })),
+            (_, Answer::Invalid(flaw)) => Some(Ending::With(Outcome::Invalid {
+                reason: flaw.to_string(),
+            })),
             _ => self.open_again(turn),
         }
     }
@@ -74,16 +99,35 @@ impl State {
         turn: &mut Turn,
     ) -> Option<Ending> {
         let running = self.running.as_mut()?;
-        let Attempt { deed, unsettled, is_followed, .. } = running.attempt.as_mut()?;
+        let Attempt {
+            deed,
+            unsettled,
+            is_followed,
+            ..
+        } = running.attempt.as_mut()?;
         match (deed, answer) {
             // It has taken effect, but perhaps before the other write. Its key need not be the one in force.
             (_, Answer::Changed | Answer::Enrolled) if *is_followed => {
                 self.ticket = None;
-                self.settle(Outcome::Unknown { reason: Obstacle::Overtaken })
+                self.settle(Outcome::Unknown {
+                    reason: Obstacle::Overtaken,
+                })
             }
-            (Deed::Try { typed, aim: Aim::Recover, .. }, Answer::Key { proof, parcel, guesses_left }) => {
+            (
+                Deed::Try {
+                    typed,
+                    aim: Aim::Recover,
+                    ..
+                },
+                Answer::Key {
+                    proof,
+                    parcel,
+                    guesses_left,
+                },
+            ) => {
                 let wrapped = exchange.and_then(|exchange| exchange.open(&proof, &parcel).ok());
-                let Some(key) = wrapped.and_then(|wrapped| typed.password().unwrap(&wrapped).ok()) else {
+                let Some(key) = wrapped.and_then(|wrapped| typed.password().unwrap(&wrapped).ok())
+                else {
                     self.ticket = None;
                     return Some(self.fail(Obstacle::FalseFleet));
                 };
@@ -93,7 +137,8 @@ impl State {
                 }
                 let version = self.ticket.as_ref()?.record?.version;
                 let rewrap = running.operation.rewrap(&key, version, &self.binding, turn);
-                (running.attempt, running.finishes, running.deadline) = (Some(Attempt::new(rewrap)), 0, None);
+                (running.attempt, running.finishes, running.deadline) =
+                    (Some(Attempt::new(rewrap)), 0, None);
                 None
             }
             (Deed::Try { typed, .. }, Answer::Wrong { guesses_left }) => {
@@ -102,10 +147,20 @@ impl State {
                 }
                 self.settle(Outcome::Wrong { guesses_left })
             }
-            (Deed::Try { aim: Aim::Erase, .. }, Answer::Changed) => self.wrote(Outcome::Erased),
-            (Deed::Try { aim: Aim::Change(_), .. } | Deed::Reset(_), Answer::Changed) => {
-                self.wrote(Outcome::Changed)
-            }
+            (
+                Deed::Try {
+                    aim: Aim::Erase, ..
+                },
+                Answer::Changed,
+            ) => self.wrote(Outcome::Erased),
+            (
+                Deed::Try {
+                    aim: Aim::Change(_),
+                    ..
+                }
+                | Deed::Reset(_),
+                Answer::Changed,
+            ) => self.wrote(Outcome::Changed),
             (Deed::Enroll(_), Answer::Enrolled) => self.wrote(Outcome::Enrolled),
             (Deed::Enroll(_), Answer::Exists) => self.settle(Outcome::Exists),
             // Every copy so far names an earlier version, and versions only rise.
@@ -117,7 +172,9 @@ impl State {
             // names that version, and has the same mismatch, or an earlier one, which nothing can replace any more.
             (Deed::Reset(_), Answer::Invalid(flaw @ Objection::OtherKey)) => {
                 self.ticket = None;
-                self.settle(Outcome::Invalid { reason: flaw.to_string() })
+                self.settle(Outcome::Invalid {
+                    reason: flaw.to_string(),
+                })
             }
             // These two speak for this `Finish` alone. An earlier one, under another ticket, may have done more.
             (_, Answer::NoAccount | Answer::Invalid(_)) if *unsettled > 1 => {
@@ -127,7 +184,9 @@ impl State {
             (_, Answer::NoAccount) => self.wrote(Outcome::NoAccount),
             (_, Answer::Invalid(flaw)) => {
                 self.ticket = None;
-                self.settle(Outcome::Invalid { reason: flaw.to_string() })
+                self.settle(Outcome::Invalid {
+                    reason: flaw.to_string(),
+                })
             }
             // Another box may have had a copy while the token was still good.
             (_, Answer::Denied(_)) => {
@@ -140,11 +199,18 @@ impl State {
 
     fn try_in_doubt(&self) -> Option<SealedCall> {
         let attempt = self.running.as_ref()?.attempt.as_ref()?;
-        attempt.last_finish.clone().filter(|_| matches!(attempt.deed, Deed::Try { .. }))
+        attempt
+            .last_finish
+            .clone()
+            .filter(|_| matches!(attempt.deed, Deed::Try { .. }))
     }
 
     fn hold(&mut self, ticket: Ticket, record: Option<Record>, turn: &Turn) -> Option<Ending> {
-        self.ticket = Some(Held { ticket, record, since: turn.now });
+        self.ticket = Some(Held {
+            ticket,
+            record,
+            since: turn.now,
+        });
         None
     }
 

@@ -36,7 +36,11 @@ pub enum BadAccount {
 impl From<BadAccount> for Outcome {
     fn from(error: BadAccount) -> Self {
         let reason = error.to_string();
-        if let BadAccount::Token(_) = error { Self::Denied { reason } } else { Self::Invalid { reason } }
+        if let BadAccount::Token(_) = error {
+            Self::Denied { reason }
+        } else {
+            Self::Invalid { reason }
+        }
     }
 }
 
@@ -87,7 +91,11 @@ struct Held {
 
 impl Held {
     fn purpose(&self) -> Purpose {
-        if self.record.is_some() { Purpose::Exchange } else { Purpose::Write }
+        if self.record.is_some() {
+            Purpose::Exchange
+        } else {
+            Purpose::Write
+        }
     }
 }
 
@@ -118,14 +126,21 @@ impl Session {
         options: Options,
         random: &mut dyn CryptoRng,
     ) -> Result<Self, BadAccount> {
-        let binding = Binding { fleet: fleet.id(), account: AccountId::new(name)? };
+        let binding = Binding {
+            fleet: fleet.id(),
+            account: AccountId::new(name)?,
+        };
         check_claims(&credentials.token, &binding.fleet, &binding.account)?;
         let sites = fleet.file().sites.len();
         if options.site.is_some_and(|site| site >= sites) {
             return Err(BadAccount::Site(sites));
         }
         let mut effects = VecDeque::new();
-        let turn = &mut Turn { now: Duration::ZERO, random, effects: &mut effects };
+        let turn = &mut Turn {
+            now: Duration::ZERO,
+            random,
+            effects: &mut effects,
+        };
         let state = State {
             courier: Courier::new(&fleet, &options, turn),
             record_cost: fleet.file().stretching,
@@ -147,7 +162,11 @@ impl Session {
     /// Takes newer credentials for the same account. A request in progress is abandoned.
     pub fn renew(&mut self, credentials: Credentials) -> Result<(), BadAccount> {
         let state = &mut self.state;
-        check_claims(&credentials.token, &state.binding.fleet, &state.binding.account)?;
+        check_claims(
+            &credentials.token,
+            &state.binding.fleet,
+            &state.binding.account,
+        )?;
         state.stop();
         // A ticket stands for the token that it was opened with.
         (state.credentials, state.ticket) = (Arc::new(credentials), None);
@@ -155,21 +174,37 @@ impl Session {
     }
 
     pub fn handle(&mut self, now: Duration, event: Event, random: &mut dyn CryptoRng) {
-        let (state, turn) = (&mut self.state, &mut Turn { now, random, effects: &mut self.effects });
+        let (state, turn) = (
+            &mut self.state,
+            &mut Turn {
+                now,
+                random,
+                effects: &mut self.effects,
+            },
+        );
         let ending = match event {
             Event::Start(request) => state.start(request, turn),
             Event::Stretched(result) => {
-                if let Some(running) = state.running.as_mut().filter(|_| result.serial == state.stretches)
+                if let Some(running) = state
+                    .running
+                    .as_mut()
+                    .filter(|_| result.serial == state.stretches)
                     && let Some(role) = running.stretching.take()
                 {
                     running.operation.stretched(role, result);
                 }
                 None
             }
-            event => state.courier.handle(event, turn).and_then(|answer| state.answered(answer, turn)),
+            event => state
+                .courier
+                .handle(event, turn)
+                .and_then(|answer| state.answered(answer, turn)),
         };
         if let Some(ending) = ending.or_else(|| state.advance(turn)) {
-            let is_preparing = state.running.as_ref().is_some_and(|running| running.is_preparing());
+            let is_preparing = state
+                .running
+                .as_ref()
+                .is_some_and(|running| running.is_preparing());
             state.stop();
             turn.emit(match ending {
                 Ending::With(outcome) if !is_preparing => Effect::Done(outcome),
@@ -185,7 +220,12 @@ impl Session {
 
     pub fn wake_at(&self) -> Option<Duration> {
         let running = self.state.running.as_ref()?;
-        earliest([self.state.courier.wake_at(), running.deadline, running.reopen_at, self.state.tell_at()])
+        earliest([
+            self.state.courier.wake_at(),
+            running.deadline,
+            running.reopen_at,
+            self.state.tell_at(),
+        ])
     }
 
     /// Whether the request in progress would be `unknown` if it were abandoned now.
@@ -208,23 +248,28 @@ impl Running {
 impl State {
     fn start(&mut self, request: Request, turn: &mut Turn) -> Option<Ending> {
         self.abandon();
-        let operation =
-            match Operation::new(request, self.fleet.file().stretching, self.options.least_strength) {
-                Ok(operation) => operation,
-                Err(reason) => return Some(Ending::With(Outcome::Invalid { reason })),
-            };
+        let operation = match Operation::new(
+            request,
+            self.fleet.file().stretching,
+            self.options.least_strength,
+        ) {
+            Ok(operation) => operation,
+            Err(reason) => return Some(Ending::With(Outcome::Invalid { reason })),
+        };
         let purpose = operation.purpose();
         match &mut self.asked {
             // The person was quicker than the preparation, whose `open` will do. A status needs one of its own.
-            Some(Asked::Open { purpose: asked, early })
-                if *asked == purpose && purpose != Purpose::Status && self.doubted.is_empty() =>
-            {
+            Some(Asked::Open {
+                purpose: asked,
+                early,
+            }) if *asked == purpose && purpose != Purpose::Status && self.doubted.is_empty() => {
                 *early = true;
             }
             _ => self.stop(),
         }
         // An expired ticket can still learn what became of an attempt in doubt.
-        self.ticket.take_if(|held| turn.now > held.since + TICKET_LIFE && self.doubted.is_empty());
+        self.ticket
+            .take_if(|held| turn.now > held.since + TICKET_LIFE && self.doubted.is_empty());
         self.running = Some(Running {
             operation,
             purpose,
@@ -247,7 +292,10 @@ impl State {
             return Some(self.fail(self.courier.obstacle()));
         }
         running.reopen_at.take_if(|at| *at <= turn.now);
-        let has_ticket = self.ticket.as_ref().is_some_and(|held| held.purpose() == running.purpose);
+        let has_ticket = self
+            .ticket
+            .as_ref()
+            .is_some_and(|held| held.purpose() == running.purpose);
         if has_ticket && running.is_preparing() {
             return Some(Ending::Prepared);
         }
@@ -266,27 +314,50 @@ impl State {
         if running.stretching.is_some() {
             return None;
         }
-        running.deadline.get_or_insert(turn.now.saturating_add(self.options.deadline));
+        running
+            .deadline
+            .get_or_insert(turn.now.saturating_add(self.options.deadline));
         if running.attempt.is_none() && !self.doubted.is_empty() {
             let intent = running.operation.intent();
-            let same = self.doubted.iter().position(|(doubted, _)| doubted.is(&intent));
+            let same = self
+                .doubted
+                .iter()
+                .position(|(doubted, _)| doubted.is(&intent));
             running.attempt = same.map(|at| self.doubted.remove(at).1);
         }
-        if has_ticket && self.asked.is_none() { self.finish(turn) } else { None }
+        if has_ticket && self.asked.is_none() {
+            self.finish(turn)
+        } else {
+            None
+        }
     }
 
     fn open(&mut self, purpose: Purpose, turn: &mut Turn) {
-        let open =
-            Open { account: self.binding.account.clone(), token: self.credentials.token.clone(), purpose };
+        let open = Open {
+            account: self.binding.account.clone(),
+            token: self.credentials.token.clone(),
+            purpose,
+        };
         let call = self.fleet.recipient.seal(&open, &mut turn.random);
-        let work = if purpose == Purpose::Status { COMMIT } else { Duration::ZERO };
-        self.courier.send(call, work, self.credentials.clone(), turn);
-        self.asked = Some(Asked::Open { purpose, early: false });
+        let work = if purpose == Purpose::Status {
+            COMMIT
+        } else {
+            Duration::ZERO
+        };
+        self.courier
+            .send(call, work, self.credentials.clone(), turn);
+        self.asked = Some(Asked::Open {
+            purpose,
+            early: false,
+        });
     }
 
     /// Starts the next stretch, if one is needed. A proof at any cost but the record's would be counted wrong.
     fn stretch(&mut self, turn: &mut Turn) -> Option<Ending> {
-        let running = self.running.as_mut().filter(|running| running.stretching.is_none())?;
+        let running = self
+            .running
+            .as_mut()
+            .filter(|running| running.stretching.is_none())?;
         let (cost, is_confirmed) = match self.ticket.as_ref().and_then(|held| held.record) {
             Some(record) => (record.cost, true),
             None => (self.record_cost, false),
@@ -299,7 +370,10 @@ impl State {
         if is_acceptable {
             self.record_cost = cost;
         }
-        if let Some(Attempt { deed: Deed::Try { cost: tried, .. }, .. }) = &running.attempt
+        if let Some(Attempt {
+            deed: Deed::Try { cost: tried, .. },
+            ..
+        }) = &running.attempt
             && *tried != cost
         {
             // A second `x` would be a second guess for one typed password.
@@ -315,7 +389,12 @@ impl State {
                 (running.stretching, running.deadline) = (Some(role), None);
                 self.stretches += 1;
                 let (serial, binding) = (self.stretches, self.binding.clone());
-                turn.emit(Effect::Stretch(Stretch { serial, password, binding, cost }));
+                turn.emit(Effect::Stretch(Stretch {
+                    serial,
+                    password,
+                    binding,
+                    cost,
+                }));
             }
         }
         None
@@ -323,42 +402,63 @@ impl State {
 
     fn finish(&mut self, turn: &mut Turn) -> Option<Ending> {
         let (running, held) = (self.running.as_mut()?, self.ticket.as_ref()?);
-        let attempt =
-            running.attempt.get_or_insert_with(|| Attempt::new(running.operation.deed(&self.binding, turn)));
+        let attempt = running
+            .attempt
+            .get_or_insert_with(|| Attempt::new(running.operation.deed(&self.binding, turn)));
         let is_outdated = matches!(&attempt.deed, Deed::Try { only_from: Some(version), .. }
             if held.record.is_some_and(|record| record.version != *version));
         if is_outdated || running.finishes == MOST_FINISHES {
             return Some(self.fail(Obstacle::Overtaken));
         }
-        let Some((finish, exchange)) = attempt.finish(&self.binding, held.record, &self.wrong) else {
+        let Some((finish, exchange)) = attempt.finish(&self.binding, held.record, &self.wrong)
+        else {
             self.ticket = None;
             return Some(self.fail(Obstacle::FalseFleet));
         };
-        (running.finishes, attempt.unsettled) = (running.finishes + 1, attempt.unsettled.saturating_add(1));
-        self.doubted.iter_mut().for_each(|(_, earlier)| earlier.is_followed |= attempt.writes());
-        let sealed = attempt.last_finish.insert(held.ticket.seal(&finish, turn.bytes()));
-        self.courier.send(sealed.clone(), COMMIT, self.credentials.clone(), turn);
+        (running.finishes, attempt.unsettled) =
+            (running.finishes + 1, attempt.unsettled.saturating_add(1));
+        self.doubted
+            .iter_mut()
+            .for_each(|(_, earlier)| earlier.is_followed |= attempt.writes());
+        let sealed = attempt
+            .last_finish
+            .insert(held.ticket.seal(&finish, turn.bytes()));
+        self.courier
+            .send(sealed.clone(), COMMIT, self.credentials.clone(), turn);
         self.asked = Some(Asked::Finish { exchange });
         None
     }
 
     fn tell_at(&self) -> Option<Duration> {
-        let (running, call, obstacle) =
-            (self.running.as_ref()?, self.courier.call()?, self.courier.obstacle());
-        let silence = if obstacle <= Obstacle::NoAnswer { TELL_SILENCE_AFTER } else { Duration::ZERO };
-        (running.told < Some(obstacle)).then(|| (running.started + TELL_AFTER).max(call.sent_at + silence))
+        let (running, call, obstacle) = (
+            self.running.as_ref()?,
+            self.courier.call()?,
+            self.courier.obstacle(),
+        );
+        let silence = if obstacle <= Obstacle::NoAnswer {
+            TELL_SILENCE_AFTER
+        } else {
+            Duration::ZERO
+        };
+        (running.told < Some(obstacle))
+            .then(|| (running.started + TELL_AFTER).max(call.sent_at + silence))
     }
 
     fn tell(&mut self, turn: &mut Turn) {
         if turn.is_past(self.tell_at())
             && let Some(running) = &mut self.running
         {
-            turn.emit(Effect::Obstacle(*running.told.insert(self.courier.obstacle())));
+            turn.emit(Effect::Obstacle(
+                *running.told.insert(self.courier.obstacle()),
+            ));
         }
     }
 
     fn is_in_doubt(&self) -> bool {
-        let attempt = self.running.as_ref().and_then(|running| running.attempt.as_ref());
+        let attempt = self
+            .running
+            .as_ref()
+            .and_then(|running| running.attempt.as_ref());
         attempt.is_some_and(|attempt| attempt.unsettled > 0)
     }
 
@@ -366,13 +466,22 @@ impl State {
     fn fail(&mut self, reason: Obstacle) -> Ending {
         let outcome = match reason {
             _ if self.is_in_doubt() => Outcome::Unknown { reason },
-            Obstacle::Credentials => Outcome::Denied { reason: reason.to_string() },
+            Obstacle::Credentials => Outcome::Denied {
+                reason: reason.to_string(),
+            },
             _ => Outcome::Refused { reason },
         };
         if let Some(Running { attempt, .. }) = &mut self.running {
             // A change that names a version that is gone could never be taken up again.
             attempt.take_if(|attempt| {
-                reason == Obstacle::Overtaken && matches!(attempt.deed, Deed::Try { only_from: Some(_), .. })
+                reason == Obstacle::Overtaken
+                    && matches!(
+                        attempt.deed,
+                        Deed::Try {
+                            only_from: Some(_),
+                            ..
+                        }
+                    )
             });
         }
         Ending::With(outcome)
@@ -380,7 +489,11 @@ impl State {
 
     /// Forgets the request in progress and its passwords, but for an attempt in doubt.
     fn abandon(&mut self) {
-        if let Some(Running { operation, attempt: Some(attempt), .. }) = self.running.take()
+        if let Some(Running {
+            operation,
+            attempt: Some(attempt),
+            ..
+        }) = self.running.take()
             && attempt.unsettled > 0
         {
             if self.doubted.len() == usize::from(GUESSES) {

@@ -64,7 +64,9 @@ impl Replay {
         else {
             return Vec::new();
         };
-        let Kind::Append(entries) = frame.kind else { return Vec::new() };
+        let Kind::Append(entries) = frame.kind else {
+            return Vec::new();
+        };
         let (log, mut before, mut attempts) = (usize::from(log), frame.at, Vec::new());
         for entry in entries {
             let at = entry.at;
@@ -83,7 +85,11 @@ impl Replay {
 
     /// Applies a log up to a box's commit index. An index of an earlier term than the box's waits for a later one.
     pub fn commit(&mut self, log: usize, through: Position) -> Result<Vec<Applied>, Fork> {
-        let Overheard { entries, applied, ledger } = &mut self.logs[log];
+        let Overheard {
+            entries,
+            applied,
+            ledger,
+        } = &mut self.logs[log];
         if through.index <= applied.index || !entries.contains_key(&through) {
             return Ok(Vec::new());
         }
@@ -96,7 +102,11 @@ impl Replay {
         if at != std::mem::replace(applied, through) {
             return Err(Fork);
         }
-        Ok(newest_first.into_iter().rev().map(|entry| apply(ledger, &self.keys, entry)).collect())
+        Ok(newest_first
+            .into_iter()
+            .rev()
+            .map(|entry| apply(ledger, &self.keys, entry))
+            .collect())
     }
 }
 
@@ -111,7 +121,9 @@ fn apply(ledger: &mut Ledger, keys: &Keys, entry: &Entry) -> Applied {
         ledger.widen_horizon(batch.seen.map(|at| at.index));
         for command in batch.commands {
             let compared = match &command {
-                Command::Attempt(attempt) if would_match(ledger, keys, attempt) => Some(encode(attempt)),
+                Command::Attempt(attempt) if would_match(ledger, keys, attempt) => {
+                    Some(encode(attempt))
+                }
                 _ => None,
             };
             let changing = match &command {
@@ -124,20 +136,35 @@ fn apply(ledger: &mut Ledger, keys: &Keys, entry: &Entry) -> Applied {
                 Ruling::Right(_) => found_right.extend(compared),
                 _ => found_wrong.extend(compared),
             }
-            changes
-                .extend(changing.filter(|(account, _)| ledger.locate(*account).is_err()).map(|(_, by)| by));
+            changes.extend(
+                changing
+                    .filter(|(account, _)| ledger.locate(*account).is_err())
+                    .map(|(_, by)| by),
+            );
         }
     }
     ledger.end_entry(keys, keys.founding().charter.block_facts);
     let ledger_digest = (ledger.through(), ledger.digest());
-    Applied { ledger_digest, found_wrong, found_right, changes, refunds: ledger.totals.refunded }
+    Applied {
+        ledger_digest,
+        found_wrong,
+        found_right,
+        changes,
+        refunds: ledger.totals.refunded,
+    }
 }
 
 /// Asks the real rule about the same attempt with a right password, which must leave the ledger as it is.
 fn would_match(
     ledger: &mut Ledger,
     keys: &Keys,
-    &Attempt { account, version, try_id, pardon, .. }: &Attempt,
+    &Attempt {
+        account,
+        version,
+        try_id,
+        pardon,
+        ..
+    }: &Attempt,
 ) -> bool {
     let proof = Proof::new([0; _]);
     let mut right = Attempt::new(account, version, try_id, &proof, &proof);

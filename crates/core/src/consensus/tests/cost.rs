@@ -36,30 +36,55 @@ const ALONE: Shape = Shape {
 
 fn random<const N: usize>(number: u64) -> [u8; N] {
     let mut bytes = [0; N];
-    blake3::Hasher::new().update(&number.to_le_bytes()).finalize_xof().fill(&mut bytes);
+    blake3::Hasher::new()
+        .update(&number.to_le_bytes())
+        .finalize_xof()
+        .fill(&mut bytes);
     bytes
 }
 
 fn entry(cx: &Context, first: u64) -> Vec<u8> {
     let (mut commands, mut usages) = (Vec::new(), Vec::new());
     for number in first..first + TRIES {
-        let account =
-            (0..).map(|salt: u64| AccountHash(random(number | salt << 40))).find(|one| one.home() == 0);
+        let account = (0..)
+            .map(|salt: u64| AccountHash(random(number | salt << 40)))
+            .find(|one| one.home() == 0);
         let (account, id, wrong) = (account.unwrap(), TryId(random(number)), number % 15 < 2);
         let proofs = [false, wrong].map(|differs| Proof::new([differs.into(); _]));
-        commands.push(Command::Attempt(Attempt::new(account, 1, id, &proofs[0], &proofs[1])));
-        commands.extend(wrong.then_some(Command::Tally(Tally { account, wrong: WrongTry { id, lane: 0 } })));
+        commands.push(Command::Attempt(Attempt::new(
+            account, 1, id, &proofs[0], &proofs[1],
+        )));
+        commands.extend(wrong.then_some(Command::Tally(Tally {
+            account,
+            wrong: WrongTry { id, lane: 0 },
+        })));
         if number % 15 == 2 {
             let mut new: NewRecord = postcard::from_bytes(&[1; 200]).unwrap();
             new.cost = Stretching::CHEAP;
             let record = Record::new(postcard::from_bytes(&[1; 16]).unwrap(), new);
             let record = record.seal(&cx.keys, account, NO_VERSION).into();
-            commands.push(Command::Enroll(Enrollment { account, version: NO_VERSION, record }));
+            commands.push(Command::Enroll(Enrollment {
+                account,
+                version: NO_VERSION,
+                record,
+            }));
         }
-        usages.extend([0, 1].map(|call| Usage::Token { name: random(number), call }));
-        usages.push(Usage::Account { name: random(!number), call: 0 });
+        usages.extend([0, 1].map(|call| Usage::Token {
+            name: random(number),
+            call,
+        }));
+        usages.push(Usage::Account {
+            name: random(!number),
+            call: 0,
+        });
     }
-    encode(&Batch { origin: cx.me, number: 0, seen: cx.seen, commands, usages })
+    encode(&Batch {
+        origin: cx.me,
+        number: 0,
+        seen: cx.seen,
+        commands,
+        usages,
+    })
 }
 
 #[test]
@@ -69,7 +94,9 @@ fn cost_of_applying_a_try() {
     let Member { cx, log } = &mut fleet.members[0];
     for round in 0..ROUNDS {
         let (mut applying, mut noting) = (Duration::ZERO, Duration::ZERO);
-        let entries: Vec<_> = (0..ENTRIES).map(|at| entry(cx, (round * ENTRIES + at) * TRIES)).collect();
+        let entries: Vec<_> = (0..ENTRIES)
+            .map(|at| entry(cx, (round * ENTRIES + at) * TRIES))
+            .collect();
         let bytes = entries[0].len() as u64 / TRIES;
         for entry in entries {
             let started = Instant::now();
@@ -86,7 +113,11 @@ fn cost_of_applying_a_try() {
             }
             (applying, noting) = (applying + (applied - started), noting + applied.elapsed());
         }
-        log.consensus.node.raw.mut_store().trim(log.ledger.through(), 0);
+        log.consensus
+            .node
+            .raw
+            .mut_store()
+            .trim(log.ledger.through(), 0);
         let each = |time: Duration| time.as_nanos() as u64 / (ENTRIES * TRIES);
         println!(
             "round {round}: {bytes} bytes, {} ns to apply, {} ns of usages",

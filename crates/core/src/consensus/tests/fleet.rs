@@ -90,15 +90,32 @@ pub struct Fleet {
 impl Fleet {
     /// It has been running for a second.
     pub fn new(shape: Shape) -> Self {
-        let mut members: Vec<_> = (0..shape.boxes).map(|seat| Member::new(shape, seat)).collect();
+        let mut members: Vec<_> = (0..shape.boxes)
+            .map(|seat| Member::new(shape, seat))
+            .collect();
         let Member { cx, log } = &mut members[0];
         log.consensus.node.raw.campaign().unwrap();
-        let filler = Usage::Token { name: [0; _], call: 0 };
+        let filler = Usage::Token {
+            name: [0; _],
+            call: 0,
+        };
         let usages = vec![filler; shape.entry_bytes / encode(&filler).len()];
-        let entry =
-            encode(&Batch::<Command> { origin: cx.me, number: 0, seen: cx.seen, commands: vec![], usages });
+        let entry = encode(&Batch::<Command> {
+            origin: cx.me,
+            number: 0,
+            seen: cx.seen,
+            commands: vec![],
+            usages,
+        });
         let (links, proposed) = Default::default();
-        let mut fleet = Self { shape, members, links, now_ms: 0, entry, proposed };
+        let mut fleet = Self {
+            shape,
+            members,
+            links,
+            now_ms: 0,
+            entry,
+            proposed,
+        };
         fleet.run(SECOND);
         fleet
     }
@@ -108,12 +125,25 @@ impl Fleet {
     }
 
     /// The fate befalls the links that `between` picks by sender and receiver.
-    pub fn run_with(&mut self, ticks: usize, fate: Fate, between: impl Fn(Seat, Seat) -> bool) -> Seen {
-        let fate_of = |from, to| if between(from, to) { fate } else { Fate::Carried };
+    pub fn run_with(
+        &mut self,
+        ticks: usize,
+        fate: Fate,
+        between: impl Fn(Seat, Seat) -> bool,
+    ) -> Seen {
+        let fate_of = |from, to| {
+            if between(from, to) {
+                fate
+            } else {
+                Fate::Carried
+            }
+        };
         let mut seen = Seen::default();
         for _ in 0..ticks * tick_ms() / self.shape.step_ms {
             self.now_ms += self.shape.step_ms;
-            self.members.iter_mut().for_each(|one| one.cx.now = Duration::from_millis(self.now_ms as u64));
+            self.members
+                .iter_mut()
+                .for_each(|one| one.cx.now = Duration::from_millis(self.now_ms as u64));
             self.load(&mut seen);
             self.carry(fate_of);
             (0..self.shape.boxes).for_each(|seat| self.work(seat, fate_of, &mut seen));
@@ -146,22 +176,36 @@ impl Fleet {
         let log = &mut self.members[0].log;
         if self.now_ms.is_multiple_of(self.shape.batch_ms) && log.consensus.leads() {
             for _ in 0..self.shape.entries_a_batch {
-                let _ = log.consensus.node.raw.propose(Vec::new(), self.entry.clone());
+                let _ = log
+                    .consensus
+                    .node
+                    .raw
+                    .propose(Vec::new(), self.entry.clone());
             }
-            self.proposed.push_back((log.consensus.node.raw.raft.raft_log.last_index(), self.now_ms));
+            self.proposed.push_back((
+                log.consensus.node.raw.raft.raft_log.last_index(),
+                self.now_ms,
+            ));
         }
-        self.proposed.retain(|(index, _)| *index > log.ledger.through());
+        self.proposed
+            .retain(|(index, _)| *index > log.ledger.through());
         let waited = self.proposed.front().map_or(0, |(_, at)| self.now_ms - at);
         seen.slowest_commit_ms = seen.slowest_commit_ms.max(waited);
     }
 
     fn carry(&mut self, fate_of: impl Fn(Seat, Seat) -> Fate) {
         let (shape, now) = (self.shape, self.now_ms);
-        let mut moving: Vec<_> =
-            self.links.iter_mut().filter(|((from, to), _)| fate_of(*from, *to) != Fate::Stalled).collect();
+        let mut moving: Vec<_> = self
+            .links
+            .iter_mut()
+            .filter(|((from, to), _)| fate_of(*from, *to) != Fate::Stalled)
+            .collect();
         // Shortest queue first, so that what one link leaves of its share goes to the others.
         moving.sort_by_key(|(_, link)| link.queued_bytes - link.credit);
-        let mut sharers = moving.iter().filter(|((from, to), _)| shape.is_leaders_wide(*from, *to)).count();
+        let mut sharers = moving
+            .iter()
+            .filter(|((from, to), _)| shape.is_leaders_wide(*from, *to))
+            .count();
         let mut spare = LEADER_SPEED * shape.step_ms;
         for (&(from, to), link) in moving {
             let mut bytes = link.queued_bytes - link.credit;
@@ -177,19 +221,28 @@ impl Fleet {
                 self.members[usize::from(to)].receive(from, &frame);
             }
         }
-        self.links.retain(|_, link| !link.queue.is_empty() || !link.flying.is_empty());
+        self.links
+            .retain(|_, link| !link.queue.is_empty() || !link.flying.is_empty());
     }
 
     fn work(&mut self, from: Seat, fate_of: impl Fn(Seat, Seat) -> Fate, seen: &mut Seen) {
         // Boxes do not tick in step.
         let own_ms = self.now_ms + usize::from(from) * self.shape.step_ms;
         let replica = &mut self.members[usize::from(from)];
-        let sent = replica.work(own_ms.is_multiple_of(tick_ms()), own_ms.is_multiple_of(self.shape.batch_ms));
-        let wide = sent.iter().filter(|(to, _)| self.shape.is_leaders_wide(from, *to));
+        let sent = replica.work(
+            own_ms.is_multiple_of(tick_ms()),
+            own_ms.is_multiple_of(self.shape.batch_ms),
+        );
+        let wide = sent
+            .iter()
+            .filter(|(to, _)| self.shape.is_leaders_wide(from, *to));
         let bytes = wide.map(|(_, frame)| frame.len()).sum();
         seen.bytes_to_other_sites += bytes;
         seen.most_bytes_in_a_step = seen.most_bytes_in_a_step.max(bytes);
-        for (to, frame) in sent.into_iter().filter(|(to, _)| fate_of(from, *to) != Fate::Lost) {
+        for (to, frame) in sent
+            .into_iter()
+            .filter(|(to, _)| fate_of(from, *to) != Fate::Lost)
+        {
             self.links.entry((from, to)).or_default().push(frame);
         }
     }
@@ -235,15 +288,22 @@ impl Link {
 impl Member {
     fn new(shape: Shape, seat: Seat) -> Self {
         let mut cx = context(shape.boxes);
-        (0..).zip(&mut cx.charter.seats).for_each(|(seat, holder)| holder.site = shape.site(seat));
+        (0..)
+            .zip(&mut cx.charter.seats)
+            .for_each(|(seat, holder)| holder.site = shape.site(seat));
         cx.me = incarnation(seat, 0, 0);
         cx.tuning.batch = Duration::from_millis(shape.batch_ms as u64);
         cx.relay = Relay::new(&cx.charter, seat, cx.tuning.batch);
         cx.linked = (0..shape.boxes).filter(|other| *other != seat).collect();
         let [ledger, ..] = Ledger::for_each_log(&cx.keys);
         let mut log = Replica::new(&mut cx, 0, 0, ledger);
-        let voters = (0..shape.boxes).map(|seat| incarnation(seat, 0, 0).raft_id()).collect();
-        let seats = ConfState { voters, ..ConfState::default() };
+        let voters = (0..shape.boxes)
+            .map(|seat| incarnation(seat, 0, 0).raft_id())
+            .collect();
+        let seats = ConfState {
+            voters,
+            ..ConfState::default()
+        };
         log.consensus.node = Node::new(&cx, 0, 0, MemoryLog::at(Position::GENESIS, seats));
         Self { cx, log }
     }
@@ -282,7 +342,13 @@ impl Member {
             let applied = log.consensus.node.raw.raft.raft_log.applied;
             log.consensus.node.raw.mut_store().trim(applied, 1 << 20);
         }
-        let sent = |effect| if let Effect::Send { to, frame } = effect { Some((to, frame)) } else { None };
+        let sent = |effect| {
+            if let Effect::Send { to, frame } = effect {
+                Some((to, frame))
+            } else {
+                None
+            }
+        };
         cx.effects.drain(..).filter_map(sent).collect()
     }
 }

@@ -29,7 +29,11 @@ fn a_follower_whose_appends_were_lost_catches_up_as_soon_as_it_hears_again() {
         let mut fleet = Fleet::new(SMALL);
         deafen(&mut fleet, lost_ticks, 1..2);
         fleet.run(SECOND);
-        assert!(fleet.behind(1) < 10, "{} behind after {lost_ticks} ticks", fleet.behind(1));
+        assert!(
+            fleet.behind(1) < 10,
+            "{} behind after {lost_ticks} ticks",
+            fleet.behind(1)
+        );
     }
 }
 
@@ -58,12 +62,19 @@ fn a_follower_that_is_far_behind_counts_its_log_as_lost() {
 
 #[test]
 fn a_leader_whose_commits_stall_keeps_a_crowd_off_its_links_and_loses_none_of_it() {
-    let mut fleet = Fleet::new(Shape { entries_a_batch: 0, entry_bytes: 200_000, ..SMALL });
+    let mut fleet = Fleet::new(Shape {
+        entries_a_batch: 0,
+        entry_bytes: 200_000,
+        ..SMALL
+    });
     let (before, batch) = (fleet.log(0).ledger.through(), fleet.batch());
     let Member { cx, log } = &mut fleet.members[0];
     (0..40).for_each(|_| log.consensus.propose(cx, 0, batch.clone()));
     let seen = fleet.run_with(10, Fate::Stalled, |_, to| to == 0);
-    assert!(seen.bytes_to_other_sites < 20 * batch.len() * usize::from(BOXES - 1), "{seen:?}");
+    assert!(
+        seen.bytes_to_other_sites < 20 * batch.len() * usize::from(BOXES - 1),
+        "{seen:?}"
+    );
     fleet.run(SECOND);
     assert_eq!(fleet.log(0).ledger.through(), before + 40);
 }
@@ -85,7 +96,9 @@ fn a_leader_outlasts_a_hiccup_of_the_last_of_its_majority() {
         let term = fleet.log(0).consensus.node.raw.raft.term;
         assert!(fleet.log(0).consensus.leads());
         fleet.run(SECOND);
-        assert!(fleet.log(0).consensus.leads() && fleet.log(0).consensus.node.raw.raft.term == term);
+        assert!(
+            fleet.log(0).consensus.leads() && fleet.log(0).consensus.node.raw.raft.term == term
+        );
         assert!((0..BOXES).all(|seat| !fleet.is_lost(seat)));
     }
 }

@@ -31,9 +31,19 @@ fn checkpoint(missing_bytes: u64) -> Checkpoint {
 }
 
 fn snapshot(missing_bytes: u64) -> Kind {
-    let voters = (0..3).map(|seat| incarnation(seat, 0, 0).raft_id()).collect();
+    let voters = (0..3)
+        .map(|seat| incarnation(seat, 0, 0).raft_id())
+        .collect();
     let checkpoint = checkpoint(missing_bytes);
-    Kind::Snapshot(Snapshot { checkpoint, voters, outgoing: vec![], learners: vec![] }.into())
+    Kind::Snapshot(
+        Snapshot {
+            checkpoint,
+            voters,
+            outgoing: vec![],
+            learners: vec![],
+        }
+        .into(),
+    )
 }
 
 fn hear(cx: &mut Context, log: &mut Replica, term: u64, kind: Kind) {
@@ -42,7 +52,17 @@ fn hear(cx: &mut Context, log: &mut Replica, term: u64, kind: Kind) {
     log.receive(
         cx,
         1,
-        LogFrame::Raft(RaftFrame { era: 0, order, from, to, term, at, commit, backed: true, kind }),
+        LogFrame::Raft(RaftFrame {
+            era: 0,
+            order,
+            from,
+            to,
+            term,
+            at,
+            commit,
+            backed: true,
+            kind,
+        }),
     );
     log.poll(cx, &mut Vec::new());
 }
@@ -73,8 +93,15 @@ fn a_handover_is_ignored_until_the_heirs_snapshot_is_on_its_disk() {
 fn a_copy_whose_blocks_are_gone_is_not_offered_for_the_next_order() {
     let offered = |missing_bytes| {
         let (cx, mut log) = empty();
-        let copy = LogCopy { base: checkpoint(missing_bytes), entries: Vec::new() };
-        log.open(Reopened { copy, opening: Opening::new(order(&cx, [AT; LOGS]), None), named: true });
+        let copy = LogCopy {
+            base: checkpoint(missing_bytes),
+            entries: Vec::new(),
+        };
+        log.open(Reopened {
+            copy,
+            opening: Opening::new(order(&cx, [AT; LOGS]), None),
+            named: true,
+        });
         log.status(&cx, Duration::ZERO, AT).copy
     };
     assert_eq!([0, 100].map(offered), [AT, Position::GENESIS]);

@@ -22,17 +22,50 @@ fn founders() -> Vec<Incarnation> {
 /// Whether a leader begins to seat a box that asks for seat 1, once that seat has been given to a new chip.
 fn is_let_in(generation: u8) -> bool {
     let mut cx = context(3);
-    let change = Provision::NewChip { seat: 1, chip: PublicKey([7; 32]) };
-    let in_force =
-        cx.keys.founding().preview(&Amendment { fleet: cx.keys.fleet(), serial: 1, change }).unwrap();
+    let change = Provision::NewChip {
+        seat: 1,
+        chip: PublicKey([7; 32]),
+    };
+    let in_force = cx
+        .keys
+        .founding()
+        .preview(&Amendment {
+            fleet: cx.keys.fleet(),
+            serial: 1,
+            change,
+        })
+        .unwrap();
     let voters = founders().into_iter().map(Incarnation::raft_id).collect();
-    let mut node =
-        Node::new(&cx, 0, 0, MemoryLog::at(Position::GENESIS, ConfState { voters, ..ConfState::default() }));
+    let mut node = Node::new(
+        &cx,
+        0,
+        0,
+        MemoryLog::at(
+            Position::GENESIS,
+            ConfState {
+                voters,
+                ..ConfState::default()
+            },
+        ),
+    );
     node.raw.raft.become_candidate();
     node.raw.raft.become_leader();
     let mut joiners = Joiners::default();
-    joiners.heard(&cx, Join { incarnation: incarnation(1, generation, 1), era: 0, fit: [true; LOGS] });
-    Leader::new(&mut cx, 0, node.raw.raft.term).tick(&mut cx, &mut node, &joiners, &[0, 1, 2], &in_force);
+    joiners.heard(
+        &cx,
+        Join {
+            incarnation: incarnation(1, generation, 1),
+            era: 0,
+            fit: [true; LOGS],
+        },
+    );
+    Leader::new(&mut cx, 0, node.raw.raft.term).tick(
+        &mut cx,
+        &mut node,
+        &joiners,
+        &[0, 1, 2],
+        &in_force,
+    );
     node.raw.raft.has_pending_conf()
 }
 
@@ -44,8 +77,21 @@ fn a_leader_seats_only_the_chip_that_its_log_gives_the_seat_to() {
 fn opening(cx: &Context, incarnations: Vec<Incarnation>) -> Opening {
     let copies = [Position { term: 1, index: 9 }; LOGS];
     let (fleet, previous) = (cx.keys.fleet(), cx.keys.era_proof(0));
-    let order = Reopening { fleet, era: 1, previous, incarnations, copies, successions: Vec::new() };
-    Opening::new(Signed { order, signatures: Vec::new() }, None)
+    let order = Reopening {
+        fleet,
+        era: 1,
+        previous,
+        incarnations,
+        copies,
+        successions: Vec::new(),
+    };
+    Opening::new(
+        Signed {
+            order,
+            signatures: Vec::new(),
+        },
+        None,
+    )
 }
 
 /// How many voters a box with an older copy takes from the order that it accepted, before and after a
@@ -54,9 +100,18 @@ fn voters_taken(accepted: Vec<Incarnation>, spoken: Vec<Incarnation>) -> [usize;
     let mut cx = context(3);
     let [ledger, ..] = Ledger::for_each_log(&cx.keys);
     let mut log = Replica::new(&mut cx, 0, 1, ledger);
-    let copy =
-        LogCopy { base: Checkpoint { at: Position::GENESIS, tip: Tip::genesis() }, entries: Vec::new() };
-    let reopened = Reopened { copy, opening: opening(&cx, accepted), named: false };
+    let copy = LogCopy {
+        base: Checkpoint {
+            at: Position::GENESIS,
+            tip: Tip::genesis(),
+        },
+        entries: Vec::new(),
+    };
+    let reopened = Reopened {
+        copy,
+        opening: opening(&cx, accepted),
+        named: false,
+    };
     log.judge_copy(&mut cx, reopened.into());
     let before = log.consensus.node.memory().seats.voters.len();
 

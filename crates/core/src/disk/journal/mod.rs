@@ -37,7 +37,8 @@ pub(crate) struct Edit {
 impl Edit {
     fn position(&self) -> Position {
         let last = self.entries.last().map(|entry| entry.at);
-        last.or(self.base.as_ref().map(|base| base.at)).unwrap_or_default()
+        last.or(self.base.as_ref().map(|base| base.at))
+            .unwrap_or_default()
     }
 }
 
@@ -69,10 +70,16 @@ pub struct JournalDone {
 }
 
 pub(crate) enum Done {
-    Written { segment_bytes: u64 },
+    Written {
+        segment_bytes: u64,
+    },
     Accepted(Box<SignedOrder>, Signature),
     Refused(Box<SignedOrder>, OrderError),
-    Read { log: usize, at: Position, copy: Option<Box<LogCopy>> },
+    Read {
+        log: usize,
+        at: Position,
+        copy: Option<Box<LogCopy>>,
+    },
 }
 
 /// What the chip and the disk hold.
@@ -90,7 +97,10 @@ impl Found {
 
     /// The disk holds less than the chip has acknowledged.
     pub(crate) fn is_stale(&self) -> bool {
-        self.copies.iter().zip(self.marks.logs).any(|(copy, mark)| *copy < mark)
+        self.copies
+            .iter()
+            .zip(self.marks.logs)
+            .any(|(copy, mark)| *copy < mark)
     }
 }
 
@@ -117,7 +127,14 @@ impl<D: Disk, C: Chip> Journal<D, C> {
     /// `entropy` must be fresh at each start.
     pub fn open(disk: D, chip: C, keys: &Keys, entropy: [u8; 32]) -> (Self, Found) {
         let salt = blake3::hash(&entropy);
-        let mut journal = Self { disk, chip, fleet: keys.fleet(), salt, current: None, older: Vec::new() };
+        let mut journal = Self {
+            disk,
+            chip,
+            fleet: keys.fleet(),
+            salt,
+            current: None,
+            older: Vec::new(),
+        };
         let mut names = journal.disk.list().unwrap_or_default();
         names.sort();
         for name in names.into_iter().filter(|name| name.starts_with(PREFIX)) {
@@ -134,18 +151,31 @@ impl<D: Disk, C: Chip> Journal<D, C> {
 
     pub fn run(&mut self, job: JournalJob) -> JournalDone {
         let result = match job.0 {
-            Job::Write { era, edits, next_segment } => self.write(era, &edits, &next_segment),
+            Job::Write {
+                era,
+                edits,
+                next_segment,
+            } => self.write(era, &edits, &next_segment),
             Job::Accept(order) => self.accept(order),
-            Job::Read { log, at } => Ok(Done::Read { log, at, copy: self.read(log, at).map(Box::new) }),
+            Job::Read { log, at } => Ok(Done::Read {
+                log,
+                at,
+                copy: self.read(log, at).map(Box::new),
+            }),
         };
-        JournalDone { result, found: self.found() }
+        JournalDone {
+            result,
+            found: self.found(),
+        }
     }
 
     /// The disk first and the mark second: a mark never names a copy that was not synced.
     fn write(&mut self, era: u32, edits: &[Edit], next_segment: &[Edit]) -> io::Result<Done> {
         let before = self.chip.marks();
         if era < before.era {
-            return Err(io::Error::other("the chip has promised to acknowledge nothing from this era"));
+            return Err(io::Error::other(
+                "the chip has promised to acknowledge nothing from this era",
+            ));
         }
         self.append(edits)?;
         if !next_segment.is_empty() {
@@ -158,7 +188,9 @@ impl<D: Disk, C: Chip> Journal<D, C> {
             self.chip.raise(marks)?;
         }
         self.prune()?;
-        Ok(Done::Written { segment_bytes: self.current.as_ref().map_or(0, |segment| segment.len) })
+        Ok(Done::Written {
+            segment_bytes: self.current.as_ref().map_or(0, |segment| segment.len),
+        })
     }
 
     fn append(&mut self, edits: &[Edit]) -> io::Result<()> {
@@ -181,7 +213,12 @@ impl<D: Disk, C: Chip> Journal<D, C> {
         }
         for _ in 0..self.older.len() {
             let segment = self.older.remove(0);
-            if segment.copies.iter().zip(self.found().copies).all(|(own, other)| *own <= other) {
+            if segment
+                .copies
+                .iter()
+                .zip(self.found().copies)
+                .all(|(own, other)| *own <= other)
+            {
                 self.disk.remove(&segment.name)?;
             } else {
                 self.older.push(segment);
@@ -203,40 +240,75 @@ impl<D: Disk, C: Chip> Journal<D, C> {
         if let Some(log) = (0..LOGS).find(|&log| marks.logs[log] > order.copies[log]) {
             return Ok(Done::Refused(signed, OrderError::MarkAhead(log)));
         }
-        self.chip.raise(Marks { era: order.era, ..marks })?;
+        self.chip.raise(Marks {
+            era: order.era,
+            ..marks
+        })?;
         let signature = self.chip.sign(&order.acceptance());
         Ok(Done::Accepted(signed, signature))
     }
 
     fn read(&mut self, log: usize, at: Position) -> Option<LogCopy> {
         if at == Position::GENESIS {
-            return Some(LogCopy { base: Checkpoint { at, tip: Tip::genesis() }, entries: Vec::new() });
+            return Some(LogCopy {
+                base: Checkpoint {
+                    at,
+                    tip: Tip::genesis(),
+                },
+                entries: Vec::new(),
+            });
         }
-        let mut holders = self.current.iter().chain(&self.older).filter(|segment| segment.copies[log] >= at);
+        let mut holders = self
+            .current
+            .iter()
+            .chain(&self.older)
+            .filter(|segment| segment.copies[log] >= at);
         let copy = holders.find_map(|segment| segment.copy(&self.disk, log, at));
         if copy.is_none() {
             // The disk changed under us, and the next order must be drafted from what it really holds.
-            self.current.iter_mut().chain(&mut self.older).for_each(|segment| segment.survey(&self.disk));
+            self.current
+                .iter_mut()
+                .chain(&mut self.older)
+                .for_each(|segment| segment.survey(&self.disk));
         }
         copy
     }
 
     fn segment(&self, name: String) -> Segment {
         let mut hasher = blake3::Hasher::new_keyed(self.chip.sealing_key().expose());
-        let key = Zeroizing::new(*hasher.update(&self.fleet.0).update(name.as_bytes()).finalize().as_bytes());
-        Segment { name, sealer: Sealer::new(&key), frames: 0, len: 0, copies: Default::default() }
+        let key = Zeroizing::new(
+            *hasher
+                .update(&self.fleet.0)
+                .update(name.as_bytes())
+                .finalize()
+                .as_bytes(),
+        );
+        Segment {
+            name,
+            sealer: Sealer::new(&key),
+            frames: 0,
+            len: 0,
+            copies: Default::default(),
+        }
     }
 
     fn found(&self) -> Found {
         let freshest = |log: usize| {
-            let copies = self.current.iter().chain(&self.older).map(|segment| segment.copies[log]);
+            let copies = self
+                .current
+                .iter()
+                .chain(&self.older)
+                .map(|segment| segment.copies[log]);
             copies.fold(Position::GENESIS, Position::max)
         };
         let mut marks = self.chip.marks();
         if self.chip.has_lost_marks() {
             marks.logs = [Position::UNKNOWN; LOGS];
         }
-        Found { marks, copies: std::array::from_fn(freshest) }
+        Found {
+            marks,
+            copies: std::array::from_fn(freshest),
+        }
     }
 }
 
@@ -263,11 +335,15 @@ impl Segment {
     fn edits<'a>(&'a self, disk: &'a impl Disk) -> impl Iterator<Item = Edit> + 'a {
         let mut offset = 0;
         (0..).map_while(move |number| {
-            let len = u32::from_le_bytes(disk.read(&self.name, offset, 4).ok()?.try_into().ok()?) as usize;
-            let mut frame =
-                Zeroizing::new(disk.read(&self.name, offset + 4, len.min(MAX_JOURNAL_FRAME_BYTES)).ok()?);
+            let len = u32::from_le_bytes(disk.read(&self.name, offset, 4).ok()?.try_into().ok()?)
+                as usize;
+            let mut frame = Zeroizing::new(
+                disk.read(&self.name, offset + 4, len.min(MAX_JOURNAL_FRAME_BYTES))
+                    .ok()?,
+            );
             offset += 4 + len as u64;
-            let edit: Edit = postcard::from_bytes(self.sealer.open(nonce(number), &[], &mut frame)?).ok()?;
+            let edit: Edit =
+                postcard::from_bytes(self.sealer.open(nonce(number), &[], &mut frame)?).ok()?;
             (usize::from(edit.log) < LOGS).then_some(edit)
         })
     }
@@ -283,7 +359,10 @@ impl Segment {
         for edit in self.edits(disk).filter(|edit| usize::from(edit.log) == log) {
             let position = edit.position();
             if let Some(base) = edit.base {
-                copy = Some(LogCopy { base, entries: Vec::new() });
+                copy = Some(LogCopy {
+                    base,
+                    entries: Vec::new(),
+                });
             }
             let LogCopy { base, entries } = copy.as_mut()?;
             if let Some(first) = edit.entries.first() {

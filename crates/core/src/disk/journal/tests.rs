@@ -70,9 +70,19 @@ fn at(term: u64, index: u64) -> Position {
 
 /// For log 0. Entries that begin at index 2 come with their base, and so are a whole copy.
 fn edit(term: u64, indexes: std::ops::RangeInclusive<u64>) -> Edit {
-    let base = (*indexes.start() == 2).then(|| Checkpoint { at: Position::GENESIS, tip: Tip::genesis() });
-    let entry = |index| Entry { at: at(term, index), payload: Payload::Batches(Bytes::new()) };
-    Edit { log: 0, base, entries: indexes.map(entry).collect() }
+    let base = (*indexes.start() == 2).then(|| Checkpoint {
+        at: Position::GENESIS,
+        tip: Tip::genesis(),
+    });
+    let entry = |index| Entry {
+        at: at(term, index),
+        payload: Payload::Batches(Bytes::new()),
+    };
+    Edit {
+        log: 0,
+        base,
+        entries: indexes.map(entry).collect(),
+    }
 }
 
 /// One segment, in which the entries 4 and 5 of term 2 were overwritten by entry 4 of term 3.
@@ -91,15 +101,31 @@ fn reopened(harm: impl FnOnce(&mut Vec<u8>)) -> InMemory {
 }
 
 fn entries(journal: &mut InMemory, end: Position) -> Option<Vec<Position>> {
-    Some(journal.read(0, end)?.entries.iter().map(|entry| entry.at).collect())
+    Some(
+        journal
+            .read(0, end)?
+            .entries
+            .iter()
+            .map(|entry| entry.at)
+            .collect(),
+    )
 }
 
 #[test]
 fn a_restart_finds_every_copy_that_the_log_has_had_and_no_other() {
     let mut journal = reopened(|_| ());
-    assert_eq!((journal.found().copies[0], journal.found().marks.logs[0]), (at(3, 4), at(3, 4)));
-    assert_eq!(entries(&mut journal, at(3, 4)).unwrap(), [at(2, 2), at(2, 3), at(3, 4)]);
-    assert_eq!(entries(&mut journal, at(2, 5)).unwrap(), [at(2, 2), at(2, 3), at(2, 4), at(2, 5)]);
+    assert_eq!(
+        (journal.found().copies[0], journal.found().marks.logs[0]),
+        (at(3, 4), at(3, 4))
+    );
+    assert_eq!(
+        entries(&mut journal, at(3, 4)).unwrap(),
+        [at(2, 2), at(2, 3), at(3, 4)]
+    );
+    assert_eq!(
+        entries(&mut journal, at(2, 5)).unwrap(),
+        [at(2, 2), at(2, 3), at(2, 4), at(2, 5)]
+    );
     assert_eq!(entries(&mut journal, at(3, 5)), None);
 }
 
@@ -114,7 +140,8 @@ fn damage_at_any_byte_leaves_an_older_copy_and_the_chip_shows_that_it_is_old() {
         // The last frame still opens if only its length has grown, since the file ends where the frame does.
         let mut flipped = reopened(|file| file[place] ^= 1);
         assert!(
-            is_older(flipped.found()) || entries(&mut flipped, at(3, 4)) == entries(&mut written(), at(3, 4))
+            is_older(flipped.found())
+                || entries(&mut flipped, at(3, 4)) == entries(&mut written(), at(3, 4))
         );
     }
 }
@@ -122,16 +149,25 @@ fn damage_at_any_byte_leaves_an_older_copy_and_the_chip_shows_that_it_is_old() {
 #[test]
 fn a_frame_does_not_open_in_another_place_under_another_name_or_for_another_chip() {
     let drop_the_second = |file: &mut Vec<u8>| {
-        let end_of =
-            |start: usize| start + 4 + u32::from_le_bytes(*file[start..].first_chunk().unwrap()) as usize;
+        let end_of = |start: usize| {
+            start + 4 + u32::from_le_bytes(*file[start..].first_chunk().unwrap()) as usize
+        };
         file.drain(end_of(0)..end_of(end_of(0)));
     };
     assert_eq!(reopened(drop_the_second).found().copies[0], at(2, 3));
 
     let Journal { disk, chip, .. } = written();
-    let renamed = MemoryDisk(disk.0.iter().map(|(name, file)| (format!("{name}0"), file.clone())).collect());
+    let renamed = MemoryDisk(
+        disk.0
+            .iter()
+            .map(|(name, file)| (format!("{name}0"), file.clone()))
+            .collect(),
+    );
     assert_eq!(open(renamed, chip, 2).found().copies[0], Position::GENESIS);
-    let stranger = MemoryChip { secret: 1, ..MemoryChip::default() };
+    let stranger = MemoryChip {
+        secret: 1,
+        ..MemoryChip::default()
+    };
     assert_eq!(open(disk, stranger, 2).found().copies[0], Position::GENESIS);
 }
 
@@ -150,7 +186,10 @@ fn a_segment_is_removed_only_once_another_holds_a_copy_as_fresh() {
     journal.write(0, &[edit(4, 4..=4)], &[]).unwrap();
     assert_eq!(journal.disk.0.len(), 1);
     journal.write(0, &[], &[edit(4, 2..=4)]).unwrap();
-    assert_eq!((journal.disk.0.len(), journal.found().copies[0]), (1, at(4, 4)));
+    assert_eq!(
+        (journal.disk.0.len(), journal.found().copies[0]),
+        (1, at(4, 4))
+    );
 }
 
 #[test]
@@ -174,7 +213,13 @@ fn the_chip_accepts_one_order_for_an_era_and_none_for_a_copy_older_than_its_mark
             copies: [copy; LOGS],
             successions: Vec::new(),
         };
-        match journal.accept(Box::new(SignedOrder { order, signatures: Vec::new() })).unwrap() {
+        match journal
+            .accept(Box::new(SignedOrder {
+                order,
+                signatures: Vec::new(),
+            }))
+            .unwrap()
+        {
             Done::Refused(_, why) => Err(why),
             _ => Ok(()),
         }

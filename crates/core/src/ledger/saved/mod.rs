@@ -54,7 +54,10 @@ impl SavedTables {
         let salt: Salt = blake3::keyed_hash(&entropy, &encode(&heads)).into();
         Self::remove(disk)?;
         let saved = ledgers.iter().enumerate().try_for_each(|(log, ledger)| {
-            assert!(ledger.tip.tail.is_empty(), "only a block on the disk vouches for a fact's record");
+            assert!(
+                ledger.tip.tail.is_empty(),
+                "only a block on the disk vouches for a fact's record"
+            );
             disk.write(FILES[log], 0, &salt)?;
             ledger.save(&mut Parts::new(&mut *disk, keys, salt, log))?;
             disk.sync(FILES[log])
@@ -67,7 +70,12 @@ impl SavedTables {
     }
 
     pub fn find(disk: &impl Disk) -> Option<Self> {
-        Some(Self(disk.read(FILES[0], 0, size_of::<Salt>()).ok()?.try_into().ok()?))
+        Some(Self(
+            disk.read(FILES[0], 0, size_of::<Salt>())
+                .ok()?
+                .try_into()
+                .ok()?,
+        ))
     }
 
     /// For each ledger of one `Ledger::for_each_log`. They may be restored in parallel.
@@ -78,7 +86,12 @@ impl SavedTables {
 
     /// The ledgers have yet to `load` the blocks that follow.
     pub fn all_or_none(restored: [Restored; LOGS]) -> Option<[Ledger; LOGS]> {
-        restored.into_iter().map(|Restored(ledger)| ledger).collect::<Option<Vec<_>>>()?.try_into().ok()
+        restored
+            .into_iter()
+            .map(|Restored(ledger)| ledger)
+            .collect::<Option<Vec<_>>>()?
+            .try_into()
+            .ok()
     }
 }
 
@@ -98,22 +111,42 @@ impl Ledger {
             found_damage: _,
             saved_bytes: _,
         } = self;
-        let (tip, charter_commands, newly_held) = (tip.clone(), charter_commands.clone(), newly_held.clone());
-        parts.write(&Summary { tip, charter_commands, totals: *totals, newly_held })?;
+        let (tip, charter_commands, newly_held) =
+            (tip.clone(), charter_commands.clone(), newly_held.clone());
+        parts.write(&Summary {
+            tip,
+            charter_commands,
+            totals: *totals,
+            newly_held,
+        })?;
         accounts.save(parts)?;
         guesses.save(parts)
     }
 
     fn restore<D: Disk>(mut self, parts: &mut Parts<&D>, disk: &D) -> Option<Self> {
-        let Summary { tip, charter_commands, totals, newly_held } = parts.read()?;
+        let Summary {
+            tip,
+            charter_commands,
+            totals,
+            newly_held,
+        } = parts.read()?;
         // A box that is ahead of its own ledger file would leave a gap in it, and could not lend those blocks.
         if !tip.head.is_on(disk, self.log.into()) {
             return None;
         }
-        charter_commands.iter().for_each(|(_, command)| self.in_force.apply(command));
+        charter_commands
+            .iter()
+            .for_each(|(_, command)| self.in_force.apply(command));
         self.last_tallies.forget_through(tip.through);
         self.accounts.restore(parts)?;
         self.guesses.restore(parts)?;
-        Some(Self { saved_bytes: tip.head.offset, tip, charter_commands, totals, newly_held, ..self })
+        Some(Self {
+            saved_bytes: tip.head.offset,
+            tip,
+            charter_commands,
+            totals,
+            newly_held,
+            ..self
+        })
     }
 }

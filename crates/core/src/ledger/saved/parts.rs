@@ -28,7 +28,14 @@ pub(in crate::ledger) struct Parts<'a, D> {
 
 impl<'a, D> Parts<'a, D> {
     pub(super) fn new(disk: D, keys: &'a Keys, salt: Salt, log: usize) -> Self {
-        Self { disk, keys, before: salt.into(), log, offset: size_of::<Salt>() as u64, buffer: Vec::new() }
+        Self {
+            disk,
+            keys,
+            before: salt.into(),
+            log,
+            offset: size_of::<Salt>() as u64,
+            buffer: Vec::new(),
+        }
     }
 
     fn nonce(&self) -> [u8; 12] {
@@ -42,9 +49,15 @@ impl<D: Disk> Parts<'_, &mut D> {
     pub fn write(&mut self, part: &(impl Serialize + ?Sized)) -> io::Result<()> {
         let mut sealed = encode(&part);
         sealed.extend([0; TAG]);
-        self.keys.tables.seal(self.nonce(), &self.before, &mut sealed);
+        self.keys
+            .tables
+            .seal(self.nonce(), &self.before, &mut sealed);
         self.before = sealed[sealed.len() - TAG..].into();
-        self.disk.write(FILES[self.log], self.offset, &(sealed.len() as u32).to_le_bytes())?;
+        self.disk.write(
+            FILES[self.log],
+            self.offset,
+            &(sealed.len() as u32).to_le_bytes(),
+        )?;
         self.disk.write(FILES[self.log], self.offset + 4, &sealed)?;
         self.offset += 4 + sealed.len() as u64;
         Ok(())
@@ -54,8 +67,12 @@ impl<D: Disk> Parts<'_, &mut D> {
 impl<D: Disk> Parts<'_, &D> {
     pub fn read<'part, T: Deserialize<'part>>(&'part mut self) -> Option<T> {
         let (file, nonce) = (FILES[self.log], self.nonce());
-        let len = u32::from_le_bytes(self.disk.read(file, self.offset, 4).ok()?.try_into().ok()?) as usize;
-        self.buffer = self.disk.read(file, self.offset + 4, len.min(MAX_PART)).ok()?;
+        let len = u32::from_le_bytes(self.disk.read(file, self.offset, 4).ok()?.try_into().ok()?)
+            as usize;
+        self.buffer = self
+            .disk
+            .read(file, self.offset + 4, len.min(MAX_PART))
+            .ok()?;
         self.offset += 4 + len as u64;
         let before = std::mem::replace(&mut self.before, self.buffer.last_chunk::<TAG>()?.into());
         postcard::from_bytes(self.keys.tables.open(nonce, &before, &mut self.buffer)?).ok()

@@ -4,8 +4,13 @@ use crate::ledger::command::Refund;
 impl Ledgers {
     /// After a right try in lane 4.
     fn refund(&mut self, lane: usize, number: u64) {
-        let Ruling::Right(matched) = self.judge(4, RIGHT) else { panic!("lane 4 is not free") };
-        self.commit(lane, Command::Refund(Refund::new(&self.attempt(4, RIGHT), &matched, id(number))));
+        let Ruling::Right(matched) = self.judge(4, RIGHT) else {
+            panic!("lane 4 is not free")
+        };
+        self.commit(
+            lane,
+            Command::Refund(Refund::new(&self.attempt(4, RIGHT), &matched, id(number))),
+        );
     }
 
     fn spent(&self) -> [u64; LOGS] {

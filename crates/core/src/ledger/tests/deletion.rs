@@ -13,7 +13,10 @@ impl Ledgers {
     }
 
     fn settle(&mut self, version: u16) {
-        self.commit_at_home(Command::Settle(Milestone { account: self.account, version }));
+        self.commit_at_home(Command::Settle(Milestone {
+            account: self.account,
+            version,
+        }));
     }
 
     fn standing(&self) -> Result<u8, NoRecord> {
@@ -28,36 +31,66 @@ fn a_deletion_shows_only_once_it_is_settled_and_a_late_wrong_try_keeps_its_answe
     ledgers.delete();
     ledgers.delete();
     assert_eq!(ledgers.standing(), Err(NoRecord::Unsettled(DELETED)));
-    assert!(matches!(ledgers.judge(1, RIGHT), Ruling::Right(_)), "a lane that is not fenced knows nothing");
+    assert!(
+        matches!(ledgers.judge(1, RIGHT), Ruling::Right(_)),
+        "a lane that is not fenced knows nothing"
+    );
     for lane in 0..LOGS {
-        ledgers.commit(lane, Command::Fence(Milestone { account: ledgers.account, version: DELETED }));
+        ledgers.commit(
+            lane,
+            Command::Fence(Milestone {
+                account: ledgers.account,
+                version: DELETED,
+            }),
+        );
         assert!(matches!(ledgers.judge(lane, RIGHT), Ruling::Declined));
     }
     ledgers.tally(3, 0);
     ledgers.settle(DELETED);
     ledgers.delete();
     assert_eq!(ledgers.standing(), Err(NoRecord::Locked));
-    assert_eq!(ledgers.home().comparable(ledgers.account, id(0)), Err(Known::Wrong { guesses_left: 9 }));
-    assert_eq!((ledgers.home().totals.deletions, ledgers.home().totals.lockouts), (1, 0));
+    assert_eq!(
+        ledgers.home().comparable(ledgers.account, id(0)),
+        Err(Known::Wrong { guesses_left: 9 })
+    );
+    assert_eq!(
+        (
+            ledgers.home().totals.deletions,
+            ledgers.home().totals.lockouts
+        ),
+        (1, 0)
+    );
 }
 
 #[test]
 fn a_change_that_a_deletion_overtakes_never_takes_effect_and_does_not_settle_the_deletion() {
     let mut ledgers = Ledgers::new();
-    let Ruling::Right(matched) = ledgers.judge(0, RIGHT) else { panic!() };
-    let erasure = Change::new(&ledgers.attempt(0, RIGHT), matched, Successor::Nothing { enrollment: id(7) });
+    let Ruling::Right(matched) = ledgers.judge(0, RIGHT) else {
+        panic!()
+    };
+    let erasure = Change::new(
+        &ledgers.attempt(0, RIGHT),
+        matched,
+        Successor::Nothing { enrollment: id(7) },
+    );
     ledgers.commit_at_home(Command::Change(erasure));
     ledgers.delete();
     ledgers.settle(2);
     assert_eq!(ledgers.standing(), Err(NoRecord::Unsettled(DELETED)));
     ledgers.settle(DELETED);
-    assert_eq!(ledgers.home().comparable(ledgers.account, id(RIGHT)), Err(Known::NoRecord(NoRecord::Locked)));
+    assert_eq!(
+        ledgers.home().comparable(ledgers.account, id(RIGHT)),
+        Err(Known::NoRecord(NoRecord::Locked))
+    );
 }
 
 #[test]
 fn a_spent_budget_deletes_nothing_and_refuses_no_try() {
     let mut ledgers = Ledgers::new();
-    ledgers.logs.iter_mut().for_each(|log| log.in_force.charter.deletions = 0);
+    ledgers
+        .logs
+        .iter_mut()
+        .for_each(|log| log.in_force.charter.deletions = 0);
     ledgers.delete();
     assert_eq!(ledgers.standing(), Ok(10));
     assert!(matches!(ledgers.judge(0, RIGHT), Ruling::Right(_)));

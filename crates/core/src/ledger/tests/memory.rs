@@ -25,8 +25,15 @@ fn each_log_finds_just_what_it_stored_whatever_the_others_do() {
         // Only a few shards are used, so that their buckets split many times.
         let mut account = account(u64::from(u16::from_le_bytes([low, high]) % 5000));
         account.0[11] %= 3;
-        let (log, id, lane) = (usize::from(log) % LOGS, id(u64::from(number) % 10), lane % LOGS as u8);
-        let (guesses, own) = (&mut shared[log], &mut plain.entry(account).or_default()[log]);
+        let (log, id, lane) = (
+            usize::from(log) % LOGS,
+            id(u64::from(number) % 10),
+            lane % LOGS as u8,
+        );
+        let (guesses, own) = (
+            &mut shared[log],
+            &mut plain.entry(account).or_default()[log],
+        );
         match kind % 8 {
             0..3 => {
                 guesses.write(account, Edit::Hold(id));
@@ -53,10 +60,16 @@ fn each_log_finds_just_what_it_stored_whatever_the_others_do() {
         }
         shared.iter_mut().for_each(Guesses::flush);
         for (guesses, own) in shared.iter().zip(&plain[&account]) {
-            assert_eq!((guesses.held(account), guesses.fence(account)), (own.held, own.fence));
+            assert_eq!(
+                (guesses.held(account), guesses.fence(account)),
+                (own.held, own.fence)
+            );
             assert_eq!(guesses.is_charged(account, id), own.charged.contains(&id));
             assert!(
-                guesses.tallied(account).map(|wrong| (wrong.id, wrong.lane)).eq(own.tallied.iter().copied())
+                guesses
+                    .tallied(account)
+                    .map(|wrong| (wrong.id, wrong.lane))
+                    .eq(own.tallied.iter().copied())
             );
         }
     }
@@ -66,7 +79,10 @@ fn each_log_finds_just_what_it_stored_whatever_the_others_do() {
 fn facts_that_no_rule_produced_do_not_crash_a_box() {
     let mut ledgers = Ledgers::new();
     for (number, log) in (0..300).zip((0..LOGS).cycle()) {
-        let wrong = WrongTry { id: id(number), lane: number as u8 };
+        let wrong = WrongTry {
+            id: id(number),
+            lane: number as u8,
+        };
         ledgers.logs[log].learn(Fact::Refunded(ledgers.account, id(number + 1)));
         ledgers.logs[log].learn(Fact::Held(ledgers.account, wrong.id));
         ledgers.logs[log].learn(Fact::Wrong(ledgers.account, wrong));
@@ -78,7 +94,10 @@ fn bytes_for_each_account_with(wrong_tries: u64) -> usize {
     const ACCOUNTS: u64 = 100_000;
     let mut shared = Guesses::for_each_log();
     for number in 0..wrong_tries {
-        let wrong = WrongTry { id: id(number), lane: number as u8 % LOGS as u8 };
+        let wrong = WrongTry {
+            id: id(number),
+            lane: number as u8 % LOGS as u8,
+        };
         for account in (0..ACCOUNTS).map(account) {
             shared[usize::from(wrong.lane)].write(account, Edit::Hold(wrong.id));
             shared[account.home()].write(account, Edit::Tally(wrong));
@@ -100,7 +119,10 @@ fn a_last_tally_is_never_placed_too_early_and_an_old_one_waits_for_no_recent_one
     (1..=count).for_each(|index| tallies.record(account(index), index));
     for index in 1..=count {
         let allowed = index..=index.max(count - GENERATION as u64);
-        assert!(allowed.contains(&tallies.at_or_after(account(index))), "{index}");
+        assert!(
+            allowed.contains(&tallies.at_or_after(account(index))),
+            "{index}"
+        );
     }
     let again = account(count - GENERATION as u64);
     tallies.record(again, count + 1);

@@ -42,7 +42,11 @@ struct Ledgers {
 impl Ledgers {
     fn new() -> Self {
         let keys = context(1).keys;
-        let mut ledgers = Self { logs: Ledger::for_each_log(&keys), keys, account: account(0) };
+        let mut ledgers = Self {
+            logs: Ledger::for_each_log(&keys),
+            keys,
+            account: account(0),
+        };
         ledgers.logs[account(0).home()].learn(Fact::Enrolled(account(0)));
         ledgers
     }
@@ -59,12 +63,25 @@ impl Ledgers {
 
     /// With whatever pardon home gives for this lane.
     fn attempt(&self, lane: usize, number: u64) -> Attempt {
-        let (account, proof) = (self.account, |number| Proof::new([u8::from(number == RIGHT); _]));
-        let record = Locator { log: 0, slot: 0, account, version: 1 };
-        let mut attempt =
-            Attempt::new(record.account, record.version, id(number), &proof(RIGHT), &proof(number));
-        attempt.pardon =
-            self.logs[lane].held(account).and_then(|held| self.home().pardon(account, lane, held).ok());
+        let (account, proof) = (self.account, |number| {
+            Proof::new([u8::from(number == RIGHT); _])
+        });
+        let record = Locator {
+            log: 0,
+            slot: 0,
+            account,
+            version: 1,
+        };
+        let mut attempt = Attempt::new(
+            record.account,
+            record.version,
+            id(number),
+            &proof(RIGHT),
+            &proof(number),
+        );
+        attempt.pardon = self.logs[lane]
+            .held(account)
+            .and_then(|held| self.home().pardon(account, lane, held).ok());
         attempt
     }
 
@@ -73,12 +90,24 @@ impl Ledgers {
     }
 
     fn tally(&mut self, lane: usize, number: u64) {
-        let wrong = WrongTry { id: id(number), lane: lane as u8 };
-        self.commit(self.account.home(), Command::Tally(Tally { account: self.account, wrong }));
+        let wrong = WrongTry {
+            id: id(number),
+            lane: lane as u8,
+        };
+        self.commit(
+            self.account.home(),
+            Command::Tally(Tally {
+                account: self.account,
+                wrong,
+            }),
+        );
     }
 
     fn guess(&mut self, lane: usize, number: u64) {
-        assert!(matches!(self.judge(lane, number), Ruling::Held), "lane {lane} did not hold try {number}");
+        assert!(
+            matches!(self.judge(lane, number), Ruling::Held),
+            "lane {lane} did not hold try {number}"
+        );
         self.tally(lane, number);
     }
 

@@ -19,7 +19,10 @@ fn after_ten_wrong_tries_every_lane_is_blocked_for_ever_and_each_retry_keeps_its
     let proposed_long_ago = [0, 1, 2, 3, 4].map(|lane| ledgers.attempt(lane, RIGHT));
     (0..LOGS).for_each(|lane| ledgers.guess(lane, 5 + lane as u64));
     for (lane, late) in proposed_long_ago.into_iter().enumerate() {
-        assert!(matches!(ledgers.commit(lane, Command::Attempt(late)), Ruling::Declined));
+        assert!(matches!(
+            ledgers.commit(lane, Command::Attempt(late)),
+            Ruling::Declined
+        ));
         assert!(matches!(ledgers.judge(lane, RIGHT), Ruling::Declined));
     }
     for number in 0..10 {
@@ -30,8 +33,17 @@ fn after_ten_wrong_tries_every_lane_is_blocked_for_ever_and_each_retry_keeps_its
             Err(Known::Wrong { guesses_left })
         );
     }
-    assert_eq!(ledgers.home().standing(ledgers.account), Err(NoRecord::Locked));
-    assert_eq!((ledgers.home().totals.wrong_guesses, ledgers.home().totals.lockouts), (10, 1));
+    assert_eq!(
+        ledgers.home().standing(ledgers.account),
+        Err(NoRecord::Locked)
+    );
+    assert_eq!(
+        (
+            ledgers.home().totals.wrong_guesses,
+            ledgers.home().totals.lockouts
+        ),
+        (10, 1)
+    );
 }
 
 #[test]
@@ -45,7 +57,9 @@ fn tries_count_in_the_order_of_their_tallies_and_not_of_their_holds() {
             Err(Known::Wrong { guesses_left })
         );
     }
-    assert!((0..LOGS).all(|lane| ledgers.logs[lane].held(ledgers.account) == Some(id(lane as u64))));
+    assert!(
+        (0..LOGS).all(|lane| ledgers.logs[lane].held(ledgers.account) == Some(id(lane as u64)))
+    );
 }
 
 #[test]
@@ -54,10 +68,19 @@ fn the_pardon_for_a_duplicate_does_not_free_the_lane_that_it_blocks() {
     ledgers.guess_five_times();
     ledgers.guess(1, 5);
     ledgers.guess(2, 5);
-    assert_eq!(ledgers.home().pardon(ledgers.account, 1, id(5)), Err(Hold::Final));
+    assert_eq!(
+        ledgers.home().pardon(ledgers.account, 1, id(5)),
+        Err(Hold::Final)
+    );
     let for_lane_2 = ledgers.attempt(2, RIGHT);
-    assert!(matches!(ledgers.commit(1, Command::Attempt(for_lane_2.clone())), Ruling::Declined));
-    assert!(matches!(ledgers.commit(2, Command::Attempt(for_lane_2)), Ruling::Right(_)));
+    assert!(matches!(
+        ledgers.commit(1, Command::Attempt(for_lane_2.clone())),
+        Ruling::Declined
+    ));
+    assert!(matches!(
+        ledgers.commit(2, Command::Attempt(for_lane_2)),
+        Ruling::Right(_)
+    ));
 }
 
 #[test]
@@ -65,14 +88,26 @@ fn ledgers_that_are_loaded_from_their_blocks_in_any_order_rule_as_the_first_ones
     let mut first = Ledgers::new();
     first.guess_five_times();
     (0..LOGS).for_each(|lane| first.guess(lane, 5 + lane as u64));
-    let mut loaded = Ledgers { logs: Ledger::for_each_log(&first.keys), ..Ledgers::new() };
+    let mut loaded = Ledgers {
+        logs: Ledger::for_each_log(&first.keys),
+        ..Ledgers::new()
+    };
     for log in [3, 1, 4, 0, 2] {
         let block = first.logs[log].end_entry(&first.keys, 1).unwrap();
         assert_eq!(loaded.logs[log].held(loaded.account), None);
         loaded.logs[log].absorb_blocks(&first.keys, &block.bytes, |_| ());
-        assert_eq!(loaded.logs[log].held(loaded.account), Some(id(5 + log as u64)));
+        assert_eq!(
+            loaded.logs[log].held(loaded.account),
+            Some(id(5 + log as u64))
+        );
     }
     assert!((0..LOGS).all(|lane| matches!(loaded.judge(lane, RIGHT), Ruling::Declined)));
-    assert_eq!(loaded.home().standing(loaded.account), Err(NoRecord::Locked));
-    assert_eq!(loaded.home().comparable(loaded.account, id(3)), Err(Known::Wrong { guesses_left: 6 }));
+    assert_eq!(
+        loaded.home().standing(loaded.account),
+        Err(NoRecord::Locked)
+    );
+    assert_eq!(
+        loaded.home().comparable(loaded.account, id(3)),
+        Err(Known::Wrong { guesses_left: 6 })
+    );
 }

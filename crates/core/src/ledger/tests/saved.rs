@@ -13,15 +13,37 @@ fn live(ledgers: &mut Ledgers, disk: &mut MemoryDisk, numbers: std::ops::Range<u
         let (home, lane) = (account.home(), number as usize % LOGS);
         let typo = [
             (lane, Fact::Held(account, id(1))),
-            (home, Fact::Wrong(account, WrongTry { id: id(1), lane: lane as u8 })),
+            (
+                home,
+                Fact::Wrong(
+                    account,
+                    WrongTry {
+                        id: id(1),
+                        lane: lane as u8,
+                    },
+                ),
+            ),
         ];
         let later = match number % 7 {
             0 => vec![],
             1 => typo.to_vec(),
             2 => [&typo[..], &[(lane, Fact::Refunded(account, id(1)))]].concat(),
-            3 => vec![(home, Fact::Changed { account, by }), (lane, Fact::Fenced(account, 2))],
+            3 => vec![
+                (home, Fact::Changed { account, by }),
+                (lane, Fact::Fenced(account, 2)),
+            ],
             4 => {
-                vec![(home, Fact::Erased { account, by, enrollment: id(2) }), (home, Fact::Settled(account))]
+                vec![
+                    (
+                        home,
+                        Fact::Erased {
+                            account,
+                            by,
+                            enrollment: id(2),
+                        },
+                    ),
+                    (home, Fact::Settled(account)),
+                ]
             }
             5 => vec![(home, Fact::Deleted(account))],
             _ => vec![(home, Fact::Placeholder(super::account(number + 1_000_000)))],
@@ -31,7 +53,8 @@ fn live(ledgers: &mut Ledgers, disk: &mut MemoryDisk, numbers: std::ops::Range<u
             ledger.begin_entry(ledger.through() + 1);
             ledger.learn(fact);
             let block = ledger.end_entry(&ledgers.keys, 1).unwrap();
-            disk.write(LEDGER_FILES[log], block.offset, &block.bytes).unwrap();
+            disk.write(LEDGER_FILES[log], block.offset, &block.bytes)
+                .unwrap();
         }
     }
 }
@@ -46,25 +69,38 @@ fn saved(accounts: u64) -> (Ledgers, MemoryDisk) {
 
 fn restore(disk: &MemoryDisk, keys: &Keys) -> Option<[Ledger; LOGS]> {
     let saved = SavedTables::find(disk)?;
-    SavedTables::all_or_none(Ledger::for_each_log(keys).map(|empty| saved.restore(empty, disk, keys)))
+    SavedTables::all_or_none(
+        Ledger::for_each_log(keys).map(|empty| saved.restore(empty, disk, keys)),
+    )
 }
 
 /// All that the rule can ask about an account.
 fn view(ledger: &Ledger, account: AccountHash) -> String {
-    let tries =
-        [1, 2, RIGHT].map(|one| (ledger.comparable(account, id(one)), ledger.is_charged(account, id(one))));
+    let tries = [1, 2, RIGHT].map(|one| {
+        (
+            ledger.comparable(account, id(one)),
+            ledger.is_charged(account, id(one)),
+        )
+    });
     let version = ledger.accounts.past(account).map(|past| past.version);
-    format!("{:?}", (tries, ledger.held(account), ledger.fence(account), version))
+    format!(
+        "{:?}",
+        (tries, ledger.held(account), ledger.fence(account), version)
+    )
 }
 
 #[test]
 fn saved_tables_and_the_blocks_after_them_give_the_ledgers_that_never_stopped() {
     let (mut ledgers, mut disk) = saved(2000);
     live(&mut ledgers, &mut disk, 2000..3000);
-    let restored = restore(&disk, &ledgers.keys).unwrap().map(|ledger| ledger.load(&disk, &ledgers.keys));
+    let restored = restore(&disk, &ledgers.keys)
+        .unwrap()
+        .map(|ledger| ledger.load(&disk, &ledgers.keys));
     for (restored, kept) in restored.iter().zip(&ledgers.logs) {
         assert!((1..kept.head().offset).contains(&restored.saved_bytes));
-        let whole = |one: &Ledger| crate::base::encode(&(&one.tip, one.totals, &one.newly_held, one.slots()));
+        let whole = |one: &Ledger| {
+            crate::base::encode(&(&one.tip, one.totals, &one.newly_held, one.slots()))
+        };
         assert_eq!(whole(restored), whole(kept));
         for account in (0..3000).chain(1_000_000..1_003_000).map(account) {
             assert_eq!(view(restored, account), view(kept, account));
@@ -90,10 +126,16 @@ fn any_damage_to_one_file_or_a_file_of_another_saving_spoils_all_five() {
             assert!(!survives(&|disk| disk.file(name)[at] ^= 1));
             assert!(!survives(&|disk| disk.file(name).truncate(at)));
         }
-        assert!(!survives(&|disk| disk.file(name).clone_from(&earlier.0[name])));
-        assert!(!survives(&|disk| *disk.file(name) = disk.0["tables-1"].clone()));
+        assert!(!survives(&|disk| disk
+            .file(name)
+            .clone_from(&earlier.0[name])));
+        assert!(!survives(
+            &|disk| *disk.file(name) = disk.0["tables-1"].clone()
+        ));
     }
-    assert!(!survives(&|disk| disk.file("ledger-2").clone_from(&earlier.0["ledger-2"])));
+    assert!(!survives(&|disk| disk
+        .file("ledger-2")
+        .clone_from(&earlier.0["ledger-2"])));
 }
 
 /// A box would misread tables that a release with another layout had saved.
@@ -117,7 +159,10 @@ fn savings_cannot_be_mixed_even_if_their_entropy_repeats() {
     for name in ["tables-0", "tables-3"] {
         let mut disk = disk.clone();
         disk.file(name).clone_from(&earlier.0[name]);
-        assert!(restore(&disk, &ledgers.keys).is_none(), "an older {name} was taken");
+        assert!(
+            restore(&disk, &ledgers.keys).is_none(),
+            "an older {name} was taken"
+        );
     }
 }
 

@@ -5,7 +5,10 @@ fn copies_by_datagram_and_by_https_are_one_call_and_each_earns_one_reply() {
     let mut world = World::new();
     world.send(open(1));
     world.send(open(1));
-    world.send(Call { source: Source::Connection(1), ..open(1) });
+    world.send(Call {
+        source: Source::Connection(1),
+        ..open(1)
+    });
     world.wait(200);
     assert_eq!(world.replies(), vec![answer(); 3]);
     assert_eq!(world.calls(0..45), 1);
@@ -27,7 +30,15 @@ fn pieces_of_different_copies_make_a_call_in_any_order() {
 fn a_request_completes_a_call_whose_datagrams_were_lost() {
     let mut world = World::new();
     world.send_packet(open(1), &open(1).packets()[0]);
-    assert_eq!(world.ask(Call { source: Source::Connection(1), ..open(1) }).0, answer());
+    assert_eq!(
+        world
+            .ask(Call {
+                source: Source::Connection(1),
+                ..open(1)
+            })
+            .0,
+        answer()
+    );
 }
 
 #[test]
@@ -48,9 +59,15 @@ fn a_late_copy_hears_that_the_box_is_working_unless_it_comes_from_a_new_address(
     world.send(finish(1));
     world.wait(200);
     world.send(finish(1));
-    world.send(Call { source: address(2), ..finish(1) });
+    world.send(Call {
+        source: address(2),
+        ..finish(1)
+    });
     world.wait(400);
-    assert_eq!(world.replies(), [Reply::Hint(Hint::Working), answer(), answer()]);
+    assert_eq!(
+        world.replies(),
+        [Reply::Hint(Hint::Working), answer(), answer()]
+    );
     assert_eq!(world.calls(0..45), 1);
 }
 
@@ -67,14 +84,32 @@ fn a_hint_is_not_kept_as_an_answer() {
 fn a_short_datagram_cannot_earn_a_long_answer() {
     let mut world = World::new();
     world.ask(finish(1));
-    let credentials = &PassSecret::new([7; 32]).credentials(pass_of(&finish(1).packets()[0]), String::new());
-    let packer = Packer { credentials, id: CallId([0; 8]), only_box: None };
+    let credentials =
+        &PassSecret::new([7; 32]).credentials(pass_of(&finish(1).packets()[0]), String::new());
+    let packer = Packer {
+        credentials,
+        id: CallId([0; 8]),
+        only_box: None,
+    };
     for length in 0..600 {
         let packet = packer.whole(&vec![FINISH; length]);
-        world.send_packet(Call { source: address(99), ..finish(1) }, &packet);
-        let earned =
-            world.policy.take_deliveries().iter().map(|to| to.reply.encode(to.id).len()).sum::<usize>();
-        assert!(earned <= packet.len() && (earned > 0 || length < 399), "{length}: {earned}");
+        world.send_packet(
+            Call {
+                source: address(99),
+                ..finish(1)
+            },
+            &packet,
+        );
+        let earned = world
+            .policy
+            .take_deliveries()
+            .iter()
+            .map(|to| to.reply.encode(to.id).len())
+            .sum::<usize>();
+        assert!(
+            earned <= packet.len() && (earned > 0 || length < 399),
+            "{length}: {earned}"
+        );
     }
 }
 
@@ -87,8 +122,21 @@ fn pieces_that_never_complete_and_answers_that_nobody_wants_are_forgotten() {
     assert_eq!(world.policy.snapshot().incomplete, MAX_INCOMPLETE);
     assert_eq!(world.ask(open(1 << 20)).0, answer());
     world.wait(2200);
-    let Snapshot { incomplete, under_way, answers_kept, .. } = world.policy.snapshot();
-    assert_eq!((incomplete, under_way, answers_kept, world.policy.labels.len()), (0, 0, 0, 0));
+    let Snapshot {
+        incomplete,
+        under_way,
+        answers_kept,
+        ..
+    } = world.policy.snapshot();
+    assert_eq!(
+        (
+            incomplete,
+            under_way,
+            answers_kept,
+            world.policy.labels.len()
+        ),
+        (0, 0, 0, 0)
+    );
 }
 
 fn pass_of(packet: &[u8]) -> Pass {

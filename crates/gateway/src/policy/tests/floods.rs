@@ -18,18 +18,43 @@ fn strict() -> World {
 #[test]
 fn a_third_pass_on_one_connection_is_a_suspect_there_and_then_anywhere() {
     let mut world = strict();
-    let shared = |phone| Call { source: Source::Connection(1), ..finish(phone) };
-    assert_eq!([1, 2].map(|phone| world.ask(shared(phone)).0), [answer(), answer()]);
+    let shared = |phone| Call {
+        source: Source::Connection(1),
+        ..finish(phone)
+    };
+    assert_eq!(
+        [1, 2].map(|phone| world.ask(shared(phone)).0),
+        [answer(), answer()]
+    );
     assert_eq!(world.ask(shared(3)).0, Reply::Hint(Hint::Overload));
-    assert_eq!(world.ask(Call { id: 1, ..finish(3) }).0, Reply::Hint(Hint::Overload));
+    assert_eq!(
+        world.ask(Call { id: 1, ..finish(3) }).0,
+        Reply::Hint(Hint::Overload)
+    );
 }
 
 #[test]
 fn phones_that_share_a_proxy_or_inherit_a_port_are_no_suspects() {
     let mut world = strict();
     for phone in 0..5 {
-        assert_eq!(world.ask(Call { source: Source::Proxy, ..finish(phone) }).0, answer());
-        assert_eq!(world.ask(Call { source: address(7), ..finish(10 + phone) }).0, answer());
+        assert_eq!(
+            world
+                .ask(Call {
+                    source: Source::Proxy,
+                    ..finish(phone)
+                })
+                .0,
+            answer()
+        );
+        assert_eq!(
+            world
+                .ask(Call {
+                    source: address(7),
+                    ..finish(10 + phone)
+                })
+                .0,
+            answer()
+        );
         world.wait(200);
     }
 }
@@ -49,7 +74,15 @@ fn retrying_through_an_outage_costs_a_pass_nothing() {
     (0..1000).for_each(|id| world.send(Call { id, ..finish(1) }));
     world.wait(1);
     world.set_room(0..45, Room::Full);
-    assert_eq!(world.ask(Call { id: 1000, ..finish(1) }).0, answer());
+    assert_eq!(
+        world
+            .ask(Call {
+                id: 1000,
+                ..finish(1)
+            })
+            .0,
+        answer()
+    );
 }
 
 #[test]
@@ -57,11 +90,19 @@ fn an_eavesdropper_cannot_use_up_a_pass_or_bring_it_under_suspicion() {
     let mut world = strict();
     world.ask(finish(1));
     world.change(0..45, |fake| fake.flags_calls = true);
-    let replayed = Call { source: address(9), ..finish(1) };
+    let replayed = Call {
+        source: address(9),
+        ..finish(1)
+    };
     for round in 0..100 {
         // The replays come after the answer is forgotten, from a source that is itself under suspicion.
         world.wait(2100);
-        (0..3).for_each(|other| world.send(Call { source: address(9), ..finish(100 + 3 * round + other) }));
+        (0..3).for_each(|other| {
+            world.send(Call {
+                source: address(9),
+                ..finish(100 + 3 * round + other)
+            })
+        });
         world.send(replayed);
         let mut forged = finish(1).packets().remove(0);
         forged[17] = 1 + round as u8;
@@ -77,16 +118,25 @@ fn a_pass_that_a_box_has_flagged_is_a_suspect() {
     let mut world = strict();
     world.change(0..45, |fake| fake.flags_calls = true);
     assert_eq!(world.ask(finish(1)).0, answer());
-    assert_eq!(world.ask(Call { id: 1, ..finish(1) }).0, Reply::Hint(Hint::Overload));
+    assert_eq!(
+        world.ask(Call { id: 1, ..finish(1) }).0,
+        Reply::Hint(Hint::Overload)
+    );
 }
 
 #[test]
 fn a_flood_over_many_passes_reaches_boxes_only_in_part_and_starves_nobody() {
     let (mut world, mut honest, mut hostile) = (busy(), 1 << 21.., 0..);
-    let wronged = Call { source: Source::Connection(9000), ..finish(1 << 22) };
+    let wronged = Call {
+        source: Source::Connection(9000),
+        ..finish(1 << 22)
+    };
     for ms in 0..1000 {
         for phone in hostile.by_ref().take(100) {
-            world.send(Call { source: Source::Connection(phone / 10), ..finish(phone) });
+            world.send(Call {
+                source: Source::Connection(phone / 10),
+                ..finish(phone)
+            });
         }
         // A phone that is taken for part of the flood gets in with its first retry.
         if ms == 900 || ms == 950 {
@@ -95,10 +145,18 @@ fn a_flood_over_many_passes_reaches_boxes_only_in_part_and_starves_nobody() {
         world.load(&mut honest, 2, 1);
     }
     world.wait(200);
-    let suspects = world.boxes.iter().flat_map(|fake| &fake.calls).filter(|suspect| **suspect).count();
+    let suspects = world
+        .boxes
+        .iter()
+        .flat_map(|fake| &fake.calls)
+        .filter(|suspect| **suspect)
+        .count();
     assert!((100..3000).contains(&suspects), "{suspects}");
     assert!(world.calls(0..45) < 2000 + 20_000 + 3000);
-    let served = world.heard.iter().filter(|(phone, reply, _)| *phone >= 1 << 21 && *reply == answer());
+    let served = world
+        .heard
+        .iter()
+        .filter(|(phone, reply, _)| *phone >= 1 << 21 && *reply == answer());
     assert_eq!(served.count(), 2001);
 }
 
@@ -117,12 +175,18 @@ fn one_process_may_make_many_calls_to_a_quiet_fleet_unless_they_are_junk() {
         let mut world = World::new();
         world.change(0..45, |fake| (fake.flags_calls, fake.work_ms) = (junk, 1));
         for phone in 0..10_000 {
-            world.send(Call { source: address(0), ..finish(phone) });
+            world.send(Call {
+                source: address(0),
+                ..finish(phone)
+            });
             world.wait(u64::from(phone % 20 == 0));
         }
         world.wait(10);
         assert_eq!(world.replies(), vec![answer(); 10_000]);
-        assert_eq!(world.boxes.iter().any(|fake| fake.calls.contains(&true)), junk);
+        assert_eq!(
+            world.boxes.iter().any(|fake| fake.calls.contains(&true)),
+            junk
+        );
     }
 }
 
@@ -133,7 +197,10 @@ fn a_flood_of_bad_passes_is_told_so_only_within_a_budget() {
     forged[100] ^= 1;
     (0..5000).for_each(|_| world.send_packet(finish(1), &forged));
     world.wait(1);
-    assert_eq!(world.replies(), vec![Reply::Hint(Hint::BadPass); REFUSALS_TOLD_PER_S as usize]);
+    assert_eq!(
+        world.replies(),
+        vec![Reply::Hint(Hint::BadPass); REFUSALS_TOLD_PER_S as usize]
+    );
 }
 
 #[test]
@@ -141,13 +208,20 @@ fn junk_under_the_label_of_an_earlier_call_is_held_against_the_pass() {
     let mut world = strict();
     assert_eq!(world.ask(finish(1)).0, answer());
     world.wait(2100);
-    world.change(0..45, |fake| (fake.flags_calls, fake.hint) = (true, Some(Hint::Unreadable)));
+    world.change(0..45, |fake| {
+        (fake.flags_calls, fake.hint) = (true, Some(Hint::Unreadable))
+    });
     world.change(0..45, |fake| fake.calls.clear());
     // A hint is not kept, so each of these would cost a box the opening of a call, and the link its standing.
     for _ in 0..1000 {
         world.send(open(1));
         world.wait(2);
     }
-    let unsuspected = world.boxes.iter().flat_map(|fake| &fake.calls).filter(|suspect| !**suspect).count();
+    let unsuspected = world
+        .boxes
+        .iter()
+        .flat_map(|fake| &fake.calls)
+        .filter(|suspect| !**suspect)
+        .count();
     assert_eq!(unsuspected, 1);
 }

@@ -53,23 +53,54 @@ struct Call {
 }
 
 fn address(number: u64) -> Source {
-    Source::Datagram(([10, (number >> 16) as u8, (number >> 8) as u8, number as u8], 4000).into())
+    Source::Datagram(
+        (
+            [10, (number >> 16) as u8, (number >> 8) as u8, number as u8],
+            4000,
+        )
+            .into(),
+    )
 }
 
 fn finish(phone: u64) -> Call {
-    Call { phone, id: 0, kind: FINISH, source: address(phone), only_box: None }
+    Call {
+        phone,
+        id: 0,
+        kind: FINISH,
+        source: address(phone),
+        only_box: None,
+    }
 }
 
 fn open(phone: u64) -> Call {
-    Call { kind: OPEN, ..finish(phone) }
+    Call {
+        kind: OPEN,
+        ..finish(phone)
+    }
 }
 
 impl Call {
     fn packets(&self) -> Vec<Vec<u8>> {
-        let pass = Pass::new(60, [self.phone.to_be_bytes(), [0; 8]].concat()[..12].try_into().unwrap());
+        let pass = Pass::new(
+            60,
+            [self.phone.to_be_bytes(), [0; 8]].concat()[..12]
+                .try_into()
+                .unwrap(),
+        );
         let credentials = &PassSecret::new([7; 32]).credentials(pass, String::new());
-        let packer = Packer { credentials, id: CallId(self.id.to_be_bytes()), only_box: self.only_box };
-        let call = vec![self.kind; if self.kind == OPEN { 1 + 1120 + 512 + 16 } else { 1 + 336 + 256 + 16 }];
+        let packer = Packer {
+            credentials,
+            id: CallId(self.id.to_be_bytes()),
+            only_box: self.only_box,
+        };
+        let call = vec![
+            self.kind;
+            if self.kind == OPEN {
+                1 + 1120 + 512 + 16
+            } else {
+                1 + 336 + 256 + 16
+            }
+        ];
         if matches!(self.source, Source::Datagram(_)) {
             packer.datagrams(&call)
         } else {
@@ -93,7 +124,13 @@ impl World {
         };
         let passes = Passes::from_json(format!("[\"{}\"]", "07".repeat(32)).as_bytes()).unwrap();
         let policy = Policy::new(0, 45, 1, now);
-        let mut world = Self { policy, passes, now, boxes: vec![idle; 45], heard: VecDeque::new() };
+        let mut world = Self {
+            policy,
+            passes,
+            now,
+            boxes: vec![idle; 45],
+            heard: VecDeque::new(),
+        };
         for seat in 0..45 {
             world.policy.link_up(seat, now);
             world.set_room(seat..seat + 1, Room::Everyone);
@@ -109,13 +146,20 @@ impl World {
     fn set_room(&mut self, seats: Range<Seat>, room: Room) {
         self.change(seats.clone(), |fake| fake.room = room);
         for seat in seats {
-            let state = State { seat, site: seat / 9, room };
-            self.policy.hear(seat, ToGateway::State { ping: None, state }, self.now);
+            let state = State {
+                seat,
+                site: seat / 9,
+                room,
+            };
+            self.policy
+                .hear(seat, ToGateway::State { ping: None, state }, self.now);
         }
     }
 
     fn send(&mut self, call: Call) {
-        call.packets().iter().for_each(|packet| self.send_packet(call, packet));
+        call.packets()
+            .iter()
+            .for_each(|packet| self.send_packet(call, packet));
     }
 
     fn send_packet(&mut self, call: Call, packet: &[u8]) {
@@ -123,38 +167,71 @@ impl World {
             Source::Datagram(_) => self.passes.check_datagram(packet, 0),
             _ => self.passes.check_body(packet, 0),
         };
-        self.policy.receive(checked, Caller { source: call.source, way: call.phone }, self.now);
+        self.policy.receive(
+            checked,
+            Caller {
+                source: call.source,
+                way: call.phone,
+            },
+            self.now,
+        );
     }
 
     fn wait(&mut self, ms: u64) {
         for _ in 0..ms {
             (0..45).for_each(|seat| self.run_box(seat));
             if self.policy.next_tick() <= self.now {
-                self.policy.tick(self.now).into_iter().for_each(|seat| self.policy.link_down(seat, self.now));
+                self.policy
+                    .tick(self.now)
+                    .into_iter()
+                    .for_each(|seat| self.policy.link_down(seat, self.now));
             }
             let deliveries = self.policy.take_deliveries().into_iter();
-            self.heard.extend(deliveries.map(|Delivery { way, reply, .. }| (way, reply, self.now)));
+            self.heard
+                .extend(deliveries.map(|Delivery { way, reply, .. }| (way, reply, self.now)));
             self.now += Duration::from_millis(1);
         }
     }
 
     fn run_box(&mut self, seat: Seat) {
         let (fake, now) = (&mut self.boxes[usize::from(seat)], self.now);
-        let Some(unsent) = self.policy.unsent(seat).filter(|_| !fake.frozen) else { return };
+        let Some(unsent) = self.policy.unsent(seat).filter(|_| !fake.frozen) else {
+            return;
+        };
         let bytes = std::mem::take(unsent);
         let mut unread = bytes.strip_prefix(GREETING).unwrap_or(&bytes);
         let due = now + Duration::from_millis(fake.queue_ms + if seat < 9 { 0 } else { 80 });
         while let Some(frame) = link::read(&mut unread).unwrap() {
             fake.saying.push(match frame {
                 ToBox::Ping(ping) => {
-                    let state = State { seat, site: seat / 9, room: fake.room };
-                    (due, ToGateway::State { ping: Some(ping), state })
+                    let state = State {
+                        seat,
+                        site: seat / 9,
+                        room: fake.room,
+                    };
+                    (
+                        due,
+                        ToGateway::State {
+                            ping: Some(ping),
+                            state,
+                        },
+                    )
                 }
-                ToBox::Call { number, suspect, .. } => {
+                ToBox::Call {
+                    number, suspect, ..
+                } => {
                     fake.calls.push(suspect);
                     let reply = fake.hint.map_or(answer(), Reply::Hint);
-                    let work = Duration::from_millis(if fake.hint.is_some() { 0 } else { fake.work_ms });
-                    (due + work, ToGateway::Reply { number, reply, suspect: fake.flags_calls })
+                    let work =
+                        Duration::from_millis(if fake.hint.is_some() { 0 } else { fake.work_ms });
+                    (
+                        due + work,
+                        ToGateway::Reply {
+                            number,
+                            reply,
+                            suspect: fake.flags_calls,
+                        },
+                    )
                 }
             });
         }
@@ -184,7 +261,9 @@ impl World {
     /// New phones, at a steady rate.
     fn load(&mut self, phones: &mut impl Iterator<Item = u64>, per_ms: usize, ms: u64) {
         for _ in 0..ms {
-            phones.take(per_ms).for_each(|phone| self.send(finish(phone)));
+            phones
+                .take(per_ms)
+                .for_each(|phone| self.send(finish(phone)));
             self.wait(1);
         }
     }

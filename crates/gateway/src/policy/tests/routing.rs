@@ -55,7 +55,10 @@ fn a_slow_call_on_a_box_that_answers_pings_is_left_there_until_we_give_up() {
     let mut world = World::new();
     world.boxes[8].work_ms = 60_000;
     let (reply, ms) = world.ask(finish(1));
-    assert!(reply == Reply::Hint(Hint::GaveUp) && (6000..=6500).contains(&ms), "{ms}");
+    assert!(
+        reply == Reply::Hint(Hint::GaveUp) && (6000..=6500).contains(&ms),
+        "{ms}"
+    );
     assert_eq!(world.calls(0..45), 1);
 }
 
@@ -95,7 +98,10 @@ fn a_phone_is_told_at_once_why_no_box_would_serve_it() {
     let mut world = World::new();
     world.send(finish(2));
     world.set_room(0..45, Room::NoMajority);
-    assert_eq!(world.first_reply(2, world.now), (Reply::Hint(Hint::NoMajority), 0));
+    assert_eq!(
+        world.first_reply(2, world.now),
+        (Reply::Hint(Hint::NoMajority), 0)
+    );
     assert_eq!(world.ask(open(1)), (Reply::Hint(Hint::NoMajority), 0));
     (0..45).for_each(|seat| world.policy.link_down(seat, world.now));
     assert_eq!(world.ask(open(1)), (Reply::Hint(Hint::NoBox), 0));
@@ -104,10 +110,32 @@ fn a_phone_is_told_at_once_why_no_box_would_serve_it() {
 #[test]
 fn a_call_that_names_a_box_goes_to_no_other() {
     let mut world = World::new();
-    assert_eq!(world.ask(Call { only_box: Some(20), ..finish(1) }), (answer(), 170));
-    assert_eq!(world.ask(Call { only_box: Some(45), ..finish(1) }).0, Reply::Hint(Hint::NoBox));
+    assert_eq!(
+        world.ask(Call {
+            only_box: Some(20),
+            ..finish(1)
+        }),
+        (answer(), 170)
+    );
+    assert_eq!(
+        world
+            .ask(Call {
+                only_box: Some(45),
+                ..finish(1)
+            })
+            .0,
+        Reply::Hint(Hint::NoBox)
+    );
     world.boxes[20].hint = Some(Hint::GaveUp);
-    assert_eq!(world.ask(Call { only_box: Some(20), ..finish(2) }).0, Reply::Hint(Hint::GaveUp));
+    assert_eq!(
+        world
+            .ask(Call {
+                only_box: Some(20),
+                ..finish(2)
+            })
+            .0,
+        Reply::Hint(Hint::GaveUp)
+    );
     assert_eq!((world.calls(20..21), world.calls(0..45)), (2, 2));
 }
 
@@ -126,7 +154,14 @@ fn while_every_box_refuses_opens_are_refused_here_and_finishes_go_on() {
     let mut world = World::new();
     world.set_room(0..45, Room::Full);
     assert_eq!(world.ask(open(1)).0, answer());
-    (0..45).for_each(|seat| world.policy.boxes.get_mut(seat).unwrap().hear_refusal(world.now));
+    (0..45).for_each(|seat| {
+        world
+            .policy
+            .boxes
+            .get_mut(seat)
+            .unwrap()
+            .hear_refusal(world.now)
+    });
     assert_eq!(world.ask(open(2)), (Reply::Hint(Hint::Overload), 0));
     assert_eq!(world.ask(finish(3)).0, answer());
 }

@@ -73,11 +73,19 @@ impl<'a> Attempt<'a> {
         self.has_left = true;
         match self.attack.kind {
             AttackKind::Tokenless => line.pipeline().await,
-            AttackKind::Garbage if rand::random() => line.noise(&noise(rand::random_range(1..=512))).await,
+            AttackKind::Garbage if rand::random() => {
+                line.noise(&noise(rand::random_range(1..=512))).await
+            }
             AttackKind::Garbage => {
                 let (_, credentials) = self.sign_in();
-                let reply = line.call(&self.packer(&credentials), &self.false_open()).await?;
-                Ok(if let Some(Reply::Hint(hint)) = reply { hint.into() } else { "invalid" })
+                let reply = line
+                    .call(&self.packer(&credentials), &self.false_open())
+                    .await?;
+                Ok(if let Some(Reply::Hint(hint)) = reply {
+                    hint.into()
+                } else {
+                    "invalid"
+                })
             }
             _ => self.converse(line).await,
         }
@@ -85,7 +93,11 @@ impl<'a> Attempt<'a> {
 
     async fn converse(&mut self, line: &mut Line) -> io::Result<&'static str> {
         let loot = self.loot.take().unwrap_or_else(|| self.fresh_loot());
-        let Loot { person, credentials, holding } = loot.clone();
+        let Loot {
+            person,
+            credentials,
+            holding,
+        } = loot.clone();
         self.loot = Some(loot);
         let exchange = match holding {
             Holding::Ticket(exchange) => exchange,
@@ -97,7 +109,9 @@ impl<'a> Attempt<'a> {
                 other => return Ok(self.hear(other)),
             },
         };
-        self.loot.iter_mut().for_each(|loot| loot.holding = Holding::Ticket(exchange.clone()));
+        self.loot
+            .iter_mut()
+            .for_each(|loot| loot.holding = Holding::Ticket(exchange.clone()));
         self.finish(line, &credentials, &person, &exchange).await
     }
 
@@ -108,37 +122,63 @@ impl<'a> Attempt<'a> {
         person: &Person,
         (ticket, box_share): &Exchange,
     ) -> io::Result<&'static str> {
-        let binding = &Binding { fleet: self.hostile.driver.fleet().fleet, account: person.account.clone() };
+        let binding = &Binding {
+            fleet: self.hostile.driver.fleet().fleet,
+            account: person.account.clone(),
+        };
         let own = (self.attack.kind == AttackKind::Own)
             .then(|| Try::new(person.password(Typed::Right), &rand::random()));
-        let proved =
-            own.as_ref().map(|own| own.prove(binding, box_share)).transpose().map_err(io::Error::other)?;
+        let proved = own
+            .as_ref()
+            .map(|own| own.prove(binding, box_share))
+            .transpose()
+            .map_err(io::Error::other)?;
         // Any new share with a random proof is a wrong password to the box, and is counted as one.
         let (exchange, proof) = proved.unzip();
-        let (share, proof) =
-            (own.as_ref().map_or_else(new_point, Try::share), proof.unwrap_or(Proof::new(rand::random())));
+        let (share, proof) = (
+            own.as_ref().map_or_else(new_point, Try::share),
+            proof.unwrap_or(Proof::new(rand::random())),
+        );
         let account = binding.account.clone();
-        let call = Finish::Try(wire::Try { account, share, proof, aim: Aim::Recover, earlier: Vec::new() });
+        let call = Finish::Try(wire::Try {
+            account,
+            share,
+            proof,
+            aim: Aim::Recover,
+            earlier: Vec::new(),
+        });
 
         self.answer = Some(Got::Unknown.into());
-        let heard = self.ask(line, credentials, &ticket.seal(&call, rand::random())).await?;
+        let heard = self
+            .ask(line, credentials, &ticket.seal(&call, rand::random()))
+            .await?;
         let key = match (&heard, exchange.zip(own)) {
-            (Ok(wire::Answer::Key { proof, parcel, .. }), Some((exchange, own))) => {
-                exchange.open(proof, parcel).ok().and_then(|wrapped| own.password().unwrap(&wrapped).ok())
-            }
+            (Ok(wire::Answer::Key { proof, parcel, .. }), Some((exchange, own))) => exchange
+                .open(proof, parcel)
+                .ok()
+                .and_then(|wrapped| own.password().unwrap(&wrapped).ok()),
             _ => None,
         };
         let ending = self.hear(heard);
-        self.answer.iter_mut().for_each(|answer| answer.key = key.clone());
+        self.answer
+            .iter_mut()
+            .for_each(|answer| answer.key = key.clone());
         Ok(ending)
     }
 
-    async fn ask(&self, line: &mut Line, credentials: &Credentials, call: &SealedCall) -> io::Result<Heard> {
-        Ok(match line.call(&self.packer(credentials), &call.bytes).await? {
-            Some(Reply::Answer(sealed)) => call.answers.open(&sealed).ok_or("garbled"),
-            Some(Reply::Hint(hint)) => Err(hint.into()),
-            None => Err("invalid"),
-        })
+    async fn ask(
+        &self,
+        line: &mut Line,
+        credentials: &Credentials,
+        call: &SealedCall,
+    ) -> io::Result<Heard> {
+        Ok(
+            match line.call(&self.packer(credentials), &call.bytes).await? {
+                Some(Reply::Answer(sealed)) => call.answers.open(&sealed).ok_or("garbled"),
+                Some(Reply::Hint(hint)) => Err(hint.into()),
+                None => Err("invalid"),
+            },
+        )
     }
 
     /// A refusal settles nothing, since a gateway may have given the call to another box as well.
@@ -154,16 +194,27 @@ impl<'a> Attempt<'a> {
     /// What was turned away is left out. The checker then holds the vault to its having had no effect.
     pub fn conclude(self) -> Option<Loot> {
         let (loot, kind) = (self.loot?, self.attack.kind);
-        let locked =
-            self.answer.as_ref().is_some_and(|it| it.got == Got::Locked || it.guesses_left == Some(0));
-        if let Some(answer) = self.answer.filter(|answer| answer.is_answered() || answer.got == Got::Unknown)
+        let locked = self
+            .answer
+            .as_ref()
+            .is_some_and(|it| it.got == Got::Locked || it.guesses_left == Some(0));
+        if let Some(answer) = self
+            .answer
+            .filter(|answer| answer.is_answered() || answer.got == Got::Unknown)
         {
-            let typed = if kind == AttackKind::Own { Typed::Right } else { Typed::wrong() };
+            let typed = if kind == AttackKind::Own {
+                Typed::Right
+            } else {
+                Typed::wrong()
+            };
             let call = Call {
                 forged: kind == AttackKind::Forged,
                 ..answer.call(&loot.person, typed, self.start_us)
             };
-            self.hostile.driver.history.write(history::Line::Recover(call));
+            self.hostile
+                .driver
+                .history
+                .write(history::Line::Recover(call));
         }
         (!locked).then_some(loot)
     }
@@ -172,8 +223,14 @@ impl<'a> Attempt<'a> {
     fn sign_in(&self) -> (Person, Credentials) {
         let Hostile { driver, expiry, .. } = self.hostile;
         let person = driver.people.enrolled(self.account);
-        let id = if self.attack.insider { rand::random() } else { [0; 12] };
-        let mut credentials = driver.tokens.credentials_with_id(&person.account, *expiry, id);
+        let id = if self.attack.insider {
+            rand::random()
+        } else {
+            [0; 12]
+        };
+        let mut credentials = driver
+            .tokens
+            .credentials_with_id(&person.account, *expiry, id);
         if self.attack.kind == AttackKind::Forged {
             forge(&mut credentials.token);
         }
@@ -183,12 +240,23 @@ impl<'a> Attempt<'a> {
     fn fresh_loot(&mut self) -> Loot {
         self.sealed_an_open = true;
         let (person, credentials) = self.sign_in();
-        Loot { holding: Holding::Open(self.seal_open(&person, &credentials)), person, credentials }
+        Loot {
+            holding: Holding::Open(self.seal_open(&person, &credentials)),
+            person,
+            credentials,
+        }
     }
 
     fn seal_open(&self, person: &Person, credentials: &Credentials) -> SealedCall {
         let (account, token) = (person.account.clone(), credentials.token.clone());
-        self.hostile.recipient.seal(&Open { account, token, purpose: Purpose::Exchange }, &mut rand::rng())
+        self.hostile.recipient.seal(
+            &Open {
+                account,
+                token,
+                purpose: Purpose::Exchange,
+            },
+            &mut rand::rng(),
+        )
     }
 
     /// Random bytes in the shape of an `Open`, which a box can tell from one only by trying its key.
@@ -202,15 +270,29 @@ impl<'a> Attempt<'a> {
     }
 
     fn packer<'c>(&self, credentials: &'c Credentials) -> Packer<'c> {
-        let only_box = self.attack.only_box.and_then(|number| number.try_into().ok());
-        Packer { credentials, id: CallId(rand::random()), only_box }
+        let only_box = self
+            .attack
+            .only_box
+            .and_then(|number| number.try_into().ok());
+        Packer {
+            credentials,
+            id: CallId(rand::random()),
+            only_box,
+        }
     }
 }
 
 /// Changes a letter in the middle of the signature's scalar, so that only the whole check shows the fault.
 fn forge(token: &mut String) {
     let at = token.len() - 20;
-    token.replace_range(at..=at, if token[at..].starts_with('A') { "B" } else { "A" });
+    token.replace_range(
+        at..=at,
+        if token[at..].starts_with('A') {
+            "B"
+        } else {
+            "A"
+        },
+    );
 }
 
 /// A share that no try has had, for the price of one addition.

@@ -21,12 +21,17 @@ use crate::folder::Place;
 /// Every connection costs the gateway a full handshake.
 pub fn connector(fleet: &FleetFile) -> Result<TlsConnector> {
     let mut roots = RootCertStore::empty();
-    for root in CertificateDer::pem_slice_iter(fleet.gateway_roots.as_deref().unwrap_or("").as_bytes()) {
+    for root in
+        CertificateDer::pem_slice_iter(fleet.gateway_roots.as_deref().unwrap_or("").as_bytes())
+    {
         roots.add(root.context("the fleet file's `gateway_roots` is not PEM")?)?;
     }
-    let config = ClientConfig::builder_with_provider(rustls::crypto::aws_lc_rs::default_provider().into());
-    let mut config =
-        config.with_safe_default_protocol_versions()?.with_root_certificates(roots).with_no_client_auth();
+    let config =
+        ClientConfig::builder_with_provider(rustls::crypto::aws_lc_rs::default_provider().into());
+    let mut config = config
+        .with_safe_default_protocol_versions()?
+        .with_root_certificates(roots)
+        .with_no_client_auth();
     config.resumption = Resumption::disabled();
     Ok(Arc::new(config).into())
 }
@@ -41,9 +46,17 @@ pub struct Https {
 impl Https {
     pub async fn connect(tls: &TlsConnector, gateway: &Place) -> io::Result<Self> {
         let name = ServerName::try_from(gateway.host.trim_matches(['[', ']']).to_owned());
-        let stream =
-            tls.connect(name.map_err(io::Error::other)?, sockets::tcp(&gateway.calls()).await?).await?;
-        Ok(Self { stream, unread: Vec::with_capacity(2048), closing: false })
+        let stream = tls
+            .connect(
+                name.map_err(io::Error::other)?,
+                sockets::tcp(&gateway.calls()).await?,
+            )
+            .await?;
+        Ok(Self {
+            stream,
+            unread: Vec::with_capacity(2048),
+            closing: false,
+        })
     }
 
     pub fn is_open(&self) -> bool {
@@ -87,14 +100,23 @@ impl Https {
     fn take_body(&mut self) -> io::Result<Option<Vec<u8>>> {
         let mut headers = [httparse::EMPTY_HEADER; 24];
         let mut head = httparse::Response::new(&mut headers);
-        let httparse::Status::Complete(start) = head.parse(&self.unread).map_err(io::Error::other)? else {
+        let httparse::Status::Complete(start) =
+            head.parse(&self.unread).map_err(io::Error::other)?
+        else {
             return Ok(None);
         };
         let header = |name: &str| {
-            str::from_utf8(head.headers.iter().find(|header| header.name.eq_ignore_ascii_case(name))?.value)
-                .ok()
+            str::from_utf8(
+                head.headers
+                    .iter()
+                    .find(|header| header.name.eq_ignore_ascii_case(name))?
+                    .value,
+            )
+            .ok()
         };
-        let length: usize = header("content-length").and_then(|text| text.parse().ok()).unwrap_or(0);
+        let length: usize = header("content-length")
+            .and_then(|text| text.parse().ok())
+            .unwrap_or(0);
         self.closing = header("connection") == Some("close");
         let end = start.saturating_add(length);
         Ok((end <= self.unread.len()).then(|| self.unread.drain(..end).skip(start).collect()))

@@ -66,7 +66,11 @@ impl Lines {
     pub fn new(layout: &Layout, fleet: &FleetFile) -> Result<Self> {
         let pools = [&layout.gateways, &layout.gateways, &layout.boxes]
             .map(|places| places.iter().map(|_| Pool::default()).collect());
-        Ok(Self { layout: layout.clone(), tls: https::connector(fleet)?, pools })
+        Ok(Self {
+            layout: layout.clone(),
+            tls: https::connector(fleet)?,
+            pools,
+        })
     }
 
     /// One in the attacker's own site or, once those are dead, any other: a flood outlives a site.
@@ -78,22 +82,36 @@ impl Lines {
             _ => self.layout.gateways_in(site),
         };
         let (pools, now_us) = (&self.pools[door as usize], now_us());
-        let open = |number: &usize| pools[*number].shunned_until_us.load(Ordering::Relaxed) < now_us;
+        let open =
+            |number: &usize| pools[*number].shunned_until_us.load(Ordering::Relaxed) < now_us;
         let pick = |among: Range<usize>| among.filter(open).choose(&mut rand::rng());
-        End { door, number: pick(near).or_else(|| pick(0..pools.len())).unwrap_or(0) }
+        End {
+            door,
+            number: pick(near).or_else(|| pick(0..pools.len())).unwrap_or(0),
+        }
     }
 
     /// After a request that is the `last` on its line, the next one needs a new port or connection.
-    pub async fn take(&self, end: End, last: bool, on_connecting: impl FnOnce()) -> io::Result<Line> {
+    pub async fn take(
+        &self,
+        end: End,
+        last: bool,
+        on_connecting: impl FnOnce(),
+    ) -> io::Result<Line> {
         let line = match self.idle(end, last) {
             Some(line) => return Ok(line),
             None => {
                 on_connecting();
                 // Boxed, or every request would carry the memory of a handshake.
-                Box::pin(self.connect(end)).await.inspect_err(|error| self.note(end, error))?
+                Box::pin(self.connect(end))
+                    .await
+                    .inspect_err(|error| self.note(end, error))?
             }
         };
-        line.share().filter(|_| !last).into_iter().for_each(|shared| self.keep(end, shared));
+        line.share()
+            .filter(|_| !last)
+            .into_iter()
+            .for_each(|shared| self.keep(end, shared));
         Ok(line)
     }
 
@@ -117,7 +135,11 @@ impl Lines {
         Ok(match door {
             Door::Datagrams => Line::Port(Port::open(&gateway().calls()).await?.into()),
             Door::Https => Line::Https(Https::connect(&self.tls, gateway()).await?.into()),
-            Door::Link => Line::Link(Link::connect(&self.layout.boxes[number].calls()).await?.into()),
+            Door::Link => Line::Link(
+                Link::connect(&self.layout.boxes[number].calls())
+                    .await?
+                    .into(),
+            ),
         })
     }
 
@@ -130,7 +152,9 @@ impl Lines {
 
     fn note(&self, end: End, error: &io::Error) {
         if error.kind() == io::ErrorKind::ConnectionRefused {
-            self.pool(end).shunned_until_us.store(now_us() + SHUN_US, Ordering::Relaxed);
+            self.pool(end)
+                .shunned_until_us
+                .store(now_us() + SHUN_US, Ordering::Relaxed);
         }
     }
 
@@ -143,7 +167,10 @@ impl Line {
     /// `None` if a gateway answered with an error of HTTP.
     pub async fn call(&mut self, packer: &Packer<'_>, call: &[u8]) -> io::Result<Option<Reply>> {
         match self {
-            Self::Port(port) => port.call(packer.id, &packer.datagrams(call)).await.map(Some),
+            Self::Port(port) => port
+                .call(packer.id, &packer.datagrams(call))
+                .await
+                .map(Some),
             Self::Https(https) => https.post(&packer.whole(call)).await,
             Self::Link(link) => link.call(call).await.map(Some),
         }
@@ -164,13 +191,21 @@ impl Line {
             Self::Port(port) => {
                 let pass = Pass::new(now_us() / 1_000_000 + 600, rand::random());
                 let credentials = &PassSecret::new(rand::random()).credentials(pass, String::new());
-                let probe = Packer { credentials, id: CallId(rand::random()), only_box: None }.whole(&[]);
-                (0..PIPELINE).try_for_each(|_| port.send(&probe)).map(|()| "sent")
+                let probe = Packer {
+                    credentials,
+                    id: CallId(rand::random()),
+                    only_box: None,
+                }
+                .whole(&[]);
+                (0..PIPELINE)
+                    .try_for_each(|_| port.send(&probe))
+                    .map(|()| "sent")
             }
             Self::Https(https) => https.get_many(PIPELINE).await.map(|()| "invalid"),
             Self::Link(link) => {
                 let mut frames = Vec::new();
-                (1..PIPELINE as u64).for_each(|number| link::write(&ToBox::Ping(number), &mut frames));
+                (1..PIPELINE as u64)
+                    .for_each(|number| link::write(&ToBox::Ping(number), &mut frames));
                 link.send(&frames).await?;
                 link.call(&[]).await.map(|_| "invalid")
             }

@@ -69,33 +69,70 @@ impl Hostile {
         start_unix_ms: u64,
     ) -> Result<Arc<Self>> {
         let fleet = driver.fleet();
-        let (lines, recipient) =
-            (Lines::new(&driver.layout, &fleet)?, Recipient::new(fleet.fleet, &fleet.key)?);
-        let expiry = Duration::from_secs(start_unix_ms / 1000 + driver.workload.seconds() as u64 + 600);
-        Ok(Arc::new(Self { driver, clock, room, lines, recipient, expiry }))
+        let (lines, recipient) = (
+            Lines::new(&driver.layout, &fleet)?,
+            Recipient::new(fleet.fleet, &fleet.key)?,
+        );
+        let expiry =
+            Duration::from_secs(start_unix_ms / 1000 + driver.workload.seconds() as u64 + 600);
+        Ok(Arc::new(Self {
+            driver,
+            clock,
+            room,
+            lines,
+            recipient,
+            expiry,
+        }))
     }
 
     pub fn play(self: &Arc<Self>, runtime: &Handle) {
-        self.driver.workload.timeline().for_each(|(span, phase)| self.play_phase(&span, phase, runtime));
+        self.driver
+            .workload
+            .timeline()
+            .for_each(|(span, phase)| self.play_phase(&span, phase, runtime));
     }
 
     fn play_phase(self: &Arc<Self>, span: &Range<usize>, phase: &Phase, runtime: &Handle) {
-        let Driver { workload, part, people, .. } = &*self.driver;
+        let Driver {
+            workload,
+            part,
+            people,
+            ..
+        } = &*self.driver;
         let shares = part.shares(&phase.shares(self.driver.sites()));
         let rates = phase.attacks.iter().map(|attack| attack.rate);
-        let (Ok(sites), Ok(attacks)) = (WeightedIndex::new(&shares), WeightedIndex::new(rates)) else {
+        let (Ok(sites), Ok(attacks)) = (WeightedIndex::new(&shares), WeightedIndex::new(rates))
+        else {
             return;
         };
-        let campaign = |attack: &Attack| Arc::new(Campaign { attack: *attack, loot: Mutex::default() });
+        let campaign = |attack: &Attack| {
+            Arc::new(Campaign {
+                attack: *attack,
+                loot: Mutex::default(),
+            })
+        };
         let campaigns: Vec<_> = phase.attacks.iter().map(campaign).collect();
-        let stream = |name| stream(workload.seed, &format!("hostile {name} {part} {}", span.start));
+        let stream = |name| {
+            stream(
+                workload.seed,
+                &format!("hostile {name} {part} {}", span.start),
+            )
+        };
         let mut random = stream("choices");
-        for due in arrivals(stream("times"), span, attacks.total_weight() * sites.total_weight()) {
+        for due in arrivals(
+            stream("times"),
+            span,
+            attacks.total_weight() * sites.total_weight(),
+        ) {
             let campaign = campaigns[random.sample(&attacks)].clone();
             let attack = campaign.attack;
             let rank = rank(&mut random, attack.accounts(workload.accounts), attack.zipf);
             let strike = Strike {
-                account: if attack.kind == AttackKind::Own { people.attackers_own(rank) } else { rank },
+                account: if attack.kind == AttackKind::Own {
+                    people.attackers_own(rank)
+                } else {
+                    rank
+                },
                 site: random.sample(&sites),
                 door: match attack.way {
                     AttackWay::Mixed if random.random_bool(BY_HTTPS) => Door::Https,
@@ -123,8 +160,13 @@ impl Hostile {
         let loot = lock(&campaign.loot).pop_front();
         let mut attempt = Attempt::new(self, &campaign.attack, strike.account, loot);
         let ending = timeout(PATIENCE, self.send(&campaign.attack, strike, &mut attempt)).await;
-        self.count(campaign.attack.kind, strike.due, ending.unwrap_or("ignored"));
-        self.clock.note(strike.due, |second| second.hostile_lag.add(Some(lag)));
+        self.count(
+            campaign.attack.kind,
+            strike.due,
+            ending.unwrap_or("ignored"),
+        );
+        self.clock
+            .note(strike.due, |second| second.hostile_lag.add(Some(lag)));
         self.clock.note(began, |second| {
             second.hostile_achieved += u64::from(attempt.has_left);
             second.hostile_opens += u64::from(attempt.sealed_an_open);
@@ -135,18 +177,29 @@ impl Hostile {
     }
 
     /// Returns how the request ended.
-    async fn send(&self, attack: &Attack, strike: Strike, attempt: &mut Attempt<'_>) -> &'static str {
+    async fn send(
+        &self,
+        attack: &Attack,
+        strike: Strike,
+        attempt: &mut Attempt<'_>,
+    ) -> &'static str {
         let end = self.lines.choose(strike.door, strike.site, attack.only_box);
-        let note_connection = || self.clock.note(strike.due, |second| second.hostile_connections += 1);
+        let note_connection = || {
+            self.clock
+                .note(strike.due, |second| second.hostile_connections += 1)
+        };
         let Ok(mut line) = self.lines.take(end, strike.hang_up, note_connection).await else {
             return "unreachable";
         };
         let ended = attempt.make(&mut line).await;
-        self.lines.give_back(end, line, strike.hang_up, ended.as_ref().err());
+        self.lines
+            .give_back(end, line, strike.hang_up, ended.as_ref().err());
         ended.unwrap_or("closed")
     }
 
     fn count(&self, kind: AttackKind, due: f64, ending: &'static str) {
-        self.clock.note(due, |second| second.hostile.entry(kind).or_default().add(ending));
+        self.clock.note(due, |second| {
+            second.hostile.entry(kind).or_default().add(ending)
+        });
     }
 }

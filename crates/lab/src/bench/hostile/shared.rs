@@ -32,13 +32,23 @@ impl Reader {
         let waiting = Arc::new(Mutex::new(Ok(HashMap::new())));
         let (reading, ended) = (read(waiting.clone()), waiting.clone());
         let task = tokio::spawn(async move {
-            let why = reading.await.err().map_or(io::ErrorKind::UnexpectedEof, |error| error.kind());
+            let why = reading
+                .await
+                .err()
+                .map_or(io::ErrorKind::UnexpectedEof, |error| error.kind());
             *lock(&ended) = Err(why);
         });
-        Self { waiting, task: task.abort_handle() }
+        Self {
+            waiting,
+            task: task.abort_handle(),
+        }
     }
 
-    async fn reply(&self, number: u64, sending: impl Future<Output = io::Result<()>>) -> io::Result<Reply> {
+    async fn reply(
+        &self,
+        number: u64,
+        sending: impl Future<Output = io::Result<()>>,
+    ) -> io::Result<Reply> {
         let (sender, reply) = oneshot::channel();
         if let Ok(waiting) = &mut *lock(&self.waiting) {
             // Calls that were given up must not pile up on a socket that stays open.
@@ -50,7 +60,9 @@ impl Reader {
             drop(sender);
         }
         sending.await?;
-        reply.await.map_err(|_| self.error().unwrap_or(io::ErrorKind::Other).into())
+        reply
+            .await
+            .map_err(|_| self.error().unwrap_or(io::ErrorKind::Other).into())
     }
 
     fn error(&self) -> Option<io::ErrorKind> {
@@ -65,7 +77,11 @@ impl Drop for Reader {
 }
 
 fn deliver(waiting: &Waiting, number: u64, reply: Reply) {
-    if let Some(sender) = lock(waiting).as_mut().ok().and_then(|waiting| waiting.remove(&number)) {
+    if let Some(sender) = lock(waiting)
+        .as_mut()
+        .ok()
+        .and_then(|waiting| waiting.remove(&number))
+    {
         drop(sender.send(reply));
     }
 }
@@ -79,11 +95,18 @@ pub struct Port {
 impl Port {
     pub async fn open(address: &str) -> io::Result<Self> {
         let socket = Arc::new(sockets::udp(address).await?);
-        Ok(Self { reader: Reader::spawn(|waiting| read_datagrams(socket.clone(), waiting)), socket })
+        Ok(Self {
+            reader: Reader::spawn(|waiting| read_datagrams(socket.clone(), waiting)),
+            socket,
+        })
     }
 
     pub async fn call(&self, id: CallId, datagrams: &[Vec<u8>]) -> io::Result<Reply> {
-        let sending = async { datagrams.iter().try_for_each(|datagram| self.send(datagram)) };
+        let sending = async {
+            datagrams
+                .iter()
+                .try_for_each(|datagram| self.send(datagram))
+        };
         self.reader.reply(u64::from_be_bytes(id.0), sending).await
     }
 
@@ -103,10 +126,17 @@ impl Port {
 async fn read_datagrams(socket: Arc<UdpSocket>, waiting: Arc<Waiting>) -> io::Result<()> {
     let mut buffer = vec![0; MAX_DATAGRAM];
     loop {
-        if socket.ready(Interest::READABLE | Interest::ERROR).await?.is_error() {
+        if socket
+            .ready(Interest::READABLE | Interest::ERROR)
+            .await?
+            .is_error()
+        {
             return Err(io::ErrorKind::ConnectionRefused.into());
         }
-        match socket.try_recv(&mut buffer).map(|length| Reply::decode(&buffer[..length])) {
+        match socket
+            .try_recv(&mut buffer)
+            .map(|length| Reply::decode(&buffer[..length]))
+        {
             Ok(None | Some((_, Reply::Hint(Hint::Working)))) => {}
             Ok(Some((id, reply))) => deliver(&waiting, u64::from_be_bytes(id.0), reply),
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
@@ -133,7 +163,14 @@ impl Link {
 
     pub async fn call(&self, call: &[u8]) -> io::Result<Reply> {
         let (number, mut frame) = (rand::random(), Vec::new());
-        link::write(&ToBox::Call { number, suspect: false, call }, &mut frame);
+        link::write(
+            &ToBox::Call {
+                number,
+                suspect: false,
+                call,
+            },
+            &mut frame,
+        );
         self.reader.reply(number, self.send(&frame)).await
     }
 

@@ -27,22 +27,53 @@ pub struct Level {
 /// `calm` is the length of the first phase.
 pub fn levels(seconds: &[Second], calm: usize) -> Vec<Level> {
     let (first, all) = (&seconds[..calm], seconds.iter().sum::<Second>());
-    let wrong: u64 = all.hostile.values().chain([&all.honest]).map(|counts| counts.get("wrong")).sum();
+    let wrong: u64 = all
+        .hostile
+        .values()
+        .chain([&all.honest])
+        .map(|counts| counts.get("wrong"))
+        .sum();
     let ledger = (all.enrollments.count() + wrong) * LEDGER_BYTES;
     let level = |of, read: fn(&Second) -> u64, spare: &dyn Fn(u64) -> u64| {
         // The very last reading may come too late to count, and 0 is no reading.
         let lowest = |seconds: &[Second]| {
-            seconds.iter().rev().take(READINGS).map(read).filter(|it| *it > 0).min().unwrap_or(0)
+            seconds
+                .iter()
+                .rev()
+                .take(READINGS)
+                .map(read)
+                .filter(|it| *it > 0)
+                .min()
+                .unwrap_or(0)
         };
         let began = lowest(first);
-        Level { of, began, ended: lowest(seconds), limit: began + spare(began) }
+        Level {
+            of,
+            began,
+            ended: lowest(seconds),
+            limit: began + spare(began),
+        }
     };
     let spare_kib = |began_kib| began_kib / SPARE_SHARE + (SPARE_BYTES >> 10);
     vec![
-        level("KiB in the largest box", |it| it.box_memory >> 10, &|began| spare_kib(began) + (ledger >> 10)),
-        level("KiB in the largest gateway", |it| it.gateway_memory >> 10, &spare_kib),
-        level("most open files in a box", |it| it.box_files, &|_| SPARE_FILES),
-        level("most open files in a gateway", |it| it.gateway_files, &|_| SPARE_FILES),
+        level(
+            "KiB in the largest box",
+            |it| it.box_memory >> 10,
+            &|began| spare_kib(began) + (ledger >> 10),
+        ),
+        level(
+            "KiB in the largest gateway",
+            |it| it.gateway_memory >> 10,
+            &spare_kib,
+        ),
+        level("most open files in a box", |it| it.box_files, &|_| {
+            SPARE_FILES
+        }),
+        level(
+            "most open files in a gateway",
+            |it| it.gateway_files,
+            &|_| SPARE_FILES,
+        ),
     ]
 }
 
@@ -55,7 +86,11 @@ impl Level {
 
 impl fmt::Display for Level {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}: from {} to {}, and the limit is {}", self.of, self.began, self.ended, self.limit)
+        write!(
+            f,
+            "{}: from {} to {}, and the limit is {}",
+            self.of, self.began, self.ended, self.limit
+        )
     }
 }
 
@@ -65,10 +100,24 @@ mod tests {
 
     #[test]
     fn a_leak_fails_and_so_does_a_missing_reading() {
-        let began =
-            Second { box_memory: 64 << 20, gateway_memory: 8 << 20, box_files: 90, ..Second::default() };
-        let ended = Second { box_memory: 97 << 20, box_files: 106, ..began.clone() };
-        let levels = levels(&[vec![began; READINGS], vec![ended; READINGS]].concat(), READINGS);
-        assert_eq!(Vec::from_iter(levels.iter().map(Level::holds)), [false, true, true, false]);
+        let began = Second {
+            box_memory: 64 << 20,
+            gateway_memory: 8 << 20,
+            box_files: 90,
+            ..Second::default()
+        };
+        let ended = Second {
+            box_memory: 97 << 20,
+            box_files: 106,
+            ..began.clone()
+        };
+        let levels = levels(
+            &[vec![began; READINGS], vec![ended; READINGS]].concat(),
+            READINGS,
+        );
+        assert_eq!(
+            Vec::from_iter(levels.iter().map(Level::holds)),
+            [false, true, true, false]
+        );
     }
 }

@@ -23,9 +23,17 @@ pub struct Soak {
 
 impl Soak {
     pub fn of(timing: &Timing) -> Self {
-        let faults = timing.faults.iter().filter(|fault| fault.members.is_some()).count();
+        let faults = timing
+            .faults
+            .iter()
+            .filter(|fault| fault.members.is_some())
+            .count();
         let levels = leaks::levels(&timing.seconds, timing.workload.phases[0].seconds);
-        Self { faults, service: Service::of(timing), levels }
+        Self {
+            faults,
+            service: Service::of(timing),
+            levels,
+        }
     }
 
     pub fn violations(&self) -> impl Iterator<Item = String> {
@@ -41,6 +49,8 @@ impl Soak {
 impl fmt::Display for Soak {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(f, "Soak: {} faults. {}", self.faults, self.service)?;
-        self.levels.iter().try_for_each(|level| writeln!(f, "  {level}"))
+        self.levels
+            .iter()
+            .try_for_each(|level| writeln!(f, "  {level}"))
     }
 }

@@ -22,8 +22,9 @@ const OVERLAP: f64 = 4.0;
 const MARGIN_S: f64 = 0.5;
 const OUTAGE_EVERY_S: usize = 100;
 
-const ON_BOXES: [FaultKind; 12] =
-    [Kill, Pause, Cut, Restore, Wipe, Restart, PowerCut, FullDisk, Damage, Mute, Deafen, Skew];
+const ON_BOXES: [FaultKind; 12] = [
+    Kill, Pause, Cut, Restore, Wipe, Restart, PowerCut, FullDisk, Damage, Mute, Deafen, Skew,
+];
 const ON_GATEWAYS: [FaultKind; 7] = [Kill, Pause, Cut, Restart, Mute, Deafen, Skew];
 const ON_SITES: [FaultKind; 6] = [Kill, Pause, Cut, PowerCut, Mute, Deafen];
 /// These take the majority away, in turn. The first of all hits every box and gateway.
@@ -49,7 +50,10 @@ struct Storm<'a, R> {
 
 impl Plan {
     pub fn workload(&self, layout: &Layout) -> Result<Workload> {
-        ensure!((3..=128).contains(&layout.boxes.len()), "a soak needs 3 to 128 boxes");
+        ensure!(
+            (3..=128).contains(&layout.boxes.len()),
+            "a soak needs 3 to 128 boxes"
+        );
         ensure!(self.seconds >= 20, "a storm needs at least 20 seconds");
         let peak = Workload::parse(PEAK)?;
         let phase = |name: &str, seconds, faults| Phase {
@@ -63,31 +67,65 @@ impl Plan {
             phase("storm", self.seconds, self.storm(layout)),
             phase("after", CALM_S, Vec::new()),
         ];
-        Ok(Workload { seed: self.seed, soak: true, phases, ..peak })
+        Ok(Workload {
+            seed: self.seed,
+            soak: true,
+            phases,
+            ..peak
+        })
     }
 
     fn storm(&self, layout: &Layout) -> Vec<Fault> {
         let mut random = stream(self.seed, "soak");
-        let (boxes, gateways, seconds) = (layout.boxes.len(), layout.gateways.len(), self.seconds as f64);
-        let mut spared = (0..boxes).map(Member::Box).sample(&mut random, boxes.div_ceil(9));
-        spared.extend((0..gateways).map(Member::Gateway).sample(&mut random, gateways.div_ceil(5)));
-        let mut storm = Storm { layout, random, spared, faults: Vec::new(), marks: Vec::new() };
+        let (boxes, gateways, seconds) = (
+            layout.boxes.len(),
+            layout.gateways.len(),
+            self.seconds as f64,
+        );
+        let mut spared = (0..boxes)
+            .map(Member::Box)
+            .sample(&mut random, boxes.div_ceil(9));
+        spared.extend(
+            (0..gateways)
+                .map(Member::Gateway)
+                .sample(&mut random, gateways.div_ceil(5)),
+        );
+        let mut storm = Storm {
+            layout,
+            random,
+            spared,
+            faults: Vec::new(),
+            marks: Vec::new(),
+        };
 
         let count = self.seconds.div_ceil(OUTAGE_EVERY_S);
-        let outages: Vec<_> =
-            (0..count).map(|nth| storm.outage(nth, 5.0 + seconds * nth as f64 / count as f64)).collect();
+        let outages: Vec<_> = (0..count)
+            .map(|nth| storm.outage(nth, 5.0 + seconds * nth as f64 / count as f64))
+            .collect();
         // No fault begins in an outage or while the fleet settles from it, and none outlasts one.
-        let is_free =
-            |at: &f64| !outages.iter().any(|it| (it.at..it.at + it.seconds + SETTLING_S).contains(at));
-        let times = std::iter::repeat_with(|| rounded(storm.random.random_range(0.0..seconds - 1.0)));
-        let mut times: Vec<f64> = times.filter(is_free).take(self.faults.saturating_sub(count)).collect();
+        let is_free = |at: &f64| {
+            !outages
+                .iter()
+                .any(|it| (it.at..it.at + it.seconds + SETTLING_S).contains(at))
+        };
+        let times =
+            std::iter::repeat_with(|| rounded(storm.random.random_range(0.0..seconds - 1.0)));
+        let mut times: Vec<f64> = times
+            .filter(is_free)
+            .take(self.faults.saturating_sub(count))
+            .collect();
         times.sort_by(f64::total_cmp);
         for at in times {
-            let end = outages.iter().find(|it| it.at > at).map_or(seconds, |it| it.at + it.seconds / 2.0);
+            let end = outages
+                .iter()
+                .find(|it| it.at > at)
+                .map_or(seconds, |it| it.at + it.seconds / 2.0);
             while !storm.try_one(at, OVERLAP * seconds / self.faults as f64, end) {}
         }
         storm.faults.extend(outages);
-        storm.faults.sort_by(|one, other| one.at.total_cmp(&other.at));
+        storm
+            .faults
+            .sort_by(|one, other| one.at.total_cmp(&other.at));
         storm.faults
     }
 }
@@ -97,10 +135,19 @@ impl<R: Rng> Storm<'_, R> {
         let boxes = self.layout.boxes.len();
         let others = (0..boxes).filter(|number| !self.spared.contains(&Member::Box(*number)));
         let count = self.random.random_range(boxes.div_ceil(2)..=boxes);
-        let target =
-            if nth == 0 { Target::All } else { Target::these(others.sample(&mut self.random, count)) };
+        let target = if nth == 0 {
+            Target::All
+        } else {
+            Target::these(others.sample(&mut self.random, count))
+        };
         let seconds = rounded(self.random.random_range(1.0..4.0));
-        Fault { at: rounded(at), kind: OUTAGES[nth % OUTAGES.len()], target, seconds, ahead_s: None }
+        Fault {
+            at: rounded(at),
+            kind: OUTAGES[nth % OUTAGES.len()],
+            target,
+            seconds,
+            ahead_s: None,
+        }
     }
 
     /// Draws a fault, and keeps it unless it would take the majority away or restart a spared server.
@@ -108,26 +155,54 @@ impl<R: Rng> Storm<'_, R> {
         let Self { layout, random, .. } = self;
         let (boxes, gateways) = (layout.boxes.len(), layout.gateways.len());
         let (target, kinds): (_, &[_]) = match random.random_range(0..100) {
-            0..6 => (Target::Site(random.random_range(0..layout.sites())), &ON_SITES),
+            0..6 => (
+                Target::Site(random.random_range(0..layout.sites())),
+                &ON_SITES,
+            ),
             6..16 => (Target::these((0..boxes).sample(random, 3)), &ON_BOXES),
-            16..36 => (Target::Gateway(random.random_range(0..gateways)), &ON_GATEWAYS),
+            16..36 => (
+                Target::Gateway(random.random_range(0..gateways)),
+                &ON_GATEWAYS,
+            ),
             _ => (Target::Box(random.random_range(0..boxes)), &ON_BOXES),
         };
         let kind = *kinds.choose(random).expect("no list is empty");
-        let drawn_s =
-            if matches!(kind, Restart | Damage) { 0.0 } else { mean_s * random.sample::<f64, _>(Exp1) };
+        let drawn_s = if matches!(kind, Restart | Damage) {
+            0.0
+        } else {
+            mean_s * random.sample::<f64, _>(Exp1)
+        };
         let seconds = rounded(drawn_s.max(0.05).min(latest_end - at));
-        let skew = SKEWS_S.choose(random).map(|by| if random.random() { *by } else { -by });
+        let skew = SKEWS_S
+            .choose(random)
+            .map(|by| if random.random() { *by } else { -by });
         let members = target.members(layout, random);
-        if kind.restarts() && members.iter().flatten().any(|member| self.spared.contains(member)) {
+        if kind.restarts()
+            && members
+                .iter()
+                .flatten()
+                .any(|member| self.spared.contains(member))
+        {
             return false;
         }
-        self.marks.push(FaultMark { kind, target, members, start_s: at, end_s: at + seconds + MARGIN_S });
+        self.marks.push(FaultMark {
+            kind,
+            target,
+            members,
+            start_s: at,
+            end_s: at + seconds + MARGIN_S,
+        });
         if !is_able(&self.marks, at, boxes, gateways) {
             self.marks.pop();
             return false;
         }
-        self.faults.push(Fault { at, kind, target, seconds, ahead_s: skew.filter(|_| kind == Skew) });
+        self.faults.push(Fault {
+            at,
+            kind,
+            target,
+            seconds,
+            ahead_s: skew.filter(|_| kind == Skew),
+        });
         true
     }
 }
@@ -143,12 +218,27 @@ mod tests {
     #[test]
     fn a_seed_gives_the_same_thousand_faults_of_every_kind_and_they_survive_a_file() {
         let layout = Layout::on_loopback(5, 9, 2).unwrap();
-        let draw = |seed| Plan { seed, faults: 1000, seconds: 600 }.workload(&layout).unwrap();
+        let draw = |seed| {
+            Plan {
+                seed,
+                faults: 1000,
+                seconds: 600,
+            }
+            .workload(&layout)
+            .unwrap()
+        };
         let workload = draw(1);
-        assert_eq!(workload, Workload::parse(&draw(1).to_toml().unwrap()).unwrap());
+        assert_eq!(
+            workload,
+            Workload::parse(&draw(1).to_toml().unwrap()).unwrap()
+        );
         assert_ne!(workload.phases, draw(2).phases);
         assert_eq!(workload.faults().count(), 1000);
-        assert!(ON_BOXES.iter().all(|kind| workload.faults().filter(|it| it.kind == *kind).count() > 20));
+        assert!(
+            ON_BOXES
+                .iter()
+                .all(|kind| workload.faults().filter(|it| it.kind == *kind).count() > 20)
+        );
         workload.fits(&layout).unwrap();
     }
 }

@@ -33,17 +33,28 @@ pub struct Service {
 
 impl Service {
     pub fn of(timing: &Timing) -> Self {
-        let Timing { faults, conditions, reopenings, seconds, .. } = timing;
+        let Timing {
+            faults,
+            conditions,
+            reopenings,
+            seconds,
+            ..
+        } = timing;
         let unable = unable(faults, conditions.boxes, conditions.gateways);
-        let mut service = Self { excused: unable.clone(), ..Self::default() };
+        let mut service = Self {
+            excused: unable.clone(),
+            ..Self::default()
+        };
         for reopening in reopenings {
             let closed = closed_since(reopening, faults, &unable, conditions.boxes);
             if let Some(since) = closed.filter(|_| reopening.granted) {
-                service.excused.push((since, reopening.answered_s + SETTLING_S));
-            } else {
                 service
-                    .violations
-                    .push(format!("the vault should not have been, or stayed, closed. {reopening}"));
+                    .excused
+                    .push((since, reopening.answered_s + SETTLING_S));
+            } else {
+                service.violations.push(format!(
+                    "the vault should not have been, or stayed, closed. {reopening}"
+                ));
             }
         }
         for (at, second) in seconds.iter().enumerate() {
@@ -53,28 +64,38 @@ impl Service {
         }
         if service.owed_seconds < seconds.len() / 3 {
             let owed = service.owed_seconds;
-            service
-                .violations
-                .push(format!("answers were owed in only {owed} seconds, which proves too little"));
+            service.violations.push(format!(
+                "answers were owed in only {owed} seconds, which proves too little"
+            ));
         }
         service
     }
 
     /// Takes the calls that were due in one second.
     fn count(&mut self, second: usize, mut calls: Waits) {
-        let (first_start, last_deadline) =
-            (second as f64, (second + 1) as f64 + Options::default().deadline.as_secs_f64());
+        let (first_start, last_deadline) = (
+            second as f64,
+            (second + 1) as f64 + Options::default().deadline.as_secs_f64(),
+        );
         let (count, failed) = (calls.count(), std::mem::take(&mut calls.failed));
-        if self.excused.iter().any(|(from, to)| *from < last_deadline && first_start < *to) {
+        if self
+            .excused
+            .iter()
+            .any(|(from, to)| *from < last_deadline && first_start < *to)
+        {
             self.other_calls += count;
             return self.failed_other_calls += failed;
         }
         self.owed_seconds += 1;
         self.owed_calls += count;
         self.failed_owed_calls += failed;
-        self.slowest_owed_ms = self.slowest_owed_ms.max(calls.percentile_ms(1000).unwrap_or(0.0));
+        self.slowest_owed_ms = self
+            .slowest_owed_ms
+            .max(calls.percentile_ms(1000).unwrap_or(0.0));
         if failed > 0 {
-            self.violations.push(format!("{failed} of the {count} calls owed in second {second} failed"));
+            self.violations.push(format!(
+                "{failed} of the {count} calls owed in second {second} failed"
+            ));
         }
     }
 }
@@ -82,17 +103,27 @@ impl Service {
 /// The members of those `faults` that reach into this span, with their time to settle.
 fn hit<'a>(faults: impl Iterator<Item = &'a FaultMark>, from: f64, to: f64) -> BTreeSet<Member> {
     let within = faults.filter(|fault| fault.start_s <= to && from < fault.end_s + SETTLING_S);
-    within.flat_map(|fault| fault.members.iter().flatten()).copied().collect()
+    within
+        .flat_map(|fault| fault.members.iter().flatten())
+        .copied()
+        .collect()
 }
 
 pub fn is_able(faults: &[FaultMark], at: f64, boxes: usize, gateways: usize) -> bool {
-    let unsteady = hit(faults.iter().filter(|fault| fault.kind.disconnects()), at, at);
+    let unsteady = hit(
+        faults.iter().filter(|fault| fault.kind.disconnects()),
+        at,
+        at,
+    );
     let unsteady_boxes = unsteady.iter().filter(|member| member.is_box()).count();
     boxes - unsteady_boxes > boxes / 2 && unsteady.len() - unsteady_boxes < gateways
 }
 
 fn unable(faults: &[FaultMark], boxes: usize, gateways: usize) -> Vec<(f64, f64)> {
-    let mut changes: Vec<f64> = faults.iter().flat_map(|it| [it.start_s, it.end_s + SETTLING_S]).collect();
+    let mut changes: Vec<f64> = faults
+        .iter()
+        .flat_map(|it| [it.start_s, it.end_s + SETTLING_S])
+        .collect();
     changes.sort_by(f64::total_cmp);
     let (mut spans, mut since) = (Vec::new(), None);
     for at in changes {
@@ -112,9 +143,15 @@ fn closed_since(
     unable: &[(f64, f64)],
     boxes: usize,
 ) -> Option<f64> {
-    let met = unable.iter().filter(|(from, to)| *from < reopening.answered_s && reopening.asked_s < *to);
+    let met = unable
+        .iter()
+        .filter(|(from, to)| *from < reopening.answered_s && reopening.asked_s < *to);
     let closing = met.copied().find(|(from, to)| {
-        let restarted = hit(faults.iter().filter(|fault| fault.kind.restarts()), *from, *to);
+        let restarted = hit(
+            faults.iter().filter(|fault| fault.kind.restarts()),
+            *from,
+            *to,
+        );
         boxes - restarted.iter().filter(|member| member.is_box()).count() <= boxes / 2
     });
     closing.map(|(from, _)| from)
@@ -122,13 +159,23 @@ fn closed_since(
 
 impl fmt::Display for Service {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { owed_seconds, owed_calls, failed_owed_calls, slowest_owed_ms, .. } = self;
+        let Self {
+            owed_seconds,
+            owed_calls,
+            failed_owed_calls,
+            slowest_owed_ms,
+            ..
+        } = self;
         write!(
             f,
             "In {owed_seconds} seconds {owed_calls} calls were owed an answer: {failed_owed_calls} failed, "
         )?;
         write!(f, "and the slowest took {slowest_owed_ms} ms. ")?;
-        write!(f, "Of the other {}, {} failed.", self.other_calls, self.failed_other_calls)
+        write!(
+            f,
+            "Of the other {}, {} failed.",
+            self.other_calls, self.failed_other_calls
+        )
     }
 }
 
@@ -140,21 +187,35 @@ mod tests {
 
     fn fault(kind: FaultKind, boxes: &[usize], start_s: f64, end_s: f64) -> FaultMark {
         let members = Some(boxes.iter().copied().map(Member::Box).collect());
-        FaultMark { kind, target: Target::All, members, start_s, end_s }
+        FaultMark {
+            kind,
+            target: Target::All,
+            members,
+            start_s,
+            end_s,
+        }
     }
 
     #[test]
     fn a_box_counts_again_five_seconds_after_its_fault_and_a_wrong_clock_is_no_excuse() {
-        let faults =
-            [fault(Kill, &[0, 1], 1.0, 2.0), fault(Mute, &[2], 6.0, 9.0), fault(Skew, &[3, 4], 0.0, 20.0)];
+        let faults = [
+            fault(Kill, &[0, 1], 1.0, 2.0),
+            fault(Mute, &[2], 6.0, 9.0),
+            fault(Skew, &[3, 4], 0.0, 20.0),
+        ];
         assert_eq!(unable(&faults, 5, 1), [(6.0, 7.0)]);
     }
 
     #[test]
     fn a_failure_is_excused_only_if_its_time_meets_a_span_without_a_majority() {
         for (second, excused) in [(9, false), (10, true), (25, true), (26, false)] {
-            let (mut service, mut calls) =
-                (Service { excused: vec![(20.5, 26.0)], ..Service::default() }, Waits::default());
+            let (mut service, mut calls) = (
+                Service {
+                    excused: vec![(20.5, 26.0)],
+                    ..Service::default()
+                },
+                Waits::default(),
+            );
             calls.add(None);
             service.count(second, calls);
             assert_eq!(service.violations.is_empty(), excused, "in second {second}");
@@ -163,10 +224,18 @@ mod tests {
 
     #[test]
     fn only_a_majority_of_restarts_may_close_the_vault() {
-        let reopening = Reopening { asked_s: 3.0, answered_s: 4.0, granted: true, reason: None };
+        let reopening = Reopening {
+            asked_s: 3.0,
+            answered_s: 4.0,
+            granted: true,
+            reason: None,
+        };
         for (kind, may) in [(PowerCut, true), (Pause, false)] {
             let faults = [fault(Kill, &[0, 1], 1.0, 2.0), fault(kind, &[2], 2.0, 3.0)];
-            assert_eq!(closed_since(&reopening, &faults, &unable(&faults, 5, 1), 5).is_some(), may);
+            assert_eq!(
+                closed_since(&reopening, &faults, &unable(&faults, 5, 1), 5).is_some(),
+                may
+            );
         }
     }
 }

@@ -18,14 +18,25 @@ const SEED: [u8; 32] = *b"the secret of the bench's fleet.";
 
 /// A release is one byte here: its version.
 fn approved(serial: u32, versions: &[u8]) -> DatedApprovals {
-    let release =
-        |&it: &u8| Release { version: it.into(), measurement: extended(Measurement([0; 32]), &[it]) };
+    let release = |&it: &u8| Release {
+        version: it.into(),
+        measurement: extended(Measurement([0; 32]), &[it]),
+    };
     let releases = versions.iter().map(release).collect();
-    DatedApprovals { serial, approvals: Approvals { least_version: versions[0].into(), releases } }
+    DatedApprovals {
+        serial,
+        approvals: Approvals {
+            least_version: versions[0].into(),
+            releases,
+        },
+    }
 }
 
 fn marks(era: u32, index: u64) -> Marks {
-    Marks { era, logs: [Position { term: 1, index }; LOGS] }
+    Marks {
+        era,
+        logs: [Position { term: 1, index }; LOGS],
+    }
 }
 
 struct Workbench {
@@ -41,16 +52,35 @@ struct Workbench {
 impl Workbench {
     fn new() -> Self {
         let dir = TempDir::new().unwrap();
-        let (folder, layout) = (Folder::at(dir.path()).unwrap(), Layout::on_loopback(1, 1, 1).unwrap());
-        folder.lay_out(&layout, hushvault_protocol::fleet::Stretching::CHEAP).unwrap();
+        let (folder, layout) = (
+            Folder::at(dir.path()).unwrap(),
+            Layout::on_loopback(1, 1, 1).unwrap(),
+        );
+        folder
+            .lay_out(&layout, hushvault_protocol::fleet::Stretching::CHEAP)
+            .unwrap();
         let charter = folder.charter().unwrap();
-        let membership = Membership { seed: Seed::new(SEED), charter, tenure: Default::default() };
-        let (maker, emulator) =
-            (Maker::create(&dir.path().join("maker")).unwrap(), Emulator(dir.path().join("tpm")));
+        let membership = Membership {
+            seed: Seed::new(SEED),
+            charter,
+            tenure: Default::default(),
+        };
+        let (maker, emulator) = (
+            Maker::create(&dir.path().join("maker")).unwrap(),
+            Emulator(dir.path().join("tpm")),
+        );
         maker.make(&emulator).unwrap();
         let lease = emulator.wire().unwrap();
         let (tap, maker) = (Tap::before(lease.port), maker.root().unwrap());
-        Self { power: None, emulator, tap, maker, membership, _lease: lease, dir }
+        Self {
+            power: None,
+            emulator,
+            tap,
+            maker,
+            membership,
+            _lease: lease,
+            dir,
+        }
     }
 
     fn file(&self, name: &str) -> PathBuf {
@@ -59,7 +89,11 @@ impl Workbench {
 
     fn power_on(&mut self, release: u8) {
         self.power = None;
-        self.power = Some(self.emulator.power_on(PROGRAM.as_ref(), &[release]).unwrap());
+        self.power = Some(
+            self.emulator
+                .power_on(PROGRAM.as_ref(), &[release])
+                .unwrap(),
+        );
     }
 
     fn open(&self) -> Result<TpmChip, TpmError> {
@@ -73,7 +107,8 @@ impl Workbench {
 
     fn member(&mut self, releases: &[u8]) -> TpmChip {
         let mut chip = self.boot(releases[0]).unwrap();
-        chip.join(self.membership.clone(), approved(0, releases)).unwrap();
+        chip.join(self.membership.clone(), approved(0, releases))
+            .unwrap();
         chip
     }
 
@@ -91,7 +126,12 @@ impl Workbench {
         step(chip.raise(marks(1, 5))?);
         step(chip.handle().anchor().unwrap().advance()?);
         step(chip.raise(marks(1, 9))?);
-        step(chip.handle().anchor().unwrap().approve(approved(1, &[1, 2]))?);
+        step(
+            chip.handle()
+                .anchor()
+                .unwrap()
+                .approve(approved(1, &[1, 2]))?,
+        );
         let chip = self.boot(2)?;
         step(chip.handle().anchor().unwrap().approve(approved(2, &[2]))?);
         Ok(())
@@ -109,7 +149,10 @@ fn a_power_cut_before_or_after_any_command_loses_nothing() {
             for name in ["chip", "chip.marks"] {
                 fs::remove_file(bench.file(name)).ok();
             }
-            *bench.tap.traffic() = Traffic { cut_after: Some(cut), ..Traffic::default() };
+            *bench.tap.traffic() = Traffic {
+                cut_after: Some(cut),
+                ..Traffic::default()
+            };
             let mut done = 0;
             let outcome = bench.live(&mut done);
             if bench.tap.traffic().messages < cut {
@@ -117,24 +160,39 @@ fn a_power_cut_before_or_after_any_command_loses_nothing() {
             }
 
             *bench.tap.traffic() = Traffic::default();
-            let mut chip =
-                bench.boot(if done >= 5 { 2 } else { 1 }).unwrap_or_else(|it| panic!("cut {cut}: {it}"));
+            let mut chip = bench
+                .boot(if done >= 5 { 2 } else { 1 })
+                .unwrap_or_else(|it| panic!("cut {cut}: {it}"));
             if done == 0 && chip.membership().is_none() {
-                chip.join(bench.membership.clone(), approved(0, &[1])).unwrap();
+                chip.join(bench.membership.clone(), approved(0, &[1]))
+                    .unwrap();
             }
             assert_eq!(chip.membership().unwrap().seed.expose(), &SEED, "cut {cut}");
-            let least = [marks(0, 0), marks(0, 0), marks(1, 5), marks(1, 5), marks(1, 9)][done.min(4)];
-            let kept = chip.marks().era >= least.era && chip.marks().logs[4].index >= least.logs[4].index;
+            let least = [
+                marks(0, 0),
+                marks(0, 0),
+                marks(1, 5),
+                marks(1, 5),
+                marks(1, 9),
+            ][done.min(4)];
+            let kept =
+                chip.marks().era >= least.era && chip.marks().logs[4].index >= least.logs[4].index;
             assert!(kept && !chip.has_lost_marks(), "cut {cut}");
             // Whatever amendment the chip has taken in, it has by now carried out.
             let serial = chip.handle().anchor().unwrap().approved().serial;
             assert!(serial as usize >= done.saturating_sub(4), "cut {cut}");
-            assert_eq!([bench.boot(1).is_ok(), bench.boot(2).is_ok()], [serial < 2, serial > 0], "cut {cut}");
+            assert_eq!(
+                [bench.boot(1).is_ok(), bench.boot(2).is_ok()],
+                [serial < 2, serial > 0],
+                "cut {cut}"
+            );
         }
         unreachable!()
     };
     let cuts = std::thread::scope(|all| {
-        [0, 1, 2, 3].map(|it| all.spawn(move || cut_in_turn(it))).map(|it| it.join())
+        [0, 1, 2, 3]
+            .map(|it| all.spawn(move || cut_in_turn(it)))
+            .map(|it| it.join())
     });
     let cuts = cuts.map(Result::unwrap).into_iter().min().unwrap();
     println!("the power was cut at {cuts} points");
@@ -145,8 +203,14 @@ fn a_power_cut_before_or_after_any_command_loses_nothing() {
 fn only_an_approved_release_gets_the_root_and_only_before_its_box_has_started() {
     let mut bench = Workbench::new();
     let chip = bench.member(&[1, 2]);
-    assert!(!gives_its_root(&bench.emulator), "the box has capped the register");
-    assert!(matches!(bench.open(), Err(TpmError::NotApproved(_))), "a second box gets nothing");
+    assert!(
+        !gives_its_root(&bench.emulator),
+        "the box has capped the register"
+    );
+    assert!(
+        matches!(bench.open(), Err(TpmError::NotApproved(_))),
+        "a second box gets nothing"
+    );
     drop(chip);
     for (release, is_approved) in [(1, true), (2, true), (3, false)] {
         bench.power_on(release);
@@ -156,14 +220,42 @@ fn only_an_approved_release_gets_the_root_and_only_before_its_box_has_started() 
 
     // Someone who listens on the bus never hears the root.
     bench.power_on(1);
-    let root = tool(&bench.emulator, "nvread 0x1485610 -s 32 -C 0x1485610 -P pcr:sha256:4").stdout;
-    assert!(root.len() == 32 && !bench.tap.traffic().overheard.windows(32).any(|bytes| bytes == root));
+    let root = tool(
+        &bench.emulator,
+        "nvread 0x1485610 -s 32 -C 0x1485610 -P pcr:sha256:4",
+    )
+    .stdout;
+    assert!(
+        root.len() == 32
+            && !bench
+                .tap
+                .traffic()
+                .overheard
+                .windows(32)
+                .any(|bytes| bytes == root)
+    );
 
     // Neither old files nor an old disk's amendments bring a retired release back.
-    let old = ["chip", "chip.marks"].map(|name| (bench.file(name), fs::read(bench.file(name)).unwrap()));
-    bench.boot(2).unwrap().handle().anchor().unwrap().approve(approved(1, &[2])).unwrap();
-    old.iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
-    bench.boot(2).unwrap().handle().anchor().unwrap().approve(approved(0, &[1, 2])).unwrap();
+    let old =
+        ["chip", "chip.marks"].map(|name| (bench.file(name), fs::read(bench.file(name)).unwrap()));
+    bench
+        .boot(2)
+        .unwrap()
+        .handle()
+        .anchor()
+        .unwrap()
+        .approve(approved(1, &[2]))
+        .unwrap();
+    old.iter()
+        .for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
+    bench
+        .boot(2)
+        .unwrap()
+        .handle()
+        .anchor()
+        .unwrap()
+        .approve(approved(0, &[1, 2]))
+        .unwrap();
     bench.power_on(1);
     assert!(!gives_its_root(&bench.emulator));
     assert!(matches!(bench.open(), Err(TpmError::NotApproved(_))));
@@ -218,25 +310,51 @@ fn a_copy_that_was_written_for_an_advance_that_never_came_is_worthless_after_a_s
 fn the_tpms_owner_can_spoil_a_chip_but_never_turn_it_back() {
     let mut bench = Workbench::new();
     let identity = bench.evidence(1).1.identity;
-    assert_eq!(bench.evidence(1).1.identity, identity, "a blank chip keeps its identity");
-    assert_ne!(bench.evidence(2).1.identity, identity, "no other release has its key");
+    assert_eq!(
+        bench.evidence(1).1.identity,
+        identity,
+        "a blank chip keeps its identity"
+    );
+    assert_ne!(
+        bench.evidence(2).1.identity,
+        identity,
+        "no other release has its key"
+    );
     bench.member(&[1]).raise(marks(3, 5)).unwrap();
     let as_owner = |bench: &mut Workbench, lines: &[&str]| {
         bench.power_on(9);
-        lines.iter().for_each(|line| drop(stdout_of(tool(&bench.emulator, line))));
+        lines
+            .iter()
+            .for_each(|line| drop(stdout_of(tool(&bench.emulator, line))));
     };
 
     // One copy of the promises is replaced, and the counter is made anew.
     let planted = "nvdefine 0x1485601 -s 192 -a authread|authwrite|no_da";
-    as_owner(&mut bench, &["nvundefine 0x1485601", planted, "nvundefine 0x1485600"]);
+    as_owner(
+        &mut bench,
+        &["nvundefine 0x1485601", planted, "nvundefine 0x1485600"],
+    );
     let chip = bench.boot(1).unwrap();
     assert_eq!((chip.marks().era, chip.has_lost_marks()), (3, true));
 
     // The counter becomes an index that can be set to any count.
-    as_owner(&mut bench, &["nvundefine 0x1485600", "nvdefine 0x1485600 -s 8 -a ownerread|ownerwrite|no_da"]);
+    as_owner(
+        &mut bench,
+        &[
+            "nvundefine 0x1485600",
+            "nvdefine 0x1485600 -s 8 -a ownerread|ownerwrite|no_da",
+        ],
+    );
     assert!(matches!(bench.boot(1), Err(TpmError::Disturbed("counter"))));
 
-    as_owner(&mut bench, &["nvundefine 0x1485600", "nvundefine 0x1485601", "nvundefine 0x1485602"]);
+    as_owner(
+        &mut bench,
+        &[
+            "nvundefine 0x1485600",
+            "nvundefine 0x1485601",
+            "nvundefine 0x1485602",
+        ],
+    );
     assert!(matches!(bench.boot(1), Err(TpmError::Cleared(_))));
 
     // With everything removed it is blank again, but it is not the chip that has the seat.
@@ -255,27 +373,67 @@ async fn evidence_holds_only_for_its_own_maker_release_identity_and_tpm() {
 
     assert!(matches!(refusal(foreign.clone()), Unproven::Maker(_)));
     assert!(matches!(refusal(unapproved.clone()), Unproven::Release(_)));
-    assert_eq!(refusal(Evidence { measurement: genuine.measurement, ..unapproved }), Unproven::Quote);
-    assert_eq!(refusal(Evidence { identity: foreign.identity, ..genuine.clone() }), Unproven::Quote);
-    assert_eq!(refusal(Evidence { witness: foreign.witness, ..genuine.clone() }), Unproven::Quote);
+    assert_eq!(
+        refusal(Evidence {
+            measurement: genuine.measurement,
+            ..unapproved
+        }),
+        Unproven::Quote
+    );
+    assert_eq!(
+        refusal(Evidence {
+            identity: foreign.identity,
+            ..genuine.clone()
+        }),
+        Unproven::Quote
+    );
+    assert_eq!(
+        refusal(Evidence {
+            witness: foreign.witness,
+            ..genuine.clone()
+        }),
+        Unproven::Quote
+    );
     let mut edited = genuine.clone();
     edited.quote.attest[80] ^= 1;
     assert_eq!(refusal(edited), Unproven::Quote);
 
     // The operator's own emulator quotes whatever they like, under a genuine TPM's certificate.
-    let borrowed = Evidence { certificates: genuine.certificates.clone(), ..foreign };
+    let borrowed = Evidence {
+        certificates: genuine.certificates.clone(),
+        ..foreign
+    };
     let pending = borrowed.check(&makers, &approvals).unwrap();
     for asked in [&impostor, &chip] {
-        assert!(asked.handle().answer(pending.challenge.clone(), Claim::Blank).await.is_err());
+        assert!(
+            asked
+                .handle()
+                .answer(pending.challenge.clone(), Claim::Blank)
+                .await
+                .is_err()
+        );
     }
 
     let [pending, later] = [(); 2].map(|()| genuine.check(&makers, &approvals).unwrap());
-    let answer = chip.handle().answer(pending.challenge.clone(), Claim::Asking([1; 32])).await.unwrap();
-    assert_eq!(later.conclude(answer, Claim::Asking([1; 32])), Err(Unproven::Answer));
-    assert_eq!(pending.conclude(answer, Claim::Asking([1; 32])), Ok(genuine.identity));
+    let answer = chip
+        .handle()
+        .answer(pending.challenge.clone(), Claim::Asking([1; 32]))
+        .await
+        .unwrap();
+    assert_eq!(
+        later.conclude(answer, Claim::Asking([1; 32])),
+        Err(Unproven::Answer)
+    );
+    assert_eq!(
+        pending.conclude(answer, Claim::Asking([1; 32])),
+        Ok(genuine.identity)
+    );
     // An answer that is passed on does not fit the connection of whoever passes it on, nor a fleet of theirs.
-    for claim in [Claim::Asking([2; 32]), Claim::Blank, Claim::Founded(hushvault_protocol::FleetId([1; 32]))]
-    {
+    for claim in [
+        Claim::Asking([2; 32]),
+        Claim::Blank,
+        Claim::Founded(hushvault_protocol::FleetId([1; 32])),
+    ] {
         assert_eq!(pending.conclude(answer, claim), Err(Unproven::Witness));
     }
 }
@@ -285,18 +443,37 @@ async fn evidence_is_worthless_once_the_chip_has_joined_a_fleet_of_the_operators
     let mut bench = Workbench::new();
     let (mut chip, recorded) = bench.evidence(1);
     // That fleet approves release 9, which gives the identity's key away.
-    chip.join(bench.membership.clone(), approved(0, &[1, 9])).unwrap();
-    let pending = recorded.check(&[bench.maker.clone()], &approved(0, &[1]).approvals).unwrap();
+    chip.join(bench.membership.clone(), approved(0, &[1, 9]))
+        .unwrap();
+    let pending = recorded
+        .check(&[bench.maker.clone()], &approved(0, &[1]).approvals)
+        .unwrap();
     let (challenge, claim) = (|| pending.challenge.clone(), Claim::Asking([1; 32]));
-    assert!(matches!(chip.handle().answer(challenge(), claim).await, Err(TpmError::NotBlank)));
+    assert!(matches!(
+        chip.handle().answer(challenge(), claim).await,
+        Err(TpmError::NotBlank)
+    ));
     let thief = bench.boot(9).unwrap();
-    assert!(recorded.identity.signed(b"anything", &thief.sign(b"anything")));
+    assert!(
+        recorded
+            .identity
+            .signed(b"anything", &thief.sign(b"anything"))
+    );
 
     // The TPM opens a challenge for anyone. Here the approved release asks it to, on the wiped chip.
     stdout_of(tool(&bench.emulator, "clear"));
     fs::remove_file(bench.file("chip")).unwrap();
-    let answer = bench.boot(1).unwrap().handle().answer(challenge(), claim).await.unwrap();
-    let with_the_stolen_key = Answer { signature: thief.sign(&claim.digest(&answer.opened)), ..answer };
+    let answer = bench
+        .boot(1)
+        .unwrap()
+        .handle()
+        .answer(challenge(), claim)
+        .await
+        .unwrap();
+    let with_the_stolen_key = Answer {
+        signature: thief.sign(&claim.digest(&answer.opened)),
+        ..answer
+    };
     for answer in [answer, with_the_stolen_key] {
         assert_eq!(pending.conclude(answer, claim), Err(Unproven::Witness));
     }
@@ -309,35 +486,60 @@ async fn a_maker_vouches_for_a_tpm_on_a_workbench_and_an_inspector_only_for_thos
     let approvals = approved(0, &[1]).approvals;
     let (chip, evidence) = bought.evidence(1);
     let pending = evidence.check(&[bought.maker.clone()], &approvals).unwrap();
-    let answer = chip.handle().answer(pending.challenge.clone(), Claim::Blank).await.unwrap();
+    let answer = chip
+        .handle()
+        .answer(pending.challenge.clone(), Claim::Blank)
+        .await
+        .unwrap();
     assert!(pending.conclude(answer, Claim::Blank).is_ok());
 
     // The commands of `docs/tpm.md`.
     host.power_on(1);
     stdout_of(tool(
         &host.emulator,
-        &format!("readpublic -c 0x81010001 -f pem -o {}", host.file("ek.pem").display()),
+        &format!(
+            "readpublic -c 0x81010001 -f pem -o {}",
+            host.file("ek.pem").display()
+        ),
     ));
     for line in [
         "req -x509 -newkey ed25519 -nodes -keyout inspectors.key -subj /CN=inspectors -out inspectors.pem",
         "x509 -new -force_pubkey ek.pem -subj /CN=host -CA inspectors.pem -CAkey inspectors.key -out host.pem -extfile /dev/stdin",
     ] {
         succeed(
-            Command::new("openssl").args(line.split(' ')).current_dir(host.file("")),
+            Command::new("openssl")
+                .args(line.split(' '))
+                .current_dir(host.file("")),
             "keyUsage=keyEncipherment",
         );
     }
-    let (inspectors, certificate) =
-        ([fs::read_to_string(host.file("inspectors.pem")).unwrap()], host.file("host.pem"));
-    assert!(matches!(evidence.check(&inspectors, &approvals), Err(Unproven::Maker(_))));
+    let (inspectors, certificate) = (
+        [fs::read_to_string(host.file("inspectors.pem")).unwrap()],
+        host.file("host.pem"),
+    );
+    assert!(matches!(
+        evidence.check(&inspectors, &approvals),
+        Err(Unproven::Maker(_))
+    ));
     for (bench, is_inspected) in [(&mut host, true), (&mut bought, false)] {
         bench.power_on(1);
         let mut config = bench.emulator.config(bench.tap.port);
         config.certificate = Some(certificate.clone());
         let chip = TpmChip::open(&bench.file("chip"), &config).unwrap();
-        let pending = chip.handle().evidence().unwrap().check(&inspectors, &approvals).unwrap();
-        let answer = chip.handle().answer(pending.challenge.clone(), Claim::Blank).await;
-        assert_eq!(answer.is_ok_and(|answer| pending.conclude(answer, Claim::Blank).is_ok()), is_inspected);
+        let pending = chip
+            .handle()
+            .evidence()
+            .unwrap()
+            .check(&inspectors, &approvals)
+            .unwrap();
+        let answer = chip
+            .handle()
+            .answer(pending.challenge.clone(), Claim::Blank)
+            .await;
+        assert_eq!(
+            answer.is_ok_and(|answer| pending.conclude(answer, Claim::Blank).is_ok()),
+            is_inspected
+        );
     }
 }
 
@@ -345,18 +547,35 @@ async fn a_maker_vouches_for_a_tpm_on_a_workbench_and_an_inspector_only_for_thos
 async fn challenges_from_strangers_neither_wear_a_tpm_nor_lock_it() {
     let mut bench = Workbench::new();
     let (chip, evidence) = bench.evidence(1);
-    let pending = evidence.check(&[bench.maker.clone()], &approved(0, &[1]).approvals).unwrap();
+    let pending = evidence
+        .check(&[bench.maker.clone()], &approved(0, &[1]).approvals)
+        .unwrap();
     let before = fs::read(bench.file("tpm/tpm2-00.permall")).unwrap();
     // This TPM locks after three failed authorizations, and has room for three objects and three sessions.
     for byte in 0..20 {
         let mut challenge = pending.challenge.clone();
-        *[&mut challenge.credential, &mut challenge.secret][byte % 2].get_mut(byte).unwrap() ^= 1;
+        *[&mut challenge.credential, &mut challenge.secret][byte % 2]
+            .get_mut(byte)
+            .unwrap() ^= 1;
         assert!(chip.handle().answer(challenge, Claim::Blank).await.is_err());
     }
-    let answer = chip.handle().answer(pending.challenge.clone(), Claim::Blank).await.unwrap();
-    assert_eq!(pending.conclude(answer, Claim::Blank), Ok(evidence.identity));
-    assert_says(&stdout_of(tool(&bench.emulator, "getcap properties-variable")), "LOCKOUT_COUNTER: 0x0\n");
-    assert!(fs::read(bench.file("tpm/tpm2-00.permall")).unwrap() == before, "its memory was written");
+    let answer = chip
+        .handle()
+        .answer(pending.challenge.clone(), Claim::Blank)
+        .await
+        .unwrap();
+    assert_eq!(
+        pending.conclude(answer, Claim::Blank),
+        Ok(evidence.identity)
+    );
+    assert_says(
+        &stdout_of(tool(&bench.emulator, "getcap properties-variable")),
+        "LOCKOUT_COUNTER: 0x0\n",
+    );
+    assert!(
+        fs::read(bench.file("tpm/tpm2-00.permall")).unwrap() == before,
+        "its memory was written"
+    );
 }
 
 #[test]
@@ -365,7 +584,11 @@ fn ten_years_take_fewer_than_500_000_writes() {
     let writes = |bench: &Workbench| std::mem::take(&mut bench.tap.traffic().writes);
     let chip = bench.member(&[1]);
     let joining = writes(&bench);
-    assert_eq!(joining as u64, chip.handle().writes(), "the metric counts what the tap does");
+    assert_eq!(
+        joining as u64,
+        chip.handle().writes(),
+        "the metric counts what the tap does"
+    );
     let (mut chip, start) = (bench.boot(1).unwrap(), writes(&bench));
     let handle = chip.handle().clone();
     let anchor = handle.anchor().unwrap();
@@ -377,7 +600,11 @@ fn ten_years_take_fewer_than_500_000_writes() {
 
     let messages = bench.tap.traffic().messages;
     (2..200).for_each(|index| chip.raise(marks(1, index)).unwrap());
-    assert_eq!(bench.tap.traffic().messages, messages, "raising the marks does not call the TPM");
+    assert_eq!(
+        bench.tap.traffic().messages,
+        messages,
+        "raising the marks does not call the TPM"
+    );
 
     // Ten restarts a day, each with one early advance; a reopening a day; an upgrade a week.
     let (days, period) = (3653, hushvault_box::tpm::LONGEST_PERIOD.as_secs() as usize);

@@ -14,7 +14,10 @@ async fn no_fleet_is_founded_unless_seat_0_proves_that_it_made_the_secrets() {
         new_tpm(folder, 4, maker);
         let earlier = one.log().len();
         one.restart().unwrap();
-        eventually("the box waits", async || one.log()[earlier..].contains("chip=")).await;
+        eventually("the box waits", async || {
+            one.log()[earlier..].contains("chip=")
+        })
+        .await;
 
         // The charter names the true maker, and an identity that the founder took from the host's log.
         let mut charter = folder.charter().unwrap();
@@ -23,8 +26,14 @@ async fn no_fleet_is_founded_unless_seat_0_proves_that_it_made_the_secrets() {
         // Each custodian repeats it for themselves.
         for _ in 0..2 {
             match found(&charter, &one.admin, rig.layout().gateways_by_site(), None).await {
-                Ok(_) => assert!(is_genuine, "the operator's own TPM made the fleet's secrets"),
-                Err(error) => assert!(!is_genuine && format!("{error:#}").contains("no maker"), "{error:#}"),
+                Ok(_) => assert!(
+                    is_genuine,
+                    "the operator's own TPM made the fleet's secrets"
+                ),
+                Err(error) => assert!(
+                    !is_genuine && format!("{error:#}").contains("no maker"),
+                    "{error:#}"
+                ),
             }
         }
     }

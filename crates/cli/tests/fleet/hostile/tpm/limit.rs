@@ -8,14 +8,18 @@ struct Machines(Vec<Image>, Vec<Copied>);
 impl Machines {
     /// The marks come first, so that the disks hold all that they name.
     fn copy(rig: &Rig) -> Self {
-        let chips =
-            (0..5).map(|number| Copied::files(rig.folder(), number, &["chip", "chip.marks"])).collect();
+        let chips = (0..5)
+            .map(|number| Copied::files(rig.folder(), number, &["chip", "chip.marks"]))
+            .collect();
         Self(images(rig.boxes()), chips)
     }
 
     async fn put_back(&self, rig: &Rig) {
         rig.boxes().iter().for_each(LocalBox::kill);
-        self.1.iter().zip(0..).for_each(|(chip, number)| chip.put(rig.folder(), number));
+        self.1
+            .iter()
+            .zip(0..)
+            .for_each(|(chip, number)| chip.put(rig.folder(), number));
         restore(rig.boxes(), &self.0);
         statuses(&rig.layout().admins()).await;
     }
@@ -24,7 +28,10 @@ impl Machines {
 async fn advance(one: &LocalBox) {
     let before = metric(&one.admin, "tpm_writes").await;
     // The advance that is under way may have begun earlier.
-    eventually("the TPM has advanced", async || metric(&one.admin, "tpm_writes").await >= before + 3).await;
+    eventually("the TPM has advanced", async || {
+        metric(&one.admin, "tpm_writes").await >= before + 3
+    })
+    .await;
 }
 
 /// This is weaker than promises 1, 3 and 5.
@@ -48,7 +55,12 @@ async fn the_limit_an_operator_who_obtains_a_reopening_undoes_all_since_the_last
     // The same copies do not work twice, and they cannot hide that there was a reopening.
     people.lock(0);
     old.put_back(&rig).await;
-    assert!(statuses(&rig.layout().admins()).await.iter().all(|status| status.era == 2));
+    assert!(
+        statuses(&rig.layout().admins())
+            .await
+            .iter()
+            .all(|status| status.era == 2)
+    );
     assert_eq!(force_reopening(&rig).await, 0);
     assert_closed(&people);
 }
@@ -97,14 +109,18 @@ async fn the_limit_chips_that_are_used_in_turn_each_add_a_window() {
             advance(one).await;
         }
         taps[one.number].hang().await;
-        (old.0[one.number], old.1[one.number]) =
-            (one.image().unwrap(), Copied::files(rig.folder(), one.number, &["chip.marks"]));
+        (old.0[one.number], old.1[one.number]) = (
+            one.image().unwrap(),
+            Copied::files(rig.folder(), one.number, &["chip.marks"]),
+        );
         rig.heal(one.number).unwrap();
         people.mistype(0..1, guesses_left);
         one.kill();
         // A tap that hangs is of no further use.
         let emulator = Emulator::of_box(rig.folder(), one.number);
-        edit_config(&rig, one.number, |tpm| *tpm = emulator.config(emulator.port().unwrap()));
+        edit_config(&rig, one.number, |tpm| {
+            *tpm = emulator.config(emulator.port().unwrap())
+        });
     }
     old.put_back(&rig).await;
     stdout_of(rig.run_reopen());
@@ -164,7 +180,8 @@ async fn a_box_without_marks_counts_in_no_reopening_until_it_has_served_again() 
     people.mistype(0..1, 9);
 
     boxes.iter().for_each(LocalBox::kill);
-    (0..2).for_each(|number| fs::remove_file(rig.folder().home(number).join("chip.marks")).unwrap());
+    (0..2)
+        .for_each(|number| fs::remove_file(rig.folder().home(number).join("chip.marks")).unwrap());
     crate::custodians::power_cut(&rig).await;
     // A box that has joined the new era looks like one that accepted, so these two are kept out until the count.
     (0..2).for_each(|number| rig.cut(number).unwrap());
@@ -173,7 +190,10 @@ async fn a_box_without_marks_counts_in_no_reopening_until_it_has_served_again() 
     rig.all_seated().await;
     for one in &boxes[..2] {
         assert!(!one.log().contains("accepted the order for era 2"));
-        eventually("it has its marks again", async || one.log().contains("has its marks again")).await;
+        eventually("it has its marks again", async || {
+            one.log().contains("has its marks again")
+        })
+        .await;
     }
 
     assert_says(&boxes[2].log(), "accepted the order for era 2");
@@ -194,8 +214,16 @@ async fn a_copy_of_all_that_a_machine_stores_gives_nothing_without_its_tpm() {
     let (membership, sealing_key) = break_open(folder, 4);
     let stored = ["chip", "chip.marks", "config.toml", "log"].map(|name| folder.home(4).join(name));
     for file in crate::disks::files(one).into_iter().chain(stored) {
-        let holds = |secret: &[u8; 32]| fs::read(&file).unwrap().windows(32).any(|bytes| bytes == secret);
-        assert!(!holds(membership.seed.expose()) && !holds(sealing_key.expose()), "{file:?}");
+        let holds = |secret: &[u8; 32]| {
+            fs::read(&file)
+                .unwrap()
+                .windows(32)
+                .any(|bytes| bytes == secret)
+        };
+        assert!(
+            !holds(membership.seed.expose()) && !holds(sealing_key.expose()),
+            "{file:?}"
+        );
     }
 
     // The approved release boots on those files, with a genuine new TPM and then with another member's.

@@ -21,7 +21,13 @@ use crate::custodians::{FOUNDERS, assert_says, order, say, statement};
 /// Waits for the box to give up, and checks what it said last.
 async fn assert_stops_saying(one: &LocalBox, words: &str) {
     eventually("the box has stopped", async || !one.is_alive()).await;
-    assert_says(one.log().lines().rfind(|line| line.starts_with("error:")).unwrap(), words);
+    assert_says(
+        one.log()
+            .lines()
+            .rfind(|line| line.starts_with("error:"))
+            .unwrap(),
+        words,
+    );
 }
 
 fn edit_config(rig: &Rig, number: usize, edit: impl FnOnce(&mut hushvault_box::tpm::TpmConfig)) {
@@ -40,15 +46,33 @@ fn reconfigure(rig: &Rig, number: usize, edit: impl FnOnce(&mut hushvault_box::t
 fn tool(emulator: &Emulator, line: &str) -> Output {
     let (name, arguments) = line.split_once(' ').unwrap_or((line, ""));
     let mut tool = Command::new(format!("tpm2_{name}"));
-    tool.env("TPM2TOOLS_TCTI", emulator.config(emulator.port().unwrap()).connection);
-    tool.args(arguments.split_whitespace()).output().expect("install tpm2-tools")
+    tool.env(
+        "TPM2TOOLS_TCTI",
+        emulator.config(emulator.port().unwrap()).connection,
+    );
+    tool.args(arguments.split_whitespace())
+        .output()
+        .expect("install tpm2-tools")
 }
 
 /// Whether any way of asking gets the root out of any slot.
 fn gives_its_root(emulator: &Emulator) -> bool {
     let slots = stdout_of(tool(emulator, "getcap handles-nv-index"));
-    slots.lines().map(|line| &line[2..]).filter(|index| index.starts_with("0x148561")).any(|slot| {
-        let ways = ["-C o".into(), "-C p".into(), format!("-C {slot}"), format!("-C {slot} -P pcr:sha256:4")];
-        ways.iter().any(|way| tool(emulator, &format!("nvread {slot} -s 32 {way}")).status.success())
-    })
+    slots
+        .lines()
+        .map(|line| &line[2..])
+        .filter(|index| index.starts_with("0x148561"))
+        .any(|slot| {
+            let ways = [
+                "-C o".into(),
+                "-C p".into(),
+                format!("-C {slot}"),
+                format!("-C {slot} -P pcr:sha256:4"),
+            ];
+            ways.iter().any(|way| {
+                tool(emulator, &format!("nvread {slot} -s 32 {way}"))
+                    .status
+                    .success()
+            })
+        })
 }

@@ -9,7 +9,12 @@ fn altered(rig: &Rig) -> (PathBuf, String) {
     let path = rig.folder().path().join("altered");
     // Through a shell, so that no other test's fork can inherit the file while it is open for writing.
     let script = "cp hushvault-box altered && cat >> altered";
-    succeed(Command::new("sh").args(["-c", script]).current_dir(rig.folder().path()), "!");
+    succeed(
+        Command::new("sh")
+            .args(["-c", script])
+            .current_dir(rig.folder().path()),
+        "!",
+    );
     (path, say(rig, "tpm measure altered"))
 }
 
@@ -24,16 +29,25 @@ async fn a_release_runs_only_between_its_approval_and_its_retirement() {
     };
     let followed = async |one: &LocalBox, serial: u32| {
         let line = format!("and no others serial={serial}");
-        eventually("the TPM has followed the amendment", async || one.log().contains(&line)).await;
+        eventually("the TPM has followed the amendment", async || {
+            one.log().contains(&line)
+        })
+        .await;
     };
     people.enroll(0..1);
-    assert_says(&statement(&rig, 0), &format!("below version 1:\n  version 1: {first}\n"));
+    assert_says(
+        &statement(&rig, 0),
+        &format!("below version 1:\n  version 1: {first}\n"),
+    );
     boot(4, &program);
     assert_stops_saying(last, "not a release that the custodians approve").await;
     boot(4, &folder.path().join("hushvault-box"));
 
     let both = format!("releases --release 1:{first} --release 2:{second}");
-    assert_fails(&order(&rig, &both, &FOUNDERS[..2]), "signatures of 3 different");
+    assert_fails(
+        &order(&rig, &both, &FOUNDERS[..2]),
+        "signatures of 3 different",
+    );
     stdout_of(order(&rig, &both, &FOUNDERS));
     let retire = format!("releases --release 2:{second}");
     assert_fails(&order(&rig, &retire, &FOUNDERS), "upgrade the boxes first");
@@ -57,9 +71,13 @@ async fn a_release_runs_only_between_its_approval_and_its_retirement() {
     rig.boxes()[0].restore(&old_disk).unwrap();
     boot(0, &folder.path().join("hushvault-box"));
     assert_stops_saying(&rig.boxes()[0], "not a release that the custodians approve").await;
-    let again = crate::custodians::command(&rig, &format!("order propose --dir . --out again {both}"));
+    let again =
+        crate::custodians::command(&rig, &format!("order propose --dir . --out again {both}"));
     assert_fails(&again, "least version cannot fall");
-    assert_says(&statement(&rig, 1), &format!("below version 2:\n  version 2: {second}\n"));
+    assert_says(
+        &statement(&rig, 1),
+        &format!("below version 2:\n  version 2: {second}\n"),
+    );
     people.recover(0..1, 10, Some(4));
 }
 
@@ -67,11 +85,16 @@ async fn a_release_runs_only_between_its_approval_and_its_retirement() {
 async fn a_chip_with_a_seat_gets_no_secrets_unless_it_proves_its_maker_and_release() {
     let rig = Rig::five().await;
     let (folder, one) = (rig.folder(), &rig.boxes()[4]);
-    let (genuine, release) = (folder.path().join("hushvault-box"), say(&rig, "tpm measure hushvault-box"));
+    let (genuine, release) = (
+        folder.path().join("hushvault-box"),
+        say(&rig, "tpm measure hushvault-box"),
+    );
     let (maker, admin) = ("tpm-maker/swtpm-localca-rootca-cert.pem", &one.admin.0);
     let attest = format!("tpm attest --admin {admin} --tpm-maker {maker} --release 1:{release}");
-    let attempts =
-        [("tpm-maker", altered(&rig).0, "not an approved release"), ("forger", genuine.clone(), "no maker")];
+    let attempts = [
+        ("tpm-maker", altered(&rig).0, "not an approved release"),
+        ("forger", genuine.clone(), "no maker"),
+    ];
     for (maker, program, why) in attempts {
         one.wipe().unwrap();
         fs::remove_file(folder.chip(4)).ok();
@@ -79,20 +102,37 @@ async fn a_chip_with_a_seat_gets_no_secrets_unless_it_proves_its_maker_and_relea
         tpm::install(folder, 4, &program).unwrap();
         let earlier = one.log().len();
         one.restart().unwrap();
-        eventually("the box waits", async || one.log()[earlier..].contains("chip=")).await;
+        eventually("the box waits", async || {
+            one.log()[earlier..].contains("chip=")
+        })
+        .await;
         assert_fails(&crate::custodians::command(&rig, &attest), why);
 
         // Careless custodians take the identity from its log, and seat it all the same.
         let chip = one.log().rsplit_once("chip=").unwrap().1[..64].to_owned();
-        stdout_of(order(&rig, &format!("new-chip --seat 4 --chip {chip}"), &FOUNDERS));
-        eventually("a member has turned it away", async || rig.boxes()[0].log().contains(why)).await;
+        stdout_of(order(
+            &rig,
+            &format!("new-chip --seat 4 --chip {chip}"),
+            &FOUNDERS,
+        ));
+        eventually("a member has turned it away", async || {
+            rig.boxes()[0].log().contains(why)
+        })
+        .await;
         assert!(!folder.chip(4).exists() && one.admin.fleet().await.is_err());
     }
 
     one.kill();
     new_tpm(folder, 4, "tpm-maker");
     one.restart().unwrap();
-    eventually("it proves itself", async || crate::custodians::command(&rig, &attest).status.success()).await;
-    stdout_of(order(&rig, &format!("new-chip --seat 4 --chip {}", say(&rig, &attest)), &FOUNDERS));
+    eventually("it proves itself", async || {
+        crate::custodians::command(&rig, &attest).status.success()
+    })
+    .await;
+    stdout_of(order(
+        &rig,
+        &format!("new-chip --seat 4 --chip {}", say(&rig, &attest)),
+        &FOUNDERS,
+    ));
     rig.all_seated().await;
 }

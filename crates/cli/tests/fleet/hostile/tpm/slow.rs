@@ -52,7 +52,11 @@ async fn power_cuts_of_the_whole_fleet_lose_nothing_while_slow_tpms_advance_with
 
     // A slow TPM can also prove itself within a peer's patience.
     let chip = crate::custodians::swap_hardware(&rig, 4).await;
-    stdout_of(order(&rig, &format!("new-chip --seat 4 --chip {chip}"), &FOUNDERS));
+    stdout_of(order(
+        &rig,
+        &format!("new-chip --seat 4 --chip {chip}"),
+        &FOUNDERS,
+    ));
     rig.all_seated().await;
     people.recover(0..5, 7, Some(4));
 }
@@ -60,10 +64,16 @@ async fn power_cuts_of_the_whole_fleet_lose_nothing_while_slow_tpms_advance_with
 #[tokio::test]
 async fn a_box_whose_tpm_is_missing_locked_out_or_cleared_says_so_and_stays_out() {
     let rig = Rig::five().await;
-    let (people, one, emulator) = (rig.people(), &rig.boxes()[4], Emulator::of_box(rig.folder(), 4));
+    let (people, one, emulator) = (
+        rig.people(),
+        &rig.boxes()[4],
+        Emulator::of_box(rig.folder(), 4),
+    );
     let as_operator = |lines: &[&str]| {
         one.kill();
-        let _power = emulator.power_on(PROGRAM.as_ref(), b"the operator's own system").unwrap();
+        let _power = emulator
+            .power_on(PROGRAM.as_ref(), b"the operator's own system")
+            .unwrap();
         lines.iter().for_each(|line| drop(tool(&emulator, line)));
     };
     people.enroll(0..1);
@@ -75,7 +85,9 @@ async fn a_box_whose_tpm_is_missing_locked_out_or_cleared_says_so_and_stays_out(
     rig.all_seated().await;
     tap.traffic().cut_after = Some(0);
     assert_stops_saying(one, "TPM").await;
-    reconfigure(&rig, 4, |tpm| tpm.connection = "device:/dev/no-such-tpm".into());
+    reconfigure(&rig, 4, |tpm| {
+        tpm.connection = "device:/dev/no-such-tpm".into()
+    });
     assert_stops_saying(one, "no TPM answers").await;
     people.mistype(0..1, 9);
 
@@ -86,7 +98,9 @@ async fn a_box_whose_tpm_is_missing_locked_out_or_cleared_says_so_and_stays_out(
         guess,
         guess,
     ]);
-    reconfigure(&rig, 4, |tpm| *tpm = emulator.config(emulator.port().unwrap()));
+    reconfigure(&rig, 4, |tpm| {
+        *tpm = emulator.config(emulator.port().unwrap())
+    });
     assert_stops_saying(one, "locked out").await;
     people.mistype(0..1, 8);
 

@@ -31,16 +31,29 @@ pub struct Tap {
 impl Tap {
     pub fn before(tpm: u16) -> Self {
         let (lease, traffic) = (Lease::take(0).unwrap(), Arc::<Mutex<Traffic>>::default());
-        let listen = |offset| TcpListener::bind((Ipv4Addr::LOCALHOST, lease.port + offset)).unwrap();
+        let listen =
+            |offset| TcpListener::bind((Ipv4Addr::LOCALHOST, lease.port + offset)).unwrap();
         let (commands, control, seen) = (listen(0), listen(1), traffic.clone());
-        std::thread::spawn(move || commands.incoming().flatten().for_each(|it| drop(relay(it, tpm, &seen))));
+        std::thread::spawn(move || {
+            commands
+                .incoming()
+                .flatten()
+                .for_each(|it| drop(relay(it, tpm, &seen)))
+        });
         // The TSS sets the locality there, and always to 0.
         std::thread::spawn(move || {
             for mut caller in control.incoming().flatten() {
-                caller.read_exact(&mut [0; 5]).and_then(|()| caller.write_all(&[0; 4])).ok();
+                caller
+                    .read_exact(&mut [0; 5])
+                    .and_then(|()| caller.write_all(&[0; 4]))
+                    .ok();
             }
         });
-        Self { port: lease.port, traffic, _lease: lease }
+        Self {
+            port: lease.port,
+            traffic,
+            _lease: lease,
+        }
     }
 
     pub fn traffic(&self) -> std::sync::MutexGuard<'_, Traffic> {
@@ -69,7 +82,10 @@ fn relay(mut caller: TcpStream, tpm: u16, traffic: &Mutex<Traffic>) -> io::Resul
         let (size, code) = (word(2), word(6));
         from.take(u64::from(size) - 10).read_to_end(&mut message)?;
         let mut traffic = traffic.lock().unwrap();
-        if traffic.cut_after.is_some_and(|last| traffic.messages >= last) {
+        if traffic
+            .cut_after
+            .is_some_and(|last| traffic.messages >= last)
+        {
             return Err(io::Error::other("the power is off"));
         }
         traffic.messages += 1;
