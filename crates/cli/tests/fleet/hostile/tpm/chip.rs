@@ -417,20 +417,20 @@ async fn evidence_holds_only_for_its_own_maker_release_identity_and_tpm() {
     let [pending, later] = [(); 2].map(|()| genuine.check(&makers, &approvals).unwrap());
     let answer = chip
         .handle()
-        .answer(pending.challenge.clone(), Claim::Asking([1; 32]))
+        .answer(pending.challenge.clone(), Claim::Requesting([1; 32]))
         .await
         .unwrap();
     assert_eq!(
-        later.conclude(answer, Claim::Asking([1; 32])),
+        later.conclude(answer, Claim::Requesting([1; 32])),
         Err(Unproven::Answer)
     );
     assert_eq!(
-        pending.conclude(answer, Claim::Asking([1; 32])),
+        pending.conclude(answer, Claim::Requesting([1; 32])),
         Ok(genuine.identity)
     );
     // An answer that is passed on does not fit the connection of whoever passes it on, nor a fleet of theirs.
     for claim in [
-        Claim::Asking([2; 32]),
+        Claim::Requesting([2; 32]),
         Claim::Blank,
         Claim::Founded(hushvault_protocol::FleetId([1; 32])),
     ] {
@@ -448,7 +448,7 @@ async fn evidence_is_worthless_once_the_chip_has_joined_a_fleet_of_the_operators
     let pending = recorded
         .check(&[bench.maker.clone()], &approved(0, &[1]).approvals)
         .unwrap();
-    let (challenge, claim) = (|| pending.challenge.clone(), Claim::Asking([1; 32]));
+    let (challenge, claim) = (|| pending.challenge.clone(), Claim::Requesting([1; 32]));
     assert!(matches!(
         chip.handle().answer(challenge(), claim).await,
         Err(TpmError::NotBlank)
