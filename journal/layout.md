@@ -58,4 +58,6 @@ The simulator folds what happens in a run into a fingerprint. We compared it bef
 were refitted by script: apply to the old tree, rename and format both sides, merge, and take the difference.
 Running them all showed that `success-resets-count` no longer built. It only added lines, and so was placed by line numbers that
 earlier work had shifted. Each hunk that adds lines now also names the line before them.
+After the last step, which moved the checks to `verification/` and the rehearsals to `bench/` and took rustfmt's defaults, all 47 were
+caught in 200 seeds, or 40 under load. `workloads/` stays at the top, since scripts outside name it.
 We did not time the peak before and after.
