@@ -150,6 +150,7 @@ Checked by someone who wrote none of these changes, beside `8f88994`.
 | `a_custodian_who_keeps…`, whose steps were reordered after a draft failed | The draft is not in the history, so we cannot say. | It has both halves: an honest order is signed, and one that undoes a wrong guess of the same era is refused by its words. | Nothing. |
 | `b1a8e4e`: the audit's checker and model learn resets and deletions | No. | Yes. A lock is excused only once a deletion has begun, and service only for the new hostile gateway. Fewer writes count as rivals, and the power cut is still at 132 s. | Nothing. |
 | The full soaks ran at a higher CPU priority, after a starved run had failed | The fleet had no fault in force, and no CPU. | The limits, load and seeds are the same, but the conditions are kinder. [The soak's entry](soak.md) says so. | Nothing. |
+| `b347462`: four planted bugs are anchored to a line | One no longer built. | Yes. Each plants the same lines. | Nothing. |
 | `3c5ad94`: the four tightenings of the section above | No, only loose. | Stricter: fewer rivals excuse a call, and the others only add demands. These were read, not run. | Nothing. |
 
 ## Budgets and saved tables in the simulator
