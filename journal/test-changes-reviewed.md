@@ -153,6 +153,11 @@ Checked by someone who wrote none of these changes, beside `8f88994`.
 | `b347462`: four planted bugs are anchored to a line | One no longer built. | Yes. Each plants the same lines. | Nothing. |
 | `3c5ad94`: the four tightenings of the section above | No, only loose. | Stricter: fewer rivals excuse a call, and the others only add demands. These were read, not run. | Nothing. |
 
+Someone else then checked this review's own changes, `13d6b18`, `0c718b1` and `bff6167`, and found each at least as strict as what it replaced:
+they add faults, checks and tests, and loosen no limit, though drawing outages ahead makes each loaded seed another run.
+With no bug, 30 ordinary seeds and 24 loaded ones passed, and 12 of the 24 silenced a box; the bug of `under-load-lost-appends-fill-the-window` still failed 4 of 16.
+The check of counts failed 23 of the 30 when a count ran one too high, and 21 when a charged try was answered `again`, and each of the six unit tests failed with its old bug put back.
+
 ## Budgets and saved tables in the simulator
 
 | change | was the old test wrong? | as strict? | done about it |
