@@ -246,7 +246,7 @@ impl Honest {
 
     async fn recover(&self, mut recovery: Recovery) {
         let mut phone = self.phone(&recovery.person, recovery.setting);
-        self.listen_for_no_majority(&mut phone, recovery.due);
+        self.listen_for_obstacles(&mut phone, recovery.due);
         if recovery.prepared {
             // The person does not wait for an app that is still preparing.
             let _ = timeout(self.clock.until(recovery.due), phone.prepare()).await;
@@ -315,12 +315,17 @@ impl Honest {
             .recover(person, typed, start_us, &answer);
     }
 
-    fn listen_for_no_majority(&self, phone: &mut Account, due: f64) {
-        let mut clock = Some(self.clock.clone());
+    fn listen_for_obstacles(&self, phone: &mut Account, due: f64) {
+        let [mut no_majority, mut overload] = [(); 2].map(|()| Some(self.clock.clone()));
         phone.on_obstacle(move |obstacle| {
-            if let Some(clock) = clock.take_if(|_| obstacle == Obstacle::NoMajority) {
+            if let Some(clock) = no_majority.take_if(|_| obstacle == Obstacle::NoMajority) {
                 clock.note(due, |second| {
                     second.told_no_majority.add(Some(clock.since(due)))
+                });
+            }
+            if let Some(clock) = overload.take_if(|_| obstacle == Obstacle::Overload) {
+                clock.note(due, |second| {
+                    second.told_overload.add(Some(clock.since(due)))
                 });
             }
         });

@@ -60,6 +60,7 @@ pub struct PhaseReport {
     pub sites: Vec<Figures>,
     pub attacked_owners: Figures,
     pub told_no_majority: Figures,
+    pub told_overload: Figures,
     pub hostile: Hostile,
     pub generator: Generator,
 }
@@ -226,6 +227,7 @@ impl PhaseReport {
                 .collect(),
             attacked_owners: figures(&|second| second.attacked.clone()),
             told_no_majority: figures(&|second| second.told_no_majority.clone()),
+            told_overload: figures(&|second| second.told_overload.clone()),
             generator: Generator {
                 lag_p99_ms: all.lag.percentile_ms(990),
                 worst_second_lag_p99_ms: lags.reduce(f64::max),
@@ -354,16 +356,21 @@ impl PhaseReport {
                 ),
             ),
         ];
-        if let Figures {
-            count,
-            p99_ms: Some(ms),
-            ..
-        } = self.told_no_majority
-        {
-            remarks.push((
-                "no majority".into(),
-                format!("{count} apps were told so, 99% within {ms} ms"),
-            ));
+        for (label, told) in [
+            ("no majority", &self.told_no_majority),
+            ("overload", &self.told_overload),
+        ] {
+            if let Figures {
+                count,
+                p99_ms: Some(ms),
+                ..
+            } = told
+            {
+                remarks.push((
+                    label.into(),
+                    format!("{count} apps were told so, 99% within {ms} ms"),
+                ));
+            }
         }
         if !hostile.results.is_empty() {
             let Hostile {

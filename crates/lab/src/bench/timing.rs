@@ -57,6 +57,8 @@ pub struct Second {
     pub enrollments: Waits,
     /// How soon a try's app was told that there is no majority, if it was.
     pub told_no_majority: Waits,
+    /// The same for being told that the vault is busy.
+    pub told_overload: Waits,
     /// How late the generator began each honest call. The waits include this.
     pub lag: Waits,
     /// How each honest try and enrollment ended.
@@ -154,6 +156,7 @@ impl AddAssign<&Second> for Second {
         self.attacked += &other.attacked;
         self.enrollments += &other.enrollments;
         self.told_no_majority += &other.told_no_majority;
+        self.told_overload += &other.told_overload;
         self.lag += &other.lag;
         self.hostile_lag += &other.hostile_lag;
         self.honest += &other.honest;
