@@ -25,8 +25,6 @@ pub struct Health {
     /// Its price, and when it ends.
     probation: (Duration, Instant),
     refusing_ends: Instant,
-    /// How many more calls it may be sent until then, if it is full. Its answers earn them.
-    ration: f64,
     /// The calls of about the last [`LOAD_WINDOW`], as of the last one.
     load: (f64, Instant),
 }
@@ -47,7 +45,6 @@ impl Health {
             window: (Duration::MAX, now),
             probation: (Duration::ZERO, now),
             refusing_ends: now,
-            ration: 0.0,
             load: (0.0, now),
         }
     }
@@ -70,15 +67,11 @@ impl Health {
     }
 
     pub fn is_refusing(&self, now: Instant) -> bool {
-        self.room() == Some(Room::Full) && now < self.refusing_ends && self.ration < 1.0
+        self.room() == Some(Room::Full) && now < self.refusing_ends
     }
 
     pub fn hear_refusal(&mut self, now: Instant) {
         self.refusing_ends = now + REFUSING;
-    }
-
-    pub fn hear_answer(&mut self) {
-        self.ration = (self.ration + RATION_PER_ANSWER).min(RATION_SAVED);
     }
 
     pub fn site(&self) -> Option<u8> {
@@ -88,7 +81,6 @@ impl Health {
     pub fn send(&mut self, call: &ToBox, now: Instant) {
         link::write(call, &mut self.unsent);
         self.under_way += 1;
-        self.ration = (self.ration - 1.0).max(-RATION_SAVED);
         self.load = (self.load(now) + 1.0, now);
     }
 
@@ -166,8 +158,6 @@ impl Health {
             + PRICE_OF_EXCESS * (self.load(now) - fill).max(0.0) as u32
             + self.probation.0 * u32::from(now < self.probation.1)
             + for_room
-            // A distant box that is full has its own site's calls to serve, and its refusals come late.
-            + PRICE_OF_REFUSING * u32::from(!near && self.room() == Some(Room::Full))
     }
 
     fn load(&self, now: Instant) -> f64 {

@@ -35,9 +35,6 @@ impl<W> Policy<W> {
                 suspect,
             } => {
                 health.under_way = health.under_way.saturating_sub(1);
-                if matches!(reply, Reply::Answer(_)) {
-                    health.hear_answer();
-                }
                 self.hear_reply(seat, number, reply, suspect, now);
             }
             ToGateway::State { ping, state } => {

@@ -59,12 +59,8 @@ pub const PRICE_AFTER_SILENCE: Duration = ms(150);
 pub const PRICE_AFTER_NO_MAJORITY: Duration = ms(30);
 pub const PRICE_OF_LEAVING: Duration = ms(1000);
 pub const PRICE_OF_REFUSING: Duration = ms(2000);
-/// A full box that has refused an unsuspected call is rationed for this long, which outlasts a distant round trip.
-pub const REFUSING: Duration = ms(300);
-/// Each answer earns so many calls: more than one, so that a box that has gained room is given more.
-pub const RATION_PER_ANSWER: f64 = 1.2;
-/// The most calls that can be saved up, or owed.
-pub const RATION_SAVED: f64 = 256.0;
+/// A full box that has refused an unsuspected call is taken to be refusing for this long.
+pub const REFUSING: Duration = ms(10);
 /// This many calls in a row go to one box, so that they share a write.
 pub const RUN: u8 = 8;
 
