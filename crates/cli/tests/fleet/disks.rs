@@ -236,7 +236,8 @@ async fn an_erased_slot_is_overwritten_and_used_again() {
 
 #[tokio::test]
 async fn a_box_starts_from_its_saved_tables_and_keeps_every_count() {
-    let rig = Rig::five().await;
+    // A box on a TPM cannot save its tables yet: see docs/runbook.md.
+    let rig = Rig::on_files().await;
     let (people, one) = (rig.people(), &rig.boxes()[4]);
     people.enroll(0..40);
     people.mistype(0..20, 9);
