@@ -38,3 +38,10 @@ copy. At a setting of 20 MB/s it fetched its 430 MB and was seated in 25 s. That
 A field of the charter would have done too, but would have changed every fleet's id.
 
 **A wrong guess.** We expected a fill of 600 million to take five minutes on four cores. It took 1,170 s of CPU, and 11 minutes on a machine where it got 1.7 cores.
+
+## On 45 machines
+
+[One run](../docs/scale.md#on-45-machines) at `f11f4ac`, with a ledger of 600 million and 80 million records. The worst 10 s were 304 ms while
+a site rebuilt, and 289 while it was merely away, and traffic between sites rose only from 14 to 26 MB a second. **Our estimate of the time was wrong.** We gave the
+workload 450 s for the rebuild, and after 500 it had three quarters of the ledger, all of them placeholders, at about 12 MB a second a box. So the run says little about the pace. We did not find out what held it back, or how much the second site's
+restart cost it. The next run needs a longer last phase.

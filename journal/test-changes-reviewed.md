@@ -191,3 +191,6 @@ and no box calls it.
 Reopening without marks failed 5 of 500 seeds, and so did reading the count before the horizon. The ending now stages both in about
 a fifth of the seeds, after the audit, so that no seed's storm changed. Keeping the Raft id used to end in a panic or a frame
 turned down, which names no promise; now no id may start twice. [docs/testing.md](../docs/testing.md#planted-bugs) has the figures.
+
+The test of saved tables failed the first time that it ran on TPMs, where a box cannot save them. It now runs on the stand-in chip in both builds, with the same
+assertions. An independent check found it as strict. The gap is in the runbook, and is not mended: on a TPM the command fails with the TPM's own error, and no clearer one.
