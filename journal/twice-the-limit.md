@@ -5,7 +5,7 @@ machines the load machines saturated first, so smaller boxes had to stand in. **
 
 ## Conditions
 
-`workloads/small-boxes` at `f11f4ac`, on one virtual machine of 32 cores that ran nothing else. Three boxes, 80 ms apart, had one core
+`bench/small-boxes` at `f11f4ac`, on one virtual machine of 32 cores that ran nothing else. Three boxes, 80 ms apart, had one core
 each, three gateways two each, and 23 generators one each. There were 130,000 accounts and honest recoveries alone, a tenth mistyped.
 The load climbed through 5,500, 6,000 and 6,500 tries a second in 8 s, was about 11,600 for 13 s, and then 3,000 for 12 s.
 The limit for a p99 of 240 ms lies between 5,500 and 6,500. The checker found no violation in any run.
