@@ -194,3 +194,5 @@ turned down, which names no promise; now no id may start twice. [docs/testing.md
 
 The test of saved tables failed the first time that it ran on TPMs, where a box cannot save them. It now runs on the stand-in chip in both builds, with the same
 assertions. An independent check found it as strict. The gap is in the runbook, and is not mended: on a TPM the command fails with the TPM's own error, and no clearer one.
+
+The new tour holds its faults for less long than the old one, and brings no site back from old disks. So the old one is back, byte for byte, as `long-tour.toml`.
