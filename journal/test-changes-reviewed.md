@@ -196,3 +196,4 @@ The test of saved tables failed the first time that it ran on TPMs, where a box 
 assertions. An independent check found it as strict. The gap is in the runbook, and is not mended: on a TPM the command fails with the TPM's own error, and no clearer one.
 
 The new tour holds its faults for less long than the old one, and brings no site back from old disks. So the old one is back, byte for byte, as `long-tour.toml`.
+It has run once on this version, with 45 boxes on one machine at a fiftieth of peak: no honest call failed, and there was no violation in 533,187 calls.
