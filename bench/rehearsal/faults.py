@@ -10,7 +10,7 @@ from collections import Counter, namedtuple
 from contextlib import contextmanager
 
 Member = namedtuple("Member", "role number site host")
-Fault = namedtuple("Fault", "number kind target islands start_s end_s ahead_s")
+Fault = namedtuple("Fault", "number kind target islands start_s end_s fields")
 Cut = namedtuple("Cut", "number hosts start_s end_s")
 
 KILLS = ("kill", "restore", "wipe", "power_cut")
@@ -37,7 +37,7 @@ def script(workload, members):
         for fault in phase.get("fault", []):
             start_s = phase_start + fault.get("at", 0)
             end_s, islands = min(start_s + fault["seconds"], run_s), targets(fault["target"], members, dice)
-            planned.append(Fault(len(planned), fault["kind"], fault["target"], islands, start_s, end_s, fault.get("ahead_s")))
+            planned.append(Fault(len(planned), fault["kind"], fault["target"], islands, start_s, end_s, fault))
         phase_start += phase["seconds"]
     return planned
 

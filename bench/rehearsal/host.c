@@ -1,8 +1,9 @@
-// A bad host, preloaded into an unchanged box or gateway: a wrong clock, a full disk, and power cuts.
+// A bad host, preloaded into an unchanged box or gateway: a wrong clock, a full or slow disk, a slow
+// network, and power cuts.
 //
-// BAD_HOST names the server's folder. Its file `host` holds three 64-bit numbers, which whoever runs the server
-// may change at any time. For a power cut, kill the server and set the third: before its next start, the writes
-// that it had not synced are undone. Creating and removing a file are never undone.
+// BAD_HOST names the server's folder. Its file `host` holds `struct host`, which whoever runs the server
+// may change at any time. For a power cut, kill the server and set `power_was_cut`: before its next start, the
+// writes that it had not synced are undone. Creating and removing a file are never undone.
 
 #define _GNU_SOURCE
 #include <dirent.h>
@@ -14,8 +15,11 @@
 #include <stdint.h>
 #include <stdio.h>
 #include <stdlib.h>
+#include <string.h>
 #include <sys/mman.h>
+#include <sys/socket.h>
 #include <sys/stat.h>
+#include <sys/uio.h>
 #include <time.h>
 #include <unistd.h>
 
@@ -26,6 +30,9 @@ struct host {
     int64_t clock_ahead_s, disk_is_full;
     // If it is not 0, it seeds the choice of which writes are lost.
     int64_t power_was_cut;
+    // Noting every write is slow, so it is done only for a server that will lose power.
+    int64_t notes_writes;
+    int64_t sync_ms, delay_ms, loss_ppm;
 };
 
 // For each write since a file's last sync, `unsynced/INODE` has one of these and then the bytes that it replaced.
@@ -76,7 +83,7 @@ ssize_t pwrite64(int fd, const void *bytes, size_t length, off64_t offset) {
         return -1;
     }
     pthread_mutex_lock(&locks[file.st_ino % LOCKS]);
-    remember(fd, &file, offset, length);
+    if (host->notes_writes) remember(fd, &file, offset, length);
     ssize_t written = REAL(pwrite64)(fd, bytes, length, offset);
     pthread_mutex_unlock(&locks[file.st_ino % LOCKS]);
     return written;
@@ -85,6 +92,7 @@ ssize_t pwrite64(int fd, const void *bytes, size_t length, off64_t offset) {
 static int sync_with(int (*sync)(int), int fd) {
     struct stat file;
     if (!host || fstat(fd, &file)) return sync(fd);
+    if (host->sync_ms) usleep(host->sync_ms * 1000);
     pthread_mutex_lock(&locks[file.st_ino % LOCKS]);
     int failed = sync(fd);
     if (!failed) forget(file.st_ino);
@@ -108,6 +116,137 @@ int clock_gettime(clockid_t clock, struct timespec *time) {
     if (host && !failed && clock == CLOCK_REALTIME) time->tv_sec += host->clock_ahead_s;
     return failed;
 }
+
+// While the host is slow, whatever the server does to an internet socket waits in one queue. A socket is closed only
+// in its turn, so its number is not given to another meanwhile. The kernel's own packets, such as TCP's handshake
+// and acknowledgements, are not delayed.
+struct late {
+    struct late *next;
+    int64_t due_ms;
+    int fd, how;
+    enum { SEND, SHUT_DOWN, CLOSE } deed;
+    struct msghdr message;
+    struct iovec rest;
+    _Alignas(struct cmsghdr) char bytes[];
+};
+
+#define SOCKETS (1 << 20)
+static struct late *first, **last = &first;
+static struct { _Atomic unsigned waiting; unsigned full_in_round; } sockets[SOCKETS];
+static pthread_mutex_t queue = PTHREAD_MUTEX_INITIALIZER;
+static pthread_once_t courier_started = PTHREAD_ONCE_INIT;
+
+static int64_t now_ms(void) {
+    struct timespec now;
+    REAL(clock_gettime)(CLOCK_MONOTONIC, &now);
+    return now.tv_sec * 1000 + now.tv_nsec / 1000000;
+}
+
+static int option(int fd, int name) {
+    int value = -1;
+    getsockopt(fd, SOL_SOCKET, name, &value, &(socklen_t){sizeof value});
+    return value;
+}
+
+static int is_late(int fd) {
+    if (!host || fd < 0 || fd >= SOCKETS) return 0;
+    if (sockets[fd].waiting) return 1;
+    int domain = host->delay_ms || host->loss_ppm ? option(fd, SO_DOMAIN) : -1;
+    return domain == AF_INET || domain == AF_INET6;
+}
+
+// Whether it is done with. What a broken socket will not take is dropped, and the server finds out when it reads.
+static int carry_out(struct late *late) {
+    if (late->deed == CLOSE) return REAL(close)(late->fd), 1;
+    if (late->deed == SHUT_DOWN) return REAL(shutdown)(late->fd, late->how), 1;
+    ssize_t sent = REAL(sendmsg)(late->fd, &late->message, MSG_DONTWAIT | MSG_NOSIGNAL);
+    if (sent < 0) return errno != EAGAIN;
+    late->rest.iov_base = (char *)late->rest.iov_base + sent;
+    return (late->rest.iov_len -= sent) == 0;
+}
+
+static void *courier(void *unused) {
+    for (unsigned round = 1;; round++, usleep(1000)) {
+        int64_t now = now_ms();
+        pthread_mutex_lock(&queue);
+        for (struct late **at = &first, *late; (late = *at) && late->due_ms <= now;) {
+            // Once its number is free, a new socket must not seem to have anything waiting.
+            int is_held_up = sockets[late->fd].full_in_round == round;
+            if (!is_held_up && late->deed == CLOSE) sockets[late->fd].waiting--;
+            if (is_held_up || !carry_out(late)) {
+                sockets[late->fd].full_in_round = round;
+                at = &late->next;
+                continue;
+            }
+            if (late->deed != CLOSE) sockets[late->fd].waiting--;
+            if (!(*at = late->next)) last = at;
+            free(late);
+        }
+        pthread_mutex_unlock(&queue);
+    }
+    return unused;
+}
+
+static void start_courier(void) {
+    must(!pthread_create(&(pthread_t){0}, NULL, courier, NULL), "bad host: cannot start a thread");
+}
+
+static struct late *make_late(int fd, int deed, size_t length) {
+    struct late *late = malloc(sizeof *late + length);
+    must(late != NULL, "bad host: malloc");
+    *late = (struct late){.due_ms = now_ms() + host->delay_ms, .fd = fd, .deed = deed};
+    return late;
+}
+
+static void put_off(struct late *late) {
+    pthread_once(&courier_started, start_courier);
+    pthread_mutex_lock(&queue);
+    sockets[late->fd].waiting++;
+    *last = late;
+    last = &late->next;
+    pthread_mutex_unlock(&queue);
+}
+
+static ssize_t send_late(int fd, const struct msghdr *message) {
+    size_t length = 0;
+    for (size_t n = 0; n < message->msg_iovlen; n++) length += message->msg_iov[n].iov_len;
+    if (option(fd, SO_TYPE) == SOCK_DGRAM && random() % 1000000 < host->loss_ppm) return length;
+    struct late *late = make_late(fd, SEND, message->msg_controllen + message->msg_namelen + length);
+    late->message = (struct msghdr){.msg_iov = &late->rest, .msg_iovlen = 1};
+    char *end = late->bytes;
+    if ((late->message.msg_controllen = message->msg_controllen))
+        end = mempcpy(late->message.msg_control = end, message->msg_control, message->msg_controllen);
+    if ((late->message.msg_namelen = message->msg_namelen))
+        end = mempcpy(late->message.msg_name = end, message->msg_name, message->msg_namelen);
+    late->rest = (struct iovec){end, length};
+    for (size_t n = 0; n < message->msg_iovlen; n++)
+        end = mempcpy(end, message->msg_iov[n].iov_base, message->msg_iov[n].iov_len);
+    put_off(late);
+    return length;
+}
+
+ssize_t sendmsg(int fd, const struct msghdr *message, int flags) {
+    return is_late(fd) ? send_late(fd, message) : REAL(sendmsg)(fd, message, flags);
+}
+
+ssize_t writev(int fd, const struct iovec *parts, int count) {
+    if (!is_late(fd)) return REAL(writev)(fd, parts, count);
+    return send_late(fd, &(struct msghdr){.msg_iov = (struct iovec *)parts, .msg_iovlen = count});
+}
+
+ssize_t send(int fd, const void *bytes, size_t length, int flags) {
+    if (!is_late(fd)) return REAL(send)(fd, bytes, length, flags);
+    return send_late(fd, &(struct msghdr){.msg_iov = &(struct iovec){(void *)bytes, length}, .msg_iovlen = 1});
+}
+
+int shutdown(int fd, int how) {
+    if (!is_late(fd)) return REAL(shutdown)(fd, how);
+    struct late *late = make_late(fd, SHUT_DOWN, 0);
+    late->how = how;
+    return put_off(late), 0;
+}
+
+int close(int fd) { return is_late(fd) ? put_off(make_late(fd, CLOSE, 0)), 0 : REAL(close)(fd); }
 
 // Half of the files lose all their unsynced writes, and the rest lose those after a random one.
 static long lose_writes(int folder, const char *name, unsigned *seed) {

@@ -1,4 +1,4 @@
-"""The controls of host.c, which gives an unchanged server a wrong clock, a full disk or a power cut."""
+"""The controls of host.c, which gives an unchanged server a wrong clock, a bad disk, a slow network or a power cut."""
 
 import os
 import shutil
@@ -7,21 +7,27 @@ import subprocess
 from pathlib import Path
 
 SOURCE = Path(__file__).with_name("host.c")
-FAULTS = ("skew", "full_disk", "power_cut")
-CLOCK_AHEAD_S, DISK_IS_FULL, POWER_WAS_CUT = range(3)
+FAULTS = ("skew", "full_disk", "power_cut", "slow", "slow_disk")
+SETTINGS = CLOCK_AHEAD_S, DISK_IS_FULL, POWER_WAS_CUT, NOTES_WRITES, SYNC_MS, DELAY_MS, LOSS_PPM = range(7)
+# A fault's field, the setting that it adds to, and the scale between them.
+FIELDS = {"ahead_s": (CLOCK_AHEAD_S, 1), "sync_ms": (SYNC_MS, 1), "delay_ms": (DELAY_MS, 1), "loss_percent": (LOSS_PPM, 10_000)}
 
 
 class Host:
-    def __init__(self, home):
+    def __init__(self, home, will_lose_power):
         self.home, library = home, home / "host.so"
-        subprocess.run(["cc", "-O2", "-shared", "-fPIC", "-o", library, SOURCE, "-ldl"], check=True)
-        (home / "host").write_bytes(bytes(3 * 8))
+        subprocess.run(["cc", "-O2", "-shared", "-fPIC", "-o", library, SOURCE, "-ldl", "-pthread"], check=True)
+        (home / "host").write_bytes(bytes(len(SETTINGS) * 8))
+        self.set(NOTES_WRITES, will_lose_power)
         self.forget_writes()
         self.environment = os.environ | {"LD_PRELOAD": str(library), "BAD_HOST": str(home)}
 
     def set(self, setting, value):
         with (self.home / "host").open("r+b", buffering=0) as file:
             os.pwrite(file.fileno(), struct.pack("q", value), 8 * setting)
+
+    def add(self, setting, change):
+        self.set(setting, change + struct.unpack_from("q", (self.home / "host").read_bytes(), 8 * setting)[0])
 
     def forget_writes(self):
         shutil.rmtree(self.home / "unsynced", ignore_errors=True)

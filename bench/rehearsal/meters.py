@@ -19,6 +19,7 @@ NET_COUNTS = {
     "Udp:": ("OutDatagrams", "InDatagrams", "RcvbufErrors", "SndbufErrors"),
 }
 SERVER_COUNTS = re.compile(r"^hushvault_(\w+_(?:total|sum|count)(?:\{.*\})?) (\S+)", re.MULTILINE)
+LOG_LEADERS = re.compile(r"^hushvault_log_leader\{.*\} (\d+)", re.MULTILINE)
 NAP_S = 0.01
 LONGEST_STALL = "longest stall, ms"
 
@@ -36,9 +37,10 @@ def record(path, start, seconds, server):
     with path.open("a", buffering=1) as file:
         for end in range(max(0, int(time.time()) + 1 - start), seconds + 1):
             stall_s = nap_until(start + end)
-            now = dict([*machine(), *processes(), *(of_server(server) if server else [])])
+            metrics = server and metrics_of(server)
+            now = dict([*machine(), *processes(), *(of_server(server, metrics) if server else [])])
             if before:
-                figures = {**gains(before, now), LONGEST_STALL: round(stall_s * 1000, 1), **(dict(held(server)) if server else {})}
+                figures = {**gains(before, now), LONGEST_STALL: round(stall_s * 1000, 1), **(dict(held(server, metrics)) if server else {})}
                 print(json.dumps({"second": end - 1, "figures": figures}), file=file)
             before = now
 
@@ -81,7 +83,7 @@ def processes():
             yield (f"cores in {name.partition('/')[0]}", process.name), ticks / TICKS_PER_S
 
 
-def of_server(server):
+def of_server(server, metrics):
     pid = server.process.pid
     with suppress(OSError):
         for thread in Path(f"/proc/{pid}/task").iterdir():
@@ -90,12 +92,18 @@ def of_server(server):
             yield (f"thread {name}: cores", thread.name), running_ns / 1e9
             yield (f"thread {name}: waiting for a core", thread.name), waiting_ns / 1e9
             yield (f"thread {name}: wake-ups", thread.name), slices
+    for name, total in SERVER_COUNTS.findall(metrics):
+        yield (name, pid), float(total)
+
+
+def metrics_of(server):
     with suppress(OSError, HTTPException), urlopen(f"{server.admin_url()}/metrics", timeout=0.5) as answer:
-        for name, total in SERVER_COUNTS.findall(answer.read().decode()):
-            yield (name, pid), float(total)
+        return answer.read().decode()
+    return ""
 
 
-def held(server):
+def held(server, metrics):
+    yield "logs led", LOG_LEADERS.findall(metrics).count(server.folder.name)
     with suppress(OSError):
         process = Path(f"/proc/{server.process.pid}")
         yield "resident MiB", int((process / "statm").read_text().split()[1]) * os.sysconf("SC_PAGE_SIZE") >> 20

@@ -89,7 +89,7 @@ def be_server(run):
                 allow_large_socket_buffers()
             server.configure(options.set if is_box else options.set_gateway)
         if any(fault.kind in bad_host.FAULTS for fault in mine):
-            server.host = bad_host.Host(server.folder)
+            server.host = bad_host.Host(server.folder, any(fault.kind == "power_cut" for fault in mine))
         server.start()
         has_cuts = any(fault.kind in faults.CUTS for fault in run.faults)
         board.post("started", has_cuts and not run.on_loopback and faults.can_cut())

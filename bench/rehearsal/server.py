@@ -87,9 +87,12 @@ class Server:
             dice = random.Random(f"{fault.number} {self.folder.name}")
             if kind in (*KILLS, "restart") and step > 0 or kind == "full_disk" and step < 0:
                 self.stop(gracefully=kind == "restart" and not holds["pause"])
-            holds[kind] += step * (fault.ahead_s if kind == "skew" else 1)
-            if kind in ("skew", "full_disk"):
-                self.host.set(host.CLOCK_AHEAD_S if kind == "skew" else host.DISK_IS_FULL, holds[kind])
+            holds[kind] += step
+            if kind == "full_disk":
+                self.host.set(host.DISK_IS_FULL, holds[kind])
+            elif kind in ("skew", "slow", "slow_disk"):
+                for field, (setting, scale) in host.FIELDS.items():
+                    self.host.add(setting, step * round(scale * fault.fields.get(field, 0)))
             elif step > 0 and kind == "power_cut":
                 self.host.set(host.POWER_WAS_CUT, dice.randrange(1, 1 << 32))
             elif step > 0 and self.disk.exists():

@@ -20,7 +20,7 @@ use rustix::process::{Pid, test_kill_process};
 
 use self::arrange::Arrangement;
 pub use self::arrange::Options;
-pub use self::host::Host;
+pub use self::host::{Host, Hosts, Slowness};
 pub use self::image::Image;
 pub use self::ports::Lease;
 pub use self::process::run_tethered;
@@ -58,14 +58,13 @@ impl LocalFleet {
         let lock = lock(&folder)?;
         let arrangement = Arrangement::make(&folder, options)?;
         let layout = &arrangement.layout;
-        let library = options
-            .bad_hosts
+        let library = (options.hosts != Hosts::Sound)
             .then(|| host::build(folder.path()))
             .transpose()?;
         let start = |member| {
             let host = library
                 .as_ref()
-                .map(|library| Host::new(library, folder.home_of(member)));
+                .map(|library| Host::new(library, folder.home_of(member), options.hosts));
             Server::start(
                 &options.program,
                 &folder,

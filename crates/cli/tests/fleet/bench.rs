@@ -82,6 +82,30 @@ fault = [
 ]
 "#;
 
+const SLOW: &str = r#"
+seed = 1
+accounts = 100
+
+[[phase]]
+name = "a slow gateway"
+seconds = 2
+recoveries = 20
+fault = [{ kind = "slow", target = "gateway:0", seconds = 3, delay_ms = 150, loss_percent = 15 }]
+
+[[phase]]
+name = "the same by HTTPS"
+seconds = 2
+recoveries = 20
+way = "https"
+fault = [{ at = 1, kind = "slow", target = "gateway:0", seconds = 3, delay_ms = 150 }]
+
+[[phase]]
+name = "slow disks"
+seconds = 2
+recoveries = 20
+fault = [{ kind = "slow_disk", target = "boxes:0", seconds = 2, sync_ms = 300 }]
+"#;
+
 pub fn bench(dir: &Path, out: &str) -> Command {
     let mut command = hushvault(["bench", "workload.toml", "--out", out]);
     command.current_dir(dir);
@@ -269,6 +293,25 @@ async fn phones_pay_for_their_links_and_faults_reach_gateways() {
             .count()
     };
     assert_eq!(["gateway-0.log", "gateway-2.log"].map(starts), [3, 2]);
+}
+
+#[tokio::test]
+async fn slow_machines_cost_time_and_no_answer() {
+    let _turn = turn(4).await;
+    let dir = folder_with(SLOW);
+    succeed(
+        bench(dir.path(), "out").args(["--sites", "1", "--boxes-per-site", "3"]),
+        "",
+    );
+
+    let report = report(&dir.path().join("out"));
+    assert_eq!(report["violations"], json!([]));
+    // Only the least waits are certain on a busy machine. A gateway sends twice for each of a try's two calls.
+    for (phase, least_ms) in [600.0, 600.0, 300.0].into_iter().enumerate() {
+        let phase = &report["phases"][phase];
+        assert!(phase["p50_ms"].as_f64().unwrap() >= least_ms, "{phase}");
+        assert_eq!(phase["failed_share"], 0.0, "{phase}");
+    }
 }
 
 #[tokio::test]

@@ -21,7 +21,7 @@ use crate::admin;
 use crate::ceremony::Opened;
 use crate::folder::Member;
 use crate::history::Line;
-use crate::local::{Cut, Image, LocalFleet, Server};
+use crate::local::{Cut, Image, LocalFleet, Server, Slowness};
 
 /// A signal or a cut takes a moment to bite, so an outage is claimed only from this much later.
 const MARGIN_US: u64 = 100_000;
@@ -48,6 +48,7 @@ struct Holds {
     paused: u32,
     full_disks: u32,
     clock_ahead_s: i64,
+    slowness: Slowness,
 }
 
 /// Which boxes are certainly out of action.
@@ -173,9 +174,11 @@ impl<'a> Conductor<'a> {
             FaultKind::Cut => self.cut(fault, &members, Cut::Island)?,
             FaultKind::Mute => self.cut(fault, &members, Cut::Outbound)?,
             FaultKind::Deafen => self.cut(fault, &members, Cut::Inbound)?,
-            FaultKind::FullDisk | FaultKind::Damage | FaultKind::Skew => {
-                self.hamper(fault, &members)?
-            }
+            FaultKind::FullDisk
+            | FaultKind::Damage
+            | FaultKind::Skew
+            | FaultKind::Slow
+            | FaultKind::SlowDisk => self.hamper(fault, &members)?,
             FaultKind::Restart => self.restart_in_turn(fault, &members)?,
             FaultKind::Kill
             | FaultKind::Pause
@@ -246,6 +249,14 @@ impl<'a> Conductor<'a> {
                 FaultKind::Skew => {
                     holds.clock_ahead_s += i64::from(step) * fault.ahead_s.unwrap_or(0);
                     one.host()?.set_clock(holds.clock_ahead_s)
+                }
+                FaultKind::Slow | FaultKind::SlowDisk => {
+                    let step = i64::from(step);
+                    let slowness = &mut holds.slowness;
+                    slowness.sync_ms += step * i64::from(fault.sync_ms.unwrap_or(0));
+                    slowness.delay_ms += step * i64::from(fault.delay_ms.unwrap_or(0));
+                    slowness.loss_ppm += step * (fault.loss_percent.unwrap_or(0.0) * 1e4) as i64;
+                    one.host()?.set_slowness(*slowness)
                 }
                 FaultKind::FullDisk => {
                     if step < 0 {

@@ -95,15 +95,13 @@ impl Bench {
     pub fn run_local(&self, options: local::Options) -> Result<Report> {
         self.workload.fits(&options.layout()?)?;
         let cuttable = self.workload.faults().any(|fault| fault.kind.cuts());
-        let bad_hosts = self
-            .workload
-            .faults()
-            .any(|fault| fault.kind.needs_bad_host());
+        let hosts = self.workload.faults().map(|fault| fault.kind.hosts());
+        let hosts = hosts.max().unwrap_or(local::Hosts::Sound);
         // Half the cores at most, so that the generator cannot starve the boxes.
         let runtime = runtime("honest", machine::cores().div_ceil(2), 0)?;
         let fleet = runtime.block_on(LocalFleet::start(&local::Options {
             cuttable,
-            bad_hosts,
+            hosts,
             ..options
         }))?;
         fs::create_dir_all(self.out.join("logs"))

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::target::Target;
 use crate::folder::Layout;
+use crate::local::Hosts;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -136,6 +137,12 @@ pub struct Fault {
     pub seconds: f64,
     /// How far a `skew` sets the clock ahead, or back.
     pub ahead_s: Option<i64>,
+    /// How late all that a `slow` server sends is.
+    pub delay_ms: Option<u16>,
+    /// The share of a `slow` server's datagrams that are lost.
+    pub loss_percent: Option<f64>,
+    /// How much longer each sync of a `slow_disk` takes.
+    pub sync_ms: Option<u16>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, strum::Display)]
@@ -160,6 +167,8 @@ pub enum FaultKind {
     /// A cut of only what is sent to them.
     Deafen,
     Skew,
+    Slow,
+    SlowDisk,
 }
 
 impl FaultKind {
@@ -167,13 +176,20 @@ impl FaultKind {
         matches!(self, Self::Cut | Self::Mute | Self::Deafen)
     }
 
-    pub fn needs_bad_host(self) -> bool {
-        matches!(self, Self::PowerCut | Self::FullDisk | Self::Skew)
+    pub fn hosts(self) -> Hosts {
+        match self {
+            Self::PowerCut => Hosts::LosingPower,
+            Self::FullDisk | Self::Skew | Self::Slow | Self::SlowDisk => Hosts::Bad,
+            _ => Hosts::Sound,
+        }
     }
 
-    /// A server with damaged files or a wrong clock is still connected.
+    /// A server that is slow, or has damaged files or a wrong clock, is still connected.
     pub fn disconnects(self) -> bool {
-        !matches!(self, Self::Damage | Self::Skew)
+        !matches!(
+            self,
+            Self::Damage | Self::Skew | Self::Slow | Self::SlowDisk
+        )
     }
 
     pub fn restarts(self) -> bool {
@@ -377,6 +393,21 @@ impl Phase {
             ensure!(
                 fault.ahead_s.is_some() == is_skew,
                 "a `skew` needs `ahead_s`, and no other fault takes it"
+            );
+            ensure!(
+                (fault.delay_ms.is_some() || fault.loss_percent.is_some())
+                    == (fault.kind == FaultKind::Slow),
+                "a `slow` needs `delay_ms` or `loss_percent`, and no other fault takes them"
+            );
+            ensure!(
+                fault
+                    .loss_percent
+                    .is_none_or(|loss| (0.0..=100.0).contains(&loss)),
+                "`loss_percent` must be from 0 to 100"
+            );
+            ensure!(
+                fault.sync_ms.is_some() == (fault.kind == FaultKind::SlowDisk),
+                "a `slow_disk` needs `sync_ms`, and no other fault takes it"
             );
             let (at, seconds) = (fault.at, self.seconds);
             ensure!(

@@ -7,6 +7,7 @@ use anyhow::{Result, ensure};
 use hushvault_box::{Config, FileChip};
 use hushvault_protocol::fleet::Stretching;
 
+use super::host::Hosts;
 use super::ports::Lease;
 use super::relay::Relay;
 use crate::folder::{Folder, Layout, Member, Place};
@@ -31,8 +32,8 @@ pub struct Options {
     pub stretching: Stretching,
     /// Sends every link to a box through a relay, so that `cut` works. It costs CPU.
     pub cuttable: bool,
-    /// Preloads the library that [`Host`](super::Host) controls into every box and gateway.
-    pub bad_hosts: bool,
+    /// Bad ones preload the library that [`Host`](super::Host) controls into every box and gateway.
+    pub hosts: Hosts,
     /// A new fleet gets software TPMs in place of stand-in files.
     pub tpms: bool,
 }
@@ -49,7 +50,7 @@ impl Options {
             rtt_ms: None,
             stretching: Stretching::STANDARD,
             cuttable: false,
-            bad_hosts: false,
+            hosts: Hosts::Sound,
             tpms: false,
         }
     }

@@ -1,4 +1,4 @@
-//! The controls of `bench/rehearsal/host.c`, which gives a server a wrong clock, a full disk or a power cut.
+//! The controls of `bench/rehearsal/host.c`, which gives a server a wrong clock, a bad disk, a slow network or a power cut.
 
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
@@ -13,14 +13,14 @@ use super::image;
 pub(super) fn build(folder: &Path) -> Result<PathBuf> {
     ensure!(
         cfg!(target_os = "linux"),
-        "power cuts, full disks and skewed clocks need Linux"
+        "power cuts, skewed clocks, and full or slow machines need Linux"
     );
     let (source, library) = (folder.join("host.c"), folder.join("host.so"));
     fs::write(&source, include_str!("../../../../bench/rehearsal/host.c"))?;
     let mut cc = Command::new("cc");
     cc.args(["-O2", "-shared", "-fPIC", "-o"])
         .args([&library, &source])
-        .arg("-ldl");
+        .args(["-ldl", "-pthread"]);
     let built = cc.output().context("cannot run cc; install a C compiler")?;
     ensure!(
         built.status.success(),
@@ -41,17 +41,39 @@ enum Setting {
     ClockAheadS,
     DiskIsFull,
     PowerWasCut,
+    NotesWrites,
+    SyncMs,
+    DelayMs,
+    LossPpm,
+}
+
+/// What a workload asks of its hosts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Hosts {
+    Sound,
+    Bad,
+    /// Bad, and noting every write so that it can be undone. That is slow.
+    LosingPower,
+}
+
+/// How slow a host is. Faults that overlap add up.
+#[derive(Clone, Copy, Default)]
+pub struct Slowness {
+    pub sync_ms: i64,
+    pub delay_ms: i64,
+    pub loss_ppm: i64,
 }
 
 impl Host {
-    pub(super) fn new(library: &Path, home: PathBuf) -> Result<Self> {
+    pub(super) fn new(library: &Path, home: PathBuf, hosts: Hosts) -> Result<Self> {
         let settings = File::create(home.join("host"))?;
-        settings.set_len(3 * 8)?;
+        settings.set_len((Setting::LossPpm as u64 + 1) * 8)?;
         let host = Self {
             library: library.into(),
             home,
             settings,
         };
+        host.set(Setting::NotesWrites, (hosts == Hosts::LosingPower).into())?;
         host.forget_writes().map(|()| host)
     }
 
@@ -64,6 +86,12 @@ impl Host {
     /// Only the time of day moves. Timers run as before.
     pub fn set_clock(&self, ahead_s: i64) -> Result<()> {
         self.set(Setting::ClockAheadS, ahead_s)
+    }
+
+    pub fn set_slowness(&self, slowness: Slowness) -> Result<()> {
+        self.set(Setting::SyncMs, slowness.sync_ms)?;
+        self.set(Setting::DelayMs, slowness.delay_ms)?;
+        self.set(Setting::LossPpm, slowness.loss_ppm)
     }
 
     /// No file on a full disk can grow.
@@ -113,7 +141,12 @@ mod tests {
     fn unsynced_writes_are_lost_a_full_disk_refuses_and_the_clock_moves() {
         let dir = tempfile::TempDir::new().unwrap();
         let path = |name| dir.path().join(name);
-        let host = Host::new(&build(dir.path()).unwrap(), dir.path().into()).unwrap();
+        let host = Host::new(
+            &build(dir.path()).unwrap(),
+            dir.path().into(),
+            Hosts::LosingPower,
+        )
+        .unwrap();
         fs::create_dir(path("disk"))
             .and_then(|()| fs::write(path("writer.c"), WRITER))
             .unwrap();

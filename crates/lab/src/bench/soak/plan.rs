@@ -147,6 +147,9 @@ impl<R: Rng> Storm<'_, R> {
             target,
             seconds,
             ahead_s: None,
+            delay_ms: None,
+            loss_percent: None,
+            sync_ms: None,
         }
     }
 
@@ -202,6 +205,9 @@ impl<R: Rng> Storm<'_, R> {
             target,
             seconds,
             ahead_s: skew.filter(|_| kind == Skew),
+            delay_ms: None,
+            loss_percent: None,
+            sync_ms: None,
         });
         true
     }
