@@ -60,6 +60,8 @@ struct Arrival {
     wrong_tries: usize,
     id_spent: bool,
     existed: bool,
+    /// Some box had called the account locked.
+    locked: bool,
     altered: bool,
     /// It is an `Open` whose token this box has a reason to turn down.
     bad_token: bool,
@@ -247,6 +249,7 @@ impl World {
                 .is_some_and(|guess| wrong.contains(&guess.share)),
             altered: altered.is_some(),
             bad_token,
+            locked: self.wiretap.is_locked(call.account),
             existed: watch.existing.contains(&call.account),
         };
         if let Some(guess) = guess {
@@ -473,6 +476,12 @@ impl World {
                     "but forgot a wrong guess",
                 )
             }
+            // A history cannot show this, since the call may have begun long before the lockout.
+            Answer::Enrolled => rule(
+                3,
+                !arrival.locked && at_most_left > 0,
+                "for an account that was locked",
+            ),
             Answer::Locked => {
                 self.wiretap.note_lock(call.account);
                 Ok(())

@@ -72,6 +72,10 @@ impl Wiretap {
             });
     }
 
+    pub fn is_locked(&self, account: usize) -> bool {
+        self.locked.contains(&account)
+    }
+
     pub fn note_lock(&mut self, account: usize) {
         if self.locked.insert(account) {
             for proof in self

@@ -15,17 +15,19 @@ use crate::requests::{Operation, Read, Resetting, Trying};
 
 pub(super) fn start(line: Line, ticket: Ticket, finish: Finish, current: bool) -> Step {
     let (keys, account) = (&*line.keys, ticket.account);
-    let request = match finish {
+    let request = match (finish, ticket.record) {
+        (Finish::Try(_) | Finish::Reset(_), None)
+        | (Finish::Enroll(_) | Finish::Delete, Some(_)) => Err(Objection::OtherTicket),
         // Its try may have been counted while the ticket was current, and the person must hear of that.
-        Finish::Try(typed) if !current => Ok((
+        (Finish::Try(typed), _) if !current => Ok((
             Operation::Read(Read::Recall(keys.try_id(account, &typed.share))),
             Waiting::Answer,
         )),
         _ if !current => return line.answer(Answer::Again),
-        Finish::Try(typed) => judge(keys, ticket, typed),
-        Finish::Enroll(enroll) => enrollment(keys, account, enroll),
-        Finish::Reset(new) => reset(keys, ticket, new),
-        Finish::Delete => Ok((Operation::Delete, Waiting::Answer)),
+        (Finish::Try(typed), Some(opened)) => judge(keys, account, *opened, typed),
+        (Finish::Reset(new), Some(opened)) => reset(keys, account, &opened, new),
+        (Finish::Enroll(enroll), None) => enrollment(keys, account, enroll),
+        (Finish::Delete, None) => Ok((Operation::Delete, Waiting::Answer)),
     };
     match request {
         Ok((operation, waiting)) => line.request(account, operation, waiting),
@@ -35,18 +37,22 @@ pub(super) fn start(line: Line, ticket: Ticket, finish: Finish, current: bool) -
 
 /// Makes the attempt, and compares nothing: `Ledger::judge` does that, after the commit. From here until then
 /// nothing depends on the password. No objection does either.
-fn judge(keys: &Keys, ticket: Ticket, typed: Try) -> Result<(Operation, Waiting), Objection> {
-    let account = ticket.account;
-    let opened = ticket
-        .record
-        .filter(|_| keys.hash(&typed.account) == account);
+fn judge(
+    keys: &Keys,
+    account: AccountHash,
+    opened: Opened,
+    typed: Try,
+) -> Result<(Operation, Waiting), Objection> {
+    if keys.hash(&typed.account) != account {
+        return Err(Objection::OtherTicket);
+    }
     let Opened {
         version,
         exchange,
         enrollment_id,
         wrapped_key,
         ..
-    } = *opened.ok_or(Objection::OtherTicket)?;
+    } = opened;
     if typed.earlier.len() > MAX_EARLIER {
         return Err(Objection::Malformed);
     }
@@ -110,22 +116,17 @@ impl Unjudged {
 }
 
 /// It never looks at the old verifier, so it says nothing of the old password, even if the new one is the same.
-fn reset(keys: &Keys, ticket: Ticket, reset: Reset) -> Result<(Operation, Waiting), Objection> {
-    let Opened {
-        version,
-        enrollment_id,
-        reset_check,
-        ..
-    } = *ticket.record.ok_or(Objection::OtherTicket)?;
-    let (of, id) = (
-        Milestone {
-            account: ticket.account,
-            version,
-        },
-        keys.reset(ticket.account, &reset.id),
-    );
-    let record = seal(keys, of.account, version, enrollment_id, reset.record)?;
-    let change = Change::reset(of, id, (&reset_check, &reset.secret), record);
+fn reset(
+    keys: &Keys,
+    account: AccountHash,
+    opened: &Opened,
+    reset: Reset,
+) -> Result<(Operation, Waiting), Objection> {
+    let version = opened.version;
+    let of = Milestone { account, version };
+    let id = keys.reset(account, &reset.id);
+    let record = seal(keys, account, version, opened.enrollment_id, reset.record)?;
+    let change = Change::reset(of, id, (&opened.reset_check, &reset.secret), record);
     Ok((
         Operation::Reset(Resetting { of, id, change }),
         Waiting::Answer,

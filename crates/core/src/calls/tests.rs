@@ -7,8 +7,9 @@ use hushvault_protocol::exchange::{self, Binding, Share};
 use hushvault_protocol::fleet::Stretching;
 use hushvault_protocol::pass::MAX_TOKEN;
 use hushvault_protocol::password::{BackupKey, Stretched};
+use hushvault_protocol::reset::{ResetId, ResetSecret};
 use hushvault_protocol::token::Issuer;
-use hushvault_protocol::wire::{Aim, Enroll, NewRecord, Try};
+use hushvault_protocol::wire::{Aim, Enroll, NewRecord, Reset, Try};
 use hushvault_protocol::{AccountId, EnrollmentId, MAX_VERSION, Version};
 
 use super::*;
@@ -174,6 +175,14 @@ impl Scene {
         self.open(&self.opening(Purpose::Exchange), RIGHT, MAX_VERSION - 2)
     }
 
+    fn write_ticket(&self) -> Box<envelope::Ticket> {
+        let open = self.opening(Purpose::Write);
+        match answer(&open, self.deliver(&open.bytes)) {
+            Answer::Ticket(ticket) => ticket,
+            other => panic!("{other:?}"),
+        }
+    }
+
     fn message(&self, opened: &Opened, typed: &exchange::Try) -> Try {
         let (_, proof) = typed.prove(&self.binding(), &opened.share).unwrap();
         Try {
@@ -315,7 +324,7 @@ fn a_ticket_from_another_era_or_long_ago_compares_nothing_but_still_asks_what_be
         version: 0,
         record: scene.record(3),
     });
-    let enroll = opened.ticket.seal(&enroll, rand::random());
+    let enroll = scene.write_ticket().seal(&enroll, rand::random());
     for later in [
         Scene {
             era: scene.era + 1,
@@ -380,6 +389,42 @@ fn a_token_or_a_ticket_serves_only_its_own_account() {
         answer(&finish, scene.deliver(&finish.bytes)),
         Answer::Invalid(Objection::OtherTicket)
     ));
+}
+
+#[test]
+fn a_ticket_serves_only_the_purpose_that_it_was_opened_for_even_when_it_is_out_of_date() {
+    let scene = Scene::new();
+    let opened = scene.opened();
+    let write = scene.write_ticket();
+    let enroll = Finish::Enroll(Enroll {
+        id: EnrollmentId([1; 16]),
+        version: 0,
+        record: scene.record(3),
+    });
+    let reset = Finish::Reset(Reset {
+        id: ResetId([1; 16]),
+        secret: ResetSecret::new([1; 32]),
+        record: scene.record(3),
+    });
+    let recover = Finish::Try(scene.message(&opened, &typed(RIGHT)));
+    let later = Scene {
+        era: scene.era + 1,
+        ..Scene::new()
+    };
+    for (ticket, finish) in [
+        (&opened.ticket, enroll),
+        (&opened.ticket, Finish::Delete),
+        (&write, reset),
+        (&write, recover),
+    ] {
+        let call = ticket.seal(&finish, rand::random());
+        for at in [&scene, &later] {
+            assert!(matches!(
+                answer(&call, at.deliver(&call.bytes)),
+                Answer::Invalid(Objection::OtherTicket)
+            ));
+        }
+    }
 }
 
 #[test]

@@ -56,14 +56,14 @@ impl Ledger {
             return Ruling::Enrollment(Enrolling::Unreadable);
         };
         let past = self.accounts.past(new.account);
-        if past.is_some_and(|past| {
-            past.done
-                .contains(&keys.enrollment(new.account, &record.enrollment_id))
-        }) {
-            return Ruling::Enrollment(Enrolling::Enrolled);
-        }
+        let id = keys.enrollment(new.account, &record.enrollment_id);
+        let was_erased = past.is_some_and(|past| past.done.contains(&id));
         let version = past.map_or(NO_VERSION, |past| past.version);
         Ruling::Enrollment(match self.locate(new.account) {
+            // This comes first. An erasure that a lockout overtook is in `done` too, and `enrolled` would show
+            // that its password was right.
+            Err(why @ (NoRecord::Locked | NoRecord::Unsettled(_))) => Enrolling::Barred(why),
+            _ if was_erased => Enrolling::Enrolled,
             Ok(first) => Enrolling::Taken(first),
             // An enrollment that lost its race long ago must not win after an erasure.
             Err(NoRecord::NoAccount) if new.version != version => Enrolling::Vacant(version),
@@ -73,7 +73,6 @@ impl Ledger {
                 self.store(Fact::Enrolled(new.account), &record, keys, puts);
                 Enrolling::Enrolled
             }
-            Err(other) => Enrolling::Barred(other),
         })
     }
 

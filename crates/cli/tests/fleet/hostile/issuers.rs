@@ -71,20 +71,26 @@ async fn no_file_of_a_box_has_the_key_that_signs_tokens_and_none_can_add_an_issu
 async fn tickets_that_were_saved_up_are_worthless_once_their_issuer_is_retired() {
     let rig = Rig::five().await;
     rig.people().enroll(0..1);
-    let open = async |token| {
+    let open = async |token, purpose| {
         Link::to(&rig, 0)
             .await
-            .ask(&opening(&rig, token, Purpose::Exchange))
+            .ask(&opening(&rig, token, purpose))
             .await
     };
-    let Answer::Exchange { ticket, .. } = open(rig.token(0)).await else {
+    let Answer::Exchange { ticket, .. } = open(rig.token(0), Purpose::Exchange).await else {
+        panic!("the token is good")
+    };
+    let Answer::Ticket(for_a_write) = open(rig.token(0), Purpose::Write).await else {
         panic!("the token is good")
     };
 
     let new_key = say(&rig, "make issuer new.key");
     stdout_of(order(&rig, &format!("issuers --keys {new_key}"), &FOUNDERS));
     eventually("the old issuer is denied", async || {
-        matches!(open(rig.token(0)).await, Answer::Denied(_))
+        matches!(
+            open(rig.token(0), Purpose::Exchange).await,
+            Answer::Denied(_)
+        )
     })
     .await;
 
@@ -97,7 +103,7 @@ async fn tickets_that_were_saved_up_are_worthless_once_their_issuer_is_retired()
         aim: Aim::Recover,
         earlier: Vec::new(),
     };
-    for finish in [Finish::Delete, Finish::Try(guess)] {
+    for (ticket, finish) in [(for_a_write, Finish::Delete), (ticket, Finish::Try(guess))] {
         let answer = Link::to(&rig, 0)
             .await
             .ask(&ticket.seal(&finish, rand::random()))

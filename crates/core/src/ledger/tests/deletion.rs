@@ -1,28 +1,7 @@
 use super::*;
-use crate::ledger::command::{Change, Deletion, Milestone, Successor};
+use crate::ledger::command::{Change, Milestone, Successor};
 use crate::ledger::rulings::{Known, NoRecord};
 use crate::ledger::versions::DELETED;
-
-impl Ledgers {
-    fn commit_at_home(&mut self, command: Command) {
-        self.commit(self.account.home(), command);
-    }
-
-    fn delete(&mut self) {
-        self.commit_at_home(Command::Delete(Deletion(self.account)));
-    }
-
-    fn settle(&mut self, version: u16) {
-        self.commit_at_home(Command::Settle(Milestone {
-            account: self.account,
-            version,
-        }));
-    }
-
-    fn standing(&self) -> Result<u8, NoRecord> {
-        self.home().standing(self.account)
-    }
-}
 
 #[test]
 fn a_deletion_shows_only_once_it_is_settled_and_a_late_wrong_try_keeps_its_answer() {

@@ -2,6 +2,7 @@
 
 mod allowance;
 mod deletion;
+mod erasure;
 mod memory;
 mod rule;
 mod saved;
@@ -11,13 +12,13 @@ use std::sync::Arc;
 use hushvault_protocol::exchange::Proof;
 
 use super::rule::WrongTry;
-use super::rulings::Ruling;
+use super::rulings::{NoRecord, Ruling};
 use super::{Fact, Ledger};
 use crate::base::LOGS;
 use crate::fixtures::context;
 use crate::keys::{AccountHash, Keys, TryId};
 use crate::ledger::Committed;
-use crate::ledger::command::{Attempt, Command, Tally};
+use crate::ledger::command::{Attempt, Command, Deletion, Milestone, Tally};
 use crate::ledger::record::Locator;
 
 /// The try with the right password. Every other number is a wrong one.
@@ -114,5 +115,24 @@ impl Ledgers {
     /// Spends the five pardons in lane 0.
     fn guess_five_times(&mut self) {
         (0..5).for_each(|number| self.guess(0, number));
+    }
+
+    fn commit_at_home(&mut self, command: Command) {
+        self.commit(self.account.home(), command);
+    }
+
+    fn delete(&mut self) {
+        self.commit_at_home(Command::Delete(Deletion(self.account)));
+    }
+
+    fn settle(&mut self, version: u16) {
+        self.commit_at_home(Command::Settle(Milestone {
+            account: self.account,
+            version,
+        }));
+    }
+
+    fn standing(&self) -> Result<u8, NoRecord> {
+        self.home().standing(self.account)
     }
 }
