@@ -48,6 +48,7 @@ In reading order:
 - [What kept the fleet down after an outage](after-an-outage.md)
 - [The client's failover](client-failover.md), when it spoke to boxes
 - [The client's timers](client-timers.md): racing datagrams against HTTPS
+- [The first contact](first-contact.md): racing addresses, and no wait for DNS
 - [What clears a client's doubt](client-doubt.md)
 - [Which new passwords are refused](weak-passwords.md)
 - [Filling a fleet](filling-a-fleet.md), and loading its ledger

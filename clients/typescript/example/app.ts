@@ -12,10 +12,18 @@ const client = new Client(fleet, { fetch: view.timedFetch });
 const name = `ana-${crypto.randomUUID().slice(0, 6)}`;
 view.showName(name);
 
+async function credentials(): Promise<string> {
+  for (;;) {
+    const response = await fetch("credentials", { method: "POST", body: name }).catch(() => undefined);
+    view.notify(response?.ok ? "" : "Can't sign in. Check the network.");
+    if (response?.ok) return response.text();
+    await new Promise((resolve) => setTimeout(resolve, 1000));
+  }
+}
+
 /** The password screen appears. Preparing now leaves one round trip for after the tap. */
 async function signIn(): Promise<Account> {
-  const credentials = await (await fetch("credentials", { method: "POST", body: name })).text();
-  const account = client.account(name, credentials, {
+  const account = client.account(name, await credentials(), {
     onObstacle: (_, why) => view.notify(`Still trying: ${why}.`),
   });
   void view.logPreparation(() => account.prepare());

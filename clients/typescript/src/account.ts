@@ -55,6 +55,7 @@ export class Account {
    */
   async prepare({ signal }: CallOptions = {}): Promise<void> {
     if (this.#isBusy) return;
+    this.#platform.prepare?.();
     this.#preparing?.end("cancelled");
     const call = (this.#preparing = new Call(this.#platform, this.#settings, signal));
     await this.#session.prepare(call).finally(() => call.end("cancelled"));

@@ -32,6 +32,8 @@ export const OBSTACLES = {
     "the vault has done all of this that its custodians allow, until they allow more; the key is safe",
   cost: "the record was stretched at a cost that this app does not accept; update the app",
   overtaken: "another device changed the record at the same moment; try again",
+  no_worker:
+    "the script that stretches passwords did not run; check the network, and that browser-worker.js is served",
   cancelled: "the app cancelled the call",
 } as const;
 

@@ -60,22 +60,34 @@ test("a person sets a password, loses the phone, recovers, and at last locks the
 
   await page.goto(url);
   await prepared(1);
+  if (workers.length === 0) await page.waitForEvent("worker", { timeout: 10_000 });
+  assert.deepEqual(workers, [`${url}browser-worker.js`], "the worker is loaded before the tap");
   await field.fill("x7");
   await notice("add 2 or more characters");
   await submit(PASSWORD, "Your backup is protected.");
+  await page.context().setOffline(true);
   await lose();
+  await notice("Can't sign in");
+  await page.context().setOffline(false);
   await prepared(2);
   assert.equal(await page.getByText("gate code").count(), 0);
+  await page.context().setOffline(true);
+  await submit(PASSWORD, "We couldn't confirm that.");
+  await page.context().setOffline(false);
   await submit("plum-tree-14", "9 tries left");
   await submit(PASSWORD, "Right password");
   await page.getByText("gate code is 4417").waitFor();
   assert.equal(await page.locator("#left").textContent(), "9");
   assert.match((await page.locator("#wait").textContent())!, /^\d+$/);
-  assert.deepEqual(workers, Array(3).fill(`${url}browser-worker.js`));
   if (process.argv[2]) await page.screenshot({ path: process.argv[2] });
 
   await lose();
-  for (let left = 8; left >= 0; left--) await submit(`typo ${left}`, `Wrong password. ${left} tr`);
+  await prepared(3);
+  await page.route("**/browser-worker.js", (route) => route.abort());
+  await submit("typo 8", "8 tries left");
+  await submit(PASSWORD, "No try was used, but the script that stretches passwords did not run");
+  await page.unrouteAll();
+  for (let left = 7; left >= 0; left--) await submit(`typo ${left}`, `Wrong password. ${left} tr`);
   await page.getByText("This backup is gone").waitFor();
   assert.deepEqual(errors, []);
 });

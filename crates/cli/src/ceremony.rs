@@ -1,5 +1,6 @@
 //! `found` and `reopen`. Each works from a fleet's folder, or from separate files.
 
+use std::net::IpAddr;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
@@ -40,6 +41,9 @@ struct FoundParts {
     /// Every gateway also takes datagrams, on this UDP port.
     #[arg(long, value_name = "PORT")]
     datagram_port: Option<u16>,
+    /// An IP address of a gateway's name, so that phones need not wait for DNS. Give it once for each address.
+    #[arg(long = "address", value_name = "NAME=IP", value_parser = name_and_address)]
+    addresses: Vec<(String, IpAddr)>,
     /// A PEM file with the roots of the gateways' certificates, if they are not the web's usual ones.
     #[arg(long, value_name = "FILE")]
     gateway_roots: Option<PathBuf>,
@@ -108,7 +112,7 @@ pub async fn found(args: Found) -> Result<ExitCode> {
 impl FoundParts {
     async fn found(&self) -> Result<FleetFile> {
         let gateways = |urls: Vec<String>| urls.iter().map(|url| self.gateway(url)).collect();
-        let sites = split_sites(&self.sites)
+        let sites: Vec<Vec<Gateway>> = split_sites(&self.sites)
             .into_iter()
             .map(gateways)
             .collect::<Result<_>>()?;
@@ -117,6 +121,13 @@ impl FoundParts {
             .as_deref()
             .map(|url| self.gateway(url))
             .transpose()?;
+        for (name, address) in &self.addresses {
+            let mut gateways = sites.iter().flatten().chain(&nearest);
+            ensure!(
+                gateways.any(|gateway| gateway.addresses.contains(address)),
+                "--address names {name}, which is in no URL of --site or --nearest"
+            );
+        }
         let roots = self
             .gateway_roots
             .as_ref()
@@ -153,8 +164,18 @@ impl FoundParts {
         Ok(Gateway {
             url: url.into(),
             datagrams: self.datagram_port.map(|port| format!("{host}:{port}")),
+            addresses: (self.addresses.iter())
+                .filter_map(|(name, address)| (name == host).then_some(*address))
+                .collect(),
         })
     }
+}
+
+fn name_and_address(text: &str) -> Result<(String, IpAddr)> {
+    let (name, address) = text
+        .split_once('=')
+        .context("write it as eu1.vault.example=192.0.2.1")?;
+    Ok((name.into(), address.parse()?))
 }
 
 #[tokio::main(flavor = "current_thread")]

@@ -5,13 +5,14 @@
 
 use std::collections::VecDeque;
 use std::io;
+use std::net::SocketAddr;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use bytes::Bytes;
 use hushvault_client::transport::{
-    Connection, Datagrams, Pending, Route, Stream, System, Transport,
+    Connection, Datagrams, Pending, Route, Stream, System, Transport, Way,
 };
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::{Instant, Sleep, sleep};
@@ -50,6 +51,10 @@ impl<T> Distance<T> {
 }
 
 impl<T: Transport> Transport for Distance<T> {
+    fn lookup(&self, name: &str, way: Way) -> Option<Pending<Vec<SocketAddr>>> {
+        self.inner.lookup(name, way)
+    }
+
     fn datagrams(&self, route: Route) -> Pending<Box<dyn Datagrams>> {
         let (rtt, opening) = (self.of(route), self.inner.datagrams(route));
         if rtt.is_zero() {

@@ -1,9 +1,12 @@
 //! HTTPS through the app's own stack. Calls are sealed, so it need not be trusted.
 
 use std::io;
+use std::net::SocketAddr;
 use std::sync::Arc;
 
-use hushvault_client::transport::{Connection, Datagrams, Pending, Post, Route, System, Transport};
+use hushvault_client::transport::{
+    Connection, Datagrams, Pending, Post, Route, System, Transport, Way,
+};
 
 /// The app's own HTTPS, such as OkHttp or URLSession.
 #[uniffi::export(with_foreign)]
@@ -42,6 +45,10 @@ impl Transport for ThroughStack {
         Box::pin(std::future::ready(Ok(Connection::Stack(Box::new(
             self.clone(),
         )))))
+    }
+
+    fn lookup(&self, name: &str, way: Way) -> Option<Pending<Vec<SocketAddr>>> {
+        System.lookup(name, way).filter(|_| way == Way::Datagrams)
     }
 }
 

@@ -1,5 +1,7 @@
 //! `fleet.json`: all that an app ships.
 
+use std::net::IpAddr;
+
 use serde::{Deserialize, Serialize};
 
 use crate::envelope::FleetKey;
@@ -38,13 +40,16 @@ pub struct FleetFile {
     pub gateway_roots: Option<String>,
 }
 
+/// It goes into the logs too, whose binary format can leave out no field.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Gateway {
     /// Such as `https://eu1.vault.example`, with no path.
     pub url: String,
     /// As `host:port`, if it takes datagrams.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub datagrams: Option<String>,
+    /// Where its name leads, so that a phone need not wait for DNS. They may be stale.
+    #[serde(default)]
+    pub addresses: Vec<IpAddr>,
 }
 
 /// An Argon2id cost. Each record carries its own, since any other would make its right password wrong.

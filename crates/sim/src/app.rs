@@ -81,6 +81,7 @@ impl Apps {
         let gateway = Gateway {
             url: "https://gateway".into(),
             datagrams: Some("gateway:443".into()),
+            addresses: Vec::new(),
         };
         let file = FleetFile {
             version: Default::default(),

@@ -6,6 +6,8 @@ export type Fetch = (url: string, request: RequestInit) => Promise<Response>;
 
 export type Platform = {
   fetch: Fetch;
+  /** Loads whatever `stretch` will need, so that nothing is fetched after the tap. */
+  prepare?(): void;
   /** Runs Argon2id on another thread. */
   stretch(job: Job, signal: AbortSignal): Promise<Uint8Array>;
   /** In milliseconds. */

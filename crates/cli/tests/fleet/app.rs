@@ -1,4 +1,4 @@
-//! What an app's engineers do: the examples.
+//! What an app's engineers do: the examples, and the first contact.
 
 #[allow(dead_code)]
 #[path = "../../../client/examples/backup.rs"]
@@ -7,7 +7,8 @@ mod backup;
 #[path = "../../../client/examples/issue_token.rs"]
 mod issue_token;
 
-use hushvault_client::Options;
+use hushvault_client::transport::System;
+use hushvault_client::{Client, Gateway, Options, Password};
 
 use crate::rig::*;
 
@@ -37,4 +38,29 @@ async fn the_examples_restore_a_backup_on_a_new_phone_with_a_token_from_a_jwt_li
         .await
         .unwrap();
     assert_eq!(chats, b"lunch at one");
+}
+
+/// The name resolves nowhere, and the first address swallows whatever it is sent.
+#[tokio::test]
+async fn a_phone_finds_its_gateway_by_the_one_address_in_the_fleet_file_that_works() {
+    let rig = Rig::five().await;
+    rig.people().enroll(0..1);
+    let port = rig.layout().gateways[0].port;
+    let _silent = std::net::UdpSocket::bind(("127.0.0.2", port)).unwrap();
+    let mut fleet = rig.folder().fleet_file().unwrap();
+    fleet.sites = vec![vec![Gateway {
+        url: "https://vault.invalid:1".into(),
+        datagrams: Some(format!("vault.invalid:{port}")),
+        addresses: vec![[127, 0, 0, 2].into(), [127, 0, 0, 1].into()],
+    }]];
+    let options = Options {
+        deadline: PATIENCE,
+        ..Options::default()
+    };
+    let client = Client::allowing_test_fleets(fleet, System).unwrap();
+    let mut phone = client
+        .account(account(0).as_str(), rig.credentials(0), options)
+        .unwrap();
+    let outcome = phone.recover(Password::new(&password(0))).await;
+    assert_eq!(outcome.to_json()["key"], key(0));
 }

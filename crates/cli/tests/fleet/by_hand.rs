@@ -138,5 +138,6 @@ pub fn relay(
     Gateway {
         url: "https://127.0.0.1:1".into(),
         datagrams: Some(address.to_string()),
+        addresses: Vec::new(),
     }
 }

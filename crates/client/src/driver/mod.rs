@@ -2,6 +2,7 @@
 
 mod account;
 mod http;
+mod race;
 mod refresh;
 pub mod transport;
 mod wires;

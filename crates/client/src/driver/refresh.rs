@@ -7,6 +7,7 @@ use hushvault_protocol::signed_file::SignedFile;
 use rand::seq::SliceRandom;
 
 use super::http::Line;
+use super::race::{Dialer, Listed};
 use super::transport::Route;
 use super::{Client, Edition};
 use crate::machine::{Fleet, GatewayId};
@@ -74,15 +75,17 @@ impl Client {
         let (in_use, address) = (edition.fleet.file(), edition.http.address(gateway));
         let to_site = (gateway.site < in_use.sites.len()).then_some(gateway.site);
         let fetch = async {
-            let connection = self
-                .0
-                .transport
-                .connect(Route {
-                    from_site: None,
-                    to_site,
-                    address,
-                })
-                .await?;
+            let route = Route {
+                from_site: None,
+                to_site,
+                address,
+            };
+            // Nobody is waiting, and the name outlasts the addresses that a later file is to replace.
+            let listed = Listed {
+                addresses: &edition.fleet.gateway(gateway).addresses,
+                are_suspect: true,
+            };
+            let connection = Dialer::new(self.clone()).connect(route, listed).await?;
             edition
                 .http
                 .fleet_file(Line::New(connection), gateway)

@@ -22,12 +22,25 @@ pub struct Route<'a> {
     pub address: &'a str,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Way {
+    Datagrams,
+    Connection,
+}
+
 /// Implement this to use the app's own HTTPS stack or a proxy, or to add delay in a test.
 pub trait Transport: Send + Sync {
     /// Sends nothing. After an error the client does without datagrams to this gateway.
     fn datagrams(&self, route: Route) -> Pending<Box<dyn Datagrams>>;
 
     fn connect(&self, route: Route) -> Pending<Connection>;
+
+    /// Looks up `host:port`. The library then races the addresses, and each [`Route`] has one in place of the name.
+    ///
+    /// With `None` the transport is given the name, as a proxy or an HTTP stack needs.
+    fn lookup(&self, _name: &str, _way: Way) -> Option<Pending<Vec<SocketAddr>>> {
+        None
+    }
 }
 
 /// A socket that is connected to one gateway. An error says that nothing listens there.
@@ -69,6 +82,11 @@ impl Transport for System {
     fn connect(&self, route: Route) -> Pending<Connection> {
         let address = route.address.to_owned();
         Box::pin(async move { Ok(Connection::Stream(Box::new(Self::tcp(&address).await?))) })
+    }
+
+    fn lookup(&self, name: &str, _: Way) -> Option<Pending<Vec<SocketAddr>>> {
+        let name = name.to_owned();
+        Some(Box::pin(async { Ok(lookup_host(name).await?.collect()) }))
     }
 }
 

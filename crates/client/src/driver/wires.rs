@@ -1,34 +1,27 @@
 //! One account's sockets and connections. Nothing here runs unless the account's call is being polled.
 
-use std::io;
 use std::sync::Arc;
-use std::task::{Context, Poll, ready};
+use std::task::{Context, Poll};
 
-use hushvault_protocol::packet::MAX_DATAGRAM;
+use hushvault_protocol::packet::{MAX_DATAGRAM, Reply};
 
 use super::http::{Line, is_bad_certificate};
-use super::transport::{Connection, Datagrams, Pending, Route};
+use super::race::{Dialer, Listed, Socket};
+use super::transport::{Connection, Pending, Route};
 use super::{Client, Edition};
 use crate::machine::{ConnectionId, Event, GatewayId};
 
-/// A name that is slow to resolve must not let datagrams pile up.
-const MOST_WAITING: usize = 8;
-
 pub struct Wires {
     pub client: Client,
+    dialer: Dialer,
     edition: Arc<Edition>,
     site: Option<usize>,
+    /// Gateways with addresses in the fleet file, whose last post has brought no reply.
+    suspects: Vec<GatewayId>,
+    /// The connections that went by the fleet file's addresses first.
+    by_file: Vec<ConnectionId>,
     sockets: Vec<(GatewayId, Socket)>,
     connections: Vec<(ConnectionId, GatewayId, Stage)>,
-}
-
-enum Socket {
-    Opening {
-        opening: Pending<Box<dyn Datagrams>>,
-        waiting: Vec<Vec<u8>>,
-    },
-    Open(Box<dyn Datagrams>),
-    Failed,
 }
 
 enum Stage {
@@ -40,47 +33,32 @@ enum Stage {
 impl Wires {
     pub fn new(client: Client, edition: Arc<Edition>, site: Option<usize>) -> Self {
         Self {
+            dialer: Dialer::new(client.clone()),
             client,
             edition,
             site,
+            suspects: Vec::new(),
+            by_file: Vec::new(),
             sockets: Vec::new(),
             connections: Vec::new(),
         }
     }
 
     pub fn send(&mut self, gateway: GatewayId, datagram: Vec<u8>) {
-        let Some((_, socket)) = self.sockets.iter_mut().find(|(to, _)| *to == gateway) else {
-            let address = self
-                .edition
-                .fleet
-                .gateway(gateway)
-                .datagrams
-                .as_deref()
-                .unwrap_or_default();
-            let opening = self
-                .client
-                .0
-                .transport
-                .datagrams(self.route(gateway, address));
-            return self.sockets.push((
-                gateway,
-                Socket::Opening {
-                    opening,
-                    waiting: vec![datagram],
-                },
-            ));
-        };
-        match socket {
-            Socket::Opening { waiting, .. } if waiting.len() < MOST_WAITING => {
-                waiting.push(datagram)
-            }
-            Socket::Open(open) => {
-                if open.send(&datagram).is_err() {
-                    *socket = Socket::Failed;
-                }
-            }
-            Socket::Opening { .. } | Socket::Failed => {}
+        if let Some((_, socket)) = self.sockets.iter_mut().find(|(to, _)| *to == gateway) {
+            return socket.send(datagram);
         }
+        let to = self.edition.fleet.gateway(gateway);
+        let route = self.route(gateway, to.datagrams.as_deref().unwrap_or_default());
+        let listed = Listed {
+            addresses: &to.addresses,
+            are_suspect: false,
+        };
+        let socket = Socket::Opening {
+            opening: self.dialer.datagrams(route, listed),
+            waiting: vec![datagram],
+        };
+        self.sockets.push((gateway, socket));
     }
 
     pub fn close_socket(&mut self, gateway: GatewayId) {
@@ -89,7 +67,16 @@ impl Wires {
 
     pub fn connect(&mut self, id: ConnectionId, gateway: GatewayId) {
         let route = self.route(gateway, self.edition.http.address(gateway));
-        let connecting = self.client.0.transport.connect(route);
+        let listed = Listed {
+            addresses: &self.edition.fleet.gateway(gateway).addresses,
+            are_suspect: self.suspects.contains(&gateway),
+        };
+        let connecting = self.dialer.connect(route, listed);
+        self.by_file
+            .retain(|id| self.connections.iter().any(|open| open.0 == *id));
+        if !listed.addresses.is_empty() && !listed.are_suspect {
+            self.by_file.push(id);
+        }
         self.connections
             .push((id, gateway, Stage::Connecting(connecting)));
     }
@@ -100,6 +87,9 @@ impl Wires {
             .extract_if(.., |connection| connection.0 == id)
             .next();
         if let Some((_, gateway, Stage::Idle(line))) = found {
+            if self.by_file.contains(&id) && !self.suspects.contains(&gateway) {
+                self.suspects.push(gateway);
+            }
             let edition = self.edition.clone();
             let posting = Box::pin(async move { edition.http.post(line, gateway, body).await });
             self.connections
@@ -113,7 +103,7 @@ impl Wires {
 
     /// The event's bytes are kept in `buffer`.
     pub fn poll<'a>(&mut self, context: &mut Context, buffer: &'a mut Vec<u8>) -> Poll<Event<'a>> {
-        for (at, (connection, _, stage)) in self.connections.iter_mut().enumerate() {
+        for (at, (connection, gateway, stage)) in self.connections.iter_mut().enumerate() {
             let connection = *connection;
             let error = match stage {
                 Stage::Idle(_) => continue,
@@ -130,6 +120,9 @@ impl Wires {
                     Poll::Pending => continue,
                     Poll::Ready(Err(error)) => error,
                     Poll::Ready(Ok((line, body))) => {
+                        if self.by_file.contains(&connection) && Reply::decode(&body).is_some() {
+                            self.suspects.retain(|suspect| suspect != gateway);
+                        }
                         (*stage, *buffer) = (Stage::Idle(line), body);
                         return Poll::Ready(Event::Response {
                             connection,
@@ -139,7 +132,8 @@ impl Wires {
                 },
             };
             self.connections.swap_remove(at);
-            let bad_certificate = is_bad_certificate(&error);
+            // A stranger's certificate at a stale address says nothing of the gateway, whose name is tried next.
+            let bad_certificate = is_bad_certificate(&error) && !self.by_file.contains(&connection);
             return Poll::Ready(Event::ConnectionFailed {
                 connection,
                 bad_certificate,
@@ -173,23 +167,6 @@ impl Wires {
             from_site: self.site,
             to_site,
             address,
-        }
-    }
-}
-
-impl Socket {
-    fn poll(&mut self, context: &mut Context, buffer: &mut [u8]) -> Poll<io::Result<usize>> {
-        match self {
-            Self::Opening { opening, waiting } => {
-                let mut open = ready!(opening.as_mut().poll(context))?;
-                waiting
-                    .iter()
-                    .try_for_each(|datagram| open.send(datagram))?;
-                *self = Self::Open(open);
-                self.poll(context, buffer)
-            }
-            Self::Open(open) => open.poll_receive(context, buffer),
-            Self::Failed => Poll::Ready(Err(io::ErrorKind::ConnectionRefused.into())),
         }
     }
 }

@@ -1,6 +1,8 @@
 //! The state machine against a fake fleet, in virtual time. The cryptography is real, and every run is seeded.
 
 #[cfg(feature = "driver")]
+mod addresses;
+#[cfg(feature = "driver")]
 mod driver;
 mod failover;
 mod hostile;

@@ -147,6 +147,7 @@ pub fn fleet_file() -> FleetFile {
     let gateway = Gateway {
         url: "https://vault.example".into(),
         datagrams: Some("vault.example:443".into()),
+        addresses: Vec::new(),
     };
     FleetFile {
         version: Format,

@@ -11,16 +11,9 @@ use crate::charter::amendment::{InForce, Provision};
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Edition {
     pub stretching: Stretching,
-    pub sites: Vec<Vec<Address>>,
-    pub nearest: Option<Address>,
+    pub sites: Vec<Vec<Gateway>>,
+    pub nearest: Option<Gateway>,
     pub gateway_roots: Option<String>,
-}
-
-/// A [`Gateway`] that leaves out no field, as the logs' binary format requires.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Address {
-    pub url: String,
-    pub datagrams: Option<String>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -34,33 +27,20 @@ impl Edition {
 
     /// Takes from `file` only what an edition may change.
     pub fn of(file: FleetFile) -> Self {
-        let address = |Gateway { url, datagrams }| Address { url, datagrams };
         Self {
             stretching: file.stretching,
-            sites: file
-                .sites
-                .into_iter()
-                .map(|site| site.into_iter().map(address).collect())
-                .collect(),
-            nearest: file.nearest.map(address),
+            sites: file.sites,
+            nearest: file.nearest,
             gateway_roots: file.gateway_roots,
         }
     }
 
     pub fn replacing(&self, founding: FleetFile, serial: u32) -> FleetFile {
-        let gateway = |it: &Address| Gateway {
-            url: it.url.clone(),
-            datagrams: it.datagrams.clone(),
-        };
         FleetFile {
             serial,
             stretching: self.stretching,
-            sites: self
-                .sites
-                .iter()
-                .map(|site| site.iter().map(gateway).collect())
-                .collect(),
-            nearest: self.nearest.as_ref().map(gateway),
+            sites: self.sites.clone(),
+            nearest: self.nearest.clone(),
             gateway_roots: self.gateway_roots.clone(),
             ..founding
         }
@@ -95,7 +75,7 @@ impl Edition {
         let addresses = || self.sites.iter().flatten().chain(&self.nearest);
         rule(addresses().next().is_some(), "it lists no gateway")?;
         rule(
-            addresses().all(Address::is_plain),
+            addresses().all(is_plain),
             "a gateway is not a plain address such as https://vault.example",
         )?;
         let size = |edition: &Self| crate::base::encode(edition).len();
@@ -111,21 +91,20 @@ impl Edition {
     }
 }
 
-impl Address {
-    /// Custodians must see where it leads: no `user@`, no look-alike letters, and nothing that draws on a terminal.
-    fn is_plain(&self) -> bool {
-        let is_host = |text: &str| {
-            !text.is_empty()
-                && text
-                    .bytes()
-                    .all(|it| it.is_ascii_alphanumeric() || b"-.:[]".contains(&it))
-        };
-        self.url
-            .strip_prefix("https://")
-            .or(self.url.strip_prefix("http://"))
-            .is_some_and(is_host)
-            && self.datagrams.as_deref().is_none_or(is_host)
-    }
+/// Custodians must see where it leads: no `user@`, no look-alike letters, and nothing that draws on a terminal.
+fn is_plain(gateway: &Gateway) -> bool {
+    let is_host = |text: &str| {
+        !text.is_empty()
+            && text
+                .bytes()
+                .all(|it| it.is_ascii_alphanumeric() || b"-.:[]".contains(&it))
+    };
+    gateway
+        .url
+        .strip_prefix("https://")
+        .or(gateway.url.strip_prefix("http://"))
+        .is_some_and(is_host)
+        && gateway.datagrams.as_deref().is_none_or(is_host)
 }
 
 impl InForce {
@@ -149,9 +128,10 @@ mod tests {
     fn founding() -> (InForce, Edition) {
         let mut in_force = crate::fixtures::context(3).keys.founding().clone();
         in_force.charter.stretching = Stretching::STANDARD;
-        let site = vec![Address {
+        let site = vec![Gateway {
             url: "https://[::1]:443".into(),
             datagrams: None,
+            addresses: vec![[192, 0, 2, 1].into()],
         }];
         let sites = vec![site; usize::from(in_force.charter.seats[2].site) + 1];
         (
@@ -208,9 +188,10 @@ mod tests {
             "ftp://a",
             "http://",
         ] {
-            let nearest = Some(Address {
+            let nearest = Some(Gateway {
                 url: url.into(),
                 datagrams: None,
+                addresses: vec![],
             });
             assert!(
                 amended(

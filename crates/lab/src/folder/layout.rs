@@ -60,6 +60,7 @@ impl Place {
         Gateway {
             url: format!("https://{}", self.calls()),
             datagrams: Some(self.calls()),
+            addresses: Vec::new(),
         }
     }
 
@@ -68,6 +69,7 @@ impl Place {
         Gateway {
             url: format!("http://{}", self.listen(1)),
             datagrams: None,
+            addresses: Vec::new(),
         }
     }
 

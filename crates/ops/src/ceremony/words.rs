@@ -7,10 +7,10 @@ use aws_lc_rs::digest::{SHA256, digest};
 use hushvault_box::admin::Statement;
 use hushvault_core::amendment::{Amendment, Provision};
 use hushvault_core::charter::PublicKey;
-use hushvault_core::edition::{Address, Edition};
+use hushvault_core::edition::Edition;
 use hushvault_core::order::Reopening;
 use hushvault_core::releases::{Approvals, TpmTerms};
-use hushvault_protocol::fleet::Stretching;
+use hushvault_protocol::fleet::{Gateway, Stretching};
 use hushvault_protocol::token::Issuers;
 
 use super::{OrderFile, Paper};
@@ -169,9 +169,12 @@ impl Display for Words<'_, Edition> {
 }
 
 /// Escaped, since an order is shown before any box has checked it.
-impl Display for Words<'_, Address> {
+impl Display for Words<'_, Gateway> {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
         write!(f, "{}", self.0.url.escape_default())?;
+        if !self.0.addresses.is_empty() {
+            write!(f, " at {:?}", self.0.addresses)?;
+        }
         self.0
             .datagrams
             .iter()
