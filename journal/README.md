@@ -26,6 +26,7 @@ In reading order:
 - [Hosts that lie to the ceremonies](lying-hosts.md): eras one at a time, signed reports, and the fleet file
 - [The stand-in chip's file](stand-in-chip.md)
 - [A chip made of a TPM](tpm-chip.md), and approved releases
+- [What an operator hands to an approved release](tpm-host.md): the bus, the environment, links, a planted key, and why retiring stays unbounded
 - [The TPM chip, attacked](tpm-attacked.md): a replayed quote, a false founder, and marks that never grow old
 - [No way out of a chip](no-way-out-of-a-chip.md): test fleets, and the box as a program of its own
 - [A minority must refuse](a-minority-refuses.md)

@@ -1,6 +1,7 @@
 //! The chip that the config names, of either kind.
 
 use std::io;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,7 +14,7 @@ use hushvault_core::releases::DatedApprovals;
 use crate::chip::{Device, FileChip};
 use crate::config::Config;
 use crate::error::BoxError;
-use crate::tpm::{TpmChip, TpmHandle};
+use crate::tpm::{BUILT, DEVICE, TpmChip, TpmError, TpmHandle};
 
 #[allow(clippy::large_enum_variant, reason = "a process has one")]
 pub enum AnyChip {
@@ -48,6 +49,10 @@ impl Offer {
 impl AnyChip {
     pub fn hold(config: &Config, patience: Duration) -> Result<Self, BoxError> {
         Ok(match &config.tpm {
+            // On a stand-in, an approved release would serve the operator's own fleet while its TPM still unseals.
+            None if BUILT && !cfg!(feature = "lab") && Path::new(DEVICE).exists() => {
+                return Err(TpmError::Unused.into());
+            }
             None => Self::File(FileChip::hold(&config.chip, patience)?),
             Some(tpm) => Self::Tpm(TpmChip::open(&config.chip, tpm)?),
         })

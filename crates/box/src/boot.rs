@@ -181,7 +181,7 @@ impl Booting {
         };
         tracing::info!(seat = member.seat(), fleet = %member.keys.fleet(), "started");
         admin.vault.set(vault.clone()).ok();
-        let site_delay = Duration::from_millis(config.site_delay_ms);
+        let site_delay = Duration::from_millis(config.site_delay_ms.unwrap_or(0));
         let addresses = Addresses::follow(config_file, config.peers)?;
         Peers {
             member,

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::tpm::TpmConfig;
 
-/// `docs/configuration.md` describes each field.
+/// `docs/configuration.md` describes each field. A release for real hosts refuses those that only the lab needs.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Config {
@@ -19,17 +19,19 @@ pub struct Config {
     pub disk: PathBuf,
     /// Every box's peer address as `host:port`, by seat, this box's included.
     pub peers: Vec<String>,
+    #[cfg_attr(not(feature = "lab"), serde(skip))]
     pub tick_ms: Option<u64>,
     pub batch_ms: Option<u64>,
     /// With `false`, a leader sends straight to every follower. That is for comparisons.
+    #[cfg_attr(not(feature = "lab"), serde(skip))]
     pub relays: Option<bool>,
     /// How fast this box fetches what it lacks, in MB a second. What it lends is limited in proportion.
     pub rebuild_mb_s: Option<u64>,
     /// Threads for calls. The default is one for each core.
     pub workers: Option<usize>,
     /// A one-way delay on frames to other sites, for rehearsals on one machine.
-    #[serde(default)]
-    pub site_delay_ms: u64,
+    #[cfg_attr(not(feature = "lab"), serde(skip))]
+    pub site_delay_ms: Option<u64>,
     pub listen: Listen,
     /// Without it, `chip` is a stand-in file.
     pub tpm: Option<TpmConfig>,
@@ -133,7 +135,7 @@ impl Config {
             "`workers` must be from 1 to 256",
         )?;
         rule(
-            self.site_delay_ms <= 1000,
+            self.site_delay_ms.is_none_or(|ms| ms <= 1000),
             "`site_delay_ms` must be at most 1000",
         )?;
         rule(

@@ -1,12 +1,14 @@
 //! The core's `Disk`, on a folder of real files.
 
 use std::collections::HashMap;
-use std::fs::{self, File, OpenOptions};
+use std::fs::{self, File};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 use hushvault_core::hardware::Disk;
+use rustix::fs::{Mode, OFlags};
+use rustix::io::Errno;
 
 use crate::tuning::MAX_OPEN_FILES;
 
@@ -46,13 +48,7 @@ impl FileDisk {
             if self.open.len() >= MAX_OPEN_FILES {
                 self.open.retain(|_, open| open.unsynced);
             }
-            let mut options = OpenOptions::new();
-            let file = options
-                .read(true)
-                .write(true)
-                .create(true)
-                .mode(0o600)
-                .open(self.folder.join(name))?;
+            let file = open_plain(&self.folder.join(name), OFlags::RDWR | OFlags::CREATE)?;
             self.open.insert(
                 name.into(),
                 OpenFile {
@@ -82,7 +78,7 @@ impl Disk for FileDisk {
     fn read(&self, name: &str, offset: u64, len: usize) -> io::Result<Vec<u8>> {
         match self.open.get(name) {
             Some(open) => read_up_to(&open.file, offset, len),
-            None => unless_missing(File::open(self.folder.join(name)))?
+            None => unless_missing(open_plain(&self.folder.join(name), OFlags::RDONLY))?
                 .map_or(Ok(Vec::new()), |file| read_up_to(&file, offset, len)),
         }
     }
@@ -127,6 +123,26 @@ impl OpenFile {
         }
         Ok(())
     }
+}
+
+/// The operator fills the folders. Through a link or a device, a box's own reads and writes would reach its TPM or
+/// its memory, and a pipe would hold it at a step of the operator's choice.
+pub(crate) fn open_plain(path: &Path, access: OFlags) -> io::Result<File> {
+    // That is how the tests fill a disk.
+    if cfg!(feature = "lab") && fs::read_link(path).is_ok_and(|to| to == Path::new("/dev/full")) {
+        return File::options().read(true).write(true).open(path);
+    }
+    let flags = access | OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::NOCTTY | OFlags::CLOEXEC;
+    match rustix::fs::open(path, flags, Mode::RUSR | Mode::WUSR).map(File::from) {
+        Ok(file) if file.metadata()?.is_file() => Ok(file),
+        Ok(_) | Err(Errno::LOOP) => Err(io::Error::other("it is a link, or no ordinary file")),
+        Err(error) => Err(error.into()),
+    }
+}
+
+/// For a chip's file or a certificate, which is small.
+pub(crate) fn read_plain(path: &Path) -> io::Result<Vec<u8>> {
+    read_up_to(&open_plain(path, OFlags::RDONLY)?, 0, 1 << 20)
 }
 
 fn read_up_to(file: &File, offset: u64, len: usize) -> io::Result<Vec<u8>> {

@@ -50,3 +50,15 @@ fn a_file_that_is_removed_or_replaced_fails_to_sync() {
         );
     }
 }
+
+#[test]
+fn nothing_is_read_or_written_through_a_link() {
+    let (folder, target) = (
+        tempfile::tempdir().unwrap(),
+        tempfile::NamedTempFile::new().unwrap(),
+    );
+    std::os::unix::fs::symlink(target.path(), folder.path().join("journal")).unwrap();
+    let mut disk = FileDisk::open(folder.path()).unwrap();
+    assert!(disk.write("journal", 0, b"a command").is_err());
+    assert!(disk.read("journal", 0, 1).is_err());
+}

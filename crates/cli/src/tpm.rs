@@ -1,13 +1,14 @@
-//! `hushvault tpm`: measuring a release, and proving a chip.
+//! `hushvault tpm`: measuring a release, inspecting a TPM, and proving a chip.
 
 use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Context, Result};
+use hushvault_box::tpm::{DEVICE, TpmConfig};
 use hushvault_core::releases::{Approvals, Release, TpmTerms};
 use hushvault_lab::tpm::Emulator;
 use hushvault_ops::admin::Admin;
-use hushvault_ops::attest::{attest, measure};
+use hushvault_ops::attest::{attest, endorsement, measure};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -21,6 +22,21 @@ pub enum Command {
         admin: String,
         #[command(flatten)]
         terms: Terms,
+    },
+    /// For inspectors: derive this host's endorsement key afresh, and print it if its maker vouches for it.
+    Endorsement {
+        /// The root certificate of one maker, in PEM. Give it once for each.
+        #[arg(long = "tpm-maker", value_name = "FILE", required = true)]
+        makers: Vec<PathBuf>,
+        /// The maker's certificates between its root and the TPM's own, in PEM.
+        #[arg(long, value_name = "FILE")]
+        intermediates: Option<PathBuf>,
+        /// The maker's certificate for this TPM, in PEM, if the TPM does not hold it.
+        #[arg(long, value_name = "FILE")]
+        certificate: Option<PathBuf>,
+        /// The way to the TPM. A software TPM is at swtpm:host=…,port=….
+        #[arg(long, default_value_t = format!("device:{DEVICE}"))]
+        connection: String,
     },
     /// Stand in for measured boot: start a software TPM, record the program in it, and run the program.
     Boot {
@@ -44,14 +60,18 @@ pub struct Terms {
 impl Terms {
     /// `None` if no maker was given.
     pub fn read(self) -> Result<Option<TpmTerms>> {
-        let read =
-            |path| std::fs::read_to_string(path).with_context(|| format!("cannot read {path:?}"));
-        let makers: Vec<_> = self.makers.iter().map(read).collect::<Result<_>>()?;
+        let makers = read_makers(&self.makers)?;
         Ok((!makers.is_empty()).then(|| TpmTerms {
             makers,
             approvals: approvals(self.releases, None),
         }))
     }
+}
+
+fn read_makers(paths: &[PathBuf]) -> Result<Vec<String>> {
+    let read =
+        |path| std::fs::read_to_string(path).with_context(|| format!("cannot read {path:?}"));
+    paths.iter().map(read).collect()
 }
 
 #[tokio::main(flavor = "current_thread")]
@@ -67,6 +87,20 @@ pub async fn run(command: Command) -> Result<ExitCode> {
                 )
                 .await?
             );
+        }
+        Command::Endorsement {
+            makers,
+            intermediates,
+            certificate,
+            connection,
+        } => {
+            let tpm = TpmConfig {
+                connection,
+                certificate,
+                intermediates,
+                advance_ms: None,
+            };
+            println!("{}", endorsement(&tpm, &read_makers(&makers)?)?);
         }
         Command::Boot { tpm, command } => {
             let (program, arguments) = command.split_first().context("name a program to boot")?;

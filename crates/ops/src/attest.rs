@@ -1,10 +1,11 @@
-//! How custodians learn a TPM chip's identity without believing its host.
+//! How custodians learn a TPM chip's identity, and inspectors its endorsement key, without believing its host.
 
 use std::path::Path;
 
 use anyhow::{Context, Result};
-use hushvault_box::tpm::evidence::{Claim, Evidence};
-use hushvault_box::tpm::extended;
+use base64::prelude::{BASE64_STANDARD, Engine};
+use hushvault_box::tpm::evidence::{Claim, Evidence, endorsement_key, inspect};
+use hushvault_box::tpm::{TpmConfig, extended};
 use hushvault_core::charter::PublicKey;
 use hushvault_core::releases::{Measurement, TpmTerms};
 
@@ -30,6 +31,18 @@ pub(crate) async fn prove(admin: &Admin, terms: &TpmTerms, claim: Claim) -> Resu
         answer.context("the box's TPM did not answer the challenge")?,
         claim,
     )?)
+}
+
+/// In PEM: the endorsement key that this TPM derives afresh and proves to hold, if one of `makers` vouches for it.
+pub fn endorsement(tpm: &TpmConfig, makers: &[String]) -> Result<String> {
+    let key = endorsement_key(&inspect(tpm)?, makers).context(
+        "none of those makers vouches for this TPM; check --tpm-maker and --intermediates",
+    )?;
+    let lines = Vec::from_iter(key.chunks(48).map(|line| BASE64_STANDARD.encode(line)));
+    Ok(format!(
+        "-----BEGIN PUBLIC KEY-----\n{}\n-----END PUBLIC KEY-----",
+        lines.join("\n")
+    ))
 }
 
 /// What the stand-in for measured boot records for a program. A real host measures its whole boot image.

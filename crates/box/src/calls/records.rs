@@ -8,8 +8,10 @@ use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 
 use hushvault_core::Locator;
+use rustix::fs::OFlags;
 use rustix::io::{ReadWriteFlags, preadv2};
 
+use crate::disk::open_plain;
 use crate::lock;
 
 pub struct Records {
@@ -51,7 +53,7 @@ impl Records {
         if let Some(file) = lock(&self.open).get(name) {
             return Some(file.clone());
         }
-        let file = Arc::new(File::open(self.folder.join(name)).ok()?);
+        let file = Arc::new(open_plain(&self.folder.join(name), OFlags::RDONLY).ok()?);
         lock(&self.open).insert(name, file.clone());
         Some(file)
     }

@@ -1,8 +1,8 @@
 //! What a chip asks of its TPM, and how it reaches it.
 
 use std::path::PathBuf;
-use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use hushvault_core::releases::{Approvals, Measurement};
@@ -30,13 +30,24 @@ pub const LONGEST_PERIOD: Duration = Duration::from_secs(20 * 60);
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct TpmConfig {
+    /// Whoever names the connection is on the bus, and reads the root. So only the lab's build lets a config do so.
+    #[serde(default = "device")]
+    #[cfg_attr(not(feature = "lab"), serde(skip))]
     pub connection: String,
     /// Another certificate for the endorsement key, in PEM, to show in place of the one in the TPM.
     pub certificate: Option<PathBuf>,
     /// The maker's certificates between its root and this TPM's own, in PEM.
     pub intermediates: Option<PathBuf>,
     /// It can only shorten the period, since that bounds what an operator can undo.
+    #[cfg_attr(not(feature = "lab"), serde(skip))]
     pub advance_ms: Option<u64>,
+}
+
+/// The kernel's way to the host's TPM.
+pub const DEVICE: &str = "/dev/tpmrm0";
+
+fn device() -> String {
+    format!("device:{DEVICE}")
 }
 
 impl TpmConfig {
@@ -60,7 +71,7 @@ impl Slot {
     }
 }
 
-pub(super) trait Tpm {
+pub(super) trait Tpm: Send {
     fn is_locked_out(&mut self) -> Result<bool, TpmError>;
     fn measurement(&mut self) -> Result<Measurement, TpmError>;
     /// Extends the register, so that until the next boot nobody can unseal the root or quote the release.
@@ -93,33 +104,43 @@ pub(super) trait Tpm {
         anew: bool,
     ) -> Result<(), TpmError>;
 
+    /// Derives the endorsement key afresh, and returns its modulus. From then on, only that key's holder can
+    /// read what we send or answer it. Call it before anything that is secret.
+    fn endorse(&mut self) -> Result<Vec<u8>, TpmError>;
     fn endorsement_certificate(&mut self) -> Result<Vec<u8>, TpmError>;
     fn quote(&mut self, about: &[u8; 32]) -> Result<Quote, TpmError>;
     fn activate(&mut self, challenge: &Challenge) -> Result<Opened, TpmError>;
 }
 
-/// Lets one thread at a time talk to the TPM, on a connection of its own.
+/// Lets one thread at a time talk to the TPM, on a connection that is opened once.
 pub(super) struct Bus {
     pub config: TpmConfig,
-    turn: Mutex<()>,
-    writes: AtomicU64,
+    tpm: Mutex<Box<dyn Tpm>>,
+    writes: Arc<AtomicU64>,
 }
 
 impl Bus {
-    pub fn new(config: TpmConfig) -> Self {
-        Self {
-            config,
-            turn: Mutex::new(()),
-            writes: AtomicU64::new(0),
-        }
+    #[cfg(feature = "tpm")]
+    pub fn open(config: &TpmConfig) -> Result<Self, TpmError> {
+        let writes = Arc::new(AtomicU64::new(0));
+        let tpm = super::esapi::Esapi::connect(&config.connection, writes.clone())?;
+        Ok(Self {
+            config: config.clone(),
+            tpm: Mutex::new(Box::new(tpm)),
+            writes,
+        })
+    }
+
+    #[cfg(not(feature = "tpm"))]
+    pub fn open(_: &TpmConfig) -> Result<Self, TpmError> {
+        Err(TpmError::NotBuilt)
     }
 
     pub fn with<T>(
         &self,
         work: impl FnOnce(&mut dyn Tpm) -> Result<T, TpmError>,
     ) -> Result<T, TpmError> {
-        let _turn = lock(&self.turn);
-        work(&mut *self.connect()?)
+        work(&mut **lock(&self.tpm))
     }
 
     /// For work that strangers can ask for, which must not queue without bound.
@@ -127,25 +148,12 @@ impl Bus {
         &self,
         work: impl FnOnce(&mut dyn Tpm) -> Result<T, TpmError>,
     ) -> Result<T, TpmError> {
-        let _turn = self
-            .turn
-            .try_lock()
-            .map_err(|_| TpmError::Failed("it is busy; try again".into()))?;
-        work(&mut *self.connect()?)
+        let busy = |_| TpmError::Failed("it is busy; try again".into());
+        work(&mut **self.tpm.try_lock().map_err(busy)?)
     }
 
     pub fn writes(&self) -> u64 {
         self.writes.load(Relaxed)
-    }
-
-    fn connect(&self) -> Result<Box<dyn Tpm + '_>, TpmError> {
-        #[cfg(feature = "tpm")]
-        return Ok(Box::new(super::esapi::Esapi::connect(
-            &self.config.connection,
-            &self.writes,
-        )?));
-        #[cfg(not(feature = "tpm"))]
-        Err(TpmError::NotBuilt)
     }
 }
 

@@ -1,6 +1,9 @@
 //! The TPM's commands, through the TSS's Enhanced System API. The owner's and the endorsement hierarchy's
 //! passwords must be empty, and nothing relies on them: the operator can remove whatever we put in the TPM.
 
+use std::collections::HashMap;
+use std::mem::ManuallyDrop;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use hushvault_core::charter::Signature;
@@ -16,7 +19,7 @@ use tss_esapi::handles::{
     AuthHandle, KeyHandle, NvIndexHandle, ObjectHandle, PcrHandle, SessionHandle,
 };
 use tss_esapi::interface_types::algorithm::{HashingAlgorithm::Sha256, PublicAlgorithm};
-use tss_esapi::interface_types::dynamic_handles::Persistent;
+use tss_esapi::interface_types::ecc::EccCurve;
 use tss_esapi::interface_types::key_bits::RsaKeyBits;
 use tss_esapi::interface_types::resource_handles::{Hierarchy, NvAuth, Provision};
 use tss_esapi::interface_types::session_handles::AuthSession;
@@ -37,9 +40,8 @@ const COUNTER: u32 = 0x0148_5600;
 const FIRST_PROMISES: u32 = COUNTER + 1;
 const FIRST_SLOT: u32 = COUNTER + 0x10;
 const PROMISES_BYTES: usize = 192;
-/// Where the TCG puts the RSA endorsement key.
-const ENDORSEMENT_KEY: u32 = 0x8101_0001;
 const RSA: AsymmetricAlgorithmSelection = AsymmetricAlgorithmSelection::Rsa(RsaKeyBits::Rsa2048);
+const ECC: AsymmetricAlgorithmSelection = AsymmetricAlgorithmSelection::Ecc(EccCurve::NistP256);
 /// The bit `inLockout` of `TPMA_PERMANENT`.
 const IN_LOCKOUT: u32 = 1 << 9;
 const CAP: &[u8] = b"hushvault: a box has started";
@@ -53,19 +55,35 @@ impl From<Error> for TpmError {
     }
 }
 
-pub(super) struct Esapi<'a> {
-    context: Context,
-    writes: &'a AtomicU64,
+pub(super) struct Esapi {
+    /// A TPM is opened once for each boot, and never closed.
+    context: ManuallyDrop<Context>,
+    writes: Arc<AtomicU64>,
     private: Option<AuthSession>,
+    indices: HashMap<u32, NvIndexHandle>,
+    /// A blank chip keeps both keys loaded. Making one can take a real TPM far longer than a peer would wait.
+    endorsement: Option<KeyHandle>,
+    attestation: Option<KeyHandle>,
 }
 
-impl<'a> Esapi<'a> {
-    pub fn connect(connection: &str, writes: &'a AtomicU64) -> Result<Self> {
+impl Esapi {
+    pub fn connect(connection: &str, writes: Arc<AtomicU64>) -> Result<Self> {
+        // With `TSS2_LOG` the TSS prints the root, and `OPENSSL_CONF` chooses the code that encrypts it.
+        for (name, _) in std::env::vars_os() {
+            let name = name.to_string_lossy();
+            if name.starts_with("TSS2_") || name.starts_with("OPENSSL_") {
+                return Err(TpmError::Variable(name.into()));
+            }
+        }
         let context = connection.parse().and_then(Context::new);
+        let context = context.map_err(|_| TpmError::Missing(connection.into()))?;
         Ok(Self {
-            context: context.map_err(|_| TpmError::Missing(connection.into()))?,
+            context: ManuallyDrop::new(context),
             writes,
             private: None,
+            indices: HashMap::new(),
+            endorsement: None,
+            attestation: None,
         })
     }
 
@@ -78,10 +96,17 @@ impl<'a> Esapi<'a> {
         self.under(None, None)
     }
 
+    /// The one session of this boot encrypts the command and authenticates the answer. Only the TPM that it
+    /// began with has its key, so one that is swapped in later learns no secret, and can fake no count.
+    fn privately(&mut self) -> Result<&mut Context> {
+        let private = self.private()?;
+        Ok(self.under(private, None))
+    }
+
     /// Every command that wears the TPM goes through here.
-    fn writing(&mut self, session: Option<AuthSession>) -> &mut Context {
+    fn writing(&mut self) -> Result<&mut Context> {
         self.writes.fetch_add(1, Relaxed);
-        self.under(session, None)
+        self.privately()
     }
 
     fn start(&mut self, kind: SessionType, salt: Option<KeyHandle>) -> Result<AuthSession> {
@@ -91,27 +116,25 @@ impl<'a> Esapi<'a> {
             .ok_or_else(garbled)
     }
 
-    /// A session that encrypts what crosses the bus, against someone who listens there.
+    fn begin_private(&mut self, salt: KeyHandle) -> Result<()> {
+        let session = self.start(SessionType::Hmac, Some(salt))?;
+        let both = SessionAttributesBuilder::new()
+            .with_decrypt(true)
+            .with_encrypt(true);
+        let (attributes, mask) = both.with_continue_session(true).build();
+        self.private = Some(session);
+        Ok(self
+            .context
+            .tr_sess_set_attributes(session, attributes, mask)?)
+    }
+
+    /// A blank chip's session began in `endorse`. A member's TPM proves itself by unsealing the root in it.
     fn private(&mut self) -> Result<Option<AuthSession>> {
         if self.private.is_none() {
-            let curve = AsymmetricAlgorithmSelection::Ecc(
-                tss_esapi::interface_types::ecc::EccCurve::NistP256,
-            );
-            let salt = self
-                .primary(
-                    Hierarchy::Null,
-                    ek::create_ek_public_from_default_template_2(curve, None)?,
-                )?
-                .0;
-            let session = self.start(SessionType::Hmac, Some(salt))?;
-            let both = SessionAttributesBuilder::new()
-                .with_decrypt(true)
-                .with_encrypt(true);
-            let (attributes, mask) = both.with_continue_session(true).build();
-            self.context
-                .tr_sess_set_attributes(session, attributes, mask)?;
+            let template = ek::create_ek_public_from_default_template_2(ECC, None)?;
+            let salt = self.primary(Hierarchy::Null, template)?.0;
+            self.begin_private(salt)?;
             self.flush(salt)?;
-            self.private = Some(session);
         }
         Ok(self.private)
     }
@@ -139,13 +162,6 @@ impl<'a> Esapi<'a> {
         Ok((made.key_handle, made.out_public))
     }
 
-    fn attestation_key(&mut self) -> Result<(KeyHandle, Public)> {
-        self.primary(
-            Hierarchy::Endorsement,
-            Public::unmarshall(&[&ATTESTATION_KEY[..], &[0; 4]].concat())?,
-        )
-    }
-
     fn flush(&mut self, handle: impl Into<ObjectHandle>) -> Result<()> {
         Ok(self.plainly().flush_context(handle.into())?)
     }
@@ -165,11 +181,13 @@ impl<'a> Esapi<'a> {
             .collect())
     }
 
-    fn handle<T: From<ObjectHandle>>(&mut self, number: u32) -> Result<T> {
-        Ok(self
-            .plainly()
-            .tr_from_tpm_public(number.try_into()?)?
-            .into())
+    /// The TSS would make a new handle each time, and keep them all.
+    fn handle(&mut self, number: u32) -> Result<NvIndexHandle> {
+        if !self.indices.contains_key(&number) {
+            let index = self.plainly().tr_from_tpm_public(number.try_into()?)?;
+            self.indices.insert(number, index.into());
+        }
+        Ok(self.indices[&number])
     }
 
     fn describe(&mut self, number: u32) -> Result<(NvIndexHandle, NvPublic)> {
@@ -191,21 +209,17 @@ impl<'a> Esapi<'a> {
             .with_index_attributes(attributes)
             .with_index_auth_policy(policy.try_into()?)
             .with_data_area_size(size);
-        let session = if key.is_some() {
-            self.private()?
-        } else {
-            PASSWORD
-        };
-        Ok(self
-            .writing(session)
-            .nv_define_space(Provision::Owner, key, public.build()?)?)
+        let index = self
+            .writing()?
+            .nv_define_space(Provision::Owner, key, public.build()?)?;
+        self.indices.insert(number, index);
+        Ok(index)
     }
 
     fn undefine(&mut self, number: u32) -> Result<()> {
         let index = self.handle(number)?;
-        Ok(self
-            .writing(PASSWORD)
-            .nv_undefine_space(Provision::Owner, index)?)
+        self.indices.remove(&number);
+        Ok(self.writing()?.nv_undefine_space(Provision::Owner, index)?)
     }
 
     /// The index with whether it has a value. An ordinary index in its place could be set to any count.
@@ -231,17 +245,14 @@ impl<'a> Esapi<'a> {
 
     fn count(&mut self, index: NvIndexHandle, increment: bool) -> Result<u64> {
         if increment {
-            self.writing(PASSWORD).nv_increment(NvAuth::Owner, index)?;
+            self.writing()?.nv_increment(NvAuth::Owner, index)?;
         }
-        Ok(u64::from_be_bytes(exactly(
-            &self
-                .under(PASSWORD, None)
-                .nv_read(NvAuth::Owner, index, 8, 0)?,
-        )?))
+        let count = self.privately()?.nv_read(NvAuth::Owner, index, 8, 0)?;
+        exactly(&count).map(u64::from_be_bytes)
     }
 }
 
-impl Tpm for Esapi<'_> {
+impl Tpm for Esapi {
     fn is_locked_out(&mut self) -> Result<bool> {
         Ok(self
             .plainly()
@@ -342,13 +353,8 @@ impl Tpm for Esapi<'_> {
             &policy(release),
             None,
         )?;
-        let private = self.private()?;
-        Ok(self.writing(private).nv_write(
-            NvAuth::Owner,
-            index,
-            root.expose()[..].try_into()?,
-            0,
-        )?)
+        let root = root.expose()[..].try_into()?;
+        Ok(self.writing()?.nv_write(NvAuth::Owner, index, root, 0)?)
     }
 
     fn unseal(&mut self, slot: u8, running: Measurement) -> Result<Root> {
@@ -367,15 +373,13 @@ impl Tpm for Esapi<'_> {
         let Some(number) = self.existing(FIRST_PROMISES + u32::from(copy), 1)?.pop() else {
             return Ok(None);
         };
-        let (index, private): (NvIndexHandle, _) = (self.handle(number)?, self.private()?);
+        let index = self.handle(number)?;
         self.context
             .tr_set_auth(index.into(), key[..].try_into()?)?;
-        match self.under(private, None).nv_read(
-            NvAuth::NvIndex(index),
-            index,
-            PROMISES_BYTES as u16,
-            0,
-        ) {
+        match self
+            .privately()?
+            .nv_read(NvAuth::NvIndex(index), index, PROMISES_BYTES as u16, 0)
+        {
             Ok(bytes) => Ok(Some(bytes.to_vec())),
             Err(Error::Tss2Error(code))
                 if matches!(
@@ -409,28 +413,32 @@ impl Tpm for Esapi<'_> {
         } else {
             self.handle(number)?
         };
-        let (mut padded, private) = (bytes.to_vec(), self.private()?);
+        let mut padded = bytes.to_vec();
         padded.resize(PROMISES_BYTES.max(bytes.len()), 0);
         self.context.tr_set_auth(index.into(), key)?;
         Ok(self
-            .writing(private)
+            .writing()?
             .nv_write(NvAuth::NvIndex(index), index, padded.try_into()?, 0)?)
     }
 
-    /// It also keeps the key at hand. Making it can take a real TPM far longer than a peer would wait.
-    fn endorsement_certificate(&mut self) -> Result<Vec<u8>> {
-        if self.existing(ENDORSEMENT_KEY, 1)?.is_empty() {
-            let key = self
-                .primary(
-                    Hierarchy::Endorsement,
-                    ek::create_ek_public_from_default_template_2(RSA, None)?,
-                )?
-                .0;
-            let place = Persistent::Persistent(ENDORSEMENT_KEY.try_into()?);
-            self.writing(PASSWORD)
-                .evict_control(Provision::Owner, key.into(), place)?;
-            self.flush(key)?;
+    fn endorse(&mut self) -> Result<Vec<u8>> {
+        // Never the copy at the usual persistent handle, which the TPM's owner can fill with a key of their own.
+        let template = ek::create_ek_public_from_default_template_2(RSA, None)?;
+        let (key, public) = self.primary(Hierarchy::Endorsement, template)?;
+        self.endorsement = Some(key);
+        self.begin_private(key)?;
+        // Anything can repeat a genuine TPM's public key. Only its holder can answer in this session.
+        self.privately()?.get_random(1)?;
+        match public {
+            // Zero stands for 65537. With an exponent of 1, anyone could read the session's salt.
+            Public::Rsa {
+                parameters, unique, ..
+            } if parameters.exponent().value() == 0 => Ok(unique.to_vec()),
+            _ => Err(garbled()),
         }
+    }
+
+    fn endorsement_certificate(&mut self) -> Result<Vec<u8>> {
         let mut der = ek::retrieve_ek_pubcert(self.plainly(), RSA)?;
         // Some makers pad the index.
         if let [0x30, 0x82, high, low, ..] = der[..] {
@@ -440,12 +448,13 @@ impl Tpm for Esapi<'_> {
     }
 
     fn quote(&mut self, about: &[u8; 32]) -> Result<Quote> {
-        let (key, public) = self.attestation_key()?;
+        let template = Public::unmarshall(&[&ATTESTATION_KEY[..], &[0; 4]].concat())?;
+        let (key, public) = self.primary(Hierarchy::Endorsement, template)?;
+        self.attestation = Some(key);
         let about = about[..].try_into()?;
         let (attest, signature) =
             self.under(PASSWORD, None)
                 .quote(key, about, SignatureScheme::Null, register()?)?;
-        self.flush(key)?;
         let (Public::Ecc { unique, .. }, structures::Signature::EcDsa(signature)) =
             (public, signature)
         else {
@@ -460,7 +469,10 @@ impl Tpm for Esapi<'_> {
 
     fn activate(&mut self, Challenge { credential, secret }: &Challenge) -> Result<Opened> {
         let (credential, secret) = (credential[..].try_into()?, secret[..].try_into()?);
-        let (key, endorsement) = (self.attestation_key()?.0, self.handle(ENDORSEMENT_KEY)?);
+        let (key, endorsement) = self
+            .attestation
+            .zip(self.endorsement)
+            .ok_or(TpmError::NotBlank)?;
         let (session, hierarchy) = (
             self.start(SessionType::Policy, None)?,
             AuthHandle::Endorsement,
@@ -479,8 +491,10 @@ impl Tpm for Esapi<'_> {
             endorsement,
             credential,
             secret,
-        )?;
-        exactly(&answer).map(Opened)
+        );
+        // Even after a false challenge, or strangers could fill the TPM with sessions.
+        self.flush(SessionHandle::from(session))?;
+        exactly(&answer?).map(Opened)
     }
 }
 

@@ -13,9 +13,14 @@
 //!
 //! Checking takes no TPM, so a custodian's laptop can do it.
 
+use std::io;
+
 use aws_lc_rs::cipher::{AES_128, EncryptingKey, EncryptionContext, UnboundCipherKey};
+use aws_lc_rs::encoding::AsDer;
 use aws_lc_rs::hmac;
-use aws_lc_rs::rsa::{OAEP_SHA256_MGF1SHA256, OaepPublicEncryptingKey, PublicEncryptingKey};
+use aws_lc_rs::rsa::{
+    OAEP_SHA256_MGF1SHA256, OaepPublicEncryptingKey, PublicEncryptingKey, PublicKeyComponents,
+};
 use aws_lc_rs::signature::{ECDSA_P256_SHA256_FIXED, UnparsedPublicKey};
 use hushvault_core::charter::{PublicKey, Signature};
 use hushvault_core::releases::{Approvals, Measurement};
@@ -24,8 +29,9 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, UnixTime};
 use serde::{Deserialize, Serialize};
 
-use super::bus::{SELECTION, Tpm, sha256};
+use super::bus::{Bus, SELECTION, Tpm, sha256};
 use super::{TpmConfig, TpmError};
+use crate::disk::read_plain;
 
 /// The `TPMT_PUBLIC` of an attestation key, up to its point: ECC, named by SHA-256; fixedTPM, fixedParent,
 /// sensitiveDataOrigin, userWithAuth, noDA, restricted and sign; no policy; ECDSA with SHA-256 on P-256.
@@ -152,19 +158,8 @@ impl Evidence {
         identity: PublicKey,
         witness: PublicKey,
         measurement: Measurement,
-        config: &TpmConfig,
+        certificates: Vec<Vec<u8>>,
     ) -> Result<Self, TpmError> {
-        // A maker vouches for every TPM that it sold, even one on a workbench, which quotes whatever it is told. So a
-        // charter may name instead those who inspect hosts, and their certificate is not in the TPM.
-        let own = tpm.endorsement_certificate()?;
-        let mut certificates = Vec::from_iter(config.certificate.is_none().then_some(own));
-        for path in config.certificate.iter().chain(&config.intermediates) {
-            let read = CertificateDer::pem_file_iter(path)
-                .and_then(Iterator::collect::<Result<Vec<_>, _>>);
-            let read =
-                read.map_err(|error| TpmError::Io(path.clone(), std::io::Error::other(error)))?;
-            certificates.extend(read.iter().map(|certificate| certificate.to_vec()));
-        }
         let quote = tpm.quote(&subject(&identity, &witness))?;
         Ok(Self {
             identity,
@@ -181,8 +176,7 @@ impl Evidence {
             return Err(Unproven::Release(self.measurement));
         }
         self.check_quote().ok_or(Unproven::Quote)?;
-        let endorsement = self
-            .endorsement_key(makers)
+        let endorsement = endorsement_key(&self.certificates, makers)
             .map_err(|error| Unproven::Maker(error.to_string()))?;
         let secret = crate::random();
         let challenge = make_credential(&endorsement, &self.quote.key, &secret);
@@ -210,39 +204,78 @@ impl Evidence {
         (*rest.get(17 + 8..)? == [&SELECTION[..], &sized(&sha256(&[&self.measurement.0]))].concat())
             .then_some(())
     }
+}
 
-    /// As a `SubjectPublicKeyInfo`.
-    fn endorsement_key(&self, makers: &[String]) -> Result<Vec<u8>, webpki::Error> {
-        let roots: Vec<_> = makers
-            .iter()
-            .flat_map(|pem| CertificateDer::from_pem_slice(pem.as_bytes()))
-            .collect();
-        let roots: Vec<_> = roots
-            .iter()
-            .flat_map(webpki::anchor_from_trusted_cert)
-            .collect();
-        let chain: Vec<_> = self
-            .certificates
-            .iter()
-            .map(|der| CertificateDer::from(&der[..]))
-            .collect();
-        let (leaf, between) = chain.split_first().ok_or(webpki::Error::BadDer)?;
-        let leaf = webpki::EndEntityCert::try_from(leaf)?;
-        let (algorithms, purpose) = (
-            webpki::ALL_VERIFICATION_ALGS,
-            webpki::KeyUsage::required_if_present(ENDORSEMENT),
-        );
-        leaf.verify_for_usage(
-            algorithms,
-            &roots,
-            between,
-            UnixTime::now(),
-            purpose,
-            None,
-            None,
-        )?;
-        Ok(leaf.subject_public_key_info().to_vec())
+/// For inspectors: the certificates for the key that this TPM has just proved to hold. It writes nothing.
+pub fn inspect(config: &TpmConfig) -> Result<Vec<Vec<u8>>, TpmError> {
+    Bus::open(config)?.with(|tpm| endorsement(tpm, config))
+}
+
+/// Ties all that follows to the TPM's endorsement key, and returns the certificates for that key.
+pub(super) fn endorsement(tpm: &mut dyn Tpm, config: &TpmConfig) -> Result<Vec<Vec<u8>>, TpmError> {
+    let modulus = tpm.endorse()?;
+    // A maker vouches for every TPM that it sold, even one on a workbench, which quotes whatever it is told. So a
+    // charter may name instead those who inspect hosts, and their certificate is not in the TPM.
+    let mut certificates = Vec::new();
+    if config.certificate.is_none() {
+        certificates.push(tpm.endorsement_certificate()?);
     }
+    for path in config.certificate.iter().chain(&config.intermediates) {
+        let failed = |error| TpmError::Io(path.clone(), error);
+        for certificate in CertificateDer::pem_slice_iter(&read_plain(path).map_err(failed)?) {
+            certificates.push(
+                certificate
+                    .map_err(io::Error::other)
+                    .map_err(failed)?
+                    .to_vec(),
+            );
+        }
+    }
+    // Otherwise one TPM could pass the verifier's challenge, and another get the root.
+    first_is_for(&certificates, &modulus).ok_or(TpmError::OtherKey)?;
+    Ok(certificates)
+}
+
+fn first_is_for(certificates: &[Vec<u8>], n: &[u8]) -> Option<()> {
+    let key: PublicEncryptingKey = PublicKeyComponents { n, e: &[1, 0, 1] }.try_into().ok()?;
+    let leaf = CertificateDer::from(&certificates.first()?[..]);
+    let leaf = webpki::EndEntityCert::try_from(&leaf).ok()?;
+    (key.as_der().ok()?.as_ref() == leaf.subject_public_key_info().as_ref()).then_some(())
+}
+
+/// The first certificate's key as a `SubjectPublicKeyInfo`, if the rest lead from it to one of `makers`.
+pub fn endorsement_key(
+    certificates: &[Vec<u8>],
+    makers: &[String],
+) -> Result<Vec<u8>, webpki::Error> {
+    let roots: Vec<_> = makers
+        .iter()
+        .flat_map(|pem| CertificateDer::from_pem_slice(pem.as_bytes()))
+        .collect();
+    let roots: Vec<_> = roots
+        .iter()
+        .flat_map(webpki::anchor_from_trusted_cert)
+        .collect();
+    let chain: Vec<_> = certificates
+        .iter()
+        .map(|der| CertificateDer::from(&der[..]))
+        .collect();
+    let (leaf, between) = chain.split_first().ok_or(webpki::Error::BadDer)?;
+    let leaf = webpki::EndEntityCert::try_from(leaf)?;
+    let (algorithms, purpose) = (
+        webpki::ALL_VERIFICATION_ALGS,
+        webpki::KeyUsage::required_if_present(ENDORSEMENT),
+    );
+    leaf.verify_for_usage(
+        algorithms,
+        &roots,
+        between,
+        UnixTime::now(),
+        purpose,
+        None,
+        None,
+    )?;
+    Ok(leaf.subject_public_key_info().to_vec())
 }
 
 fn subject(identity: &PublicKey, witness: &PublicKey) -> [u8; 32] {

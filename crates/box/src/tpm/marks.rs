@@ -5,18 +5,20 @@
 //! so a power cut at any moment leaves a copy that is believed. **An operator can put back any copy since the
 //! last advance,** and a start ties it to the new count. That is the limit of this kind of chip: see `docs/tpm.md`.
 
-use std::fs::{File, OpenOptions};
+use std::fs::File;
 use std::io;
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use hushvault_core::LOGS;
 use hushvault_core::hardware::Position;
+use rustix::fs::OFlags;
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 use super::{Root, TpmError};
 use crate::chip::{SLOT, sync_folder};
+use crate::disk::open_plain;
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub(super) struct MarksCopy {
@@ -39,13 +41,7 @@ impl MarksFile {
     /// `count` is the TPM's.
     pub fn open(chip: &Path, root: &Root, count: u64) -> Result<Self, TpmError> {
         let path = chip.with_added_extension("marks");
-        let mut options = OpenOptions::new();
-        let file = options
-            .read(true)
-            .write(true)
-            .create(true)
-            .mode(0o600)
-            .open(&path);
+        let file = open_plain(&path, OFlags::RDWR | OFlags::CREATE);
         let file = file.and_then(|file| sync_folder(&path).map(|()| file));
         let file = file.map_err(|error| TpmError::Io(path.clone(), error))?;
         let lost = MarksCopy {

@@ -33,11 +33,12 @@ use zeroize::Zeroizing;
 
 pub use self::anchor::Anchor;
 use self::bus::{Bus, Tpm};
-pub use self::bus::{LONGEST_PERIOD, PCR, TpmConfig, extended};
+pub use self::bus::{DEVICE, LONGEST_PERIOD, PCR, TpmConfig, extended};
 use self::evidence::{Answer, Challenge, Claim, Evidence};
 pub(crate) use self::keeper::keep;
 use crate::certificates::{Authority, SigningKey, forever};
 use crate::chip::{CHIP_NAME, Device, OurFormat, create_private, encode_secret, pack, unpack};
+use crate::disk::read_plain;
 
 /// Whether this build can reach a TPM.
 pub const BUILT: bool = cfg!(feature = "tpm");
@@ -57,10 +58,14 @@ impl Root {
 pub enum TpmError {
     #[error("this program was built without TPM support; build it with `--features tpm`")]
     NotBuilt,
-    #[error(
-        "no TPM answers at `{0}`; check `tpm.connection`, and that the firmware has the TPM switched on"
-    )]
+    #[error("no TPM answers at `{0}`; check that the firmware has the TPM switched on")]
     Missing(String),
+    #[error("this host has a TPM, so the box takes no stand-in chip; add `[tpm]` to the config")]
+    Unused,
+    #[error("the variable {0} could make the TPM's library give secrets away; unset it")]
+    Variable(String),
+    #[error("the certificate is for another endorsement key than this TPM has; get this TPM's own")]
+    OtherKey,
     #[error(
         "the TPM is locked out after failed authorizations; find out who tried, then reset its lockout"
     )]
@@ -120,7 +125,7 @@ pub struct TpmHandle {
 impl TpmChip {
     /// This works once for each boot of the machine, so two boxes can never share a chip.
     pub fn open(path: &Path, config: &TpmConfig) -> Result<Self, TpmError> {
-        let bus = Arc::new(Bus::new(config.clone()));
+        let bus = Arc::new(Bus::open(config)?);
         let (measurement, found) = bus.with(|tpm| {
             let measurement = tpm.measurement()?;
             let found = look(tpm, path, config, measurement);
@@ -319,6 +324,7 @@ fn look(
             .ok_or(TpmError::NotApproved(running))?;
         return Ok(Found::Member(tpm.unseal(ours.number, running)?));
     }
+    let certificates = evidence::endorsement(tpm, config)?;
     // Joining advances the counter, which never goes back. So an operator who wipes a member's slots gets a new
     // identity with no seat, and not the old one with blank marks.
     let count = tpm.counter()?;
@@ -328,7 +334,7 @@ fn look(
         return Err(TpmError::Cleared(path.into()));
     }
     let witness = SigningKey::generate();
-    let evidence = Evidence::gather(tpm, identity, witness.public(), running, config)?;
+    let evidence = Evidence::gather(tpm, identity, witness.public(), running, certificates)?;
     Ok(Found::Blank(device.into(), evidence.into(), witness))
 }
 
@@ -355,7 +361,7 @@ fn cipher(root: &Root) -> (LessSafeKey, Nonce) {
 }
 
 fn stored(path: &Path) -> Option<Stored> {
-    Some(unpack(&fs::read(path).ok()?)?.0)
+    Some(unpack(&read_plain(path).ok()?)?.0)
 }
 
 fn read(path: &Path, root: &Root) -> Option<(Device, Membership)> {

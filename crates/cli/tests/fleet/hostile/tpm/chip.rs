@@ -1,5 +1,7 @@
 //! One chip on a workbench, with no box around it.
 
+mod host;
+
 use std::path::PathBuf;
 
 use hushvault_box::tpm::evidence::{Answer, Claim, Evidence, Unproven};
@@ -495,13 +497,8 @@ async fn a_maker_vouches_for_a_tpm_on_a_workbench_and_an_inspector_only_for_thos
 
     // The commands of `docs/tpm.md`.
     host.power_on(1);
-    stdout_of(tool(
-        &host.emulator,
-        &format!(
-            "readpublic -c 0x81010001 -f pem -o {}",
-            host.file("ek.pem").display()
-        ),
-    ));
+    let key = stdout_of(host.inspect(&host.maker));
+    fs::write(host.file("ek.pem"), key).unwrap();
     for line in [
         "req -x509 -newkey ed25519 -nodes -keyout inspectors.key -subj /CN=inspectors -out inspectors.pem",
         "x509 -new -force_pubkey ek.pem -subj /CN=host -CA inspectors.pem -CAkey inspectors.key -out host.pem -extfile /dev/stdin",
@@ -525,7 +522,10 @@ async fn a_maker_vouches_for_a_tpm_on_a_workbench_and_an_inspector_only_for_thos
         bench.power_on(1);
         let mut config = bench.emulator.config(bench.tap.port);
         config.certificate = Some(certificate.clone());
-        let chip = TpmChip::open(&bench.file("chip"), &config).unwrap();
+        let chip = match TpmChip::open(&bench.file("chip"), &config) {
+            Err(TpmError::OtherKey) if !is_inspected => continue,
+            opened => opened.unwrap(),
+        };
         let pending = chip
             .handle()
             .evidence()

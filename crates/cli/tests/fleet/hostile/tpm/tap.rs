@@ -17,6 +17,9 @@ pub struct Traffic {
     pub delay: Duration,
     /// Nothing passes after so many messages, counting commands and answers alike.
     pub cut_after: Option<usize>,
+    /// Commands go to the TPM at this port instead, after so many messages.
+    pub divert: Option<u16>,
+    pub divert_after: usize,
     pub messages: usize,
     pub writes: usize,
     pub overheard: Vec<u8>,
@@ -95,6 +98,10 @@ fn relay(mut caller: TcpStream, tpm: u16, traffic: &Mutex<Traffic>) -> io::Resul
     };
     let (command, delay) = pass(&mut caller)?;
     std::thread::sleep(delay);
+    let tpm = match &*traffic.lock().unwrap() {
+        now if now.messages > now.divert_after => now.divert.unwrap_or(tpm),
+        _ => tpm,
+    };
     let mut tpm = TcpStream::connect((Ipv4Addr::LOCALHOST, tpm))?;
     tpm.write_all(&command)?;
     caller.write_all(&pass(&mut tpm)?.0)
