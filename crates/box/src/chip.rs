@@ -6,9 +6,9 @@
 //! | 8192 | the device: its keys and certificates, written by the factory |
 //! | after it | the membership, written once |
 
-use std::fs::{File, OpenOptions, TryLockError};
+use std::fs::{File, TryLockError};
 use std::io::{self, Read, Write};
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -17,11 +17,13 @@ use hushvault_core::charter::{Charter, PublicKey, Signature};
 use hushvault_core::hardware::{Chip, Marks, SealingKey};
 use hushvault_core::keys::{FalseMark, Membership, Seed};
 use hushvault_protocol::format::{Format, UnknownFormat};
+use rustix::fs::OFlags;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 use crate::certificates::SigningKey;
+use crate::disk::{open_plain, sync_folder};
 
 /// The name in every chip's certificate. The key, not the name, identifies a chip.
 pub const CHIP_NAME: &str = "chip.hushvault.internal";
@@ -95,11 +97,7 @@ impl FileChip {
     /// Takes the chip, waiting up to `patience` for a dying predecessor to let go.
     pub fn hold(path: &Path, patience: Duration) -> Result<Self, ChipError> {
         let failed = |error| ChipError::Io(path.into(), error);
-        let file = OpenOptions::new()
-            .read(true)
-            .write(true)
-            .open(path)
-            .map_err(failed)?;
+        let file = open_plain(path, OFlags::RDWR).map_err(failed)?;
         let deadline = Instant::now() + patience;
         while let Err(error) = file.try_lock() {
             match error {
@@ -278,19 +276,10 @@ fn checksum(body: &[u8]) -> [u8; 32] {
 
 /// A new file that only its owner can read, and that survives a power cut.
 pub fn create_private(path: &Path, bytes: &[u8]) -> io::Result<()> {
-    let mut file = OpenOptions::new()
-        .write(true)
-        .create_new(true)
-        .mode(0o600)
-        .open(path)?;
+    let mut file = open_plain(path, OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL)?;
     file.write_all(bytes)?;
     file.sync_all()?;
     sync_folder(path)
-}
-
-/// Makes the name of the file at `path` survive a power cut.
-pub(crate) fn sync_folder(path: &Path) -> io::Result<()> {
-    File::open(std::path::absolute(path)?.parent().unwrap_or(path))?.sync_all()
 }
 
 #[cfg(test)]

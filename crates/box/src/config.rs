@@ -98,49 +98,29 @@ impl Config {
     }
 
     fn validate(&self) -> Result<(), String> {
-        let rule = |holds, otherwise: &str| {
-            if holds {
-                Ok(())
-            } else {
-                Err(otherwise.to_owned())
-            }
-        };
-        rule(
-            (1..=255).contains(&self.peers.len()),
-            "`peers` needs 1 to 255 addresses",
-        )?;
-        for peer in &self.peers {
-            let port = peer
-                .rsplit_once(':')
-                .and_then(|(_, port)| port.parse::<u16>().ok());
-            rule(
-                port.is_some(),
-                &format!("the peer `{peer}` is not of the form host:port"),
-            )?;
+        if !(1..=255).contains(&self.peers.len()) {
+            return Err("`peers` needs 1 to 255 addresses".into());
         }
-        rule(
-            self.tick_ms.is_none_or(|ms| (1..=1000).contains(&ms)),
-            "`tick_ms` must be from 1 to 1000",
-        )?;
-        rule(
-            self.batch_ms.is_none_or(|ms| ms <= 1000),
-            "`batch_ms` must be at most 1000",
-        )?;
-        let rebuild = self
-            .rebuild_mb_s
-            .is_none_or(|mb| (5..=100_000).contains(&mb));
-        rule(rebuild, "`rebuild_mb_s` must be from 5 to 100000")?;
-        rule(
-            self.workers.is_none_or(|n| (1..=256).contains(&n)),
-            "`workers` must be from 1 to 256",
-        )?;
-        rule(
-            self.site_delay_ms.is_none_or(|ms| ms <= 1000),
-            "`site_delay_ms` must be at most 1000",
-        )?;
-        rule(
-            !self.chip.starts_with(&self.disk),
-            "`chip` must lie outside `disk`, which may be wiped",
-        )
+        for peer in &self.peers {
+            let port = peer.rsplit_once(':').map_or("", |(_, port)| port);
+            if port.parse::<u16>().is_err() {
+                return Err(format!("the peer `{peer}` is not of the form host:port"));
+            }
+        }
+        if self.chip.starts_with(&self.disk) {
+            return Err("`chip` must lie outside `disk`, which may be wiped".into());
+        }
+        within("tick_ms", self.tick_ms, 1, 1000)?;
+        within("batch_ms", self.batch_ms, 0, 1000)?;
+        within("rebuild_mb_s", self.rebuild_mb_s, 5, 100_000)?;
+        within("workers", self.workers.map(|n| n as u64), 1, 256)?;
+        within("site_delay_ms", self.site_delay_ms, 0, 1000)
     }
+}
+
+fn within(field: &str, value: Option<u64>, least: u64, most: u64) -> Result<(), String> {
+    if value.is_some_and(|value| value < least || value > most) {
+        return Err(format!("`{field}` must be from {least} to {most}"));
+    }
+    Ok(())
 }

@@ -28,7 +28,7 @@ impl FileDisk {
     /// Creates the folder if it is missing.
     pub fn open(folder: &Path) -> io::Result<Self> {
         fs::create_dir_all(folder)?;
-        sync_folder(&folder.join(".."))?;
+        sync_folder(&folder.canonicalize()?)?;
         Ok(Self {
             folder: folder.into(),
             open: HashMap::new(),
@@ -98,7 +98,7 @@ impl Disk for FileDisk {
         open.file.sync_data()?;
         open.check_still_at(&path)?;
         if !open.name_is_durable {
-            sync_folder(path.parent().unwrap_or(&path))?;
+            sync_folder(&path)?;
         }
         (open.unsynced, open.name_is_durable) = (false, true);
         Ok(())
@@ -152,8 +152,9 @@ fn read_up_to(file: &File, offset: u64, len: usize) -> io::Result<Vec<u8>> {
     Ok(bytes)
 }
 
-fn sync_folder(folder: &Path) -> io::Result<()> {
-    File::open(folder)?.sync_all()
+/// Makes the name of the file or folder at `path` survive a power cut.
+pub(crate) fn sync_folder(path: &Path) -> io::Result<()> {
+    File::open(std::path::absolute(path)?.parent().unwrap_or(path))?.sync_all()
 }
 
 fn unless_missing<T>(result: io::Result<T>) -> io::Result<Option<T>> {

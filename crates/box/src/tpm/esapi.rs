@@ -303,10 +303,8 @@ impl Tpm for Esapi {
                 KeyedHashScheme::HMAC_SHA_256,
             ))
             .with_keyed_hash_unique_identifier(Default::default());
-        let (key, salt) = (
-            self.primary(Hierarchy::Owner, template.build()?)?.0,
-            salt.to_be_bytes().to_vec(),
-        );
+        let key = self.primary(Hierarchy::Owner, template.build()?)?.0;
+        let salt = salt.to_be_bytes().to_vec();
         let secret = self.as_release(running, |tpm| {
             tpm.hmac(key.into(), salt.try_into()?, Sha256)
         })?;
@@ -328,14 +326,10 @@ impl Tpm for Esapi {
         let numbers = self.existing(FIRST_SLOT, SLOTS.into())?;
         let describe = |number: u32| {
             let public = self.describe(number)?.1;
-            let (policy, written) = (
-                public.authorization_policy().to_vec(),
-                public.attributes().written(),
-            );
             Ok(Slot {
                 number: (number - FIRST_SLOT) as u8,
-                policy,
-                written,
+                policy: public.authorization_policy().to_vec(),
+                written: public.attributes().written(),
             })
         };
         numbers.into_iter().map(describe).collect()
@@ -473,14 +467,11 @@ impl Tpm for Esapi {
             .attestation
             .zip(self.endorsement)
             .ok_or(TpmError::NotBlank)?;
-        let (session, hierarchy) = (
-            self.start(SessionType::Policy, None)?,
-            AuthHandle::Endorsement,
-        );
+        let session = self.start(SessionType::Policy, None)?;
         let (nonce, command, reference) = Default::default();
         self.under(PASSWORD, None).policy_secret(
             session.try_into()?,
-            hierarchy,
+            AuthHandle::Endorsement,
             nonce,
             command,
             reference,

@@ -223,12 +223,8 @@ pub(super) fn endorsement(tpm: &mut dyn Tpm, config: &TpmConfig) -> Result<Vec<V
     for path in config.certificate.iter().chain(&config.intermediates) {
         let failed = |error| TpmError::Io(path.clone(), error);
         for certificate in CertificateDer::pem_slice_iter(&read_plain(path).map_err(failed)?) {
-            certificates.push(
-                certificate
-                    .map_err(io::Error::other)
-                    .map_err(failed)?
-                    .to_vec(),
-            );
+            let certificate = certificate.map_err(|error| failed(io::Error::other(error)))?;
+            certificates.push(certificate.to_vec());
         }
     }
     // Otherwise one TPM could pass the verifier's challenge, and another get the root.
@@ -262,19 +258,10 @@ pub fn endorsement_key(
         .collect();
     let (leaf, between) = chain.split_first().ok_or(webpki::Error::BadDer)?;
     let leaf = webpki::EndEntityCert::try_from(leaf)?;
-    let (algorithms, purpose) = (
-        webpki::ALL_VERIFICATION_ALGS,
-        webpki::KeyUsage::required_if_present(ENDORSEMENT),
-    );
-    leaf.verify_for_usage(
-        algorithms,
-        &roots,
-        between,
-        UnixTime::now(),
-        purpose,
-        None,
-        None,
-    )?;
+    let algorithms = webpki::ALL_VERIFICATION_ALGS;
+    let purpose = webpki::KeyUsage::required_if_present(ENDORSEMENT);
+    let now = UnixTime::now();
+    leaf.verify_for_usage(algorithms, &roots, between, now, purpose, None, None)?;
     Ok(leaf.subject_public_key_info().to_vec())
 }
 

@@ -17,8 +17,8 @@ use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 use super::{Root, TpmError};
-use crate::chip::{SLOT, sync_folder};
-use crate::disk::open_plain;
+use crate::chip::SLOT;
+use crate::disk::{open_plain, sync_folder};
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub(super) struct MarksCopy {

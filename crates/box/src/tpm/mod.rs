@@ -133,33 +133,29 @@ impl TpmChip {
                 .and(found)
                 .map(|found| (measurement, found))
         })?;
-        let (device, membership, evidence, anchor) = match found {
+        let mut handle = TpmHandle {
+            bus: bus.clone(),
+            path: path.into(),
+            measurement,
+            evidence: None,
+            anchor: Default::default(),
+        };
+        let (device, membership) = match found {
             Found::Blank(device, evidence, witness) => {
-                (*device, None, Some((*evidence, witness)), None)
+                handle.evidence = Some((*evidence, witness));
+                (*device, None)
             }
             Found::Member(root) => {
                 let (device, membership) =
                     read(path, &root).ok_or_else(|| TpmError::Damaged(path.into()))?;
-                (
-                    device,
-                    Some(membership),
-                    None,
-                    Some(Anchor::resume(bus.clone(), path, root, measurement)?),
-                )
+                handle.anchor = Anchor::resume(bus, path, root, measurement)?.into();
+                (device, Some(membership))
             }
         };
-        let anchor = anchor.map(Into::into).unwrap_or_default();
-        let handle = Arc::new(TpmHandle {
-            bus,
-            path: path.into(),
-            measurement,
-            evidence,
-            anchor,
-        });
         Ok(Self {
             device,
             membership,
-            handle,
+            handle: Arc::new(handle),
         })
     }
 
@@ -191,15 +187,8 @@ impl TpmChip {
         assert!(self.membership.is_none(), "a chip joins one fleet, once");
         let root = Root::new(crate::random());
         write(path, &root, &self.device, &membership)?;
-        anchor
-            .set(Anchor::begin(
-                bus.clone(),
-                path,
-                root,
-                *measurement,
-                approvals,
-            )?)
-            .ok();
+        let begun = Anchor::begin(bus.clone(), path, root, *measurement, approvals)?;
+        anchor.set(begun).ok();
         self.membership = Some(membership);
         Ok(())
     }
