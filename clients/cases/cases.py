@@ -64,10 +64,10 @@ def each_client_recovers_the_others_key_at_either_cost(stage):
     for stage.fleet in (stage.fleet, stage.other):
         for stage.name, typed, retyped in spellings:
             stage.new_phone()
-            stage.expect("enrolled", "enroll", typed, stage.key)
+            stage.expect("enrolled 10", "enroll", typed, stage.key)
             same(stage.fleet.rust("recover", stage.name, password=retyped), f"key {stage.key} 10")
             stage.name += " in Rust"
-            same(stage.fleet.rust("enroll", stage.name, password=typed, key=NEW_KEY), "enrolled")
+            same(stage.fleet.rust("enroll", stage.name, password=typed, key=NEW_KEY), "enrolled 10")
             stage.new_phone()
             stage.expect(f"key {NEW_KEY} 10", "recover", retyped)
 
@@ -83,7 +83,7 @@ def a_record_of_another_cost_costs_no_guess(stage):
 def a_preparation_from_before_the_enrollment_is_not_believed(stage):
     stage.new_phone()
     stage.expect("ok", "prepare")
-    same(stage.fleet.rust("enroll", stage.name, password=PASSWORD, key=stage.key), "enrolled")
+    same(stage.fleet.rust("enroll", stage.name, password=PASSWORD, key=stage.key), "enrolled 10")
     stage.expect(f"key {stage.key} 10", "recover", PASSWORD)
 
 
@@ -131,7 +131,7 @@ def an_account_enrolls_again_only_after_its_erasure(stage):
     stage.expect("wrong 9", "erase", TYPO)
     stage.expect("erased", "erase", PASSWORD)
     stage.expect("no_account", "status")
-    stage.expect("enrolled", "enroll", NEW_PASSWORD, NEW_KEY)
+    stage.expect("enrolled 9", "enroll", NEW_PASSWORD, NEW_KEY)
     stage.expect(f"key {NEW_KEY} 9", "recover", NEW_PASSWORD)
 
 
@@ -193,7 +193,7 @@ def a_call_whose_reply_is_lost_or_forged_takes_effect_once(stage):
 
     for left, fault in [(9, lose), (8, forge)]:
         for outcome, *request in [
-            ("enrolled", "enroll", PASSWORD, stage.key),
+            (f"enrolled {left + 1}", "enroll", PASSWORD, stage.key),
             (f"wrong {left}", "recover", TYPO),
             (f"key {stage.key} {left}", "recover", PASSWORD),
             ("changed", "replace_key", PASSWORD, NEW_KEY),

@@ -37,7 +37,7 @@ def a_key_must_have_32_bytes_and_is_never_printed(stage):
     stage.new_phone()
     stage.expect("invalid", "enroll", PASSWORD, stage.key[2:])
     stage.key = "5a" * 32
-    stage.expect("enrolled", "enroll", PASSWORD, stage.key)
+    stage.expect("enrolled 10", "enroll", PASSWORD, stage.key)
     stage.expect(f"key {stage.key} 10", "recover", PASSWORD)
     printed = stage.phone.ask("printed")
     assert "10" in printed and not any(byte in printed.lower() for byte in ("5a", "90", "zz")), printed
@@ -89,6 +89,6 @@ def the_apps_own_stack_carries_every_call_and_may_throw(stage):
     stage.expect("ok", "stack", "own")
     stage.callback(stage.phone.ask, "stack", "library")
     stage.new_phone({**relay.file, "sites": sites})
-    stage.expect("enrolled", "enroll", PASSWORD, stage.key)
+    stage.expect("enrolled 10", "enroll", PASSWORD, stage.key)
     stage.expect("wrong 9", "recover", TYPO)
     stage.expect(f"key {stage.key} 9", "recover", PASSWORD)

@@ -147,7 +147,7 @@ class Stage(contextlib.ExitStack):
 
     def enroll(self):
         self.new_phone()
-        self.expect("enrolled", "enroll", PASSWORD, self.key)
+        self.expect("enrolled 10", "enroll", PASSWORD, self.key)
 
     def expect_guesses_left(self, guesses):
         """Asks by a way that has no fault."""

@@ -50,7 +50,9 @@ def outcome(state, step):
         return after if after != state else None
     if step.op == "enroll" and (result, step.result) == ("locked", "exists"):
         return after
-    fits = result == step.result and step.left in (None, LIMIT - after.wrong) and step.key in (None, after.key)
+    # An enrollment whose answer was lost is told, on its retry, what is left after later guesses.
+    left = range(1, LIMIT - after.wrong + 1) if result == "enrolled" else [LIMIT - after.wrong]
+    fits = result == step.result and step.left in (None, *left) and step.key in (None, after.key)
     return after if fits else None
 
 

@@ -81,7 +81,7 @@ def open_answer(secret, answer):
         return {"result": result, "ticket": fields[:352], "share": fields[352:384], "version": read_varint(fields[384:])}
     if result == "key":
         return {"result": result, "proof": fields[:32].hex(), "guesses_left": fields[96]}
-    return {"result": result, "guesses_left": fields[0]} if result in ("wrong", "active") else {"result": result}
+    return {"result": result, "guesses_left": fields[0]} if result in ("wrong", "enrolled", "active") else {"result": result}
 
 
 def check_vectors():

@@ -12,7 +12,13 @@ fun main(arguments: Array<String>) = runBlocking {
     val key = ByteArray(32).also(SecureRandom()::nextBytes)
 
     println("4821: ${checkPassword("4821")?.reason}")
-    Account(client, name, credentials).use { account -> println(account.enroll("plum-tree-41", key)) }
+    Account(client, name, credentials).use { account ->
+        val outcome = account.enroll("plum-tree-41", key)
+        println(outcome)
+        if (outcome is Outcome.Enrolled && outcome.guessesLeft < 10) {
+            println("Warning: wrong passwords were tried on this account before. Tries left: ${outcome.guessesLeft}.")
+        }
+    }
 
     Account(client, name, credentials) { obstacle -> println("Still trying: ${obstacle.reason}") }.use { account ->
         launch { account.prepare() } // While the person types.

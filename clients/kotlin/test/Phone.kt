@@ -73,7 +73,7 @@ private inline fun orObjection(step: () -> Unit) = try {
 private fun fieldsOf(outcome: Outcome): List<Any> {
     latest = outcome
     return when (outcome) {
-        Outcome.Enrolled -> listOf("enrolled")
+        is Outcome.Enrolled -> listOf("enrolled", outcome.guessesLeft)
         Outcome.Exists -> listOf("exists")
         Outcome.Changed -> listOf("changed")
         Outcome.Erased -> listOf("erased")

@@ -9,7 +9,11 @@ let key = Data((0..<32).map { _ in UInt8.random(in: 0...255) })
 
 print("4821:", checkPassword(password: "4821")?.reason ?? "good")
 let oldPhone = try Account(client: client, name: name, credentials: credentials)
-print(try await oldPhone.enroll(password: "plum-tree-41", key: key))
+switch try await oldPhone.enroll(password: "plum-tree-41", key: key) {
+case .enrolled(let guessesLeft) where guessesLeft < 10:
+    print("Warning: wrong passwords were tried on this account before. Tries left: \(guessesLeft).")
+case let other: print(other)
+}
 
 let account = try Account(client: client, name: name, credentials: credentials) { print("Still trying:", $0.reason) }
 Task { await account.prepare() }  // While the person types.

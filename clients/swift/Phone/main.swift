@@ -69,7 +69,7 @@ actor Phone {
     func show(_ outcome: Outcome) -> [String] {
         latest = outcome
         return switch outcome {
-        case .enrolled: ["enrolled"]
+        case .enrolled(let left): ["enrolled", "\(left)"]
         case .exists: ["exists"]
         case .changed: ["changed"]
         case .erased: ["erased"]

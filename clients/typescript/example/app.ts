@@ -56,7 +56,9 @@ async function restore(backup: Uint8Array<ArrayBuffer>): Promise<string[] | unde
 function wordsFor(outcome: Outcome): string {
   switch (outcome.result) {
     case "enrolled":
-      return "Your backup is protected.";
+      return outcome.guessesLeft === 10
+        ? "Your backup is protected."
+        : `Warning: wrong passwords were tried on this account before. Tries left: ${outcome.guessesLeft}.`;
     case "key":
       return "Right password. It cost no try.";
     case "wrong":

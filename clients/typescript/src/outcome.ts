@@ -2,7 +2,8 @@
 
 import type { Denial, Objection } from "./protocol/messages.js";
 
-export type Enrolled = { result: "enrolled" };
+/** With fewer than ten guesses left, warn the person: someone else may have spent them. */
+export type Enrolled = { result: "enrolled"; guessesLeft: number };
 export type Exists = { result: "exists" };
 export type Key = { result: "key"; key: Uint8Array; guessesLeft: number };
 export type Changed = { result: "changed" };

@@ -202,10 +202,11 @@ export class Session {
         this.#forgetTheRecord();
         return { result: asked === "erase" ? "erased" : "changed" };
       case "enrolled":
-      case "exists":
         if (asked !== "enroll") return undefined;
-        if (answer.kind === "enrolled") this.#forgetTheRecord();
-        return { result: answer.kind };
+        this.#forgetTheRecord();
+        return { result: "enrolled", guessesLeft: answer.guessesLeft };
+      case "exists":
+        return asked === "enroll" ? { result: "exists" } : undefined;
       case "no_account":
       case "invalid":
         this.#tickets.drop();

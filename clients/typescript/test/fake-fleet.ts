@@ -27,7 +27,7 @@ export const ANSWER = {
   ticket: join(1, TICKET),
   forgedKey: join(2, new Uint8Array(96), 10),
   wrong: join(3, 9),
-  enrolled: join(4),
+  enrolled: join(4, 9),
   vacant: (version: number) => join(6, varint(version)),
   changed: join(7),
   locked: join(9),

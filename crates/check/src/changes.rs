@@ -66,6 +66,7 @@ impl State {
                 })),
             ),
             (Op::Enroll, Some(_)) => (Got::Exists, self),
+            (Op::Count, _) => (Got::Active, self),
             (_, None) => (Got::NoAccount, self),
             (Op::Status, _) => (Got::Active, self),
             (Op::Reset, Some(old)) if old.key != call.key => (Got::Invalid, self),
@@ -99,9 +100,11 @@ impl State {
         let (due, next) = self.after(call);
         let result = call.result == due || (call.result, due) == (Got::Exists, Got::Locked);
         let key = due != Got::Key || self.record.is_some_and(|record| record.key == call.key);
-        let count = call
-            .guesses_left
-            .is_none_or(|left| usize::from(left) == GUESSES - next.wrong);
+        let count = call.guesses_left.is_none_or(|left| match due {
+            // `Op::Count` finds the moment at which it is exact.
+            Got::Enrolled => usize::from(left) <= GUESSES - next.wrong,
+            _ => usize::from(left) == GUESSES - next.wrong,
+        });
         result && key && count
     }
 }

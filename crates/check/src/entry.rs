@@ -32,6 +32,8 @@ pub enum Op {
     Erase,
     Reset,
     Delete,
+    /// No client makes this call: see [`Entry::count_shown`].
+    Count,
 }
 
 /// Stands for a password or a key. It keeps big histories small, and secrets out of the findings.
@@ -91,6 +93,18 @@ impl Entry {
         Some((&call.account, entry))
     }
 
+    /// An enrollment may be committed, lose its answer, and be told on its retry what is left after later guesses.
+    /// So its `guesses_left` is a look of its own, at some moment within the same call.
+    pub fn count_shown(&self) -> Option<Self> {
+        (self.result == Got::Enrolled && self.guesses_left.is_some()).then_some(Self {
+            op: Op::Count,
+            result: Got::Active,
+            password: None,
+            key: None,
+            ..*self
+        })
+    }
+
     /// Whether the result says anything about the account.
     pub fn is_answered(&self) -> bool {
         !matches!(
@@ -129,7 +143,7 @@ impl Entry {
             Got::Locked => (LOCKED, LOCKED),
             Got::Refused | Got::Unknown | Got::Denied | Got::Invalid => return None,
         };
-        let Some(left) = self.guesses_left else {
+        let Some(left) = self.guesses_left.filter(|_| self.result != Got::Enrolled) else {
             return Some(Claim { least, most });
         };
         let stage = LOCKED.checked_sub(left.into())?;
@@ -150,6 +164,7 @@ impl fmt::Display for Entry {
             Op::Erase => "an erasure",
             Op::Reset => "a reset",
             Op::Delete => "a deletion",
+            Op::Count => "an enrollment's count",
         };
         let result = serde_json::to_string(&self.result).map_err(|_| fmt::Error)?;
         write!(

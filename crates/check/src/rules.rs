@@ -53,7 +53,7 @@ fn flaw(call: &Entry) -> Option<&'static str> {
         Got::Wrong => is_try,
         Got::Changed => matches!(call.op, Op::Change | Op::Reset),
         Got::Erased => call.op == Op::Erase,
-        Got::Active => call.op == Op::Status,
+        Got::Active => matches!(call.op, Op::Status | Op::Count),
         Got::NoAccount => !matches!(call.op, Op::Enroll | Op::Delete),
         Got::Locked | Got::Refused | Got::Unknown | Got::Denied | Got::Invalid => true,
     };

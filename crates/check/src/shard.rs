@@ -48,6 +48,8 @@ impl Shard {
             findings.answered += calls.iter().filter(|call| call.is_answered()).count() as u64;
             findings.locked_accounts +=
                 u64::from(calls.iter().any(|call| call.result == Got::Locked));
+            calls.extend(numbered.iter().filter_map(|(_, call)| call.count_shown()));
+            calls.sort_by_key(|call| (call.start, call.line));
             for violation in rules::check(&Account {
                 name,
                 calls: &calls,

@@ -22,7 +22,7 @@ const EXIT_CODES: &str = "Exit codes: 0 enrolled, key, active, changed or erased
 
 fn exit_code(outcome: &Outcome) -> u8 {
     match outcome {
-        Outcome::Enrolled
+        Outcome::Enrolled { .. }
         | Outcome::Key { .. }
         | Outcome::Active { .. }
         | Outcome::Changed
@@ -171,7 +171,7 @@ impl EnrollArgs {
     fn report(&self, outcome: &Outcome, key: &BackupKey) -> Result<ExitCode> {
         let may_be_stored = matches!(
             outcome,
-            Outcome::Enrolled | Outcome::Changed | Outcome::Unknown { .. }
+            Outcome::Enrolled { .. } | Outcome::Changed | Outcome::Unknown { .. }
         );
         self.person.report(
             outcome,

@@ -38,7 +38,10 @@ pub async fn back_up(mut account: Account, password: &str, chats: &[u8]) -> Resu
     // A real app saves this in the phone's key store first, since `Unknown` may have enrolled it.
     let key = BackupKey::new(rand::random());
     match account.enroll(Password::new(password), &key).await {
-        Outcome::Enrolled => {}
+        Outcome::Enrolled { guesses_left: 10 } => {}
+        Outcome::Enrolled { guesses_left } => println!(
+            "Warning: wrong passwords were tried on this account before. Tries left: {guesses_left}."
+        ),
         other => bail!("{other}"),
     }
     let mut sealed = chats.to_vec();

@@ -2,6 +2,8 @@
 
 use std::fmt;
 
+use hushvault_protocol::GUESSES;
+
 use crate::BackupKey;
 
 /// The results of `docs/interface.md`. `Display` words them for a person, and never shows the key.
@@ -9,8 +11,11 @@ use crate::BackupKey;
 #[derive(Clone, Debug)]
 #[must_use]
 pub enum Outcome {
-    /// This enrollment is committed.
-    Enrolled,
+    /// This enrollment is committed. With fewer than ten guesses left, warn the person: the count outlives an
+    /// erasure, and someone else may have spent it.
+    Enrolled {
+        guesses_left: u8,
+    },
     /// A different enrollment was there first.
     Exists,
     /// The new password or key is in force at every site.
@@ -78,7 +83,7 @@ impl Outcome {
     /// The result's name in `docs/interface.md`.
     pub fn name(&self) -> &'static str {
         match self {
-            Self::Enrolled => "enrolled",
+            Self::Enrolled { .. } => "enrolled",
             Self::Exists => "exists",
             Self::Changed => "changed",
             Self::Erased => "erased",
@@ -102,7 +107,9 @@ impl Outcome {
                 json["key"] = serde_json::json!(key);
                 json["guesses_left"] = (*guesses_left).into();
             }
-            Self::Wrong { guesses_left } | Self::Active { guesses_left } => {
+            Self::Enrolled { guesses_left }
+            | Self::Wrong { guesses_left }
+            | Self::Active { guesses_left } => {
                 json["guesses_left"] = (*guesses_left).into();
             }
             Self::Refused { reason } | Self::Unknown { reason } => {
@@ -111,12 +118,7 @@ impl Outcome {
             Self::Denied { reason } | Self::Invalid { reason } => {
                 json["reason"] = reason.as_str().into()
             }
-            Self::Enrolled
-            | Self::Exists
-            | Self::Changed
-            | Self::Erased
-            | Self::Locked
-            | Self::NoAccount => {}
+            Self::Exists | Self::Changed | Self::Erased | Self::Locked | Self::NoAccount => {}
         }
         json
     }
@@ -125,7 +127,13 @@ impl Outcome {
 impl fmt::Display for Outcome {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
-            Self::Enrolled => write!(f, "Enrolled. This password now recovers the key."),
+            Self::Enrolled {
+                guesses_left: GUESSES,
+            } => write!(f, "Enrolled. This password now recovers the key."),
+            Self::Enrolled { guesses_left } => write!(
+                f,
+                "Enrolled, but wrong passwords were tried on this account before. Guesses left: {guesses_left}."
+            ),
             Self::Exists => write!(f, "This account is already enrolled. Nothing was changed."),
             Self::Changed => write!(f, "Changed. The old password or key is no longer in force."),
             Self::Erased => write!(f, "Erased. No password recovers the key any more."),

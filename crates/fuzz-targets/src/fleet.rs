@@ -165,7 +165,7 @@ impl Fleet {
         let enroll = self
             .ticket(number, Purpose::Write)
             .seal(&phone::enrollment(number), [0; 16]);
-        assert!(matches!(self.call(&enroll), wire::Answer::Enrolled));
+        assert!(matches!(self.call(&enroll), wire::Answer::Enrolled { .. }));
     }
 
     pub fn ticket(&mut self, number: u8, purpose: Purpose) -> Ticket {

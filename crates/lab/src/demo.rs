@@ -202,7 +202,7 @@ impl Ana {
             .enroll(Password::new(PASSWORD), &self.key)
             .await;
         ensure!(
-            matches!(outcome, Outcome::Enrolled),
+            matches!(outcome, Outcome::Enrolled { .. }),
             "the enrollment failed: {outcome}"
         );
         tell(

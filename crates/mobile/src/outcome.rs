@@ -8,8 +8,10 @@ use zeroize::Zeroizing;
 #[derive(Debug, uniffi::Enum)]
 #[uniffi::export(Debug)]
 pub enum Outcome {
-    /// This enrollment is committed.
-    Enrolled,
+    /// This enrollment is committed. With fewer than ten guesses left, warn the person.
+    Enrolled {
+        guesses_left: i32,
+    },
     /// A different enrollment was there first.
     Exists,
     /// The new password or key is in force at every site.
@@ -49,7 +51,9 @@ impl From<rust::Outcome> for Outcome {
     fn from(outcome: rust::Outcome) -> Self {
         use rust::Outcome::*;
         match outcome {
-            Enrolled => Self::Enrolled,
+            Enrolled { guesses_left } => Self::Enrolled {
+                guesses_left: guesses_left.into(),
+            },
             Exists => Self::Exists,
             Changed => Self::Changed,
             Erased => Self::Erased,

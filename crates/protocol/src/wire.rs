@@ -126,7 +126,10 @@ pub enum Answer {
     Wrong {
         guesses_left: u8,
     },
-    Enrolled,
+    /// The count outlives an erasure, so whoever had the name before may have spent some of it.
+    Enrolled {
+        guesses_left: u8,
+    },
     Exists,
     /// Answers an enrollment that named another version. It stored nothing, and never will.
     Vacant {

@@ -398,7 +398,7 @@ impl World {
             }
             Outcome::Wrong { guesses_left } => (Got::Wrong, Some(guesses_left), None),
             Outcome::Active { guesses_left } => (Got::Active, Some(guesses_left), None),
-            Outcome::Enrolled => (Got::Enrolled, None, None),
+            Outcome::Enrolled { guesses_left } => (Got::Enrolled, Some(guesses_left), None),
             Outcome::Exists => (Got::Exists, None, None),
             Outcome::Changed => (Got::Changed, None, None),
             Outcome::Erased => (Got::Erased, None, None),

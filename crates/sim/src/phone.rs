@@ -402,7 +402,9 @@ impl World {
             Answer::Active { guesses_left } => {
                 self.conclude(index, Got::Active, Some(guesses_left), None)
             }
-            Answer::Enrolled => self.conclude(index, Got::Enrolled, None, None),
+            Answer::Enrolled { guesses_left } => {
+                self.conclude(index, Got::Enrolled, Some(guesses_left), None)
+            }
             Answer::Exists => self.conclude(index, Got::Exists, None, None),
             Answer::Locked => self.conclude(index, Got::Locked, None, None),
             Answer::NoAccount => self.conclude(index, Got::NoAccount, None, None),

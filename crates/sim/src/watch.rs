@@ -342,6 +342,7 @@ impl World {
         let left = match *answer {
             Answer::Key { guesses_left, .. }
             | Answer::Wrong { guesses_left }
+            | Answer::Enrolled { guesses_left }
             | Answer::Active { guesses_left } => guesses_left,
             Answer::Locked if !changes => 0,
             _ => return Ok(()),
@@ -477,16 +478,14 @@ impl World {
                 )
             }
             // A history cannot show this, since the call may have begun long before the lockout.
-            Answer::Enrolled => rule(
-                3,
-                !arrival.locked && at_most_left > 0,
-                "for an account that was locked",
-            ),
+            Answer::Enrolled { .. } if arrival.locked || at_most_left == 0 => {
+                Err((3, "for an account that was locked"))
+            }
             Answer::Locked => {
                 self.wiretap.note_lock(call.account);
                 Ok(())
             }
-            Answer::Active { guesses_left } => rule(
+            Answer::Active { guesses_left } | Answer::Enrolled { guesses_left } => rule(
                 5,
                 (1..=at_most_left).contains(&guesses_left.into()),
                 "but forgot a wrong guess",

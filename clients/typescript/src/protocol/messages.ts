@@ -51,11 +51,11 @@ export type Answer =
   | { kind: "exchange"; ticket: Ticket; share: Uint8Array; version: number; cost: Stretching }
   | { kind: "ticket"; ticket: Ticket }
   | { kind: "key"; proof: Uint8Array; parcel: Uint8Array; guessesLeft: number }
-  | { kind: "wrong" | "active"; guessesLeft: number }
+  | { kind: "wrong" | "enrolled" | "active"; guessesLeft: number }
   | { kind: "vacant"; version: number }
   | { kind: "denied"; denial: Denial }
   | { kind: "invalid"; objection: Objection }
-  | { kind: "enrolled" | "exists" | "changed" | "locked" | "no_account" | "again" | "allowance_spent" };
+  | { kind: "exists" | "changed" | "locked" | "no_account" | "again" | "allowance_spent" };
 
 export const encodeOpen = ({ account, token, purpose }: Open): Uint8Array =>
   join(text(account), text(token), PURPOSES.indexOf(purpose));
@@ -102,6 +102,7 @@ function readAnswer(reader: Reader): Answer {
     case "key":
       return { kind, proof: reader.bytes(32), parcel: reader.bytes(64), guessesLeft: reader.byte() };
     case "wrong":
+    case "enrolled":
     case "active":
       return { kind, guessesLeft: reader.byte() };
     case "vacant":

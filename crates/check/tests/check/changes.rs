@@ -93,6 +93,38 @@ fn an_erased_account_may_enroll_again_with_the_guesses_it_had_left() {
     );
 }
 
+#[test]
+fn an_enrollment_shows_the_guesses_that_were_left_at_some_moment_after_it_took_effect() {
+    let enrolled = |start, end, left| {
+        with(enroll(start, NEW, Got::Enrolled), |call| {
+            call.end_us = end;
+            call.guesses_left = Some(left);
+        })
+    };
+    let erased =
+        |calls: &[Line]| after_wrong(3, [&[erase(100, RIGHT, Got::Erased)], calls].concat());
+    let typo = |left| recover(130, TYPO, Got::Wrong, Some(left));
+    passes(erased(&[enrolled(120, 125, 7), typo(6)]));
+    passes(erased(&[enrolled(120, 200, 6), typo(6)]));
+    passes(erased(&[
+        enrolled(120, 200, 7),
+        erase(130, NEW, Got::Erased),
+    ]));
+    for left in [10, 8, 6] {
+        breaks(
+            Rule::Linearizable,
+            erased(&[enrolled(120, 125, left), typo(6)]),
+        );
+    }
+    // It began when all ten were left, and took effect when seven were.
+    breaks(Rule::Linearizable, erased(&[enrolled(6, 125, 10)]));
+
+    passes([enrolled(120, 125, 10), typo(9)]);
+    passes([enrolled(120, 200, 9), typo(9)]);
+    breaks(Rule::OnlyWrongTriesCost, [enrolled(120, 125, 9), typo(9)]);
+    breaks(Rule::LockedForGood, [enrolled(120, 125, 0)]);
+}
+
 fn replace_key(start: u64, key: &str, result: Got) -> Line {
     Line::Change(Call {
         password: Some(RIGHT.into()),

@@ -55,7 +55,10 @@ async fn each_change_proves_the_password_shows_at_every_box_and_keeps_the_count(
     assert_eq!(result(renewed(op("erase"))), "erased");
     everywhere(renewed(recover(0)), json!({"result": "no_account"}));
 
-    people.enroll(0..1);
+    assert_eq!(
+        people.ask_one(enroll(0)),
+        json!({"result": "enrolled", "guesses_left": 6})
+    );
     everywhere(recover(0), key_answer(0, 6));
     (0..6).rev().for_each(|left| people.mistype(0..1, left));
     for request in [op("erase"), change_password(&password(0), NEW), enroll(0)] {

@@ -176,7 +176,7 @@ async fn a_new_cost_is_for_new_records_and_no_right_password_costs_a_guess_with_
         phone(&rig, &app, 2, Options::default())
             .enroll(typed(2), &key)
             .await,
-        Outcome::Enrolled
+        Outcome::Enrolled { .. }
     ));
     let changed = phone(&rig, &app, 1, Options::default())
         .change_password(typed(1), typed(1))

@@ -192,7 +192,7 @@ impl People<'_> {
 
     pub fn enroll(&self, people: Range<usize>) {
         for answer in self.ask(people.map(enroll)) {
-            assert_eq!(answer, json!({"result": "enrolled"}));
+            assert_eq!(answer, json!({"result": "enrolled", "guesses_left": 10}));
         }
     }
 

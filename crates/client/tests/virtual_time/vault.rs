@@ -171,7 +171,9 @@ impl Vault {
             Finish::Try(tried) if self.changed.contains(&tried.share) => Answer::Changed,
             _ if self.locked => Answer::Locked,
             Finish::Try(tried) if is_current => self.judge(&exchange.unwrap(), tried),
-            Finish::Enroll(enroll) if self.enrollment == Some(enroll.id) => Answer::Enrolled,
+            Finish::Enroll(enroll) if self.enrollment == Some(enroll.id) => Answer::Enrolled {
+                guesses_left: self.guesses_left(),
+            },
             Finish::Enroll(_) if self.record.is_some() => Answer::Exists,
             Finish::Enroll(enroll) if enroll.version != self.version => Answer::Vacant {
                 version: self.version,
@@ -179,7 +181,9 @@ impl Vault {
             Finish::Enroll(enroll) => {
                 self.write(Some(enroll.record));
                 self.enrollment = Some(enroll.id);
-                Answer::Enrolled
+                Answer::Enrolled {
+                    guesses_left: self.guesses_left(),
+                }
             }
             Finish::Reset(reset) if is_current => {
                 if !self

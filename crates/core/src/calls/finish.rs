@@ -7,7 +7,7 @@ use hushvault_protocol::wire::{
 use hushvault_protocol::{EnrollmentId, MAX_VERSION, Version};
 
 use super::ticket::{Opened, Ticket};
-use super::{Line, Reader, Step, Waiting};
+use super::{Line, Step, Waiting};
 use crate::keys::{AccountHash, Keys};
 use crate::ledger::command::{Attempt, Change, Enrollment, Matched, Milestone, Successor};
 use crate::ledger::record::{NO_VERSION, Record, Sealed};
@@ -150,7 +150,7 @@ fn enrollment(
             version,
             record,
         }),
-        Waiting::Locator(Reader::Enrollment(id)),
+        Waiting::Enrollment(id),
     ))
 }
 

@@ -16,6 +16,7 @@ mod ticket;
 use std::sync::Arc;
 use std::time::SystemTime;
 
+use hushvault_protocol::EnrollmentId;
 use hushvault_protocol::envelope::{AnswerKey, Envelope, Unsealed};
 use hushvault_protocol::packet::Reply;
 use hushvault_protocol::token::{Denial, Issuers};
@@ -209,9 +210,10 @@ impl Line {
             Outcome::Answer(answer) => self.answer(answer),
             Outcome::Hint(hint) => Step::End(hint.into()),
             // Each of these is for a kind of call that did not ask.
-            Outcome::Located(_) | Outcome::Fetched(_) | Outcome::Right { .. } => {
-                Step::End(Hint::GaveUp.into())
-            }
+            Outcome::Located(_)
+            | Outcome::Taken { .. }
+            | Outcome::Fetched(_)
+            | Outcome::Right { .. } => Step::End(Hint::GaveUp.into()),
         }
     }
 }
@@ -224,7 +226,9 @@ enum Waiting {
     Answer,
     Verdict(Unjudged),
     /// For an answer, or else for where the account's record is.
-    Locator(Reader),
+    Locator(Ticket),
+    /// For an answer, or else for where the record is that was there first.
+    Enrollment(EnrollmentId),
     /// For a record that this box's own disk did not have.
     Record(Locator, Reader),
 }
@@ -232,7 +236,7 @@ enum Waiting {
 /// Why a call needs a record.
 enum Reader {
     Open(Ticket),
-    Enrollment(hushvault_protocol::EnrollmentId),
+    Enrollment { id: EnrollmentId, guesses_left: u8 },
 }
 
 impl Requesting {
@@ -246,7 +250,18 @@ impl Requesting {
                     guesses_left,
                 },
             ) => line.answer(unjudged.release(matched, guesses_left)),
-            (Waiting::Locator(reader), Outcome::Located(at)) => {
+            (
+                Waiting::Enrollment(id),
+                Outcome::Taken {
+                    first: at,
+                    guesses_left,
+                },
+            ) => {
+                let reader = Reader::Enrollment { id, guesses_left };
+                Step::Read(at, Reading { line, at, reader })
+            }
+            (Waiting::Locator(ticket), Outcome::Located(at)) => {
+                let reader = Reader::Open(ticket);
                 Step::Read(at, Reading { line, at, reader })
             }
             (Waiting::Record(at, reader), Outcome::Fetched(sealed)) => {
@@ -286,8 +301,10 @@ impl Reader {
         match self {
             Self::Open(ticket) => open::exchange(line, ticket, at.version, record),
             // Comparing verifiers instead of ids would be a guess that nobody counts.
-            Self::Enrollment(id) if id == record.enrollment_id => line.answer(Answer::Enrolled),
-            Self::Enrollment(_) => line.answer(Answer::Exists),
+            Self::Enrollment { id, guesses_left } if id == record.enrollment_id => {
+                line.answer(Answer::Enrolled { guesses_left })
+            }
+            Self::Enrollment { .. } => line.answer(Answer::Exists),
         }
     }
 }

@@ -6,7 +6,7 @@ use hushvault_protocol::exchange::BoxExchange;
 use hushvault_protocol::wire::{Answer, Purpose};
 
 use super::ticket::{Opened, Ticket};
-use super::{Line, Reader, Step, Waiting};
+use super::{Line, Step, Waiting};
 use crate::ledger::record::Record;
 use crate::requests::{Operation, Read};
 
@@ -15,7 +15,7 @@ pub(super) fn start(line: Line, ticket: Ticket, purpose: Purpose) -> Step {
         Purpose::Exchange => line.request(
             ticket.account,
             Operation::Read(Read::Locate),
-            Waiting::Locator(Reader::Open(ticket)),
+            Waiting::Locator(ticket),
         ),
         Purpose::Status => line.request(
             ticket.account,

@@ -59,19 +59,23 @@ impl Ledger {
         let id = keys.enrollment(new.account, &record.enrollment_id);
         let was_erased = past.is_some_and(|past| past.done.contains(&id));
         let version = past.map_or(NO_VERSION, |past| past.version);
+        let guesses_left = self.guesses_left(new.account);
         Ruling::Enrollment(match self.locate(new.account) {
             // This comes first. An erasure that a lockout overtook is in `done` too, and `enrolled` would show
             // that its password was right.
             Err(why @ (NoRecord::Locked | NoRecord::Unsettled(_))) => Enrolling::Barred(why),
-            _ if was_erased => Enrolling::Enrolled,
-            Ok(first) => Enrolling::Taken(first),
+            _ if was_erased => Enrolling::Enrolled { guesses_left },
+            Ok(first) => Enrolling::Taken {
+                first,
+                guesses_left,
+            },
             // An enrollment that lost its race long ago must not win after an erasure.
             Err(NoRecord::NoAccount) if new.version != version => Enrolling::Vacant(version),
             Err(NoRecord::NoAccount) if self.is_full() => Enrolling::Full,
             // The lanes need no new fence, since no try was ever made against an erasure.
             Err(NoRecord::NoAccount) => {
                 self.store(Fact::Enrolled(new.account), &record, keys, puts);
-                Enrolling::Enrolled
+                Enrolling::Enrolled { guesses_left }
             }
         })
     }

@@ -189,10 +189,16 @@ fn a_second_enrollment_is_sent_to_look_at_the_first() {
     assert!(bench.request(bench.enrolling()).is_none());
     assert!(matches!(
         bench.commit(HOME),
-        Some(Outcome::Answer(Answer::Enrolled))
+        Some(Outcome::Answer(Answer::Enrolled { guesses_left: 10 }))
     ));
     bench.request(bench.enrolling());
-    assert!(matches!(bench.commit(HOME), Some(Outcome::Located(_))));
+    assert!(matches!(
+        bench.commit(HOME),
+        Some(Outcome::Taken {
+            guesses_left: 10,
+            ..
+        })
+    ));
 }
 
 #[test]

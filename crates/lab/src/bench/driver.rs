@@ -64,7 +64,7 @@ impl Driver {
                 .enroll(person.password(Typed::Right), &person.key())
                 .await,
         );
-        self.history.enroll(person, start_us, answer.got);
+        self.history.enroll(person, start_us, answer.clone());
         answer
     }
 }

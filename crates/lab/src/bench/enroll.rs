@@ -23,9 +23,11 @@ pub async fn run(driver: &Arc<Driver>) -> Result<()> {
     if driver.filled {
         // The checker holds the fleet to these enrollments as it would to any other.
         accounts.for_each(|number| {
-            driver
-                .history
-                .enroll(&driver.people.enrolled(number), now_us(), Got::Enrolled)
+            driver.history.enroll(
+                &driver.people.enrolled(number),
+                now_us(),
+                Got::Enrolled.into(),
+            )
         });
         return Ok(());
     }
@@ -55,12 +57,12 @@ async fn enroll(driver: &Driver, person: &Person, site: usize) -> Result<()> {
         ..Options::default()
     };
     let mut phone = driver.phone(person, 0, options);
-    loop {
+    let enrolled = loop {
         match phone
             .enroll(person.password(Typed::Right), &person.key())
             .await
         {
-            Outcome::Enrolled => break,
+            enrolled @ Outcome::Enrolled { .. } => break enrolled,
             Outcome::Exists => bail!(
                 "account {name} is already enrolled; choose fresh ones with --first-account, or skip the enroll step"
             ),
@@ -72,7 +74,7 @@ async fn enroll(driver: &Driver, person: &Person, site: usize) -> Result<()> {
                 since.elapsed()
             ),
         }
-    }
-    driver.history.enroll(person, start_us, Got::Enrolled);
+    };
+    driver.history.enroll(person, start_us, enrolled.into());
     Ok(())
 }

@@ -77,10 +77,10 @@ impl Recorder {
         self.write(Line::Recover(answer.call(person, typed, start_us)));
     }
 
-    pub fn enroll(&self, person: &Person, start_us: u64, got: Got) {
+    pub fn enroll(&self, person: &Person, start_us: u64, answer: Answer) {
         let answer = Answer {
             key: Some(person.key()),
-            ..got.into()
+            ..answer
         };
         self.write(Line::Enroll(answer.call(person, Typed::Right, start_us)));
     }
@@ -140,7 +140,7 @@ impl Answer {
             Sealed::Key { guesses_left, .. } => Self::counted(Got::Key, guesses_left),
             Sealed::Wrong { guesses_left } => Self::counted(Got::Wrong, guesses_left),
             Sealed::Active { guesses_left } => Self::counted(Got::Active, guesses_left),
-            Sealed::Enrolled => Got::Enrolled.into(),
+            Sealed::Enrolled { guesses_left } => Self::counted(Got::Enrolled, guesses_left),
             Sealed::Exists => Got::Exists.into(),
             Sealed::Changed => Got::Changed.into(),
             Sealed::Locked => Got::Locked.into(),
@@ -179,7 +179,7 @@ impl From<Outcome> for Answer {
             },
             Outcome::Wrong { guesses_left } => Self::counted(Got::Wrong, guesses_left),
             Outcome::Active { guesses_left } => Self::counted(Got::Active, guesses_left),
-            Outcome::Enrolled => Got::Enrolled.into(),
+            Outcome::Enrolled { guesses_left } => Self::counted(Got::Enrolled, guesses_left),
             Outcome::Exists => Got::Exists.into(),
             Outcome::Changed => Got::Changed.into(),
             Outcome::Erased => Got::Erased.into(),

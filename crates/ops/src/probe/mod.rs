@@ -75,7 +75,7 @@ impl Prober {
         for site in &self.sites {
             let mut account = self.account(site, Way::Usual).await?;
             match account.enroll(Password::new(PASSWORD), &site.key()).await {
-                Outcome::Enrolled | Outcome::Exists => {}
+                Outcome::Enrolled { .. } | Outcome::Exists => {}
                 other => bail!("{} is not enrolled: {other}", site.account),
             }
         }

@@ -56,7 +56,7 @@ impl Phone {
         };
         assert!(matches!(
             fleet.call(&ticket.seal(&Finish::Enroll(enroll), dice.bytes())),
-            Answer::Enrolled
+            Answer::Enrolled { .. }
         ));
         match open(fleet, &binding, Purpose::Exchange, dice) {
             Answer::Exchange { ticket, share, .. } => Self {

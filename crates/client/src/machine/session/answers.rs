@@ -107,7 +107,7 @@ impl State {
         } = running.attempt.as_mut()?;
         match (deed, answer) {
             // It has taken effect, but perhaps before the other write. Its key need not be the one in force.
-            (_, Answer::Changed | Answer::Enrolled) if *is_followed => {
+            (_, Answer::Changed | Answer::Enrolled { .. }) if *is_followed => {
                 self.ticket = None;
                 self.settle(Outcome::Unknown {
                     reason: Obstacle::Overtaken,
@@ -161,7 +161,9 @@ impl State {
                 | Deed::Reset(_),
                 Answer::Changed,
             ) => self.wrote(Outcome::Changed),
-            (Deed::Enroll(_), Answer::Enrolled) => self.wrote(Outcome::Enrolled),
+            (Deed::Enroll(_), Answer::Enrolled { guesses_left }) => {
+                self.wrote(Outcome::Enrolled { guesses_left })
+            }
             (Deed::Enroll(_), Answer::Exists) => self.settle(Outcome::Exists),
             // Every copy so far names an earlier version, and versions only rise.
             (Deed::Enroll(enroll), Answer::Vacant { version }) if version > enroll.version => {

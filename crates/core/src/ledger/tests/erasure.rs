@@ -45,7 +45,10 @@ fn an_erased_enrollment_that_is_sent_again_hears_of_a_later_deletion() {
     let mut ledgers = Ledgers::new();
     ledgers.begin_erasure();
     ledgers.settle(2);
-    assert_eq!(ledgers.repeat_first_enrollment(), Enrolling::Enrolled);
+    assert_eq!(
+        ledgers.repeat_first_enrollment(),
+        Enrolling::Enrolled { guesses_left: 10 }
+    );
     ledgers.delete();
     assert_eq!(
         ledgers.repeat_first_enrollment(),
