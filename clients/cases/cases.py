@@ -1,5 +1,6 @@
 """What every client library must do. The cases run in this order."""
 
+import base64
 import os
 
 from stage import PASSWORD, PATIENCE_S, wait_until
@@ -177,6 +178,60 @@ def weak_and_empty_passwords_and_bad_credentials_cost_nothing(stage):
         stage.new_phone(credentials=credentials)
         stage.expect("denied", "recover", TYPO)
     stage.expect_guesses_left(10)
+
+
+def with_pepper(stage, pepper):
+    """Good credentials, but for their pepper."""
+    head, token = stage.fleet.credentials(stage.name).split("~")
+    pass_and_key = base64.urlsafe_b64decode(head + "=")[:48]
+    return base64.urlsafe_b64encode(pass_and_key + pepper).decode().rstrip("=") + "~" + token
+
+
+@case
+def a_wrong_pepper_costs_no_guess_and_overwrites_nothing(stage):
+    stage.enroll()
+    relay = stage.relay()
+    stage.new_phone(relay.file, with_pepper(stage, bytes(32)))
+    for request in [
+        ("recover", PASSWORD),
+        ("recover", TYPO),
+        ("change_password", PASSWORD, NEW_PASSWORD),
+        ("replace_key", PASSWORD, NEW_KEY),
+        ("erase", PASSWORD),
+        ("reset_password", stage.key, NEW_PASSWORD),
+    ]:
+        stage.expect("denied other_pepper", *request)
+    same(relay.finishes, [])
+    same(stage.fleet.rust("recover", stage.name, password=PASSWORD), f"key {stage.key} 10")
+
+
+@case
+def the_key_repairs_a_record_that_was_made_with_a_wrong_pepper(stage):
+    stage.new_phone(credentials=with_pepper(stage, bytes(32)))
+    stage.expect("enrolled", "enroll", PASSWORD, stage.key)
+    stage.new_phone()
+    stage.expect("denied other_pepper", "recover", PASSWORD)
+    stage.expect("invalid", "repair", NEW_KEY, NEW_PASSWORD)
+    stage.expect("changed", "repair", stage.key, NEW_PASSWORD)
+    same(stage.fleet.rust("recover", stage.name, password=NEW_PASSWORD), f"key {stage.key} 10")
+
+
+@case
+def a_peppered_fleet_gets_no_record_without_a_pepper(stage):
+    stage.new_phone(credentials=with_pepper(stage, b""), outcome="denied")
+    # With a file that has been tampered with, the phone sends one, and the box refuses it.
+    stage.new_phone({**stage.fleet.file, "pepper": None}, with_pepper(stage, b""))
+    stage.expect("invalid", "enroll", PASSWORD, stage.key)
+    same(stage.fleet.rust("status", stage.name), "no_account")
+
+
+@case
+def a_cost_below_the_founders_gets_no_proof(stage):
+    stage.enroll()
+    relay, cost = stage.relay(), {"memory_kib": 16, "passes": 2, "lanes": 1}
+    stage.new_phone({**relay.file, "stretching": cost, "least_stretching": cost})
+    stage.expect("refused cost", "recover", PASSWORD)
+    same(relay.finishes, [])
 
 
 @case

@@ -21,7 +21,8 @@ def the_published_vectors_cross_the_boundary(stage):
     for vector in json.loads((WORKSPACE / "docs/vectors.json").read_text("utf-8"))["exchanges"]:
         given = [vector[name] for name in ("fleet", "account", "password", "backup_key")]
         cost = [vector["stretching"][name] for name in ("memory_kib", "passes", "lanes")]
-        stage.expect(f"{vector['verifier']} {vector['wrapped_key']}", "vector", *given, *cost)
+        pepper = [vector["pepper"]] if "pepper" in vector else []
+        stage.expect(f"{vector['verifier']} {vector['wrapped_key']}", "vector", *given, *cost, *pepper)
 
 
 @case

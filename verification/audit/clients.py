@@ -83,6 +83,7 @@ class Raw:
         self.record, self.fleet, self.key = record, bytes.fromhex(fleet["fleet"]), bytes.fromhex(fleet["key"])
         self.addresses, self.last_ticket = box_addresses(folder), None
         self.issuer = exchange.Issuer(bytes.fromhex(json.loads((folder / "issuer.key").read_text())))
+        self.pepper_secret = bytes.fromhex((folder / "pepper.key").read_text())
         self.pool = ProcessPoolExecutor(3, multiprocessing.get_context("spawn"))
 
     def token(self, account, forged):
@@ -123,7 +124,7 @@ class Raw:
     async def under(self, opened, account, password, box, trick, shares=()):
         """A new try under a ticket from before, which lists `shares` as its typos. Gives its own share, and the answer."""
         x = secrets.randbelow(exchange.ORDER)
-        share = (await self.compute(exchange.share, self.fleet, account, password, x)).hex()
+        share = (await self.compute(exchange.share, self.pepper_secret, self.fleet, account, password, x)).hex()
         sent = {"op": "recover", "account": account, "password": password, "try": share, "trick": trick, "box": box}
         return share, await self.attempt({**sent, "earlier": list(shares)[-9:]}, x, opened)
 
@@ -150,7 +151,7 @@ class Raw:
                 await self.under(self.last_ticket[1], account, password, boxes[0], trick)
             return
         x = 0 if trick == "bare" else secrets.randbelow(exchange.ORDER)
-        share = await self.compute(exchange.share, self.fleet, account, password, x)
+        share = await self.compute(exchange.share, self.pepper_secret, self.fleet, account, password, x)
         sent = {"op": "recover", "account": account, "password": password, "try": share.hex(), "trick": trick}
         if trick not in ("replay", "repeat"):
             await asyncio.gather(*(self.attempt({**sent, "box": box}, x) for box in boxes))
@@ -195,7 +196,7 @@ class Raw:
             return None
         expected = None
         if "proof" not in sent:
-            proof, expected = await self.compute(exchange.proofs, self.fleet, account, sent["password"], x, share, opened["share"])
+            proof, expected = await self.compute(exchange.proofs, self.pepper_secret, self.fleet, account, sent["password"], x, share, opened["share"])
             sent["proof"] = proof.hex()
         proof, salt = bytes.fromhex(sent["proof"]), secrets.token_bytes(16)
         earlier = [bytes.fromhex(each) for each in sent.get("earlier", ())]

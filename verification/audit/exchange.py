@@ -147,21 +147,27 @@ def kdf(key, info):
     return first + mac(secret, first + info + b"\2")
 
 
+def pepper_of(secret, fleet, account):
+    return mac(secret, b"hushvault v3 pepper" + fleet + account.encode())
+
+
 @lru_cache(maxsize=4096)
-def scalars(fleet, account, password):
-    salt = hashlib.sha256(b"hushvault v1 salt" + fleet + account.encode()).digest()
-    stretched = cheap_argon2id(password.encode(), salt)
+def scalars(secret, fleet, account, password):
+    """`secret` is the account service's pepper secret."""
+    pepper = pepper_of(secret, fleet, account)
+    salt = mac(pepper, b"hushvault v3 salt" + fleet + account.encode())
+    stretched = mac(pepper, b"hushvault v3 stretched" + cheap_argon2id(password.encode(), salt))
     return [little(kdf(stretched, b"hushvault v1 " + name)) % ORDER for name in (b"w0", b"w1")]
 
 
-def share(fleet, account, password, x):
-    w0, _ = scalars(fleet, account, password)
+def share(secret, fleet, account, password, x):
+    w0, _ = scalars(secret, fleet, account, password)
     return encode(add(times(x, decode(G)), times(w0, decode(M))))
 
 
-def proofs(fleet, account, password, x, ours, theirs):
+def proofs(secret, fleet, account, password, x, ours, theirs):
     """The phone's proof, and the one that it expects of the box."""
-    w0, w1 = scalars(fleet, account, password)
+    w0, w1 = scalars(secret, fleet, account, password)
     bare = add(decode(theirs), times(-w0, decode(N)))
     fields = (b"hushvault v1 exchange", account.encode(), fleet, M, N, ours, theirs,
               encode(times(x, bare)), encode(times(w1, bare)), w0.to_bytes(32, "little"))

@@ -127,8 +127,10 @@ def stop_gracefully(fleet):
 def search_for_secrets(fleet, seed):
     fleet_id = bytes.fromhex(json.loads((fleet.folder / "fleet.json").read_text())["fleet"])
     sample = [stories.Story(seed, number, 0) for number in range(3)]
-    raw = [exchange.scalars(fleet_id, story.account, story.right)[0].to_bytes(32, "little") for story in sample]
+    secret = bytes.fromhex((fleet.folder / "pepper.key").read_text())
+    raw = [exchange.scalars(secret, fleet_id, story.account, story.right)[0].to_bytes(32, "little") for story in sample]
     raw += [sealing.derive(bytes.fromhex(story.key), b"hushvault v2 reset" + fleet_id + story.account.encode(), b"") for story in sample]
+    raw += [secret, *(exchange.pepper_of(secret, fleet_id, story.account) for story in sample)]
     raw.append(bytes.fromhex(stories.KEY_MARK))
     needles = raw + [each.hex().encode() for each in raw] + [stories.PASSWORD_MARK.encode(), stories.ACCOUNT_MARK.encode()]
     # Every token begins with the same header.
@@ -141,7 +143,7 @@ def search_for_secrets(fleet, seed):
             data = place.read_bytes() if isinstance(place, Path) else urlopen(place).read()
             size += len(data)
             found += [str(place) for needle in needles if needle in data]
-    fleet.probe("8", "no password, key, verifier, token or name on a disk, log, admin page or the wire", not found, f"{size} bytes; {found}")
+    fleet.probe("8", "no password, key, verifier, pepper, token or name on a disk, log, admin page or the wire", not found, f"{size} bytes; {found}")
 
 
 def audit(fleet, options):

@@ -86,7 +86,7 @@ def open_answer(secret, answer):
 
 def check_vectors():
     vectors = json.loads((Path(__file__).parents[2] / "docs/vectors.json").read_text())
-    first, cheap = vectors["exchanges"][:2]
+    first, cheap = vectors["exchanges"][0], vectors["exchanges"][3]
 
     def sealed(name, of=vectors["sealed"]):
         return bytes.fromhex(of[name])
@@ -107,7 +107,7 @@ def check_vectors():
     except ValueError:
         pass
 
-    who, x = (sealed("fleet", cheap), "ana", cheap["password"]), little(sealed("client_entropy", cheap))
+    who, x = (sealed("pepper_secret", cheap), sealed("fleet", cheap), "ana", cheap["password"]), little(sealed("client_entropy", cheap))
     assert exchange.share(*who, x) == sealed("client_share", cheap)
     proofs = exchange.proofs(*who, x, sealed("client_share", cheap), sealed("box_share", cheap))
     assert proofs == (sealed("client_proof", cheap), sealed("box_proof", cheap))

@@ -7,7 +7,8 @@ import kotlinx.coroutines.launch
 import kotlinx.coroutines.runBlocking
 
 fun main(arguments: Array<String>) = runBlocking {
-    val (fleetFile, name, credentials) = arguments
+    val (fleetFile, name) = arguments
+    val credentials = System.getenv("HUSHVAULT_TOKEN")
     val client = Client(File(fleetFile).readText())
     val key = ByteArray(32).also(SecureRandom()::nextBytes)
 

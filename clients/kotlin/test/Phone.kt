@@ -32,6 +32,7 @@ private suspend fun CoroutineScope.obey(fields: List<String>): List<Any> {
         "replace_key" -> fieldsOf(account.replaceKey(first, second.hexToByteArray()))
         "erase" -> fieldsOf(account.erase(first))
         "reset_password" -> fieldsOf(account.resetPassword(first.hexToByteArray(), second))
+        "repair" -> fieldsOf(account.repair(first.hexToByteArray(), second))
         "delete" -> fieldsOf(account.delete())
         "refresh" -> listOf(client.refresh()?.toHexString() ?: "none")
         "adopt" -> listOf(orObjection { client.adopt(first.hexToByteArray()) })
@@ -43,8 +44,9 @@ private suspend fun CoroutineScope.obey(fields: List<String>): List<Any> {
         "weakness" -> listOf(checkPassword(first, second.toUIntOrNull())?.reason ?: "ok")
         "printed" -> listOf("$latest")
         "vector" -> {
-            val (memory, passes, lanes) = fields.drop(5).map(String::toUInt)
-            rawVector(first, second, fields[3], Stretching(memory, passes, lanes), fields[4].hexToByteArray())
+            val (memory, passes, lanes) = fields.slice(5..7).map(String::toUInt)
+            val cost = Stretching(memory, passes, lanes)
+            rawVector(first, second, fields.getOrNull(8), fields[3], cost, fields[4].hexToByteArray())
         }
         else -> error("no such request: $request")
     }
@@ -84,7 +86,7 @@ private fun fieldsOf(outcome: Outcome): List<Any> {
         Outcome.NoAccount -> listOf("no_account")
         is Outcome.Refused -> listOf("refused", outcome.obstacle.name.lowercase())
         is Outcome.Unknown -> listOf("unknown", outcome.obstacle.name.lowercase())
-        is Outcome.Denied -> listOf("denied")
+        is Outcome.Denied -> if (outcome.isOtherPepper) listOf("denied", "other_pepper") else listOf("denied")
         is Outcome.Invalid -> listOf("invalid")
     }
 }

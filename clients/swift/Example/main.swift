@@ -3,7 +3,9 @@
 import Foundation
 import Hushvault
 
-let (fleetFile, name, credentials) = (CommandLine.arguments[1], CommandLine.arguments[2], CommandLine.arguments[3])
+let fleetFile = CommandLine.arguments[1]
+let name = CommandLine.arguments[2]
+let credentials = ProcessInfo.processInfo.environment["HUSHVAULT_TOKEN"]!
 let client = try Client(fleetJson: String(contentsOfFile: fleetFile, encoding: .utf8))
 let key = Data((0..<32).map { _ in UInt8.random(in: 0...255) })
 

@@ -35,6 +35,7 @@ actor Phone {
         case "replace_key": return show(try await account.replaceKey(password: first, key: bytes(second)))
         case "erase": return show(try await account.erase(password: first))
         case "reset_password": return show(try await account.resetPassword(key: bytes(first), new: second))
+        case "repair": return show(try await account.repair(key: bytes(first), new: second))
         case "delete": return show(try await account.delete())
         case "refresh": return [await client.refresh().map(hex) ?? "none"]
         case "adopt": try client.adopt(kept: bytes(first))
@@ -49,9 +50,10 @@ actor Phone {
         case "weakness": return [checkPassword(password: first, leastBits: UInt32(second))?.reason ?? "ok"]
         case "printed": return ["\(latest!)"]
         case "vector":
-            let numbers = fields.dropFirst(5).map { UInt32($0)! }
+            let numbers = fields[5...7].map { UInt32($0)! }
             let cost = Stretching(memoryKib: numbers[0], passes: numbers[1], lanes: numbers[2])
-            return rawVector(fleet: first, name: second, password: fields[3], cost: cost, key: bytes(fields[4]))
+            return rawVector(
+                fleet: first, name: second, pepper: fields.dropFirst(8).first, password: fields[3], cost: cost, key: bytes(fields[4]))
         default: fatalError("no such request: \(fields[0])")
         }
         return ["ok"]
@@ -80,7 +82,7 @@ actor Phone {
         case .noAccount: ["no_account"]
         case .refused(let obstacle): ["refused", snakeCase(obstacle)]
         case .unknown(let obstacle): ["unknown", snakeCase(obstacle)]
-        case .denied: ["denied"]
+        case .denied: outcome.isOtherPepper ? ["denied", "other_pepper"] : ["denied"]
         case .invalid: ["invalid"]
         }
     }

@@ -29,6 +29,7 @@ export class Account {
   readonly #platform: Platform;
   readonly #settings: Settings;
   readonly #owner: Owner;
+  readonly #isPeppered: boolean;
   readonly #session: Session;
   #preparing?: Call;
   #isBusy = false;
@@ -41,6 +42,7 @@ export class Account {
       throw new BadAccount(invalid(`the site must be below ${fleet.sites.length}`));
     }
     [this.#platform, this.#settings, this.#owner] = [platform, settings, { fleet: fleet.id, account: name }];
+    this.#isPeppered = fleet.pepper !== null;
     this.#session = new Session(platform, fleet, settings, name, this.#checked(credentials));
   }
 
@@ -115,12 +117,15 @@ export class Account {
 
   /** Replaces a forgotten password, for a phone that still holds the key. It costs no guess and returns none. */
   resetPassword(key: Uint8Array, newPassword: string, options?: CallOptions): Promise<Changed | Failure> {
-    const copy = Uint8Array.from(key);
-    const attempt: Request["attempt"] = ({ next }) => {
-      const [secret, record] = [resetSecret(copy, this.#owner), next!.record(copy, this.#owner)];
-      return new Attempt({ kind: "reset", id: randomBytes(16), secret, record });
-    };
-    return this.#ask({ name: "reset", purpose: "exchange", next: newPassword, key: copy, attempt }, options);
+    return this.#reset("reset", key, newPassword, options);
+  }
+
+  /**
+   * A reset that also replaces a record made with another pepper, for which all else is `denied`. Never call it merely
+   * because of a denial: if the credentials' pepper is the wrong one, this ruins a good record.
+   */
+  repair(key: Uint8Array, newPassword: string, options?: CallOptions): Promise<Changed | Failure> {
+    return this.#reset("repair", key, newPassword, options);
   }
 
   /** Erases the key and locks the name for good, without a password. Success is `locked`. */
@@ -134,6 +139,20 @@ export class Account {
   /** Says how many guesses are left. */
   status(options?: CallOptions): Promise<Active | Failure> {
     return this.#alone((call) => this.#session.status(call), options);
+  }
+
+  #reset(
+    name: "reset" | "repair",
+    key: Uint8Array,
+    newPassword: string,
+    options?: CallOptions,
+  ): Promise<Changed | Failure> {
+    const copy = Uint8Array.from(key);
+    const attempt: Request["attempt"] = ({ next }) => {
+      const [secret, record] = [resetSecret(copy, this.#owner), next!.record(copy, this.#owner)];
+      return new Attempt({ kind: "reset", id: randomBytes(16), secret, record }, name === "repair");
+    };
+    return this.#ask({ name, purpose: "exchange", next: newPassword, key: copy, attempt }, options);
   }
 
   #recovery(password: string): Omit<Request, "name"> {
@@ -178,6 +197,12 @@ export class Account {
   #checked(word: string): Credentials {
     const credentials = parseCredentials(word, this.#owner);
     if (typeof credentials === "string") throw new BadAccount(denied(credentials));
+    // The app's own file decides. An account service that left the pepper out must not get a record without one.
+    if (Boolean(credentials.pepper) !== this.#isPeppered) {
+      const reason =
+        "credentials must hold a pepper if the fleet has one, and only then; check the account service and the fleet file";
+      throw new BadAccount({ result: "denied", reason });
+    }
     return credentials;
   }
 }

@@ -28,7 +28,10 @@ export class Attempt {
   /** Another write has left the phone since this one did, and may have replaced its record. */
   isFollowed = false;
 
-  constructor(readonly deed: Try | Write) {}
+  constructor(
+    readonly deed: Try | Write,
+    private readonly isRepair = false,
+  ) {}
 
   /** Each has a fresh `x`. */
   static toTry(password: Secrets, owner: Owner, aim: Aim, onlyFrom?: number): Attempt {
@@ -41,6 +44,17 @@ export class Attempt {
 
   get purpose(): "exchange" | "write" {
     return this.deed.kind === "enroll" || this.deed.kind === "delete" ? "write" : "exchange";
+  }
+
+  /**
+   * With another pepper than the record's, a right password would be counted wrong, and a reset would leave a record
+   * that the right pepper cannot open. Only a repair is meant to replace such a record.
+   */
+  mayTouch(opened: Opened): boolean {
+    const { deed } = this;
+    if (opened.kind !== "exchange" || deed.kind === "delete" || this.isRepair) return true;
+    const { pepperCheck } = deed.kind === "try" ? deed.password : deed.record;
+    return pepperCheck?.join() === opened.pepperCheck?.join();
   }
 
   /** `earlier` has the shares of this phone's own wrong tries. */

@@ -13,6 +13,7 @@ export type {
   Outcome,
   Wrong,
 } from "./outcome.js";
+export { isOtherPepper } from "./outcome.js";
 export type { Platform } from "./platform/platform.js";
 export { parseFleet, type Fleet, type Stretching } from "./protocol/fleet.js";
 export { weaknessOf, type Weakness } from "./strength.js";

@@ -1,7 +1,7 @@
 // What an app may choose.
 
 import type { Obstacle } from "./outcome.js";
-import type { Stretching } from "./protocol/fleet.js";
+import { MOST_COST, type Stretching } from "./protocol/fleet.js";
 import { DEFAULT_BITS } from "./strength.js";
 
 export type Options = {
@@ -11,9 +11,7 @@ export type Options = {
   deadlineMs?: number;
   /** What a new password must have, in bits. No existing password is ever refused. */
   leastStrength?: number;
-  /** The least memory and passes at which the app will stretch for a record. The fleet file's cost always passes. */
-  leastCost?: Omit<Stretching, "lanes">;
-  /** The most, so that no record can exhaust the phone. */
+  /** The most at which the app will stretch for a record, so that none can exhaust the phone. */
   mostCost?: Omit<Stretching, "lanes">;
   /** Hears within about two seconds why a call is still waiting, and again if a better reason is found. */
   onObstacle?: (obstacle: Obstacle, reason: string) => void;
@@ -27,9 +25,8 @@ export type CallOptions = { signal?: AbortSignal };
 export const withDefaults = ({
   deadlineMs = 10_000,
   leastStrength = DEFAULT_BITS,
-  leastCost = { memory_kib: 8, passes: 1 },
-  mostCost = { memory_kib: 256 * 1024, passes: 12 },
+  mostCost = MOST_COST,
   ...rest
-}: Options) => ({ deadlineMs, leastStrength, leastCost, mostCost, ...rest });
+}: Options) => ({ deadlineMs, leastStrength, mostCost, ...rest });
 
 export type Settings = ReturnType<typeof withDefaults>;

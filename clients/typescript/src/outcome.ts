@@ -33,6 +33,8 @@ export const OBSTACLES = {
     "the vault has done all of this that its custodians allow, until they allow more; the key is safe",
   cost: "the record was stretched at a cost that this app does not accept; update the app",
   overtaken: "another device changed the record at the same moment; try again",
+  other_pepper:
+    "the credentials hold another pepper than the record was made with, so the account service is at fault; try again later with new ones",
   no_worker:
     "the script that stretches passwords did not run; check the network, and that browser-worker.js is served",
   cancelled: "the app cancelled the call",
@@ -61,6 +63,7 @@ const OBJECTIONS: Record<Objection, string> = {
   cost: "the record's cost is not one that Argon2id allows within 4 GiB",
   too_many_changes: "this account has been changed too often to take another record",
   other_key: "this is not the backup key that the account holds",
+  pepper_check: "a record needs a pepper check if the fleet has a pepper, and only then; update the app",
 };
 
 /** An app that logs its outcomes, with Node's `console.log` or as JSON, must not log the backup key. */
@@ -70,6 +73,10 @@ export function recovered(key: Uint8Array, guessesLeft: number): Key {
   const inspect = Symbol.for("nodejs.util.inspect.custom");
   return Object.defineProperties(outcome, { toJSON: shown, [inspect]: shown });
 }
+
+/** Whether a call was denied because the record has another pepper, which is what `repair` is for. */
+export const isOtherPepper = (outcome: Outcome): boolean =>
+  outcome.result === "denied" && outcome.reason === OBSTACLES.other_pepper;
 
 export const denied = (denial: Denial): Failure => ({ result: "denied", reason: DENIALS[denial] });
 export const objected = (objection: Objection): Failure => ({

@@ -9,7 +9,14 @@ import type { Settings } from "./options.js";
 import { OBSTACLES, Stop, objected, recovered, type Failure, type Outcome } from "./outcome.js";
 import type { Platform } from "./platform/platform.js";
 import type { Credentials } from "./protocol/credentials.js";
-import { isSameCost, isValidCost, type Fleet, type Owner, type Stretching } from "./protocol/fleet.js";
+import {
+  isSameCost,
+  isValidCost,
+  liesWithin,
+  type Fleet,
+  type Owner,
+  type Stretching,
+} from "./protocol/fleet.js";
 import type { Answer } from "./protocol/messages.js";
 import { Secrets, jobFor } from "./protocol/password.js";
 import { join } from "./protocol/primitives.js";
@@ -103,11 +110,12 @@ export class Session {
   async #stretchWhileOpening(request: Request, call: Call): Promise<Passwords> {
     const opening = this.#open(request.purpose, call);
     opening.catch(() => {}); // It is awaited below, unless the call ends first.
+    const { pepper } = this.#credentials;
     const stretch = async (typed: string | undefined, cost: Stretching) => {
       if (typed === undefined) return undefined;
-      const job = jobFor(typed, this.owner, cost);
+      const job = jobFor(typed, this.owner, cost, pepper);
       const stretched = call.outsideDeadline((signal) => this.platform.stretch(job, signal));
-      return new Secrets(await stretched.finally(() => job.password.fill(0)), cost);
+      return new Secrets(await stretched.finally(() => job.password.fill(0)), cost, pepper);
     };
     const next = await stretch(request.next, this.fleet.stretching);
     const current = await stretch(request.current, this.#recordCost);
@@ -128,10 +136,8 @@ export class Session {
   }
 
   #accepts(cost: Stretching): boolean {
-    const { leastCost, mostCost } = this.settings;
-    const isWithin = (part: "memory_kib" | "passes") =>
-      cost[part] >= leastCost[part] && cost[part] <= mostCost[part];
-    const isAllowed = isValidCost(cost) && isWithin("memory_kib") && isWithin("passes");
+    const isAllowed =
+      isValidCost(cost) && liesWithin(cost, this.fleet.leastStretching, this.settings.mostCost);
     return isAllowed || isSameCost(cost, this.fleet.stretching);
   }
 
@@ -166,6 +172,11 @@ export class Session {
     let opened: Opened;
     try {
       opened = await this.#open(attempt.purpose, call);
+      if (!attempt.mayTouch(opened)) {
+        // The ticket may be from before a repair.
+        this.#tickets.drop();
+        opened = await this.#open(attempt.purpose, call);
+      }
     } catch (stop) {
       // This try may be the very one that locked the account, which only its `Finish` can hear.
       const isLocked = stop instanceof Stop && typeof stop.why !== "string" && stop.why.result === "locked";
@@ -173,6 +184,8 @@ export class Session {
       throw stop;
     }
     try {
+      // Every `Finish` passes here, under whichever ticket, so no retry gets round this.
+      if (!attempt.mayTouch(opened)) throw new Stop("other_pepper");
       return attempt.seal(opened, this.owner.account, this.#wrong);
     } catch (stop) {
       this.#tickets.drop();
@@ -259,6 +272,7 @@ function toFailure(error: unknown, inDoubt = false): Failure {
     if (!inDoubt || why.result === "locked") return why;
     return toFailure(new Stop(why.result === "denied" ? "credentials" : "overtaken"), true);
   }
-  if (why === "credentials" && !inDoubt) return { result: "denied", reason: OBSTACLES[why] };
+  if ((why === "credentials" || why === "other_pepper") && !inDoubt)
+    return { result: "denied", reason: OBSTACLES[why] };
   return { result: inDoubt ? "unknown" : "refused", obstacle: why, reason: OBSTACLES[why] };
 }

@@ -6,10 +6,12 @@ import { bytesToHex, randomBytes } from "@noble/hashes/utils.js";
 import { Client, type Fleet, type Options, type Platform, type Stretching } from "../src/index.js";
 import { Reader, varint } from "../src/protocol/encoding.js";
 import { SUITE } from "../src/protocol/envelope.js";
+import { Pepper } from "../src/protocol/pepper.js";
 import { G, join, kdf, seal, unseal } from "../src/protocol/primitives.js";
 
 export const COST: Stretching = { memory_kib: 8, passes: 1, lanes: 1 };
 const FLEET_ID = new Uint8Array(32);
+export const PEPPER = new Uint8Array(32).fill(0xa7);
 const TICKET_KEY = randomBytes(32);
 const TICKET = join(new Uint8Array(320), TICKET_KEY);
 const KEYS = await SUITE.GenerateKeyPair(true);
@@ -17,12 +19,13 @@ const PUBLIC_KEY = await SUITE.SerializePublicKey(KEYS.publicKey);
 
 /** What a box seals, by the numbers of docs/protocol.md. */
 export const ANSWER = {
-  exchange: (version: number, { memory_kib, passes, lanes } = COST) =>
+  exchange: (version: number, { memory_kib, passes, lanes } = COST, pepper: Uint8Array | null = PEPPER) =>
     join(
       0,
       TICKET,
       G.multiply(BigInt(version)).toBytes(),
       ...[version, memory_kib, passes, lanes].map(varint),
+      pepper ? join(1, new Pepper(pepper).check) : 0,
     ),
   ticket: join(1, TICKET),
   forgedKey: join(2, new Uint8Array(96), 10),
@@ -48,6 +51,12 @@ export type Script = (heard: Heard) => Reply | Promise<Reply>;
 /** The share in a try for the account `ana`. */
 export const shareIn = ({ message }: Heard) => bytesToHex(message.subarray(5, 37));
 
+export function credentialsWith(pepper: Uint8Array): string {
+  const base64 = (bytes: Uint8Array) => Buffer.from(bytes).toString("base64url");
+  const claims = join(JSON.stringify({ sub: "ana", aud: bytesToHex(FLEET_ID) }));
+  return `${base64(join(new Uint8Array(48), pepper))}~e30.${base64(claims)}.AA`;
+}
+
 export class FakeFleet {
   readonly heard: Heard[] = [];
   readonly stretched: Stretching[] = [];
@@ -58,14 +67,18 @@ export class FakeFleet {
   /** One gateway a site. */
   constructor(public scripts: Script[]) {}
 
-  account(options: Options = {}) {
+  account(options: Options = {}, cost = COST) {
     const sites = this.scripts.map((_, site) => [`http://site${site}`]);
-    const fleet: Fleet = { id: FLEET_ID, serial: 0, key: PUBLIC_KEY, stretching: COST, sites };
-    const claims = Buffer.from(JSON.stringify({ sub: "ana", aud: bytesToHex(FLEET_ID) })).toString(
-      "base64url",
-    );
-    const credentials = `${"A".repeat(64)}~e30.${claims}.AA`;
-    return new Client(fleet, this.#platform).account("ana", credentials, { site: 0, ...options });
+    const fleet: Fleet = {
+      id: FLEET_ID,
+      serial: 0,
+      key: PUBLIC_KEY,
+      stretching: cost,
+      leastStretching: cost,
+      pepper: "04".repeat(32),
+      sites,
+    };
+    return new Client(fleet, this.#platform).account("ana", credentialsWith(PEPPER), { site: 0, ...options });
   }
 
   get finishes(): Heard[] {

@@ -1,7 +1,7 @@
 // The phone of clients/cases/README.md. Nothing here needs Node, so the same one runs in a browser.
 
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
-import { BadAccount, Client, parseFleet, type Account, type Outcome } from "../src/index.js";
+import { BadAccount, Client, isOtherPepper, parseFleet, type Account, type Outcome } from "../src/index.js";
 
 let client: Client;
 let account: Account;
@@ -19,6 +19,7 @@ export async function obey(line: string): Promise<string> {
     replace_key: () => account.replaceKey(first, hexToBytes(second)),
     erase: () => account.erase(first),
     reset_password: () => account.resetPassword(hexToBytes(first), second),
+    repair: () => account.repair(hexToBytes(first), second),
     delete: () => account.delete(),
     refresh: () => client.refresh().then((signed) => (signed ? bytesToHex(signed) : "none")),
     adopt: async () => adopt(hexToBytes(first)),
@@ -59,4 +60,5 @@ const fieldsOf = (outcome: Outcome) => [
   ...("key" in outcome ? [bytesToHex(outcome.key)] : []),
   ...("guessesLeft" in outcome ? [outcome.guessesLeft] : []),
   ...("obstacle" in outcome ? [outcome.obstacle] : []),
+  ...(isOtherPepper(outcome) ? ["other_pepper"] : []),
 ];

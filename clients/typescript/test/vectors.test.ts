@@ -5,11 +5,11 @@ import { bytesToHex as hex, hexToBytes as bytes } from "@noble/hashes/utils.js";
 import { ml_kem768_x25519 as xWing } from "@noble/post-quantum/hybrid.js";
 import { AEAD_ChaCha20Poly1305 } from "@panva/hpke-noble";
 import { platformFor } from "#platform";
-import { parseCredentials } from "../src/protocol/credentials.js";
+import { parseCredentials, type Credentials } from "../src/protocol/credentials.js";
 import { openAnswer } from "../src/protocol/envelope.js";
 import { Exchange, M, N } from "../src/protocol/exchange.js";
 import { parseFleet } from "../src/protocol/fleet.js";
-import { decodeAnswer } from "../src/protocol/messages.js";
+import { decodeAnswer, encodeFinish } from "../src/protocol/messages.js";
 import { unpackReply } from "../src/protocol/packet.js";
 import { Secrets, jobFor } from "../src/protocol/password.js";
 import { scalarBytes } from "../src/protocol/primitives.js";
@@ -25,12 +25,22 @@ test("M and N are the published ones", () => {
 for (const [index, vector] of vectors.exchanges.entries()) {
   test(`exchange ${index} gives the published values, and fails if one is altered`, async () => {
     const owner = { fleet: bytes(vector.fleet), account: vector.account };
-    const job = jobFor(vector.password, owner, vector.stretching);
-    const secrets = new Secrets(await platformFor().stretch(job, new AbortController().signal), job.cost);
+    const pepper = vector.credentials && (parseCredentials(vector.credentials, owner) as Credentials).pepper;
+    const job = jobFor(vector.password, owner, vector.stretching, pepper);
+    const secrets = new Secrets(
+      await platformFor().stretch(job, new AbortController().signal),
+      job.cost,
+      pepper,
+    );
     assert.equal(hex(scalarBytes(secrets.w0)), vector.w0);
     assert.equal(hex(scalarBytes(secrets.w1)), vector.w1);
-    const { verifier, wrappedKey } = secrets.record(bytes(vector.backup_key), owner);
-    assert.deepEqual([hex(verifier), hex(wrappedKey)], [vector.verifier, vector.wrapped_key]);
+    const record = secrets.record(bytes(vector.backup_key), owner);
+    assert.deepEqual([hex(record.verifier), hex(record.wrappedKey)], [vector.verifier, vector.wrapped_key]);
+    if (pepper)
+      assert.equal(
+        hex(encodeFinish({ kind: "enroll", id: new Uint8Array(), version: 0, record })),
+        `0100${vector.record}`,
+      );
 
     const exchange = new Exchange(secrets, owner, bytes(vector.client_entropy));
     const { proof, openParcel } = exchange.prove(bytes(vector.box_share));
@@ -84,6 +94,7 @@ test("every published answer decodes as what it is, and only with zeros after it
       share: bytes(first.box_share),
       version: 300,
       cost: first.stretching,
+      pepperCheck: bytes(vectors.exchanges[3].pepper_check),
     },
   );
 });
@@ -103,6 +114,7 @@ test("the published tokens are taken for their own account and fleet only", () =
     assert.deepEqual(parseCredentials(word, owner), {
       pass: bytes(sealed.pass),
       passKey: bytes(sealed.pass_key),
+      pepper: undefined,
       token,
     });
     assert.equal(parseCredentials(word, { ...owner, account: "ben" }), "other_account");
@@ -112,9 +124,25 @@ test("the published tokens are taken for their own account and fleet only", () =
 
 test("a fleet file with no key, of another version or of a test fleet is refused", () => {
   const sites = [[{ url: "https://eu1.vault.example" }]];
-  const file = { version: 2, fleet: first.fleet, key: sealed.fleet_key, stretching: first.stretching, sites };
+  const file = {
+    version: 3,
+    fleet: first.fleet,
+    key: sealed.fleet_key,
+    stretching: first.stretching,
+    least_stretching: first.stretching,
+    pepper: null,
+    sites,
+  };
   assert.ok(parseFleet(JSON.stringify(file)));
-  const flaws = [{ key: "" }, { version: 1 }, { test_fleet: true }, { sites: [[]] }, { stretching: {} }];
+  const flaws = [
+    { key: "" },
+    { version: 2 },
+    { pepper: undefined },
+    { least_stretching: undefined },
+    { test_fleet: true },
+    { sites: [[]] },
+    { stretching: {} },
+  ];
   for (const flaw of flaws)
     assert.throws(() => parseFleet(JSON.stringify({ ...file, ...flaw })), /cannot be used/);
 });

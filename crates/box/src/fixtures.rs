@@ -52,6 +52,7 @@ pub fn membership(chips: &[&TestChip]) -> Membership {
         allowance: Charter::ALLOWANCE,
         deletions: Charter::DELETIONS,
         stretching: Stretching::CHEAP,
+        pepper: None,
         block_facts: Charter::BLOCK_FACTS,
         test_fleet: false,
         tpm: None,

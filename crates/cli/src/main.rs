@@ -7,6 +7,7 @@ mod make;
 mod many;
 mod operate;
 mod orders;
+mod pepper;
 mod person;
 mod probe;
 mod simulate;
@@ -41,6 +42,8 @@ enum Command {
     Erase(person::Args),
     /// Replace a forgotten password, given the backup key. No guess comes back.
     ResetPassword(person::ResetArgs),
+    /// Like reset-password, for a record that was made with a wrong pepper. With wrong credentials it ruins a good one.
+    Repair(person::ResetArgs),
     /// Erase the key and lock the account's name for good. This needs no password.
     Delete(person::Args),
     /// Start a fleet on this machine and tell the story of one account.
@@ -102,6 +105,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::ReplaceKey(args) => person::replace_key(&args),
         Command::Erase(args) => person::erase(&args),
         Command::ResetPassword(args) => person::reset_password(&args),
+        Command::Repair(args) => person::repair(&args),
         Command::Delete(args) => person::delete(&args),
         Command::Demo => up::demo(),
         Command::Up(args) => up::run(&args),

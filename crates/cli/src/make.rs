@@ -28,6 +28,8 @@ pub enum Thing {
     Custodian { file: PathBuf },
     /// The account service's key, which signs tokens. Prints its public half, for the charter.
     Issuer { file: PathBuf },
+    /// The account service's pepper secret. Prints its fingerprint, for the charter.
+    Pepper { file: PathBuf },
     /// A charter: the seats, custodians and issuers that founding seals in.
     Charter(Charter),
 }
@@ -54,6 +56,8 @@ pub struct Charter {
     deletions: u64,
     #[command(flatten)]
     cost: Cost,
+    #[command(flatten)]
+    pepper: crate::pepper::Choice,
     #[command(flatten)]
     tpm: crate::tpm::Terms,
     file: PathBuf,
@@ -83,6 +87,7 @@ pub fn run(thing: Thing) -> Result<ExitCode> {
         Thing::Chip { factory, file } => println!("{}", Factory::load(&factory)?.make_chip(&file)?),
         Thing::Custodian { file } => custodian(&file)?,
         Thing::Issuer { file } => issuer(&file)?,
+        Thing::Pepper { file } => pepper(&file)?,
         Thing::Charter(args) => charter(args)?,
     }
     Ok(ExitCode::SUCCESS)
@@ -102,12 +107,25 @@ fn issuer(file: &Path) -> Result<()> {
     Ok(())
 }
 
+fn pepper(file: &Path) -> Result<()> {
+    let secret = hushvault_ops::pepper::generate();
+    hushvault_ops::pepper::save(file, &secret)?;
+    println!("{}", secret.fingerprint());
+    Ok(())
+}
+
 fn charter(args: Charter) -> Result<()> {
     let chips = |site: &String| site.split(',').map(public_key).collect();
     let sites: Vec<Vec<PublicKey>> = args.sites.iter().map(chips).collect::<Result<_>>()?;
     let (issuers, stretching) = (args.issuers.try_into()?, args.cost.stretching());
-    let mut charter =
-        ceremony::charter(&sites, args.custodians, args.threshold, issuers, stretching)?;
+    let mut charter = ceremony::charter(
+        &sites,
+        args.custodians,
+        args.threshold,
+        issuers,
+        stretching,
+        args.pepper.made()?,
+    )?;
     charter.tpm = args.tpm.read()?;
     (charter.allowance, charter.deletions) = (args.allowance, args.deletions);
     files::publish(&args.file, &charter)

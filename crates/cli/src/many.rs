@@ -27,7 +27,12 @@ pub struct Args {
 
 pub fn token(args: Token) -> Result<ExitCode> {
     let accounts = Folder::at(&args.dir)?.account_service()?;
-    println!("{}", accounts.credentials(&AccountId::new(args.account)?));
+    println!(
+        "{}",
+        accounts
+            .credentials(&AccountId::new(args.account)?)
+            .expose()
+    );
     Ok(ExitCode::SUCCESS)
 }
 

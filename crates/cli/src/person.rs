@@ -47,9 +47,10 @@ pub struct Args {
     /// The account's name. A token for any other is denied, and nothing is sent.
     #[arg(long, value_name = "NAME", value_parser = |name: &str| AccountId::new(name))]
     account: AccountId,
-    /// The credentials from the account service, or from `hushvault token`.
-    #[arg(long, allow_hyphen_values = true)]
-    token: String,
+    /// A file with the credentials from the account service, or from `hushvault token`. Without this they are taken
+    /// from HUSHVAULT_TOKEN. They hold the pepper, which is a lasting secret, so no command line takes them.
+    #[arg(long, value_name = "FILE")]
+    token_file: Option<PathBuf>,
     /// Take the password from the first line of standard input, not from the terminal.
     #[arg(long)]
     password_stdin: bool,
@@ -128,6 +129,14 @@ pub fn reset_password(ResetArgs { person, key_file }: &ResetArgs) -> Result<Exit
     person.report(&person.call(reset)?, None)
 }
 
+pub fn repair(ResetArgs { person, key_file }: &ResetArgs) -> Result<ExitCode> {
+    let key = read_key(key_file)?;
+    let repair = async |account: &mut Account| {
+        Ok(account.repair(&key, person.chosen("New password")?).await)
+    };
+    person.report(&person.call(repair)?, None)
+}
+
 pub fn erase(person: &Args) -> Result<ExitCode> {
     person.report(
         &person.call(async |account| Ok(account.erase(person.password()?).await))?,
@@ -185,7 +194,10 @@ impl Args {
     fn call(&self, call: impl AsyncFnOnce(&mut Account) -> Result<Outcome>) -> Result<Outcome> {
         let (client, credentials) = (
             self.client()?,
-            self.token.parse().map_err(BadAccount::Token),
+            self.credentials()?
+                .trim()
+                .parse()
+                .map_err(BadAccount::Token),
         );
         let mut account = match credentials
             .and_then(|it| client.account(self.account.as_str(), it, self.options()))
@@ -203,6 +215,18 @@ impl Args {
         // A name lookup that hangs must not outlast the deadline.
         runtime.shutdown_background();
         outcome
+    }
+
+    fn credentials(&self) -> Result<Zeroizing<String>> {
+        let word = match &self.token_file {
+            Some(path) => std::fs::read_to_string(path)
+                .with_context(|| format!("cannot read the token file {}", path.display())),
+            // The error for a value that is not UTF-8 would quote it.
+            None => std::env::var("HUSHVAULT_TOKEN").ok().context(
+                "there are no credentials; put them in HUSHVAULT_TOKEN, or in a file for --token-file",
+            ),
+        };
+        word.map(Zeroizing::new)
     }
 
     fn client(&self) -> Result<Client> {

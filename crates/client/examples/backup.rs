@@ -2,7 +2,8 @@
 //!
 //! ```sh
 //! hushvault up --dir fleet --boxes-per-site 1 &     # wait for "ready"
-//! cargo run -p hushvault-client --example backup -- fleet/fleet.json ana "$(hushvault token --dir fleet ana)"
+//! export HUSHVAULT_TOKEN=$(hushvault token --dir fleet ana)
+//! cargo run -p hushvault-client --example backup -- fleet/fleet.json ana
 //! ```
 
 use anyhow::{Context, Result, anyhow, bail};
@@ -13,9 +14,10 @@ const CHATS: &str = "Ben: Lunch at one?\nAna: Under the plum tree.";
 
 #[tokio::main(flavor = "current_thread")]
 async fn main() -> Result<()> {
-    let [_, fleet, name, credentials] = &std::env::args().collect::<Vec<_>>()[..] else {
-        bail!("usage: backup FLEET.json ACCOUNT CREDENTIALS");
+    let [_, fleet, name] = &std::env::args().collect::<Vec<_>>()[..] else {
+        bail!("usage: backup FLEET.json ACCOUNT");
     };
+    let credentials = std::env::var("HUSHVAULT_TOKEN").context("set HUSHVAULT_TOKEN")?;
     let fleet = std::fs::read(fleet).context("cannot read the fleet file")?;
     let client = Client::new(serde_json::from_slice(&fleet)?)?;
     let phone = || anyhow::Ok(client.account(name, credentials.parse()?, Options::default())?);

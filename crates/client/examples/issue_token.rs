@@ -1,7 +1,7 @@
 //! What the account service does once a person has signed in. It uses ordinary libraries, and no code of ours.
 //!
 //! ```sh
-//! cargo run -p hushvault-client --example issue_token -- fleet/fleet.json fleet/issuer.key fleet/passes.json ana
+//! cargo run -p hushvault-client --example issue_token -- fleet ana
 //! ```
 
 use std::path::Path;
@@ -18,28 +18,37 @@ use serde_json::{Value, json};
 const LIFETIME_SECONDS: u64 = 600;
 
 fn main() -> Result<()> {
-    let [_, fleet, key, passes, account] = &std::env::args().collect::<Vec<_>>()[..] else {
-        bail!("usage: issue_token FLEET.json ISSUER.key PASSES.json ACCOUNT");
+    let [_, folder, account] = &std::env::args().collect::<Vec<_>>()[..] else {
+        bail!("usage: issue_token FOLDER ACCOUNT");
     };
-    println!(
-        "{}",
-        issue(fleet.as_ref(), key.as_ref(), passes.as_ref(), account)?
-    );
+    println!("{}", issue(folder.as_ref(), account)?);
     Ok(())
 }
 
 /// The credentials, as the one word that an app parses.
-pub fn issue(fleet: &Path, key: &Path, passes: &Path, account: &str) -> Result<String> {
+pub fn issue(folder: &Path, account: &str) -> Result<String> {
     let expiry = get_current_timestamp() + LIFETIME_SECONDS;
-    Ok(format!(
-        "{}~{}",
-        pass(passes, expiry)?,
-        token(fleet, key, account, expiry)?
-    ))
+    let fleet = read(&folder.join("fleet.json"))?;
+    let mut head = pass(&folder.join("passes.json"), expiry)?;
+    head.extend(pepper(&fleet, &folder.join("pepper.key"), account)?);
+    let token = token(&fleet, &folder.join("issuer.key"), account, expiry)?;
+    Ok(format!("{}~{token}", URL_SAFE_NO_PAD.encode(head)))
+}
+
+/// For the phone alone.
+fn pepper(fleet: &Value, secret: &Path, account: &str) -> Result<Vec<u8>> {
+    let secret = hex::decode(std::fs::read(secret)?.trim_ascii())?;
+    let secret = hmac::Key::new(hmac::HMAC_SHA256, &secret);
+    if fleet["pepper"] != hex::encode(hmac::sign(&secret, b"hushvault v3 fingerprint")) {
+        bail!("the pepper secret is not the one that the fleet was founded with");
+    }
+    let id = hex::decode(fleet["fleet"].as_str().context("the fleet has no id")?)?;
+    let message = [b"hushvault v3 pepper", &id[..], account.as_bytes()].concat();
+    Ok(hmac::sign(&secret, &message).as_ref().into())
 }
 
 /// For gateways: a pass that names no account, and its key.
-fn pass(passes: &Path, expiry: u64) -> Result<String> {
+fn pass(passes: &Path, expiry: u64) -> Result<Vec<u8>> {
     let secrets = read(passes)?;
     let newest = secrets
         .as_array()
@@ -51,12 +60,12 @@ fn pass(passes: &Path, expiry: u64) -> Result<String> {
     let minutes = u32::try_from(expiry.div_ceil(60))?;
     let pass = [&minutes.to_be_bytes()[..], &rand::random::<[u8; 12]>()].concat();
     let key = hmac::sign(&secret, &[b"hushvault v2 pass", &pass[..]].concat());
-    Ok(URL_SAFE_NO_PAD.encode([&pass, key.as_ref()].concat()))
+    Ok([&pass, key.as_ref()].concat())
 }
 
 /// For boxes: it travels only inside the seal.
-fn token(fleet: &Path, key: &Path, account: &str, expiry: u64) -> Result<String> {
-    let (fleet, seed) = (read(fleet)?, read(key)?);
+fn token(fleet: &Value, key: &Path, account: &str, expiry: u64) -> Result<String> {
+    let seed = read(key)?;
     let seed = hex::decode(
         seed.as_str()
             .context("the key file is not from `hushvault make issuer`")?,

@@ -26,6 +26,7 @@ pub mod machine;
 mod options;
 mod outcome;
 mod password;
+pub mod pepper;
 mod strength;
 
 pub use hushvault_protocol::AccountId;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::{Strength, Stretching};
+use crate::{FleetFile, Strength, Stretching};
 
 #[derive(Clone, Debug)]
 pub struct Options {
@@ -12,9 +12,8 @@ pub struct Options {
     pub deadline: Duration,
     /// What a new password must have. No existing password is ever refused.
     pub least_strength: Strength,
-    /// The least memory and passes at which the app will stretch for a record. The fleet file's cost always passes.
-    pub least_cost: Stretching,
-    /// The most, so that no record can exhaust the phone.
+    /// The most memory and passes at which the app will stretch for a record, so that none can exhaust the phone.
+    /// The fleet file's cost always passes, and none below the founders' ever does.
     pub most_cost: Stretching,
     /// Send no datagrams.
     pub https_only: bool,
@@ -30,7 +29,6 @@ impl Default for Options {
             site: None,
             deadline: Duration::from_secs(10),
             least_strength: Strength::default(),
-            least_cost: Stretching::CHEAP,
             most_cost: Stretching::MOST,
             https_only: false,
             copies: 2,
@@ -40,7 +38,8 @@ impl Default for Options {
 }
 
 impl Options {
-    pub(crate) fn accepts(&self, cost: Stretching) -> bool {
-        cost.validate().is_ok() && cost.lies_within(self.least_cost, self.most_cost)
+    pub(crate) fn accepts(&self, cost: Stretching, file: &FleetFile) -> bool {
+        cost == file.stretching
+            || cost.validate().is_ok() && cost.lies_within(file.least_stretching, self.most_cost)
     }
 }

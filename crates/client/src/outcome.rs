@@ -77,6 +77,10 @@ pub enum Obstacle {
     Cost,
     #[error("another device changed the record at the same moment; try again")]
     Overtaken,
+    #[error(
+        "the credentials hold another pepper than the record was made with, so the account service is at fault; try again later with new ones"
+    )]
+    OtherPepper,
 }
 
 impl Outcome {
@@ -97,6 +101,11 @@ impl Outcome {
             Self::Denied { .. } => "denied",
             Self::Invalid { .. } => "invalid",
         }
+    }
+
+    /// Whether it was denied because the record has another pepper, which is what `repair` is for.
+    pub fn is_other_pepper(&self) -> bool {
+        matches!(self, Self::Denied { reason } if *reason == Obstacle::OtherPepper.to_string())
     }
 
     /// The result as `docs/interface.md` writes it, **key included**.

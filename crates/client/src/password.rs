@@ -12,6 +12,8 @@ use sha2::{Digest, Sha256};
 use unicode_normalization::UnicodeNormalization;
 use zeroize::{ZeroizeOnDrop, Zeroizing};
 
+use crate::pepper::{self, Pepper};
+
 /// A typed password in NFKC, so that two keyboards that show the same text give the same bytes.
 #[derive(Clone, ZeroizeOnDrop)]
 pub struct Password(String);
@@ -28,11 +30,13 @@ impl Password {
         &self.0
     }
 
-    /// Runs Argon2id, which at the standard cost takes a large fraction of a second.
+    /// Runs Argon2id, which at the standard cost takes a large fraction of a second. The result depends on the
+    /// text and these arguments alone.
     pub fn stretch(
         &self,
         fleet: &FleetId,
         account: &AccountId,
+        pepper: Option<&Pepper>,
         cost: Stretching,
     ) -> Result<Stretched, BadStretching> {
         cost.validate()?;
@@ -40,10 +44,16 @@ impl Password {
             .map_err(|_| BadStretching)?;
         let mut memory = Zeroizing::new(vec![Block::default(); params.block_count()]);
         let mut output = Zeroizing::new([0; 32]);
-        let salt = salt(fleet, account);
+        let salt = Zeroizing::new(match pepper {
+            Some(pepper) => pepper::salt(pepper, fleet, account),
+            None => salt(fleet, account),
+        });
         Argon2::new(Algorithm::Argon2id, Version::V0x13, params)
-            .hash_password_into_with_memory(self.0.as_bytes(), &salt, &mut *output, &mut *memory)
+            .hash_password_into_with_memory(self.0.as_bytes(), &*salt, &mut *output, &mut *memory)
             .map_err(|_| BadStretching)?;
+        if let Some(pepper) = pepper {
+            *output = pepper::mix(pepper, &output);
+        }
         Ok(Stretched::from_output(&output))
     }
 }
@@ -71,8 +81,8 @@ fn salt(fleet: &FleetId, account: &AccountId) -> [u8; 32] {
 #[derive(Clone, Debug)]
 pub enum Secret {
     Typed(Password),
-    /// For load tests. It must be stretched at the cost of the very file that the account was made with, or it
-    /// counts as wrong. So an app that takes later files passes only typed passwords. Its strength is not checked.
+    /// For load tests. It must be stretched with the credentials' pepper, and at the cost of the very file that the
+    /// account was made with, or it counts as wrong. So an app passes only typed passwords. Its strength is not checked.
     Stretched(Stretched),
 }
 

@@ -1,6 +1,7 @@
 //! `docs/vectors.json` was computed by a separate implementation, in JavaScript. Never regenerate it to make
 //! a test pass: whatever changed would make enrolled people's passwords wrong.
 
+use hushvault_client::pepper::{PepperSecret, check};
 use hushvault_client::{AccountId, Password, Stretching};
 use hushvault_protocol::exchange::{Binding, BoxExchange, Try};
 use serde::de::DeserializeOwned;
@@ -27,10 +28,15 @@ fn every_step_from_password_to_key_matches_the_published_vectors() {
             account,
         };
         let typed = Password::new(&field::<String>(vector, "password"));
+        let pepper = field::<Option<PepperSecret>>(vector, "pepper_secret").map(|secret| {
+            assert_eq!(secret.fingerprint(), field(vector, "fingerprint"));
+            secret.pepper_of(&binding.fleet, &binding.account)
+        });
         let password = typed
             .stretch(
                 &binding.fleet,
                 &binding.account,
+                pepper.as_ref(),
                 field(vector, "stretching"),
             )
             .unwrap();
@@ -52,6 +58,8 @@ fn every_step_from_password_to_key_matches_the_published_vectors() {
 
         for (name, computed) in [
             ("normalised", json!(hex::encode(typed.expose()))),
+            ("pepper", json!(pepper)),
+            ("pepper_check", json!(pepper.as_ref().map(check))),
             ("verifier", json!(verifier)),
             ("wrapped_key", json!(wrapped)),
             ("box_share", json!(box_share)),

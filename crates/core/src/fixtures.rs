@@ -37,6 +37,7 @@ pub fn context(boxes: u8) -> Context {
         allowance: Charter::ALLOWANCE,
         deletions: Charter::DELETIONS,
         stretching: Stretching::CHEAP,
+        pepper: None,
         block_facts: 1,
         test_fleet: false,
         tpm: None,

@@ -48,6 +48,7 @@ pub static MEMBERSHIP: LazyLock<Membership> = LazyLock::new(|| {
         allowance: Charter::ALLOWANCE,
         deletions: Charter::DELETIONS,
         stretching: Stretching::CHEAP,
+        pepper: None,
         block_facts: 2,
         test_fleet: false,
         tpm: None,

@@ -60,6 +60,7 @@ pub fn record(number: u8) -> NewRecord {
         &binding,
         &Stretched::from_output(&[1; 32]),
         Stretching::CHEAP,
+        None,
         &BackupKey::new([5; 32]),
     )
 }

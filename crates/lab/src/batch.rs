@@ -47,6 +47,7 @@ enum Op {
     ReplaceKey,
     Erase,
     ResetPassword,
+    Repair,
     Delete,
 }
 
@@ -56,6 +57,8 @@ type Answer = (Value, OwnedSemaphorePermit);
 pub struct Batch {
     client: Client,
     accounts: AccountService,
+    /// Why the account service gives out no pepper. Whatever needs one is denied, and nothing is sent.
+    refusal: Option<String>,
     boxes: usize,
 }
 
@@ -64,7 +67,8 @@ impl Batch {
         let boxes = folder.layout()?.boxes.len();
         Ok(Self {
             client: folder.client()?,
-            accounts: folder.account_service()?,
+            accounts: folder.careless_account_service()?,
+            refusal: folder.pepper_secret().err().map(|error| error.to_string()),
             boxes,
         })
     }
@@ -119,6 +123,11 @@ impl Batch {
     }
 
     async fn call(&self, request: Request) -> Result<Outcome> {
+        if let Some(reason) = self.refusal.clone()
+            && !matches!(request.op, Op::Status | Op::Delete)
+        {
+            return Ok(Outcome::Denied { reason });
+        }
         let credentials = self
             .accounts
             .credentials(&AccountId::new(&request.account)?);
@@ -161,6 +170,7 @@ impl Batch {
             Op::ReplaceKey => account.replace_key(password()?, key()?).await,
             Op::Erase => account.erase(password()?).await,
             Op::ResetPassword => account.reset_password(key()?, new()?).await,
+            Op::Repair => account.repair(key()?, new()?).await,
             Op::Delete => account.delete().await,
         })
     }

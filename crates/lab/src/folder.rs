@@ -4,7 +4,7 @@
 //! |---|---|
 //! | `layout.json` | the site and addresses of each box and gateway |
 //! | `charter.json`, `fleet.json` | what is sealed in at founding, and what an app ships after it |
-//! | `factory.key`, `custodians/`, `issuer.key`, `passes.json` | keys that in earnest belong to different people |
+//! | `factory.key`, `custodians/`, `issuer.key`, `passes.json`, `pepper.key` | keys that in earnest belong to different people |
 //! | `boxes/N/` | all that box N needs: copy it to its machine and run `hushvault-box --config config.toml` |
 //! | `gateways/N/` | the same for gateway N and `hushvault-gateway` |
 //! | `gateway-roots.pem` | the root of the gateways' certificates |
@@ -18,8 +18,10 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
 use hushvault_client::Client;
+use hushvault_client::pepper::PepperSecret;
 use hushvault_core::charter::Charter;
 use hushvault_ops::factory::Factory;
+use hushvault_ops::pepper;
 use hushvault_protocol::fleet::{FleetFile, Stretching};
 use hushvault_protocol::pass::{Credentials, Pass, PassSecret};
 use hushvault_protocol::token::Issuer;
@@ -69,6 +71,8 @@ impl Folder {
         factory.save(&self.0.join("factory.key"))?;
         let issuer = Issuer::generate();
         files::create_secret(&self.issuer_path(), &issuer)?;
+        let pepper = pepper::generate();
+        pepper::save(&self.pepper_path(), &pepper)?;
 
         let mut chips = Vec::new();
         for number in 0..layout.boxes.len() {
@@ -86,8 +90,14 @@ impl Folder {
         let chips: Vec<_> = (0..layout.sites())
             .map(|site| chips[layout.boxes_in(site..site + 1)].to_vec())
             .collect();
-        let charter =
-            ceremony::charter(&chips, custodians, THRESHOLD, (&issuer).into(), stretching)?;
+        let charter = ceremony::charter(
+            &chips,
+            custodians,
+            THRESHOLD,
+            (&issuer).into(),
+            stretching,
+            Some(pepper.fingerprint()),
+        )?;
         files::publish(&self.0.join("charter.json"), &charter)?;
         self.write_layout(layout)
     }
@@ -141,9 +151,21 @@ impl Folder {
         )?)
     }
 
+    /// Like the real one, it refuses to run with another pepper secret than the founders'.
     pub fn account_service(&self) -> Result<AccountService> {
+        self.pepper_secret()?;
+        self.careless_account_service()
+    }
+
+    /// It takes whatever pepper secret it finds, as a bad deployment might.
+    pub fn careless_account_service(&self) -> Result<AccountService> {
+        let file = self.fleet_file()?;
         Ok(AccountService {
-            fleet: self.fleet_file()?.fleet,
+            fleet: file.fleet,
+            pepper: file
+                .pepper
+                .map(|_| pepper::load(&self.pepper_path()))
+                .transpose()?,
             issuer: self.issuer()?,
             passes: self.pass_secret()?,
         })
@@ -170,6 +192,20 @@ impl Folder {
 
     pub fn issuer(&self) -> Result<Issuer> {
         files::read(&self.issuer_path())
+    }
+
+    /// The founders', unless they chose to have none.
+    pub fn pepper_secret(&self) -> Result<Option<PepperSecret>> {
+        let Some(founders) = self.charter()?.pepper else {
+            return Ok(None);
+        };
+        let secret = pepper::load(&self.pepper_path())?;
+        pepper::confirm(&secret, founders)?;
+        Ok(Some(secret))
+    }
+
+    pub fn pepper_path(&self) -> PathBuf {
+        self.0.join("pepper.key")
     }
 
     pub fn issuer_path(&self) -> PathBuf {
@@ -227,6 +263,7 @@ pub struct AccountService {
     fleet: FleetId,
     issuer: Issuer,
     passes: PassSecret,
+    pepper: Option<PepperSecret>,
 }
 
 impl AccountService {
@@ -252,6 +289,12 @@ impl AccountService {
             expiry.as_secs(),
             std::array::from_fn(|at| hash.as_bytes()[at]),
         );
-        self.passes.credentials(pass, token)
+        Credentials {
+            pepper: self
+                .pepper
+                .as_ref()
+                .map(|secret| secret.pepper_of(&self.fleet, account)),
+            ..self.passes.credentials(pass, token)
+        }
     }
 }

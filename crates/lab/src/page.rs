@@ -122,7 +122,7 @@ impl Server {
                     self.fleet
                         .account_service()?
                         .credentials(&AccountId::new(name)?)
-                        .to_string()
+                        .expose()
                         .into(),
                 ))
             }

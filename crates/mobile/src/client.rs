@@ -81,7 +81,7 @@ impl From<BadFleet> for SetupError {
 impl From<BadAccount> for SetupError {
     fn from(error: BadAccount) -> Self {
         let reason = error.to_string();
-        if let BadAccount::Token(_) = error {
+        if let BadAccount::Token(_) | BadAccount::Pepper = error {
             Self::Denied(reason)
         } else {
             Self::Invalid(reason)
@@ -101,10 +101,7 @@ pub struct Options {
     /// The least strength of a new password.
     #[uniffi(default = None)]
     pub least_bits: Option<u32>,
-    /// The least memory and passes at which the app will stretch for a record.
-    #[uniffi(default = None)]
-    pub least_cost: Option<Stretching>,
-    /// The most, so that no record can exhaust the phone.
+    /// The most memory and passes at which the app will stretch for a record, so that none can exhaust the phone.
     #[uniffi(default = None)]
     pub most_cost: Option<Stretching>,
     /// Send no datagrams.
@@ -129,7 +126,6 @@ impl From<Options> for rust::Options {
                 .deadline_ms
                 .map_or(usual.deadline, |ms| Duration::from_millis(ms.into())),
             least_strength: strength(chosen.least_bits),
-            least_cost: chosen.least_cost.unwrap_or(usual.least_cost),
             most_cost: chosen.most_cost.unwrap_or(usual.most_cost),
             https_only: chosen.https_only,
             ..usual

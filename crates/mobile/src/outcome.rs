@@ -109,6 +109,7 @@ pub enum Obstacle {
     AllowanceSpent,
     Cost,
     Overtaken,
+    OtherPepper,
 }
 
 #[uniffi::export]

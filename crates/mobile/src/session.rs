@@ -46,6 +46,10 @@ pub enum RawRequest {
         key: Vec<u8>,
         new_password: String,
     },
+    Repair {
+        key: Vec<u8>,
+        new_password: String,
+    },
     Delete,
     Status,
 }
@@ -166,6 +170,11 @@ impl RawRequest {
             Self::ResetPassword { key, new_password } => {
                 account
                     .reset_password(&backup_key(key)?, password(new_password))
+                    .await
+            }
+            Self::Repair { key, new_password } => {
+                account
+                    .repair(&backup_key(key)?, password(new_password))
                     .await
             }
             Self::Delete => account.delete().await,

@@ -1,5 +1,6 @@
 //! Lets a check see that text and bytes cross the boundary unchanged, by `docs/vectors.json`.
 
+use hushvault_client::pepper::Pepper;
 use hushvault_client::{AccountId, BackupKey, Stretching};
 use serde_json::json;
 
@@ -8,14 +9,16 @@ use serde_json::json;
 pub fn raw_vector(
     fleet: String,
     name: String,
+    pepper: Option<String>,
     password: String,
     cost: Stretching,
     key: BackupKey,
 ) -> Vec<String> {
     let fleet = serde_json::from_value(json!(fleet)).expect("a fleet's id");
     let account = AccountId::new(name).expect("a name");
+    let pepper: Option<Pepper> = serde_json::from_value(json!(pepper)).expect("a pepper");
     let stretched = crate::password(password)
-        .stretch(&fleet, &account, cost)
+        .stretch(&fleet, &account, pepper.as_ref(), cost)
         .expect("a cost");
     serde_json::from_value(json!([stretched.verifier(), stretched.wrap(&key)]))
         .expect("both are hex")

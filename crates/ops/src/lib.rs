@@ -6,4 +6,5 @@ pub mod ceremony;
 pub mod factory;
 pub mod files;
 pub mod operate;
+pub mod pepper;
 pub mod probe;

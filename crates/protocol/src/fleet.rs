@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::envelope::FleetKey;
 use crate::format::Format;
+use crate::pepper::PepperFingerprint;
 use crate::{FleetId, public_bytes};
 
 public_bytes! {
@@ -15,7 +16,7 @@ public_bytes! {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FleetFile {
-    pub version: Format<2>,
+    pub version: Format<3>,
     pub fleet: FleetId,
     /// It signs later files. Without it, this file is never replaced.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -27,6 +28,11 @@ pub struct FleetFile {
     pub key: FleetKey,
     /// The cost for new records, and the one to try first for others.
     pub stretching: Stretching,
+    /// The founders' cost. A broken box can sign files and answers, so clients take no cheaper one from either.
+    pub least_stretching: Stretching,
+    /// As in the charter. It must be there, if only as `null`, so that no slip turns the pepper off.
+    #[serde(deserialize_with = "Option::deserialize")]
+    pub pepper: Option<PepperFingerprint>,
     /// The fleet's secrets are public. A client refuses it unless its caller allows test fleets.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub test_fleet: bool,
@@ -89,10 +95,11 @@ impl Stretching {
         valid.then_some(()).ok_or(BadStretching)
     }
 
-    /// In memory and in passes.
+    /// In memory and in passes. More lanes than the least has would help a parallel attacker.
     pub fn lies_within(self, least: Self, most: Self) -> bool {
         (least.memory_kib..=most.memory_kib).contains(&self.memory_kib)
             && (least.passes..=most.passes).contains(&self.passes)
+            && self.lanes <= least.lanes
     }
 }
 

@@ -19,6 +19,7 @@ pub mod link;
 pub mod packet;
 pub mod pass;
 pub mod password;
+pub mod pepper;
 pub mod reset;
 pub mod signed_file;
 mod symmetric;

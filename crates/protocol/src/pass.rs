@@ -9,7 +9,9 @@ use std::str::FromStr;
 
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD as BASE64;
+use zeroize::Zeroizing;
 
+use crate::pepper::Pepper;
 use crate::symmetric::mac;
 use crate::token::Denial;
 use crate::{public_bytes, secret_bytes};
@@ -57,16 +59,18 @@ impl PassSecret {
         Credentials {
             key: self.key_of(&pass),
             pass,
+            pepper: None,
             token,
         }
     }
 }
 
-/// All that an app gets from the account service. As text it is one word: the pass and its key, `~`, the token.
+/// All that an app gets from the account service. The pepper makes them a lasting secret, so they do not print.
 #[derive(Clone)]
 pub struct Credentials {
     pub pass: Pass,
     pub key: PassKey,
+    pub pepper: Option<Pepper>,
     pub token: String,
 }
 
@@ -74,30 +78,31 @@ impl FromStr for Credentials {
     type Err = Denial;
 
     fn from_str(word: &str) -> Result<Self, Denial> {
-        let (pass, token) = word.split_once('~').ok_or(Denial::Malformed)?;
-        let bytes = BASE64.decode(pass).map_err(|_| Denial::Malformed)?;
-        let (pass, key) = bytes.split_first_chunk().ok_or(Denial::Malformed)?;
-        let key = key
-            .try_into()
-            .ok()
-            .filter(|_| token.len() <= MAX_TOKEN)
-            .ok_or(Denial::Malformed)?;
-        Ok(Self {
-            pass: Pass(*pass),
-            key: PassKey(key),
-            token: token.into(),
-        })
+        let parse = || {
+            let (head, token) = word.split_once('~')?;
+            let bytes = Zeroizing::new(BASE64.decode(head).ok()?);
+            let (pass, rest) = bytes.split_first_chunk()?;
+            let (key, pepper) = rest.split_first_chunk()?;
+            (token.len() <= MAX_TOKEN).then_some(Self {
+                pass: Pass(*pass),
+                key: PassKey(*key),
+                pepper: match pepper {
+                    [] => None,
+                    bytes => Some(Pepper::new(bytes.try_into().ok()?)),
+                },
+                token: token.into(),
+            })
+        };
+        parse().ok_or(Denial::Malformed)
     }
 }
 
-impl fmt::Display for Credentials {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(
-            f,
-            "{}~{}",
-            BASE64.encode([&self.pass.0[..], &self.key.0].concat()),
-            self.token
-        )
+impl Credentials {
+    /// As one word. The pepper stands before the `~`: after it, an older client would send it to a box as token.
+    pub fn expose(&self) -> String {
+        let pepper = self.pepper.as_ref().map_or(&[][..], |it| it.expose());
+        let head = Zeroizing::new([&self.pass.0[..], &self.key.0, pepper].concat());
+        format!("{}~{}", BASE64.encode(head), self.token)
     }
 }
 

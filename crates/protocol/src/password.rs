@@ -30,7 +30,7 @@ pub struct Stretched {
 pub struct BadWrappedKey;
 
 impl Stretched {
-    /// Takes the output of Argon2id.
+    /// Takes the output of Argon2id, with the pepper mixed in if the fleet has one.
     pub fn from_output(output: &[u8; 32]) -> Self {
         let root = Root::extract(output);
         let scalar = |label| Scalar::from_bytes_mod_order_wide(&root.expand(label));

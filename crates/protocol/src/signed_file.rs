@@ -4,7 +4,7 @@ use ed25519_dalek::VerifyingKey;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
-use crate::fleet::FleetFile;
+use crate::fleet::{FleetFile, Stretching};
 
 /// Where a gateway serves it.
 pub const PATH: &str = "/v2/fleet";
@@ -30,6 +30,10 @@ pub enum Unfit {
     Forged,
     #[error("it is older than the fleet file in use")]
     Older,
+    #[error(
+        "it changes the pepper or leaves the founders' bounds on the cost, so a box may be broken; report it"
+    )]
+    Weaker,
 }
 
 impl SignedFile {
@@ -62,6 +66,14 @@ impl SignedFile {
             != (in_use.fleet, in_use.root, in_use.test_fleet)
         {
             return Err(Unfit::Forged);
+        }
+        let (least, cost) = (in_use.least_stretching, file.stretching);
+        // Every box can sign for the root, and a broken one must not weaken the records that phones make next.
+        if file.pepper != in_use.pepper
+            || file.least_stretching != least
+            || !cost.lies_within(least, Stretching::MOST)
+        {
+            return Err(Unfit::Weaker);
         }
         if file.serial < in_use.serial {
             Err(Unfit::Older)

@@ -9,6 +9,7 @@ use crate::envelope::Ticket;
 use crate::exchange::{Binding, Parcel, Proof, Share, Verifier, WrappedKey};
 use crate::fleet::Stretching;
 use crate::password::{BackupKey, Stretched};
+use crate::pepper::PepperCheck;
 use crate::reset::{ResetCheck, ResetId, ResetSecret};
 use crate::token::Denial;
 use crate::{AccountId, EnrollmentId, GUESSES, Version};
@@ -90,16 +91,24 @@ pub struct NewRecord {
     /// The cost at which the password was stretched.
     pub cost: Stretching,
     pub reset_check: ResetCheck,
+    pub pepper_check: Option<PepperCheck>,
 }
 
 impl NewRecord {
-    pub fn new(binding: &Binding, password: &Stretched, cost: Stretching, key: &BackupKey) -> Self {
+    pub fn new(
+        binding: &Binding,
+        password: &Stretched,
+        cost: Stretching,
+        pepper_check: Option<PepperCheck>,
+        key: &BackupKey,
+    ) -> Self {
         let reset_check = ResetSecret::of(key, binding).check();
         Self {
             verifier: password.verifier(),
             wrapped_key: password.wrap(key),
             cost,
             reset_check,
+            pepper_check,
         }
     }
 }
@@ -114,6 +123,7 @@ pub enum Answer {
         share: Share,
         version: Version,
         cost: Stretching,
+        pepper_check: Option<PepperCheck>,
     },
     /// Answers an `Open` for a write.
     Ticket(Box<Ticket>),
@@ -167,6 +177,10 @@ pub enum Objection {
     TooManyChanges,
     #[error("this is not the backup key that the account holds")]
     OtherKey,
+    #[error(
+        "a record needs a pepper check if the fleet has a pepper, and only then; update the app"
+    )]
+    PepperCheck,
 }
 
 /// What a box or a gateway says in the clear. Anyone on the path can forge it, so it may steer a retry and

@@ -53,10 +53,10 @@ fn an_eavesdropper_can_repeat_a_packet_but_change_no_bit_of_it() {
 
 #[test]
 fn credentials_are_one_word_and_a_pass_lasts_at_least_as_long_as_asked() {
-    let word = credentials(1).to_string();
+    let word = credentials(1).expose();
     let read: Credentials = word.parse().unwrap();
     assert_eq!(
-        (read.pass.expiry_unix_s(), read.to_string()),
+        (read.pass.expiry_unix_s(), read.expose()),
         (1020, word.clone())
     );
     for bad in [

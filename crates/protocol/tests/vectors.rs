@@ -182,7 +182,15 @@ fn every_message_and_the_reset_secret_are_as_published() {
         Stretched::from_output(&bytes(first, "stretched")),
         field(first, "backup_key"),
     );
-    let record = || NewRecord::new(&binding(first), &password, field(first, "stretching"), &key);
+    let record = || {
+        NewRecord::new(
+            &binding(first),
+            &password,
+            field(first, "stretching"),
+            None,
+            &key,
+        )
+    };
     let secret = ResetSecret::of(&key, &binding(first));
     assert_eq!(
         json!([secret, secret.check()]),
@@ -232,7 +240,7 @@ fn passes_packets_and_replies_are_as_published() {
         Pass::new(1_800_000_600, std::array::from_fn(|at| 0xa0 + at as u8))
     );
     let credentials = &field::<PassSecret>(sealed, "pass_secret").credentials(pass, token);
-    assert_eq!(credentials.to_string(), sealed["credentials"]);
+    assert_eq!(credentials.expose(), sealed["credentials"]);
     assert_eq!(json!(credentials.key), sealed["pass_key"]);
 
     let id = field(sealed, "call_id");
@@ -270,4 +278,26 @@ fn passes_packets_and_replies_are_as_published() {
     ] {
         assert_eq!(hex::encode(computed), sealed[name], "{name}");
     }
+}
+
+#[test]
+fn a_peppered_record_and_credentials_are_as_published() {
+    let vector = &vectors()["exchanges"][3];
+    let password = Stretched::from_output(&bytes(vector, "peppered"));
+    let record = NewRecord::new(
+        &binding(vector),
+        &password,
+        field(vector, "stretching"),
+        field(vector, "pepper_check"),
+        &field(vector, "backup_key"),
+    );
+    assert_eq!(encoded(&record), vector["record"]);
+
+    let credentials: Credentials = field::<String>(vector, "credentials").parse().unwrap();
+    assert_eq!(json!(credentials.pepper), vector["pepper"]);
+    assert_eq!(credentials.expose(), vector["credentials"]);
+    assert_eq!(
+        format!("{credentials:?} {:?}", credentials.pepper),
+        "Credentials(..) Some(Pepper(..))"
+    );
 }

@@ -90,6 +90,8 @@ impl Apps {
             serial: 0,
             key: keys.public_key(),
             stretching: Stretching::CHEAP,
+            least_stretching: Stretching::CHEAP,
+            pepper: keys.founding().charter.pepper,
             test_fleet: false,
             sites: vec![vec![gateway]; 2],
             nearest: None,

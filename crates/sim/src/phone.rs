@@ -3,6 +3,7 @@
 use std::rc::Rc;
 
 use hushvault_check::history::Got;
+use hushvault_client::pepper;
 use hushvault_protocol::Version;
 use hushvault_protocol::envelope::{SealedCall, Ticket};
 use hushvault_protocol::exchange::{self, Binding, ClientExchange, Proof, Share};
@@ -286,6 +287,9 @@ impl World {
             &self.binding(index),
             &stretch(password),
             Stretching::CHEAP,
+            Some(pepper::check(
+                &self.service.pepper(self.clients.calls[index].account),
+            )),
             &key,
         )
     }

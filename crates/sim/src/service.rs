@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
+use hushvault_client::pepper::{Pepper, PepperSecret};
 use hushvault_core::keys::Keys;
 use hushvault_protocol::FleetId;
 use hushvault_protocol::envelope::{Recipient, SealedCall};
@@ -42,6 +43,11 @@ pub enum Token {
     Borrowed,
     /// From an issuer that no charter has named.
     Forged,
+}
+
+/// It takes no dice, since no run depends on its value.
+pub fn pepper_secret() -> PepperSecret {
+    PepperSecret::new([1; 32])
 }
 
 impl AccountService {
@@ -88,7 +94,14 @@ impl AccountService {
 
     pub fn credentials(&self, account: usize, dice: &mut Dice) -> Credentials {
         let pass = Pass::new(EXPIRY.as_secs(), dice.bytes());
-        PassSecret::new([0; 32]).credentials(pass, self.mint(account, Token::Own, dice))
+        Credentials {
+            pepper: Some(self.pepper(account)),
+            ..PassSecret::new([0; 32]).credentials(pass, self.mint(account, Token::Own, dice))
+        }
+    }
+
+    pub fn pepper(&self, account: usize) -> Pepper {
+        pepper_secret().pepper_of(&self.fleet, &account_id(account))
     }
 
     /// Sealing is dear, so calls share these bytes, which a box must serve however often they come. Each call

@@ -25,7 +25,7 @@ use super::machine::{Address, Machine};
 use super::network::Network;
 use super::plan::Plan;
 use super::process::Input;
-use super::service::AccountService;
+use super::service::{AccountService, pepper_secret};
 use super::totals::{Totals, count};
 use super::watch::{Watch, broken};
 use super::wiretap::Wiretap;
@@ -102,6 +102,7 @@ impl World {
                 Charter::DELETIONS
             },
             stretching: Stretching::CHEAP,
+            pepper: Some(pepper_secret().fingerprint()),
             block_facts: plan.block_facts,
             test_fleet: false,
             tpm: None,

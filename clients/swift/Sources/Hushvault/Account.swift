@@ -62,6 +62,11 @@ public final class Account: Sendable {
         try await call(.resetPassword(key: key, newPassword: new))
     }
 
+    /// A reset that also replaces a record with another pepper. With wrong credentials it ruins a good one.
+    public func repair(key: Data, new: String) async throws -> Outcome {
+        try await call(.repair(key: key, newPassword: new))
+    }
+
     /// Erases the key and locks the name for good, without a password. Success is `locked`.
     public func delete() async throws -> Outcome {
         try await call(.delete)
@@ -95,6 +100,13 @@ private final class Listener: RawListener {
     init(_ onObstacle: @escaping @Sendable (Obstacle) -> Void) { self.onObstacle = onObstacle }
 
     func tell(obstacle: Obstacle) { onObstacle(obstacle) }
+}
+
+extension Outcome {
+    /// Whether the record has another pepper, which is what `Account.repair` is for.
+    public var isOtherPepper: Bool {
+        if case .denied(let reason) = self { reason == Obstacle.otherPepper.reason } else { false }
+    }
 }
 
 extension Obstacle {

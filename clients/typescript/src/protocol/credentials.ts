@@ -3,8 +3,9 @@
 import { bytesToHex } from "@noble/hashes/utils.js";
 import type { Owner } from "./fleet.js";
 import type { Denial } from "./messages.js";
+import { Pepper } from "./pepper.js";
 
-export type Credentials = { pass: Uint8Array; passKey: Uint8Array; token: string };
+export type Credentials = { pass: Uint8Array; passKey: Uint8Array; pepper?: Pepper; token: string };
 
 const MAX_TOKEN = 1500;
 
@@ -13,7 +14,7 @@ const fromBase64Url = (text: string): Uint8Array =>
 
 /** Checks that the token claims to be this owner's. Only a box can tell whether it is genuine. */
 export function parseCredentials(word: string, owner: Owner): Credentials | Denial {
-  const [, pass, token, claims] = /^([\w-]{64})~([\w-]+\.([\w-]+)\.[\w-]+)$/.exec(word) ?? [];
+  const [, pass, token, claims] = /^([\w-]{64}|[\w-]{107})~([\w-]+\.([\w-]+)\.[\w-]+)$/.exec(word) ?? [];
   if (!pass || !token || !claims || token.length > MAX_TOKEN) return "malformed";
   try {
     const { sub, aud } = JSON.parse(new TextDecoder("utf-8", { fatal: true }).decode(fromBase64Url(claims)));
@@ -23,5 +24,6 @@ export function parseCredentials(word: string, owner: Owner): Credentials | Deni
     return "malformed";
   }
   const bytes = fromBase64Url(pass);
-  return { pass: bytes.slice(0, 16), passKey: bytes.slice(16), token };
+  const pepper = bytes.length > 48 ? new Pepper(bytes.slice(48)) : undefined;
+  return { pass: bytes.slice(0, 16), passKey: bytes.slice(16, 48), pepper, token };
 }

@@ -20,6 +20,10 @@ export type Fleet = {
   /** The X-Wing public key. It alone tells the fleet from an impostor. */
   key: Uint8Array;
   stretching: Stretching;
+  /** The founders' cost. A broken box can sign files and answers, so no cheaper one is taken from either. */
+  leastStretching: Stretching;
+  /** The fingerprint of the account service's pepper secret, unless the founders chose to have none. */
+  pepper: string | null;
   /** For each site, its gateways' URLs. */
   sites: string[][];
   nearest?: string;
@@ -36,6 +40,15 @@ const isWithin = (value: number, least: number, most: number) =>
 export const isValidCost = ({ memory_kib, passes, lanes }: Stretching): boolean =>
   isWithin(passes, 1, 255) && isWithin(lanes, 1, 255) && isWithin(memory_kib, 8 * lanes, 4 * 1024 * 1024);
 
+/** The most that a later file may name, and that a record may have unless the app says otherwise. */
+export const MOST_COST = { memory_kib: 256 * 1024, passes: 12 };
+
+/** More lanes than the least has would help a parallel attacker. */
+export const liesWithin = (cost: Stretching, least: Stretching, most: typeof MOST_COST): boolean =>
+  isWithin(cost.memory_kib, least.memory_kib, most.memory_kib) &&
+  isWithin(cost.passes, least.passes, most.passes) &&
+  cost.lanes <= least.lanes;
+
 export const isSameCost = (a: Stretching, b: Stretching): boolean =>
   a.memory_kib === b.memory_kib && a.passes === b.passes && a.lanes === b.lanes;
 
@@ -43,12 +56,15 @@ export const isSameCost = (a: Stretching, b: Stretching): boolean =>
 export function parseFleet(text: string, { allowTestFleets = false } = {}): Fleet {
   try {
     const { version, fleet, root, serial = 0, key, test_fleet, ...rest } = JSON.parse(text);
-    const { stretching, sites, nearest, gateway_roots } = rest;
-    if (version !== 2) throw new Error(`it has version ${version}, and this client knows version 2`);
+    const { stretching, least_stretching, pepper, sites, nearest, gateway_roots } = rest;
+    if (version !== 3) throw new Error(`it has version ${version}, and this client knows version 3`);
     if (test_fleet && !allowTestFleets) throw new Error("it is a test fleet's, whose secrets are public");
     if (!/^[0-9a-f]{64}$/i.test(fleet)) throw new Error("its id is not 32 bytes");
     if (!/^[0-9a-f]{2432}$/i.test(key)) throw new Error("its key is not 1,216 bytes");
-    if (!isValidCost(stretching)) throw new Error("its stretching is not a cost that Argon2id allows");
+    if (pepper !== null && !/^[0-9a-f]{64}$/i.test(pepper))
+      throw new Error("it does not say whether it has a pepper");
+    if (![stretching, least_stretching].every(isValidCost))
+      throw new Error("its stretching is not a cost that Argon2id allows");
     if (sites.flat().length === 0) throw new Error("it lists no gateway");
     return {
       id: hexToBytes(fleet),
@@ -57,6 +73,8 @@ export function parseFleet(text: string, { allowTestFleets = false } = {}): Flee
       isTest: Boolean(test_fleet),
       key: hexToBytes(key),
       stretching,
+      leastStretching: least_stretching,
+      pepper,
       sites: sites.map((site: { url: string }[]) => site.map(urlOf)),
       nearest: nearest ? urlOf(nearest) : undefined,
       gatewayRoots: gateway_roots ?? undefined,
@@ -80,6 +98,15 @@ export function laterFleet(signed: Uint8Array, inUse: Fleet): Fleet {
   // All test fleets have one root, since they have one seed.
   const isOurs = equalBytes(later.id, inUse.id) && later.root && equalBytes(later.root, inUse.root);
   if (!isOurs || later.isTest !== Boolean(inUse.isTest)) throw new Error("the file is another fleet's");
+  // Every box can sign for the root, and a broken one must not weaken the records that phones make next.
+  const least = inUse.leastStretching;
+  if (
+    later.pepper !== inUse.pepper ||
+    !isSameCost(later.leastStretching, least) ||
+    !liesWithin(later.stretching, least, MOST_COST)
+  ) {
+    throw new Error("the file changes the pepper or leaves the founders' bounds on the cost");
+  }
   if (later.serial < inUse.serial) throw new Error("the file is older than the one in use");
   return later;
 }

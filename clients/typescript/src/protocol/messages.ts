@@ -19,7 +19,7 @@ const DENIALS = [
 ] as const;
 // prettier-ignore
 const OBJECTIONS = [
-  "malformed", "other_ticket", "share", "verifier", "cost", "too_many_changes", "other_key",
+  "malformed", "other_ticket", "share", "verifier", "cost", "too_many_changes", "other_key", "pepper_check",
 ] as const;
 
 export type Purpose = (typeof PURPOSES)[number];
@@ -33,6 +33,7 @@ export type NewRecord = {
   wrappedKey: Uint8Array;
   cost: Stretching;
   resetCheck: Uint8Array;
+  pepperCheck?: Uint8Array;
 };
 export type Aim = { kind: "recover" | "erase" } | { kind: "change"; record: NewRecord };
 
@@ -48,7 +49,14 @@ export type Finish =
 export type Ticket = { sealed: Uint8Array; key: Uint8Array };
 
 export type Answer =
-  | { kind: "exchange"; ticket: Ticket; share: Uint8Array; version: number; cost: Stretching }
+  | {
+      kind: "exchange";
+      ticket: Ticket;
+      share: Uint8Array;
+      version: number;
+      cost: Stretching;
+      pepperCheck?: Uint8Array;
+    }
   | { kind: "ticket"; ticket: Ticket }
   | { kind: "key"; proof: Uint8Array; parcel: Uint8Array; guessesLeft: number }
   | { kind: "wrong" | "enrolled" | "active"; guessesLeft: number }
@@ -79,8 +87,16 @@ function fieldsOf(finish: Finish): Uint8Array[] {
   }
 }
 
-const encodeRecord = ({ verifier, wrappedKey, cost, resetCheck }: NewRecord): Uint8Array =>
-  join(verifier, wrappedKey, varint(cost.memory_kib), varint(cost.passes), varint(cost.lanes), resetCheck);
+const encodeRecord = ({ verifier, wrappedKey, cost, resetCheck, pepperCheck }: NewRecord): Uint8Array =>
+  join(
+    verifier,
+    wrappedKey,
+    varint(cost.memory_kib),
+    varint(cost.passes),
+    varint(cost.lanes),
+    resetCheck,
+    pepperCheck ? join(1, pepperCheck) : 0,
+  );
 
 /** Throws unless the bytes are one answer and then zeros. */
 export function decodeAnswer(padded: Uint8Array): Answer {
@@ -96,7 +112,14 @@ function readAnswer(reader: Reader): Answer {
   const cost = () => ({ memory_kib: reader.varint(), passes: reader.varint(), lanes: reader.varint() });
   switch (kind) {
     case "exchange":
-      return { kind, ticket: ticket(), share: reader.bytes(32), version: reader.varint(), cost: cost() };
+      return {
+        kind,
+        ticket: ticket(),
+        share: reader.bytes(32),
+        version: reader.varint(),
+        cost: cost(),
+        pepperCheck: reader.oneOf([false, true]) ? reader.bytes(3) : undefined,
+      };
     case "ticket":
       return { kind, ticket: ticket() };
     case "key":

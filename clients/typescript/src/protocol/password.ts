@@ -3,14 +3,15 @@
 import { sha256 } from "@noble/hashes/sha2.js";
 import type { Owner, Stretching } from "./fleet.js";
 import type { NewRecord } from "./messages.js";
+import type { Pepper } from "./pepper.js";
 import { G, join, kdf, scalarBytes, seal, unseal, wide } from "./primitives.js";
 
 /** One run of Argon2id. */
 export type Job = { password: Uint8Array; salt: Uint8Array; cost: Stretching };
 
-export const jobFor = (password: string, owner: Owner, cost: Stretching): Job => ({
+export const jobFor = (password: string, owner: Owner, cost: Stretching, pepper?: Pepper): Job => ({
   password: join(password.normalize("NFKC")),
-  salt: sha256(join("hushvault v1 salt", owner.fleet, owner.account)),
+  salt: pepper?.salt(owner) ?? sha256(join("hushvault v1 salt", owner.fleet, owner.account)),
   cost,
 });
 
@@ -20,12 +21,17 @@ export const resetSecret = (key: Uint8Array, owner: Owner): Uint8Array =>
 /** What a password stretches to. The field is private so that it never prints. */
 export class Secrets {
   readonly #stretched: Uint8Array;
+  /** It stays with the password, since the app may renew its credentials in the middle of a call. */
+  readonly pepperCheck?: Uint8Array;
 
+  /** Takes the output of Argon2id, and the pepper that gave its salt. */
   constructor(
     stretched: Uint8Array,
     readonly cost: Stretching,
+    pepper?: Pepper,
   ) {
-    this.#stretched = stretched;
+    this.#stretched = pepper?.mix(stretched) ?? stretched;
+    this.pepperCheck = pepper?.check;
   }
 
   get w0(): bigint {
@@ -51,6 +57,7 @@ export class Secrets {
       wrappedKey: seal(this.#wrapKey, key),
       cost: this.cost,
       resetCheck: sha256(join("hushvault v2 reset check", resetSecret(key, owner))).slice(0, 16),
+      pepperCheck: this.pepperCheck,
     };
   }
 

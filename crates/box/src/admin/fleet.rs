@@ -48,6 +48,8 @@ impl Fleet {
             serial: 0,
             key: self.key,
             stretching: self.charter.stretching,
+            least_stretching: self.charter.stretching,
+            pepper: self.charter.pepper,
             test_fleet: self.charter.test_fleet,
             sites,
             nearest: None,

@@ -16,10 +16,8 @@ use crate::rig::*;
 async fn the_examples_restore_a_backup_on_a_new_phone_with_a_token_from_a_jwt_library() {
     let rig = Rig::five().await;
     let (folder, name) = (rig.folder(), account(0));
-    let (fleet, passes) = (folder.fleet_path(), folder.path().join("passes.json"));
     let phone = || {
-        let credentials =
-            issue_token::issue(&fleet, &folder.issuer_path(), &passes, name.as_str()).unwrap();
+        let credentials = issue_token::issue(folder.path(), name.as_str()).unwrap();
         let client = folder.client().unwrap();
         client
             .account(

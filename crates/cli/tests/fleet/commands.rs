@@ -39,15 +39,11 @@ impl Phone {
     #[track_caller]
     fn expect(&self, arguments: &[&str], password: &str, result: &str, code: i32) -> Value {
         let mut command = hushvault(arguments.iter().copied());
-        command.args(["--account", &self.account]);
         command
-            .args([
-                "--json",
-                "--password-stdin",
-                "--token",
-                &self.token,
-                "--fleet",
-            ])
+            .args(["--account", &self.account])
+            .env("HUSHVAULT_TOKEN", &self.token);
+        command
+            .args(["--json", "--password-stdin", "--fleet"])
             .arg(&self.fleet);
         let output = run(
             command.args(["--deadline-ms", &self.deadline_ms.to_string()]),
@@ -137,11 +133,13 @@ async fn a_key_file_comes_back_alone_on_standard_output() {
         "enrolled",
         0,
     );
+    let token_file = file.with_file_name("token");
+    fs::write(&token_file, format!("{}\n", phone.token)).unwrap();
     let mut recover = hushvault([
         "recover",
         "--password-stdin",
-        "--token",
-        &phone.token,
+        "--token-file",
+        token_file.to_str().unwrap(),
         "--fleet",
     ]);
     assert_eq!(

@@ -63,10 +63,11 @@ async fn filled_accounts_give_their_keys_and_an_opened_fleet_cannot_be_filled() 
     let token = succeed(&mut within(&dir, "token --dir fleet ana"), "");
     let ask = |file| {
         run(
-            &mut within(
+            within(
                 &dir,
-                &format!("status --fleet {file} --account ana --token {token} --deadline-ms 1"),
-            ),
+                &format!("status --fleet {file} --account ana --deadline-ms 1"),
+            )
+            .env("HUSHVAULT_TOKEN", &token),
             "",
         )
     };

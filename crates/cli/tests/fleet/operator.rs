@@ -172,6 +172,7 @@ async fn a_fleet_is_made_founded_and_opened_from_separate_files() {
     let places = &layout.boxes;
 
     must("make factory factory.key");
+    let pepper = must("make pepper pepper.key");
     let issuer = must("make issuer issuer.key");
     let custodians = ["a", "b", "c"]
         .map(|name| must(&format!("make custodian {name}.key")))
@@ -193,7 +194,7 @@ async fn a_fleet_is_made_founded_and_opened_from_separate_files() {
         .unzip();
     let charter = |threshold, file| {
         must(&format!(
-            "make charter --site {} --custodians {custodians} --threshold {threshold} --issuers {issuer} {file}",
+            "make charter --site {} --custodians {custodians} --threshold {threshold} --issuers {issuer} --pepper {pepper} {file}",
             chips.join(",")
         ));
         let (admin, gateway) = (places[0].admin().0, layout.gateways[0].gateway().url);

@@ -363,22 +363,16 @@ async fn a_disk_or_a_fleet_file_from_a_later_release_is_refused_and_left_alone()
     );
     assert!(contents() == before);
 
-    let (token, path) = (rig.credentials(0).to_string(), rig.folder().fleet_path());
-    files::publish(&path, &with(files::read(&path).unwrap(), "version", 3)).unwrap();
+    let (token, path) = (rig.credentials(0).expose(), rig.folder().fleet_path());
+    files::publish(&path, &with(files::read(&path).unwrap(), "version", 4)).unwrap();
     assert_fails(
         &run(
-            hushvault([
-                "status",
-                "--account",
-                "person-0",
-                "--token",
-                &token,
-                "--fleet",
-            ])
-            .arg(path),
+            hushvault(["status", "--account", "person-0", "--fleet"])
+                .env("HUSHVAULT_TOKEN", token)
+                .arg(path),
             "",
         ),
-        "in format 3",
+        "in format 4",
     );
 }
 

@@ -136,6 +136,18 @@ impl Account {
         .await
     }
 
+    /// A reset that also replaces a record made with another pepper, for which all else is `denied`.
+    ///
+    /// Never call it merely because of a denial: if the credentials' pepper is the wrong one, this ruins a good record.
+    /// `docs/account-service.md` says when to.
+    pub async fn repair(&mut self, key: &BackupKey, new: impl Into<Secret>) -> Outcome {
+        self.call(Request::Repair {
+            key: key.clone(),
+            new: new.into(),
+        })
+        .await
+    }
+
     /// Erases the key and locks the name for good, without a password. Success is [`Outcome::Locked`].
     pub async fn delete(&mut self) -> Outcome {
         self.call(Request::Delete).await

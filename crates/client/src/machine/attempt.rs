@@ -6,6 +6,7 @@ use hushvault_protocol::exchange::{Binding, ClientExchange, Share, Try};
 use hushvault_protocol::wire::{self, Aim, Enroll, Finish, Reset};
 
 use crate::Stretching;
+use crate::pepper::PepperCheck;
 
 /// A false box gets one uncounted guess for each share that it has answered, so a call answers no more.
 pub const MOST_FINISHES: u8 = 4;
@@ -38,6 +39,7 @@ pub struct Record {
     pub share: Share,
     pub version: Version,
     pub cost: Stretching,
+    pub pepper_check: Option<PepperCheck>,
 }
 
 impl Attempt {

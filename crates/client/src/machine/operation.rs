@@ -9,7 +9,8 @@ use subtle::ConstantTimeEq;
 use zeroize::Zeroizing;
 
 use super::Turn;
-use super::attempt::Deed;
+use super::attempt::{Deed, Record};
+use crate::pepper::{Pepper, PepperCheck};
 use crate::{BackupKey, Password, Secret, Strength, Stretched, Stretching};
 
 /// `Account`'s methods say what each of these does.
@@ -21,6 +22,7 @@ pub enum Request {
     ReplaceKey { password: Secret, key: BackupKey },
     Erase { password: Secret },
     ResetPassword { key: BackupKey, new: Secret },
+    Repair { key: BackupKey, new: Secret },
     Delete,
     Status,
 }
@@ -30,6 +32,7 @@ pub struct Stretch {
     pub(super) serial: u32,
     pub(super) password: Password,
     pub(super) binding: Binding,
+    pub(super) pepper: Option<Pepper>,
     pub(super) cost: Stretching,
 }
 
@@ -49,10 +52,11 @@ impl Stretch {
             serial,
             password,
             binding,
+            pepper,
             cost,
         } = self;
         let password = password
-            .stretch(&binding.fleet, &binding.account, cost)
+            .stretch(&binding.fleet, &binding.account, pepper.as_ref(), cost)
             .expect("the cost was checked");
         StretchResult {
             serial,
@@ -71,6 +75,7 @@ pub enum Goal {
     ReplaceKey,
     Erase,
     ResetPassword,
+    Repair,
     Delete,
     Status,
 }
@@ -111,11 +116,18 @@ pub struct Operation {
     key: Option<BackupKey>,
     /// For new records.
     fleet_cost: Stretching,
+    /// Of the pepper that the passwords are stretched with.
+    pepper_check: Option<PepperCheck>,
 }
 
 impl Operation {
     /// The error is the reason for `invalid`.
-    pub fn new(request: Request, fleet_cost: Stretching, least: Strength) -> Result<Self, String> {
+    pub fn new(
+        request: Request,
+        fleet_cost: Stretching,
+        pepper_check: Option<PepperCheck>,
+        least: Strength,
+    ) -> Result<Self, String> {
         let (goal, current, new, key) = match request {
             Request::Prepare => (Goal::Prepare, None, None, None),
             Request::Enroll { password, key } => (Goal::Enroll, None, Some(password), Some(key)),
@@ -130,6 +142,7 @@ impl Operation {
             Request::ResetPassword { key, new } => {
                 (Goal::ResetPassword, None, Some(new), Some(key))
             }
+            Request::Repair { key, new } => (Goal::Repair, None, Some(new), Some(key)),
             Request::Delete => (Goal::Delete, None, None, None),
             Request::Status => (Goal::Status, None, None, None),
         };
@@ -156,6 +169,7 @@ impl Operation {
             passwords: [current.map(slot), new.map(slot)],
             key,
             fleet_cost,
+            pepper_check,
         })
     }
 
@@ -169,6 +183,12 @@ impl Operation {
 
     pub fn tries_a_password(&self) -> bool {
         self.passwords[Role::Current as usize].is_some()
+    }
+
+    /// With another pepper than the record's, a right password would be counted wrong, and a reset would leave a
+    /// record that the right pepper cannot open. Only a repair is meant to replace such a record.
+    pub fn may_touch(&self, record: &Record) -> bool {
+        record.pepper_check == self.pepper_check || self.goal == Goal::Repair
     }
 
     pub fn need(&self, record_cost: Stretching) -> Need {
@@ -224,7 +244,7 @@ impl Operation {
                 version: 0,
                 record: record(Role::New),
             }),
-            Goal::ResetPassword => {
+            Goal::ResetPassword | Goal::Repair => {
                 let secret = ResetSecret::of(key(), binding);
                 Deed::Reset(Reset {
                     id: ResetId(turn.bytes()),
@@ -265,7 +285,7 @@ impl Operation {
 
     fn record(&self, role: Role, key: &BackupKey, binding: &Binding) -> NewRecord {
         let (cost, password) = self.password(role);
-        NewRecord::new(binding, password, *cost, key)
+        NewRecord::new(binding, password, *cost, self.pepper_check, key)
     }
 
     fn password(&self, role: Role) -> &(Stretching, Stretched) {

@@ -6,7 +6,7 @@ use hushvault_client::{
 };
 use hushvault_protocol::FleetId;
 
-use crate::vault::{FLEET, KEY, PASSWORD, binding, record};
+use crate::vault::{FLEET, KEY, PASSWORD, binding, pepper, record};
 use crate::world::{NONE, World, at_home, credentials, fleet_file, ms, typed};
 
 pub const DEARER: Stretching = Stretching {
@@ -191,19 +191,17 @@ fn a_record_of_another_cost_is_stretched_for_before_any_proof() {
 #[test]
 fn a_cost_that_the_app_cannot_meet_gets_no_proof() {
     let stretched = Password::new(PASSWORD)
-        .stretch(&FLEET, &binding().account, Stretching::CHEAP)
+        .stretch(
+            &FLEET,
+            &binding().account,
+            Some(&pepper()),
+            Stretching::CHEAP,
+        )
         .unwrap();
     for (options, password) in [
         (
             Options {
                 most_cost: Stretching::CHEAP,
-                ..at_home()
-            },
-            typed(PASSWORD),
-        ),
-        (
-            Options {
-                least_cost: Stretching::STANDARD,
                 ..at_home()
             },
             typed(PASSWORD),

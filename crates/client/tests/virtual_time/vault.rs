@@ -3,6 +3,7 @@
 use std::collections::HashSet;
 use std::time::Duration;
 
+use hushvault_client::pepper::{Pepper, check};
 use hushvault_client::{AccountId, BackupKey, Password, Stretching};
 use hushvault_protocol::envelope::{Envelope, TicketKey, Unsealer};
 use hushvault_protocol::exchange::{Binding, BoxExchange, Proof, Share};
@@ -48,10 +49,29 @@ pub fn binding() -> Binding {
 }
 
 pub fn record(password: &str, cost: Stretching, key: [u8; 32]) -> NewRecord {
+    record_with(Some(&pepper()), password, cost, key)
+}
+
+pub fn pepper() -> Pepper {
+    Pepper::new([0xa7; 32])
+}
+
+pub fn record_with(
+    pepper: Option<&Pepper>,
+    password: &str,
+    cost: Stretching,
+    key: [u8; 32],
+) -> NewRecord {
     let password = Password::new(password)
-        .stretch(&FLEET, &binding().account, cost)
+        .stretch(&FLEET, &binding().account, pepper, cost)
         .unwrap();
-    NewRecord::new(&binding(), &password, cost, &BackupKey::new(key))
+    NewRecord::new(
+        &binding(),
+        &password,
+        cost,
+        pepper.map(check),
+        &BackupKey::new(key),
+    )
 }
 
 pub fn unsealer(seed: u8) -> Unsealer {
@@ -157,6 +177,7 @@ impl Vault {
                     share,
                     version,
                     cost,
+                    pepper_check: record.pepper_check,
                 }
             }
         }

@@ -9,6 +9,7 @@ use std::time::Duration;
 use hushvault_client::machine::{
     ConnectionId, Effect, Event, Fleet, GatewayId, Request, Session, Stretch,
 };
+use hushvault_client::pepper::PepperFingerprint;
 use hushvault_client::{
     Credentials, FleetFile, Gateway, Obstacle, Options, Outcome, Password, Secret, Stretching,
 };
@@ -20,7 +21,7 @@ use hushvault_protocol::wire::Hint;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
-use crate::vault::{FLEET, PASSWORD, Vault, binding, unsealer};
+use crate::vault::{FLEET, PASSWORD, Vault, binding, pepper, unsealer};
 
 /// The phone's own site. The others are 80 ms further.
 pub const HOME: usize = 2;
@@ -156,6 +157,8 @@ pub fn fleet_file() -> FleetFile {
         serial: 0,
         key: unsealer(1).public_key(),
         stretching: Stretching::CHEAP,
+        least_stretching: Stretching::CHEAP,
+        pepper: Some(PepperFingerprint([4; 32])),
         test_fleet: false,
         sites: vec![vec![gateway; 2]; 5],
         nearest: None,
@@ -166,7 +169,10 @@ pub fn fleet_file() -> FleetFile {
 pub fn credentials() -> Credentials {
     let token =
         Issuer::from_seed([9; 32]).mint_with_id(&FLEET, &binding().account, ms(1 << 40), [0; 12]);
-    PassSecret::new([3; 32]).credentials(Pass::new(1 << 30, [1; 12]), token)
+    Credentials {
+        pepper: Some(pepper()),
+        ..PassSecret::new([3; 32]).credentials(Pass::new(1 << 30, [1; 12]), token)
+    }
 }
 
 pub fn at_home() -> Options {

@@ -275,7 +275,7 @@ pub(crate) const TOKEN_MEMORY_S: u16 = 300;
 pub(crate) const ACCOUNT_MEMORY_S: u16 = 45;
 
 /// The size of a record's slot. `ledger/record.rs` asserts it.
-pub(crate) const RECORD_BYTES: usize = 168;
+pub(crate) const RECORD_BYTES: usize = 172;
 
 const _: () = {
     let usual = Tuning::USUAL;

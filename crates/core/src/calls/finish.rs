@@ -164,8 +164,16 @@ fn seal(
 ) -> Result<Box<Sealed>, Objection> {
     new.verifier.validate().map_err(|_| Objection::Verifier)?;
     new.cost.validate().map_err(|_| Objection::Cost)?;
+    // A client that knows no pepper would leave a record at which one broken box could guess.
+    if new.pepper_check.is_some() != keys.founding().charter.pepper.is_some() {
+        return Err(Objection::PepperCheck);
+    }
     if follows >= MAX_VERSION - 1 {
         return Err(Objection::TooManyChanges);
     }
-    Ok(Record::new(id, new).seal(keys, account, NO_VERSION).into())
+    let record = Record {
+        enrollment_id: id,
+        body: new,
+    };
+    Ok(record.seal(keys, account, NO_VERSION).into())
 }

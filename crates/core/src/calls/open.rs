@@ -32,20 +32,17 @@ pub(super) fn start(line: Line, ticket: Ticket, purpose: Purpose) -> Step {
 pub(super) fn exchange(line: Line, mut ticket: Ticket, version: Version, record: Record) -> Step {
     let Record {
         enrollment_id,
-        verifier,
-        wrapped_key,
-        cost,
-        reset_check,
+        body,
     } = record;
-    let exchange = BoxExchange::open(verifier, &line.random("y"));
+    let exchange = BoxExchange::open(body.verifier, &line.random("y"));
     let share = exchange.share();
     ticket.record = Some(
         Opened {
             version,
             exchange,
             enrollment_id,
-            wrapped_key,
-            reset_check,
+            wrapped_key: body.wrapped_key,
+            reset_check: body.reset_check,
         }
         .into(),
     );
@@ -54,7 +51,8 @@ pub(super) fn exchange(line: Line, mut ticket: Ticket, version: Version, record:
         ticket,
         share,
         version,
-        cost,
+        cost: body.cost,
+        pepper_check: body.pepper_check,
     })
 }
 

@@ -7,6 +7,7 @@ use hushvault_protocol::exchange::{self, Binding, Share};
 use hushvault_protocol::fleet::Stretching;
 use hushvault_protocol::pass::MAX_TOKEN;
 use hushvault_protocol::password::{BackupKey, Stretched};
+use hushvault_protocol::pepper::PepperCheck;
 use hushvault_protocol::reset::{ResetId, ResetSecret};
 use hushvault_protocol::token::Issuer;
 use hushvault_protocol::wire::{Aim, Enroll, NewRecord, Reset, Try};
@@ -105,6 +106,7 @@ impl Scene {
             &self.binding(),
             &password(number),
             COST,
+            None,
             &BackupKey::new([5; 32]),
         )
     }
@@ -156,7 +158,10 @@ impl Scene {
         let Step::Read(_, reading) = requesting.answered(Outcome::Located(at)) else {
             panic!()
         };
-        let record = Record::new(EnrollmentId([1; 16]), self.record(number));
+        let record = Record {
+            enrollment_id: EnrollmentId([1; 16]),
+            body: self.record(number),
+        };
         match answer(
             call,
             reading.read(&record.seal(&self.keys, at.account, version).0),
@@ -166,6 +171,7 @@ impl Scene {
                 share,
                 version: told,
                 cost: COST,
+                pepper_check: None,
             } if told == version => Opened { ticket, share },
             other => panic!("{other:?}"),
         }
@@ -467,6 +473,13 @@ fn a_bad_share_or_record_is_invalid_and_never_reaches_the_vault() {
                 ..scene.record(3)
             }),
             Objection::Verifier,
+        ),
+        (
+            change(NewRecord {
+                pepper_check: Some(PepperCheck([1; 3])),
+                ..scene.record(3)
+            }),
+            Objection::PepperCheck,
         ),
     ] {
         let call = opened.ticket.seal(&Finish::Try(bad), rand::random());

@@ -303,6 +303,7 @@ mod tests {
             allowance: 50,
             deletions: 50,
             stretching: hushvault_protocol::fleet::Stretching::CHEAP,
+            pepper: None,
             block_facts: 1,
             test_fleet: false,
             tpm: None,

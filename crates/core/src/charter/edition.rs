@@ -55,12 +55,10 @@ impl Edition {
             }
         };
         // A record keeps its cost for life. A cheap one stays cheap to guess at, and one beyond the clients'
-        // bound could not be recovered once a later edition has named another. More lanes help a parallel attacker.
+        // bound could not be recovered once a later edition has named another.
         let (cost, founding) = (self.stretching, in_force.charter.stretching);
         rule(
-            cost.validate().is_ok()
-                && cost.lies_within(founding, Stretching::MOST)
-                && cost.lanes <= founding.lanes,
+            cost.validate().is_ok() && cost.lies_within(founding, Stretching::MOST),
             "its cost must be from the founders' to 256 MiB and 12 passes, with no more lanes than theirs",
         )?;
         let sites = in_force

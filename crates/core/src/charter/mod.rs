@@ -8,6 +8,7 @@ pub mod releases;
 
 use hushvault_protocol::GUESSES;
 use hushvault_protocol::fleet::Stretching;
+use hushvault_protocol::pepper::PepperFingerprint;
 use hushvault_protocol::token::Issuers;
 use serde::{Deserialize, Serialize};
 
@@ -31,6 +32,9 @@ pub struct Charter {
     /// How many accounts the fleet will delete on the word of a token. It bounds the same insider.
     pub deletions: u64,
     pub stretching: Stretching,
+    /// No amendment changes it. It must be there, if only as `null`, so that the founders choose.
+    #[serde(deserialize_with = "Option::deserialize")]
+    pub pepper: Option<PepperFingerprint>,
     /// How many facts close a block of the ledger. Every box must cut its blocks alike.
     pub block_facts: u32,
     /// The fleet's seed is public, so that tools can write its disks. It protects nothing.

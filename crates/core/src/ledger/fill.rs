@@ -44,7 +44,10 @@ impl Ledger {
             && let Some(SlotChange::Filled(at)) = self.learn(fact(hash))
             && let Some(body) = record.filter(|_| wrong_tries < GUESSES)
         {
-            let record = Record::new(body.id, body.record.clone());
+            let record = Record {
+                enrollment_id: body.id,
+                body: body.record.clone(),
+            };
             put = Some((at.slot, record.seal(keys, at.account, at.version)));
         }
         self.guess_wrong(hash, wrong_tries);

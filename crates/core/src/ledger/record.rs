@@ -1,8 +1,5 @@
 //! Records: what the vault keeps for one account, sealed into a slot of a flat file.
 
-use hushvault_protocol::exchange::{Verifier, WrappedKey};
-use hushvault_protocol::fleet::Stretching;
-use hushvault_protocol::reset::ResetCheck;
 use hushvault_protocol::wire::NewRecord;
 use hushvault_protocol::{EnrollmentId, Version, public_bytes};
 use serde::{Deserialize, Serialize};
@@ -21,15 +18,13 @@ pub(crate) const NO_VERSION: Version = 0;
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Record {
     pub enrollment_id: EnrollmentId,
-    pub verifier: Verifier,
-    pub wrapped_key: WrappedKey,
-    pub cost: Stretching,
-    pub reset_check: ResetCheck,
+    /// Its cost must be valid, or it may not fit.
+    pub body: NewRecord,
 }
 
 public_bytes! {
     /// A record as it lies in its slot: the same bytes on every box.
-    Sealed, 168
+    Sealed, 172
 }
 
 impl Sealed {
@@ -56,23 +51,6 @@ impl Sealed {
 }
 
 impl Record {
-    /// The cost must be valid, or it may not fit.
-    pub fn new(enrollment_id: EnrollmentId, new: NewRecord) -> Self {
-        let NewRecord {
-            verifier,
-            wrapped_key,
-            cost,
-            reset_check,
-        } = new;
-        Self {
-            enrollment_id,
-            verifier,
-            wrapped_key,
-            cost,
-            reset_check,
-        }
-    }
-
     /// Binding the account and the version means that a disk can withhold a record but never lie about it.
     pub fn seal(&self, keys: &Keys, account: AccountHash, version: Version) -> Sealed {
         let mut sealed = Sealed::ERASED;
@@ -102,7 +80,7 @@ pub(crate) const RECORD_FILES: [&str; LOGS] = [
 ];
 
 impl Locator {
-    pub const LEN: usize = 168;
+    pub const LEN: usize = 172;
 
     pub fn file(&self) -> &'static str {
         RECORD_FILES[usize::from(self.log)]

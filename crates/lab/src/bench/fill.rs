@@ -7,13 +7,13 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use hushvault_box::{FileChip, FileDisk};
+use hushvault_client::pepper::{self, PepperSecret};
 use hushvault_core::Journal;
 use hushvault_core::amendment::Tenure;
 use hushvault_core::charter::Charter;
 use hushvault_core::fill::{Account, Fill};
 use hushvault_core::hardware::{Chip, Disk};
 use hushvault_core::keys::{AccountHash, Keys, Membership, Seed};
-use hushvault_protocol::fleet::Stretching;
 use hushvault_protocol::wire::Enroll;
 use hushvault_protocol::{EnrollmentId, GUESSES};
 use rayon::prelude::*;
@@ -28,7 +28,7 @@ use crate::folder::Folder;
 const FILLED: &str = "filled.json";
 const BATCH: u64 = 1 << 20;
 
-/// The workload's accounts lie evenly spread among *fillers*, which all share one password and key.
+/// The workload's accounts lie evenly spread among *fillers*, which all share one record.
 pub struct Filling {
     pub workload: Workload,
     /// With the fillers.
@@ -88,7 +88,7 @@ impl Filling {
         let views = || boxes.iter().map(|(disk, _)| disk.view()).collect();
         let block_facts = membership.charter.block_facts;
         let mut logs = Fill::for_each_log(&keys, block_facts, views);
-        self.write(&keys, membership.charter.stretching, &mut logs)
+        self.write(&keys, folder.pepper_secret()?.as_ref(), &mut logs)
             .context("cannot write the accounts")?;
         for (disk, chip) in boxes {
             let (mut journal, _) = Journal::open(disk, chip, &keys, rand::random());
@@ -102,19 +102,19 @@ impl Filling {
     fn write(
         &self,
         keys: &Keys,
-        cost: Stretching,
+        secret: Option<&PepperSecret>,
         logs: &mut [Fill<FileDisk>],
     ) -> std::io::Result<()> {
         let (people, shared) = (
             People::new(&self.workload, 0),
-            enrollment(&People::filler(0), cost),
+            enrollment(keys, secret, &People::filler(0)),
         );
         let bar = progress_bar("filling", self.accounts);
         for start in (0..self.accounts).step_by(BATCH as usize) {
             let positions = start..self.accounts.min(start + BATCH);
             let batch: Vec<_> = positions
                 .into_par_iter()
-                .map(|at| self.place(keys, cost, &people, at))
+                .map(|at| self.place(keys, secret, &people, at))
                 .collect();
             logs.par_iter_mut().try_for_each(|fill| {
                 fill.add(batch.iter().map(|one| self.account(one, &shared)))
@@ -128,7 +128,13 @@ impl Filling {
         self.records.min(self.accounts)
     }
 
-    fn place(&self, keys: &Keys, cost: Stretching, people: &People, position: u64) -> Placed {
+    fn place(
+        &self,
+        keys: &Keys,
+        secret: Option<&PepperSecret>,
+        people: &People,
+        position: u64,
+    ) -> Placed {
         let stride = self.with_records() / self.workload.accounts;
         let number = position.checked_sub(self.accounts - self.with_records());
         let number = number
@@ -143,7 +149,7 @@ impl Filling {
         Placed {
             position,
             hash,
-            own: own.map(|_| Box::new(enrollment(&person, cost))),
+            own: own.map(|_| Box::new(enrollment(keys, secret, &person))),
         }
     }
 
@@ -170,11 +176,12 @@ impl Filling {
     }
 }
 
-fn enrollment(person: &Person, cost: Stretching) -> Enroll {
+fn enrollment(keys: &Keys, secret: Option<&PepperSecret>, person: &Person) -> Enroll {
+    let check = secret.map(|it| pepper::check(&it.pepper_of(&keys.fleet(), &person.account)));
     Enroll {
         id: EnrollmentId([0; _]),
         version: 0,
-        record: person.record(cost),
+        record: person.record(keys.founding().charter.stretching, check),
     }
 }
 

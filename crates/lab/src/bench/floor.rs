@@ -7,6 +7,7 @@ use hushvault_protocol::FleetId;
 use hushvault_protocol::envelope::{Envelope, Recipient, Ticket, TicketKey, Unsealer};
 use hushvault_protocol::exchange::{Binding, BoxExchange, Share, Try};
 use hushvault_protocol::fleet::Stretching;
+use hushvault_protocol::pepper::PepperCheck;
 use hushvault_protocol::token::{Issuer, Issuers};
 use hushvault_protocol::wire::{self, Aim, Answer, Finish, Open, Purpose};
 
@@ -89,6 +90,7 @@ impl Bench {
             share,
             version: 1,
             cost,
+            pepper_check: Some(PepperCheck([0; _])),
         };
         std::hint::black_box(opened.answers.seal(&answer, rand::random()));
         Ok((start.elapsed(), ticket, share))

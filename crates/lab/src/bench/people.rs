@@ -5,6 +5,7 @@ use std::sync::LazyLock;
 use hushvault_client::{BackupKey, Stretched, Stretching};
 use hushvault_protocol::AccountId;
 use hushvault_protocol::exchange::Verifier;
+use hushvault_protocol::pepper::PepperCheck;
 use hushvault_protocol::reset::ResetCheck;
 use hushvault_protocol::wire::NewRecord;
 use rand::rngs::StdRng;
@@ -119,13 +120,13 @@ impl Person {
         ))
     }
 
-    /// A hash stands in for Argon2id, which the wait excludes. No box can tell.
+    /// A hash stands in for Argon2id and the pepper, which the wait excludes. No box can tell.
     pub fn password(&self, typed: Typed) -> Stretched {
         stretched(self.password_number(), typed)
     }
 
     /// The record of the right password. No key resets it.
-    pub fn record(&self, cost: Stretching) -> NewRecord {
+    pub fn record(&self, cost: Stretching, pepper_check: Option<PepperCheck>) -> NewRecord {
         static KNOWN: LazyLock<Vec<(Verifier, Stretched)>> = LazyLock::new(|| {
             let passwords = (0..PASSWORDS).map(|number| stretched(number, Typed::Right));
             passwords
@@ -139,6 +140,7 @@ impl Person {
             wrapped_key,
             cost,
             reset_check,
+            pepper_check,
         }
     }
 

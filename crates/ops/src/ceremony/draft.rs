@@ -250,6 +250,7 @@ mod tests {
             allowance: Charter::ALLOWANCE,
             deletions: Charter::DELETIONS,
             stretching: Stretching::CHEAP,
+            pepper: None,
             block_facts: 8,
             test_fleet: false,
             tpm: None,

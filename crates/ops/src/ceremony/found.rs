@@ -8,6 +8,7 @@ use hushvault_box::admin::SignedFleet;
 use hushvault_box::tpm::evidence::Claim;
 use hushvault_core::charter::{Charter, PublicKey, SeatHolder};
 use hushvault_protocol::fleet::{FleetFile, Gateway, Stretching};
+use hushvault_protocol::pepper::PepperFingerprint;
 use hushvault_protocol::token::Issuers;
 use hushvault_protocol::{FleetId, GUESSES};
 
@@ -23,6 +24,7 @@ pub fn charter(
     threshold: u8,
     issuers: Issuers,
     stretching: Stretching,
+    pepper: Option<PepperFingerprint>,
 ) -> Result<Charter> {
     ensure!(sites.len() <= 255, "a fleet can have at most 255 sites");
     let holders = sites
@@ -39,6 +41,7 @@ pub fn charter(
         allowance: Charter::ALLOWANCE,
         deletions: Charter::DELETIONS,
         stretching,
+        pepper,
         block_facts: Charter::BLOCK_FACTS,
         test_fleet: false,
         tpm: None,

@@ -254,6 +254,15 @@ impl Display for Words<'_, Statement> {
             self.0.in_force.write_budget()
         )?;
         writeln!(f, "Last reopened in era {era}.")?;
+        match charter.pepper {
+            Some(fingerprint) => {
+                writeln!(f, "The pepper secret has the fingerprint {fingerprint}.")?
+            }
+            None => writeln!(
+                f,
+                "There is no pepper: whoever breaks one box can test passwords."
+            )?,
+        }
         match &charter.tpm {
             None => writeln!(
                 f,

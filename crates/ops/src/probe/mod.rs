@@ -44,6 +44,7 @@ impl Prober {
             let client = Client::new(FleetFile {
                 sites,
                 stretching,
+                least_stretching: stretching,
                 nearest: None,
                 ..fleet.clone()
             })?;

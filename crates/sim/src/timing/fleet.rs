@@ -103,6 +103,7 @@ impl Fleet {
             allowance: Charter::ALLOWANCE,
             deletions: Charter::DELETIONS,
             stretching: Stretching::CHEAP,
+            pepper: None,
             block_facts: 4096,
             test_fleet: false,
             tpm: None,

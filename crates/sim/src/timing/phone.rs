@@ -32,6 +32,7 @@ fn record(binding: &Binding, password: &[u8; 32]) -> NewRecord {
         binding,
         &Stretched::from_output(password),
         Stretching::CHEAP,
+        None,
         &BackupKey::new([5; 32]),
     )
 }

@@ -77,8 +77,16 @@ async fn no_spelling_of_a_fleet_file_shows_the_verifier_one_thing_and_a_client_a
             "duplicate field",
         ),
         (
-            genuine.replace(r#""passes":"#, r#""Passes":9,"passes":"#),
+            genuine.replace(r#""stretching":{"#, r#""stretching":{"Passes":9,"#),
             "`stretching`",
+        ),
+        (
+            genuine.replace(r#"_stretching":{"#, r#"_stretching":{"Passes":9,"#),
+            "`least_stretching`",
+        ),
+        (
+            with(genuine.parse().unwrap(), "pepper", ()).to_string(),
+            "`pepper`",
         ),
         (
             genuine.replace(r#""url":"#, &format!(r#""key":"{own}","url":"#)),

@@ -253,7 +253,12 @@ fn secrets(rig: &Rig) -> Search {
     let (mut search, fleet) = (Search::default(), rig.folder().fleet_file().unwrap());
     let backup_key: BackupKey = serde_json::from_value(key(0).into()).unwrap();
     let stretched = Password::new(&password(0))
-        .stretch(&fleet.fleet, &account(0), fleet.stretching)
+        .stretch(
+            &fleet.fleet,
+            &account(0),
+            rig.credentials(0).pepper.as_ref(),
+            fleet.stretching,
+        )
         .unwrap();
     search.add("name", account(0).as_str().as_bytes());
     search.add("password", password(0).as_bytes());
@@ -264,6 +269,7 @@ fn secrets(rig: &Rig) -> Search {
         .expose()
         .chunks(32)
         .for_each(|half| search.add("verifier", half));
+    search.add("pepper", rig.credentials(0).pepper.unwrap().expose());
     search.add("token", rig.token(0).as_bytes());
     for number in 0..5 {
         let (membership, sealing_key) = crate::chips::break_open(rig.folder(), number);

@@ -53,6 +53,7 @@ impl State {
                     share,
                     version,
                     cost,
+                    pepper_check,
                 },
             ) if version >= self.highest_version => {
                 self.highest_version = version;
@@ -62,6 +63,7 @@ impl State {
                         share,
                         version,
                         cost,
+                        pepper_check,
                     }),
                     turn,
                 )

@@ -20,7 +20,7 @@ use super::courier::Courier;
 use super::operation::{Goal, Intent, Need, Operation, Role};
 use super::timing::{COMMIT, TELL_AFTER, TELL_SILENCE_AFTER, TICKET_LIFE};
 use super::{Effect, Event, Fleet, Request, Stretch, Turn, earliest};
-use crate::{Credentials, Obstacle, Options, Outcome, Stretching};
+use crate::{Credentials, Obstacle, Options, Outcome, Stretching, pepper};
 
 /// Why no call can be made for an account. Nothing was sent.
 #[derive(Debug, thiserror::Error)]
@@ -29,6 +29,10 @@ pub enum BadAccount {
     Name(#[from] BadAccountId),
     #[error(transparent)]
     Token(#[from] Denial),
+    #[error(
+        "credentials must hold a pepper if the fleet has one, and only then; check the account service and the fleet file"
+    )]
+    Pepper,
     #[error("the site must be below {0}")]
     Site(usize),
 }
@@ -36,7 +40,7 @@ pub enum BadAccount {
 impl From<BadAccount> for Outcome {
     fn from(error: BadAccount) -> Self {
         let reason = error.to_string();
-        if let BadAccount::Token(_) = error {
+        if let BadAccount::Token(_) | BadAccount::Pepper = error {
             Self::Denied { reason }
         } else {
             Self::Invalid { reason }
@@ -130,7 +134,7 @@ impl Session {
             fleet: fleet.id(),
             account: AccountId::new(name)?,
         };
-        check_claims(&credentials.token, &binding.fleet, &binding.account)?;
+        check_credentials(&credentials, &fleet, &binding.account)?;
         let sites = fleet.file().sites.len();
         if options.site.is_some_and(|site| site >= sites) {
             return Err(BadAccount::Site(sites));
@@ -162,11 +166,7 @@ impl Session {
     /// Takes newer credentials for the same account. A request in progress is abandoned.
     pub fn renew(&mut self, credentials: Credentials) -> Result<(), BadAccount> {
         let state = &mut self.state;
-        check_claims(
-            &credentials.token,
-            &state.binding.fleet,
-            &state.binding.account,
-        )?;
+        check_credentials(&credentials, &state.fleet, &state.binding.account)?;
         state.stop();
         // A ticket stands for the token that it was opened with.
         (state.credentials, state.ticket) = (Arc::new(credentials), None);
@@ -234,6 +234,19 @@ impl Session {
     }
 }
 
+fn check_credentials(
+    credentials: &Credentials,
+    fleet: &Fleet,
+    account: &AccountId,
+) -> Result<(), BadAccount> {
+    check_claims(&credentials.token, &fleet.id(), account)?;
+    // The app's own file decides. An account service that left the pepper out must not get a record without one.
+    if credentials.pepper.is_some() != fleet.file().pepper.is_some() {
+        return Err(BadAccount::Pepper);
+    }
+    Ok(())
+}
+
 enum Ending {
     Prepared,
     With(Outcome),
@@ -251,6 +264,7 @@ impl State {
         let operation = match Operation::new(
             request,
             self.fleet.file().stretching,
+            self.credentials.pepper.as_ref().map(pepper::check),
             self.options.least_strength,
         ) {
             Ok(operation) => operation,
@@ -362,7 +376,7 @@ impl State {
             Some(record) => (record.cost, true),
             None => (self.record_cost, false),
         };
-        let is_acceptable = cost == self.fleet.file().stretching || self.options.accepts(cost);
+        let is_acceptable = self.options.accepts(cost, self.fleet.file());
         if running.operation.tries_a_password() && !is_acceptable {
             self.ticket = None;
             return Some(self.fail(Obstacle::Cost));
@@ -393,6 +407,7 @@ impl State {
                     serial,
                     password,
                     binding,
+                    pepper: self.credentials.pepper.clone(),
                     cost,
                 }));
             }
@@ -402,6 +417,18 @@ impl State {
 
     fn finish(&mut self, turn: &mut Turn) -> Option<Ending> {
         let (running, held) = (self.running.as_mut()?, self.ticket.as_ref()?);
+        // Every `Finish` passes here, under whichever ticket, so no retry gets round this.
+        if held
+            .record
+            .is_some_and(|record| !running.operation.may_touch(&record))
+        {
+            let may_be_repaired = held.since < running.started;
+            self.ticket = None;
+            return match may_be_repaired {
+                true => self.advance(turn),
+                false => Some(self.fail(Obstacle::OtherPepper)),
+            };
+        }
         let attempt = running
             .attempt
             .get_or_insert_with(|| Attempt::new(running.operation.deed(&self.binding, turn)));
@@ -466,7 +493,7 @@ impl State {
     fn fail(&mut self, reason: Obstacle) -> Ending {
         let outcome = match reason {
             _ if self.is_in_doubt() => Outcome::Unknown { reason },
-            Obstacle::Credentials => Outcome::Denied {
+            Obstacle::Credentials | Obstacle::OtherPepper => Outcome::Denied {
                 reason: reason.to_string(),
             },
             _ => Outcome::Refused { reason },

@@ -61,7 +61,10 @@ fn entry(cx: &Context, first: u64) -> Vec<u8> {
         if number % 15 == 2 {
             let mut new: NewRecord = postcard::from_bytes(&[1; 200]).unwrap();
             new.cost = Stretching::CHEAP;
-            let record = Record::new(postcard::from_bytes(&[1; 16]).unwrap(), new);
+            let record = Record {
+                enrollment_id: postcard::from_bytes(&[1; 16]).unwrap(),
+                body: new,
+            };
             let record = record.seal(&cx.keys, account, NO_VERSION).into();
             commands.push(Command::Enroll(Enrollment {
                 account,

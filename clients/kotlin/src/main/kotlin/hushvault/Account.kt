@@ -46,6 +46,9 @@ class Account(
     /** Replaces a forgotten password, for a phone that still holds the key. It costs no guess and returns none. */
     suspend fun resetPassword(key: ByteArray, new: String) = call(RawRequest.ResetPassword(key, new))
 
+    /** A reset that also replaces a record with another pepper. With wrong credentials it ruins a good one. */
+    suspend fun repair(key: ByteArray, new: String) = call(RawRequest.Repair(key, new))
+
     /** Erases the key and locks the name for good, without a password. Success is [Outcome.Locked]. */
     suspend fun delete() = call(RawRequest.Delete)
 
@@ -60,6 +63,9 @@ class Account(
 
     private suspend fun call(request: RawRequest): Outcome = checkNotNull(session.call(request, null))
 }
+
+/** Whether the record has another pepper, which is what [Account.repair] is for. */
+val Outcome.isOtherPepper: Boolean get() = this is Outcome.Denied && reason == Obstacle.OTHER_PEPPER.reason
 
 /** In English, for a person. */
 val Obstacle.reason: String get() = rawObstacleReason(this)

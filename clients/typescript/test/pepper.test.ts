@@ -1,0 +1,106 @@
+// The pepper's rules, against an account service that errs and a box that is broken.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { inspect } from "node:util";
+import { ed25519 } from "@noble/curves/ed25519.js";
+import { sha256 } from "@noble/hashes/sha2.js";
+import { bytesToHex as hex } from "@noble/hashes/utils.js";
+import { BadAccount, isOtherPepper, parseFleet, type Account, type Outcome } from "../src/index.js";
+import { laterFleet } from "../src/protocol/fleet.js";
+import { join } from "../src/protocol/primitives.js";
+import { ANSWER, COST, FakeFleet, PEPPER, box, credentialsWith } from "./fake-fleet.js";
+
+const PASSWORD = "plum-tree-41";
+const KEY = new Uint8Array(32);
+const OTHER = new Uint8Array(32).fill(0xb8);
+const DEAR = { memory_kib: 64, passes: 2, lanes: 1 };
+const { exchange, again } = ANSWER;
+
+/** Every call that tries a password or replaces a record, but for the repair. */
+const CALLS: ((account: Account) => Promise<Outcome>)[] = [
+  (account) => account.recover(PASSWORD),
+  (account) => account.changePassword(PASSWORD, "quince-hedge-7"),
+  (account) => account.replaceKey(PASSWORD, KEY),
+  (account) => account.erase(PASSWORD),
+  (account) => account.resetPassword(KEY, PASSWORD),
+];
+
+test("the pepper is in no message that a box opens, and in nothing that prints", async () => {
+  for (const call of CALLS) {
+    const fleet = new FakeFleet([box(exchange(1), ANSWER.locked)]);
+    const account = fleet.account();
+    await fleet.run(call(account));
+    assert.equal(fleet.finishes.length, 1);
+    const head = credentialsWith(PEPPER).split("~")[0]!;
+    for (const { message } of fleet.heard) {
+      assert.ok(!hex(message).includes(hex(PEPPER.subarray(0, 8))));
+      assert.ok(!Buffer.from(message).includes(head.slice(-20)));
+    }
+    assert.doesNotMatch(
+      inspect(account, { depth: null, compact: true, breakLength: Infinity }),
+      /167,\s*167/,
+    );
+  }
+});
+
+test("a record with another pepper or none gets no finish", async () => {
+  for (const theirs of [OTHER, null]) {
+    for (const call of CALLS) {
+      const fleet = new FakeFleet([box(exchange(1, COST, theirs))]);
+      assert.ok(isOtherPepper(await fleet.run(call(fleet.account()))));
+      assert.equal(fleet.finishes.length, 0);
+    }
+  }
+});
+
+test("a retry sends no finish once the record has another pepper", async () => {
+  for (const call of CALLS) {
+    const fleet = new FakeFleet([box([exchange(1), exchange(2, COST, OTHER)], again)]);
+    assert.match((await fleet.run(call(fleet.account()))).result, /denied|unknown/);
+    assert.equal(fleet.finishes.length, 1);
+  }
+});
+
+test("credentials with no pepper are denied on a peppered fleet", () => {
+  const account = new FakeFleet([box(exchange(1))]).account();
+  assert.throws(() => account.renew(credentialsWith(new Uint8Array())), BadAccount);
+});
+
+test("a cost below the founders' gets no proof", async () => {
+  for (const cheaper of [COST, { ...DEAR, lanes: 2 }]) {
+    const fleet = new FakeFleet([box(exchange(1, cheaper))]);
+    assert.equal((await fleet.run(fleet.account({}, DEAR).recover(PASSWORD))).result, "refused");
+    assert.equal(fleet.finishes.length, 0);
+  }
+});
+
+test("no file that a broken box signs lowers the pepper or the cost", () => {
+  const root = ed25519.keygen();
+  const shipped = {
+    version: 3,
+    fleet: "07".repeat(32),
+    root: hex(root.publicKey),
+    key: "00".repeat(1216),
+    stretching: DEAR,
+    least_stretching: DEAR,
+    pepper: "04".repeat(32),
+    sites: [[{ url: "https://vault.example" }]],
+  };
+  const later = (change: object) => {
+    const file = JSON.stringify({ ...shipped, serial: 1, ...change });
+    const signature = hex(ed25519.sign(sha256(join("hushvault v2 fleet file", file)), root.secretKey));
+    return laterFleet(join(JSON.stringify({ file, signature })), parseFleet(JSON.stringify(shipped)));
+  };
+  assert.equal(later({ stretching: { ...DEAR, passes: 3 } }).serial, 1);
+  for (const change of [
+    { pepper: null },
+    { pepper: "05".repeat(32) },
+    { stretching: { ...DEAR, passes: 1 } },
+    { stretching: { ...DEAR, memory_kib: 63 } },
+    { stretching: { ...DEAR, lanes: 2 } },
+    { least_stretching: COST },
+  ]) {
+    assert.throws(() => later(change), /changes the pepper or leaves/);
+  }
+});

@@ -1,0 +1,51 @@
+//! The pepper, from the account service's secret to the stretched password. It keeps one broken box from testing
+//! passwords, since none of this ever reaches a box but for a check of three bytes.
+//!
+//! Every step is frozen by `docs/vectors.json`: a change would make right passwords wrong.
+
+use hmac::{Hmac, KeyInit, Mac};
+pub use hushvault_protocol::pepper::{Pepper, PepperCheck, PepperFingerprint};
+use hushvault_protocol::{AccountId, FleetId, secret_bytes};
+use sha2::Sha256;
+
+secret_bytes! {
+    /// The account service's, and never an app's. It cannot be changed, and losing it loses every key.
+    PepperSecret, 32
+}
+
+impl PepperSecret {
+    /// What the charter and the fleet file name it by.
+    pub fn fingerprint(&self) -> PepperFingerprint {
+        PepperFingerprint(mac(&self.0, &[b"hushvault v3 fingerprint"]))
+    }
+
+    /// Give it only for a sign-in, and never for a token or a pass, which a broken box can read.
+    pub fn pepper_of(&self, fleet: &FleetId, account: &AccountId) -> Pepper {
+        let account = account.as_str().as_bytes();
+        Pepper::new(mac(&self.0, &[b"hushvault v3 pepper", &fleet.0, account]))
+    }
+}
+
+/// What a record keeps. One wrong pepper in 16 million has the right one's check.
+pub fn check(pepper: &Pepper) -> PepperCheck {
+    let mac = mac(pepper.expose(), &[b"hushvault v3 check"]);
+    PepperCheck([mac[0], mac[1], mac[2]])
+}
+
+/// With a secret salt, whoever hopes to get the pepper later cannot stretch a dictionary beforehand. The name is in
+/// it once more, or an account service that gave everyone one pepper would have given them one salt.
+pub(crate) fn salt(pepper: &Pepper, fleet: &FleetId, account: &AccountId) -> [u8; 32] {
+    let account = account.as_str().as_bytes();
+    mac(pepper.expose(), &[b"hushvault v3 salt", &fleet.0, account])
+}
+
+/// Argon2id does not promise to keep its salt secret, so the pepper's protection rests on this step instead.
+pub(crate) fn mix(pepper: &Pepper, stretched: &[u8; 32]) -> [u8; 32] {
+    mac(pepper.expose(), &[b"hushvault v3 stretched", stretched])
+}
+
+fn mac(key: &[u8; 32], parts: &[&[u8]]) -> [u8; 32] {
+    let mut mac = Hmac::<Sha256>::new_from_slice(key).expect("HMAC takes a key of any length");
+    parts.iter().for_each(|part| mac.update(part));
+    mac.finalize().into_bytes().into()
+}

@@ -1,0 +1,20 @@
+//! The pepper: a secret from the account service, without which not even a box can test a password.
+//!
+//! No box or gateway ever sees one. The client library derives and applies it.
+
+use crate::{public_bytes, secret_bytes};
+
+secret_bytes! {
+    /// One account's, for life.
+    Pepper, 32
+}
+
+public_bytes! {
+    /// What a record keeps of its pepper, so that a phone with another one spends no guess.
+    PepperCheck, 3
+}
+
+public_bytes! {
+    /// Names the secret that a fleet's peppers come from, so that the account service can refuse any other.
+    PepperFingerprint, 32
+}
