@@ -31,6 +31,7 @@ attack = [
     { kind = "garbage", rate = 10 },
     { kind = "guess", rate = 10, accounts = 20, way = "direct" },
     { kind = "tokenless", rate = 5, way = "https" },
+    { kind = "replay", rate = 10, accounts = 5 },
 ]
 "#;
 

@@ -62,7 +62,7 @@ impl People {
             accounts: enrolled,
             ..
         } = *workload;
-        let honest = enrolled - workload.aimed_at(&[AttackKind::Own]);
+        let honest = enrolled - workload.aimed_at(&AttackKind::ON_OWN);
         // The golden ratio spreads the popular evenly, and a step with no common factor reaches everyone.
         let step = ((honest as f64 * 0.618_034) as u64..)
             .find(|step| gcd(*step, honest) == 1)

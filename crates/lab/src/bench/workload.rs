@@ -125,6 +125,8 @@ pub enum AttackKind {
     Garbage,
     /// Each of its requests is a whole pipeline of them, sent at once.
     Tokenless,
+    /// Right tries on the attacker's own accounts, each sealed once and then sent again and again.
+    Replay,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -307,7 +309,7 @@ impl Workload {
                 .with_context(|| format!("in phase \"{}\"", phase.name))?;
         }
         ensure!(
-            self.aimed_at(&[AttackKind::Own]) < self.accounts,
+            self.aimed_at(&AttackKind::ON_OWN) < self.accounts,
             "an `own` attack takes every account and leaves none for honest people; give it fewer"
         );
         Ok(())
@@ -430,12 +432,18 @@ fn not_negative(name: &str, value: f64) -> Result<()> {
 impl AttackKind {
     /// The attacks that aim at other people's accounts.
     pub const ON_OTHERS: [Self; 3] = [Self::Guess, Self::Abandon, Self::Forged];
+    /// Those that use the right passwords of accounts which honest people leave alone.
+    pub const ON_OWN: [Self; 2] = [Self::Own, Self::Replay];
+
+    pub fn is_on_own(self) -> bool {
+        Self::ON_OWN.contains(&self)
+    }
 }
 
 impl Attack {
-    /// How many accounts it aims at. Unless the file says: all of them, or a tenth for `own`.
+    /// How many accounts it aims at. Unless the file says: all of them, or a tenth for `own` and `replay`.
     pub fn accounts(&self, enrolled: u64) -> u64 {
-        self.accounts.unwrap_or(if self.kind == AttackKind::Own {
+        self.accounts.unwrap_or(if self.kind.is_on_own() {
             enrolled.div_ceil(10)
         } else {
             enrolled

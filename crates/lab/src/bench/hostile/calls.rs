@@ -2,7 +2,8 @@
 
 use std::cell::Cell;
 use std::io;
-use std::sync::OnceLock;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock};
 
 use curve25519_dalek::RistrettoPoint;
 use curve25519_dalek::constants::RISTRETTO_BASEPOINT_POINT;
@@ -14,10 +15,14 @@ use hushvault_protocol::wire::{self, Aim, Finish, Open, Purpose};
 
 use super::Hostile;
 use super::lines::Line;
+use super::recordings::Recording;
 use crate::bench::people::{Person, Typed};
 use crate::bench::recorder::{Answer, now_us};
 use crate::bench::workload::{Attack, AttackKind};
 use crate::history::{self, Call, Got};
+
+/// A `replay` uses so many call ids on each pass, which is too few to make a gateway suspect the pass.
+const REPLAYED_IDS: u64 = 30;
 
 /// What one request can leave for another.
 #[derive(Clone)]
@@ -48,6 +53,10 @@ pub struct Attempt<'a> {
     answer: Option<Answer>,
     pub has_left: bool,
     pub sealed_an_open: bool,
+    /// What a `replay` sends in place of a new call, and on which pass.
+    pub replaying: Option<(Arc<Recording>, Arc<Credentials>)>,
+    /// The `finish` of a `replay` that had nothing to send again.
+    pub recorded: Option<(SealedCall, Credentials)>,
 }
 
 /// A sealed answer, or the name of whatever came in its place.
@@ -65,12 +74,19 @@ impl<'a> Attempt<'a> {
             answer: None,
             has_left: false,
             sealed_an_open: false,
+            replaying: None,
+            recorded: None,
         }
     }
 
     /// Returns how it ended.
     pub async fn make(&mut self, line: &mut Line) -> io::Result<&'static str> {
         self.has_left = true;
+        if let Some((recording, credentials)) = &self.replaying {
+            let heard = self.ask(line, credentials, &recording.call).await?;
+            recording.served.fetch_add(heard.is_ok().into(), Relaxed);
+            return Ok(heard.map_or_else(|name| name, Into::into));
+        }
         match self.attack.kind {
             AttackKind::Tokenless => line.pipeline().await,
             AttackKind::Garbage if rand::random() => {
@@ -126,7 +142,10 @@ impl<'a> Attempt<'a> {
             fleet: self.hostile.driver.fleet().fleet,
             account: person.account.clone(),
         };
-        let own = (self.attack.kind == AttackKind::Own)
+        let own = self
+            .attack
+            .kind
+            .is_on_own()
             .then(|| Try::new(person.password(Typed::Right), &rand::random()));
         let proved = own
             .as_ref()
@@ -149,9 +168,11 @@ impl<'a> Attempt<'a> {
         });
 
         self.answer = Some(Got::Unknown.into());
-        let heard = self
-            .ask(line, credentials, &ticket.seal(&call, rand::random()))
-            .await?;
+        let call = ticket.seal(&call, rand::random());
+        if self.attack.kind == AttackKind::Replay {
+            self.recorded = Some((call.clone(), credentials.clone()));
+        }
+        let heard = self.ask(line, credentials, &call).await?;
         let key = match (&heard, exchange.zip(own)) {
             (Ok(wire::Answer::Key { proof, parcel, .. }), Some((exchange, own))) => exchange
                 .open(proof, parcel)
@@ -202,7 +223,7 @@ impl<'a> Attempt<'a> {
             .answer
             .filter(|answer| answer.is_answered() || answer.got == Got::Unknown)
         {
-            let typed = if kind == AttackKind::Own {
+            let typed = if kind.is_on_own() {
                 Typed::Right
             } else {
                 Typed::wrong()
@@ -219,11 +240,11 @@ impl<'a> Attempt<'a> {
         (!locked).then_some(loot)
     }
 
-    /// But for an insider, the same token and pass for an account all through the run, on every load machine.
+    /// But for an insider or a `replay`, the same token and pass for an account all through the run, on every load machine.
     fn sign_in(&self) -> (Person, Credentials) {
         let Hostile { driver, expiry, .. } = self.hostile;
         let person = driver.people.enrolled(self.account);
-        let id = if self.attack.insider {
+        let id = if self.attack.insider || self.attack.kind == AttackKind::Replay {
             rand::random()
         } else {
             [0; 12]
@@ -274,9 +295,14 @@ impl<'a> Attempt<'a> {
             .attack
             .only_box
             .and_then(|number| number.try_into().ok());
+        let id = if self.replaying.is_some() {
+            rand::random_range(..REPLAYED_IDS)
+        } else {
+            rand::random()
+        };
         Packer {
             credentials,
-            id: CallId(rand::random()),
+            id: CallId(id.to_be_bytes()),
             only_box,
         }
     }

@@ -27,7 +27,7 @@ const PIPELINE: usize = 1000;
 /// How long attackers keep away from an address at which nothing listens.
 const SHUN_US: u64 = 2_000_000;
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub enum Door {
     Datagrams,
     Https,
@@ -36,7 +36,7 @@ pub enum Door {
 }
 
 /// A door of one gateway or box.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub struct End {
     door: Door,
     number: usize,

@@ -3,6 +3,7 @@
 mod calls;
 mod https;
 mod lines;
+mod recordings;
 mod shared;
 
 use std::collections::VecDeque;
@@ -19,7 +20,8 @@ use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
 use self::calls::{Attempt, Loot};
-use self::lines::{Door, Lines};
+use self::lines::{Door, End, Lines};
+use self::recordings::Recordings;
 use super::driver::Driver;
 use super::lock;
 use super::people::{rank, stream};
@@ -47,6 +49,7 @@ pub struct Hostile {
 struct Campaign {
     attack: Attack,
     loot: Mutex<VecDeque<Loot>>,
+    recordings: Mutex<Recordings>,
 }
 
 /// One request.
@@ -109,6 +112,7 @@ impl Hostile {
             Arc::new(Campaign {
                 attack: *attack,
                 loot: Mutex::default(),
+                recordings: Mutex::default(),
             })
         };
         let campaigns: Vec<_> = phase.attacks.iter().map(campaign).collect();
@@ -128,7 +132,7 @@ impl Hostile {
             let attack = campaign.attack;
             let rank = rank(&mut random, attack.accounts(workload.accounts), attack.zipf);
             let strike = Strike {
-                account: if attack.kind == AttackKind::Own {
+                account: if attack.kind.is_on_own() {
                     people.attackers_own(rank)
                 } else {
                     rank
@@ -159,7 +163,17 @@ impl Hostile {
         let (began, lag) = (self.clock.now(), self.clock.since(strike.due));
         let loot = lock(&campaign.loot).pop_front();
         let mut attempt = Attempt::new(self, &campaign.attack, strike.account, loot);
-        let ending = timeout(PATIENCE, self.send(&campaign.attack, strike, &mut attempt)).await;
+        let attack = &campaign.attack;
+        let end = self.lines.choose(strike.door, strike.site, attack.only_box);
+        let replays = attack.kind == AttackKind::Replay;
+        if replays {
+            let wanted = attack.accounts(self.driver.workload.accounts);
+            attempt.replaying = lock(&campaign.recordings).next(wanted, end);
+        }
+        let ending = timeout(PATIENCE, self.send(end, strike, &mut attempt)).await;
+        if replays && attempt.replaying.is_none() {
+            lock(&campaign.recordings).add(attempt.recorded.take());
+        }
         self.count(
             campaign.attack.kind,
             strike.due,
@@ -171,19 +185,13 @@ impl Hostile {
             second.hostile_achieved += u64::from(attempt.has_left);
             second.hostile_opens += u64::from(attempt.sealed_an_open);
         });
-        if let Some(loot) = attempt.conclude().filter(|_| strike.keep_loot) {
+        if let Some(loot) = attempt.conclude().filter(|_| strike.keep_loot && !replays) {
             lock(&campaign.loot).push_back(loot);
         }
     }
 
     /// Returns how the request ended.
-    async fn send(
-        &self,
-        attack: &Attack,
-        strike: Strike,
-        attempt: &mut Attempt<'_>,
-    ) -> &'static str {
-        let end = self.lines.choose(strike.door, strike.site, attack.only_box);
+    async fn send(&self, end: End, strike: Strike, attempt: &mut Attempt<'_>) -> &'static str {
         let note_connection = || {
             self.clock
                 .note(strike.due, |second| second.hostile_connections += 1)
