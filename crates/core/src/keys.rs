@@ -187,9 +187,8 @@ impl Keys {
     }
 
     /// For admission, which must know a repeat. Nobody can aim a call at another's name.
-    pub(crate) fn call_name(&self, call: &[u8]) -> u64 {
-        let hash = blake3::keyed_hash(&self.calls, call);
-        u64::from_le_bytes(std::array::from_fn(|at| hash.as_bytes()[at]))
+    pub(crate) fn call_name(&self, call: &[u8]) -> u8 {
+        blake3::keyed_hash(&self.calls, call).as_bytes()[0]
     }
 
     /// An account's name in the ledgers.

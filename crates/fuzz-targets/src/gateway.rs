@@ -7,7 +7,7 @@ use hushvault_gateway::passes::Passes;
 use hushvault_gateway::policy::tuning::GIVE_UP;
 use hushvault_gateway::policy::{Caller, Policy, Source};
 use hushvault_protocol::envelope::SealedAnswer;
-use hushvault_protocol::link::{self, Room, State, ToGateway};
+use hushvault_protocol::link::{self, Blame, Room, State, ToGateway};
 use hushvault_protocol::packet::{CallId, Packer, Reply};
 use hushvault_protocol::pass::{Pass, PassSecret};
 use hushvault_protocol::wire::Hint;
@@ -117,7 +117,8 @@ impl Run {
                     ToGateway::Reply {
                         number: b.into(),
                         reply,
-                        suspect: c > 127,
+                        blame: [Blame::Nobody, Blame::Nobody, Blame::Sender, Blame::Copy]
+                            [usize::from(c / 64)],
                     },
                     self.now,
                 );

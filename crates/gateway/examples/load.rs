@@ -238,7 +238,7 @@ fn answer(mut stream: TcpStream, state: State) -> Result<()> {
                 ToBox::Call { number, .. } => ToGateway::Reply {
                     number,
                     reply,
-                    suspect: false,
+                    blame: link::Blame::Nobody,
                 },
                 ToBox::Ping(ping) => ToGateway::State {
                     ping: Some(ping),

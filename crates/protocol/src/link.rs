@@ -37,11 +37,20 @@ pub enum ToGateway {
     Reply {
         number: u64,
         reply: Reply,
-        /// The call was junk, or its token was bad or has been used very much. It never depends on a password.
-        suspect: bool,
+        blame: Blame,
     },
     /// Sent after the greeting, in answer to a ping, and whenever it changes.
     State { ping: Option<u64>, state: State },
+}
+
+/// What a gateway should hold against a call's pass. It never depends on a password.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Blame {
+    Nobody,
+    /// The call was junk, or its token was bad or has been used very much.
+    Sender,
+    /// The box has had the call too often. An eavesdropper may have sent it.
+    Copy,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

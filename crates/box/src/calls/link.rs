@@ -7,7 +7,9 @@ use std::time::Duration;
 use hushvault_core::admission::{Rank, Standing};
 use hushvault_core::calls::Ending;
 use hushvault_protocol::envelope::Envelope;
-use hushvault_protocol::link::{self, GREETING, MAX_UNDER_WAY, Room, SILENCE_S, ToBox, ToGateway};
+use hushvault_protocol::link::{
+    self, Blame, GREETING, MAX_UNDER_WAY, Room, SILENCE_S, ToBox, ToGateway,
+};
 use hushvault_protocol::wire::Hint;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -46,8 +48,10 @@ pub struct Delivery {
     link: Arc<Link>,
     number: u64,
     bytes: Vec<u8>,
-    /// The gateway's word when it arrives, and then also this box's.
+    /// The gateway's word.
     suspect: bool,
+    /// This box's word, for the reply.
+    blame: Blame,
 }
 
 pub async fn serve(calls: Arc<Calls>, mut tcp: TcpStream, place: Place) -> Option<()> {
@@ -151,7 +155,7 @@ impl Link {
                     Err(hint) => {
                         all_welcome &= hint == Hint::NoMajority;
                         idle += u32::from(hint == Hint::Unreadable);
-                        self.reply(number, hint.into(), hint == Hint::Unreadable);
+                        self.reply(number, hint.into(), Blame::Nobody);
                     }
                 },
             }
@@ -201,12 +205,12 @@ impl Link {
         }
     }
 
-    fn reply(&self, number: u64, Ending { reply, name }: Ending, suspect: bool) {
+    fn reply(&self, number: u64, Ending { reply, name }: Ending, blame: Blame) {
         self.calls.metrics.responses.of(name).inc();
         self.post(&ToGateway::Reply {
             number,
             reply,
-            suspect,
+            blame,
         });
     }
 
@@ -225,6 +229,7 @@ impl Delivery {
             number,
             bytes: bytes.into(),
             suspect,
+            blame: Blame::Nobody,
         }
     }
 
@@ -233,9 +238,7 @@ impl Delivery {
     }
 
     /// Credits or blames the link for a call of this rank. A gateway that gave warning is not blamed.
-    ///
-    /// The reply will say whether the fault is the sender's, so that the gateway can hold it against their pass.
-    pub fn judge(&mut self, rank: Option<Rank>, senders_fault: bool) {
+    pub fn judge(&mut self, rank: Option<Rank>, blame: Blame) {
         if !self.suspect {
             let is_good = rank.is_none_or(|rank| rank < Rank::Repeated);
             self.link.standing.carried(is_good);
@@ -243,11 +246,11 @@ impl Delivery {
                 self.link.was_useful.notify_one();
             }
         }
-        self.suspect = senders_fault;
+        self.blame = blame;
     }
 
     pub fn end(self, ending: Ending) {
-        self.link.reply(self.number, ending, self.suspect);
+        self.link.reply(self.number, ending, self.blame);
     }
 }
 

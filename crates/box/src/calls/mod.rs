@@ -14,7 +14,7 @@ use futures_util::future::join_all;
 use hushvault_core::admission::{Caller, Rank};
 use hushvault_core::calls::{Call, Circumstances, Ending, Step};
 use hushvault_core::keys::Keys;
-use hushvault_protocol::link::{Room, SILENCE_S, State};
+use hushvault_protocol::link::{Blame, Room, SILENCE_S, State};
 use hushvault_protocol::packet::Reply;
 use hushvault_protocol::wire::Hint;
 use tokio::runtime::{Builder, Runtime};
@@ -126,14 +126,14 @@ impl Calls {
             let call = match unsealed {
                 Ok(call) => call,
                 Err(ending) => {
-                    delivery.judge(Some(Rank::Hostile), true);
+                    delivery.judge(Some(Rank::Hostile), Blame::Sender);
                     delivery.end(ending);
                     continue;
                 }
             };
             let caller = call.caller;
-            let rank = caller.arrive(now, recent, &mut news);
-            delivery.judge(rank, caller.has_hostile_token(now, recent));
+            let (rank, blame) = caller.arrive(now, recent, &mut news);
+            delivery.judge(rank, blame);
             let step = if self.admission.passes(rank) {
                 call.start()
             } else {

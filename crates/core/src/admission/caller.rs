@@ -1,10 +1,11 @@
-//! Ranks a call that has opened, by how much its token, its account and its very bytes have been used.
+//! Ranks a call that has opened, by how much its token and its account have been used.
 
 use std::time::Duration;
 
+use hushvault_protocol::link::Blame;
 use hushvault_protocol::token::Fingerprint;
 
-use super::recent::Name;
+use super::recent::{MOST_COPIES, Name};
 use super::{Rank, Recent, Usage};
 use crate::base::tuning::{BUSY_ACCOUNT_CALLS, HOSTILE_CALLS, REPEATED_CALLS};
 use crate::keys::AccountHash;
@@ -14,17 +15,20 @@ use crate::keys::AccountHash;
 pub struct Caller {
     token: Name,
     account: Name,
-    /// A keyed hash of the call's bytes.
-    call: u64,
+    /// A byte of a keyed hash of the call's bytes.
+    call: u8,
     finishing: bool,
+    /// The call's ticket has expired. Anyone can hoard those, and this box has long forgotten their tokens.
+    expired: bool,
 }
 
 impl Caller {
     pub(crate) fn new(
         token: Fingerprint,
         account: AccountHash,
-        call: u64,
+        call: u8,
         finishing: bool,
+        expired: bool,
     ) -> Self {
         let name = |bytes: &[u8]| std::array::from_fn(|at| bytes[at]);
         Self {
@@ -32,49 +36,58 @@ impl Caller {
             account: name(&account.0),
             call,
             finishing,
+            expired,
         }
     }
 
     /// Notes the call, and adds what the other boxes should hear of it to `news`.
     ///
     /// An `open` with nothing against it has no rank: it has passed a gate already, and has cost the most.
-    pub fn arrive(&self, now: Duration, recent: &Recent, news: &mut Vec<Usage>) -> Option<Rank> {
-        let call = self.call as u8;
-        let mut note = |usage| news.extend(recent.note(now, usage).then_some(usage));
-        note(Usage::Token {
+    pub fn arrive(
+        &self,
+        now: Duration,
+        recent: &Recent,
+        news: &mut Vec<Usage>,
+    ) -> (Option<Rank>, Blame) {
+        let mut note = |usage| {
+            let (calls, is_new) = recent.note(now, usage);
+            news.extend(is_new.then_some(usage));
+            (calls, is_new)
+        };
+        // The two kinds share no bit, or replays of an `open` could sink the `finish` that follows it.
+        let (calls, is_new) = note(Usage::Token {
             name: self.token,
-            call,
+            call: self.call << 1 | u8::from(self.finishing),
         });
-        if self.finishing {
-            note(Usage::Account {
-                name: self.account,
-                call,
-            });
-        }
-        // A repeat sinks only itself, or a gateway could replay one call until its owner's token looked hostile.
-        let (repeats, calls) = (recent.repeat(self.call), recent.calls(now, self.token));
-        if repeats > 1 || calls >= HOSTILE_CALLS {
-            Some(Rank::Hostile)
-        } else if repeats > 0 || calls >= REPEATED_CALLS {
-            Some(Rank::Repeated)
-        } else if !self.finishing {
-            None
-        } else if recent.calls(now, self.account) >= BUSY_ACCOUNT_CALLS {
-            // The owner of a flooded account has a fresh token, and so comes before those who flood it.
-            Some(Rank::BusyAccount)
+        let account = Usage::Account {
+            name: self.account,
+            call: self.call,
+        };
+        let is_busy = self.finishing && note(account).0 >= BUSY_ACCOUNT_CALLS;
+        // Copies sink only copies, or a gateway could replay one call until its owner's token looked hostile.
+        // The first keeps its rank, since a phone may send a call through a second gateway.
+        let copies = if is_new {
+            0
         } else {
-            Some(Rank::Finishing)
+            recent.count_copies(self.token, 1)
+        };
+        if calls >= HOSTILE_CALLS {
+            (Some(Rank::Hostile), Blame::Sender)
+        } else if copies == MOST_COPIES {
+            (Some(Rank::Hostile), Blame::Copy)
+        } else if copies > 1 || calls >= REPEATED_CALLS || self.expired {
+            (Some(Rank::Repeated), Blame::Nobody)
+        } else if is_busy {
+            // The owner of a flooded account has a fresh token, and so comes before those who flood it.
+            (Some(Rank::BusyAccount), Blame::Nobody)
+        } else {
+            (self.finishing.then_some(Rank::Finishing), Blame::Nobody)
         }
     }
 
-    /// Whether a gateway should hold this against the caller's pass. A repeat is no reason: anyone can send one.
-    pub fn has_hostile_token(&self, now: Duration, recent: &Recent) -> bool {
-        recent.calls(now, self.token) >= HOSTILE_CALLS
-    }
-
-    /// The box refused the call or gave it up. That is the fleet's failing, so the retry is no repeat.
+    /// The box refused the call or gave it up. That is the fleet's failing, so the retry does not sink.
     pub fn unserved(&self, recent: &Recent) {
-        recent.unrepeat(self.call);
+        recent.count_copies(self.token, -1);
     }
 }
 
@@ -84,17 +97,19 @@ mod tests {
     use super::*;
 
     fn caller(token: u8, call: u8, finishing: bool) -> Caller {
-        let call = u64::from_le_bytes([call, token, 0, 0, 0, 0, 1, 1]);
         Caller {
             token: [token, 0, 0, 1, 1],
             account: [7, 1, 0, 1, 1],
             call,
             finishing,
+            expired: false,
         }
     }
 
     fn arrive(recent: &Recent, caller: Caller) -> Option<Rank> {
-        caller.arrive(Duration::from_secs(1), recent, &mut Vec::new())
+        caller
+            .arrive(Duration::from_secs(1), recent, &mut Vec::new())
+            .0
     }
 
     #[test]
@@ -126,9 +141,71 @@ mod tests {
         let ranks: Vec<_> = (0..1000)
             .filter_map(|_| arrive(&recent, caller(1, 0, true)))
             .collect();
-        assert_eq!(ranks[..3], [Finishing, Repeated, Hostile]);
+        assert_eq!(ranks[..4], [Finishing, Finishing, Repeated, Hostile]);
         assert_eq!(ranks[999], Hostile);
         assert_eq!(arrive(&recent, caller(1, 1, true)), Some(Finishing));
+    }
+
+    #[test]
+    fn replays_of_an_open_never_sink_its_finish_nor_blame_its_sender() {
+        let recent = Recent::default();
+        let replay = || caller(1, 0, false).arrive(Duration::ZERO, &recent, &mut Vec::new());
+        assert_eq!([(); 9].map(|()| replay())[8], (Some(Hostile), Blame::Copy));
+        assert_eq!(arrive(&recent, caller(1, 0, true)), Some(Finishing));
+    }
+
+    /// How many of these deliveries rank as well as an honest `finish`.
+    fn unsunk(recent: &Recent, callers: impl Iterator<Item = Caller>) -> usize {
+        let ranks = callers.map(|caller| arrive(recent, caller));
+        ranks.filter(|rank| *rank < Some(Repeated)).count()
+    }
+
+    fn stranger() -> Caller {
+        Caller {
+            token: rand::random(),
+            account: rand::random(),
+            call: rand::random(),
+            ..caller(0, 0, true)
+        }
+    }
+
+    #[test]
+    fn calls_whose_hashes_nearly_agree_do_not_hide_each_other_even_in_a_full_table() {
+        let recent = Recent::default();
+        for round in 0..3_000_000 {
+            let name = rand::random();
+            let usages = [0, 1].map(|call| Usage::Token { name, call });
+            recent.note_all(Duration::from_millis(round / 100), &usages);
+        }
+        let twins = [1, 2, 3, 4, 5, 6].map(|number| Caller {
+            token: [9, 9, 9, number, number],
+            ..stranger()
+        });
+        let deliveries = twins.iter().cycle().take(6000);
+        let ranks =
+            deliveries.map(|twin| twin.arrive(Duration::from_secs(31), &recent, &mut vec![]).0);
+        assert!(ranks.filter(|rank| *rank < Some(Repeated)).count() <= 2 * twins.len());
+    }
+
+    #[test]
+    fn a_quarter_of_a_million_calls_in_a_cycle_all_sink() {
+        let recent = Recent::default();
+        let overheard = Vec::from_iter((0..250_000).map(|_| stranger()));
+        let rounds = [(); 4].map(|()| unsunk(&recent, overheard.iter().copied()));
+        assert!(rounds[2] + rounds[3] < 100, "{rounds:?}");
+    }
+
+    #[test]
+    fn a_hedge_keeps_its_rank_at_another_box_and_at_the_same() {
+        let (here, there, mut news) = (Recent::default(), Recent::default(), Vec::new());
+        for (call, rank) in [
+            (caller(1, 0, false), None),
+            (caller(1, 1, true), Some(Finishing)),
+        ] {
+            assert_eq!(call.arrive(Duration::ZERO, &here, &mut news).0, rank);
+            there.note_all(Duration::ZERO, &news);
+            assert_eq!([&here, &there].map(|at| arrive(at, call)), [rank; 2]);
+        }
     }
 
     #[test]

@@ -1,23 +1,27 @@
 //! How many different calls each token and account has had lately, anywhere in the fleet.
 //!
 //! A name keeps a set of 32 bits, of which each call sets the one that its hash picks. So hearing of a call
-//! twice changes nothing, and a call may go uncounted but is never counted twice.
+//! twice changes nothing, and a call may go uncounted but is never counted twice. A call whose bit is set already
+//! is taken for a copy, and a token also keeps how many of those this box has had since its last new call.
 //!
-//! The table has a fixed size, and when it is full it forgets the least used. So a flood of new names cannot
+//! The table has a fixed size, and when it is full it forgets the old and little used. So a flood of new names cannot
 //! make an honest one look used, as it would in a count-min sketch, and cannot push out the much used either.
 
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::base::tuning::{
-    ACCOUNT_MEMORY_S, RECENT_BUCKETS, RECENT_CALLS, RECENT_WAYS, TOKEN_MEMORY_S,
-};
+use crate::base::tuning::{ACCOUNT_MEMORY_S, RECENT_BUCKETS, RECENT_WAYS, TOKEN_MEMORY_S};
 
 /// The start of a hash that only its owner knows, so nobody can aim at someone else's place in the table.
 pub(super) type Name = [u8; 5];
+
+/// The count of copies stops here, and then does not go down again.
+pub(super) const MOST_COPIES: u32 = 3;
+/// A slot's time is in seconds, and wraps around at this.
+const CLOCK: u32 = 1 << 12;
 
 /// What one box tells the others. `call` is a byte of a keyed hash of the call.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,28 +38,21 @@ pub enum Usage {
 }
 
 /// Any thread reads and writes it without a lock. A race can only lose a usage.
-pub struct Recent {
-    names: Box<[AtomicU64]>,
-    /// For the calls that this box has served: 30 bits of the hash, and in 2 bits how often.
-    served: Box<[AtomicU32]>,
-}
+pub struct Recent(Box<[AtomicU64]>);
 
+/// One name's entry, which takes 18, 12, 2 and 32 bits.
 #[derive(Clone, Copy)]
-struct Slot {
-    tag: u16,
-    /// In seconds, which wrap around.
-    forget_at: u16,
+struct Entry {
+    tag: u32,
+    last_new_call: u32,
+    copies: u32,
     calls: u32,
 }
 
 impl Default for Recent {
     fn default() -> Self {
-        Self {
-            names: (0..RECENT_BUCKETS * RECENT_WAYS)
-                .map(|_| AtomicU64::new(0))
-                .collect(),
-            served: (0..RECENT_CALLS).map(|_| AtomicU32::new(0)).collect(),
-        }
+        let cells = 0..RECENT_BUCKETS * RECENT_WAYS;
+        Self(cells.map(|_| AtomicU64::new(0)).collect())
     }
 }
 
@@ -63,117 +60,97 @@ impl Recent {
     /// Nearly every bucket is a cache miss. Touching them all first lets the processor wait for many at once.
     pub fn note_all(&self, now: Duration, usages: &[Usage]) {
         for Usage::Token { name, .. } | Usage::Account { name, .. } in usages {
-            // A bucket may lie across two cache lines.
+            // A bucket may lie across three cache lines.
             let (bucket, _) = self.bucket(*name);
-            std::hint::black_box(bucket[0].load(Relaxed) ^ bucket[RECENT_WAYS - 1].load(Relaxed));
+            let cells = [0, RECENT_WAYS / 2, RECENT_WAYS - 1];
+            std::hint::black_box(cells.map(|at| bucket[at].load(Relaxed)));
         }
         usages.iter().for_each(|usage| _ = self.note(now, *usage));
     }
 
-    /// Says whether the usage was news.
-    pub(super) fn note(&self, now: Duration, usage: Usage) -> bool {
+    /// Says how many different calls the name has had, and whether this one was news.
+    pub(super) fn note(&self, now: Duration, usage: Usage) -> (u32, bool) {
         let (name, call, memory) = match usage {
             Usage::Token { name, call } => (name, call, TOKEN_MEMORY_S),
             Usage::Account { name, call } => (name, call, ACCOUNT_MEMORY_S),
         };
         let (bucket, tag) = self.bucket(name);
-        let slots = bucket.iter().map(|cell| (cell, Slot::read(cell, now)));
-        let worth = |slot: &Slot| {
-            (
-                slot.tag != tag,
-                slot.calls.count_ones(),
-                slot.seconds_left(now),
-            )
-        };
-        let (cell, slot) = slots
-            .min_by_key(|(_, slot)| worth(slot))
-            .expect("a bucket has slots");
-        let known = if slot.tag == tag { slot.calls } else { 0 };
+        let found = self.find(name);
+        let known = found
+            .filter(|(_, entry)| entry.age(now) < memory)
+            .map_or(0, |(_, entry)| entry.calls);
         let calls = known | 1 << (call % 32);
         if calls != known {
-            Slot {
+            let least_worth = || {
+                bucket
+                    .iter()
+                    .min_by_key(|cell| Entry::read(cell).worth(now))
+            };
+            let cell = found.map(|(cell, _)| cell).or_else(least_worth);
+            let entry = Entry {
                 tag,
-                forget_at: seconds(now).wrapping_add(memory),
+                last_new_call: now.as_secs() as u32 % CLOCK,
+                copies: 0,
                 calls,
-            }
-            .write(cell);
+            };
+            entry.write(cell.expect("a bucket has cells"));
         }
-        calls != known
+        (calls.count_ones(), calls != known)
     }
 
-    pub(super) fn calls(&self, now: Duration, name: Name) -> u32 {
+    /// Changes a token's count of copies by one, and gives the new count.
+    pub(super) fn count_copies(&self, token: Name, change: i32) -> u32 {
+        let Some((cell, mut entry)) = self.find(token) else {
+            return 0;
+        };
+        if entry.copies < MOST_COPIES {
+            entry.copies = entry.copies.saturating_add_signed(change);
+            entry.write(cell);
+        }
+        entry.copies
+    }
+
+    fn find(&self, name: Name) -> Option<(&AtomicU64, Entry)> {
         let (bucket, tag) = self.bucket(name);
-        let own = bucket
-            .iter()
-            .map(|cell| Slot::read(cell, now))
-            .find(|slot| slot.tag == tag);
-        own.map_or(0, |slot| slot.calls.count_ones())
+        let mut entries = bucket.iter().map(|cell| (cell, Entry::read(cell)));
+        entries.find(|(_, entry)| entry.tag == tag)
     }
 
-    /// Counts a delivery of these very bytes, and says how many came before, up to three.
-    pub(super) fn repeat(&self, call: u64) -> u32 {
-        self.recount(call, |count| (count + 1).min(3))
-    }
-
-    /// Takes back one [`Self::repeat`]. A count that has reached its ceiling stays there.
-    pub(super) fn unrepeat(&self, call: u64) {
-        self.recount(call, |count| {
-            if count < 3 {
-                count.saturating_sub(1)
-            } else {
-                count
-            }
-        });
-    }
-
-    fn recount(&self, call: u64, change: impl Fn(u32) -> u32) -> u32 {
-        let tag = (call >> 32) as u32 & !3;
-        let count = |bits: u32| if bits & !3 == tag { bits & 3 } else { 0 };
-        count(
-            self.served[call as usize % RECENT_CALLS]
-                .update(Relaxed, Relaxed, |bits| tag | change(count(bits))),
-        )
-    }
-
-    fn bucket(&self, [a, b, c, d, e]: Name) -> (&[AtomicU64], u16) {
+    fn bucket(&self, [a, b, c, d, e]: Name) -> (&[AtomicU64], u32) {
         let bucket = u32::from_le_bytes([a, b, c, 0]) as usize % RECENT_BUCKETS;
         (
-            &self.names[bucket * RECENT_WAYS..][..RECENT_WAYS],
-            u16::from_le_bytes([d, e]),
+            &self.0[bucket * RECENT_WAYS..][..RECENT_WAYS],
+            u32::from_le_bytes([c, d, e, 0]) >> 6,
         )
     }
 }
 
-impl Slot {
-    fn read(cell: &AtomicU64, now: Duration) -> Self {
+impl Entry {
+    fn read(cell: &AtomicU64) -> Self {
         let bits = cell.load(Relaxed);
-        let slot = Self {
-            tag: (bits >> 48) as u16,
-            forget_at: (bits >> 32) as u16,
+        let high = (bits >> 32) as u32;
+        Self {
+            tag: high >> 14,
+            last_new_call: (high >> 2) % CLOCK,
+            copies: high & MOST_COPIES,
             calls: bits as u32,
-        };
-        // A time that has passed looks further ahead than any that is written.
-        if (1..=TOKEN_MEMORY_S + 1).contains(&slot.seconds_left(now)) {
-            slot
-        } else {
-            Self { calls: 0, ..slot }
         }
     }
 
     fn write(self, cell: &AtomicU64) {
-        cell.store(
-            u64::from(self.tag) << 48 | u64::from(self.forget_at) << 32 | u64::from(self.calls),
-            Relaxed,
-        );
+        let high = self.tag << 14 | self.last_new_call << 2 | self.copies;
+        cell.store(u64::from(high) << 32 | u64::from(self.calls), Relaxed);
     }
 
-    fn seconds_left(self, now: Duration) -> u16 {
-        self.forget_at.wrapping_sub(seconds(now))
+    fn age(self, now: Duration) -> u32 {
+        (now.as_secs() as u32).wrapping_sub(self.last_new_call) % CLOCK
     }
-}
 
-fn seconds(now: Duration) -> u16 {
-    now.as_secs() as u16
+    /// Each call makes up for eight seconds of age, and each copy for a minute. Going by use alone would give a
+    /// full bucket's newcomers one cell, where two replayed calls would erase each other and stay new for ever.
+    fn worth(self, now: Duration) -> u32 {
+        CLOCK - self.age(now) + 8 * self.calls.count_ones() + 60 * self.copies
+    }
 }
 
 #[cfg(test)]
@@ -182,9 +159,14 @@ mod tests {
 
     const NAME: Name = [1, 2, 3, 4, 5];
 
+    /// Call 0 is among those that the name has had, or else it is the only one.
+    fn token(name: Name) -> Usage {
+        Usage::Token { name, call: 0 }
+    }
+
     #[test]
     fn different_calls_add_up_and_are_forgotten_even_as_the_clock_wraps() {
-        for start in [0, 65_500] {
+        for start in [0, 4_000] {
             let (recent, at) = (Recent::default(), |seconds: u64| {
                 Duration::from_secs(start + seconds)
             });
@@ -193,8 +175,8 @@ mod tests {
                 &[0, 1, 1, 2, 0].map(|call| Usage::Token { name: NAME, call }),
             );
             assert_eq!(
-                [0, 299, 300, 9999].map(|then| recent.calls(at(then), NAME)),
-                [3, 3, 0, 0]
+                [0, 299, 300, 9999].map(|then| recent.note(at(then), token(NAME))),
+                [(3, false), (3, false), (1, true), (1, true)]
             );
         }
     }
@@ -204,9 +186,13 @@ mod tests {
         let recent = Recent::default();
         (0..=255)
             .for_each(|call| _ = recent.note(Duration::ZERO, Usage::Account { name: NAME, call }));
+        let usage = Usage::Account {
+            name: NAME,
+            call: 0,
+        };
         assert_eq!(
-            [0, 45].map(|then| recent.calls(Duration::from_secs(then), NAME)),
-            [32, 0]
+            [0, 45].map(|then| recent.note(Duration::from_secs(then), usage).0),
+            [32, 1]
         );
     }
 
@@ -224,8 +210,8 @@ mod tests {
             )
         });
         assert_eq!(
-            [NAME, [1, 2, 3, 7, 7]].map(|name| recent.calls(now, name)),
-            [10, 0]
+            [NAME, [1, 2, 3, 7, 7]].map(|name| recent.note(now, token(name))),
+            [(10, false), (1, true)]
         );
     }
 }

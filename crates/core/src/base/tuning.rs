@@ -264,15 +264,14 @@ pub const MAX_USAGES: usize = 4096;
 /// Fewer than this are not worth a batch of their own.
 pub(crate) const USAGES_FOR_A_BATCH: usize = 256;
 /// With `RECENT_WAYS`, two million names of tokens and accounts, in 16 MiB.
-pub(crate) const RECENT_BUCKETS: usize = 1 << 19;
-/// Names in a bucket. They share a cache line.
-pub(crate) const RECENT_WAYS: usize = 4;
-/// How many calls are remembered by their bytes: at least the last 20 seconds of a busy box.
-pub(crate) const RECENT_CALLS: usize = 1 << 19;
+pub(crate) const RECENT_BUCKETS: usize = 1 << 17;
+/// Names in a bucket. One more than this could keep erasing each other, and it takes about half a
+/// million tokens to find so many for one bucket.
+pub(crate) const RECENT_WAYS: usize = 16;
 /// A token is forgotten this long after its last new call. It is one person's for minutes.
-pub(crate) const TOKEN_MEMORY_S: u16 = 300;
+pub(crate) const TOKEN_MEMORY_S: u32 = 300;
 /// An account is forgotten sooner, since its owner has it for life.
-pub(crate) const ACCOUNT_MEMORY_S: u16 = 45;
+pub(crate) const ACCOUNT_MEMORY_S: u32 = 45;
 
 /// The size of a record's slot. `ledger/record.rs` asserts it.
 pub(crate) const RECORD_BYTES: usize = 172;

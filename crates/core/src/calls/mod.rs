@@ -131,7 +131,7 @@ impl Call {
             None => Err(line.ending(Answer::Invalid(Objection::Malformed))),
             Some(Err(denial)) => Err(line.ending(Answer::Denied(denial))),
             Some(Ok(content)) => Ok(Self {
-                caller: content.caller(keys, bytes),
+                caller: content.caller(keys, circumstances.now, bytes),
                 line,
                 content,
             }),
@@ -163,14 +163,16 @@ fn check_token(keys: &Keys, circumstances: Circumstances, open: &Open) -> Result
 }
 
 impl Content {
-    fn caller(&self, keys: &Keys, bytes: &[u8]) -> Caller {
+    fn caller(&self, keys: &Keys, now: SystemTime, bytes: &[u8]) -> Caller {
         let (Self::Open(ticket, _) | Self::Finish { ticket, .. }) = self;
         let finishing = matches!(self, Self::Finish { .. });
+        let call = keys.call_name(bytes);
         Caller::new(
             ticket.token,
             ticket.account,
-            keys.call_name(bytes),
+            call,
             finishing,
+            ticket.has_expired(now),
         )
     }
 }

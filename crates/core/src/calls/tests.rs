@@ -14,6 +14,7 @@ use hushvault_protocol::wire::{Aim, Enroll, NewRecord, Reset, Try};
 use hushvault_protocol::{AccountId, EnrollmentId, MAX_VERSION, Version};
 
 use super::*;
+use crate::admission::{Rank, Recent};
 use crate::fixtures::context;
 use crate::requests::{Read, Trying};
 
@@ -349,6 +350,28 @@ fn a_ticket_from_another_era_or_long_ago_compares_nothing_but_still_asks_what_be
             Answer::Again
         ));
     }
+}
+
+#[test]
+fn an_expired_ticket_comes_after_current_ones_and_after_those_that_a_reopening_ended() {
+    let scene = Scene::new();
+    let finish = scene.finishing(&scene.opened(), &typed(RIGHT));
+    let ranks = [(0, 0), (0, 1), (600, 0)].map(|(seconds, reopenings)| {
+        let circumstances = Circumstances {
+            now: scene.now + Duration::from_secs(seconds),
+            era: scene.era + reopenings,
+            issuers: &scene.keys.founding().charter.issuers,
+        };
+        let call = Call::unseal(&scene.keys, circumstances, &finish.bytes, rand::random());
+        let caller = call.ok().unwrap().caller;
+        caller
+            .arrive(Duration::ZERO, &Recent::default(), &mut Vec::new())
+            .0
+    });
+    assert_eq!(
+        ranks,
+        [Rank::Finishing, Rank::Finishing, Rank::Repeated].map(Some)
+    );
 }
 
 #[test]

@@ -55,7 +55,11 @@ impl Ticket {
     }
 
     pub fn is_current(&self, Circumstances { now, era, issuers }: Circumstances) -> bool {
-        self.era == era && seconds(now) < self.expiry && issuers.includes(self.issuer)
+        self.era == era && !self.has_expired(now) && issuers.includes(self.issuer)
+    }
+
+    pub fn has_expired(&self, now: SystemTime) -> bool {
+        seconds(now) >= self.expiry
     }
 }
 

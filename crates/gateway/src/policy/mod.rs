@@ -18,7 +18,7 @@ use std::net::SocketAddr;
 use std::time::Instant;
 
 use hushvault_protocol::envelope::{Envelope, SealedAnswer};
-use hushvault_protocol::link::{Room, ToBox};
+use hushvault_protocol::link::{Blame, Room, ToBox};
 use hushvault_protocol::packet::{CallId, Label, MAX_PIECES, Packet, Reply};
 use hushvault_protocol::wire::Hint;
 use tinyvec::ArrayVec;
@@ -232,7 +232,8 @@ impl<W> Policy<W> {
         } = call;
         let bytes = pieces.concat();
         let Some(envelope) = Envelope::of(&bytes) else {
-            self.suspects.blame(label.pass, standing, false, now);
+            self.suspects
+                .blame(label.pass, standing, Blame::Sender, now);
             return self.end_with_hint(callers, label.id, Hint::Unreadable);
         };
         let seat = match self.choose(label.only_box, now) {

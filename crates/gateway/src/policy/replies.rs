@@ -4,7 +4,7 @@
 
 use std::time::{Duration, Instant};
 
-use hushvault_protocol::link::{Room, ToGateway};
+use hushvault_protocol::link::{Blame, Room, ToGateway};
 use hushvault_protocol::packet::{CallId, Label, Reply};
 use hushvault_protocol::wire::Hint;
 
@@ -32,10 +32,10 @@ impl<W> Policy<W> {
             ToGateway::Reply {
                 number,
                 reply,
-                suspect,
+                blame,
             } => {
                 health.under_way = health.under_way.saturating_sub(1);
-                self.hear_reply(seat, number, reply, suspect, now);
+                self.hear_reply(seat, number, reply, blame, now);
             }
             ToGateway::State { ping, state } => {
                 let is_news = health.state.is_none_or(|before| before.room != state.room);
@@ -92,19 +92,13 @@ impl<W> Policy<W> {
         self.boxes.seats().filter(is_dead).collect()
     }
 
-    fn hear_reply(&mut self, seat: Seat, number: u64, reply: Reply, flagged: bool, now: Instant) {
+    fn hear_reply(&mut self, seat: Seat, number: u64, reply: Reply, blame: Blame, now: Instant) {
         let Some(&label) = self.labels.get(&number) else {
             return;
         };
         let call = &self.under_way[&label];
-        if flagged {
-            self.suspects.blame(
-                label.pass,
-                call.standing,
-                matches!(reply, Reply::Answer(_)),
-                now,
-            );
-        }
+        let flagged = blame != Blame::Nobody;
+        self.suspects.blame(label.pass, call.standing, blame, now);
         if reply == Reply::Hint(Hint::Overload) && !call.standing.suspect && !flagged {
             self.boxes
                 .get_mut(seat)

@@ -7,7 +7,7 @@
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::time::Instant;
 
-use hushvault_protocol::link::Room;
+use hushvault_protocol::link::{Blame, Room};
 use hushvault_protocol::packet::Label;
 use hushvault_protocol::pass::Pass;
 
@@ -16,14 +16,19 @@ use super::budget::Budget;
 use super::tables::{Forgetful, fingerprint};
 use super::tuning::*;
 
-/// In a pass's mark. The lowest bit says only that it has come from a crowded source.
+// The bits of a pass's mark.
+/// It has come from a crowded source.
+const CROWDED: u32 = 1;
+/// A box has blamed it for a call.
 const BLAMED: u32 = 2;
+/// Only the calls that it has made before are blamed.
+const COPIES_BLAMED: u32 = 4;
 
 /// How a call that was let in stands.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Standing {
     pub suspect: bool,
-    /// The pass had not made this call before. A repeat may be an eavesdropper's, so it is never charged.
+    /// The pass had not made this call before. A repeat may be an eavesdropper's, so only repeats pay for it.
     pub fresh: bool,
 }
 
@@ -96,14 +101,15 @@ impl Suspects {
             );
             let fresh = *word & bit == 0;
             *word |= bit;
-            *marked |= u32::from(crowded && fresh);
+            *marked |= CROWDED * u32::from(crowded && fresh);
+            let blamed = *marked & BLAMED != 0 || (!fresh && *marked & COPIES_BLAMED != 0);
             let used_much = low.count_ones() + high.count_ones() > BITS_OF_A_PHONE;
             (
                 Standing {
-                    suspect: crowded || used_much || *marked != 0,
+                    suspect: crowded || used_much || blamed || *marked & CROWDED != 0,
                     fresh,
                 },
-                *marked & BLAMED != 0,
+                blamed,
             )
         });
         if !standing.suspect {
@@ -137,17 +143,17 @@ impl Suspects {
         self.refused.put(self.hash(label), [], now);
     }
 
-    /// The pass has made a call that no honest phone makes.
+    /// Takes a box's word on a call.
     ///
-    /// A repeat may be an eavesdropper's, and its answer is kept, so it is let off. One that got no answer is not:
-    /// the holder of a pass could otherwise send any junk under one label, as fast as the hints came back.
-    pub fn blame(&mut self, pass: Pass, standing: Standing, was_answered: bool, now: Instant) {
-        self.since.junk += 1;
-        let mark = if standing.fresh || !was_answered {
-            BLAMED
-        } else {
-            0
+    /// A repeat may be an eavesdropper's, so it leaves the pass's new calls alone. It cannot be let off: a hint is not
+    /// kept, so one label could otherwise carry junk or copies as fast as they were refused, and ruin our links' standing.
+    pub fn blame(&mut self, pass: Pass, standing: Standing, blame: Blame, now: Instant) {
+        let mark = match blame {
+            Blame::Nobody => return,
+            Blame::Sender if standing.fresh => BLAMED,
+            Blame::Sender | Blame::Copy => COPIES_BLAMED,
         };
+        self.since.junk += 1;
         self.passes
             .update(self.hash(pass), now, |[.., marked]| *marked |= mark);
     }

@@ -67,8 +67,12 @@ impl<K: Copy + Eq + Hash, V> Expiring<K, V> {
     }
 }
 
-/// A table of fixed size with one place for each hash. A newcomer takes the place, so a collision makes the
-/// table forget, and never makes it blame one key for another.
+/// The places that one hash may have. With a single one, a few thousand passes would include two that erase each
+/// other and so stay new for ever. Finding one more than this takes about 300,000.
+const WAYS: usize = 8;
+
+/// A table of fixed size. A newcomer takes the oldest of its places, so a crowd makes the table forget, and never
+/// makes it blame one key for another.
 pub struct Forgetful<const WORDS: usize> {
     /// Plain integers, so that the pages stay untouched until they are used.
     places: Vec<(u32, u32, [u32; WORDS])>,
@@ -96,13 +100,13 @@ impl<const WORDS: usize> Forgetful<WORDS> {
     /// The entry and its age, unless it is too old.
     pub fn get(&mut self, hash: u64, now: Instant) -> Option<(&mut [u32; WORDS], Duration)> {
         let (clock, life) = (self.clock(now), self.life);
-        let (owner, since, words) = self.place(hash);
+        let (owner, since, words) = self.place(hash, now);
         let age = Duration::from_millis(clock.wrapping_sub(*since).into());
         (*owner == fingerprint(hash) && age < life).then_some((words, age))
     }
 
     pub fn put(&mut self, hash: u64, words: [u32; WORDS], now: Instant) {
-        *self.place(hash) = (fingerprint(hash), self.clock(now), words);
+        *self.place(hash, now) = (fingerprint(hash), self.clock(now), words);
     }
 
     /// Changes the entry, which starts as zeros. That does not make it any younger.
@@ -115,12 +119,21 @@ impl<const WORDS: usize> Forgetful<WORDS> {
         if self.get(hash, now).is_none() {
             self.put(hash, [0; WORDS], now);
         }
-        change(&mut self.place(hash).2)
+        change(&mut self.place(hash, now).2)
     }
 
-    fn place(&mut self, hash: u64) -> &mut (u32, u32, [u32; WORDS]) {
-        let index = hash as u32 as usize % self.places.len();
-        &mut self.places[index]
+    fn place(&mut self, hash: u64, now: Instant) -> &mut (u32, u32, [u32; WORDS]) {
+        let clock = self.clock(now);
+        let (buckets, _) = self.places.as_chunks_mut::<WAYS>();
+        let bucket = &mut buckets[hash as u32 as usize % buckets.len()];
+        let own_or_oldest = bucket.iter_mut().max_by_key(|(owner, since, _)| {
+            (
+                *owner == fingerprint(hash),
+                *owner == 0,
+                clock.wrapping_sub(*since),
+            )
+        });
+        own_or_oldest.expect("a bucket has places")
     }
 
     /// Milliseconds, which wrap after 49 days.
@@ -132,4 +145,23 @@ impl<const WORDS: usize> Forgetful<WORDS> {
 /// Never zero, which marks an empty place.
 pub fn fingerprint(hash: u64) -> u32 {
     ((hash >> 32) as u32).max(1)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn keys_that_fall_on_one_place_do_not_displace_each_other_even_in_a_full_table() {
+        let start = Instant::now();
+        let mut table = Forgetful::<1>::new(64, Duration::from_secs(60), start);
+        (0..1000).for_each(|key| table.put(key << 32 | key, [0], start));
+        let now = start + Duration::from_secs(1);
+        let twins = [5001, 5002, 5003, 5004].map(|key: u64| key << 32);
+        for twin in twins.repeat(10) {
+            table.update(twin, now, |[count]| *count += 1);
+        }
+        let counts = twins.map(|twin| table.get(twin, now).map(|([count], _)| *count));
+        assert_eq!(counts, [Some(10); 4]);
+    }
 }

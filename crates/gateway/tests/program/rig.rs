@@ -228,7 +228,7 @@ async fn fake_link(
                         &ToGateway::Reply {
                             number,
                             reply,
-                            suspect: false,
+                            blame: link::Blame::Nobody,
                         },
                         &mut replies,
                     );

@@ -89,7 +89,7 @@ fn retrying_through_an_outage_costs_a_pass_nothing() {
 fn an_eavesdropper_cannot_use_up_a_pass_or_bring_it_under_suspicion() {
     let mut world = strict();
     world.ask(finish(1));
-    world.change(0..45, |fake| fake.flags_calls = true);
+    world.change(0..45, |fake| fake.blame = Blame::Sender);
     let replayed = Call {
         source: address(9),
         ..finish(1)
@@ -116,7 +116,7 @@ fn an_eavesdropper_cannot_use_up_a_pass_or_bring_it_under_suspicion() {
 #[test]
 fn a_pass_that_a_box_has_flagged_is_a_suspect() {
     let mut world = strict();
-    world.change(0..45, |fake| fake.flags_calls = true);
+    world.change(0..45, |fake| fake.blame = Blame::Sender);
     assert_eq!(world.ask(finish(1)).0, answer());
     assert_eq!(
         world.ask(Call { id: 1, ..finish(1) }).0,
@@ -173,7 +173,8 @@ fn the_budget_for_suspects_shrinks_while_boxes_have_no_room_for_them() {
 fn one_process_may_make_many_calls_to_a_quiet_fleet_unless_they_are_junk() {
     for junk in [false, true] {
         let mut world = World::new();
-        world.change(0..45, |fake| (fake.flags_calls, fake.work_ms) = (junk, 1));
+        let blame = if junk { Blame::Sender } else { Blame::Nobody };
+        world.change(0..45, |fake| (fake.blame, fake.work_ms) = (blame, 1));
         for phone in 0..10_000 {
             world.send(Call {
                 source: address(0),
@@ -209,7 +210,7 @@ fn junk_under_the_label_of_an_earlier_call_is_held_against_the_pass() {
     assert_eq!(world.ask(finish(1)).0, answer());
     world.wait(2100);
     world.change(0..45, |fake| {
-        (fake.flags_calls, fake.hint) = (true, Some(Hint::Unreadable))
+        (fake.blame, fake.hint) = (Blame::Sender, Some(Hint::Unreadable))
     });
     world.change(0..45, |fake| fake.calls.clear());
     // A hint is not kept, so each of these would cost a box the opening of a call, and the link its standing.
@@ -224,4 +225,25 @@ fn junk_under_the_label_of_an_earlier_call_is_held_against_the_pass() {
         .filter(|suspect| !**suspect)
         .count();
     assert_eq!(unsuspected, 1);
+}
+
+#[test]
+fn copies_that_boxes_refuse_go_on_as_suspects_and_leave_the_passes_new_calls_alone() {
+    let mut world = busy();
+    world.change(0..45, |fake| {
+        (fake.blame, fake.hint) = (Blame::Copy, Some(Hint::Overload))
+    });
+    for _ in 0..1000 {
+        world.send(finish(1));
+        world.wait(2);
+    }
+    let calls = world.boxes.iter().flat_map(|fake| &fake.calls);
+    assert_eq!(calls.filter(|suspect| !**suspect).count(), 1);
+    assert_eq!(world.count(Event::Resent), 0);
+
+    world.change(0..45, |fake| {
+        (fake.blame, fake.hint) = (Blame::Nobody, None)
+    });
+    world.set_room(0..45, Room::Full);
+    assert_eq!(world.ask(Call { id: 1, ..finish(1) }).0, answer());
 }

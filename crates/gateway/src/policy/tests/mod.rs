@@ -23,7 +23,7 @@ struct FakeBox {
     room: Room,
     /// What it says in place of an answer.
     hint: Option<Hint>,
-    flags_calls: bool,
+    blame: Blame,
     frozen: bool,
     /// How long everything waits before the box looks at it, and how long a call then takes.
     queue_ms: u64,
@@ -115,7 +115,7 @@ impl World {
         let idle = FakeBox {
             room: Room::Everyone,
             hint: None,
-            flags_calls: false,
+            blame: Blame::Nobody,
             frozen: false,
             queue_ms: 0,
             work_ms: 90,
@@ -229,7 +229,7 @@ impl World {
                         ToGateway::Reply {
                             number,
                             reply,
-                            suspect: fake.flags_calls,
+                            blame: fake.blame,
                         },
                     )
                 }
