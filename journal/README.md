@@ -46,6 +46,7 @@ In reading order:
 - [Wide links that lose packets](lossy-links.md)
 - [Bounding connections](connection-limits.md)
 - [Admission](admission.md), and [the same without connections](admission-without-connections.md)
+- [Two replayed calls starved everyone](replayed-calls.md)
 - [What kept the fleet down after an outage](after-an-outage.md)
 - [The client's failover](client-failover.md), when it spoke to boxes
 - [The client's timers](client-timers.md): racing datagrams against HTTPS
