@@ -51,6 +51,7 @@ In reading order:
 - [The client's failover](client-failover.md), when it spoke to boxes
 - [The client's timers](client-timers.md): racing datagrams against HTTPS
 - [The first contact](first-contact.md): racing addresses, and no wait for DNS
+- [Stretching while the person types](typing.md)
 - [What clears a client's doubt](client-doubt.md)
 - [Which new passwords are refused](weak-passwords.md)
 - [Filling a fleet](filling-a-fleet.md), and loading its ledger
