@@ -73,7 +73,7 @@ class Fleet:
         (self.folder / "like.json").write_text(json.dumps(like))
         run([hushvault(), *"order propose --dir . --out order fleet-file --like like.json".split()])
         for custodian in range(3):
-            run([hushvault(), *f"order sign --fleet fleet.json --key custodians/{custodian}.key order".split()])
+            run([hushvault(), *f"order sign --yes --fleet fleet.json --key custodians/{custodian}.key order".split()])
         run([hushvault(), *"order submit --dir . order".split()])
         serial = json.loads((self.folder / "order").read_text())["amendment"]["order"]["serial"]
 

@@ -35,8 +35,8 @@ def stated(fleet, what):
 
 def order(fleet, *words, signers=3):
     (fleet.folder / "order.json").unlink(missing_ok=True)
-    steps = [("propose", "--dir", ".", "--out", "order.json", *words),
-             *(("sign", "--fleet", "fleet.json", "--key", f"custodians/{n}.key", "order.json") for n in range(signers)), ("submit", "--dir", ".", "order.json")]
+    steps = [("propose", "--despite-warnings", "--dir", ".", "--out", "order.json", *words),
+             *(("sign", "--yes", "--fleet", "fleet.json", "--key", f"custodians/{n}.key", "order.json") for n in range(signers)), ("submit", "--dir", ".", "order.json")]
     return "carried out" if all(succeeds(fleet, "order", *step) for step in steps) else "refused"
 
 

@@ -6,15 +6,17 @@ use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
 
+use hushvault_core::hardware::Chip;
 use hushvault_core::keys::{Keys, Seed};
 use hushvault_core::{Journal, Start, Store, Vault};
+use hushvault_protocol::signed_file::SignedFile;
 use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{SetOnce, oneshot};
 use tokio::time::timeout;
 
-use crate::admin::SignedFleet;
+use crate::admin::Fleet;
 use crate::admin::server::Admin;
 use crate::any_chip::{AnyChip, Offer};
 use crate::calls::Calls;
@@ -137,14 +139,8 @@ impl Booting {
         let listener = peer_port.listen()?;
         let member = runtime.block_on(belong(&mut chip, tls, &listener, &config, &admin))?;
         admin.keys.set(member.keys.clone()).ok();
-        admin
-            .fleet
-            .set(SignedFleet::new(
-                &member.keys,
-                &member.membership.charter,
-                &chip,
-            ))
-            .ok();
+        let fleet = SignedFile::new(&Fleet::of(&member.keys), |digest| chip.sign(digest).0);
+        admin.fleet.set(fleet).ok();
 
         // Calls come first, so that they are refused promptly however long the disk takes to read.
         let metrics = admin.metrics.clone();

@@ -22,7 +22,7 @@ use crate::disk::FileDisk;
 use crate::handle::{Input, Requested, VaultHandle};
 use crate::metrics::Metrics;
 use crate::outbox::Outbox;
-use crate::tuning::VAULT_QUEUE;
+use crate::tuning::{AMENDMENTS_IN_A_REPORT, VAULT_QUEUE};
 
 pub struct Driver {
     vault: Vault,
@@ -159,6 +159,10 @@ impl Driver {
             }
             Input::Links(reply) => drop(reply.send(self.links.keys().copied().collect())),
             Input::Status(reply) => drop(reply.send(self.vault.status(now))),
+            Input::Amendments(after, reply) => {
+                let page = self.vault.amendments(after).take(AMENDMENTS_IN_A_REPORT);
+                reply.send(page.cloned().collect()).ok();
+            }
             Input::Amendment(signed, reply) => drop(reply.send(self.vault.amend(*signed))),
             Input::Order(order, reply) => drop(reply.send(self.vault.submit(*order))),
         }

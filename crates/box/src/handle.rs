@@ -23,7 +23,9 @@ pub enum Input {
     LinkDown(Seat),
     Links(oneshot::Sender<Vec<Seat>>),
     Status(oneshot::Sender<Status>),
-    /// Outcomeed once this box leads no log.
+    /// The first few after this serial.
+    Amendments(u32, oneshot::Sender<Vec<Signed<Amendment>>>),
+    /// Answered once this box leads no log.
     Leave(oneshot::Sender<()>),
     Order(Box<SignedOrder>, oneshot::Sender<Result<(), OrderError>>),
     Amendment(

@@ -43,6 +43,8 @@ pub const ADMIN_CONNECTIONS: usize = 64;
 pub const ADMIN_PATIENCE: Duration = Duration::from_secs(10);
 /// Room for a charter of 255 seats.
 pub const MAX_ADMIN_REQUEST_BYTES: usize = 64 << 10;
+/// Each came in one request, so a report stays within the 4 MiB that the tools read.
+pub const AMENDMENTS_IN_A_REPORT: usize = 50;
 /// Pings come late and tell whole seconds, so a clock that is nearly right is better than what
 /// they say.
 pub const CLOCK_TOLERANCE: Duration = Duration::from_secs(10);

@@ -13,6 +13,7 @@ use hushvault_protocol::fleet::{FleetFile, Gateway};
 
 use crate::make::split_sites;
 use crate::operate::admins;
+use crate::orders::gather;
 
 #[derive(clap::Args)]
 pub struct Found {
@@ -26,9 +27,9 @@ pub struct Found {
 #[derive(clap::Args)]
 #[group(id = "parts", requires_all = ["charter", "admin", "sites", "out"])]
 struct FoundParts {
-    /// The charter to seal in.
-    #[arg(long, required = false)]
-    charter: PathBuf,
+    /// The charter to seal in, which every custodian has signed. Separate several signed copies by commas.
+    #[arg(long, value_name = "FILES", value_delimiter = ',')]
+    charter: Vec<PathBuf>,
     /// The admin address of the charter's first box.
     #[arg(long, required = false)]
     admin: String,
@@ -135,7 +136,7 @@ impl FoundParts {
             .transpose();
         let gateway_roots = roots.context("cannot read --gateway-roots")?;
         let file = ceremony::found(
-            &files::read(&self.charter)?,
+            &gather(&self.charter)?.into_charter()?,
             &Admin(self.admin.clone()),
             sites,
             None,
@@ -183,7 +184,7 @@ pub async fn reopen(args: Reopen) -> Result<ExitCode> {
     let mut ceremony = match (args.dir, args.parts) {
         (Some(dir), _) => Folder::at(&dir)?.ceremony()?,
         (_, Some(parts)) => Ceremony {
-            charter: files::read(&parts.charter)?,
+            charter: gather(&[parts.charter])?.into_charter()?.order,
             admins: admins(&parts.fleet, &parts.admins)?,
             without: Default::default(),
             custodians: parts

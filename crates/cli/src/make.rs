@@ -3,14 +3,15 @@
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use hushvault_core::charter::PublicKey;
 use hushvault_lab::folder::{Folder, Layout};
-use hushvault_ops::ceremony::{self, Custodian};
+use hushvault_ops::ceremony::{self, Custodian, KeyKind, OrderFile};
 use hushvault_ops::factory::Factory;
 use hushvault_ops::files;
 use hushvault_protocol::token::{Issuer, IssuerKey};
 
+use crate::orders::Warnings;
 use crate::up::Cost;
 
 #[derive(clap::Subcommand)]
@@ -30,7 +31,7 @@ pub enum Thing {
     Issuer { file: PathBuf },
     /// The account service's pepper secret. Prints its fingerprint, for the charter.
     Pepper { file: PathBuf },
-    /// A charter: the seats, custodians and issuers that founding seals in.
+    /// A charter: the seats, custodians and issuers that founding seals in. Every custodian then signs it with `order sign`.
     Charter(Charter),
 }
 
@@ -40,7 +41,7 @@ pub struct Charter {
     #[arg(long = "site", value_name = "CHIPS", required = true)]
     sites: Vec<String>,
     /// The custodians' public keys, separated by commas.
-    #[arg(long, value_name = "KEYS", required = true, value_delimiter = ',', value_parser = public_key)]
+    #[arg(long, value_name = "KEYS", required = true, value_delimiter = ',', value_parser = custodian_key)]
     custodians: Vec<PublicKey>,
     /// How many of them must sign an order.
     #[arg(long)]
@@ -60,6 +61,8 @@ pub struct Charter {
     pepper: crate::pepper::Choice,
     #[command(flatten)]
     tpm: crate::tpm::Terms,
+    #[command(flatten)]
+    warnings: Warnings,
     file: PathBuf,
 }
 
@@ -84,7 +87,10 @@ pub struct LayOut {
 pub fn run(thing: Thing) -> Result<ExitCode> {
     match thing {
         Thing::Factory { file } => Factory::generate().save(&file)?,
-        Thing::Chip { factory, file } => println!("{}", Factory::load(&factory)?.make_chip(&file)?),
+        Thing::Chip { factory, file } => {
+            let chip = Factory::load(&factory)?.make_chip(&file)?;
+            println!("{}", KeyKind::Chip.print(&chip.0));
+        }
         Thing::Custodian { file } => custodian(&file)?,
         Thing::Issuer { file } => issuer(&file)?,
         Thing::Pepper { file } => pepper(&file)?,
@@ -96,26 +102,26 @@ pub fn run(thing: Thing) -> Result<ExitCode> {
 fn custodian(file: &Path) -> Result<()> {
     let custodian = Custodian::generate();
     files::create_secret(file, &custodian)?;
-    println!("{}", custodian.public_key());
+    println!("{}", KeyKind::Custodian.print(&custodian.public_key().0));
     Ok(())
 }
 
 fn issuer(file: &Path) -> Result<()> {
     let issuer = Issuer::generate();
     files::create_secret(file, &issuer)?;
-    println!("{}", issuer.public_key());
+    println!("{}", KeyKind::Issuer.print(&issuer.public_key().0));
     Ok(())
 }
 
 fn pepper(file: &Path) -> Result<()> {
     let secret = hushvault_ops::pepper::generate();
     hushvault_ops::pepper::save(file, &secret)?;
-    println!("{}", secret.fingerprint());
+    println!("{}", KeyKind::Pepper.print(&secret.fingerprint().0));
     Ok(())
 }
 
 fn charter(args: Charter) -> Result<()> {
-    let chips = |site: &String| site.split(',').map(public_key).collect();
+    let chips = |site: &String| site.split(',').map(chip_key).collect();
     let sites: Vec<Vec<PublicKey>> = args.sites.iter().map(chips).collect::<Result<_>>()?;
     let (issuers, stretching) = (args.issuers.try_into()?, args.cost.stretching());
     let mut charter = ceremony::charter(
@@ -128,7 +134,8 @@ fn charter(args: Charter) -> Result<()> {
     )?;
     charter.tpm = args.tpm.read()?;
     (charter.allowance, charter.deletions) = (args.allowance, args.deletions);
-    files::publish(&args.file, &charter)
+    args.warnings
+        .publish(&args.file, &OrderFile::propose_charter(charter))
 }
 
 pub fn lay_out(args: &LayOut) -> Result<ExitCode> {
@@ -170,9 +177,13 @@ pub fn split_sites(sites: &[String]) -> Vec<Vec<String>> {
 }
 
 pub fn issuer_key(text: &str) -> Result<IssuerKey> {
-    Ok(IssuerKey(public_key(text)?.0))
+    KeyKind::Issuer.parse(text).map(IssuerKey)
 }
 
-pub fn public_key(text: &str) -> Result<PublicKey> {
-    serde_json::from_value(text.into()).with_context(|| format!("`{text}` is not a public key"))
+pub fn custodian_key(text: &str) -> Result<PublicKey> {
+    KeyKind::Custodian.parse(text).map(PublicKey)
+}
+
+pub fn chip_key(text: &str) -> Result<PublicKey> {
+    KeyKind::Chip.parse(text).map(PublicKey)
 }

@@ -1,5 +1,6 @@
 //! `hushvault order`, `statement` and `fleet-file`: what custodians do, and how anyone can see what they did.
 
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
@@ -10,12 +11,12 @@ use hushvault_core::amendment::Provision;
 use hushvault_core::charter::PublicKey;
 use hushvault_core::edition::Edition;
 use hushvault_ops::admin::{Admin, Admins};
-use hushvault_ops::ceremony::{OrderFile, Words, vouch_for};
-use hushvault_ops::files;
+use hushvault_ops::ceremony::{Custodian, OrderFile, Words, vouch_for};
+use hushvault_ops::files::{self, Held};
 use hushvault_protocol::fleet::FleetFile;
 use hushvault_protocol::token::IssuerKey;
 
-use crate::make::{issuer_key, public_key};
+use crate::make::{chip_key, custodian_key, issuer_key};
 use crate::operate::Boxes;
 
 #[derive(clap::Subcommand)]
@@ -27,24 +28,15 @@ pub enum OrderCommand {
         /// Where to write it.
         #[arg(long)]
         out: PathBuf,
+        #[command(flatten)]
+        warnings: Warnings,
         #[command(subcommand)]
         proposal: Proposal,
     },
-    /// Say in plain words what an order would do, and who has signed it. It needs no network.
+    /// Say in plain words what an order or a charter would do, and who has signed it. It needs no network.
     Inspect { file: PathBuf },
-    /// Add a custodian's signature to the file. It needs no network.
-    Sign {
-        /// The custodian's key.
-        #[arg(long)]
-        key: PathBuf,
-        /// The custodian's own copy of the fleet file.
-        #[arg(long)]
-        fleet: PathBuf,
-        /// The latest statement that the custodian has verified. No reopening from before it is signed.
-        #[arg(long, value_name = "STATEMENT")]
-        since: Option<PathBuf>,
-        file: PathBuf,
-    },
+    /// Show an order or a charter, ask, and add a custodian's signature to the file. It needs no network.
+    Sign(Sign),
     /// Gather the signatures from copies of one order, and have the fleet carry it out.
     Submit {
         #[command(flatten)]
@@ -52,6 +44,46 @@ pub enum OrderCommand {
         #[arg(required = true)]
         files: Vec<PathBuf>,
     },
+}
+
+#[derive(clap::Args)]
+pub struct Sign {
+    /// The custodian's key.
+    #[arg(long)]
+    key: PathBuf,
+    /// The custodian's own copy of the fleet file. Only a charter needs none.
+    #[arg(long)]
+    fleet: Option<PathBuf>,
+    /// The latest statement that the custodian has verified. No reopening from before it is signed.
+    #[arg(long, value_name = "STATEMENT")]
+    since: Option<PathBuf>,
+    /// Sign only the order with this id, which `order inspect` prints first.
+    #[arg(long)]
+    id: Option<String>,
+    /// Do not ask. Unless nobody else can write the file, give --id too.
+    #[arg(long)]
+    yes: bool,
+    file: PathBuf,
+}
+
+#[derive(clap::Args)]
+pub struct Warnings {
+    /// Write the file even if its terms draw a warning. Every signer sees the warning too.
+    #[arg(long, global = true)]
+    despite_warnings: bool,
+}
+
+impl Warnings {
+    pub fn publish(&self, path: &Path, order: &OrderFile) -> Result<()> {
+        let review = order.review()?;
+        print!("{}", Words(&review));
+        ensure!(
+            self.despite_warnings || review.warnings.is_empty(),
+            "nothing was written, since {}. If you mean it, add --despite-warnings",
+            review.warnings.join("; and ")
+        );
+        files::publish(path, order)
+    }
 }
 
 #[derive(clap::Subcommand)]
@@ -70,13 +102,13 @@ pub enum Proposal {
         #[arg(long)]
         seat: u8,
         /// The identity that `make chip` or `tpm attest` printed.
-        #[arg(long, value_parser = public_key)]
+        #[arg(long, value_parser = chip_key)]
         chip: PublicKey,
     },
     /// Replace the list of custodians.
     Custodians {
         /// All of their public keys, separated by commas.
-        #[arg(long, required = true, value_delimiter = ',', value_parser = public_key)]
+        #[arg(long, required = true, value_delimiter = ',', value_parser = custodian_key)]
         keys: Vec<PublicKey>,
         /// How many of them must sign an order.
         #[arg(long)]
@@ -146,6 +178,9 @@ pub enum StatementCommand {
         /// Any text that the reader has just chosen. It shows them that the statement is new.
         #[arg(long)]
         nonce: String,
+        /// List the amendments after this serial. A statement has room for 50.
+        #[arg(long, value_name = "SERIAL", default_value_t = 0)]
+        after: u32,
         file: PathBuf,
     },
     /// Check a statement and the fleet file against each other, and say it in plain words. It needs no network.
@@ -165,38 +200,71 @@ pub async fn order(command: OrderCommand) -> Result<ExitCode> {
         OrderCommand::Propose {
             boxes,
             out,
+            warnings,
             proposal,
-        } => {
-            publish(&out, &propose(&boxes.admins()?, proposal).await?)?;
+        } => warnings.publish(&out, &propose(&boxes.admins()?, proposal).await?)?,
+        OrderCommand::Inspect { file } => {
+            print!("{}", Words(&files::read::<OrderFile>(&file)?.review()?))
         }
-        OrderCommand::Inspect { file } => print!("{}", Words(&files::read::<OrderFile>(&file)?)),
-        OrderCommand::Sign {
-            key,
-            fleet,
-            since,
-            file,
-        } => {
-            let mut order: OrderFile = files::read(&file)?;
-            let ours = files::read::<FleetFile>(&fleet)?.fleet;
-            ensure!(
-                order.fleet() == ours,
-                "the order is for another fleet; do not sign it"
-            );
-            since
-                .iter()
-                .try_for_each(|statement| order.check_against(files::read(statement)?))?;
-            order.sign(&files::read(&key)?);
-            publish(&file, &order)?;
-        }
+        OrderCommand::Sign(args) => sign(args)?,
         OrderCommand::Submit { boxes, files } => {
-            let mut copies = read_all(&files)?;
-            let mut order = copies.pop().context("give at least one file")?;
-            copies.iter().try_for_each(|copy| order.gather(copy))?;
-            order.submit(&boxes.admins()?).await?;
+            gather(&files)?.submit(&boxes.admins()?).await?;
             println!("the order is carried out");
         }
     }
     Ok(ExitCode::SUCCESS)
+}
+
+/// The file is read once, so what is signed is what was shown, whatever its folder's owner does meanwhile.
+fn sign(args: Sign) -> Result<()> {
+    let (held, mut order) = Held::read::<OrderFile>(&args.file)?;
+    if let Some(fleet) = order.fleet() {
+        let ours = args
+            .fleet
+            .context("give your own copy of the fleet file, with --fleet")?;
+        ensure!(
+            fleet == files::read::<FleetFile>(&ours)?.fleet,
+            "the order is for another fleet; do not sign it"
+        );
+    }
+    ensure!(
+        args.id.is_none_or(|id| id == order.id()),
+        "the file holds another order than --id names; do not sign it"
+    );
+    if let Some(statement) = args.since {
+        order.check_against(&files::read(&statement)?)?;
+    }
+    let custodian: Custodian = files::read(&args.key)?;
+    let review = order.review()?;
+    ensure!(
+        review.custodians.contains(&custodian.public_key()),
+        "this key is no custodian's, and the order does not appoint it; check --key"
+    );
+    print!("{}", Words(&review));
+    ensure!(args.yes || agrees(&order)?, "nothing was signed");
+    order.add(vec![(
+        custodian.public_key(),
+        custodian.sign(&order.digest()),
+    )]);
+    held.write(&order)?;
+    eprintln!("signed {}", order.id());
+    Ok(())
+}
+
+fn agrees(order: &OrderFile) -> Result<bool> {
+    io::stdout().flush()?;
+    eprint!("Type yes to sign {}: ", order.id());
+    let mut answer = String::new();
+    io::stdin().read_line(&mut answer)?;
+    Ok(answer.trim() == "yes")
+}
+
+/// One order, with the signatures from all of its copies.
+pub fn gather(paths: &[PathBuf]) -> Result<OrderFile> {
+    let mut copies = read_all(paths)?;
+    let mut order = copies.pop().context("give at least one file")?;
+    copies.iter().try_for_each(|copy| order.gather(copy))?;
+    Ok(order)
 }
 
 async fn propose(admins: &Admins, proposal: Proposal) -> Result<OrderFile> {
@@ -234,11 +302,6 @@ async fn propose(admins: &Admins, proposal: Proposal) -> Result<OrderFile> {
     OrderFile::propose_amendment(admins, change).await
 }
 
-fn publish(path: &Path, order: &OrderFile) -> Result<()> {
-    print!("{}", Words(order));
-    files::publish(path, order)
-}
-
 fn read_all(paths: &[PathBuf]) -> Result<Vec<OrderFile>> {
     paths.iter().map(|path| files::read(path)).collect()
 }
@@ -246,33 +309,35 @@ fn read_all(paths: &[PathBuf]) -> Result<Vec<OrderFile>> {
 #[tokio::main(flavor = "current_thread")]
 pub async fn statement(command: StatementCommand) -> Result<ExitCode> {
     match command {
-        StatementCommand::Fetch { admin, nonce, file } => {
+        StatementCommand::Fetch {
+            admin,
+            nonce,
+            after,
+            file,
+        } => {
             let signed = Admin(admin)
-                .statement(&nonce)
+                .statement(&nonce, after)
                 .await
                 .context("the box gave no statement")?;
             files::publish(&file, &signed)?;
         }
         StatementCommand::Verify { fleet, nonce, file } => {
-            let statement = vouch_for(&fleet, files::read(&file)?)?;
-            let fresh = nonce.is_none_or(|nonce| nonce == statement.nonce);
+            let (FleetFile { serial, .. }, statement) = vouch_for(&fleet, &files::read(&file)?)?;
+            let report = statement.report();
+            let fresh = nonce.is_none_or(|nonce| nonce == report.question.nonce);
             ensure!(
                 fresh,
                 "the statement is genuine but has another nonce, so it may be old"
             );
             print!("{}", Words(&statement));
-            let serial = files::read::<FleetFile>(&fleet)?.serial;
             let but = if serial == 0 {
                 " but its addresses, which only say where to look"
             } else {
                 ""
             };
             println!("It vouches for all of the fleet file{but}.");
-            if let Some((latest, _)) = statement
-                .in_force
-                .editions()
-                .next_back()
-                .filter(|it| it.0 > serial)
+            if let Some((latest, _)) = report.status.in_force.edition
+                && latest > serial
             {
                 println!(
                     "Amendment {latest} has replaced that file. Ship the one from `hushvault fleet-file`."

@@ -1,7 +1,8 @@
 //! The founders' choice of a pepper, and the keeping of its secret.
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Result, bail};
 use hushvault_client::pepper::PepperFingerprint;
+use hushvault_ops::ceremony::KeyKind;
 
 const WITH: &str = "With a pepper, whoever breaks a box can test no password unless they also break the account service. \
     But if the pepper secret is lost, every backup key is lost with it, and the secret can never be changed.";
@@ -34,5 +35,5 @@ impl Choice {
 }
 
 fn fingerprint(text: &str) -> Result<PepperFingerprint> {
-    serde_json::from_value(text.into()).context("a fingerprint has 64 hex digits")
+    KeyKind::Pepper.parse(text).map(PepperFingerprint)
 }

@@ -9,6 +9,7 @@ use hushvault_core::releases::{Approvals, Release, TpmTerms};
 use hushvault_lab::tpm::Emulator;
 use hushvault_ops::admin::Admin;
 use hushvault_ops::attest::{attest, endorsement, measure};
+use hushvault_ops::ceremony::KeyKind;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -79,14 +80,9 @@ pub async fn run(command: Command) -> Result<ExitCode> {
     match command {
         Command::Measure { program } => println!("{}", measure(&program)?),
         Command::Attest { admin, terms } => {
-            println!(
-                "{}",
-                attest(
-                    &Admin(admin),
-                    &terms.read()?.context("name the TPM's maker")?
-                )
-                .await?
-            );
+            let terms = terms.read()?.context("name the TPM's maker")?;
+            let chip = attest(&Admin(admin), &terms).await?;
+            println!("{}", KeyKind::Chip.print(&chip.0));
         }
         Command::Endorsement {
             makers,

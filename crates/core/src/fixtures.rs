@@ -67,6 +67,7 @@ pub fn order(cx: &Context, copies: [Position; LOGS]) -> SignedOrder {
         previous,
         incarnations: Vec::new(),
         copies,
+        roster: None,
         successions: Vec::new(),
     };
     SignedOrder {

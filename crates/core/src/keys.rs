@@ -152,6 +152,11 @@ impl Keys {
         )
     }
 
+    /// Makes and checks the proofs in rosters.
+    pub fn roster_key(&self) -> Zeroizing<[u8; 32]> {
+        derive("hushvault 1 roster proof", &self.seed)
+    }
+
     /// A chip's era never goes down, so one leap to the last would close the vault for good at the next power
     /// cut. Signatures cannot prevent that: custodians sign what they are handed, and a box with an old disk still
     /// obeys retired ones.

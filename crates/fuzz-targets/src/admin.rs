@@ -21,7 +21,10 @@ impl Default for Calls {
 
 impl Target for Calls {
     fn seeds(&self) -> Vec<Vec<u8>> {
-        let (order, charter) = (json!(self.0), json!(MEMBERSHIP.charter));
+        let (order, charter) = (
+            json!(self.0),
+            json!({"order": MEMBERSHIP.charter, "signatures": self.0.signatures}),
+        );
         let get = http_request("GET /status", "Host: box", "");
         vec![
             format!("\x00{order}").into(),
@@ -43,9 +46,16 @@ impl Target for Calls {
             return false;
         };
         match parsers::admin_call(request) {
-            Ok(AdminCall::Found(charter)) => charter.validate().is_ok(),
+            Ok(AdminCall::Found(signed)) => {
+                let valid = signed.order.validate().is_ok();
+                assert!(
+                    !valid || signed.check_heirs(&[], &signed.order).is_err(),
+                    "a charter passed that no custodian signed"
+                );
+                valid
+            }
             Ok(AdminCall::Order(signed)) => {
-                let valid = signed.verify(KEYS.founding()).is_ok();
+                let valid = signed.verify(KEYS.founding(), &KEYS.roster_key()).is_ok();
                 assert!(
                     !valid || signed.order == self.0.order,
                     "an order passed that no custodian signed"

@@ -115,6 +115,7 @@ impl Default for Fleet {
             .iter()
             .map(|one| one.vault.status(Duration::ZERO).incarnation);
         let order = signed(Reopening {
+            roster: None,
             successions: Vec::new(),
             fleet: KEYS.fleet(),
             era: ERA,

@@ -29,7 +29,7 @@ use hushvault_protocol::{AccountId, FleetId};
 
 pub use self::layout::{Layout, Member, Place};
 use crate::admin::Admins;
-use crate::ceremony::{self, Ceremony, Custodian};
+use crate::ceremony::{self, Ceremony, Custodian, OrderFile};
 use crate::distance::Distance;
 use crate::files;
 
@@ -98,7 +98,7 @@ impl Folder {
             stretching,
             Some(pepper.fingerprint()),
         )?;
-        files::publish(&self.0.join("charter.json"), &charter)?;
+        self.write_charter(charter)?;
         self.write_layout(layout)
     }
 
@@ -113,8 +113,8 @@ impl Folder {
         let roots = fs::read_to_string(self.gateway_roots_path())
             .context("cannot read the gateways' root")?;
         let proven = self.fleet_file().ok().map(|file| file.fleet);
-        let fleet =
-            ceremony::found(&self.charter()?, &first, layout.gateways_by_site(), proven).await?;
+        let charter = ceremony::sign(self.charter()?, &self.custodians()?);
+        let fleet = ceremony::found(&charter, &first, layout.gateways_by_site(), proven).await?;
         let fleet = FleetFile {
             gateway_roots: Some(roots),
             ..fleet
@@ -132,15 +132,20 @@ impl Folder {
 
     /// The ceremony, with the custodians whose keys are in the folder.
     pub fn ceremony(&self) -> Result<Ceremony> {
-        let keys = (0..CUSTODIANS)
-            .map(|number| self.custodian(number))
-            .filter(|path| path.exists());
         Ok(Ceremony {
             admins: self.admins()?,
             without: Default::default(),
             charter: self.charter()?,
-            custodians: keys.map(|path| files::read(&path)).collect::<Result<_>>()?,
+            custodians: self.custodians()?,
         })
+    }
+
+    /// Those whose keys are in the folder.
+    pub fn custodians(&self) -> Result<Vec<Custodian>> {
+        let keys = (0..CUSTODIANS)
+            .map(|number| self.custodian(number))
+            .filter(|path| path.exists());
+        keys.map(|path| files::read(&path)).collect()
     }
 
     /// A client that is as far from other sites as the layout says.
@@ -181,7 +186,16 @@ impl Folder {
     }
 
     pub fn charter(&self) -> Result<Charter> {
-        files::read(&self.0.join("charter.json"))
+        let file: OrderFile = files::read(&self.0.join("charter.json"))?;
+        Ok(file.into_charter()?.order)
+    }
+
+    /// The folder's custodians sign it at founding.
+    pub fn write_charter(&self, charter: Charter) -> Result<()> {
+        files::publish(
+            &self.0.join("charter.json"),
+            &OrderFile::propose_charter(charter),
+        )
     }
 
     pub fn fleet_file(&self) -> Result<FleetFile> {

@@ -306,7 +306,7 @@ pub fn equip(folder: &Folder, program: &Path) -> Result<()> {
         makers: vec![maker.root()?],
         approvals,
     });
-    files::publish(&folder.path().join("charter.json"), &charter)
+    folder.write_charter(charter)
 }
 
 /// Before founding, has each running box prove its chip, and names those chips in the charter.
@@ -326,7 +326,7 @@ pub async fn name_chips(folder: &Folder) -> Result<()> {
         .iter_mut()
         .zip(chips)
         .for_each(|(seat, chip)| seat.chip = chip);
-    files::publish(&folder.path().join("charter.json"), &charter)?;
+    folder.write_charter(charter)?;
     Ok(fs::write(folder.path().join("attested"), "")?)
 }
 

@@ -6,9 +6,10 @@ use std::io;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use hushvault_box::admin::{SignedFleet, SignedReport, SignedStatement};
+use hushvault_box::admin::{Fleet, Question, Report};
 use hushvault_core::amendment::Amendment;
-use hushvault_core::charter::Charter;
+use hushvault_core::charter::{Charter, PublicKey};
+use hushvault_core::keys::fleet_id;
 use hushvault_core::order::{Signed, SignedOrder};
 use hushvault_core::{Seat, Status};
 use hushvault_protocol::FleetId;
@@ -60,6 +61,33 @@ impl Admins {
     pub async fn reports(&self) -> Vec<Result<Status, AdminError>> {
         join_all(self.ports.iter().map(|admin| admin.report(self.fleet))).await
     }
+
+    /// The report of the box that knows most amendments, with the first of those `after` a serial.
+    pub async fn latest_report(&self, after: Option<u32>) -> Option<(SignedFile<Report>, Report)> {
+        let ports = self.ports.iter();
+        let answers = join_all(ports.map(|admin| admin.signed_report(self.fleet, after))).await;
+        let reports = answers.into_iter().flatten();
+        reports.max_by_key(|(_, report)| report.status.in_force.serial())
+    }
+}
+
+/// The report, if the root of the fleet with that id signed it.
+pub fn genuine_report(signed: &SignedFile<Report>, id: FleetId) -> Option<Report> {
+    let root = signed.unverified().ok()?.fleet.root_key;
+    let report = signed.signed_by(&root.0).ok()?;
+    // Anyone can make a root and an id of their own, and sign for the true fleet's id, seats and custodians.
+    let is_ours = report.fleet.id == id && report.status.in_force.fleet == id;
+    (is_ours && bears_out_its_id(&report.fleet)).then_some(report)
+}
+
+/// The fleet, if this chip of its own signed for it. The chip must be known beforehand, from the founder's own charter.
+pub fn genuine_fleet(signed: &SignedFile<Fleet>, chip: &PublicKey) -> Option<Fleet> {
+    let fleet = signed.signed_by(&chip.0).ok()?;
+    (fleet.charter.seat_of(chip).is_some() && bears_out_its_id(&fleet)).then_some(fleet)
+}
+
+fn bears_out_its_id(fleet: &Fleet) -> bool {
+    fleet.id == fleet_id(&fleet.root_key, &fleet.charter)
 }
 
 /// A host can pass on another box's report, or keep a retired chip running. Each seat's latest chip counts once.
@@ -104,9 +132,24 @@ impl Admin {
 
     /// The status, as a box of `fleet` signed it during this call. No error repeats the host's own words.
     pub async fn report(&self, fleet: FleetId) -> Result<Status, AdminError> {
-        let nonce = hex::encode(rand::random::<[u8; 16]>());
-        match self.ask::<SignedReport>("/report", &nonce).await {
-            Ok(signed) => signed.verify(fleet, &nonce).ok_or(AdminError::Forged),
+        Ok(self.signed_report(fleet, None).await?.1.status)
+    }
+
+    async fn signed_report(
+        &self,
+        fleet: FleetId,
+        after: Option<u32>,
+    ) -> Result<(SignedFile<Report>, Report), AdminError> {
+        let question = Question {
+            nonce: hex::encode(rand::random::<[u8; 16]>()),
+            after,
+            statement: false,
+        };
+        match self.ask("/report", &question).await {
+            Ok(signed) => {
+                let report = genuine_report(&signed, fleet).filter(|it| it.question == question);
+                Ok((signed, report.ok_or(AdminError::Forged)?))
+            }
             Err(AdminError::Starting(why)) => Err(AdminError::Starting(
                 if why.starts_with("unfounded") {
                     "unfounded"
@@ -120,7 +163,7 @@ impl Admin {
         }
     }
 
-    pub async fn fleet(&self) -> Result<SignedFleet, AdminError> {
+    pub async fn fleet(&self) -> Result<SignedFile<Fleet>, AdminError> {
         self.get("/fleet").await
     }
 
@@ -128,7 +171,7 @@ impl Admin {
         self.get("/fleet-file").await
     }
 
-    pub async fn found(&self, charter: &Charter) -> Result<(), AdminError> {
+    pub async fn found(&self, charter: &Signed<Charter>) -> Result<(), AdminError> {
         self.post("/found", charter).await
     }
 
@@ -140,8 +183,18 @@ impl Admin {
         self.post("/amendment", amendment).await
     }
 
-    pub async fn statement(&self, nonce: &str) -> Result<SignedStatement, AdminError> {
-        self.ask("/statement", nonce).await
+    /// It lists the first of the amendments `after` a serial.
+    pub async fn statement(
+        &self,
+        nonce: &str,
+        after: u32,
+    ) -> Result<SignedFile<Report>, AdminError> {
+        let question = Question {
+            nonce: nonce.into(),
+            after: Some(after),
+            statement: true,
+        };
+        self.ask("/report", question).await
     }
 
     pub(crate) async fn ask<T: DeserializeOwned>(

@@ -6,18 +6,20 @@
 mod custodian;
 mod draft;
 mod found;
+mod names;
 mod open;
 mod papers;
 mod vouch;
+mod warnings;
 mod words;
 
 pub use custodian::{Custodian, sign};
 pub use draft::{
     StaysClosed, draft, era_to_follow, failed_openers, has_seated_majority, latest_in_force,
-    successions,
 };
 pub use found::{charter, found};
+pub use names::KeyKind;
 pub use open::{Ceremony, Opened};
-pub use papers::{OrderFile, Paper};
-pub use vouch::vouch_for;
+pub use papers::{OrderFile, Paper, Review};
+pub use vouch::{Statement, vouch_for};
 pub use words::Words;

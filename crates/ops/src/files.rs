@@ -1,33 +1,90 @@
-//! The operator's small JSON files.
+//! The small JSON files of operators and custodians. They may lie in a folder that an attacker controls.
 
-use std::fs::{self, OpenOptions};
-use std::io::Write;
-use std::os::unix::fs::OpenOptionsExt;
-use std::path::Path;
+use std::fs::{File, OpenOptions, Permissions};
+use std::io::{Read, Write};
+use std::os::unix::fs::{FileExt, OpenOptionsExt, PermissionsExt};
+use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow, ensure};
+use rustix::fs::OFlags;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use zeroize::Zeroizing;
 
 pub fn read<T: DeserializeOwned>(path: &Path) -> Result<T> {
-    let bytes =
-        Zeroizing::new(fs::read(path).with_context(|| format!("cannot read {}", path.display()))?);
-    serde_json::from_slice(&bytes).with_context(|| {
-        format!(
-            "{} is damaged, or is another kind or version of file",
+    parse(path, &read_bytes(path)?)
+}
+
+pub fn read_bytes(path: &Path) -> Result<Zeroizing<Vec<u8>>> {
+    let bytes = std::fs::read(path).map(Zeroizing::new);
+    bytes.with_context(|| format!("cannot read {}", path.display()))
+}
+
+/// `path` is where the bytes came from.
+pub fn parse<T: DeserializeOwned>(path: &Path, bytes: &[u8]) -> Result<T> {
+    serde_json::from_slice(bytes).map_err(|error| {
+        // The error may quote the file, whose author must not get to draw on a terminal.
+        let why = error.to_string().replace(char::is_control, "?");
+        anyhow!(
+            "{} is damaged, or is another kind or version of file: {why}",
             path.display()
         )
     })
 }
 
-/// Replaces the file in one step, so that a script never reads half of it.
+/// Replaces the file in one step, so that a script never reads half of it. It writes through no link: the draft is a
+/// new file with a random name, and renaming replaces a link itself.
 pub fn publish(path: &Path, value: &impl Serialize) -> Result<()> {
-    let draft = path.with_added_extension("new");
-    let written = fs::write(&draft, serde_json::to_string_pretty(value)? + "\n");
-    written
-        .and_then(|()| fs::rename(&draft, path))
-        .with_context(|| format!("cannot write {}", path.display()))
+    let write = || -> Result<()> {
+        let path = std::path::absolute(path)?;
+        let mut draft = tempfile::Builder::new()
+            .permissions(Permissions::from_mode(0o666))
+            .tempfile_in(path.parent().context("it is no file")?)?;
+        draft.write_all(text(value)?.as_bytes())?;
+        draft.persist(path).map_err(|failure| failure.error)?;
+        Ok(())
+    };
+    write().with_context(|| format!("cannot write {}", path.display()))
+}
+
+fn text(value: &impl Serialize) -> Result<String> {
+    Ok(serde_json::to_string_pretty(value)? + "\n")
+}
+
+/// A file that stays open from reading to writing. Whatever becomes of its name or its folder while a person thinks,
+/// only the file that was read is written.
+pub struct Held {
+    file: File,
+    path: PathBuf,
+}
+
+impl Held {
+    const MAX_BYTES: u64 = 4 << 20;
+
+    pub fn read<T: DeserializeOwned>(path: &Path) -> Result<(Self, T)> {
+        let shown = path.display();
+        let file = OpenOptions::new()
+            .read(true)
+            .write(true)
+            .custom_flags(OFlags::NOFOLLOW.bits() as i32)
+            .open(path)
+            .with_context(|| format!("cannot open {shown}; it must be writable, and no link"))?;
+        ensure!(file.metadata()?.is_file(), "{shown} is no plain file");
+        let mut bytes = Zeroizing::new(Vec::new());
+        (&file).take(Self::MAX_BYTES).read_to_end(&mut bytes)?;
+        let path = path.to_owned();
+        let value = parse(&path, &bytes)?;
+        Ok((Self { file, path }, value))
+    }
+
+    pub fn write(self, value: &impl Serialize) -> Result<()> {
+        let text = text(value)?;
+        self.file
+            .write_all_at(text.as_bytes(), 0)
+            .and_then(|()| self.file.set_len(text.len() as u64))
+            .and_then(|()| self.file.sync_all())
+            .with_context(|| format!("cannot write {}", self.path.display()))
+    }
 }
 
 /// Makes a file that only its owner can read. It never overwrites, since a lost key cannot be made again.

@@ -25,6 +25,8 @@ const IN_DOUBT: std::time::Duration = seconds(4);
 pub struct Amendments {
     /// The latest that any box has been seen to commit.
     pub latest: InForce,
+    /// The amendments that led to it.
+    carried_out: Vec<Signed<Amendment>>,
     /// The founding allowance, with every top-up that was signed.
     pub ever_allowed: u64,
     /// By log and by how many amendments it had carried out, the fewest and the most writes seen.
@@ -43,12 +45,23 @@ impl Amendments {
         Self {
             ever_allowed: latest.charter.allowance,
             latest,
+            carried_out: Vec::new(),
             writes: BTreeMap::new(),
             genuine,
             crates,
             retired_custodians,
             usurped_eras,
         }
+    }
+
+    /// The changes of custodians that the order's roster does not cover.
+    pub fn successions(&self, order: &Reopening) -> Vec<Signed<Amendment>> {
+        let covered = order.roster.as_ref().map_or(0, |roster| roster.serial);
+        let later = self.carried_out.iter().skip(covered as usize);
+        later
+            .filter(|signed| matches!(signed.order.change, Provision::Custodians { .. }))
+            .cloned()
+            .collect()
     }
 }
 
@@ -190,6 +203,7 @@ impl World {
         self.note("retired custodians signed an order");
         self.amendments.usurped_eras.insert(order.era);
         let order = Reopening {
+            roster: None,
             successions: Vec::new(),
             ..order
         };
@@ -263,12 +277,18 @@ impl World {
     }
 
     /// Every box must carry out the same amendments, and only genuine ones.
-    pub fn check_amendments(&mut self, status: &Status) -> Checked {
-        let (seen, theirs) = (
-            &self.amendments.latest.amendments,
-            &status.in_force.amendments,
-        );
-        if seen.iter().zip(theirs).any(|(seen, theirs)| seen != theirs) {
+    pub fn check_amendments(&mut self, index: usize, status: &Status) -> Checked {
+        let process = self.machines[index].process.iter();
+        let theirs = Vec::from_iter(process.flat_map(|it| it.vault.amendments(0)).cloned());
+        let seen = &self.amendments.carried_out;
+        if theirs.len() != status.in_force.serial() as usize {
+            return Err("has lost count of its amendments".into());
+        }
+        if seen
+            .iter()
+            .zip(&theirs)
+            .any(|(seen, theirs)| seen != theirs)
+        {
             return Err("has carried out a rival amendment".into());
         }
         if !theirs.iter().all(|one| {
@@ -322,6 +342,7 @@ impl World {
         if theirs.len() > seen.len() {
             self.note("an amendment was carried out");
             self.amendments.latest = status.in_force.clone();
+            self.amendments.carried_out = theirs;
             self.service.follow(&status.in_force.charter.issuers);
             self.retire_custodians();
             self.unpack_chips()?;

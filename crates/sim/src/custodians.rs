@@ -125,7 +125,7 @@ impl World {
 
     /// An order for the last era there is. It is not kept among those signed, since no chip may accept it.
     fn leap(&mut self, order: &Reopening) {
-        let successions = ceremony::successions(&self.amendments.latest);
+        let successions = self.amendments.successions(order);
         let signed = ceremony::sign(
             Reopening {
                 era: u32::MAX,
@@ -187,7 +187,7 @@ impl World {
 
     pub fn sign_and_submit(&mut self, mut order: Reopening, receivers: Vec<Address>) {
         // Custodians keep the amendments that put them in office, whatever the disks have lost.
-        order.successions = ceremony::successions(&self.amendments.latest);
+        order.successions = self.amendments.successions(&order);
         // They name only an era that follows one which a chip has reached, and so have seen its proof.
         order.previous = self.keys.era_proof(order.era - 1);
         self.amendments.usurped_eras.remove(&order.era);

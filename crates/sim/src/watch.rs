@@ -512,7 +512,7 @@ impl World {
             }
             self.check_agreement(&status)
                 .map_err(|what| format!("{what}, at box {index}"))?;
-            self.check_amendments(&status)
+            self.check_amendments(index, &status)
                 .map_err(|what| format!("box {index} {what}"))?;
             let machine = &mut self.machines[index];
             let Some(process) = &mut machine.process else {

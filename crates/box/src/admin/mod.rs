@@ -5,13 +5,12 @@
 //! | `GET /ready` | | 200 while the box is seated and in touch with a majority, else 503 |
 //! | `GET /metrics` | | Prometheus text |
 //! | `GET /status` | | the core's `Status`; 503 while the box is unfounded or loading |
-//! | `POST /report` | a nonce, as a string | the same as a [`SignedReport`], which a host cannot alter |
-//! | `POST /found` | a `Charter` | a [`SignedFleet`] if the box now belongs to a fleet with that charter, else 400 or 409 |
-//! | `GET /fleet` | | a [`SignedFleet`]; 503 while the box is unfounded |
+//! | `POST /report` | a [`Question`] | a signed [`Report`], which a host cannot alter; for a statement, 503 unless the box is ready |
+//! | `POST /found` | a signed `Charter` | a signed [`Fleet`] if the box now belongs to a fleet with that charter, else 400 or 409 |
+//! | `GET /fleet` | | a signed [`Fleet`]; 503 while the box is unfounded |
 //! | `GET /fleet-file` | | the `SignedFile` that the latest such amendment ordered; 409 if none has |
 //! | `POST /order` | a `SignedOrder` | 200 if the vault took it, 400 if not, 503 while unfounded or loading |
 //! | `POST /amendment` | a signed `Amendment` | as for an order |
-//! | `POST /statement` | a nonce, as a string | a [`SignedStatement`]; 503 unless the box is ready |
 //! | `GET /evidence` | | the `Evidence` of a TPM chip that is blank, or founded its fleet in this boot, else 409 |
 //! | `POST /challenge` | a `Challenge` | its TPM's `Answer`, else 409 |
 //!
@@ -20,8 +19,6 @@
 mod fleet;
 mod report;
 pub(crate) mod server;
-mod statement;
 
-pub use fleet::{Fleet, ForgedFleet, SignedFleet};
-pub use report::SignedReport;
-pub use statement::{ForgedStatement, SignedStatement, Statement};
+pub use fleet::Fleet;
+pub use report::{Question, Report};

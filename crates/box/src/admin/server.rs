@@ -7,13 +7,15 @@ use hushvault_core::amendment::Amendment;
 use hushvault_core::charter::{Charter, PublicKey};
 use hushvault_core::keys::Keys;
 use hushvault_core::order::{OrderError, Signed, SignedOrder};
+use hushvault_protocol::signed_file::{Document, SignedFile};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{SetOnce, oneshot};
 use tokio::task::JoinSet;
 
-use super::{SignedFleet, SignedReport, SignedStatement};
+use super::{Fleet, Question, Report};
+use crate::certificates::Authority;
 use crate::connection_limit::{ConnectionLimit, Place};
 use crate::handle::{Input, VaultHandle};
 use crate::http::{BadRequest, Connection, Request};
@@ -37,7 +39,7 @@ pub struct Admin {
     /// The charter that this box has been asked to found a fleet on.
     pub founding: SetOnce<Charter>,
     pub keys: SetOnce<Arc<Keys>>,
-    pub fleet: SetOnce<SignedFleet>,
+    pub fleet: SetOnce<SignedFile<Fleet>>,
     pub vault: Arc<SetOnce<VaultHandle>>,
 }
 
@@ -45,13 +47,12 @@ pub enum Call {
     Ready,
     Metrics,
     Status,
-    Report(String),
-    Found(Charter),
+    Report(Question),
+    Found(Signed<Charter>),
     Fleet,
     FleetFile,
     Order(Box<SignedOrder>),
     Amendment(Box<Signed<Amendment>>),
-    Statement(String),
     Evidence,
     Challenge(Challenge),
 }
@@ -95,27 +96,19 @@ impl Admin {
                 self.metrics.render(self.status().await.ok().as_ref()),
             )),
             Call::Status => Ok(json(&self.status().await?)),
-            Call::Report(nonce) => {
-                let (status, fleet) = (self.status().await?, self.fleet.wait().await.fleet.clone());
-                Ok(json(&SignedReport::new(
-                    self.keys.wait().await,
-                    fleet,
-                    nonce,
-                    status,
-                )))
-            }
-            Call::Found(charter) => self.found(charter).await,
+            Call::Report(question) => self.report(question).await,
+            Call::Found(signed) => self.found(signed).await,
             Call::Fleet => self.fleet.get().map(json).ok_or_else(|| self.not_running()),
             Call::FleetFile => {
-                let (committed, fleet) = (
-                    self.status().await?.in_force,
-                    &self.fleet.wait().await.fleet,
-                );
-                let signed = fleet.sign_latest_file(self.keys.wait().await, &committed);
-                signed.as_ref().map(json).ok_or(Problem(
-                    CONFLICT,
-                    "the custodians have ordered no fleet file".into(),
-                ))
+                // Nothing in it is the caller's, and so the founders' file, whose addresses nobody ordered, is never signed.
+                // A box that lags signs an older file, which the fleet has ordered too, and which phones have got past.
+                let Some((serial, edition)) = self.status().await?.in_force.edition else {
+                    let why = "the custodians have ordered no fleet file";
+                    return Err(Problem(CONFLICT, why.into()));
+                };
+                let keys = self.keys.wait().await;
+                let founders = Fleet::of(keys).file(Vec::new());
+                Ok(signed_by_root(keys, &edition.replacing(founders, serial)))
             }
             Call::Order(order) => self.submit(|reply| Input::Order(order, reply)).await,
             Call::Amendment(signed) => {
@@ -131,19 +124,25 @@ impl Admin {
                     Problem(UNAVAILABLE, error.to_string())
                 })?))
             }
-            Call::Statement(nonce) => {
-                readiness(&self.status().await?)?;
-                self.catch_up().await?;
-                let status = self.status().await?;
-                let fleet = self.fleet.wait().await.fleet.clone();
-                Ok(json(&SignedStatement::new(
-                    self.keys.wait().await,
-                    fleet,
-                    nonce,
-                    status,
-                )))
-            }
         }
+    }
+
+    async fn report(&self, question: Question) -> Result<Page, Problem> {
+        if question.statement {
+            readiness(&self.status().await?)?;
+            self.catch_up().await?;
+        }
+        let status = self.status().await?;
+        let after = question.after.unwrap_or(u32::MAX);
+        let amendments = self.vault()?.call(|reply| Input::Amendments(after, reply));
+        let keys = self.keys.wait().await;
+        let report = Report {
+            question,
+            fleet: Fleet::of(keys),
+            status,
+            amendments: amendments.await.ok_or_else(|| self.not_running())?,
+        };
+        Ok(signed_by_root(keys, &report))
     }
 
     /// Readiness goes by this box's clock. With its links delayed, a ready box could be made to sign for the past.
@@ -180,7 +179,8 @@ impl Admin {
         Ok((TEXT, "taken; /status shows what comes of it\n".into()))
     }
 
-    async fn found(&self, charter: Charter) -> Result<Page, Problem> {
+    async fn found(&self, signed: Signed<Charter>) -> Result<Page, Problem> {
+        let charter = &signed.order;
         charter
             .validate()
             .map_err(|error| Problem(BAD_REQUEST, error.to_string()))?;
@@ -200,28 +200,29 @@ impl Admin {
                 );
                 return Err(Problem(BAD_REQUEST, why));
             }
-            tpm::can_found(self.tpm.as_deref(), &charter)
+            signed
+                .check_heirs(&[], charter)
+                .map_err(|error| Problem(BAD_REQUEST, error.to_string()))?;
+            tpm::can_found(self.tpm.as_deref(), charter)
                 .map_err(|why| Problem(BAD_REQUEST, why))?;
             self.founding.set(charter.clone()).ok();
         }
-        let signed = self.fleet.wait().await;
-        if signed.fleet.charter != charter {
+        if self.keys.wait().await.founding().charter != *charter {
             return Err(Problem(
                 CONFLICT,
                 "this box belongs to a fleet with another charter, for good".into(),
             ));
         }
-        Ok(json(signed))
+        Ok(json(self.fleet.wait().await))
     }
 
     /// A chip that booted blank, and what it can truly claim now.
     fn witness(&self) -> Result<(&TpmHandle, &Evidence, Claim), Problem> {
-        let claim = match self.fleet.get() {
+        let claim = match self.keys.get() {
             None => Some(Claim::Blank),
             // Seat 0 takes no offer, so a box that belongs to the charter that it was asked to found made the seed.
-            Some(SignedFleet { fleet, .. }) => {
-                (self.founding.get() == Some(&fleet.charter)).then_some(Claim::Founded(fleet.id))
-            }
+            Some(keys) => (self.founding.get() == Some(&keys.founding().charter))
+                .then_some(Claim::Founded(keys.fleet())),
         };
         let witness = self
             .tpm
@@ -263,11 +264,10 @@ pub fn decode(request: Result<Request, BadRequest>) -> Result<Call, Problem> {
         ("GET", "/fleet") => Ok(Call::Fleet),
         ("GET", "/fleet-file") => Ok(Call::FleetFile),
         ("POST", "/amendment") => body(&request).map(Call::Amendment),
-        ("POST", "/statement") => body(&request).map(Call::Statement),
         ("POST", "/order") => body(&request).map(Call::Order),
         _ => Err(Problem(
             "404 Not Found",
-            "try GET /ready, /metrics, /status, /fleet, /fleet-file or POST /report, /found, /order, /amendment, /statement".into(),
+            "try GET /ready, /metrics, /status, /fleet, /fleet-file or POST /report, /found, /order, /amendment".into(),
         )),
     }
 }
@@ -286,6 +286,11 @@ fn readiness(status: &Status) -> Result<Page, Problem> {
             "not seated, not in touch with a majority, or stopping".into(),
         )),
     }
+}
+
+fn signed_by_root(keys: &Keys, document: &impl Document) -> Page {
+    let root = Authority::of_fleet(keys);
+    json(&SignedFile::new(document, |digest| root.sign(digest).0))
 }
 
 fn json(value: &impl Serialize) -> Page {

@@ -9,6 +9,7 @@ use hushvault_box::FileChip;
 use hushvault_box::tpm::TpmChip;
 use hushvault_core::hardware::{Chip, SealingKey};
 use hushvault_core::keys::Membership;
+use hushvault_lab::ceremony::KeyKind;
 use hushvault_lab::folder::Folder;
 use hushvault_lab::tpm::{self, Emulator, Maker};
 
@@ -83,10 +84,8 @@ pub async fn start_on_a_new_chip(rig: &Rig, number: usize) -> String {
     };
     new_tpm(folder, number, "tpm-maker");
     one.restart().unwrap();
-    tpm::patiently_attest(&one.admin, &terms)
-        .await
-        .unwrap()
-        .to_string()
+    let chip = tpm::patiently_attest(&one.admin, &terms).await.unwrap();
+    KeyKind::Chip.print(&chip.0)
 }
 
 pub fn new_tpm(folder: &Folder, number: usize, maker: &str) {

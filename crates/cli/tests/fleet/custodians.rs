@@ -8,6 +8,7 @@ use std::time::SystemTime;
 
 use hushvault_client::{Outcome, Password};
 use hushvault_core::charter::Charter;
+use hushvault_lab::ceremony::{KeyKind, OrderFile};
 use hushvault_lab::files;
 use hushvault_lab::local::LocalBox;
 use hushvault_protocol::token::Issuer;
@@ -38,14 +39,14 @@ fn path(rig: &Rig, file: impl AsRef<Path>) -> PathBuf {
 fn signed(rig: &Rig, name: &str, proposal: &str, custodians: &[&str]) -> String {
     say(
         rig,
-        &format!("order propose --dir . --out {name} {proposal}"),
+        &format!("order propose --dir . --out {name} --despite-warnings {proposal}"),
     );
     let copies = custodians.iter().map(|custodian| {
         let copy = format!("{name}.{custodian}");
         fs::copy(path(rig, name), path(rig, &copy)).unwrap();
         say(
             rig,
-            &format!("order sign --fleet fleet.json --key custodians/{custodian}.key {copy}"),
+            &format!("order sign --yes --fleet fleet.json --key custodians/{custodian}.key {copy}"),
         );
         copy
     });
@@ -206,12 +207,19 @@ async fn retired_custodians_reopen_nothing_even_at_boxes_that_have_forgotten_the
     let heirs =
         ["ann", "bo"].map(|name| say(&rig, &format!("make custodian custodians/{name}.key")));
     let proposal = format!("custodians --threshold 2 --keys {}", heirs.join(","));
-    let succession = signed(&rig, "succession", &proposal, &FOUNDERS);
+    let succession = signed(&rig, "succession", &proposal, &["0", "2", "4", "ann", "bo"]);
     stdout_of(submit(&rig, &succession));
-    assert_fails(
-        &order(&rig, "top-up --guesses 5", &FOUNDERS),
-        "signatures of 2 different",
-    );
+    // `order sign` would refuse their keys, so they use a tool of their own.
+    let mut theirs: OrderFile = files::read(&path(
+        &rig,
+        signed(&rig, "theirs", "top-up --guesses 5", &["ann"]),
+    ))
+    .unwrap();
+    for founder in rig.folder().custodians().unwrap() {
+        theirs.add(vec![(founder.public_key(), founder.sign(&theirs.digest()))]);
+    }
+    files::publish(&path(&rig, "theirs"), &theirs).unwrap();
+    assert_fails(&submit(&rig, "theirs"), "signatures of 2 different");
     stdout_of(order(&rig, "top-up --guesses 5", &["ann", "bo"]));
 
     // Without their ledger files the boxes know only the founding charter, but their copies know better.
@@ -270,6 +278,7 @@ async fn a_fleet_outlives_every_one_of_its_chips_and_the_retired_ones_get_nowher
             &statement(&rig, number),
             &format!("{number}, site {number}: {chip}\n"),
         );
+        assert!(!statement(&rig, number).contains("not yet swapped in"));
     }
 
     // With an empty disk a box knows none of its peers' chips.
@@ -317,7 +326,7 @@ async fn a_statement_verifies_only_unaltered_with_its_nonce_and_comes_only_from_
     let text = fs::read_to_string(path(&rig, "statement")).unwrap();
     fs::write(
         path(&rig, "edited"),
-        text.replace("\"lockouts\": 1", "\"lockouts\": 0"),
+        text.replace(r#"lockouts\":1"#, r#"lockouts\":0"#),
     )
     .unwrap();
     assert_fails(&verify("--fleet fleet.json edited"), "altered");
@@ -396,7 +405,7 @@ async fn a_box_that_has_not_yet_missed_its_majority_signs_no_statement() {
     let rig = Rig::five().await;
     let (one, others) = rig.boxes().split_first().unwrap();
     others.iter().for_each(LocalBox::pause);
-    let signed = one.admin.statement("today").await.is_ok();
+    let signed = one.admin.statement("today", 0).await.is_ok();
     others.iter().for_each(LocalBox::resume);
     assert!(!signed);
 }
@@ -413,7 +422,10 @@ async fn an_issuer_is_replaced_with_no_outage_and_no_old_disk_brings_it_back() {
     let new_key = say(&rig, "make issuer new.key");
     let issuers: [Issuer; 2] =
         ["issuer.key", "new.key"].map(|file| files::read(&path(&rig, file)).unwrap());
-    let both = format!("issuers --keys {},{new_key}", issuers[0].public_key());
+    let both = format!(
+        "issuers --keys {},{new_key}",
+        KeyKind::Issuer.print(&issuers[0].public_key().0)
+    );
     let [old, new] = [0, 1];
     let recover = async |issuer: usize, at| {
         let token = issuers[issuer].mint(

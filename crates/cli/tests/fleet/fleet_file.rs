@@ -317,7 +317,7 @@ async fn the_fleet_signs_only_what_its_custodians_ordered_and_a_statement_vouche
     for custodian in 0..5 {
         let words = say(
             &rig,
-            &format!("order sign --fleet fleet.json --key custodians/{custodian}.key cheap"),
+            &format!("order sign --yes --fleet fleet.json --key custodians/{custodian}.key cheap"),
         );
         assert_says(&words, "8 KiB, 1 passes");
     }

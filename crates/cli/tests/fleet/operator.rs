@@ -194,16 +194,28 @@ async fn a_fleet_is_made_founded_and_opened_from_separate_files() {
         .unzip();
     let charter = |threshold, file| {
         must(&format!(
-            "make charter --site {} --custodians {custodians} --threshold {threshold} --issuers {issuer} --pepper {pepper} {file}",
+            "make charter --despite-warnings --site {} --custodians {custodians} --threshold {threshold} --issuers {issuer} --pepper {pepper} {file}",
             chips.join(",")
         ));
+    };
+    let sign_and_found = |custodian, file| {
+        must(&format!("order sign --yes --key {custodian}.key {file}"));
         let (admin, gateway) = (places[0].admin().0, layout.gateways[0].gateway().url);
         attempt(&format!(
             "found --charter {file} --admin {admin} --site {gateway} --out fleet.json"
         ))
     };
-    stdout_of(charter(2, "charter.json"));
-    assert_fails(&charter(1, "weaker.json"), "another charter");
+    charter(2, "charter.json");
+    // A threshold is not enough: the third key may be nobody's.
+    for custodian in ["a", "b"] {
+        assert_fails(
+            &sign_and_found(custodian, "charter.json"),
+            "each new custodian",
+        );
+    }
+    stdout_of(sign_and_found("c", "charter.json"));
+    charter(1, "weaker.json");
+    assert_fails(&sign_and_found("a", "weaker.json"), "another charter");
 
     let admins = places
         .iter()

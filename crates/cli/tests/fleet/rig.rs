@@ -10,7 +10,7 @@ use hushvault_client::{Account, Credentials};
 use hushvault_core::charter::Charter;
 use hushvault_lab::folder::{Folder, Layout};
 use hushvault_lab::local::{Lease, LocalFleet, Options};
-use hushvault_lab::{files, machine};
+use hushvault_lab::machine;
 use hushvault_protocol::AccountId;
 use hushvault_protocol::fleet::Stretching;
 use serde_json::{Value, json};
@@ -69,7 +69,7 @@ impl Rig {
             .lay_out(&Layout::on_loopback(5, 1, 1).unwrap(), Stretching::CHEAP)
             .unwrap();
         let charter = edit(folder.charter().unwrap());
-        files::publish(&dir.path().join("charter.json"), &charter).unwrap();
+        folder.write_charter(charter).unwrap();
         dir
     }
 

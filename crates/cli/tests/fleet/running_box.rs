@@ -1,6 +1,7 @@
 //! A running box, as its operator meets it.
 
-use hushvault_lab::admin::AdminError;
+use hushvault_lab::admin::{AdminError, genuine_fleet};
+use hushvault_lab::ceremony::sign;
 use rustix::process::{Pid, Signal, kill_process};
 
 use crate::rig::*;
@@ -12,20 +13,28 @@ async fn every_box_signs_for_the_same_key_and_none_founds_twice() {
         rig.folder().charter().unwrap(),
         rig.folder().fleet_file().unwrap().key,
     );
+    let custodians = rig.folder().custodians().unwrap();
     for (one, seat) in rig.boxes().iter().zip(&charter.seats) {
-        one.admin.found(&charter).await.unwrap();
+        one.admin
+            .found(&sign(charter.clone(), &custodians))
+            .await
+            .unwrap();
         let mut other = charter.clone();
         (other.seats[one.number].chip, other.seats[0].chip) = (charter.seats[0].chip, seat.chip);
         other.threshold = 1;
-        let refusal = one.admin.found(&other).await;
+        let refusal = one.admin.found(&sign(other, &custodians)).await;
         assert!(
             matches!(refusal, Err(AdminError::Refused(why)) if why.contains("another charter"))
         );
 
-        let mut signed = one.admin.fleet().await.unwrap();
-        assert_eq!(signed.clone().verify(&seat.chip).unwrap().key, pinned);
-        signed.fleet.key.0[0] ^= 1;
-        assert!(signed.verify(&seat.chip).is_err());
+        let signed = one.admin.fleet().await.unwrap();
+        assert_eq!(genuine_fleet(&signed, &seat.chip).unwrap().key, pinned);
+        let mut own = pinned;
+        own.0[0] ^= 1;
+        let edited = serde_json::to_string(&signed)
+            .unwrap()
+            .replace(&pinned.to_string(), &own.to_string());
+        assert!(genuine_fleet(&serde_json::from_str(&edited).unwrap(), &seat.chip).is_none());
     }
 }
 

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::base::{PublicKey, Seat};
 use crate::charter::Charter;
 use crate::charter::edition::Edition;
-use crate::charter::order::{Order, OrderError, Signed};
+use crate::charter::order::{Order, OrderError, Roster, Signed};
 use crate::charter::releases::Approvals;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,10 +48,6 @@ pub enum Provision {
 
 impl Order for Amendment {
     const PURPOSE: &str = "hushvault 1 amendment";
-
-    fn fleet(&self) -> FleetId {
-        self.fleet
-    }
 }
 
 /// One chip's time in a seat.
@@ -71,12 +67,19 @@ pub(crate) enum CharterCommand {
     Swapped(Tenure),
 }
 
+/// It goes into every report, so it keeps the amendments' effects and not their history, which is in the ledger.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct InForce {
     pub fleet: FleetId,
     /// As amended.
     pub charter: Charter,
-    pub amendments: Vec<Signed<Amendment>>,
+    serial: u32,
+    /// How many enrollments and changes the fleet takes in all. Each uses memory and disk on every box for good.
+    pub write_budget: u64,
+    /// The latest, with its amendment's serial.
+    pub edition: Option<(u32, Edition)>,
+    /// Of the last amendment that approved releases.
+    pub(super) releases_serial: u32,
     /// Chips that have lost their seats, with those seats.
     pub retired: Vec<(Seat, PublicKey)>,
     /// Seats whose new chip this log has yet to swap in.
@@ -88,7 +91,10 @@ impl InForce {
         Self {
             fleet,
             charter,
-            amendments: Vec::new(),
+            serial: 0,
+            write_budget: Charter::WRITES,
+            edition: None,
+            releases_serial: 0,
             retired: Vec::new(),
             changing_hands: Vec::new(),
         }
@@ -96,7 +102,7 @@ impl InForce {
 
     /// Of the last amendment.
     pub fn serial(&self) -> u32 {
-        self.amendments.len() as u32
+        self.serial
     }
 
     /// The tenure of the chip that the seat now belongs to.
@@ -145,6 +151,9 @@ impl InForce {
 
     /// What would be in force after the amendment, whoever signs it.
     pub fn preview(&self, amendment: &Amendment) -> Result<Self, OrderError> {
+        if amendment.fleet != self.fleet {
+            return Err(OrderError::OtherFleet);
+        }
         if amendment.serial != self.serial() + 1 {
             return Err(OrderError::OutOfTurn(self.serial() + 1));
         }
@@ -162,20 +171,22 @@ impl InForce {
             edition.may_follow(self)?;
         }
         let mut next = self.clone();
-        next.apply(&CharterCommand::Amend(Signed {
-            order: amendment.clone(),
-            signatures: Vec::new(),
-        }));
+        next.change(amendment);
         next.charter.validate()?;
+        Ok(next)
+    }
+
+    /// What would be in force after the amendment, if all have signed who must.
+    pub(crate) fn accept(&self, signed: &Signed<Amendment>) -> Result<Self, OrderError> {
+        signed.check(&self.charter)?;
+        let next = self.preview(&signed.order)?;
+        signed.check_heirs(&self.charter.custodians, &next.charter)?;
         Ok(next)
     }
 
     pub(crate) fn allows(&self, command: &CharterCommand) -> bool {
         match command {
-            CharterCommand::Amend(signed) => {
-                self.preview(&signed.order).is_ok()
-                    && signed.check(self.fleet, &self.charter).is_ok()
-            }
+            CharterCommand::Amend(signed) => self.accept(signed).is_ok(),
             CharterCommand::Swapped(tenure) => {
                 self.changing_hands.contains(&tenure.seat) && self.tenure(tenure.seat) == *tenure
             }
@@ -185,53 +196,40 @@ impl InForce {
     /// The charter command must be one that `allows` has passed.
     pub(crate) fn apply(&mut self, command: &CharterCommand) {
         match command {
-            CharterCommand::Amend(signed) => {
-                self.change(&signed.order.change);
-                self.amendments.push(signed.clone());
-            }
+            CharterCommand::Amend(signed) => self.change(&signed.order),
             CharterCommand::Swapped(tenure) => {
                 self.changing_hands.retain(|seat| *seat != tenure.seat)
             }
         }
     }
 
-    /// How many enrollments and changes the fleet takes in all. Each uses memory and disk on every box for good.
-    pub fn write_budget(&self) -> u64 {
-        let set = self
-            .amendments
-            .iter()
-            .rev()
-            .find_map(|signed| match signed.order.change {
-                Provision::WriteBudget { writes } => Some(writes),
-                _ => None,
-            });
-        set.unwrap_or(Charter::WRITES)
-    }
-
-    fn change(&mut self, change: &Provision) {
+    fn change(&mut self, amendment: &Amendment) {
+        self.serial = amendment.serial;
         let charter = &mut self.charter;
-        match change {
+        match &amendment.change {
             Provision::TopUp { guesses } => {
                 charter.allowance = charter.allowance.saturating_add(*guesses)
             }
             Provision::TopUpDeletions { deletions } => {
                 charter.deletions = charter.deletions.saturating_add(*deletions)
             }
-            // `write_budget` reads it from the list of amendments.
-            Provision::WriteBudget { .. } => {}
+            Provision::WriteBudget { writes } => self.write_budget = *writes,
             Provision::Custodians {
                 custodians,
                 threshold,
             } => {
-                (charter.custodians, charter.threshold) = (custodians.clone(), *threshold);
+                charter.custodians = custodians.clone();
+                charter.threshold = *threshold;
             }
             Provision::Issuers { issuers } => charter.issuers = issuers.clone(),
-            Provision::Releases(approvals) => charter
-                .tpm
-                .iter_mut()
-                .for_each(|it| it.approvals = approvals.clone()),
+            Provision::Releases(approvals) => {
+                self.releases_serial = amendment.serial;
+                if let Some(terms) = &mut charter.tpm {
+                    terms.approvals = approvals.clone();
+                }
+            }
             // The charter keeps the founders' cost, which is the floor for every edition.
-            Provision::FleetFile(_) => {}
+            Provision::FleetFile(edition) => self.edition = Some((self.serial, edition.clone())),
             Provision::NewChip { seat, chip } => {
                 // A ledger's facts are believed without `allows`, and even a false one must not crash the box.
                 let Some(holder) = charter.seats.get_mut(usize::from(*seat)) else {
@@ -247,22 +245,28 @@ impl InForce {
 
     /// The charter with the custodians to whom those in force have passed their office, in amendments that
     /// this log has not reached. Serials that it has reached are decided, so retired custodians gain nothing.
-    pub(crate) fn after(&self, successions: &[Signed<Amendment>]) -> Charter {
-        let (mut later, mut serial) = (self.clone(), self.serial());
+    pub(crate) fn after(
+        &self,
+        roster: Option<&Roster>,
+        successions: &[Signed<Amendment>],
+    ) -> Charter {
+        let mut later = self.clone();
+        if let Some(roster) = roster.filter(|roster| roster.serial > self.serial) {
+            later.serial = roster.serial;
+            later.charter.custodians = roster.custodians.clone();
+            later.charter.threshold = roster.threshold;
+        }
         for signed in successions {
             if let Provision::Custodians { .. } = signed.order.change
-                && signed.order.serial > serial
-                && signed.check(self.fleet, &later.charter).is_ok()
+                && signed.order.serial > later.serial
             {
-                later.change(&signed.order.change);
-                serial = signed.order.serial;
+                // The amendments in between changed no custodians, or this one has the wrong signatures.
+                let mut before = later.clone();
+                before.serial = signed.order.serial - 1;
+                later = before.accept(signed).unwrap_or(later);
             }
         }
-        if later.charter.validate().is_ok() {
-            later.charter
-        } else {
-            self.charter.clone()
-        }
+        later.charter
     }
 
     fn has_seated(&self, chip: &PublicKey) -> bool {
@@ -327,15 +331,37 @@ mod tests {
         }
     }
 
+    /// Both of them sign it.
     fn succession(by: u8, serial: u32, to: u8) -> Signed<Amendment> {
-        signed(
-            by,
-            serial,
-            Provision::Custodians {
-                custodians: vec![custodian(to).0],
-                threshold: 1,
-            },
-        )
+        let change = Provision::Custodians {
+            custodians: vec![custodian(to).0],
+            threshold: 1,
+        };
+        let mut both = signed(by, serial, change.clone());
+        both.signatures
+            .extend(signed(to, serial, change).signatures);
+        both
+    }
+
+    #[test]
+    fn no_log_and_no_reopening_takes_an_heir_who_has_not_signed() {
+        let mut unsigned = succession(0, 1, 1);
+        unsigned.signatures.truncate(1);
+        let in_force = founding();
+        assert_eq!(in_force.after(None, &[unsigned.clone()]), in_force.charter);
+        assert!(!in_force.allows(&CharterCommand::Amend(unsigned)));
+        assert!(in_force.allows(&CharterCommand::Amend(succession(0, 1, 1))));
+    }
+
+    #[test]
+    fn a_roster_counts_only_where_it_is_news() {
+        let mut in_force = founding();
+        in_force.apply(&CharterCommand::Amend(succession(0, 1, 1)));
+        let roster = Roster::of(&in_force, &[0; 32]);
+        assert_eq!(founding().after(Some(&roster), &[]), in_force.charter);
+        in_force.apply(&CharterCommand::Amend(succession(1, 2, 2)));
+        let usurped = in_force.after(Some(&roster), &[succession(1, 9, 9)]);
+        assert_eq!(usurped, in_force.charter);
     }
 
     #[test]
@@ -343,14 +369,14 @@ mod tests {
         let mut in_force = founding();
         assert_eq!(
             in_force
-                .after(&[succession(0, 4, 1), succession(1, 6, 2)])
+                .after(None, &[succession(0, 4, 1), succession(1, 6, 2)])
                 .custodians,
             [custodian(2).0]
         );
         in_force.apply(&CharterCommand::Amend(succession(0, 1, 1)));
         for serial in 0..4 {
             assert_eq!(
-                in_force.after(&[succession(0, serial, 9)]),
+                in_force.after(None, &[succession(0, serial, 9)]),
                 in_force.charter
             );
             assert!(!in_force.allows(&CharterCommand::Amend(succession(0, serial, 9))));

@@ -6,7 +6,7 @@
 use hushvault_protocol::fleet::{FleetFile, Gateway, Stretching};
 use serde::{Deserialize, Serialize};
 
-use crate::charter::amendment::{InForce, Provision};
+use crate::charter::amendment::InForce;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Edition {
@@ -22,8 +22,6 @@ pub struct BadEdition(&'static str);
 
 impl Edition {
     const MAX_BYTES: usize = 8 << 10;
-    /// Editions stay in the ledger, and all of them could fall into one block, which must stay under 1 MiB.
-    const MAX_BYTES_IN_ALL: usize = 512 << 10;
 
     /// Takes from `file` only what an edition may change.
     pub fn of(file: FleetFile) -> Self {
@@ -76,15 +74,9 @@ impl Edition {
             addresses().all(is_plain),
             "a gateway is not a plain address such as https://vault.example",
         )?;
-        let size = |edition: &Self| crate::base::encode(edition).len();
-        let earlier: usize = in_force.editions().map(|(_, edition)| size(edition)).sum();
         rule(
-            size(self) <= Self::MAX_BYTES,
+            crate::base::encode(self).len() <= Self::MAX_BYTES,
             "its addresses and roots take more than 8 KiB",
-        )?;
-        rule(
-            earlier + size(self) <= Self::MAX_BYTES_IN_ALL,
-            "the fleet's files have taken 512 KiB in all",
         )
     }
 }
@@ -105,22 +97,10 @@ fn is_plain(gateway: &Gateway) -> bool {
         && gateway.datagrams.as_deref().is_none_or(is_host)
 }
 
-impl InForce {
-    /// With their serials, the oldest first.
-    pub fn editions(&self) -> impl DoubleEndedIterator<Item = (u32, &Edition)> {
-        self.amendments
-            .iter()
-            .filter_map(|signed| match &signed.order.change {
-                Provision::FleetFile(edition) => Some((signed.order.serial, edition)),
-                _ => None,
-            })
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::charter::amendment::Amendment;
+    use crate::charter::amendment::{Amendment, Provision};
     use crate::charter::order::OrderError;
 
     fn founding() -> (InForce, Edition) {
@@ -218,17 +198,17 @@ mod tests {
     }
 
     #[test]
-    fn editions_survive_the_logs_format_and_cannot_outgrow_a_block() {
+    fn editions_survive_the_logs_format_and_only_the_latest_takes_room() {
         let (mut in_force, edition) = founding();
         let with_roots = |bytes| Edition {
             gateway_roots: Some("A".repeat(bytes)),
             ..edition.clone()
         };
         assert!(amended(&in_force, with_roots(Edition::MAX_BYTES)).is_err());
-        while let Ok(next) = amended(&in_force, with_roots(8000)) {
-            in_force = next;
+        for _ in 0..100 {
+            in_force = amended(&in_force, with_roots(8000)).unwrap();
         }
-        assert_eq!(in_force.editions().next_back().unwrap().0, 64);
+        assert!(crate::base::encode(&in_force).len() < 9000);
         assert_eq!(
             postcard::from_bytes(&crate::base::encode(&in_force)),
             Ok(in_force)

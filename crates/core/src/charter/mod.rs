@@ -55,6 +55,11 @@ pub struct SeatHolder {
 #[error("the charter is not valid: {0}")]
 pub struct BadCharter(&'static str);
 
+/// Every custodian signs the charter before a box founds a fleet on it.
+impl order::Order for Charter {
+    const PURPOSE: &str = "hushvault 1 charter";
+}
+
 impl Charter {
     pub const BLOCK_FACTS: u32 = 2048;
     /// A 24th of the guesses that 600 million accounts have. Each lane that compares a try charges it, so a

@@ -24,6 +24,11 @@ public_bytes! {
     EraProof, 32
 }
 
+public_bytes! {
+    /// A MAC that only a box of the fleet can make.
+    RosterProof, 32
+}
+
 impl Incarnation {
     pub fn seat(self) -> crate::base::Seat {
         self.0[7]
@@ -69,8 +74,39 @@ pub struct Reopening {
     pub incarnations: Vec<Incarnation>,
     /// For each log, the freshest copy that any of them has.
     pub copies: [Position; LOGS],
-    /// The amendments that changed the custodians, for boxes and logs that have not reached them.
+    /// The latest that any box gave, for boxes and logs that know only earlier custodians.
+    pub roster: Option<Roster>,
+    /// Changes of custodians after the roster, which a journal holds and no box's ledger does. Usually there is none.
     pub successions: Vec<Signed<Amendment>>,
+}
+
+/// The custodians as of a committed amendment, on the word of a box. It stands for all the amendments up to that one,
+/// so that an order does not grow with their number.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Roster {
+    pub serial: u32,
+    pub custodians: Vec<PublicKey>,
+    pub threshold: u8,
+    pub proof: RosterProof,
+}
+
+impl Roster {
+    pub(crate) fn of(in_force: &InForce, key: &[u8; 32]) -> Self {
+        let mut roster = Self {
+            serial: in_force.serial(),
+            custodians: in_force.charter.custodians.clone(),
+            threshold: in_force.charter.threshold,
+            proof: RosterProof([0; 32]),
+        };
+        roster.proof.0 = roster.mac(in_force.fleet, key).into();
+        roster
+    }
+
+    /// The result compares in constant time.
+    fn mac(&self, fleet: FleetId, key: &[u8; 32]) -> blake3::Hash {
+        let fields = (fleet, self.serial, &self.custodians, self.threshold);
+        blake3::keyed_hash(key, &crate::base::encode(&fields))
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -86,8 +122,6 @@ pub trait Order: Serialize {
     /// Keeps a signature on one kind of order from passing for another.
     const PURPOSE: &str;
 
-    fn fleet(&self) -> FleetId;
-
     fn digest(&self) -> [u8; 32] {
         blake3::derive_key(Self::PURPOSE, &crate::base::encode(&self))
     }
@@ -99,6 +133,10 @@ pub enum OrderError {
     OtherFleet,
     #[error("the order needs the signatures of {0} different custodians")]
     TooFewSignatures(u8),
+    #[error("each new custodian must sign the order too, which shows that their key is right")]
+    NewKeyUnsigned,
+    #[error("no box of this fleet gave the order's list of custodians; draft a new one")]
+    ForgedRoster,
     #[error("the order must name a majority of the seats, each at most once")]
     BadIncarnations,
     #[error("the order does not name this incarnation; draft a new one")]
@@ -131,7 +169,9 @@ pub enum OrderError {
     BadCharter(#[from] BadCharter),
     #[error(transparent)]
     BadEdition(#[from] BadEdition),
-    #[error("too many seats would be changing hands at once; let the new chips take theirs first")]
+    #[error(
+        "too few running chips would keep their seats; check the seat, and let earlier new chips take theirs"
+    )]
     TooManyNewChips,
     #[error("only a box that is ready takes an amendment; try another, or reopen the vault first")]
     NotReady,
@@ -139,10 +179,6 @@ pub enum OrderError {
 
 impl Order for Reopening {
     const PURPOSE: &str = "hushvault 1 reopening order";
-
-    fn fleet(&self) -> FleetId {
-        self.fleet
-    }
 }
 
 impl Reopening {
@@ -159,37 +195,43 @@ impl Reopening {
 
 impl<T: Order> Signed<T> {
     /// Whether enough of the charter's custodians have signed.
-    pub fn check(&self, fleet: FleetId, charter: &Charter) -> Result<(), OrderError> {
-        if self.order.fleet() != fleet {
-            return Err(OrderError::OtherFleet);
-        }
-        if self.signers(charter).count() < charter.threshold.into() {
+    pub(crate) fn check(&self, charter: &Charter) -> Result<(), OrderError> {
+        // Counting custodians rather than signatures keeps one signature, repeated, from passing as several.
+        let signers = charter.custodians.iter().filter(|key| self.is_by(key));
+        if signers.count() < charter.threshold.into() {
             return Err(OrderError::TooFewSignatures(charter.threshold));
         }
         Ok(())
     }
 
-    /// Counting custodians rather than signatures keeps one signature, repeated, from passing as several.
-    pub fn signers(&self, charter: &Charter) -> impl Iterator<Item = (PublicKey, Signature)> {
-        let digest = self.order.digest();
-        let theirs = |custodian| {
-            self.signatures
-                .iter()
-                .copied()
-                .find(|(key, _)| key == custodian)
-        };
-        charter
-            .custodians
-            .iter()
-            .filter_map(theirs)
-            .filter(move |(key, it)| key.signed(&digest, it))
+    /// Whether the custodians that this order appoints can give orders themselves. With mistyped or lost keys among
+    /// them, nobody could reopen the vault after the next power cut.
+    pub fn check_heirs(&self, before: &[PublicKey], after: &Charter) -> Result<(), OrderError> {
+        let mut new = after.custodians.iter().filter(|key| !before.contains(key));
+        if !new.all(|key| self.is_by(key)) {
+            return Err(OrderError::NewKeyUnsigned);
+        }
+        self.check(after)
+    }
+
+    fn is_by(&self, custodian: &PublicKey) -> bool {
+        let theirs = self.signatures.iter().find(|(key, _)| key == custodian);
+        theirs.is_some_and(|(key, signature)| key.signed(&self.order.digest(), signature))
     }
 }
 
 impl SignedOrder {
-    pub fn verify(&self, in_force: &InForce) -> Result<(), OrderError> {
-        let charter = &in_force.after(&self.order.successions);
-        self.check(in_force.fleet, charter)?;
+    pub fn verify(&self, in_force: &InForce, roster_key: &[u8; 32]) -> Result<(), OrderError> {
+        if self.order.fleet != in_force.fleet {
+            return Err(OrderError::OtherFleet);
+        }
+        if let Some(roster) = &self.order.roster
+            && roster.mac(in_force.fleet, roster_key) != roster.proof.0
+        {
+            return Err(OrderError::ForgedRoster);
+        }
+        let charter = &in_force.after(self.order.roster.as_ref(), &self.order.successions);
+        self.check(charter)?;
         let named = &self.order.incarnations;
         let seats = charter
             .all_seats()

@@ -3,7 +3,7 @@
 use hushvault_protocol::public_bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::charter::amendment::{InForce, Provision};
+use crate::charter::amendment::InForce;
 use crate::charter::order::OrderError;
 
 public_bytes! {
@@ -75,11 +75,9 @@ impl Approvals {
 impl InForce {
     /// `None` in a fleet of stand-in chips, where nothing could enforce them.
     pub fn approvals(&self) -> Option<DatedApprovals> {
-        let mut orders = self.amendments.iter().map(|signed| &signed.order);
-        let latest = orders.rfind(|order| matches!(order.change, Provision::Releases(_)));
         let approvals = self.charter.tpm.as_ref()?.approvals.clone();
         Some(DatedApprovals {
-            serial: latest.map_or(0, |order| order.serial),
+            serial: self.releases_serial,
             approvals,
         })
     }
@@ -88,7 +86,7 @@ impl InForce {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::charter::amendment::Amendment;
+    use crate::charter::amendment::{Amendment, Provision};
 
     fn approvals(least_version: u32, versions: &[u8]) -> Approvals {
         let release = |&n| Release {

@@ -77,8 +77,8 @@ impl Opening {
 
     /// Each seat that counts has had one chip from the copy's last commit to its end. So a majority of them
     /// includes a chip that acknowledged the first commit which the copy lacks, if there is one.
-    pub fn check(&self, copy: &InForce) -> Result<(), OrderError> {
-        self.signed.verify(copy)?;
+    pub fn check(&self, cx: &Context, copy: &InForce) -> Result<(), OrderError> {
+        self.signed.verify(copy, &cx.keys.roster_key())?;
         let acceptance = self.signed.order.acceptance();
         let genuine = self.accepted.iter().filter(|(seat, signature)| {
             let holder = copy.charter.seats.get(usize::from(**seat));

@@ -24,7 +24,7 @@ impl Ledger {
 
     /// So have writes, or an insider could enroll names and change records until every box was out of memory.
     pub(crate) fn writes_granted(&self) -> u64 {
-        self.in_force.write_budget() / LOGS as u64
+        self.in_force.write_budget / LOGS as u64
     }
 
     /// Enrollments, changes and resets. An erasure needs no budget, since each follows an enrollment.

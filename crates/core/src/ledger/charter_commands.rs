@@ -2,7 +2,8 @@
 
 use super::rulings::Ruling;
 use super::{Fact, Ledger};
-use crate::charter::amendment::{CharterCommand, InForce};
+use crate::charter::amendment::{Amendment, CharterCommand, InForce};
+use crate::charter::order::Signed;
 use crate::ledger::Committed;
 
 /// A charter command, with the index of the entry that enacted it.
@@ -21,6 +22,14 @@ impl Ledger {
 
     pub(crate) fn in_force(&self) -> &InForce {
         &self.in_force
+    }
+
+    pub(crate) fn amendments(&self, after: u32) -> impl Iterator<Item = &Signed<Amendment>> {
+        let commands = self.charter_commands.iter();
+        commands.filter_map(move |(_, command)| match command {
+            CharterCommand::Amend(signed) if signed.order.serial > after => Some(signed),
+            _ => None,
+        })
     }
 
     pub(crate) fn charter_commands_through(

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use crate::base::hardware::{Marks, Position};
 use crate::base::{LOGS, Seat};
 use crate::charter::amendment::{InForce, Tenure};
-use crate::charter::order::{EraProof, Incarnation};
+use crate::charter::order::{EraProof, Incarnation, Roster};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Status {
@@ -25,6 +25,8 @@ pub struct Status {
     pub refused_order: Option<String>,
     /// By log 0, which decides.
     pub in_force: InForce,
+    /// The custodians in force, as an order carries them to boxes that know less.
+    pub roster: Roster,
     pub logs: [LogStatus; LOGS],
 }
 

@@ -30,7 +30,7 @@ impl Replica {
         let Some(in_force) = in_force_after(&reopened.copy, cx, &self.ledger) else {
             return cx.notice(Notice::BadEntry(self.log));
         };
-        match reopened.opening.check(&in_force) {
+        match reopened.opening.check(cx, &in_force) {
             Ok(()) => self.begin_with(cx, *reopened),
             Err(error) => {
                 cx.notice(Notice::RefusedOrder(error));
@@ -69,7 +69,7 @@ impl Replica {
     }
 
     /// As leader, takes the next amendment that log 0 has `decided`, and records the swaps that have finished.
-    pub fn carry_out(&mut self, cx: &Context, decided: &InForce) {
+    pub fn carry_out(&mut self, cx: &Context, decided: Option<&Ledger>) {
         let (view, in_force) = (self.consensus.view(), self.ledger.in_force());
         if !self.consensus.leads()
             || !view.is_current
@@ -78,8 +78,7 @@ impl Replica {
             return;
         }
         let next = decided
-            .amendments
-            .get(in_force.amendments.len())
+            .and_then(|ledger| ledger.amendments(in_force.serial()).next())
             .cloned()
             .map(CharterCommand::Amend);
         let tenures = in_force

@@ -18,7 +18,7 @@ use crate::base::tuning::{
 };
 use crate::base::{LOGS, RequestId, Seat};
 use crate::charter::amendment::Tenure;
-use crate::charter::order::{Incarnation, OrderError, SignedOrder};
+use crate::charter::order::{Incarnation, OrderError, Roster, SignedOrder};
 use crate::consensus::opening::Opening;
 use crate::consensus::{Joiners, Reach, Touch};
 use crate::context::{Context, Duty, Effect, Outcome};
@@ -263,6 +263,7 @@ impl Vault {
             marks: self.journal.found.marks,
             refused_order: self.refused_order.map(|error| error.to_string()),
             in_force: self.in_force().clone(),
+            roster: Roster::of(self.in_force(), &self.cx.keys.roster_key()),
             logs: std::array::from_fn(|at| {
                 self.logs[at].status(&self.cx, now, self.journal.found.copies[at])
             }),
@@ -295,10 +296,10 @@ impl Vault {
             log.tick(&mut self.cx, &self.joiners, ruled);
         }
         let [first, others @ ..] = &mut self.logs;
-        first.carry_out(&self.cx, self.cx.keys.founding());
+        first.carry_out(&self.cx, None);
         others
             .iter_mut()
-            .for_each(|log| log.carry_out(&self.cx, first.ledger.in_force()));
+            .for_each(|log| log.carry_out(&self.cx, Some(&first.ledger)));
         self.attend_clients();
         self.cx.duty = self.duty();
         // No leader hands its log to a box that has lately announced itself, so one that is leaving does.

@@ -1,5 +1,7 @@
 //! How the custodians' orders come into a vault.
 
+use std::collections::BTreeSet;
+
 use super::Vault;
 use crate::base::{LOGS, Seat, Signature};
 use crate::charter::amendment::{Amendment, CharterCommand, InForce, Tenure};
@@ -11,7 +13,7 @@ impl Vault {
     /// Takes an order. `Ok` means that it is well signed; `status` then shows what came of it.
     pub fn submit(&mut self, signed: SignedOrder) -> Result<(), OrderError> {
         // Accepting is only a promise. Whoever opens a log checks the order again, against its copy.
-        signed.verify(self.in_force())?;
+        signed.verify(self.in_force(), &self.cx.keys.roster_key())?;
         // Incarnations are random, so no order that was signed before this start can name this one.
         if !signed.order.incarnations.contains(&self.cx.me) {
             return Err(OrderError::NotNamed);
@@ -29,27 +31,34 @@ impl Vault {
     }
 
     /// Takes an amendment. `Ok` means that log 0 will hear of it; `in_force` then shows whether a rival won.
-    pub fn amend(&mut self, signed: Signed<Amendment>) -> Result<(), OrderError> {
+    pub fn amend(&mut self, mut signed: Signed<Amendment>) -> Result<(), OrderError> {
         if !self.serves() {
             return Err(OrderError::NotReady);
         }
         let in_force = self.in_force();
-        signed.check(in_force.fleet, &in_force.charter)?;
+        let next = in_force.accept(&signed)?;
         // Seats that are changing hands have no say in a reopening, so a majority must stay as it is.
-        let next = in_force.preview(&signed.order)?;
         let steady = |tenure: &Tenure| {
             self.logs
                 .iter()
                 .all(|log| log.ledger.in_force().counts(*tenure))
         };
-        if next.counted().filter(steady).count() < next.charter.majority() {
+        // The boxes that are down may be gone for good, and a mistyped seat must not cost the last majority.
+        let up = |it: &Tenure| it.seat == self.cx.me.seat() || self.cx.linked.contains(&it.seat);
+        if next.counted().filter(steady).filter(up).count() < next.charter.majority() {
             return Err(OrderError::TooManyNewChips);
         }
-        let signatures = signed.signers(&in_force.charter).collect();
-        let command = CharterCommand::Amend(Signed {
-            signatures,
-            ..signed
-        });
+        // Anyone can add signatures of their own, and the ledger would keep them for good.
+        let has_a_say = |key| {
+            [in_force, &next]
+                .iter()
+                .any(|it| it.charter.custodians.contains(&key))
+        };
+        let mut kept = BTreeSet::new();
+        signed
+            .signatures
+            .retain(|(key, _)| has_a_say(*key) && kept.insert(*key));
+        let command = CharterCommand::Amend(signed);
         self.logs[0]
             .proposer
             .commit(&self.cx, None, Command::Enact(command.into()));
@@ -59,6 +68,11 @@ impl Vault {
     /// By what this box knows log 0 to have committed.
     pub fn in_force(&self) -> &InForce {
         self.logs[0].ledger.in_force()
+    }
+
+    /// Those that log 0 has carried out after this serial, the oldest first.
+    pub fn amendments(&self, after: u32) -> impl Iterator<Item = &Signed<Amendment>> {
+        self.logs[0].ledger.amendments(after)
     }
 
     /// Counts others' acceptances of an order that this chip has not accepted.

@@ -209,7 +209,7 @@ fn found(folder: &Folder) -> Result<(Membership, Vec<FileChip>)> {
             },
         )?;
     }
-    files::publish(&folder.path().join("charter.json"), &charter)?;
+    folder.write_charter(charter.clone())?;
     Ok((
         Membership {
             seed: Seed::public_for_tests(),

@@ -25,8 +25,8 @@ impl Custodian {
         )
     }
 
-    pub fn sign(&self, order: &impl Order) -> Signature {
-        let signature = self.pair().sign(&order.digest());
+    pub fn sign(&self, digest: &[u8; 32]) -> Signature {
+        let signature = self.pair().sign(digest);
         Signature(
             signature
                 .as_ref()
@@ -44,7 +44,7 @@ impl Custodian {
 pub fn sign<T: Order>(order: T, custodians: &[Custodian]) -> Signed<T> {
     let signatures = custodians
         .iter()
-        .map(|one| (one.public_key(), one.sign(&order)))
+        .map(|one| (one.public_key(), one.sign(&order.digest())))
         .collect();
     Signed { order, signatures }
 }

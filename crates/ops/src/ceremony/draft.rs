@@ -2,10 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hushvault_core::amendment::{Amendment, InForce, Provision};
+use hushvault_core::amendment::InForce;
 use hushvault_core::charter::Charter;
 use hushvault_core::hardware::Position;
-use hushvault_core::order::{Reopening, Signed};
+use hushvault_core::order::Reopening;
 use hushvault_core::{LOGS, Seat, Status};
 use hushvault_protocol::FleetId;
 
@@ -169,26 +169,16 @@ fn draft_for(
         furthest.era_proof,
     );
     let incarnations = named.values().map(|status| status.incarnation).collect();
-    let successions = latest_in_force(statuses)
-        .map(successions)
-        .unwrap_or_default();
+    let rosters = statuses.iter().map(|status| &status.roster);
     Ok(Reopening {
         fleet,
         era,
         previous,
         incarnations,
         copies,
-        successions,
+        roster: rosters.max_by_key(|roster| roster.serial).cloned(),
+        successions: Vec::new(),
     })
-}
-
-/// The amendments that changed the custodians.
-pub fn successions(in_force: &InForce) -> Vec<Signed<Amendment>> {
-    let amendments = in_force.amendments.iter();
-    amendments
-        .filter(|signed| matches!(signed.order.change, Provision::Custodians { .. }))
-        .cloned()
-        .collect()
 }
 
 /// Whether a live majority still votes in every log. Such a vault is at worst electing, and needs no order.
@@ -227,7 +217,7 @@ mod tests {
     use hushvault_core::LogStatus;
     use hushvault_core::charter::{PublicKey, SeatHolder};
     use hushvault_core::hardware::Marks;
-    use hushvault_core::order::{EraProof, Incarnation};
+    use hushvault_core::order::{EraProof, Incarnation, Roster, RosterProof};
     use hushvault_protocol::fleet::Stretching;
     use hushvault_protocol::token::Issuer;
 
@@ -280,6 +270,12 @@ mod tests {
             },
             refused_order: None,
             in_force: InForce::at_founding(FLEET, five_seats()),
+            roster: Roster {
+                serial: 0,
+                custodians: five_seats().custodians,
+                threshold: 1,
+                proof: RosterProof([0; 32]),
+            },
             logs: std::array::from_fn(log),
         }
     }

@@ -4,15 +4,17 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use futures_util::TryFutureExt;
-use hushvault_box::admin::SignedFleet;
+use hushvault_box::admin::Fleet;
 use hushvault_box::tpm::evidence::Claim;
 use hushvault_core::charter::{Charter, PublicKey, SeatHolder};
+use hushvault_core::order::Signed;
 use hushvault_protocol::fleet::{FleetFile, Gateway, Stretching};
 use hushvault_protocol::pepper::PepperFingerprint;
+use hushvault_protocol::signed_file::SignedFile;
 use hushvault_protocol::token::Issuers;
 use hushvault_protocol::{FleetId, GUESSES};
 
-use crate::admin::{Admin, AdminError};
+use crate::admin::{Admin, AdminError, genuine_fleet};
 use crate::attest::prove;
 
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -56,11 +58,12 @@ pub fn charter(
 /// On TPMs that box must prove that it made the secrets, which it can until it restarts. `proven` is the id that an
 /// earlier call returned, if any.
 pub async fn found(
-    charter: &Charter,
+    signed: &Signed<Charter>,
     first: &Admin,
     sites: Vec<Vec<Gateway>>,
     proven: Option<FleetId>,
 ) -> Result<FleetFile> {
+    let charter = &signed.order;
     charter.validate()?;
     let count = charter
         .seats
@@ -73,10 +76,12 @@ pub async fn found(
         "give the gateways of each of the charter's {count} sites"
     );
 
-    let signed = ask(charter, first)
+    let answer = ask(signed, first)
         .await
         .with_context(|| format!("the box at {} founded no fleet", first.0))?;
-    let fleet = signed.verify(&charter.seats[0].chip)?;
+    let fleet = genuine_fleet(&answer, &charter.seats[0].chip).context(
+        "the fleet's description did not come from the expected chip; do not ship its key",
+    )?;
     ensure!(
         fleet.charter == *charter,
         "the box belongs to a fleet with another charter; do not ship its key"
@@ -94,7 +99,7 @@ pub async fn found(
     Ok(fleet.file(sites))
 }
 
-async fn ask(charter: &Charter, first: &Admin) -> Result<SignedFleet, AdminError> {
+async fn ask(charter: &Signed<Charter>, first: &Admin) -> Result<SignedFile<Fleet>, AdminError> {
     let deadline = Instant::now() + PATIENCE;
     loop {
         let answer = first.found(charter).and_then(|()| first.fleet()).await;

@@ -5,21 +5,24 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::join_all;
-use hushvault_box::admin::SignedStatement;
+use hushvault_box::admin::Report;
 use hushvault_core::amendment::{Amendment, InForce, Provision};
-use hushvault_core::charter::{PublicKey, Signature};
+use hushvault_core::charter::{Charter, PublicKey, Signature};
+use hushvault_core::hardware::Position;
 use hushvault_core::order::{Order, Signed, SignedOrder};
 use hushvault_core::{Seat, Status};
 use hushvault_protocol::FleetId;
 use hushvault_protocol::format::Format;
+use hushvault_protocol::signed_file::SignedFile;
 use serde::{Deserialize, Serialize};
 
 use super::open::{advice_to_go_without, all_but};
-use super::{Custodian, draft, failed_openers, latest_in_force};
-use crate::admin::{Admins, commonest_refusal, one_for_each_seat};
+use super::{Statement, draft, failed_openers, latest_in_force, warnings};
+use crate::admin::{Admins, commonest_refusal, genuine_report, one_for_each_seat};
 
 const GLANCE: Duration = Duration::from_millis(100);
 const PATIENCE: Duration = Duration::from_secs(60);
+const NO_BOX: &str = "no box of this fleet answers; check the admin addresses and the fleet file";
 
 /// An order with the signatures that it has so far. It holds no secret.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -27,18 +30,38 @@ pub struct OrderFile {
     version: Format<1>,
     #[serde(flatten)]
     pub paper: Paper,
+    /// How the fleet stood at the proposal, so that a custodian's machine needs no network to know. A charter has none.
+    report: Option<SignedFile<Report>>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Paper {
+    Charter(Signed<Charter>),
     Reopening(SignedOrder),
     Amendment(Signed<Amendment>),
 }
 
+/// All that a custodian is shown.
+pub struct Review<'a> {
+    pub file: &'a OrderFile,
+    /// Those whose signatures can count: the custodians in office, and any that the order appoints.
+    pub custodians: BTreeSet<PublicKey>,
+    pub warnings: Vec<String>,
+}
+
 impl OrderFile {
+    pub fn propose_charter(charter: Charter) -> Self {
+        Self {
+            version: Format,
+            paper: Paper::Charter(unsigned(charter)),
+            report: None,
+        }
+    }
+
     pub async fn propose_amendment(admins: &Admins, change: Provision) -> Result<Self> {
-        let (_, in_force) = look(admins).await?;
+        let (signed, report) = admins.latest_report(None).await.context(NO_BOX)?;
+        let in_force = report.status.in_force;
         let order = Amendment {
             fleet: in_force.fleet,
             serial: in_force.serial() + 1,
@@ -47,10 +70,8 @@ impl OrderFile {
         in_force.preview(&order)?;
         Ok(Self {
             version: Format,
-            paper: Paper::Amendment(Signed {
-                order,
-                signatures: Vec::new(),
-            }),
+            paper: Paper::Amendment(unsigned(order)),
+            report: Some(signed),
         })
     }
 
@@ -84,68 +105,127 @@ impl OrderFile {
                 None => order.successions.push(signed),
             }
         }
+        let covered = order.roster.as_ref().map_or(0, |roster| roster.serial);
+        order
+            .successions
+            .retain(|signed| signed.order.serial > covered);
         order.successions.sort_by_key(|signed| signed.order.serial);
         Ok(Self {
             version: Format,
-            paper: Paper::Reopening(Signed {
-                order,
-                signatures: Vec::new(),
-            }),
+            paper: Paper::Reopening(unsigned(order)),
+            report: Some(admins.latest_report(None).await.context(NO_BOX)?.0),
         })
     }
 
-    pub fn fleet(&self) -> FleetId {
-        match &self.paper {
-            Paper::Reopening(signed) => signed.order.fleet,
-            Paper::Amendment(signed) => signed.order.fleet,
+    pub fn into_charter(self) -> Result<Signed<Charter>> {
+        match self.paper {
+            Paper::Charter(signed) => Ok(signed),
+            _ => bail!("the file holds an order, and no charter"),
         }
     }
 
+    /// A charter comes before its fleet.
+    pub fn fleet(&self) -> Option<FleetId> {
+        match &self.paper {
+            Paper::Charter(_) => None,
+            Paper::Reopening(signed) => Some(signed.order.fleet),
+            Paper::Amendment(signed) => Some(signed.order.fleet),
+        }
+    }
+
+    /// What a custodian signs.
     pub fn digest(&self) -> [u8; 32] {
         match &self.paper {
+            Paper::Charter(signed) => signed.order.digest(),
             Paper::Reopening(signed) => signed.order.digest(),
             Paper::Amendment(signed) => signed.order.digest(),
         }
     }
 
+    /// For custodians to compare by telephone.
+    pub fn id(&self) -> String {
+        hex::encode(&self.digest()[..16])
+    }
+
     /// The signatures that are valid, whoever made them.
     pub fn signatures(&self) -> Vec<(PublicKey, Signature)> {
-        let (Paper::Reopening(Signed { signatures, .. })
+        let (Paper::Charter(Signed { signatures, .. })
+        | Paper::Reopening(Signed { signatures, .. })
         | Paper::Amendment(Signed { signatures, .. })) = &self.paper;
+        let digest = self.digest();
         signatures
             .iter()
             .copied()
-            .filter(|(key, signature)| key.signed(&self.digest(), signature))
+            .filter(|(key, signature)| key.signed(&digest, signature))
             .collect()
     }
 
+    /// Fails unless the file can be shown truthfully: it must come with its own fleet's word on how that stood.
+    pub fn review(&self) -> Result<Review<'_>> {
+        let (custodians, warnings) = match &self.paper {
+            Paper::Charter(Signed { order, .. }) => {
+                order.validate()?;
+                (
+                    order.custodians.iter().copied().collect(),
+                    warnings::of_founding(order),
+                )
+            }
+            Paper::Reopening(Signed { order, .. }) => {
+                let status = self.status()?;
+                let heirs = order.successions.iter().flat_map(|it| heirs(&it.order));
+                let all = status.in_force.charter.custodians.iter().chain(heirs);
+                (all.copied().collect(), Vec::new())
+            }
+            Paper::Amendment(Signed { order, .. }) => {
+                let status = self.status()?;
+                let all = status
+                    .in_force
+                    .charter
+                    .custodians
+                    .iter()
+                    .chain(heirs(order));
+                (
+                    all.copied().collect(),
+                    warnings::of_amendment(order, &status),
+                )
+            }
+        };
+        Ok(Review {
+            file: self,
+            custodians,
+            warnings,
+        })
+    }
+
+    fn status(&self) -> Result<Status> {
+        let signed = self.report.as_ref().zip(self.fleet());
+        let report = signed.and_then(|(signed, fleet)| genuine_report(signed, fleet));
+        let report = report
+            .context("the report in the order's file is not its fleet's; propose it again")?;
+        Ok(report.status)
+    }
+
     /// Fails if this would reopen the vault from before the statement. Chips whose marks were put back cannot tell.
-    pub fn check_against(&self, statement: SignedStatement) -> Result<()> {
-        let committed = statement.verify(self.fleet())?.committed;
+    pub fn check_against(&self, statement: &SignedFile<Report>) -> Result<()> {
+        let fleet = self
+            .fleet()
+            .context("no statement comes before a charter")?;
+        let Statement(report) = Statement::verify(statement, fleet)?;
         let Paper::Reopening(signed) = &self.paper else {
             return Ok(());
         };
-        match signed
-            .order
-            .copies
-            .iter()
-            .zip(committed)
-            .position(|(copy, committed)| *copy < committed)
-        {
-            Some(log) => bail!(
-                "the order would undo part of log {log} that your statement shows as committed. Do not sign it; \
+        for (number, log) in report.status.logs.iter().enumerate() {
+            let committed = Position {
+                term: log.term,
+                index: log.committed,
+            };
+            ensure!(
+                signed.order.copies[number] >= committed,
+                "the order would undo part of log {number} that your statement shows as committed. Do not sign it; \
                  find out where the latest disks are"
-            ),
-            None => Ok(()),
+            );
         }
-    }
-
-    pub fn sign(&mut self, custodian: &Custodian) {
-        let signature = match &self.paper {
-            Paper::Reopening(signed) => custodian.sign(&signed.order),
-            Paper::Amendment(signed) => custodian.sign(&signed.order),
-        };
-        self.add(vec![(custodian.public_key(), signature)]);
+        Ok(())
     }
 
     /// Takes the signatures from another copy of the same order.
@@ -158,11 +238,12 @@ impl OrderFile {
         Ok(())
     }
 
-    fn add(&mut self, mut all: Vec<(PublicKey, Signature)>) {
+    pub fn add(&mut self, mut all: Vec<(PublicKey, Signature)>) {
         all.extend(self.signatures());
         all.sort_by_key(|(key, _)| *key);
         all.dedup_by_key(|(key, _)| *key);
-        let (Paper::Reopening(Signed { signatures, .. })
+        let (Paper::Charter(Signed { signatures, .. })
+        | Paper::Reopening(Signed { signatures, .. })
         | Paper::Amendment(Signed { signatures, .. })) = &mut self.paper;
         *signatures = all;
     }
@@ -170,9 +251,24 @@ impl OrderFile {
     /// Returns once the boxes say that the order is carried out.
     pub async fn submit(&self, admins: &Admins) -> Result<()> {
         match &self.paper {
+            Paper::Charter(_) => bail!("a charter goes to `hushvault found`"),
             Paper::Reopening(signed) => reopen(admins, signed).await,
             Paper::Amendment(signed) => amend(admins, signed).await,
         }
+    }
+}
+
+fn unsigned<T>(order: T) -> Signed<T> {
+    Signed {
+        order,
+        signatures: Vec::new(),
+    }
+}
+
+fn heirs(amendment: &Amendment) -> &[PublicKey] {
+    match &amendment.change {
+        Provision::Custodians { custodians, .. } => custodians,
+        _ => &[],
     }
 }
 
@@ -224,12 +320,12 @@ async fn reopen(admins: &Admins, signed: &SignedOrder) -> Result<()> {
 async fn amend(admins: &Admins, signed: &Signed<Amendment>) -> Result<()> {
     let (serial, deadline) = (signed.order.serial, Instant::now() + PATIENCE);
     loop {
-        let (statuses, in_force) = look(admins).await?;
-        match in_force
-            .amendments
-            .iter()
-            .find(|decided| decided.order.serial == serial)
-        {
+        let (statuses, _) = look(admins).await?;
+        let (_, report) = admins
+            .latest_report(serial.checked_sub(1))
+            .await
+            .context(NO_BOX)?;
+        match report.amendments.first() {
             Some(decided) if decided.order != signed.order => {
                 bail!("another amendment has taken serial {serial}; propose this one again")
             }
@@ -246,7 +342,7 @@ async fn amend(admins: &Admins, signed: &Signed<Amendment>) -> Result<()> {
                     join_all(admins.ports.iter().map(|admin| admin.amendment(signed))).await;
                 // Boxes also turn it down once they have carried it out.
                 if answers.iter().all(Result::is_err)
-                    && look(admins).await?.1.serial() == in_force.serial()
+                    && look(admins).await?.1.serial() == report.status.in_force.serial()
                 {
                     bail!(
                         "no box took the amendment; for example, {}",
@@ -265,8 +361,6 @@ async fn amend(admins: &Admins, signed: &Signed<Amendment>) -> Result<()> {
 
 async fn look(admins: &Admins) -> Result<(Vec<Status>, InForce)> {
     let statuses = one_for_each_seat(admins.reports().await.into_iter().flatten());
-    let in_force = latest_in_force(&statuses)
-        .context("no box of this fleet answers; check the admin addresses and the fleet file")?
-        .clone();
+    let in_force = latest_in_force(&statuses).context(NO_BOX)?.clone();
     Ok((statuses, in_force))
 }

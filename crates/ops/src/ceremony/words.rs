@@ -4,52 +4,64 @@
 use std::fmt::{self, Display, Formatter};
 
 use aws_lc_rs::digest::{SHA256, digest};
-use hushvault_box::admin::Statement;
+use hushvault_box::admin::Report;
 use hushvault_core::amendment::{Amendment, Provision};
-use hushvault_core::charter::PublicKey;
+use hushvault_core::charter::{Charter, PublicKey};
 use hushvault_core::edition::Edition;
-use hushvault_core::order::Reopening;
+use hushvault_core::order::{Reopening, Signed};
 use hushvault_core::releases::{Approvals, TpmTerms};
 use hushvault_protocol::fleet::{Gateway, Stretching};
 use hushvault_protocol::token::Issuers;
 
-use super::{OrderFile, Paper};
+use super::{KeyKind, Paper, Review, Statement, warnings};
 
 /// Shows what it holds to a person.
 pub struct Words<'a, T>(pub &'a T);
 
-impl Display for Words<'_, OrderFile> {
+impl Display for Words<'_, Review<'_>> {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
-        writeln!(
-            f,
-            "Order {} for fleet {}",
-            hex::encode(&self.0.digest()[..16]),
-            self.0.fleet()
-        )?;
-        match &self.0.paper {
-            Paper::Reopening(signed) => Words(&signed.order).fmt(f)?,
-            Paper::Amendment(signed) => {
-                writeln!(
-                    f,
-                    "{}{}",
-                    Words(&signed.order),
-                    caution(&signed.order.change)
-                )?;
+        let Review {
+            file,
+            custodians,
+            warnings,
+        } = self.0;
+        match file.fleet() {
+            Some(fleet) => writeln!(f, "Order {} for fleet {fleet}", file.id())?,
+            None => writeln!(f, "Charter {} for a new fleet", file.id())?,
+        }
+        match &file.paper {
+            Paper::Charter(Signed { order, .. }) => writeln!(
+                f,
+                "Allow {} wrong guesses and {} deletions, across the fleet.\n{}\
+                 Every custodian must sign. Confirm each key with its owner.",
+                order.allowance,
+                order.deletions,
+                Words(order)
+            )?,
+            Paper::Reopening(Signed { order, .. }) => Words(order).fmt(f)?,
+            Paper::Amendment(Signed { order, .. }) => {
+                writeln!(f, "{}{}", Words(order), caution(&order.change))?
             }
         }
-        let signers: Vec<_> = self
-            .0
-            .signatures()
-            .into_iter()
-            .map(|(key, _)| key)
-            .collect();
+        // Anyone can add signatures of their own, and so scroll the order's words off the screen.
+        let mut signers = Vec::from_iter(file.signatures().into_iter().map(|(key, _)| key));
+        signers.retain(|key| custodians.contains(key));
+        signers.sort();
+        signers.dedup();
         write!(
             f,
             "Signatures so far: {}\n{}",
             signers.len(),
             Words(&signers)
-        )
+        )?;
+        warn(f, warnings)
     }
+}
+
+fn warn(f: &mut Formatter<'_>, warnings: &[String]) -> fmt::Result {
+    warnings
+        .iter()
+        .try_for_each(|warning| writeln!(f, "Warning: {warning}."))
 }
 
 fn caution(change: &Provision) -> &'static str {
@@ -64,7 +76,8 @@ fn caution(change: &Provision) -> &'static str {
             "Each takes memory and disk on every box for good. Check that they have room."
         }
         Provision::Custodians { .. } => {
-            "Anyone not listed loses their say for good. Confirm each key with its owner."
+            "Anyone not listed loses their say for good. Confirm each key with its owner. Every new custodian must sign \
+             too, and as many of this list as it needs."
         }
         Provision::Issuers { .. } => {
             "Each can spend anyone's guesses. Confirm each key with the account service."
@@ -123,7 +136,8 @@ impl Display for Words<'_, Amendment> {
             Provision::NewChip { seat, chip } => {
                 writeln!(
                     f,
-                    "retire the chip in seat {seat} for good, and give the seat to\n  {chip}"
+                    "retire the chip in seat {seat} for good, and give the seat to\n  {}",
+                    KeyKind::Chip.print(&chip.0)
                 )
             }
         }
@@ -191,6 +205,10 @@ impl Display for Words<'_, Reopening> {
             successions,
             ..
         } = self.0;
+        // These come first, since their number is the proposer's choice.
+        for signed in successions {
+            write!(f, "It relies on {}", Words(&signed.order))?;
+        }
         let seats: Vec<_> = incarnations.iter().map(|one| one.seat()).collect();
         writeln!(
             f,
@@ -205,9 +223,6 @@ impl Display for Words<'_, Reopening> {
                 copy.term >> 32
             )?;
         }
-        for signed in successions {
-            write!(f, "It relies on {}", Words(&signed.order))?;
-        }
         writeln!(
             f,
             "Sign only if you know why the vault closed, and that no machine was restored from an image."
@@ -217,45 +232,77 @@ impl Display for Words<'_, Reopening> {
 
 impl Display for Words<'_, Statement> {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
-        let Statement {
-            nonce,
-            in_force,
-            era,
-            enrollments,
-            wrong_guesses,
-            lockouts,
-            allowance_spent,
+        let Report {
+            question,
+            status,
+            amendments,
             ..
-        } = self.0;
+        } = self.0.report();
+        let in_force = &status.in_force;
         let charter = &in_force.charter;
         writeln!(
             f,
-            "Fleet {} signed this, for the nonce {nonce:?}.",
-            in_force.fleet
+            "Fleet {} signed this, for the nonce {:?}.",
+            in_force.fleet, question.nonce
         )?;
         writeln!(
             f,
-            "Totals: {enrollments} enrollments, {wrong_guesses} wrong guesses, {lockouts} lockouts."
+            "Totals: {} enrollments, {} wrong guesses, {} lockouts.",
+            status.total(|log| log.enrollments),
+            status.total(|log| log.wrong_guesses),
+            status.total(|log| log.lockouts)
         )?;
+        let spent = status.total(|log| log.allowance_spent);
+        writeln!(f, "Allowance: {spent} of {} spent.", charter.allowance)?;
+        let deletions = status.total(|log| log.deletions);
+        writeln!(f, "Deletions: {deletions} of {} made.", charter.deletions)?;
+        let writes = status.total(|log| log.writes);
+        writeln!(f, "Writes: {writes} of {} made.", in_force.write_budget)?;
+        writeln!(f, "Last reopened in era {}.", status.era)?;
+        Words(charter).fmt(f)?;
+        for seat in &in_force.changing_hands {
+            writeln!(f, "The chip in seat {seat} is not yet swapped in.")?;
+        }
+        writeln!(f, "Amendments carried out: {}", in_force.serial())?;
+        // Whoever fetches a statement chooses where its list begins, so the reader is told of every gap.
+        let left_out = |f: &mut Formatter<'_>, after: u32, last: u32| {
+            if after >= last {
+                return Ok(());
+            }
+            writeln!(
+                f,
+                "Amendments {} to {last} are not listed here. Fetch a statement with `--after {after}`.",
+                after + 1
+            )
+        };
+        let mut listed = 0;
+        for Signed { order, .. } in amendments {
+            left_out(f, listed, order.serial.saturating_sub(1))?;
+            Words(order).fmt(f)?;
+            listed = order.serial;
+        }
+        left_out(f, listed, in_force.serial())?;
+        warn(f, &warnings::of_charter(charter))
+    }
+}
+
+/// All but the budgets, which a statement shows beside what is spent.
+impl Display for Words<'_, Charter> {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let charter = self.0;
+        let Stretching {
+            memory_kib,
+            passes,
+            lanes,
+        } = charter.stretching;
+        writeln!(f, "Each account has {} wrong guesses.", charter.guesses)?;
         writeln!(
             f,
-            "Allowance: {allowance_spent} of {} spent.",
-            charter.allowance
+            "Passwords are stretched by Argon2id, with at least {memory_kib} KiB, {passes} passes, in {lanes} lanes."
         )?;
-        writeln!(
-            f,
-            "Deletions: {} of {} made.",
-            self.0.deletions, charter.deletions
-        )?;
-        writeln!(
-            f,
-            "Writes: {} of {} made.",
-            self.0.writes,
-            self.0.in_force.write_budget()
-        )?;
-        writeln!(f, "Last reopened in era {era}.")?;
         match charter.pepper {
             Some(fingerprint) => {
+                let fingerprint = KeyKind::Pepper.print(&fingerprint.0);
                 writeln!(f, "The pepper secret has the fingerprint {fingerprint}.")?
             }
             None => writeln!(
@@ -283,22 +330,10 @@ impl Display for Words<'_, Statement> {
         )?;
         writeln!(f, "Seats:")?;
         for (seat, holder) in charter.all_seats().zip(&charter.seats) {
-            let note = if in_force.changing_hands.contains(&seat) {
-                ", not yet swapped in"
-            } else {
-                ""
-            };
-            writeln!(
-                f,
-                "  {seat:>3}, site {}: {}{note}",
-                holder.site, holder.chip
-            )?;
+            let chip = KeyKind::Chip.print(&holder.chip.0);
+            writeln!(f, "  {seat:>3}, site {}: {chip}", holder.site)?;
         }
-        writeln!(f, "Amendments carried out: {}", in_force.serial())?;
-        in_force
-            .amendments
-            .iter()
-            .try_for_each(|signed| Words(&signed.order).fmt(f))
+        Ok(())
     }
 }
 
@@ -337,12 +372,17 @@ impl Display for Words<'_, Approvals> {
 
 impl Display for Words<'_, Issuers> {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
-        self.0.keys().try_for_each(|key| writeln!(f, "  {key}"))
+        self.0
+            .keys()
+            .try_for_each(|key| writeln!(f, "  {}", KeyKind::Issuer.print(&key.0)))
     }
 }
 
+/// Custodians.
 impl Display for Words<'_, Vec<PublicKey>> {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
-        self.0.iter().try_for_each(|key| writeln!(f, "  {key}"))
+        self.0
+            .iter()
+            .try_for_each(|key| writeln!(f, "  {}", KeyKind::Custodian.print(&key.0)))
     }
 }

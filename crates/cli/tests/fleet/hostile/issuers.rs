@@ -37,12 +37,13 @@ async fn no_file_of_a_box_has_the_key_that_signs_tokens_and_none_can_add_an_issu
     }
 
     // The host's own issuer, in the charter that its box is offered and in every file that has one.
-    let (own, path) = (Issuer::generate(), rig.folder().path().join("charter.json"));
+    let own = Issuer::generate();
     let charter = Charter {
         issuers: (&own).into(),
         ..rig.folder().charter().unwrap()
     };
-    hushvault_lab::files::publish(&path, &charter).unwrap();
+    rig.folder().write_charter(charter.clone()).unwrap();
+    let charter = hushvault_lab::ceremony::sign(charter, &rig.folder().custodians().unwrap());
     let first = &rig.boxes()[0];
     first.kill();
     first.restart().unwrap();

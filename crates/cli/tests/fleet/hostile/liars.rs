@@ -59,6 +59,12 @@ fn editing(admin: &Admin, name: &'static str, value: Value) -> Admin {
                 }
             }),
             Value::Array(items) => items.iter_mut().for_each(|item| edit(item, name, value)),
+            // A signed document lies in its file as text.
+            Value::String(text) if text.starts_with('{') => {
+                let mut document = text.parse().unwrap();
+                edit(&mut document, name, value);
+                *text = document.to_string();
+            }
             _ => {}
         }
     }
@@ -171,7 +177,7 @@ async fn no_chip_skips_an_era_even_for_custodians_in_office_or_retired_ones_that
     stdout_of(order(
         &rig,
         &format!("custodians --threshold 1 --keys {heir}"),
-        &FOUNDERS,
+        &["0", "2", "4", "heir"],
     ));
     rig.boxes().iter().for_each(LocalBox::kill);
     rig.boxes()
@@ -191,7 +197,7 @@ async fn no_chip_skips_an_era_even_for_custodians_in_office_or_retired_ones_that
     }
     stdout_of(order(
         &rig,
-        "reopen --after order.0 --after order.2 --after order.4",
+        "reopen --after order.0 --after order.2 --after order.4 --after order.heir",
         &["heir"],
     ));
     rig.all_seated().await;
@@ -202,10 +208,8 @@ async fn no_chip_skips_an_era_even_for_custodians_in_office_or_retired_ones_that
 async fn no_false_field_from_two_hosts_of_five_keeps_the_vault_closed_or_spoils_an_amendment() {
     let rig = Rig::five().await;
     rig.people().enroll(0..1);
-    let fleet = rig.folder().fleet_file().unwrap().fleet;
-    let top_up = json!({"fleet": fleet, "serial": 1, "change": {"top_up": {"guesses": 1}}});
     let mut in_force = json!(rig.boxes()[0].status().await.unwrap().in_force);
-    in_force["amendments"] = json!(vec![json!({"order": top_up, "signatures": []}); 9]);
+    in_force["serial"] = json!(9);
     in_force["retired"] = (2..5)
         .map(|seat| json!([seat, in_force["charter"]["seats"][0]["chip"]]))
         .collect();
@@ -300,7 +304,7 @@ async fn a_host_that_shows_the_freshest_copy_and_never_opens_it_is_left_out_of_t
         let others = || rig.boxes().iter().filter(|one| one.number != hoarder);
         others().for_each(LocalBox::pause);
         // A statement needs a barrier in every log, which the leader appends and nobody else does.
-        admins[hoarder].statement("today").await.ok();
+        admins[hoarder].statement("today", 0).await.ok();
         power_cut(&rig).await;
         let after = statuses(&admins).await;
         others().all(|other| after[other.number].logs[0].copy < after[hoarder].logs[0].copy)

@@ -2,6 +2,7 @@
 //!
 //! Each test ends by showing that the same means do work when they are honest, so none passes by being broken.
 
+mod ceremonies;
 mod export;
 mod floods;
 mod issuers;
@@ -86,6 +87,7 @@ fn reckless_order(rig: &Rig, statuses: &[Status]) -> Reopening {
         "a chip would refuse it for its era alone"
     );
     Reopening {
+        roster: None,
         successions: Vec::new(),
         fleet: rig.folder().fleet_file().unwrap().fleet,
         era: furthest.era + 1,

@@ -3,10 +3,11 @@
 use std::fs;
 use std::process::Output;
 
-use hushvault_box::admin::SignedStatement;
+use hushvault_box::admin::{Fleet, Report};
 use hushvault_box::certificates::Authority;
 use hushvault_core::charter::Charter;
 use hushvault_core::keys::{Keys, Membership, Seed};
+use hushvault_protocol::signed_file::SignedFile;
 
 use super::*;
 use crate::custodians::{assert_says, command, say, statement};
@@ -27,31 +28,18 @@ async fn a_statement_under_the_operators_own_root_cannot_show_the_true_id() {
     assert_says(&statement(&rig, 0), &file.fleet.to_string());
 
     let path = rig.folder().path().join("statement");
-    let SignedStatement { mut statement, .. } = hushvault_lab::files::read(&path).unwrap();
-    let (charter, tenure) = (
-        statement.fleet.charter.clone(),
-        statement.in_force.tenure(0),
-    );
+    let signed: SignedFile<Report> = hushvault_lab::files::read(&path).unwrap();
+    let mut statement = signed.unverified().unwrap();
     let own = Keys::new(&Membership {
         seed: Seed::new([66; 32]),
-        charter,
-        tenure,
+        charter: statement.fleet.charter.clone(),
+        tenure: statement.status.in_force.tenure(0),
     });
-    let (root, fleet) = (Authority::of_fleet(&own), &mut statement.fleet);
-    (fleet.id, fleet.root_key, fleet.key) = (own.fleet(), root.public(), own.public_key());
-    let false_file = json!(fleet.file(file.sites));
-    let signature = root.sign(&blake3::derive_key(
-        "hushvault 1 statement",
-        &hushvault_core::encode(&statement),
-    ));
-    hushvault_lab::files::publish(
-        &path,
-        &SignedStatement {
-            statement,
-            signature,
-        },
-    )
-    .unwrap();
+    statement.fleet = Fleet::of(&own);
+    let false_file = json!(statement.fleet.file(file.sites));
+    let root = Authority::of_fleet(&own);
+    let forged = SignedFile::new(&statement, |digest| root.sign(digest).0);
+    hushvault_lab::files::publish(&path, &forged).unwrap();
     assert_fails(&verify(&rig, false_file.to_string()), "believe nothing");
 }
 

@@ -43,7 +43,7 @@ async fn only_a_chip_that_is_certified_and_seated_is_given_the_secrets() {
     // Box 3 has a seat but a counterfeit chip, and box 4 a genuine chip but no seat.
     let mut charter = folder.charter().unwrap();
     charter.seats[3].chip = swap_chip(3, Factory::generate());
-    hushvault_lab::files::publish(&dir.path().join("charter.json"), &charter).unwrap();
+    folder.write_charter(charter).unwrap();
     swap_chip(4, Factory::load(&dir.path().join("factory.key")).unwrap());
 
     let start = |number| start_box(&layout.config(number), &folder.home(number));
@@ -126,6 +126,7 @@ async fn no_edit_of_a_config_or_the_charters_file_shrinks_the_quorum_or_lifts_th
     let signed = sign(order, &folder.ceremony().unwrap().custodians);
     let mut small = folder.charter().unwrap();
     small.seats.truncate(2);
+    let small = sign(small, &folder.custodians().unwrap());
     for admin in &admins[..2] {
         admin.order(&signed).await.unwrap();
         assert!(
@@ -245,7 +246,7 @@ async fn a_second_fleet_on_copied_disks_and_chips_stays_closed_to_its_own_custod
         );
         assert!(
             admin
-                .found(&copy.charter().unwrap())
+                .found(&sign(copy.charter().unwrap(), &copy.custodians().unwrap()))
                 .await
                 .unwrap_err()
                 .to_string()

@@ -83,6 +83,7 @@ fn opening(cx: &Context, incarnations: Vec<Incarnation>) -> Opening {
         previous,
         incarnations,
         copies,
+        roster: None,
         successions: Vec::new(),
     };
     Opening::new(

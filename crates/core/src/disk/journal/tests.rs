@@ -211,6 +211,7 @@ fn the_chip_accepts_one_order_for_an_era_and_none_for_a_copy_older_than_its_mark
             previous: keys.era_proof(era - 1),
             incarnations: Vec::new(),
             copies: [copy; LOGS],
+            roster: None,
             successions: Vec::new(),
         };
         match journal

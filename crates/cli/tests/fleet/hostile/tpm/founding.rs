@@ -23,6 +23,7 @@ async fn no_fleet_is_founded_unless_seat_0_proves_that_it_made_the_secrets() {
         let mut charter = folder.charter().unwrap();
         let chip = one.log().rsplit_once("chip=").unwrap().1[..64].to_owned();
         charter.seats[0].chip = serde_json::from_value(chip.into()).unwrap();
+        let charter = sign(charter, &folder.custodians().unwrap());
         // Each custodian repeats it for themselves.
         for _ in 0..2 {
             match found(&charter, &one.admin, rig.layout().gateways_by_site(), None).await {

@@ -135,7 +135,8 @@ async fn a_custodian_who_keeps_a_statement_signs_no_reopening_from_before_it() {
     statement(&rig, 0);
     let sign = || {
         say(&rig, "order propose --dir . --out order reopen");
-        let line = "order sign --fleet fleet.json --key custodians/0.key --since statement order";
+        let line =
+            "order sign --yes --fleet fleet.json --key custodians/0.key --since statement order";
         crate::custodians::command(&rig, line)
     };
 

@@ -1,0 +1,333 @@
+//! Slips of the custodians' own, and an operator who carries their files.
+
+use std::fs;
+use std::os::unix::fs::symlink;
+use std::process::Output;
+
+use hushvault_box::admin::Report;
+use hushvault_core::amendment::{Amendment, Provision};
+use hushvault_core::order::SignedOrder;
+use hushvault_lab::ceremony::{Ceremony, Custodian, OrderFile};
+use hushvault_lab::files;
+use hushvault_protocol::signed_file::SignedFile;
+
+use super::*;
+use crate::custodians::{FOUNDERS, assert_says, command, power_cut, say, statement};
+
+/// A custodian signs the file `order`, and gives this answer when asked.
+fn answering(rig: &Rig, custodian: &str, answer: &str) -> Output {
+    let line = format!("order sign --fleet fleet.json --key custodians/{custodian}.key order");
+    run(
+        hushvault(line.split(' ')).current_dir(rig.folder().path()),
+        answer,
+    )
+}
+
+fn propose(rig: &Rig, proposal: &str) -> Output {
+    command(
+        rig,
+        &format!("order propose --dir . --out order {proposal}"),
+    )
+}
+
+fn mistyped(key: &str) -> String {
+    let (before, after) = key.split_at(key.len() / 2);
+    let digit = if after.starts_with('0') { 1 } else { 0 };
+    format!("{before}{digit}{}", &after[1..])
+}
+
+/// Straight to a box, as an operator with a tool of their own would. Returns once that box has carried it out.
+async fn amend(rig: &Rig, change: Provision, signers: &[Custodian]) -> Result<(), String> {
+    let admin = &rig.boxes()[0].admin;
+    let in_force = async || admin.status().await.unwrap().in_force;
+    let amendment = Amendment {
+        fleet: in_force().await.fleet,
+        serial: in_force().await.serial() + 1,
+        change,
+    };
+    let signed = sign(amendment, signers);
+    let taken = admin.amendment(&signed).await;
+    taken.map_err(|refusal| refusal.to_string())?;
+    eventually("the amendment is carried out", async || {
+        admin.amendment(&signed).await.ok();
+        in_force().await.serial() == signed.order.serial
+    })
+    .await;
+    Ok(())
+}
+
+fn handing_over(heirs: &[Custodian], threshold: u8) -> Provision {
+    Provision::Custodians {
+        custodians: heirs.iter().map(Custodian::public_key).collect(),
+        threshold,
+    }
+}
+
+#[tokio::test]
+async fn boxes_take_no_new_custodians_unless_each_new_key_and_a_threshold_of_them_all_have_signed()
+{
+    let rig = Rig::five().await;
+    let old = rig.folder().custodians().unwrap();
+    let new = [(); 2].map(|()| Custodian::generate());
+    let heirs = [&old[3..], &new].concat();
+    let refusal = async |signers: &[&[Custodian]]| {
+        let amended = amend(&rig, handing_over(&heirs, 3), &signers.concat()).await;
+        amended.unwrap_err()
+    };
+    assert_says(&refusal(&[&old]).await, "new custodian");
+    assert_says(&refusal(&[&old, &new[..1]]).await, "new custodian");
+    // The keys that stay may be the ones that were lost.
+    assert_says(&refusal(&[&old[..3], &new]).await, "3 different");
+    assert_says(&refusal(&[&heirs]).await, "3 different");
+    let signers = [&old[1..4], &new].concat();
+    amend(&rig, handing_over(&heirs, 3), &signers)
+        .await
+        .unwrap();
+}
+
+#[tokio::test]
+async fn a_key_that_is_mistyped_or_of_another_kind_gets_into_no_order() {
+    let rig = Rig::five().await;
+    let custodian = say(&rig, "make custodian new.key");
+    let issuer = say(&rig, "make issuer new-issuer.key");
+    let chip = say(&rig, "make chip --factory factory.key new.chip");
+    for (proposal, right, other) in [
+        ("new-chip --seat 1 --chip", &chip, &custodian),
+        ("issuers --keys", &issuer, &chip),
+        ("custodians --threshold 1 --keys", &custodian, &issuer),
+    ] {
+        for (key, why) in [(&mistyped(right), "mistyped"), (other, "another kind")] {
+            let output = propose(&rig, &format!("{proposal} {key}"));
+            assert_says(&String::from_utf8_lossy(&output.stderr), why);
+            assert!(!rig.folder().path().join("order").exists());
+        }
+    }
+}
+
+#[tokio::test]
+async fn no_link_in_an_orders_folder_makes_a_custodian_overwrite_their_key() {
+    let rig = Rig::five().await;
+    let path = |name| rig.folder().path().join(name);
+    let key = fs::read(path("custodians/0.key")).unwrap();
+    for link in ["order", "order.new", "statement.new"] {
+        symlink(path("custodians/0.key"), path(link)).unwrap();
+    }
+    assert!(!answering(&rig, "0", "yes\n").status.success());
+    stdout_of(propose(&rig, "top-up --guesses 1000"));
+    stdout_of(answering(&rig, "0", "yes\n"));
+    statement(&rig, 0);
+    assert!(fs::read(path("custodians/0.key")).unwrap() == key);
+}
+
+#[tokio::test]
+async fn only_a_custodian_signs_and_only_the_order_that_they_were_shown_and_agreed_to() {
+    use std::io::{BufRead, BufReader, Write};
+    use std::process::Stdio;
+
+    let rig = Rig::five().await;
+    let path = |name| rig.folder().path().join(name);
+    stdout_of(propose(&rig, "top-up --guesses 666666"));
+    fs::rename(path("order"), path("swapped")).unwrap();
+    stdout_of(propose(&rig, "top-up --guesses 1000"));
+    for answer in ["", "\n", "no\n"] {
+        assert_fails(&answering(&rig, "0", answer), "nothing was signed");
+    }
+    say(&rig, "make custodian custodians/stranger.key");
+    assert_fails(&answering(&rig, "stranger", "yes\n"), "no custodian's");
+    let inspected = say(&rig, "order inspect order");
+    assert_says(&inspected, "Signatures so far: 0");
+
+    // The file is swapped while the custodian reads its words.
+    let sign = "order sign --fleet fleet.json --key custodians/0.key order";
+    let mut signing = hushvault(sign.split(' '))
+        .current_dir(path(""))
+        .stdin(Stdio::piped())
+        .stdout(Stdio::piped())
+        .spawn()
+        .unwrap();
+    let mut words = BufReader::new(signing.stdout.take().unwrap()).lines();
+    assert!(words.any(|line| line.unwrap().contains("allow 1000 more")));
+    fs::rename(path("swapped"), path("order")).unwrap();
+    writeln!(signing.stdin.take().unwrap(), "yes").unwrap();
+    signing.wait().unwrap();
+    assert_says(&say(&rig, "order inspect order"), "Signatures so far: 0");
+
+    // A script is asked nothing, so it names the order that it means.
+    let id = inspected.split(' ').nth(1).unwrap();
+    let scripted = command(&rig, &format!("{sign} --yes --id {id}"));
+    assert_fails(&scripted, "another order");
+}
+
+#[tokio::test]
+async fn a_vault_reopens_after_many_changes_of_custodians_though_most_disks_know_of_none() {
+    let rig = Rig::five().await;
+    rig.people().enroll(0..1);
+    let mut custodians = rig.folder().custodians().unwrap();
+    let mut report_sizes = Vec::new();
+    for _ in 0..60 {
+        let heirs = Vec::from_iter((0..15).map(|_| Custodian::generate()));
+        custodians.extend(heirs.clone());
+        amend(&rig, handing_over(&heirs, 9), &custodians)
+            .await
+            .unwrap();
+        custodians = heirs;
+        let status = rig.boxes()[0]
+            .admin
+            .report(rig.folder().admins().unwrap().fleet);
+        report_sizes.push(json!(status.await.unwrap()).to_string().len());
+    }
+    for one in &rig.boxes()[1..4] {
+        one.kill();
+        fs::write(one.disk().join("ledger-0"), "").unwrap();
+    }
+    power_cut(&rig).await;
+    let ceremony = Ceremony {
+        custodians,
+        ..rig.folder().ceremony().unwrap()
+    };
+    ceremony.open(PATIENCE).await.unwrap();
+    rig.people().recover(0..1, 10, None);
+    assert!(
+        report_sizes[59] < report_sizes[1] + 1000,
+        "{report_sizes:?}"
+    );
+
+    // A statement does not grow either, and yet hides no amendment from a reader who asks.
+    rig.all_seated().await;
+    assert_says(&statement(&rig, 0), "--after 50");
+    let admin = &rig.boxes()[0].admin.0;
+    say(
+        &rig,
+        &format!("statement fetch --admin {admin} --nonce today --after 50 rest"),
+    );
+    let rest = say(&rig, "statement verify --fleet fleet.json rest");
+    assert!((51..=60).all(|serial| rest.contains(&format!("Amendment {serial}:"))));
+}
+
+#[tokio::test]
+async fn rash_terms_are_refused_unless_insisted_on_and_every_reader_is_warned() {
+    let rig = Rig::five().await;
+    let verified = statement(&rig, 0);
+    assert_says(&verified, "8 KiB, 1 passes");
+    assert_says(&verified, "Warning: passwords are stretched");
+
+    assert_fails(&propose(&rig, "write-budget --writes 1"), "enrollments");
+    assert_fails(&propose(&rig, "top-up --guesses 2500000000"), "digits");
+    stdout_of(propose(&rig, "write-budget --writes 1 --despite-warnings"));
+    let shown = stdout_of(answering(&rig, FOUNDERS[0], "yes\n"));
+    assert_says(&shown, "Warning: ");
+
+    let made = |what: &str, name| say(&rig, &format!("make {what} {name}"));
+    let chips = ["a", "b", "c"].map(|name| made("chip --factory factory.key", name));
+    let custodians = ["d", "e", "f"].map(|name| made("custodian", name));
+    let issuer = made("issuer", "g");
+    let pepper = made("pepper", "h");
+    let sound = format!(
+        "make charter --site {} --custodians {} --threshold 2 --issuers {issuer} --pepper {pepper} charter",
+        chips.join(" --site "),
+        custodians.join(",")
+    );
+    assert_says(&say(&rig, &sound), "65536 KiB, 3 passes");
+    for (line, why) in [
+        (format!("{sound} --allowance 0"), "allowance"),
+        (format!("{sound} --allowance 2500000000"), "digits"),
+        (format!("{sound} --deletions 0"), "deletions"),
+        (format!("{sound} --cheap-stretching"), "stretched"),
+        (sound.replace("threshold 2", "threshold 1"), "alone"),
+        (sound.replace("threshold 2", "threshold 3"), "one lost key"),
+        (
+            sound.replace(&format!(" --site {}", chips[1]), &format!(",{}", chips[1])),
+            "site 0",
+        ),
+    ] {
+        assert_fails(&command(&rig, &line), why);
+    }
+    let slip = command(&rig, &sound.replace(&pepper, &mistyped(&pepper)));
+    assert_says(&String::from_utf8_lossy(&slip.stderr), "mistyped");
+    let path = rig.folder().path().join("charter");
+    let mut file: serde_json::Value = files::read(&path).unwrap();
+    let charter = &mut file["charter"]["order"];
+    charter["custodians"][0] = charter["issuers"][0].clone();
+    files::publish(&path, &file).unwrap();
+    assert_says(&say(&rig, "order inspect charter"), "also an issuer's");
+}
+
+/// With the dead boxes' chips destroyed, too few would be left ever to seat the new one.
+#[tokio::test]
+async fn a_mistyped_seat_retires_no_chip_that_the_majority_needs() {
+    let rig = Rig::five().await;
+    let custodians = rig.folder().custodians().unwrap();
+    rig.boxes()[3..].iter().for_each(LocalBox::kill);
+    let first = &rig.boxes()[0].admin;
+    eventually("box 0 serves without them", async || {
+        metric(first, "peer_links").await == 2 && first.is_ready().await
+    })
+    .await;
+    let chip = Custodian::generate().public_key();
+    let new_chip = async |seat| amend(&rig, Provision::NewChip { seat, chip }, &custodians).await;
+    eventually("the box refuses for this very reason", async || {
+        new_chip(2).await.unwrap_err().contains("check the seat")
+    })
+    .await;
+    eventually("it takes the seat that was meant", async || {
+        new_chip(3).await.is_ok()
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn no_box_takes_a_roster_that_no_box_gave() {
+    let rig = Rig::five().await;
+    power_cut(&rig).await;
+    let admins = rig.layout().admins();
+    let waiting = statuses(&admins).await;
+    let genuine = Reopening {
+        roster: Some(waiting[0].roster.clone()),
+        ..reckless_order(&rig, &waiting)
+    };
+    let usurper = [Custodian::generate()];
+    let mut forged = genuine.clone();
+    let roster = forged.roster.as_mut().unwrap();
+    roster.serial = 1;
+    roster.custodians = vec![usurper[0].public_key()];
+    roster.threshold = 1;
+    let given = async |signed: SignedOrder| admins[0].order(&signed).await;
+    let refusal = given(sign(forged, &usurper)).await.unwrap_err();
+    assert_says(&refusal.to_string(), "no box of this fleet gave");
+    let custodians = rig.folder().custodians().unwrap();
+    given(sign(genuine, &custodians)).await.unwrap();
+}
+
+#[tokio::test]
+async fn nothing_that_an_operator_adds_to_a_file_changes_what_its_reader_sees() {
+    let rig = Rig::five().await;
+    let path = |name| rig.folder().path().join(name);
+    stdout_of(propose(&rig, "top-up --guesses 1000"));
+    let words = say(&rig, "order inspect order");
+
+    let mut order: OrderFile = files::read(&path("order")).unwrap();
+    let strangers = (0..100).map(|_| Custodian::generate());
+    order.add(
+        strangers
+            .map(|it| (it.public_key(), it.sign(&order.digest())))
+            .collect(),
+    );
+    files::publish(&path("order"), &order).unwrap();
+    assert_eq!(say(&rig, "order inspect order"), words);
+
+    let text = fs::read_to_string(path("order")).unwrap();
+    fs::write(path("edited"), text.replace("top_up", r"\u001b[2J")).unwrap();
+    let refusal = command(&rig, "order inspect edited");
+    assert!(!refusal.status.success() && !refusal.stderr.contains(&0x1b));
+
+    // A false count of writes or a false list of custodians would silence a warning.
+    let edited = text.replace(r#"threshold\":3"#, r#"threshold\":1"#);
+    fs::write(path("edited"), edited).unwrap();
+    assert_fails(&command(&rig, "order inspect edited"), "not its fleet's");
+
+    // Any box signs a report, however far behind it is.
+    let report: SignedFile<Report> = serde_json::from_value(json!(order)["report"].take()).unwrap();
+    files::publish(&path("report"), &report).unwrap();
+    let verify = "statement verify --fleet fleet.json report";
+    assert_fails(&command(&rig, verify), "ask for a statement");
+}

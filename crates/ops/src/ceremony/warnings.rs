@@ -1,0 +1,101 @@
+//! Terms that boxes would carry out, and that are more likely a slip than a choice.
+
+use hushvault_core::Status;
+use hushvault_core::amendment::{Amendment, Provision};
+use hushvault_core::charter::Charter;
+use hushvault_protocol::fleet::Stretching;
+
+/// A budget below this is spent in the first moments of real service.
+const FEW: u64 = 10_000;
+
+pub fn of_charter(charter: &Charter) -> Vec<String> {
+    let mut warnings = Vec::new();
+    let mut warn = |applies, warning: &str| {
+        if applies {
+            warnings.push(warning.to_owned());
+        }
+    };
+    warn(
+        charter.threshold == 1,
+        "any one custodian can give any order alone",
+    );
+    warn(
+        usize::from(charter.threshold) == charter.custodians.len(),
+        "every custodian must sign, so after one lost key nobody can ever reopen the vault",
+    );
+    let mut issuers = charter.issuers.keys();
+    warn(
+        issuers.any(|issuer| charter.custodians.iter().any(|key| key.0 == issuer.0)),
+        "a custodian's key is also an issuer's, and an issuer's key is always online",
+    );
+    for site in charter.seats.chunk_by(|one, next| one.site == next.site) {
+        warn(
+            charter.seats.len() - site.len() < charter.majority(),
+            &format!("if site {} is lost, every key is lost", site[0].site),
+        );
+    }
+    warn(
+        charter.allowance < FEW,
+        "the allowance is so small that every recovery will soon be refused",
+    );
+    warn(
+        charter.deletions < FEW,
+        "the budget for deletions is so small that they will soon be refused",
+    );
+    let cost = charter.stretching;
+    warn(
+        cost.memory_kib < Stretching::STANDARD.memory_kib
+            || cost.passes < Stretching::STANDARD.passes,
+        "passwords are stretched less than the standard 64 MiB and 3 passes, which suits only a test",
+    );
+    warn(charter.test_fleet, "the fleet's secrets will be public");
+    warnings
+}
+
+/// Those of a charter before founding, when its budgets are still as they were typed.
+pub fn of_founding(charter: &Charter) -> Vec<String> {
+    let mut warnings = of_charter(charter);
+    warnings.extend(too_many(
+        charter.allowance,
+        Charter::ALLOWANCE,
+        "wrong guesses",
+    ));
+    warnings.extend(too_many(charter.deletions, Charter::DELETIONS, "deletions"));
+    warnings
+}
+
+/// Only what the amendment would add to the fleet's present warnings.
+pub fn of_amendment(amendment: &Amendment, now: &Status) -> Vec<String> {
+    let next = match now.in_force.preview(amendment) {
+        Ok(next) => next,
+        Err(error) => return vec![format!("the boxes will refuse it: {error}")],
+    };
+    let known = of_charter(&now.in_force.charter);
+    let mut warnings = of_charter(&next.charter);
+    warnings.retain(|warning| !known.contains(warning));
+    match amendment.change {
+        Provision::TopUp { guesses } => {
+            warnings.extend(too_many(guesses, Charter::ALLOWANCE, "wrong guesses"))
+        }
+        Provision::TopUpDeletions { deletions } => {
+            warnings.extend(too_many(deletions, Charter::DELETIONS, "deletions"))
+        }
+        Provision::WriteBudget { writes } => {
+            let left = writes.saturating_sub(now.total(|log| log.writes));
+            if left < FEW {
+                warnings.push(format!(
+                    "it leaves room for only {left} more enrollments and changes"
+                ));
+            }
+            warnings.extend(too_many(left, Charter::WRITES, "writes"));
+        }
+        _ => {}
+    }
+    warnings
+}
+
+/// One digit too many takes away the bound on an insider, and no order takes a top-up back.
+fn too_many(count: u64, usual: u64, what: &str) -> Option<String> {
+    (count > usual)
+        .then(|| format!("{count} {what} are more than the usual {usual}; count the digits"))
+}
