@@ -20,6 +20,7 @@ pub fn may_have_changed(account: &Account) -> bool {
             .into_iter()
             .any(|op| call.is_in_doubt(op))
             || (matches!(call.op, Op::Reset | Op::Delete) && call.result == Got::Locked)
+            || call.heard_of_another_key()
     };
     account
         .calls

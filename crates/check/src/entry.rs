@@ -60,6 +60,7 @@ pub struct Entry {
     pub result: Got,
     pub guesses_left: Option<u8>,
     pub forged: bool,
+    pub malformed: bool,
 }
 
 impl Entry {
@@ -89,6 +90,7 @@ impl Entry {
             result: call.result,
             guesses_left: call.guesses_left,
             forged: call.forged,
+            malformed: call.malformed,
         };
         Some((&call.account, entry))
     }
@@ -107,10 +109,16 @@ impl Entry {
 
     /// Whether the result says anything about the account.
     pub fn is_answered(&self) -> bool {
-        !matches!(
-            self.result,
-            Got::Refused | Got::Unknown | Got::Denied | Got::Invalid
-        )
+        match self.result {
+            Got::Refused | Got::Unknown | Got::Denied => false,
+            Got::Invalid => self.heard_of_another_key(),
+            _ => true,
+        }
+    }
+
+    /// To a good reset, `invalid` says that the account holds another key.
+    pub fn heard_of_another_key(&self) -> bool {
+        self.op == Op::Reset && self.result == Got::Invalid && !self.malformed && !self.forged
     }
 
     /// Whether this is an `op` that may take effect at any time after its start, or never.
@@ -141,6 +149,7 @@ impl Entry {
             Got::Key | Got::Active | Got::Changed | Got::Erased => (FRESH, LOCKED - 1),
             Got::Wrong => (FRESH + 1, LOCKED),
             Got::Locked => (LOCKED, LOCKED),
+            Got::Invalid if self.heard_of_another_key() => (FRESH, LOCKED - 1),
             Got::Refused | Got::Unknown | Got::Denied | Got::Invalid => return None,
         };
         let Some(left) = self.guesses_left.filter(|_| self.result != Got::Enrolled) else {

@@ -48,6 +48,7 @@ pub enum Rule {
     NoMajorityNoAnswer,
     ExactKeyToItsOwner,
     ForgedGetsNothing,
+    GoodRequestsAreValid,
 }
 
 impl Rule {
@@ -61,7 +62,7 @@ impl Rule {
                 (5, "acknowledged means safe")
             }
             Self::NoMajorityNoAnswer => (6, "no majority, no answer"),
-            Self::ExactKeyToItsOwner | Self::ForgedGetsNothing => {
+            Self::ExactKeyToItsOwner | Self::ForgedGetsNothing | Self::GoodRequestsAreValid => {
                 (7, "the exact key, to its owner only")
             }
         })

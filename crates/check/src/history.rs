@@ -52,6 +52,9 @@ pub struct Call {
     /// The token was forged, expired or for another fleet, so nothing but `denied` or `refused` may come back.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub forged: bool,
+    /// The request was bad on purpose, or chose a password that is too common, so `invalid` may come back.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub malformed: bool,
 }
 
 /// The results of `docs/interface.md`. A client that vanished after sending its proof got `unknown`.

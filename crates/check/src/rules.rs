@@ -15,6 +15,7 @@ pub fn check(account: &Account) -> Vec<Violation> {
     let mut violations = Vec::new();
     violations.extend(well_formed(account));
     violations.extend(forged_gets_nothing(account));
+    violations.extend(good_requests_are_valid(account));
     violations.extend(no_majority_no_answer(account));
     violations.extend(keys_come_only_as_verdicts(account));
     violations.extend(at_most_ten_verdicts(account));
@@ -91,6 +92,15 @@ fn forged_gets_nothing(account: &Account) -> Option<Violation> {
         "a forged token got an answer",
         [call],
     ))
+}
+
+/// A reset's `invalid` is an answer, and is held against the account's key like any other.
+fn good_requests_are_valid(account: &Account) -> Option<Violation> {
+    let call = account
+        .that_got(Got::Invalid)
+        .find(|call| call.op != Op::Reset && !call.malformed && !call.forged)?;
+    let what = "a good request was called invalid";
+    Some(account.violation(Rule::GoodRequestsAreValid, what, [call]))
 }
 
 fn no_majority_no_answer(account: &Account) -> Option<Violation> {

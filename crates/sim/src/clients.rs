@@ -332,6 +332,7 @@ impl World {
             result,
             guesses_left,
             forged: false,
+            malformed: false,
         };
         self.clients.history.extend(match op {
             Op::Enroll => Some(Line::Enroll(record(Some(0), Some(call.key)))),

@@ -275,10 +275,25 @@ fn an_enrollment_whose_retry_finds_the_account_locked_may_have_made_it() {
 }
 
 #[test]
+fn only_a_bad_request_is_invalid() {
+    let invalid = |malformed| {
+        let mut line = status(100, Got::Invalid, None);
+        crate::model::call_mut(&mut line).malformed = malformed;
+        let outage = Line::NoMajority {
+            start_us: 50,
+            end_us: 200,
+        };
+        after_wrong(0, [outage, line])
+    };
+    passes(invalid(true));
+    breaks(Rule::GoodRequestsAreValid, invalid(false));
+}
+
+#[test]
 fn a_call_wholly_without_a_majority_gets_no_answer() {
     let span = |start_us, end_us| Line::NoMajority { start_us, end_us };
     let answer = || status(100, Got::Active, Some(10));
-    for result in [Got::Refused, Got::Unknown, Got::Denied, Got::Invalid] {
+    for result in [Got::Refused, Got::Unknown, Got::Denied] {
         passes(after_wrong(0, [span(50, 200), status(100, result, None)]));
     }
     passes(after_wrong(0, [span(50, 104), span(105, 200), answer()]));

@@ -320,6 +320,15 @@ fn a_reset_needs_the_key_gives_no_guess_back_and_opens_no_locked_account() {
 }
 
 #[test]
+fn a_reset_is_invalid_only_while_the_account_holds_another_key() {
+    passes(after_wrong(2, [reset(100, "decade", Got::Invalid)]));
+    for (wrong, key) in [(2, "c0ffee"), (10, "decade")] {
+        let history = after_wrong(wrong, [reset(200, key, Got::Invalid)]);
+        breaks(Rule::Linearizable, history);
+    }
+}
+
+#[test]
 fn a_reset_that_hears_locked_may_have_taken_effect_but_only_with_the_key_and_before_a_real_lock() {
     let story = |key, deletion| {
         let slow = Call {

@@ -258,7 +258,7 @@ pub fn linearizable(lines: &[Line], slack: u64) -> bool {
     let lines: Vec<_> = lines
         .iter()
         .chain(&attempts)
-        .filter(|line| !matches!(call(line).result, Got::Refused | Got::Invalid))
+        .filter(|line| call(line).result != Got::Refused)
         .collect();
     let mut seen = HashSet::new();
     let mut open = vec![(0u64, Spec::default(), 0, 0)];

@@ -122,6 +122,7 @@ impl Answer {
             result: self.got,
             guesses_left: self.guesses_left,
             forged: false,
+            malformed: false,
         }
     }
 
