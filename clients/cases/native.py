@@ -28,6 +28,7 @@ def the_published_vectors_cross_the_boundary(stage):
 @case
 def a_weak_password_has_a_reason(stage):
     stage.expect("that password is too common; choose another", "weakness", "123456")
+    stage.expect("that password is too common; choose another", "weakness", "hunter2")
     stage.expect("that password is too short; add 3 or more characters", "weakness", "4821")
     stage.expect("ok", "weakness", "4821957")
     stage.expect("that password is too short; add 3 or more characters", "weakness", "4821957", 32)

@@ -1,4 +1,4 @@
-// Which new passwords are refused. The rule is the Rust client's, and a test compares the lists.
+// Which new passwords are refused. The rule is the Rust client's, and tests compare the lists and the verdicts.
 //
 // An attacker gets ten guesses and no more. So a password need not resist a search, only stay out of the first
 // guesses that an insider would try on everyone.
@@ -10,7 +10,18 @@ const ALSO_COMMON =
   "121212 123123123 aa12345678 admin123 contraseña hushline login p@ssword password! password1234 " +
   "qwertz senha welcome123 пароль";
 
-export const COMMON: ReadonlySet<string> = new Set([...LISTED.split("\n"), ...ALSO_COMMON.split(" ")]);
+export const COMMON: readonly string[] = [...ALSO_COMMON.split(" "), ...LISTED.split("\n")];
+
+/** A password is common if one who tries the list, with digits and symbols around each entry, finds it this soon. */
+const COMMON_WITHIN_GUESSES = 2 ** 20;
+const LONGEST_ADDITION = 8;
+const RANK_OF_PATTERNS = 10_000;
+
+const LOOK_ALIKES = "4@31!l05$7";
+const THEIR_LETTERS = "aaeiiiosst";
+
+/** Each entry's place in the list, by its spelling without look-alikes. A page that only recovers never makes it. */
+let ranks: Map<string, number> | undefined;
 
 const ROWS = [
   "01234567890",
@@ -41,13 +52,43 @@ export function weaknessOf(password: string, leastBits = DEFAULT_BITS): Weakness
   const typed = password.normalize("NFKC").trim();
   if (typed === "") return { kind: "empty", reason: "the new password is empty; choose one" };
   const lower = typed.toLowerCase();
-  if (COMMON.has(lower) || isPattern([...lower])) {
+  if (isCommon(lower)) {
     return { kind: "common", reason: "that password is too common; choose another" };
   }
   const alphabet = CLASSES.reduce((sum, [members, size]) => sum + (members.test(typed) ? size : 0), 0);
   const more = Math.ceil(leastBits / Math.log2(alphabet)) - [...typed].length;
   if (more <= 0) return undefined;
   return { kind: "short", more, reason: `that password is too short; add ${more} or more characters` };
+}
+
+/** Tries each way to cut the text into an entry of the list, and digits and symbols before and after it. */
+function isCommon(text: string): boolean {
+  ranks ??= new Map(COMMON.map((entry, at) => [withoutLookAlikes(entry), at + 1] as const).reverse());
+  const plain = withoutLookAlikes(text);
+  const mostBefore = /^[^a-z\P{ASCII}]*/u.exec(text.slice(0, LONGEST_ADDITION))![0].length;
+  const mostAfter = /[^a-z\P{ASCII}]*$/u.exec(text.slice(-LONGEST_ADDITION))![0].length;
+  for (let start = 0; start <= mostBefore; start++) {
+    for (let end = Math.max(text.length - mostAfter, start + 1); end <= text.length; end++) {
+      const listed = ranks.get(plain.slice(start, end));
+      const rank = listed ?? (isPattern([...text.slice(start, end)]) ? RANK_OF_PATTERNS : Infinity);
+      const additions = guessesToAdd(text.slice(0, start)) * guessesToAdd(text.slice(end));
+      if (rank * additions <= COMMON_WITHIN_GUESSES) return true;
+    }
+  }
+  return false;
+}
+
+function withoutLookAlikes(text: string): string {
+  return text.replace(/[4@31!l05$7]/g, (character) => THEIR_LETTERS[LOOK_ALIKES.indexOf(character)]!);
+}
+
+/** Ten for each digit and for each symbol but the first. A year, or a count such as 1234, is worth two digits. */
+function guessesToAdd(addition: string): number {
+  const number = addition.replace(/^\D+|\D+$/g, "");
+  const digits = addition.replace(/\D/g, "").length;
+  const symbols = addition.length - digits;
+  const isHabit = /^(19|20)\d\d$/.test(number) || "1234567890".startsWith(number);
+  return 10 ** ((isHabit ? Math.min(digits, 2) : digits) + Math.max(symbols - 1, 0));
 }
 
 /** One or two characters over and over, or a run along a row in either direction. */

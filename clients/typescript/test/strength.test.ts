@@ -6,14 +6,16 @@ import { workspaceFile } from "./vectors.js";
 test("the common passwords are the Rust client's", () => {
   const [, also = ""] =
     /ALSO_COMMON: &str = "([^"]*)"/.exec(workspaceFile("crates/client/src/strength.rs")) ?? [];
-  const listed = `${workspaceFile("crates/client/src/common-passwords.txt")} ${also.replaceAll("\\", "")}`;
-  assert.deepEqual(COMMON, new Set(listed.trim().split(/\s+/)));
+  const listed = `${also.replaceAll("\\", "")} ${workspaceFile("crates/client/src/common-passwords.txt")}`;
+  assert.deepEqual(COMMON, listed.trim().split(/\s+/));
 });
 
-test("favourites, runs and repeats are common in any case or width, whatever the app allows", () => {
-  for (const typed of ["PassWord", "ｐａｓｓｗｏｒｄ", "987654321", "lkjhgf", "пароль", "zqzqzqzqzq"]) {
-    assert.equal(weaknessOf(typed, 0)?.kind, "common", typed);
+test("every client says the same of the shared cases", () => {
+  for (const line of workspaceFile("crates/client/tests/passwords.txt").trim().split("\n").slice(1)) {
+    const typed = line.slice(line.indexOf(" ") + 1);
+    assert.equal(`${weaknessOf(typed)?.kind ?? "ok"} ${typed}`, line);
   }
+  assert.equal(weaknessOf("hunter2", 0)?.kind, "common");
   assert.equal(weaknessOf(" ")?.kind, "empty");
 });
 
@@ -22,6 +24,4 @@ test("a short password is told how much it lacks, by the least strength that the
   assert.match(weaknessOf("4821")!.reason, /add 3 or more/);
   assert.match(weaknessOf("plum-tree-41", 80)!.reason, /add 2 or more/);
   assert.equal(weaknessOf("4821", 13), undefined);
-  for (const typed of ["plum-tree-41", "pw-17", "83510462", "kqzvtmwa"])
-    assert.equal(weaknessOf(typed), undefined);
 });

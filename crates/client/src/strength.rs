@@ -3,6 +3,9 @@
 //! An attacker gets ten guesses and no more. So a password need not resist a search, only stay out of the
 //! first guesses that an insider would try on everyone.
 
+use std::collections::HashMap;
+use std::sync::LazyLock;
+
 use zeroize::Zeroizing;
 
 use crate::Password;
@@ -25,6 +28,25 @@ const ROWS: [&str; 6] = [
     "asdfghjkl",
     "zxcvbnm",
 ];
+
+/// A password is common if one who tries the list, with digits and symbols around each entry, finds it this soon.
+/// That covers any two digits and a symbol on the whole list, three digits on its first tenth, and so on.
+const COMMON_WITHIN_GUESSES: u64 = 1 << 20;
+
+/// More digits and symbols than this, on one side, cost too many guesses or are no habit.
+const LONGEST_ADDITION: usize = 8;
+
+/// Where a run or a repeat would stand in the list.
+const RANK_OF_PATTERNS: u64 = 10_000;
+
+/// Each entry's place in the list, from 1, by its spelling without look-alikes.
+static RANKS: LazyLock<HashMap<String, u64>> = LazyLock::new(|| {
+    let mut ranks = HashMap::new();
+    for (entry, rank) in ALSO_COMMON.split(' ').chain(COMMON.lines()).zip(1..) {
+        ranks.entry(without_look_alikes(entry)).or_insert(rank);
+    }
+    ranks
+});
 
 /// The least that a new password must have. Common passwords are refused whatever it is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -59,12 +81,7 @@ impl Strength {
             return Err(Weakness::Empty);
         }
         let lower = Zeroizing::new(text.to_lowercase());
-        if is_pattern(&lower)
-            || COMMON
-                .lines()
-                .chain(ALSO_COMMON.split(' '))
-                .any(|common| common == *lower)
-        {
+        if is_common(&lower) {
             return Err(Weakness::Common);
         }
         let needed = (f64::from(self.bits) / f64::from(alphabet(text)).log2()).ceil() as u32;
@@ -73,6 +90,61 @@ impl Strength {
             more => Err(Weakness::Short { more }),
         }
     }
+}
+
+/// Tries each way to cut the text into an entry of the list, and digits and symbols before and after it.
+fn is_common(text: &str) -> bool {
+    let plain = Zeroizing::new(without_look_alikes(text));
+    let is_added = |byte: &u8| byte.is_ascii() && !byte.is_ascii_alphabetic();
+    let most_before = text
+        .bytes()
+        .take(LONGEST_ADDITION)
+        .take_while(is_added)
+        .count();
+    let most_after = text
+        .bytes()
+        .rev()
+        .take(LONGEST_ADDITION)
+        .take_while(is_added)
+        .count();
+    (0..=most_before).any(|start| {
+        (text.len() - most_after..=text.len())
+            .filter(|end| *end > start)
+            .any(|end| {
+                let listed = RANKS.get(&plain[start..end]).copied();
+                let rank = listed.or(is_pattern(&text[start..end]).then_some(RANK_OF_PATTERNS));
+                let additions = guesses_to_add(&text[..start]) * guesses_to_add(&text[end..]);
+                rank.is_some_and(|rank| rank <= COMMON_WITHIN_GUESSES / additions)
+            })
+    })
+}
+
+/// Makes `p@ssw0rd` and `password` the same. Every character keeps its length.
+fn without_look_alikes(text: &str) -> String {
+    let letter = |character| match character {
+        '4' | '@' => 'a',
+        '3' => 'e',
+        '1' | '!' | 'l' => 'i',
+        '0' => 'o',
+        '5' | '$' => 's',
+        '7' => 't',
+        other => other,
+    };
+    // A string that grew would leave a copy of the password in freed memory.
+    let mut plain = String::with_capacity(text.len());
+    plain.extend(text.chars().map(letter));
+    plain
+}
+
+/// Ten for each digit and for each symbol but the first. A year, or a count such as 1234, is worth two digits.
+fn guesses_to_add(addition: &str) -> u64 {
+    let number = addition.trim_matches(|c: char| !c.is_ascii_digit());
+    let digits = addition.bytes().filter(u8::is_ascii_digit).count();
+    let symbols = addition.len() - digits;
+    let is_year = number.len() == 4 && matches!(number.parse(), Ok(1900..2100));
+    let is_habit = is_year || "1234567890".starts_with(number);
+    let digits = if is_habit { digits.min(2) } else { digits };
+    10_u64.pow((digits + symbols.saturating_sub(1)) as u32)
 }
 
 /// How many characters there are in the classes that the text draws on.
@@ -110,39 +182,39 @@ mod tests {
     }
 
     #[test]
-    fn favourites_runs_and_repeats_are_common_in_any_case_or_width() {
-        for text in [
-            "PassWord",
-            "ｐａｓｓｗｏｒｄ",
-            "123456",
-            "987654321",
-            "sunflower",
-            "пароль",
-            "zqzqzqzqzq",
-        ] {
-            assert_eq!(check(text), Err(Weakness::Common), "{text:?}");
+    fn every_client_says_the_same_of_the_shared_cases() {
+        let cases = include_str!("../tests/passwords.txt").lines().skip(1);
+        for (expected, text) in cases.map(|case| case.split_once(' ').unwrap()) {
+            let said = match check(text) {
+                Ok(()) => "ok",
+                Err(Weakness::Common) => "common",
+                Err(_) => "short",
+            };
+            assert_eq!(said, expected, "{text}");
         }
         assert_eq!(check(" "), Err(Weakness::Empty));
+    }
+
+    #[test]
+    fn no_entry_of_the_list_is_saved_by_a_few_digits() {
+        for entry in COMMON.lines() {
+            for (before, after) in [
+                ("", "2"),
+                ("7", ""),
+                ("", "-83"),
+                ("", "1987!"),
+                ("", "123"),
+            ] {
+                let text = format!("{before}{entry}{after}");
+                assert_eq!(check(&text), Err(Weakness::Common), "{text}");
+            }
+        }
     }
 
     #[test]
     fn a_short_password_is_told_how_much_it_lacks() {
         assert_eq!(check("x7"), Err(Weakness::Short { more: 2 }));
         assert_eq!(check("4821"), Err(Weakness::Short { more: 3 }));
-    }
-
-    #[test]
-    fn a_password_is_not_refused_for_containing_a_common_one_or_for_having_one_class() {
-        for text in [
-            "plum-tree-41",
-            "correct-horse-7",
-            "pw-123-abc",
-            "pw-17",
-            "83510462",
-            "kqzvtmwa",
-        ] {
-            assert_eq!(check(text), Ok(()), "{text:?}");
-        }
     }
 
     #[test]
