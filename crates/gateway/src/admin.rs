@@ -15,16 +15,17 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
 use rustix::time::{ClockId, clock_gettime};
-use rustls::ServerConfig;
 use tokio::net::TcpListener;
 use tokio::sync::watch;
 
 use crate::hub::Hub;
 use crate::reload::Reloaded;
+use crate::web::tls::Identity;
 use crate::web::{Connections, FleetFile, Response, accept, text};
 
 pub const MAX_CONNECTIONS: usize = 64;
 const REQUEST_WITHIN: Duration = Duration::from_secs(5);
+const LOOK_EVERY: Duration = Duration::from_secs(1);
 
 const ROOMS: [(&str, Option<Room>); 6] = [
     ("everyone", Some(Room::Everyone)),
@@ -37,18 +38,20 @@ const ROOMS: [(&str, Option<Room>); 6] = [
 
 pub struct Admin {
     pub hub: Arc<Hub>,
+    pub site: u8,
     pub connections: Arc<Connections>,
-    pub tls: Option<Arc<Reloaded<ServerConfig>>>,
+    pub tls: Option<Arc<Reloaded<Identity>>>,
     pub fleet_file: FleetFile,
     pub leaving: watch::Receiver<bool>,
 }
 
 impl Admin {
-    pub async fn serve(self, listener: TcpListener) {
-        let (admin, own_connections) = (Arc::new(self), Connections::new(MAX_CONNECTIONS));
+    pub async fn serve(self: Arc<Self>, listener: TcpListener) {
+        let own_connections = Connections::new(MAX_CONNECTIONS);
         loop {
             let stream = TokioIo::new(accept(&listener).await);
-            let (admin, slot) = (admin.clone(), own_connections.take_slot());
+            let admin = self.clone();
+            let slot = own_connections.take_slot();
             tokio::spawn(async move {
                 let service = service_fn(|request| {
                     std::future::ready(Ok::<_, Infallible>(admin.respond(request.uri().path())))
@@ -70,20 +73,46 @@ impl Admin {
         match path {
             "/ready" => match self.why_not_ready() {
                 None => text(StatusCode::OK, "ready\n"),
-                Some(why) => text(StatusCode::SERVICE_UNAVAILABLE, why),
+                Some(why) => text(StatusCode::SERVICE_UNAVAILABLE, why + "\n"),
             },
             "/metrics" => text(StatusCode::OK, self.metrics()),
             _ => text(StatusCode::NOT_FOUND, "this port has /ready and /metrics\n"),
         }
     }
 
+    /// Logs each change in what `/ready` would say.
+    pub async fn log_readiness(self: Arc<Self>) {
+        let mut logged = None;
+        loop {
+            tokio::time::sleep(LOOK_EVERY).await;
+            let why = self.why_not_ready();
+            if logged.as_ref() != Some(&why) {
+                match &why {
+                    Some(why) => tracing::warn!("not ready: {why}"),
+                    None => tracing::info!("ready"),
+                }
+                logged = Some(why);
+            }
+        }
+    }
+
     /// An overloaded gateway is ready: taking it out of a balancer would only overload the next.
-    fn why_not_ready(&self) -> Option<&'static str> {
+    fn why_not_ready(&self) -> Option<String> {
+        if *self.leaving.borrow() {
+            return Some("stopping".into());
+        }
+        if let Some(fault) = self.tls.as_ref().and_then(|tls| tls.get().fault()) {
+            return Some(fault);
+        }
         let (mut policy, now) = self.hub.policy();
+        let last = policy.last_possible_site();
         match policy.outlook(None, now) {
-            _ if *self.leaving.borrow() => Some("stopping\n"),
-            Hint::NoBox => Some("no box answers\n"),
-            Hint::NoMajority => Some("no box that answers is in touch with a majority\n"),
+            Hint::NoBox => Some("no box answers".into()),
+            _ if usize::from(self.site) > last => Some(format!(
+                "the config says `site = {}`, but no box is in a site above {last}",
+                self.site
+            )),
+            Hint::NoMajority => Some("no box that answers is in touch with a majority".into()),
             _ => None,
         }
     }
@@ -109,6 +138,28 @@ impl Admin {
             "What has become of packets, calls and links",
             events,
         );
+        registry.register(
+            "call_seconds",
+            "From sending a call to a box until it ends",
+            snapshot.call_seconds,
+        );
+        let release = Family::<[(&str, &str); 1], Gauge>::default();
+        release
+            .get_or_create(&[("release", env!("CARGO_PKG_VERSION"))])
+            .set(1);
+        registry.register(
+            "release_info",
+            "The release that this gateway runs",
+            release,
+        );
+        if let Some(tls) = &self.tls {
+            let end = tls.get().validity.not_after.to_unix_duration();
+            registry.register(
+                "certificate_expiry_timestamp_seconds",
+                "When the certificate in use ends",
+                ConstGauge::new(end.as_secs() as i64),
+            );
+        }
         let boxes = Family::<[(&str, &str); 1], Gauge>::default();
         for (name, room) in ROOMS {
             let count = snapshot.rooms.iter().filter(|seen| **seen == room).count();

@@ -63,7 +63,7 @@ async fn serve(config: &Config, notice: Duration) -> anyhow::Result<()> {
     let tls = config
         .tls
         .clone()
-        .map(|tls| Reloaded::watch([tls.certificate, tls.key], web::tls::server_config));
+        .map(|tls| Reloaded::watch([tls.certificate, tls.key], web::tls::Identity::parse));
     let tls = tls.transpose()?;
     let fleet_file = FleetFile::watch(config.fleet_file.clone())?;
     let hub = start_pump(config)?;
@@ -84,15 +84,17 @@ async fn serve(config: &Config, notice: Duration) -> anyhow::Result<()> {
         };
         tokio::spawn(door.serve(listen(address)?));
     }
-    let admin = Admin {
+    let admin = Arc::new(Admin {
         hub: hub.clone(),
+        site: config.site,
         connections,
         tls,
         fleet_file,
         leaving: leaving.subscribe(),
-    };
-    tokio::spawn(admin.serve(listen(config.listen.admin)?));
-    tracing::info!(site = config.site, listen = ?config.listen, "serving");
+    });
+    tokio::spawn(admin.clone().serve(listen(config.listen.admin)?));
+    tokio::spawn(admin.log_readiness());
+    tracing::info!(site = config.site, listen = ?config.listen, "listening");
 
     tokio::select! {
         _ = terminate.recv() => {}

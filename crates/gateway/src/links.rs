@@ -24,14 +24,24 @@ const MAX_UNWRITTEN: usize = 2 * link::MAX_UNDER_WAY * MAX_CALL;
 
 /// Keeps one box connected: hands each new link to the pump, and waits until the pump drops it.
 pub async fn dial(seat: Seat, address: String, hub: Arc<Hub>, pump: mpsc::Sender<(Seat, Link)>) {
+    let mut has_warned = false;
     loop {
-        if let Ok(Ok(stream)) = timeout(CONNECT_WITHIN, connect(&address)).await {
-            let (alive, dropped) = oneshot::channel();
-            if pump.send((seat, Link::new(stream, alive))).is_err() {
-                return;
+        let connected = timeout(CONNECT_WITHIN, connect(&address)).await;
+        match connected.unwrap_or_else(|elapsed| Err(elapsed.into())) {
+            Ok(stream) => {
+                has_warned = false;
+                let (alive, dropped) = oneshot::channel();
+                if pump.send((seat, Link::new(stream, alive))).is_err() {
+                    return;
+                }
+                hub.wake_pump();
+                let _ = dropped.await;
             }
-            hub.wake_pump();
-            let _ = dropped.await;
+            Err(_) if has_warned => {}
+            Err(error) => {
+                tracing::warn!(seat, address, %error, "cannot reach a box; still trying");
+                has_warned = true;
+            }
         }
         sleep(REDIAL_AFTER).await;
     }

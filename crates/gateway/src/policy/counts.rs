@@ -1,7 +1,10 @@
 //! What the policy counts, for `/metrics`.
 
 use hushvault_protocol::link::Room;
+use prometheus_client::metrics::histogram::Histogram;
 use strum::{EnumCount, EnumIter, IntoEnumIterator, IntoStaticStr};
+
+pub const CALL_SECONDS: [f64; 11] = [0.005, 0.02, 0.05, 0.1, 0.125, 0.15, 0.2, 0.3, 0.5, 1.0, 3.0];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, EnumCount, EnumIter, IntoStaticStr)]
 #[strum(serialize_all = "snake_case")]
@@ -50,6 +53,7 @@ impl Counts {
 /// The policy at one moment.
 pub struct Snapshot {
     pub counts: Counts,
+    pub call_seconds: Histogram,
     /// By seat. `None` for a box that does not answer.
     pub rooms: Vec<Option<Room>>,
     pub incomplete: usize,

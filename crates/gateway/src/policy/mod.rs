@@ -21,9 +21,11 @@ use hushvault_protocol::envelope::{Envelope, SealedAnswer};
 use hushvault_protocol::link::{Blame, Room, ToBox};
 use hushvault_protocol::packet::{CallId, Label, MAX_PIECES, Packet, Reply};
 use hushvault_protocol::wire::Hint;
+use prometheus_client::metrics::histogram::Histogram;
 use tinyvec::ArrayVec;
 
 use self::budget::Budget;
+use self::counts::CALL_SECONDS;
 pub use self::counts::{Counts, Event, Snapshot};
 use self::routing::Boxes;
 pub use self::routing::Seat;
@@ -88,6 +90,7 @@ pub struct Policy<W> {
     stopping: bool,
     deliveries: Vec<Delivery<W>>,
     counts: Counts,
+    call_seconds: Histogram,
 }
 
 impl<W> Policy<W> {
@@ -108,6 +111,7 @@ impl<W> Policy<W> {
             stopping: false,
             deliveries: Vec::new(),
             counts: Counts::default(),
+            call_seconds: Histogram::new(CALL_SECONDS),
         }
     }
 
@@ -138,6 +142,10 @@ impl<W> Policy<W> {
         self.choose(only_box, now).err().unwrap_or(Hint::Working)
     }
 
+    pub fn last_possible_site(&self) -> usize {
+        self.boxes.last_possible_site()
+    }
+
     /// From now on new calls are sent away at once, and those under way are seen through.
     pub fn stop(&mut self) {
         self.stopping = true;
@@ -159,6 +167,7 @@ impl<W> Policy<W> {
     pub fn snapshot(&self) -> Snapshot {
         Snapshot {
             counts: self.counts.clone(),
+            call_seconds: self.call_seconds.clone(),
             rooms: self
                 .boxes
                 .seats()

@@ -159,6 +159,7 @@ impl<W> Policy<W> {
             return;
         };
         self.labels.remove(&call.number);
+        self.call_seconds.observe((now - call.since).as_secs_f64());
         match reply {
             // A hint is not kept: the next copy of the call may fare better.
             Reply::Hint(hint) => self.end_with_hint(call.callers, label.id, hint),

@@ -60,6 +60,16 @@ impl Boxes {
         self.get(seat).and_then(Health::site) == Some(self.site)
     }
 
+    /// Sites are numbered from 0 without gaps, and each box that has not spoken could be a further one.
+    pub fn last_possible_site(&self) -> usize {
+        let sites = || {
+            self.seats()
+                .map(|seat| self.get(seat).and_then(Health::site))
+        };
+        let highest = sites().flatten().max().unwrap_or(0);
+        usize::from(highest) + sites().filter(Option::is_none).count()
+    }
+
     /// The box for a new call. It stays the same until [`Self::count_call`] has ended its run.
     pub fn choose(&mut self, only: Option<Seat>, now: Instant) -> Result<Seat, Hint> {
         if let Some(seat) = only {

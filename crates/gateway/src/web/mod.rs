@@ -15,7 +15,6 @@ use std::time::Duration;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use hyper_util::server::conn::auto::Builder;
-use rustls::ServerConfig;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::watch;
@@ -67,7 +66,7 @@ pub struct Door {
     pub fleet_file: FleetFile,
     pub connections: Arc<Connections>,
     /// `None` behind a proxy.
-    pub tls: Option<Arc<Reloaded<ServerConfig>>>,
+    pub tls: Option<Arc<Reloaded<tls::Identity>>>,
     pub stopping: watch::Receiver<bool>,
 }
 
@@ -106,7 +105,7 @@ impl Door {
         let Some(tls) = &self.tls else {
             return self.converse(stream, visitor).await;
         };
-        let handshake = TlsAcceptor::from(tls.get()).accept(stream);
+        let handshake = TlsAcceptor::from(tls.get().config.clone()).accept(stream);
         tokio::select! {
             secured = handshake => if let Ok(stream) = secured { self.converse(stream, visitor).await },
             () = visitor.slot.expired() => {}

@@ -1,22 +1,58 @@
 //! The gateway's certificate. It is an ordinary one: the calls are sealed, whatever TLS does.
 
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use rustls::ServerConfig;
 use rustls::crypto::aws_lc_rs;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use x509_cert::Certificate;
+use x509_cert::der::Decode;
+use x509_cert::time::Validity;
 
-/// From the contents of the two PEM files. It fails unless the key belongs to the certificate, as happens
-/// halfway through a renewal.
-pub fn server_config([certificate, key]: &[Vec<u8>; 2]) -> anyhow::Result<ServerConfig> {
-    let chain = CertificateDer::pem_slice_iter(certificate).collect::<Result<_, _>>()?;
-    let mut config = ServerConfig::builder_with_provider(Arc::new(aws_lc_rs::default_provider()))
-        .with_safe_default_protocol_versions()?
-        .with_no_client_auth()
-        .with_single_cert(chain, PrivateKeyDer::from_pem_slice(key)?)?;
-    config.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
-    // A person recovers once, so tickets for resumption would be work for nothing.
-    config.send_tls13_tickets = 0;
-    Ok(config)
+pub struct Identity {
+    pub config: Arc<ServerConfig>,
+    /// Of the gateway's own certificate. A chain may hold an expired one that phones do not need.
+    pub validity: Validity,
+}
+
+impl Identity {
+    /// From the contents of the two PEM files. It fails unless the key belongs to the certificate, as happens
+    /// halfway through a renewal.
+    pub fn parse([certificate, key]: &[Vec<u8>; 2]) -> anyhow::Result<Self> {
+        let own = Certificate::from_der(&CertificateDer::from_pem_slice(certificate)?)?;
+        let chain = CertificateDer::pem_slice_iter(certificate).collect::<Result<_, _>>()?;
+        let mut config =
+            ServerConfig::builder_with_provider(Arc::new(aws_lc_rs::default_provider()))
+                .with_safe_default_protocol_versions()?
+                .with_no_client_auth()
+                .with_single_cert(chain, PrivateKeyDer::from_pem_slice(key)?)?;
+        config.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
+        // A person recovers once, so tickets for resumption would be work for nothing.
+        config.send_tls13_tickets = 0;
+        Ok(Self {
+            config: Arc::new(config),
+            validity: *own.tbs_certificate().validity(),
+        })
+    }
+
+    /// Why phones would refuse the certificate now, by its dates.
+    pub fn fault(&self) -> Option<String> {
+        let Validity {
+            not_before,
+            not_after,
+            ..
+        } = self.validity;
+        let now = SystemTime::now();
+        if now > not_after.to_system_time() {
+            Some(format!("the certificate expired at {not_after}; renew it"))
+        } else if now < not_before.to_system_time() {
+            Some(format!(
+                "the certificate is not valid until {not_before}; check the clock"
+            ))
+        } else {
+            None
+        }
+    }
 }

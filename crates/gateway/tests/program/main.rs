@@ -266,3 +266,51 @@ async fn a_gateway_that_is_told_to_stop_answers_the_calls_under_way_first() {
     until(async || rig.process.0.try_wait().unwrap().is_some()).await;
     assert!(rig.process.0.wait().unwrap().success());
 }
+
+async fn is_not_ready_because(rig: &Rig, why: &str) {
+    let says = |(status, page): (u16, String)| status == 503 && page.contains(why);
+    until(async || rig.admin("/ready").await.is_some_and(says)).await;
+}
+
+#[tokio::test]
+async fn a_gateway_is_not_ready_with_an_expired_certificate_until_that_is_renewed() {
+    let rig = Rig::start().await;
+    let key = rcgen::KeyPair::generate().unwrap();
+    let mut old = rcgen::CertificateParams::new(["gateway.example".to_owned()]).unwrap();
+    old.not_after = rcgen::date_time_ymd(2021, 1, 1);
+    let folder = rig.folder.path();
+    std::fs::write(
+        folder.join("certificate.pem"),
+        old.self_signed(&key).unwrap().pem(),
+    )
+    .unwrap();
+    std::fs::write(folder.join("key.pem"), key.serialize_pem()).unwrap();
+    is_not_ready_because(&rig, "expired at 2021-01-01").await;
+    let metrics = rig.admin("/metrics").await.unwrap().1;
+    assert!(metrics.contains("certificate_expiry_timestamp_seconds 1609459200"));
+    write_certificate(folder);
+    until(async || rig.admin("/ready").await.unwrap().0 == 200).await;
+}
+
+#[tokio::test]
+async fn a_gateway_says_that_its_site_does_not_exist_or_that_it_reaches_no_box() {
+    let mut rig = Rig::start().await;
+    let logs = async |log: &std::path::Path, text: &str| {
+        until(async || std::fs::read_to_string(log).unwrap().contains(text)).await;
+    };
+    let log = rig.restart(|config| config.site = 17);
+    is_not_ready_because(&rig, "`site = 17`").await;
+    logs(&log, "not ready: the config says `site = 17`").await;
+
+    // Its own site may be dead, and then it serves through the others.
+    let nobody = own_address(7000).to_string();
+    rig.restart(|config| {
+        config.site = 1;
+        config.boxes[1] = nobody.clone();
+    });
+    until(async || rig.admin("/ready").await.is_some_and(|page| page.0 == 200)).await;
+
+    let log = rig.restart(|config| config.boxes[0] = nobody.clone());
+    logs(&log, "not ready: no box answers").await;
+    logs(&log, &nobody).await;
+}

@@ -1,7 +1,7 @@
 //! The real program, between real sockets and fake boxes.
 
 use std::net::SocketAddr;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
@@ -136,6 +136,21 @@ impl Rig {
         })
         .await;
         rig
+    }
+
+    /// Starts the gateway again on a changed config, and gives a file with its log.
+    pub fn restart(&mut self, change: impl FnOnce(&mut Config)) -> PathBuf {
+        self.process.0.kill().unwrap();
+        self.process.0.wait().unwrap();
+        let path = self.folder.path().join("gateway.toml");
+        let mut config = Config::load(&path).unwrap();
+        change(&mut config);
+        std::fs::write(&path, config.to_toml().unwrap()).unwrap();
+        let log = self.folder.path().join("log");
+        let mut command = Command::new(env!("CARGO_BIN_EXE_hushvault-gateway"));
+        command.stderr(std::fs::File::create(&log).unwrap());
+        self.process = Process(command.arg("--config").arg(path).spawn().unwrap());
+        log
     }
 
     pub async fn admin(&self, path: &str) -> Option<(u16, String)> {
