@@ -137,6 +137,15 @@ tests:
       - {expr: *firing, eval_time: 26m, exp_samples: [{labels: '{alertname="GatewayFailingCalls"}', value: 1}]}
       - {expr: *firing, eval_time: 40m, exp_samples: [{labels: '{alertname="GatewayCannotReload"}', value: 1}]}
 
+  - name: a certificate raises its alert three weeks before it ends
+    interval: 1m
+    input_series:
+      # Three weeks and ten minutes from the start.
+      - {series: 'hushvault_gateway_certificate_expiry_timestamp_seconds{instance="a"}', values: 1815000x15}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 9m, exp_samples: []}
+      - {expr: *firing, eval_time: 12m, exp_samples: [{labels: '{alertname="CertificateEnding"}', value: 1}]}
+
   - name: a minute of failed probes raises nothing, nor does one prober of two, but a site that fails both does
     interval: 30s
     input_series:

@@ -109,7 +109,7 @@ groups:
         for: 10m
         labels: {severity: ticket}
         annotations:
-          summary: A gateway is down, or reaches no box that serves.
+          summary: A gateway is down, or not ready.
           runbook: docs/runbook.md#gateways
 
       - alert: SiteHasNoGateway
@@ -136,6 +136,13 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: A gateway's certificate, pass secrets or fleet file on disk are unusable. It runs on the old ones, and would not start again.
+          runbook: docs/runbook.md#gateways
+
+      - alert: CertificateEnding
+        expr: hushvault_gateway_certificate_expiry_timestamp_seconds - time() < 21 * 86400
+        labels: {severity: ticket}
+        annotations:
+          summary: A gateway's certificate ends within three weeks.
           runbook: docs/runbook.md#gateways
 
   # The boxes and gateways report on themselves. Only these rules say what a phone gets.

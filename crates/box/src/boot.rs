@@ -98,7 +98,7 @@ impl Booting {
             chip: tls.chip,
             tpm: chip.tpm(),
             peers: config.peers.len(),
-            metrics: Arc::new(Metrics::new(config.peers.len())),
+            metrics: Arc::new(Metrics::new(config.peers.len(), &config.disk)),
             founding: SetOnce::new(),
             keys: SetOnce::new(),
             fleet: SetOnce::new(),

@@ -1,5 +1,7 @@
 //! What a box counts. Every label comes from a short list of our own, never from a request.
 
+use std::path::{Path, PathBuf};
+
 use hushvault_core::admission::Rank;
 use hushvault_core::{LogStatus, Status};
 use hushvault_protocol::wire::Hint;
@@ -11,10 +13,15 @@ use prometheus_client::registry::{Metric, Registry};
 
 use crate::process::ProcessUsage;
 
+/// Finest around one trip between sites, which is what a try should take.
+const CALL_SECONDS: [f64; 10] = [0.005, 0.05, 0.1, 0.125, 0.15, 0.2, 0.3, 0.5, 1.0, 3.0];
+
+type Label = [(&'static str, &'static str); 1];
+
 /// Counters told apart by one label.
 pub struct Counters {
     label: &'static str,
-    family: Family<[(&'static str, &'static str); 1], Counter>,
+    family: Family<Label, Counter>,
 }
 
 impl Counters {
@@ -25,7 +32,10 @@ impl Counters {
 
 pub struct Metrics {
     registry: Registry,
+    disk: PathBuf,
     pub responses: Counters,
+    pub call_seconds: Family<Label, Histogram>,
+    pub commit_seconds: Histogram,
     pub admitted: Counters,
     pub shed: Counters,
     pub queue_seconds: Histogram,
@@ -40,7 +50,7 @@ pub struct Metrics {
 }
 
 impl Metrics {
-    pub fn new(seats: usize) -> Self {
+    pub fn new(seats: usize, disk: &Path) -> Self {
         let mut registry = Registry::with_prefix("hushvault");
         let r = &mut registry;
         add::<Gauge>(r, "seats", "How many boxes the fleet has").set(seats as i64);
@@ -48,16 +58,17 @@ impl Metrics {
             label,
             family: add(r, name, help),
         };
-        let seconds = |r: &mut Registry, name, help| {
-            let histogram = Histogram::new(exponential_buckets(0.000_25, 2.0, 14));
-            r.register(name, help, histogram.clone());
-            histogram
-        };
+        let short = || Histogram::new(exponential_buckets(0.000_25, 2.0, 14));
+        let long: fn() -> Histogram = || Histogram::new(CALL_SECONDS);
+        let by_result = Family::new_with_constructor(long);
         let metrics = Self {
+            disk: disk.into(),
+            call_seconds: keep(r, "call_seconds", "From a call to its reply", by_result),
+            commit_seconds: keep(r, "commit_seconds", "Time to commit a right try", long()),
             responses: by(r, "responses", "result", "Answers and hints that calls got"),
             admitted: by(r, "admitted", "rank", "Calls that passed a gate"),
             shed: by(r, "shed", "rank", "Calls turned away for lack of time"),
-            queue_seconds: seconds(r, "queue_seconds", "How long calls wait for a thread"),
+            queue_seconds: keep(r, "queue_seconds", "Waits for a thread", short()),
             gateway_links: add(
                 r,
                 "gateway_links",
@@ -86,10 +97,11 @@ impl Metrics {
                 "tpm_writes",
                 "Writes to the TPM's non-volatile memory, which wears out",
             ),
-            journal_seconds: seconds(
+            journal_seconds: keep(
                 r,
                 "journal_sync_seconds",
                 "Time to sync a batch and raise the marks",
+                short(),
             ),
             registry,
         };
@@ -105,7 +117,7 @@ impl Metrics {
         let mut text = String::new();
         encode(&mut text, &self.registry)
             .and_then(|()| encode(&mut text, &process()))
-            .and_then(|()| encode(&mut text, &gauges(status)))
+            .and_then(|()| encode(&mut text, &gauges(status, &self.disk)))
             .expect("writing to memory cannot fail");
         text
     }
@@ -211,7 +223,7 @@ const FOR_EACH_LOG: [(&str, &str, Reading); 19] = [
     ),
 ];
 
-fn gauges(status: Option<&Status>) -> Registry {
+fn gauges(status: Option<&Status>, disk: &Path) -> Registry {
     let mut registry = Registry::with_prefix("hushvault");
     let mut gauge = |name, help, value: i64| add::<Gauge>(&mut registry, name, help).set(value);
     gauge(
@@ -219,6 +231,10 @@ fn gauges(status: Option<&Status>) -> Registry {
         "Seated and in touch with a majority",
         status.is_some_and(|status| status.ready).into(),
     );
+    if let Ok(disk) = rustix::fs::statvfs(disk) {
+        let free = disk.f_bavail.saturating_mul(disk.f_frsize);
+        gauge("disk_free_bytes", "Room left on the disk", free as i64);
+    }
     let Some(status) = status else {
         return registry;
     };
@@ -258,6 +274,9 @@ fn gauges(status: Option<&Status>) -> Registry {
         "Amendments to the charter",
         status.in_force.serial().into(),
     );
+    let release: Family<_, Gauge> = add(&mut registry, "release_info", "The release that runs");
+    let label = [("release", status.release.clone())];
+    release.get_or_create(&label).set(1);
     for (name, help, read) in FOR_EACH_LOG {
         let family: Family<[(&str, usize); 1], Gauge> = add(&mut registry, name, help);
         for (number, log) in status.logs.iter().enumerate() {
@@ -268,7 +287,10 @@ fn gauges(status: Option<&Status>) -> Registry {
 }
 
 fn add<M: Metric + Clone + Default>(registry: &mut Registry, name: &str, help: &str) -> M {
-    let metric = M::default();
+    keep(registry, name, help, M::default())
+}
+
+fn keep<M: Metric + Clone>(registry: &mut Registry, name: &str, help: &str, metric: M) -> M {
     registry.register(name, help, metric.clone());
     metric
 }

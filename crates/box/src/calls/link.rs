@@ -47,6 +47,7 @@ struct Taken {
 pub struct Delivery {
     link: Arc<Link>,
     number: u64,
+    arrived: Instant,
     bytes: Vec<u8>,
     /// The gateway's word.
     suspect: bool,
@@ -227,6 +228,7 @@ impl Delivery {
         Self {
             link: link.clone(),
             number,
+            arrived: Instant::now(),
             bytes: bytes.into(),
             suspect,
             blame: Blame::Nobody,
@@ -250,6 +252,9 @@ impl Delivery {
     }
 
     pub fn end(self, ending: Ending) {
+        let histograms = &self.link.calls.metrics.call_seconds;
+        let histogram = histograms.get_or_create_owned(&[("result", ending.name)]);
+        histogram.observe(self.arrived.elapsed().as_secs_f64());
         self.link.reply(self.number, ending, self.blame);
     }
 }
@@ -281,7 +286,7 @@ mod tests {
             0,
             "".into(),
             Arc::default(),
-            Metrics::new(1).into(),
+            Metrics::new(1, ".".as_ref()).into(),
         ))
     }
 

@@ -8,9 +8,10 @@ use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
+use hushvault_core::Outcome;
 use hushvault_core::admission::{Caller, Rank};
 use hushvault_core::calls::{Call, Circumstances, Ending, Step};
 use hushvault_core::keys::Keys;
@@ -153,19 +154,23 @@ impl Calls {
         mut step: Step,
     ) {
         let ending = loop {
+            let began = Instant::now();
             step = match step {
                 Step::End(ending) => break ending,
                 Step::Request(request, requesting) => match vault.request(request).await {
-                    Some(outcome) => requesting.answered(outcome),
+                    Some(outcome) => {
+                        if matches!(outcome, Outcome::Right { .. }) {
+                            let seconds = began.elapsed().as_secs_f64();
+                            self.metrics.commit_seconds.observe(seconds);
+                        }
+                        requesting.answered(outcome)
+                    }
                     None => break Ending::from(Hint::GaveUp),
                 },
-                Step::Read(at, reading) => reading.read(
-                    self.records
-                        .read(&at)
-                        .await
-                        .as_ref()
-                        .map_or(&[], |bytes| bytes),
-                ),
+                Step::Read(at, reading) => {
+                    let record = self.records.read(&at).await;
+                    reading.read(record.as_ref().map_or(&[], |bytes| bytes))
+                }
             };
         };
         if matches!(ending.reply, Reply::Hint(_)) {

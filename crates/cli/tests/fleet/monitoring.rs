@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use hushvault_lab::files;
-use hushvault_lab::local::Lease;
+use hushvault_lab::local::{Lease, Server};
 use serde_json::{Value, json};
 
 use crate::prober::{Prober, enroll_accounts};
@@ -24,15 +24,17 @@ struct Prometheus {
 
 impl Prometheus {
     fn watching(rig: &Rig, prober: &Prober) -> Self {
-        let targets = rig
-            .boxes()
-            .iter()
-            .map(|one| json!({"targets": [one.admin.0], "labels": {"site": one.site}}));
+        let targets = |servers: &[Server]| {
+            let target =
+                |one: &Server| json!({"targets": [one.admin.0], "labels": {"site": one.site}});
+            Vec::from_iter(servers.iter().map(target))
+        };
         let config = json!({
             "global": {"scrape_interval": "1s", "evaluation_interval": "1s"},
             "rule_files": [deploy("monitoring/alerts.yml")],
             "scrape_configs": [
-                {"job_name": "hushvault", "static_configs": targets.collect::<Vec<_>>()},
+                {"job_name": "hushvault", "static_configs": targets(rig.boxes())},
+                {"job_name": "hushvault-gateway", "static_configs": targets(rig.gateways())},
                 {"job_name": "hushvault-prober", "static_configs": [{"targets": [prober.admin.0]}]},
             ],
         });
@@ -86,7 +88,11 @@ async fn metrics_pass_promtool_every_panel_has_data_and_a_closed_vault_raises_it
     prometheus
         .finds("count(hushvault_prober_recovery_seconds_count) == 10")
         .await;
-    for admin in [&rig.boxes()[0].admin, &prober.admin] {
+    for admin in [
+        &rig.boxes()[0].admin,
+        &rig.gateways()[0].admin,
+        &prober.admin,
+    ] {
         succeed(
             Command::new("promtool").args(["check", "metrics"]),
             &admin.metrics().await.unwrap(),
