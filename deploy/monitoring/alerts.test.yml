@@ -46,8 +46,8 @@ tests:
     interval: 1m
     input_series:
       - {series: 'hushvault_ready{instance="a"}', values: 1x4}
-      - {series: 'hushvault_allowance_spent{instance="a"}', values: 0 499 500 500 500}
-      - {series: 'hushvault_allowance_granted{instance="a"}', values: 1000 1000 1000 1000 2000}
+      - {series: 'hushvault_log_allowance_spent{instance="a", log="3"}', values: 0 499 500 500 500}
+      - {series: 'hushvault_log_allowance_granted{instance="a", log="3"}', values: 1000 1000 1000 1000 2000}
     promql_expr_test:
       - {expr: *firing, eval_time: 1m, exp_samples: []}
       - {expr: *firing, eval_time: 2m, exp_samples: [{labels: '{alertname="AllowanceHalfSpent"}', value: 1}]}
@@ -75,7 +75,7 @@ tests:
     interval: 1m
     input_series:
       - {series: 'hushvault_ready{instance="a"}', values: 1x4}
-      - {series: 'hushvault_log_deletions{instance="a", log="3"}', values: 0 499 500 500 500}
+      - {series: 'hushvault_log_deletions_spent{instance="a", log="3"}', values: 0 499 500 500 500}
       - {series: 'hushvault_log_deletions_granted{instance="a", log="3"}', values: 1000 1000 1000 1000 2000}
     promql_expr_test:
       - {expr: *firing, eval_time: 1m, exp_samples: []}
@@ -86,11 +86,22 @@ tests:
     interval: 1m
     input_series:
       - {series: 'hushvault_ready{instance="a"}', values: 1x4}
-      - {series: 'hushvault_log_writes{instance="a", log="3"}', values: 0 949 950 950 950}
+      - {series: 'hushvault_log_writes_spent{instance="a", log="3"}', values: 0 949 950 950 950}
       - {series: 'hushvault_log_writes_granted{instance="a", log="3"}', values: 1000 1000 1000 1000 2000}
     promql_expr_test:
       - {expr: *firing, eval_time: 1m, exp_samples: []}
       - {expr: *firing, eval_time: 2m, exp_samples: [{labels: '{alertname="WritesRunningOut"}', value: 1}]}
+      - {expr: *firing, eval_time: 4m, exp_samples: []}
+
+  - name: the extra writes are half spent, and then raised
+    interval: 1m
+    input_series:
+      - {series: 'hushvault_ready{instance="a"}', values: 1x4}
+      - {series: 'hushvault_log_extra_writes_spent{instance="a", log="3"}', values: 0 499 500 500 500}
+      - {series: 'hushvault_log_extra_writes_granted{instance="a", log="3"}', values: 1000 1000 1000 1000 2000}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 1m, exp_samples: []}
+      - {expr: *firing, eval_time: 2m, exp_samples: [{labels: '{alertname="ExtraWritesHalfSpent"}', value: 1}]}
       - {expr: *firing, eval_time: 4m, exp_samples: []}
 
   - name: the ledger outgrows the saved tables, and they are saved again

@@ -14,7 +14,8 @@ groups:
       - record: hushvault:wrong_guesses:rate5m
         expr: delta(hushvault:wrong_guesses[5m]) / 300
       - record: hushvault:allowance_spent:ratio
-        expr: max(hushvault_allowance_spent / hushvault_allowance_granted and on (instance) hushvault_ready == 1)
+        expr: max(sum by (instance) (hushvault_log_allowance_spent) / sum by (instance) (hushvault_log_allowance_granted)
+          and on (instance) hushvault_ready == 1)
       # Each log has its own part, and the one that is led in the busiest site runs out first.
       - record: hushvault:allowance_spent
         expr: max by (log) (hushvault_log_allowance_spent and on (instance) hushvault_ready == 1)
@@ -71,17 +72,24 @@ groups:
           runbook: docs/custodians.md#the-allowance
 
       - alert: DeletionsHalfSpent
-        expr: max(hushvault_log_deletions / hushvault_log_deletions_granted and on (instance) hushvault_ready == 1) >= 0.5
+        expr: max(hushvault_log_deletions_spent / hushvault_log_deletions_granted and on (instance) hushvault_ready == 1) >= 0.5
         labels: {severity: ticket}
         annotations:
           summary: Half the budget for deletions is spent. When all is, deletions are refused.
           runbook: docs/custodians.md#the-budget-for-deletions
 
       - alert: WritesRunningOut
-        expr: max(hushvault_log_writes / hushvault_log_writes_granted and on (instance) hushvault_ready == 1) >= 0.95
+        expr: max(hushvault_log_writes_spent / hushvault_log_writes_granted and on (instance) hushvault_ready == 1) >= 0.95
         labels: {severity: ticket}
         annotations:
           summary: A twentieth of the budget for writes is left. When none is, enrollments and changes are refused.
+          runbook: docs/custodians.md#the-budget-for-writes
+
+      - alert: ExtraWritesHalfSpent
+        expr: max(hushvault_log_extra_writes_spent / hushvault_log_extra_writes_granted and on (instance) hushvault_ready == 1) >= 0.5
+        labels: {severity: ticket}
+        annotations:
+          summary: Half the extra writes are spent. When all are, accounts past their eighth write can make no more.
           runbook: docs/custodians.md#the-budget-for-writes
 
       - alert: RestartGettingSlow

@@ -51,6 +51,7 @@ pub fn membership(chips: &[&TestChip]) -> Membership {
         guesses: GUESSES,
         allowance: Charter::ALLOWANCE,
         deletions: Charter::DELETIONS,
+        writes: Charter::WRITES,
         stretching: Stretching::CHEAP,
         pepper: None,
         block_facts: Charter::BLOCK_FACTS,

@@ -3,6 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use hushvault_core::admission::Rank;
+use hushvault_core::budget::Budget;
 use hushvault_core::{LogStatus, Status};
 use hushvault_protocol::wire::Hint;
 use prometheus_client::metrics::counter::Counter;
@@ -143,7 +144,7 @@ fn process() -> Registry {
 
 type Reading = fn(&LogStatus) -> i64;
 
-const FOR_EACH_LOG: [(&str, &str, Reading); 19] = [
+const FOR_EACH_LOG: [(&str, &str, Reading); 14] = [
     ("log_leader", "The leader's seat, or -1", |log| {
         log.leader.map_or(-1, i64::from)
     }),
@@ -194,32 +195,9 @@ const FOR_EACH_LOG: [(&str, &str, Reading); 19] = [
         |log| log.refunds as i64,
     ),
     (
-        "log_allowance_spent",
-        "Wrong guesses counted against this log's part",
-        |log| log.allowance_spent as i64,
-    ),
-    (
-        "log_allowance_granted",
-        "This log's part of the allowance",
-        |log| log.allowance_granted as i64,
-    ),
-    (
-        "log_writes",
-        "Enrollments and changes since founding",
-        |log| log.writes as i64,
-    ),
-    (
-        "log_writes_granted",
-        "This log's part of the budget for writes",
-        |log| log.writes_granted as i64,
-    ),
-    ("log_deletions", "Accounts deleted since founding", |log| {
-        log.deletions as i64
-    }),
-    (
-        "log_deletions_granted",
-        "This log's part of the budget for deletions",
-        |log| log.deletions_granted as i64,
+        "log_charged_by_erasures",
+        "Wrong guesses that erasures charged again",
+        |log| log.charged_by_erasures as i64,
     ),
 ];
 
@@ -246,16 +224,6 @@ fn gauges(status: Option<&Status>, disk: &Path) -> Registry {
     gauge("seat", "This box's seat", status.incarnation.seat().into());
     gauge("era", "The era that this box is in", status.era.into());
     let total = |figure: fn(&LogStatus) -> u64| status.total(figure).try_into().unwrap_or(i64::MAX);
-    gauge(
-        "allowance_granted",
-        "Wrong guesses that the custodians allow",
-        total(|log| log.allowance_granted),
-    );
-    gauge(
-        "allowance_spent",
-        "Wrong guesses counted against the allowance",
-        total(|log| log.allowance_spent),
-    );
     let left = status
         .rebuild_seconds_left()
         .map_or(0, |seconds| seconds.try_into().unwrap_or(i64::MAX));
@@ -277,11 +245,24 @@ fn gauges(status: Option<&Status>, disk: &Path) -> Registry {
     let release: Family<_, Gauge> = add(&mut registry, "release_info", "The release that runs");
     let label = [("release", status.release.clone())];
     release.get_or_create(&label).set(1);
-    for (name, help, read) in FOR_EACH_LOG {
+    let mut for_each_log = |name: &str, help, read: &dyn Fn(&LogStatus) -> i64| {
         let family: Family<[(&str, usize); 1], Gauge> = add(&mut registry, name, help);
         for (number, log) in status.logs.iter().enumerate() {
             family.get_or_create(&[("log", number)]).set(read(log));
         }
+    };
+    for (name, help, read) in FOR_EACH_LOG {
+        for_each_log(name, help, &read);
+    }
+    for budget in Budget::ALL {
+        let granted = |log: &LogStatus| log.granted[budget as usize] as i64;
+        let spent = |log: &LogStatus| log.spent[budget as usize] as i64;
+        for_each_log(
+            &format!("log_{budget}_granted"),
+            "This log's part",
+            &granted,
+        );
+        for_each_log(&format!("log_{budget}_spent"), "Spent of that part", &spent);
     }
     registry
 }

@@ -36,6 +36,7 @@ pub fn context(boxes: u8) -> Context {
         guesses: 10,
         allowance: Charter::ALLOWANCE,
         deletions: Charter::DELETIONS,
+        writes: Charter::WRITES,
         stretching: Stretching::CHEAP,
         pepper: None,
         block_facts: 1,

@@ -51,7 +51,7 @@ mod vault;
 
 pub use base::tuning::{MAX_FRAME, Tuning};
 pub use base::{LOGS, RequestId, Seat, encode, hardware, tuning};
-pub use charter::{amendment, edition, order, releases};
+pub use charter::{amendment, budget, edition, order, releases};
 #[cfg(feature = "replay")]
 pub use consensus::replay;
 pub use context::{Effect, Outcome};

@@ -47,6 +47,7 @@ pub static MEMBERSHIP: LazyLock<Membership> = LazyLock::new(|| {
         guesses: GUESSES,
         allowance: Charter::ALLOWANCE,
         deletions: Charter::DELETIONS,
+        writes: Charter::WRITES,
         stretching: Stretching::CHEAP,
         pepper: None,
         block_facts: 2,

@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use hushvault_core::amendment::{Amendment, InForce, Provision};
+use hushvault_core::budget::Budget;
 use hushvault_core::hardware::Chip;
 use hushvault_core::order::{Reopening, Signed};
 use hushvault_core::{Seat, Status};
@@ -29,8 +30,8 @@ pub struct Amendments {
     carried_out: Vec<Signed<Amendment>>,
     /// The founding allowance, with every top-up that was signed.
     pub ever_allowed: u64,
-    /// By log and by how many amendments it had carried out, the fewest and the most writes seen.
-    writes: BTreeMap<(usize, u32), (u64, u64)>,
+    /// By log, by budget and by how many amendments it had carried out, the fewest and the most writes seen.
+    writes: BTreeMap<(usize, usize, u32), (u64, u64)>,
     genuine: Vec<Signed<Amendment>>,
     /// New chips whose amendments are undecided, with the serials and the seats.
     crates: Vec<(u32, Seat, Hardware)>,
@@ -306,30 +307,30 @@ impl World {
         if status.in_force.charter.issuers != *named.unwrap_or(&self.charter.issuers) {
             return Err("takes tokens from other issuers than the custodians last named".into());
         }
-        if status
-            .logs
-            .iter()
-            .any(|lane| lane.allowance_spent > lane.allowance_granted)
-        {
-            return Err("has spent more than its allowance".into());
-        }
-        if status
-            .logs
-            .iter()
-            .any(|log| log.deletions > log.deletions_granted)
-        {
-            return Err("has deleted more than its budget".into());
-        }
         for (number, log) in status.logs.iter().enumerate() {
-            // The budget may have been set below what was written already.
-            let (least, most) = self
-                .amendments
-                .writes
-                .entry((number, log.amendments))
-                .or_insert((u64::MAX, 0));
-            (*least, *most) = (log.writes.min(*least), log.writes.max(*most));
-            if *most > log.writes_granted.max(*least) {
-                return Err("has written more than its budget".into());
+            let figures = |budget| (log.spent[budget as usize], log.granted[budget as usize]);
+            // An erasure that begins within the allowance may end past it. The wiretap checks what it charges.
+            let (spent, granted) = figures(Budget::Allowance);
+            if spent > granted + log.charged_by_erasures {
+                return Err("has spent more than its allowance".into());
+            }
+            let (spent, granted) = figures(Budget::Deletions);
+            if spent > granted {
+                return Err("has deleted more than its budget".into());
+            }
+            for budget in [Budget::Writes, Budget::ExtraWrites] {
+                let (spent, granted) = figures(budget);
+                // The budget may have been set below what was written already.
+                let (least, most) = self
+                    .amendments
+                    .writes
+                    .entry((number, budget as usize, log.amendments))
+                    .or_insert((u64::MAX, 0));
+                *least = spent.min(*least);
+                *most = spent.max(*most);
+                if *most > granted.max(*least) {
+                    return Err("has written more than its budget".into());
+                }
             }
         }
         if self

@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use hushvault_core::budget::{Budget, PerBudget};
 use hushvault_core::hardware::Position;
 use hushvault_core::keys::{Keys, TryId};
 use hushvault_core::replay::{Applied, Fork, Replay};
@@ -27,6 +28,11 @@ pub struct Wiretap {
     /// For each lane, the account and share of every comparison that it has charged to its allowance.
     charged: [Vec<(usize, Share)>; LOGS],
     refunds: [u64; LOGS],
+    /// For each home log, how many wrong tries each account had at its last erasure.
+    erased: [BTreeMap<[u8; 12], u8>; LOGS],
+    /// For each home log, the records stored up to their account's eighth version.
+    ordinary_writes: [u64; LOGS],
+    extra_writes: [u64; LOGS],
     /// The tries that were sent along with the right password for their own account. No others may be refunded.
     pub typos: BTreeSet<(usize, Share)>,
     /// The accounts that some box has called locked.
@@ -53,6 +59,9 @@ impl Wiretap {
             compared,
             charged,
             refunds,
+            erased: Default::default(),
+            ordinary_writes: [0; LOGS],
+            extra_writes: [0; LOGS],
             typos,
             locked,
             changes,
@@ -126,6 +135,23 @@ impl Wiretap {
         Ok(())
     }
 
+    /// The ledger's figures must be what the rules make of the commands that were overheard.
+    fn check_spending(&self, log: usize, spent: PerBudget) -> Checked {
+        let erased: u64 = self.erased[log].values().copied().map(u64::from).sum();
+        let charges = self.charged[log].len() as u64 - self.refunds[log] + erased;
+        for (budget, due, promise) in [
+            (Budget::Allowance, charges, 1),
+            (Budget::Writes, self.ordinary_writes[log], 10),
+            (Budget::ExtraWrites, self.extra_writes[log], 10),
+        ] {
+            if spent[budget as usize] != due {
+                let what = format!("log {log} has not charged its {budget} what is due");
+                return Err(broken(promise, what));
+            }
+        }
+        Ok(())
+    }
+
     pub fn overhear(&mut self, frame: &[u8]) {
         for (log, at, attempt) in self.replay.overhear(frame) {
             self.proof_in(&attempt).carriers.push((log, at));
@@ -184,6 +210,9 @@ impl World {
                 found_right,
                 changes,
                 refunds,
+                erasures,
+                writes,
+                spent,
             } in applied
             {
                 found_wrong
@@ -215,6 +244,21 @@ impl World {
                 if std::mem::replace(&mut self.wiretap.refunds[log], refunds) < refunds {
                     self.note("a typo was refunded");
                 }
+                for (account, wrong_tries) in erasures {
+                    self.wiretap.erased[log].insert(account.0, wrong_tries);
+                    if wrong_tries > 0 {
+                        self.note("an account with wrong tries was erased");
+                    }
+                }
+                for version in writes {
+                    if version <= 8 {
+                        self.wiretap.ordinary_writes[log] += 1;
+                    } else {
+                        self.wiretap.extra_writes[log] += 1;
+                        self.note("an account wrote past its eighth version");
+                    }
+                }
+                self.wiretap.check_spending(log, spent)?;
                 self.watch.check_digest(log, ledger_digest)?;
             }
         }

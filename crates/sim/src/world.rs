@@ -101,6 +101,7 @@ impl World {
             } else {
                 Charter::DELETIONS
             },
+            writes: Charter::WRITES,
             stretching: Stretching::CHEAP,
             pepper: Some(pepper_secret().fingerprint()),
             block_facts: plan.block_facts,

@@ -147,10 +147,11 @@ async fn an_insider_with_tokens_for_everyone_is_stopped_at_the_allowance() {
         },
     )
     .await;
-    assert_says(
-        &rig.boxes()[0].admin.metrics().await.unwrap(),
-        "\nhushvault_allowance_spent 100\n",
-    );
+    let metrics = rig.boxes()[0].admin.metrics().await.unwrap();
+    for log in 0..5 {
+        let part = format!("\nhushvault_log_allowance_spent{{log=\"{log}\"}} 20\n");
+        assert_says(&metrics, &part);
+    }
 
     let top_up = signed(&rig, "top-up", "top-up --guesses 1000", &FOUNDERS);
     assert_says(

@@ -1,6 +1,7 @@
 //! The rest of an account's life: typos that are refunded, a forgotten password, and deletion.
 
 use hushvault_client::{Outcome, Password};
+use hushvault_core::budget::Budget;
 use hushvault_core::charter::Charter;
 use serde_json::{Value, json};
 
@@ -42,7 +43,7 @@ async fn a_phones_own_typos_are_refunded_in_every_lane_and_an_insiders_guesses_a
         .status()
         .await
         .unwrap()
-        .total(|log| log.allowance_spent);
+        .spent(Budget::Allowance);
     // From the sixth wrong try on, each blocks its lane, so the right one is judged in another.
     let mut phone = rig.phone(0, rig.token(0), 0);
     for typo in 0..7 {
@@ -60,7 +61,7 @@ async fn a_phones_own_typos_are_refunded_in_every_lane_and_an_insiders_guesses_a
     ));
     eventually("only the insider's guess is charged", async || {
         let status = rig.boxes()[0].status().await.unwrap();
-        status.total(|log| log.refunds) >= 7 && status.total(|log| log.allowance_spent) == insiders
+        status.total(|log| log.refunds) >= 7 && status.spent(Budget::Allowance) == insiders
     })
     .await;
     assert!(insiders > 0);
@@ -179,7 +180,7 @@ async fn the_end_of_the_budget_for_writes_refuses_only_enrollments_and_changes_u
             .status()
             .await
             .unwrap()
-            .total(|log| log.writes_granted)
+            .total(|log| log.granted[Budget::Writes as usize])
             == 0
     })
     .await;
@@ -213,7 +214,7 @@ async fn the_end_of_the_budget_for_writes_refuses_only_enrollments_and_changes_u
             .status()
             .await
             .unwrap()
-            .total(|log| log.writes_granted)
+            .total(|log| log.granted[Budget::Writes as usize])
             == 50
     })
     .await;

@@ -213,7 +213,7 @@ impl Line {
             Outcome::Hint(hint) => Step::End(hint.into()),
             // Each of these is for a kind of call that did not ask.
             Outcome::Located(_)
-            | Outcome::Taken { .. }
+            | Outcome::Taken(..)
             | Outcome::Fetched(_)
             | Outcome::Right { .. } => Step::End(Hint::GaveUp.into()),
         }
@@ -252,13 +252,7 @@ impl Requesting {
                     guesses_left,
                 },
             ) => line.answer(unjudged.release(matched, guesses_left)),
-            (
-                Waiting::Enrollment(id),
-                Outcome::Taken {
-                    first: at,
-                    guesses_left,
-                },
-            ) => {
+            (Waiting::Enrollment(id), Outcome::Taken(at, guesses_left)) => {
                 let reader = Reader::Enrollment { id, guesses_left };
                 Step::Read(at, Reading { line, at, reader })
             }

@@ -74,8 +74,6 @@ pub struct InForce {
     /// As amended.
     pub charter: Charter,
     serial: u32,
-    /// How many enrollments and changes the fleet takes in all. Each uses memory and disk on every box for good.
-    pub write_budget: u64,
     /// The latest, with its amendment's serial.
     pub edition: Option<(u32, Edition)>,
     /// Of the last amendment that approved releases.
@@ -92,7 +90,6 @@ impl InForce {
             fleet,
             charter,
             serial: 0,
-            write_budget: Charter::WRITES,
             edition: None,
             releases_serial: 0,
             retired: Vec::new(),
@@ -213,7 +210,7 @@ impl InForce {
             Provision::TopUpDeletions { deletions } => {
                 charter.deletions = charter.deletions.saturating_add(*deletions)
             }
-            Provision::WriteBudget { writes } => self.write_budget = *writes,
+            Provision::WriteBudget { writes } => charter.writes = *writes,
             Provision::Custodians {
                 custodians,
                 threshold,
@@ -306,6 +303,7 @@ mod tests {
             guesses: 10,
             allowance: 50,
             deletions: 50,
+            writes: Charter::WRITES,
             stretching: hushvault_protocol::fleet::Stretching::CHEAP,
             pepper: None,
             block_facts: 1,

@@ -2,6 +2,7 @@
 //! read from a config file.
 
 pub mod amendment;
+pub mod budget;
 pub mod edition;
 pub mod order;
 pub mod releases;
@@ -31,6 +32,8 @@ pub struct Charter {
     pub allowance: u64,
     /// How many accounts the fleet will delete on the word of a token. It bounds the same insider.
     pub deletions: u64,
+    /// How many enrollments, changes and resets the fleet will store.
+    pub writes: u64,
     pub stretching: Stretching,
     /// No amendment changes it. It must be there, if only as `null`, so that the founders choose.
     #[serde(deserialize_with = "Option::deserialize")]
@@ -67,7 +70,7 @@ impl Charter {
     pub const ALLOWANCE: u64 = 250_000_000;
     /// A 60th of 600 million accounts.
     pub const DELETIONS: u64 = 10_000_000;
-    /// The budget for writes until an amendment sets another: 600 million accounts, and three years of honest use.
+    /// 600 million accounts, and three years of honest use.
     pub const WRITES: u64 = 750_000_000;
 
     pub fn validate(&self) -> Result<(), BadCharter> {

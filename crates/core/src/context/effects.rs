@@ -35,11 +35,8 @@ pub enum Outcome {
     Hint(Hint),
     /// Where the record in force is.
     Located(Locator),
-    /// An enrollment found a record there, which may be its own.
-    Taken {
-        first: Locator,
-        guesses_left: u8,
-    },
+    /// An enrollment found a record there, which may be its own. With the guesses left.
+    Taken(Locator, u8),
     Fetched(Option<Box<Sealed>>),
     Right {
         matched: Matched,

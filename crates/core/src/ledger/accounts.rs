@@ -96,6 +96,7 @@ impl Accounts {
             Past {
                 version: 1,
                 unsettled: None,
+                charged: 0,
                 done: Vec::new(),
             },
         )

@@ -5,8 +5,8 @@
 //! snapshot is the list of them, which only grows: see [`blocks`].
 
 mod accounts;
-mod allowance;
 pub(crate) mod blocks;
+mod budgets;
 mod charter_commands;
 pub(crate) mod command;
 mod committed;
@@ -41,6 +41,7 @@ use self::versions::{DELETED, Maker};
 use crate::base::LOGS;
 use crate::base::tuning::MAX_NEWLY_HELD;
 use crate::charter::amendment::InForce;
+use crate::charter::budget::{Budget, PerBudget};
 use crate::keys::{AccountHash, Keys, TryId};
 use crate::ledger::command::Command;
 use crate::ledger::record::{Locator, Sealed, Slot};
@@ -73,6 +74,8 @@ pub(crate) enum Fact {
     /// An account that takes its room in the ledger but has no record, so that a test fleet of the real size fits
     /// on small disks. No command makes one: only `fill` does.
     Placeholder(AccountHash),
+    /// An erasure has charged so many more of the account's wrong tries to the allowance.
+    Charged(AccountHash, u8),
 }
 
 /// What a fact means for the record file.
@@ -105,13 +108,11 @@ pub struct Ledger {
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub(crate) struct Totals {
     pub enrollments: u64,
-    pub changes: u64,
     pub wrong_guesses: u64,
     pub lockouts: u64,
-    pub deletions: u64,
-    /// Tries that this lane has found wrong. Unless refunded, they count against the allowance.
-    pub held: u64,
     pub refunded: u64,
+    pub charged_by_erasures: u64,
+    pub spent: PerBudget,
 }
 
 impl Ledger {
@@ -144,16 +145,18 @@ impl Ledger {
         match fact {
             Fact::Enrolled(account) => {
                 self.totals.enrollments += 1;
+                self.spend(self.write_budget(account), 1);
                 let slot = self.accounts.insert(account);
                 self.locator(slot).map(SlotChange::Filled)
             }
             Fact::Placeholder(account) => {
                 self.totals.enrollments += 1;
+                self.spend(Budget::Writes, 1);
                 self.accounts.insert_without_record(account);
                 None
             }
             Fact::Held(account, try_id) => {
-                self.totals.held += 1;
+                self.spend(Budget::Allowance, 1);
                 self.guesses.write(account, Edit::Hold(try_id));
                 if self.newly_held.len() == MAX_NEWLY_HELD {
                     self.newly_held.pop_front();
@@ -163,6 +166,7 @@ impl Ledger {
             }
             Fact::Refunded(account, try_id) => {
                 self.totals.refunded += 1;
+                self.spend(Budget::Allowance, -1);
                 self.guesses.write(account, Edit::Refund(try_id));
                 None
             }
@@ -182,7 +186,7 @@ impl Ledger {
                 self.accounts.remove(account).map(SlotChange::Freed)
             }
             Fact::Changed { account, by } => {
-                self.totals.changes += 1;
+                self.spend(self.write_budget(account), 1);
                 let slot = self.accounts.supersede(account, by)?;
                 self.locator(slot).map(SlotChange::Filled)
             }
@@ -195,8 +199,15 @@ impl Ledger {
                 self.accounts.past_mut(account).done.push(enrollment);
                 self.accounts.remove(account).map(SlotChange::Freed)
             }
+            Fact::Charged(account, tries) => {
+                self.totals.charged_by_erasures += u64::from(tries);
+                self.spend(Budget::Allowance, tries.into());
+                let past = self.accounts.past_mut(account);
+                past.charged = past.charged.saturating_add(tries);
+                None
+            }
             Fact::Deleted(account) => {
-                self.totals.deletions += 1;
+                self.spend(Budget::Deletions, 1);
                 let past = self.accounts.past_mut(account);
                 (past.version, past.unsettled) = (DELETED, Some(Maker::Deletion));
                 self.accounts.remove(account).map(SlotChange::Freed)

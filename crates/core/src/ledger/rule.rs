@@ -16,6 +16,7 @@ use super::rulings::{Known, NoRecord, Ruling};
 use super::versions::DELETED;
 use super::{Fact, Ledger, Put, SlotChange};
 use crate::base::LOGS;
+use crate::charter::budget::Budget;
 use crate::keys::{AccountHash, TryId};
 use crate::ledger::Committed;
 use crate::ledger::command::{Attempt, Tally};
@@ -53,7 +54,10 @@ impl Ledger {
             return Ruling::Held;
         }
         let pardoned = attempt.pardon == held.map(|held| Pardon(held, self.log));
-        if !pardoned || attempt.version < self.fence(attempt.account) || self.is_spent() {
+        if !pardoned
+            || attempt.version < self.fence(attempt.account)
+            || self.is_spent(Budget::Allowance)
+        {
             return Ruling::Declined;
         }
         if let Some(matched) = attempt.compare() {
@@ -153,7 +157,7 @@ impl Ledger {
         }
     }
 
-    pub(super) fn guesses_left(&self, account: AccountHash) -> u8 {
+    pub(crate) fn guesses_left(&self, account: AccountHash) -> u8 {
         GUESSES.saturating_sub(self.guesses.tallied(account).count() as u8)
     }
 }

@@ -21,14 +21,10 @@ pub(crate) enum Ruling {
 /// What became of a committed enrollment.
 #[derive(Debug, PartialEq)]
 pub(crate) enum Enrolling {
-    Enrolled {
-        guesses_left: u8,
-    },
-    /// An enrollment was there first, which may be this same one.
-    Taken {
-        first: Locator,
-        guesses_left: u8,
-    },
+    /// With the guesses left.
+    Enrolled(u8),
+    /// An enrollment was there first, which may be this same one. With the guesses left.
+    Taken(Locator, u8),
     /// The account has no record, and is at another version than the enrollment named.
     Vacant(Version),
     /// The account is locked, or a change is under way.

@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 
 use super::rulings::{Enrolling, Known, NoRecord, Ruling};
 use super::{Fact, Ledger, Put, SlotChange};
+use crate::charter::budget::Budget;
 use crate::keys::{AccountHash, Keys, TryId};
 use crate::ledger::Committed;
 use crate::ledger::command::{Attempt, Change, Deletion, Enrollment, Milestone, Successor};
@@ -33,6 +34,8 @@ pub(super) struct Past {
     pub version: Version,
     /// What made the latest version, until that is settled.
     pub unsettled: Option<Maker>,
+    /// How many of its wrong tries its erasures have charged to the allowance.
+    pub charged: u8,
     /// The changes that took effect, and the enrollments that were erased. A retry of one must be recognised
     /// however late it comes, or it would cost a guess or bring an old record back. `MAX_VERSION` bounds these.
     pub done: Vec<TryId>,
@@ -59,23 +62,21 @@ impl Ledger {
         let id = keys.enrollment(new.account, &record.enrollment_id);
         let was_erased = past.is_some_and(|past| past.done.contains(&id));
         let version = past.map_or(NO_VERSION, |past| past.version);
+        let budget = self.write_budget(new.account);
         let guesses_left = self.guesses_left(new.account);
         Ruling::Enrollment(match self.locate(new.account) {
             // This comes first. An erasure that a lockout overtook is in `done` too, and `enrolled` would show
             // that its password was right.
             Err(why @ (NoRecord::Locked | NoRecord::Unsettled(_))) => Enrolling::Barred(why),
-            _ if was_erased => Enrolling::Enrolled { guesses_left },
-            Ok(first) => Enrolling::Taken {
-                first,
-                guesses_left,
-            },
+            _ if was_erased => Enrolling::Enrolled(guesses_left),
+            Ok(first) => Enrolling::Taken(first, guesses_left),
             // An enrollment that lost its race long ago must not win after an erasure.
             Err(NoRecord::NoAccount) if new.version != version => Enrolling::Vacant(version),
-            Err(NoRecord::NoAccount) if self.is_full() => Enrolling::Full,
+            Err(NoRecord::NoAccount) if self.is_spent(budget) => Enrolling::Full,
             // The lanes need no new fence, since no try was ever made against an erasure.
             Err(NoRecord::NoAccount) => {
                 self.store(Fact::Enrolled(new.account), &record, keys, puts);
-                Enrolling::Enrolled { guesses_left }
+                Enrolling::Enrolled(guesses_left)
             }
         })
     }
@@ -98,7 +99,7 @@ impl Ledger {
             return Ruling::Passed;
         };
         match &change.successor {
-            Successor::Record(_) if self.is_full() => {}
+            successor if !self.can_afford(account, successor) => {}
             Successor::Record(sealed) => {
                 if let Some(record) = sealed.open(keys, account, NO_VERSION) {
                     self.store(Fact::Changed { account, by }, &record, keys, puts);
@@ -110,6 +111,7 @@ impl Ledger {
                     by,
                     enrollment,
                 });
+                self.charge_erasure(account);
                 puts.push((old.slot, Sealed::ERASED));
             }
         }
@@ -124,7 +126,7 @@ impl Ledger {
         if !matches!(
             self.locate(account),
             Err(NoRecord::Locked | NoRecord::Unsettled(DELETED))
-        ) && self.totals.deletions < self.deletions_granted()
+        ) && !self.is_spent(Budget::Deletions)
             && let Some(SlotChange::Freed(slot)) = self.learn(Fact::Deleted(account))
         {
             puts.push((slot, Sealed::ERASED));
@@ -145,6 +147,10 @@ impl Ledger {
         if matches!(self.locate(change.account), Err(NoRecord::Unsettled(version)) if version == change.version)
         {
             self.learn(Fact::Settled(change.account));
+            // Tries that raced an erasure were tallied after its first step.
+            if self.locate(change.account) == Err(NoRecord::NoAccount) {
+                self.charge_erasure(change.account);
+            }
         }
         Ruling::Passed
     }

@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use crate::base::hardware::{Marks, Position};
 use crate::base::{LOGS, Seat};
 use crate::charter::amendment::{InForce, Tenure};
+use crate::charter::budget::{Budget, PerBudget};
 use crate::charter::order::{EraProof, Incarnation, Roster};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -34,6 +35,10 @@ impl Status {
     /// The sum of one figure over the logs.
     pub fn total(&self, figure: impl Fn(&LogStatus) -> u64) -> u64 {
         self.logs.iter().map(figure).sum()
+    }
+
+    pub fn spent(&self, budget: Budget) -> u64 {
+        self.total(|log| log.spent[budget as usize])
     }
 
     /// The logs are fetched side by side, so the slowest decides.
@@ -71,16 +76,11 @@ pub struct LogStatus {
     pub enrollments: u64,
     pub wrong_guesses: u64,
     pub lockouts: u64,
-    /// This lane's part of the allowance, and how many of the tries that it found wrong are not refunded.
-    pub allowance_granted: u64,
-    pub allowance_spent: u64,
     pub refunds: u64,
-    /// This log's part of the budget for deletions, and how many it has made.
-    pub deletions_granted: u64,
-    pub deletions: u64,
-    /// Likewise for enrollments and changes.
-    pub writes_granted: u64,
-    pub writes: u64,
+    pub charged_by_erasures: u64,
+    /// This log's part of each budget, and how much of that is spent.
+    pub granted: PerBudget,
+    pub spent: PerBudget,
     /// How many this log has carried out.
     pub amendments: u32,
     pub objection: Option<RefusedCopy>,

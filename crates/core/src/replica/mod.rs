@@ -11,6 +11,7 @@ use self::proposer::Proposer;
 pub(crate) use self::proposer::Rulings;
 use crate::base::hardware::Position;
 use crate::base::{RequestId, Seat};
+use crate::charter::budget::Budget;
 use crate::consensus::{Consensus, Joiners, Touch};
 use crate::context::Context;
 use crate::disk::store;
@@ -234,13 +235,10 @@ impl Replica {
             wrong_guesses: totals.wrong_guesses,
             lockouts: totals.lockouts,
             objection: self.objection.clone(),
-            allowance_granted: self.ledger.allowance(),
-            allowance_spent: self.ledger.allowance_spent(),
             refunds: totals.refunded,
-            deletions_granted: self.ledger.deletions_granted(),
-            deletions: totals.deletions,
-            writes_granted: self.ledger.writes_granted(),
-            writes: self.ledger.writes(),
+            charged_by_erasures: totals.charged_by_erasures,
+            granted: Budget::ALL.map(|budget| self.ledger.granted(budget)),
+            spent: totals.spent,
             amendments: self.ledger.in_force().serial(),
             ledger_digest: (self.ledger.through(), self.ledger.digest()),
         }

@@ -22,15 +22,9 @@ pub(super) fn ruled(enrollment: &Enrollment, scene: &mut Scene, ruling: Ruling) 
         return scene.propose_at_home(Command::Enroll(enrollment.clone()));
     };
     match enrolling {
-        Enrolling::Enrolled { guesses_left } => Answer::Enrolled { guesses_left }.into(),
+        Enrolling::Enrolled(guesses_left) => Answer::Enrolled { guesses_left }.into(),
         // Only the record says whether that was this same enrollment.
-        Enrolling::Taken {
-            first,
-            guesses_left,
-        } => Next::Decide(Outcome::Taken {
-            first,
-            guesses_left,
-        }),
+        Enrolling::Taken(first, guesses_left) => Next::Decide(Outcome::Taken(first, guesses_left)),
         Enrolling::Vacant(version) => Answer::Vacant { version }.into(),
         Enrolling::Barred(why) => why.into(),
         Enrolling::Full => Answer::AllowanceSpent.into(),

@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 
 use crate::base::tuning::ORPHAN_TICKS;
 use crate::base::{LOGS, RequestId};
+use crate::charter::budget::Budget;
 use crate::consensus::Reach;
 use crate::context::Context;
 use crate::keys::{AccountHash, TryId};
@@ -31,7 +32,7 @@ pub(crate) fn place(
     lanes.sort_by_key(|&lane| logs[lane].consensus.reach(cx));
     for lane in lanes {
         if !judged
-            && !logs[lane].ledger.is_spent()
+            && !logs[lane].ledger.is_spent(Budget::Allowance)
             && let Ok(pardon) = pardon(logs, lane, account)
         {
             let mut attempt = attempt.clone();
@@ -134,7 +135,7 @@ pub(crate) fn is_judged(
 }
 
 fn is_free(logs: &[Replica; LOGS], lane: usize, account: AccountHash) -> bool {
-    !logs[lane].ledger.is_spent() && pardon(logs, lane, account).is_ok()
+    !logs[lane].ledger.is_spent(Budget::Allowance) && pardon(logs, lane, account).is_ok()
 }
 
 /// What an attempt must show in this lane. A lane that holds nothing needs no pardon.
@@ -150,7 +151,7 @@ fn pardon(
 
 /// Whether every lane in which the account has a guess left has spent its allowance.
 pub(crate) fn is_out_of_allowance(logs: &[Replica; LOGS], account: AccountHash) -> bool {
-    let spent = |lane: usize| logs[lane].ledger.is_spent();
+    let spent = |lane: usize| logs[lane].ledger.is_spent(Budget::Allowance);
     let blocked = |lane: usize| pardon(logs, lane, account) == Err(Hold::Final);
     (0..LOGS).any(spent) && (0..LOGS).all(|lane| spent(lane) || blocked(lane))
 }

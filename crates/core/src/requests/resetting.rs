@@ -27,7 +27,9 @@ impl Resetting {
         match (scene.home().review_at(self.of, self.id), &self.change) {
             (Err(known), _) => scene.afresh(known),
             (Ok(_), None) => Answer::Invalid(Objection::OtherKey).into(),
-            (Ok(_), Some(_)) if scene.home().is_full() => Answer::AllowanceSpent.into(),
+            (Ok(_), Some(change)) if !scene.home().can_afford(scene.account, &change.successor) => {
+                Answer::AllowanceSpent.into()
+            }
             (Ok(_), Some(_)) => self.begin(scene),
         }
     }

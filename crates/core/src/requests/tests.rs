@@ -192,13 +192,7 @@ fn a_second_enrollment_is_sent_to_look_at_the_first() {
         Some(Outcome::Answer(Answer::Enrolled { guesses_left: 10 }))
     ));
     bench.request(bench.enrolling());
-    assert!(matches!(
-        bench.commit(HOME),
-        Some(Outcome::Taken {
-            guesses_left: 10,
-            ..
-        })
-    ));
+    assert!(matches!(bench.commit(HOME), Some(Outcome::Taken(_, 10))));
 }
 
 #[test]

@@ -21,9 +21,9 @@ impl Trying {
     ///
     /// The ticket may come from a box that was ahead of this one. `place` then waits for a barrier.
     pub(super) fn begin(&self, scene: &mut Scene) -> Next {
-        let writes = matches!(self.successor, Some(Successor::Record(_)));
-        let no_room =
-            writes && scene.home().is_full() && scene.home().review(&self.attempt).is_ok();
+        let home = scene.home();
+        let is_too_dear = |successor| !home.can_afford(scene.account, successor);
+        let no_room = self.successor.as_ref().is_some_and(is_too_dear);
         if (no_room || is_out_of_allowance(scene.logs, scene.account))
             && !is_judged(scene.logs, &self.attempt)
         {

@@ -239,6 +239,7 @@ mod tests {
             guesses: 10,
             allowance: Charter::ALLOWANCE,
             deletions: Charter::DELETIONS,
+            writes: Charter::WRITES,
             stretching: Stretching::CHEAP,
             pepper: None,
             block_facts: 8,

@@ -42,6 +42,7 @@ pub fn charter(
         guesses: GUESSES,
         allowance: Charter::ALLOWANCE,
         deletions: Charter::DELETIONS,
+        writes: Charter::WRITES,
         stretching,
         pepper,
         block_facts: Charter::BLOCK_FACTS,

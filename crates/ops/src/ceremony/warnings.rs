@@ -2,6 +2,7 @@
 
 use hushvault_core::Status;
 use hushvault_core::amendment::{Amendment, Provision};
+use hushvault_core::budget::Budget;
 use hushvault_core::charter::Charter;
 use hushvault_protocol::fleet::Stretching;
 
@@ -61,6 +62,11 @@ pub fn of_founding(charter: &Charter) -> Vec<String> {
         "wrong guesses",
     ));
     warnings.extend(too_many(charter.deletions, Charter::DELETIONS, "deletions"));
+    warnings.extend(too_many(charter.writes, Charter::WRITES, "writes"));
+    if charter.writes < FEW {
+        warnings
+            .push("the budget for writes is so small that enrollments will soon be refused".into());
+    }
     warnings
 }
 
@@ -81,7 +87,7 @@ pub fn of_amendment(amendment: &Amendment, now: &Status) -> Vec<String> {
             warnings.extend(too_many(deletions, Charter::DELETIONS, "deletions"))
         }
         Provision::WriteBudget { writes } => {
-            let left = writes.saturating_sub(now.total(|log| log.writes));
+            let left = writes.saturating_sub(now.spent(Budget::Writes));
             if left < FEW {
                 warnings.push(format!(
                     "it leaves room for only {left} more enrollments and changes"

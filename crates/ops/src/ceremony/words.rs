@@ -6,6 +6,7 @@ use std::fmt::{self, Display, Formatter};
 use aws_lc_rs::digest::{SHA256, digest};
 use hushvault_box::admin::Report;
 use hushvault_core::amendment::{Amendment, Provision};
+use hushvault_core::budget::Budget;
 use hushvault_core::charter::{Charter, PublicKey};
 use hushvault_core::edition::Edition;
 use hushvault_core::order::{Reopening, Signed};
@@ -32,10 +33,11 @@ impl Display for Words<'_, Review<'_>> {
         match &file.paper {
             Paper::Charter(Signed { order, .. }) => writeln!(
                 f,
-                "Allow {} wrong guesses and {} deletions, across the fleet.\n{}\
+                "Allow {} wrong guesses, {} deletions and {} writes, across the fleet.\n{}\
                  Every custodian must sign. Confirm each key with its owner.",
                 order.allowance,
                 order.deletions,
+                order.writes,
                 Words(order)
             )?,
             Paper::Reopening(Signed { order, .. }) => Words(order).fmt(f)?,
@@ -108,7 +110,7 @@ impl Display for Words<'_, Amendment> {
             Provision::WriteBudget { writes } => {
                 writeln!(
                     f,
-                    "allow {writes} enrollments and changes in all, counted from the founding."
+                    "allow {writes} enrollments and changes in all, counted from the founding, and a fiftieth more for accounts past their eighth."
                 )
             }
             Provision::Custodians {
@@ -252,12 +254,16 @@ impl Display for Words<'_, Statement> {
             status.total(|log| log.wrong_guesses),
             status.total(|log| log.lockouts)
         )?;
-        let spent = status.total(|log| log.allowance_spent);
-        writeln!(f, "Allowance: {spent} of {} spent.", charter.allowance)?;
-        let deletions = status.total(|log| log.deletions);
-        writeln!(f, "Deletions: {deletions} of {} made.", charter.deletions)?;
-        let writes = status.total(|log| log.writes);
-        writeln!(f, "Writes: {writes} of {} made.", in_force.write_budget)?;
+        for budget in Budget::ALL {
+            let (name, verb) = match budget {
+                Budget::Allowance => ("Allowance", "spent"),
+                Budget::Deletions => ("Deletions", "made"),
+                Budget::Writes => ("Writes", "made"),
+                Budget::ExtraWrites => ("Extra writes", "made"),
+            };
+            let spent = status.spent(budget);
+            writeln!(f, "{name}: {spent} of {} {verb}.", charter.granted(budget))?;
+        }
         writeln!(f, "Last reopened in era {}.", status.era)?;
         Words(charter).fmt(f)?;
         for seat in &in_force.changing_hands {

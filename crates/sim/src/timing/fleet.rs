@@ -102,6 +102,7 @@ impl Fleet {
             guesses: GUESSES,
             allowance: Charter::ALLOWANCE,
             deletions: Charter::DELETIONS,
+            writes: Charter::WRITES,
             stretching: Stretching::CHEAP,
             pepper: None,
             block_facts: 4096,

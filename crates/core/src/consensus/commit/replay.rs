@@ -6,15 +6,18 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use hushvault_protocol::exchange::Proof;
+use hushvault_protocol::{GUESSES, Version};
 
 use super::witnessed;
 use crate::base::hardware::Position;
 use crate::base::{LOGS, encode};
+use crate::charter::budget::PerBudget;
 use crate::frames::{Batch, Entry, Frame, Kind, LogFrame};
-use crate::keys::{Keys, TryId};
+use crate::keys::{AccountHash, Keys, TryId};
 use crate::ledger::Ledger;
-use crate::ledger::command::{Attempt, Command};
-use crate::ledger::rulings::Ruling;
+use crate::ledger::command::{Attempt, Change, Command, Enrollment, Milestone, Successor};
+use crate::ledger::record::Locator;
+use crate::ledger::rulings::{NoRecord, Ruling};
 
 pub struct Replay {
     keys: Arc<Keys>,
@@ -42,6 +45,11 @@ pub struct Applied {
     pub changes: Vec<TryId>,
     /// By this lane, since founding.
     pub refunds: u64,
+    /// The accounts whose erasure began or was settled, each with how many wrong tries it had by then.
+    pub erasures: Vec<(AccountHash, u8)>,
+    /// The version of each record that was stored.
+    pub writes: Vec<Version>,
+    pub spent: PerBudget,
 }
 
 /// A commit does not follow from those before it.
@@ -116,6 +124,7 @@ fn batches(entry: &Entry) -> impl Iterator<Item = Batch> + use<> {
 
 fn apply(ledger: &mut Ledger, keys: &Keys, entry: &Entry) -> Applied {
     let (mut found_wrong, mut found_right, mut changes) = (Vec::new(), Vec::new(), Vec::new());
+    let (mut erasures, mut writes) = (Vec::new(), Vec::new());
     ledger.begin_entry(entry.at.index);
     for batch in batches(entry) {
         ledger.widen_horizon(batch.seen.map(|at| at.index));
@@ -132,9 +141,36 @@ fn apply(ledger: &mut Ledger, keys: &Keys, entry: &Entry) -> Applied {
                 }
                 _ => None,
             };
+            let at_stake = match &command {
+                Command::Enroll(Enrollment { account, .. })
+                | Command::Change(Change { account, .. })
+                | Command::Settle(Milestone { account, .. }) => {
+                    Some((*account, ledger.locate(*account)))
+                }
+                _ => None,
+            };
+            let erases = matches!(
+                &command,
+                Command::Change(Change {
+                    successor: Successor::Nothing { .. },
+                    ..
+                })
+            );
             match ledger.rule_on(witnessed(command), keys, &mut Vec::new()) {
                 Ruling::Right(_) => found_right.extend(compared),
                 _ => found_wrong.extend(compared),
+            }
+            if let Some((account, before)) = at_stake {
+                let erasure = (account, GUESSES - ledger.guesses_left(account));
+                match (before, ledger.locate(account)) {
+                    (Ok(_), Err(_)) if erases => erasures.push(erasure),
+                    (Err(NoRecord::Unsettled(_)), Err(NoRecord::NoAccount)) => {
+                        erasures.push(erasure)
+                    }
+                    (Ok(Locator { version, .. }), Err(_)) => writes.push(version + 1),
+                    (Err(NoRecord::NoAccount), Ok(record)) => writes.push(record.version),
+                    _ => {}
+                }
             }
             changes.extend(
                 changing
@@ -151,6 +187,9 @@ fn apply(ledger: &mut Ledger, keys: &Keys, entry: &Entry) -> Applied {
         found_right,
         changes,
         refunds: ledger.totals.refunded,
+        erasures,
+        writes,
+        spent: ledger.totals.spent,
     }
 }
 

@@ -34,7 +34,7 @@ fn a_deletion_shows_only_once_it_is_settled_and_a_late_wrong_try_keeps_its_answe
     );
     assert_eq!(
         (
-            ledgers.home().totals.deletions,
+            ledgers.home().totals.spent[Budget::Deletions as usize],
             ledgers.home().totals.lockouts
         ),
         (1, 0)

@@ -6,12 +6,12 @@ use crate::ledger::versions::DELETED;
 
 impl Ledgers {
     /// Its enrollment id is all zeros.
-    fn first_record(&self) -> Record {
+    pub(super) fn first_record(&self) -> Record {
         postcard::from_bytes(&[0; 200]).unwrap()
     }
 
     /// Step 1, after a right try in lane 4.
-    fn begin_erasure(&mut self) {
+    pub(super) fn begin_erasure(&mut self) {
         let Ruling::Right(matched) = self.judge(4, RIGHT) else {
             panic!("lane 4 is not free")
         };
@@ -45,10 +45,7 @@ fn an_erased_enrollment_that_is_sent_again_hears_of_a_later_deletion() {
     let mut ledgers = Ledgers::new();
     ledgers.begin_erasure();
     ledgers.settle(2);
-    assert_eq!(
-        ledgers.repeat_first_enrollment(),
-        Enrolling::Enrolled { guesses_left: 10 }
-    );
+    assert_eq!(ledgers.repeat_first_enrollment(), Enrolling::Enrolled(10));
     ledgers.delete();
     assert_eq!(
         ledgers.repeat_first_enrollment(),
@@ -79,7 +76,7 @@ fn an_erasure_that_the_tenth_guess_overtakes_leaves_no_sign_that_its_password_wa
             verdict,
             enrolling,
             ledgers.standing(),
-            ledgers.home().totals.deletions,
+            ledgers.home().totals.spent[Budget::Deletions as usize],
         )
     };
     assert_eq!(after_the_race(true), after_the_race(false));

@@ -1,6 +1,6 @@
 //! One box's five ledgers, with commands committed by hand.
 
-mod allowance;
+mod budgets;
 mod deletion;
 mod erasure;
 mod memory;
@@ -15,6 +15,7 @@ use super::rule::WrongTry;
 use super::rulings::{NoRecord, Ruling};
 use super::{Fact, Ledger};
 use crate::base::LOGS;
+use crate::charter::budget::Budget;
 use crate::fixtures::context;
 use crate::keys::{AccountHash, Keys, TryId};
 use crate::ledger::Committed;

@@ -42,6 +42,7 @@ fn live(ledgers: &mut Ledgers, disk: &mut MemoryDisk, numbers: std::ops::Range<u
                             enrollment: id(2),
                         },
                     ),
+                    (home, Fact::Charged(account, 1)),
                     (home, Fact::Settled(account)),
                 ]
             }
@@ -144,7 +145,7 @@ fn the_layout_changes_only_with_the_number_in_the_key_of_the_tables() {
     let (_, disk) = saved(100);
     let mut hasher = blake3::Hasher::new();
     disk.0.values().for_each(|file| _ = hasher.update(file));
-    assert_eq!(&hasher.finalize().to_hex()[..16], "0826a6fb59af4597");
+    assert_eq!(&hasher.finalize().to_hex()[..16], "b5b4a9c3136ad957");
 }
 
 /// A machine that is put back to an image may draw the same entropy again. Each file has a fifth of every log's guesses,
@@ -171,7 +172,7 @@ fn savings_cannot_be_mixed_even_if_their_entropy_repeats() {
 fn a_part_opens_only_after_the_part_that_it_was_written_after() {
     let ((mut ledgers, mut disk), name) = (saved(50), "tables-2");
     let other = disk.0[name].clone();
-    ledgers.logs[2].totals.held += 1;
+    ledgers.logs[2].totals.refunded += 1;
     SavedTables::save(&ledgers.logs, &mut disk, &ledgers.keys, [1; 32]).unwrap();
     let second_part = 36 + u32::from_le_bytes(*other[32..].first_chunk().unwrap()) as usize;
     disk.file(name)[second_part..].copy_from_slice(&other[second_part..]);

@@ -1,0 +1,173 @@
+use super::*;
+use crate::ledger::command::{Change, Enrollment, Refund, Successor};
+use crate::ledger::record::NO_VERSION;
+use crate::ledger::rulings::Enrolling;
+
+impl Ledgers {
+    /// After a right try in lane 4.
+    fn refund(&mut self, lane: usize, number: u64) {
+        let Ruling::Right(matched) = self.judge(4, RIGHT) else {
+            panic!("lane 4 is not free")
+        };
+        self.commit(
+            lane,
+            Command::Refund(Refund::new(&self.attempt(4, RIGHT), &matched, id(number))),
+        );
+    }
+
+    fn spent(&self) -> [u64; LOGS] {
+        self.logs
+            .each_ref()
+            .map(|log| log.totals.spent[Budget::Allowance as usize])
+    }
+
+    fn total_spent(&self) -> u64 {
+        self.spent().iter().sum()
+    }
+
+    /// With an id that no other version has.
+    fn enroll(&mut self, version: u16) -> Enrolling {
+        let account = self.account;
+        let mut record = self.first_record();
+        record.enrollment_id.0[0] = 1 + version as u8;
+        let enrollment = Enrollment {
+            account,
+            version,
+            record: record.seal(&self.keys, account, NO_VERSION).into(),
+        };
+        match self.commit(account.home(), Command::Enroll(enrollment)) {
+            Ruling::Enrollment(enrolling) => enrolling,
+            _ => panic!("an enrollment got another ruling"),
+        }
+    }
+
+    /// Takes the first and the last step, if the ledger lets it, and says whether it did.
+    fn replace(&mut self, from: u16, successor: Successor) -> bool {
+        let Ruling::Right(matched) = self.judge(4, RIGHT) else {
+            panic!("lane 4 is not free")
+        };
+        let mut attempt = self.attempt(4, RIGHT);
+        attempt.version = from;
+        attempt.try_id = id(RIGHT + u64::from(from));
+        self.commit_at_home(Command::Change(Change::new(&attempt, matched, successor)));
+        let has_begun = self.standing().is_err();
+        self.settle(from + 1);
+        has_begun
+    }
+
+    fn erase(&mut self, from: u16) -> bool {
+        self.replace(from, Successor::Nothing { enrollment: id(0) })
+    }
+
+    fn change(&mut self, from: u16) -> bool {
+        let record = self
+            .first_record()
+            .seal(&self.keys, self.account, NO_VERSION);
+        self.replace(from, Successor::Record(record.into()))
+    }
+}
+
+#[test]
+fn a_try_is_refunded_once_in_each_lane_that_charged_it_and_in_no_other() {
+    let mut ledgers = Ledgers::new();
+    for (lane, number) in [(0, 0), (1, 0), (0, 1), (2, 2)] {
+        ledgers.guess(lane, number);
+    }
+    assert_eq!(ledgers.spent(), [2, 1, 1, 0, 0]);
+    for _ in 0..2 {
+        (0..LOGS).for_each(|lane| ledgers.refund(lane, 0));
+        ledgers.refund(2, 77);
+        assert_eq!(ledgers.spent(), [1, 0, 1, 0, 0]);
+    }
+}
+
+#[test]
+fn a_refund_gives_no_guess_back_and_frees_no_lane() {
+    let mut ledgers = Ledgers::new();
+    ledgers.guess_five_times();
+    ledgers.guess(0, 5);
+    (0..6).for_each(|number| ledgers.refund(0, number));
+    assert_eq!(ledgers.spent(), [0; LOGS]);
+    assert_eq!(ledgers.home().standing(ledgers.account), Ok(4));
+    assert!(matches!(ledgers.judge(0, RIGHT), Ruling::Declined));
+}
+
+#[test]
+fn a_spent_lane_compares_nothing_until_a_refund() {
+    let mut ledgers = Ledgers::new();
+    ledgers.logs[0].in_force.charter.allowance = 2 * LOGS as u64;
+    (0..2).for_each(|number| ledgers.guess(0, number));
+    assert!(matches!(ledgers.judge(0, RIGHT), Ruling::Declined));
+    ledgers.refund(0, 1);
+    assert!(matches!(ledgers.judge(0, RIGHT), Ruling::Right(_)));
+}
+
+#[test]
+fn an_erasure_charges_each_tallied_try_once_whether_its_refund_comes_before_or_after() {
+    let mut ledgers = Ledgers::new();
+    (0..3).for_each(|number| ledgers.guess(0, number));
+    ledgers.refund(0, 0);
+    assert!(ledgers.erase(1));
+    for _ in 0..2 {
+        (0..LOGS).for_each(|lane| (0..3).for_each(|number| ledgers.refund(lane, number)));
+        assert_eq!(ledgers.total_spent(), 3);
+    }
+
+    assert_eq!(ledgers.enroll(2), Enrolling::Enrolled(7));
+    ledgers.guess(0, 3);
+    ledgers.refund(0, 3);
+    assert!(ledgers.change(3));
+    assert_eq!(ledgers.total_spent(), 3);
+    assert!(ledgers.erase(4));
+    assert_eq!(ledgers.total_spent(), 4);
+}
+
+#[test]
+fn an_erasure_pays_as_it_begins_and_for_the_tries_that_raced_it_as_it_is_settled() {
+    let mut ledgers = Ledgers::new();
+    ledgers.guess(0, 0);
+    assert!(matches!(ledgers.judge(1, 1), Ruling::Held));
+    (0..2).for_each(|lane| ledgers.refund(lane, lane as u64));
+    ledgers.begin_erasure();
+    assert_eq!(ledgers.total_spent(), 1);
+    ledgers.tally(1, 1);
+    ledgers.settle(2);
+    assert_eq!(ledgers.total_spent(), 2);
+}
+
+#[test]
+fn a_home_with_no_allowance_left_to_charge_erases_nothing() {
+    let mut ledgers = Ledgers::new();
+    let home = ledgers.account.home();
+    assert_ne!(home, 4, "the right try needs a lane that is not spent");
+    ledgers.logs[home].in_force.charter.allowance = 0;
+    assert!(!ledgers.erase(1));
+    assert!(ledgers.change(1));
+}
+
+#[test]
+fn writes_past_an_accounts_eighth_version_leave_the_others_budget_alone() {
+    let mut ledgers = Ledgers::new();
+    let home = ledgers.account.home();
+    // This home has 100 writes, and two extra ones.
+    ledgers.logs[home].in_force.charter.writes = 500;
+    let enrolled = Enrolling::Enrolled(10);
+    assert!((1..6).all(|version| ledgers.change(version)));
+    assert!(ledgers.erase(6));
+    assert_eq!(ledgers.enroll(7), enrolled);
+
+    assert!(ledgers.change(8));
+    assert!(ledgers.erase(9));
+    assert_eq!(ledgers.enroll(10), enrolled);
+    assert!(!ledgers.change(11));
+    assert!(ledgers.erase(11));
+    assert_eq!(ledgers.enroll(12), Enrolling::Full);
+    assert_eq!(ledgers.home().totals.spent, [0, 0, 7, 2]);
+
+    ledgers.account = (1..)
+        .map(account)
+        .find(|other| other.home() == home)
+        .unwrap();
+    assert_eq!(ledgers.enroll(0), enrolled);
+    assert!(ledgers.change(1));
+}
