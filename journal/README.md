@@ -27,6 +27,7 @@ In reading order:
 - [Amendments](amendments.md), and whose chip counts
 - [Hosts that lie to the ceremonies](lying-hosts.md): eras one at a time, signed reports, and the fleet file
 - [Ceremonies that survive a typo](ceremonies.md), a hostile folder and years of amendments
+- [Custodians' keys in OpenSSH](openssh-keys.md)
 - [The stand-in chip's file](stand-in-chip.md)
 - [A chip made of a TPM](tpm-chip.md), and approved releases
 - [What an operator hands to an approved release](tpm-host.md): the bus, the environment, links, a planted key, and why retiring stays unbounded

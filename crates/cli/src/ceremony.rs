@@ -7,7 +7,7 @@ use std::process::ExitCode;
 use anyhow::{Context, Result, bail, ensure};
 use hushvault_lab::folder::Folder;
 use hushvault_ops::admin::Admin;
-use hushvault_ops::ceremony::{self, Ceremony, Opened};
+use hushvault_ops::ceremony::{self, Ceremony, KeyFile, Opened};
 use hushvault_ops::files;
 use hushvault_protocol::fleet::{FleetFile, Gateway};
 
@@ -190,7 +190,7 @@ pub async fn reopen(args: Reopen) -> Result<ExitCode> {
             custodians: parts
                 .custodians
                 .iter()
-                .map(|file| files::read(file))
+                .map(|file| KeyFile::read(file)?.unlock())
                 .collect::<Result<_>>()?,
         },
         _ => bail!("give --dir, or --fleet, --charter, --admins and --custodians"),

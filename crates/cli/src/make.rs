@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use anyhow::Result;
 use hushvault_core::charter::PublicKey;
 use hushvault_lab::folder::{Folder, Layout};
-use hushvault_ops::ceremony::{self, Custodian, KeyKind, OrderFile};
+use hushvault_ops::ceremony::{self, Custodian, KeyFile, KeyKind, OrderFile};
 use hushvault_ops::factory::Factory;
 use hushvault_ops::files;
 use hushvault_protocol::token::{Issuer, IssuerKey};
@@ -26,7 +26,12 @@ pub enum Thing {
         file: PathBuf,
     },
     /// A custodian's key. Prints its public half, for the charter.
-    Custodian { file: PathBuf },
+    Custodian {
+        /// Make nothing: the file is a key already, such as one from `ssh-keygen -t ed25519`, or its .pub file.
+        #[arg(long)]
+        existing: bool,
+        file: PathBuf,
+    },
     /// The account service's key, which signs tokens. Prints its public half, for the charter.
     Issuer { file: PathBuf },
     /// The account service's pepper secret. Prints its fingerprint, for the charter.
@@ -91,7 +96,7 @@ pub fn run(thing: Thing) -> Result<ExitCode> {
             let chip = Factory::load(&factory)?.make_chip(&file)?;
             println!("{}", KeyKind::Chip.print(&chip.0));
         }
-        Thing::Custodian { file } => custodian(&file)?,
+        Thing::Custodian { existing, file } => custodian(&file, existing)?,
         Thing::Issuer { file } => issuer(&file)?,
         Thing::Pepper { file } => pepper(&file)?,
         Thing::Charter(args) => charter(args)?,
@@ -99,10 +104,12 @@ pub fn run(thing: Thing) -> Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-fn custodian(file: &Path) -> Result<()> {
-    let custodian = Custodian::generate();
-    files::create_secret(file, &custodian)?;
-    println!("{}", KeyKind::Custodian.print(&custodian.public_key().0));
+fn custodian(file: &Path, existing: bool) -> Result<()> {
+    if !existing {
+        files::create_secret(file, &Custodian::generate())?;
+    }
+    let key = KeyFile::read(file)?.public_key();
+    println!("{}", KeyKind::Custodian.print(&key.0));
     Ok(())
 }
 

@@ -11,7 +11,7 @@ use hushvault_core::amendment::Provision;
 use hushvault_core::charter::PublicKey;
 use hushvault_core::edition::Edition;
 use hushvault_ops::admin::{Admin, Admins};
-use hushvault_ops::ceremony::{Custodian, OrderFile, Words, vouch_for};
+use hushvault_ops::ceremony::{KeyFile, OrderFile, Words, vouch_for};
 use hushvault_ops::files::{self, Held};
 use hushvault_protocol::fleet::FleetFile;
 use hushvault_protocol::token::IssuerKey;
@@ -48,7 +48,7 @@ pub enum OrderCommand {
 
 #[derive(clap::Args)]
 pub struct Sign {
-    /// The custodian's key.
+    /// The custodian's key: from `make custodian`, or an OpenSSH Ed25519 key. With its .pub file, ssh-agent signs.
     #[arg(long)]
     key: PathBuf,
     /// The custodian's own copy of the fleet file. Only a charter needs none.
@@ -234,7 +234,7 @@ fn sign(args: Sign) -> Result<()> {
     if let Some(statement) = args.since {
         order.check_against(&files::read(&statement)?)?;
     }
-    let custodian: Custodian = files::read(&args.key)?;
+    let custodian = KeyFile::read(&args.key)?;
     let review = order.review()?;
     ensure!(
         review.custodians.contains(&custodian.public_key()),
@@ -244,7 +244,7 @@ fn sign(args: Sign) -> Result<()> {
     ensure!(args.yes || agrees(&order)?, "nothing was signed");
     order.add(vec![(
         custodian.public_key(),
-        custodian.sign(&order.digest()),
+        custodian.sign(&order.digest())?,
     )]);
     held.write(&order)?;
     eprintln!("signed {}", order.id());

@@ -6,6 +6,7 @@
 mod custodian;
 mod draft;
 mod found;
+mod key_file;
 mod names;
 mod open;
 mod papers;
@@ -18,6 +19,7 @@ pub use draft::{
     StaysClosed, draft, era_to_follow, failed_openers, has_seated_majority, latest_in_force,
 };
 pub use found::{charter, found};
+pub use key_file::KeyFile;
 pub use names::KeyKind;
 pub use open::{Ceremony, Opened};
 pub use papers::{OrderFile, Paper, Review};

@@ -21,4 +21,5 @@ mod rig;
 mod running_box;
 mod small;
 mod soak;
+mod ssh;
 mod upkeep;
