@@ -14,7 +14,7 @@ import exchange
 import sealing
 
 RAW_PATIENCE_S = 10
-HINTS = ("working", "no_majority", "overload", "gave_up", "unreadable", "bad_pass", "no_box")
+HINTS = ("working", "no_majority", "overload", "gave_up", "unreadable", "bad_pass", "no_box", "expired_pass")
 
 
 def append(path, line):

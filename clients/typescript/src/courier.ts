@@ -29,7 +29,8 @@ const OBSTACLE_OF: Record<Hint, Obstacle> = {
   no_majority: "no_majority",
   overload: "overload",
   unreadable: "false_fleet",
-  bad_pass: "credentials",
+  bad_pass: "bad_pass",
+  expired_pass: "credentials",
 };
 
 type Post = { gateway: string; stop: AbortController; result: Promise<[Post, Answer | Obstacle]> };
@@ -117,7 +118,7 @@ export class Courier {
 
   #isHopeless(said: Map<string, Obstacle>, obstacle: Obstacle): boolean {
     const witnesses = [...said.values()].filter((other) => other === obstacle).length;
-    const isLasting = obstacle === "credentials" || obstacle === "false_fleet";
+    const isLasting = ["bad_pass", "credentials", "false_fleet"].includes(obstacle);
     return isLasting && witnesses >= Math.min(ENOUGH_WITNESSES, this.#tour.length);
   }
 

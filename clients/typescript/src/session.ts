@@ -272,7 +272,7 @@ function toFailure(error: unknown, inDoubt = false): Failure {
     if (!inDoubt || why.result === "locked") return why;
     return toFailure(new Stop(why.result === "denied" ? "credentials" : "overtaken"), true);
   }
-  if ((why === "credentials" || why === "other_pepper") && !inDoubt)
+  if (["bad_pass", "credentials", "other_pepper"].includes(why) && !inDoubt)
     return { result: "denied", reason: OBSTACLES[why] };
   return { result: inDoubt ? "unknown" : "refused", obstacle: why, reason: OBSTACLES[why] };
 }

@@ -41,7 +41,7 @@ export const ANSWER = {
   invalid: join(14, 3),
   otherKey: join(14, 6),
 };
-export const HINT = { working: 0, noMajority: 1, overload: 2, unreadable: 4, badPass: 5 };
+export const HINT = { working: 0, noMajority: 1, overload: 2, unreadable: 4, badPass: 5, expiredPass: 7 };
 
 /** An answer, a hint's number, a whole response, or a failure of the network. */
 export type Reply = Uint8Array | number | Response | "silence" | "reset";

@@ -55,6 +55,7 @@ test("the app hears of no majority within two seconds, and the call still ends w
 test("one gateway's lie does not end a call, but three that agree do", async () => {
   for (const [hint, result] of [
     [HINT.badPass, "denied"],
+    [HINT.expiredPass, "denied"],
     [HINT.unreadable, "refused"],
   ] as const) {
     assert.equal((await recover(new FakeFleet([() => hint, working()]))).result, "wrong");

@@ -63,7 +63,11 @@ pub enum Obstacle {
         "whoever answers cannot read calls sealed to this fleet, so it learned nothing; check the fleet file"
     )]
     FalseFleet,
-    #[error("the credentials have expired, or are not for this fleet; get new ones")]
+    #[error(
+        "the gateways refuse the pass: the account service makes it with another secret than theirs, or for over 24 hours"
+    )]
+    BadPass,
+    #[error("the credentials have expired, or are no longer accepted; get new ones")]
     Credentials,
     #[error("the vault is busy; try again later")]
     Overload,

@@ -6,8 +6,9 @@
 use std::io::{Read, Write};
 use std::net::{IpAddr, SocketAddr, TcpListener, TcpStream, UdpSocket};
 use std::process::Command;
+use std::sync::LazyLock;
 use std::thread::{scope, sleep, spawn};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::{Context, Result};
 use hushvault_gateway::{Config, Listen};
@@ -177,8 +178,10 @@ impl Port {
     }
 
     fn send(&self, address: u32, pass: u32, number: u32, (kind, length): (u8, usize)) {
+        static EXPIRY: LazyLock<u64> =
+            LazyLock::new(|| UNIX_EPOCH.elapsed().unwrap().as_secs() + 3600);
         let pass = Pass::new(
-            1 << 33,
+            *EXPIRY,
             std::array::from_fn(|at| pass.to_be_bytes()[at % 4]),
         );
         let credentials = &PassSecret::new(SECRET).credentials(pass, String::new());

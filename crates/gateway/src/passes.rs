@@ -3,15 +3,19 @@
 use hushvault_protocol::envelope::SealedAnswer;
 use hushvault_protocol::packet::{CallId, Label, MAX_DATAGRAM, Packet};
 use hushvault_protocol::pass::PassSecret;
+use hushvault_protocol::token::MAX_LIFETIME;
 
 /// The length of a reply that carries an answer: version, call id, kind, answer.
 const LONGEST_REPLY: usize = 1 + size_of::<CallId>() + 1 + size_of::<SealedAnswer>();
 /// A packet with a bad MAC is tried under each secret.
 const MAX_SECRETS: usize = 4;
+/// As long as a token may last, and five minutes for the rounding up and for clocks that differ.
+const MAX_PASS_S: u64 = MAX_LIFETIME.as_secs() + 300;
 
 pub enum Checked<'a> {
     Junk,
     BadPass(CallId),
+    ExpiredPass(CallId),
     Probe(Label),
     /// All of a call, or a part. It is not empty, and its MAC is right.
     Piece(Packet<'a>),
@@ -52,7 +56,8 @@ impl Passes {
             return Checked::Junk;
         };
         let Label { pass, id, .. } = packet.label;
-        if pass.expiry_unix_s() < unix_s
+        // A pass that outlived every token would let its thief past the gateways for ever.
+        if pass.expiry_unix_s() > unix_s + MAX_PASS_S
             || !self
                 .0
                 .iter()
@@ -60,10 +65,53 @@ impl Passes {
         {
             return Checked::BadPass(id);
         }
+        if pass.expiry_unix_s() < unix_s {
+            return Checked::ExpiredPass(id);
+        }
         match (packet.piece, packet.count) {
             ([], 1) => Checked::Probe(packet.label),
             ([], _) => Checked::Junk,
             _ => Checked::Piece(packet),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hushvault_protocol::packet::Packer;
+    use hushvault_protocol::pass::Pass;
+
+    use super::*;
+
+    const NOW: u64 = 1_800_000_001;
+
+    fn verdict(secret: u8, expiry: u64) -> &'static str {
+        let pass = Pass::new(expiry, [1; 12]);
+        let packer = Packer {
+            credentials: &PassSecret::new([secret; 32]).credentials(pass, String::new()),
+            id: CallId([2; 8]),
+            only_box: None,
+        };
+        match Passes(vec![PassSecret::new([7; 32])]).check_body(&packer.whole(&[]), NOW) {
+            Checked::BadPass(_) => "bad",
+            Checked::ExpiredPass(_) => "expired",
+            Checked::Probe(_) => "good",
+            Checked::Junk | Checked::Piece(_) => panic!("it is a probe"),
+        }
+    }
+
+    #[test]
+    fn a_pass_lasts_no_longer_than_a_token() {
+        assert_eq!(verdict(7, NOW + 24 * 3600), "good");
+        assert_eq!(verdict(7, NOW + 25 * 3600), "bad");
+        // Its expiry is in seconds where minutes belong.
+        assert_eq!(verdict(7, NOW * 60), "bad");
+    }
+
+    #[test]
+    fn only_a_pass_under_our_own_secret_is_called_expired() {
+        assert_eq!(verdict(7, NOW - 120), "expired");
+        assert_eq!(verdict(8, NOW - 120), "bad");
+        assert_eq!(verdict(8, NOW + 120), "bad");
     }
 }

@@ -103,6 +103,7 @@ pub enum Obstacle {
     Certificate,
     NoAnswer,
     FalseFleet,
+    BadPass,
     Credentials,
     Overload,
     NoMajority,

@@ -197,8 +197,10 @@ pub enum Hint {
     GaveUp,
     /// The call does not open: it is damaged, or sealed for another fleet.
     Unreadable,
-    /// From a gateway: the pass has expired, or the packet's MAC does not match it.
+    /// From a gateway: the packet's MAC does not match its pass, or the pass lasts longer than a token may.
     BadPass,
     /// From a gateway: it reaches no box, or not the one that the call names.
     NoBox,
+    /// From a gateway: the pass was good, and has expired.
+    ExpiredPass,
 }

@@ -261,10 +261,11 @@ impl Courier {
             Hint::NoMajority => (Obstacle::NoMajority, refused),
             Hint::Overload => (Obstacle::Overload, Heard::Setback(Setback::Overloaded)),
             Hint::Unreadable => (Obstacle::FalseFleet, refused),
-            Hint::BadPass => (Obstacle::Credentials, refused),
+            Hint::BadPass => (Obstacle::BadPass, refused),
+            Hint::ExpiredPass => (Obstacle::Credentials, refused),
         };
         self.obstacle = self.obstacle.max(obstacle);
-        if matches!(hint, Hint::Unreadable | Hint::BadPass)
+        if matches!(hint, Hint::Unreadable | Hint::BadPass | Hint::ExpiredPass)
             && !self.rejected_by.contains(&from.site)
         {
             self.rejected_by.push(from.site);

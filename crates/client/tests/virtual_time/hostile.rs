@@ -15,13 +15,14 @@ use crate::world::{
     Conduct, GOOD, Mood, World, at_home, credentials, honest, is_finish, ms, typed,
 };
 
-const HINTS: [(Hint, Obstacle); 7] = [
+const HINTS: [(Hint, Obstacle); 8] = [
     (Hint::Working, Obstacle::NoAnswer),
     (Hint::NoMajority, Obstacle::NoMajority),
     (Hint::Overload, Obstacle::Overload),
     (Hint::GaveUp, Obstacle::NoAnswer),
     (Hint::Unreadable, Obstacle::FalseFleet),
-    (Hint::BadPass, Obstacle::Credentials),
+    (Hint::BadPass, Obstacle::BadPass),
+    (Hint::ExpiredPass, Obstacle::Credentials),
     (Hint::NoBox, Obstacle::NoAnswer),
 ];
 
@@ -153,7 +154,10 @@ fn before_any_finish_every_hint_is_a_refusal_and_nothing_can_be_delivered_later(
         let mut world = World::usual();
         world.conduct = Box::new(move |_, _| vec![(ms(1), Reply::Hint(hint))]);
         match world.recover("typo") {
-            Outcome::Denied { .. } => assert_eq!(hint, Hint::BadPass),
+            Outcome::Denied { reason } => {
+                assert!(matches!(hint, Hint::BadPass | Hint::ExpiredPass));
+                assert_eq!(reason.contains("expired"), hint == Hint::ExpiredPass);
+            }
             Outcome::Refused { reason } => assert_eq!(reason, obstacle),
             other => panic!("{hint:?}: {other:?}"),
         }

@@ -12,6 +12,7 @@ pub enum Event {
     // Packets.
     Junk,
     BadPass,
+    ExpiredPass,
     Probe,
     Copy,
     SuspectRefused,

@@ -128,6 +128,10 @@ impl<W> Policy<W> {
                 self.counts.add(Event::BadPass);
                 self.refuse_cheaply(Some(caller), id, Hint::BadPass, now);
             }
+            Checked::ExpiredPass(id) => {
+                self.counts.add(Event::ExpiredPass);
+                self.refuse_cheaply(Some(caller), id, Hint::ExpiredPass, now);
+            }
             Checked::Probe(label) => {
                 self.counts.add(Event::Probe);
                 let hint = self.outlook(label.only_box, now);

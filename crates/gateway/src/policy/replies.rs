@@ -182,7 +182,7 @@ impl<W> Policy<W> {
             Hint::NoBox => Event::NoBox,
             Hint::Overload => Event::Overload,
             Hint::Unreadable => Event::Unreadable,
-            Hint::GaveUp | Hint::Working | Hint::BadPass => Event::GaveUp,
+            Hint::GaveUp | Hint::Working | Hint::BadPass | Hint::ExpiredPass => Event::GaveUp,
         });
         self.deliver(callers, id, &Reply::Hint(hint));
     }

@@ -3,9 +3,9 @@
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
-use std::time::Duration;
+use std::sync::{Arc, LazyLock};
+use std::time::{Duration, UNIX_EPOCH};
 
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full};
@@ -256,7 +256,8 @@ async fn fake_link(
 
 /// Packs something with the shape of an `open`, whose id and last byte are `number`.
 pub fn pack<T>(secret: u8, number: u8, how: impl Fn(&Packer, &[u8]) -> T) -> T {
-    let pass = Pass::new(1 << 33, [number; 12]);
+    static EXPIRY: LazyLock<u64> = LazyLock::new(|| UNIX_EPOCH.elapsed().unwrap().as_secs() + 3600);
+    let pass = Pass::new(*EXPIRY, [number; 12]);
     let credentials = &PassSecret::new([secret; 32]).credentials(pass, String::new());
     let call = [&[1], &[number; 1120 + 512 + 16][..]].concat();
     how(

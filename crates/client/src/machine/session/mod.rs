@@ -493,7 +493,7 @@ impl State {
     fn fail(&mut self, reason: Obstacle) -> Ending {
         let outcome = match reason {
             _ if self.is_in_doubt() => Outcome::Unknown { reason },
-            Obstacle::Credentials | Obstacle::OtherPepper => Outcome::Denied {
+            Obstacle::BadPass | Obstacle::Credentials | Obstacle::OtherPepper => Outcome::Denied {
                 reason: reason.to_string(),
             },
             _ => Outcome::Refused { reason },
