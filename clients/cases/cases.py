@@ -208,7 +208,7 @@ def a_wrong_pepper_costs_no_guess_and_overwrites_nothing(stage):
 @case
 def the_key_repairs_a_record_that_was_made_with_a_wrong_pepper(stage):
     stage.new_phone(credentials=with_pepper(stage, bytes(32)))
-    stage.expect("enrolled", "enroll", PASSWORD, stage.key)
+    stage.expect("enrolled 10", "enroll", PASSWORD, stage.key)
     stage.new_phone()
     stage.expect("denied other_pepper", "recover", PASSWORD)
     stage.expect("invalid", "repair", NEW_KEY, NEW_PASSWORD)
