@@ -15,6 +15,7 @@ In reading order:
 - [Changing and erasing a record](changing-a-record.md)
 - [A forgotten password, and deletion](reset-and-deletion.md)
 - [Typos must not spend the allowance](refunds.md)
+- [A broken box must not be enough](pepper.md): a pepper from the account service
 - [Three holes in the budgets and in `enrolled`](budgets-attacked.md): guesses taken before the owner came, writes spent by a few, and an answer after a lockout
 - [The identity point stays](the-identity-point.md): why `x = 0` is left to the hardware
 - [Sealed calls](sealed-calls.md): the channel moves from the connection into the message

@@ -182,6 +182,16 @@ tests:
       - {expr: *firing, eval_time: 6m, exp_samples: [{labels: '{alertname="ProbeAccountAltered"}', value: 1}]}
       - {expr: *firing, eval_time: 25m, exp_samples: []}
 
+  - name: another pepper pages within a minute, and is not taken for an outage
+    interval: 10s
+    input_series:
+      - {series: 'hushvault_prober_probes_total{instance="a", site="0", way="https", result="key"}', values: 0+1x30 30x60}
+      - {series: 'hushvault_prober_probes_total{instance="a", site="0", way="https", result="other_pepper"}', values: 0x30 1+1x60}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 5m, exp_samples: []}
+      - {expr: *firing, eval_time: 6m, exp_samples: [{labels: '{alertname="PepperChanged"}', value: 1}]}
+      - {expr: *firing, eval_time: 14m, exp_samples: [{labels: '{alertname="PepperChanged"}', value: 1}]}
+
   - name: probes that grow slow
     interval: 1m
     input_series:

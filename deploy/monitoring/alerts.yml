@@ -176,6 +176,14 @@ groups:
           summary: A test account is missing or locked, has lost a guess, or gave another key.
           runbook: docs/runbook.md#the-prober
 
+      # Nobody can recover meanwhile, and whoever enrolls is stranded.
+      - alert: PepperChanged
+        expr: sum(increase(hushvault_prober_probes_total{result="other_pepper"}[15m])) > 0
+        labels: {severity: page}
+        annotations:
+          summary: The account service has another pepper secret than the fleet was founded with.
+          runbook: docs/runbook.md#the-pepper-secret
+
       - alert: ProbesSlow
         expr: histogram_quantile(0.9, sum by (site, le) (rate(hushvault_prober_recovery_seconds_bucket[10m]))) > 0.5
         for: 10m

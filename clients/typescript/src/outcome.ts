@@ -26,7 +26,8 @@ export const OBSTACLES = {
   no_answer: "a gateway was reached, but no box answered in time; try again later",
   false_fleet:
     "whoever answers cannot read calls sealed to this fleet, so it learned nothing; check the fleet file",
-  bad_pass: "the gateways refuse the pass: the account service makes it with another secret than theirs, or for over 24 hours",
+  bad_pass:
+    "the gateways refuse the pass: the account service makes it with another secret than theirs, or for over 24 hours",
   credentials: "the credentials have expired, or are no longer accepted; get new ones",
   no_majority: "the vault has no live majority; try again later",
   overload: "the vault is busy; try again later",

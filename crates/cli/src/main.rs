@@ -57,6 +57,9 @@ enum Command {
     /// Make a chip, a key or a charter.
     #[command(subcommand)]
     Make(make::Thing),
+    /// Split the account service's pepper secret into shares, or restore it from them.
+    #[command(subcommand)]
+    Pepper(pepper::Command),
     /// Make a folder with all that a fleet on other machines needs.
     LayOut(make::LayOut),
     /// Have running boxes found a fleet, and write its fleet file.
@@ -112,6 +115,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Token(args) => many::token(args),
         Command::Batch(args) => many::batch(&args),
         Command::Make(thing) => make::run(thing),
+        Command::Pepper(command) => pepper::run(command),
         Command::LayOut(args) => make::lay_out(&args),
         Command::Found(args) => ceremony::found(args),
         Command::Reopen(args) => ceremony::reopen(args),

@@ -9,6 +9,7 @@ use hushvault_lab::folder::{Folder, Layout};
 use hushvault_ops::ceremony::{self, Custodian, KeyFile, KeyKind, OrderFile};
 use hushvault_ops::factory::Factory;
 use hushvault_ops::files;
+use hushvault_ops::issuer::{jwk, pem};
 use hushvault_protocol::token::{Issuer, IssuerKey};
 
 use crate::orders::Warnings;
@@ -34,10 +35,22 @@ pub enum Thing {
     },
     /// The account service's key, which signs tokens. Prints its public half, for the charter.
     Issuer { file: PathBuf },
+    /// A copy of an issuer's key in PEM, for a JWT library.
+    Pem(IssuerCopy),
+    /// A copy of an issuer's key as a JWK, for a JWT library.
+    Jwk(IssuerCopy),
     /// The account service's pepper secret. Prints its fingerprint, for the charter.
     Pepper { file: PathBuf },
     /// A charter: the seats, custodians and issuers that founding seals in. Every custodian then signs it with `order sign`.
     Charter(Charter),
+}
+
+#[derive(clap::Args)]
+pub struct IssuerCopy {
+    /// The file from `make issuer`.
+    #[arg(long, value_name = "FILE")]
+    issuer: PathBuf,
+    file: PathBuf,
 }
 
 #[derive(clap::Args)]
@@ -98,6 +111,12 @@ pub fn run(thing: Thing) -> Result<ExitCode> {
         }
         Thing::Custodian { existing, file } => custodian(&file, existing)?,
         Thing::Issuer { file } => issuer(&file)?,
+        Thing::Pem(IssuerCopy { issuer, file }) => {
+            files::create_private(&file, pem(&files::read(&issuer)?)?.as_bytes())?
+        }
+        Thing::Jwk(IssuerCopy { issuer, file }) => {
+            files::create_private(&file, jwk(&files::read(&issuer)?).as_bytes())?
+        }
         Thing::Pepper { file } => pepper(&file)?,
         Thing::Charter(args) => charter(args)?,
     }
@@ -124,6 +143,9 @@ fn pepper(file: &Path) -> Result<()> {
     let secret = hushvault_ops::pepper::generate();
     hushvault_ops::pepper::save(file, &secret)?;
     println!("{}", KeyKind::Pepper.print(&secret.fingerprint().0));
+    eprintln!(
+        "If this secret is lost, so is every backup key. Keep it in shares: `hushvault pepper split`."
+    );
     Ok(())
 }
 

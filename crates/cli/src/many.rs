@@ -7,6 +7,8 @@ use std::process::ExitCode;
 use anyhow::Result;
 use hushvault_lab::batch::Batch;
 use hushvault_lab::folder::Folder;
+use hushvault_ops::pepper::OtherSecret;
+use hushvault_ops::probe::OTHER_SECRET;
 use hushvault_protocol::AccountId;
 
 #[derive(clap::Args)]
@@ -26,13 +28,15 @@ pub struct Args {
 }
 
 pub fn token(args: Token) -> Result<ExitCode> {
-    let accounts = Folder::at(&args.dir)?.account_service()?;
-    println!(
-        "{}",
-        accounts
-            .credentials(&AccountId::new(args.account)?)
-            .expose()
-    );
+    let accounts = match Folder::at(&args.dir)?.account_service() {
+        Err(error) if error.is::<OtherSecret>() => {
+            eprintln!("denied: {error}");
+            return Ok(OTHER_SECRET.into());
+        }
+        other => other?,
+    };
+    let credentials = accounts.credentials(&AccountId::new(args.account)?);
+    println!("{}", credentials.expose());
     Ok(ExitCode::SUCCESS)
 }
 

@@ -5,6 +5,7 @@ pub mod attest;
 pub mod ceremony;
 pub mod factory;
 pub mod files;
+pub mod issuer;
 pub mod operate;
 pub mod pepper;
 pub mod probe;

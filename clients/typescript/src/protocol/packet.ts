@@ -12,7 +12,16 @@ export const MAX_REPLY = 442;
 
 const VERSION = 2;
 const ANY_BOX = 255;
-const HINTS = ["working", "no_majority", "overload", "gave_up", "unreadable", "bad_pass", "no_box", "expired_pass"] as const;
+const HINTS = [
+  "working",
+  "no_majority",
+  "overload",
+  "gave_up",
+  "unreadable",
+  "bad_pass",
+  "no_box",
+  "expired_pass",
+] as const;
 
 /** Said in the clear, so anyone on the path can forge it. It may steer a retry and explain a failure, and no more. */
 export type Hint = (typeof HINTS)[number];

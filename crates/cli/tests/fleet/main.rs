@@ -16,6 +16,7 @@ mod hostile;
 mod life;
 mod monitoring;
 mod operator;
+mod pepper;
 mod prober;
 mod rig;
 mod running_box;

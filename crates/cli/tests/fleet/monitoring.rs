@@ -119,6 +119,12 @@ async fn metrics_pass_promtool_every_panel_has_data_and_a_closed_vault_raises_it
         .await;
     prometheus.finds("absent(ALERTS)").await;
 
+    let founders = crate::pepper::deploy_another_secret(&rig);
+    prometheus
+        .finds(r#"ALERTS{alertname="PepperChanged"}"#)
+        .await;
+    std::fs::write(rig.folder().pepper_path(), founders).unwrap();
+
     rig.boxes()[..2].iter().for_each(|one| one.kill());
     prometheus
         .finds(r#"ALERTS{alertname="MajorityAtRisk"}"#)

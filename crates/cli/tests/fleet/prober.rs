@@ -17,7 +17,13 @@ pub struct Prober {
 
 /// The account service is down for as long as a file named `down` exists.
 fn command(rig: &Rig) -> Command {
-    let credentials = format!("test ! -e down && '{PROGRAM}' token --dir . $ACCOUNT");
+    signing_in_by(
+        rig,
+        format!("test ! -e down && '{PROGRAM}' token --dir . $ACCOUNT"),
+    )
+}
+
+pub fn signing_in_by(rig: &Rig, credentials: String) -> Command {
     let mut command = hushvault([
         "probe",
         "--fleet",
@@ -43,6 +49,10 @@ pub fn enroll_accounts(rig: &Rig) {
 
 impl Prober {
     pub fn start(rig: &Rig) -> Self {
+        Self::run(command(rig))
+    }
+
+    pub fn run(mut command: Command) -> Self {
         let lease = Lease::take(0).unwrap();
         let admin = Admin(format!("127.0.0.1:{}", lease.port));
         let arguments = [
@@ -54,7 +64,7 @@ impl Prober {
             &BRIEF_MS.to_string(),
         ];
         Self {
-            _running: Started::quietly(command(rig).args(arguments)),
+            _running: Started::quietly(command.args(arguments)),
             _lease: lease,
             admin,
         }
@@ -71,7 +81,7 @@ impl Prober {
     }
 
     /// Waits for so many more such probes in each way.
-    async fn sees(&self, more: u64, site: usize, result: &str) {
+    pub async fn sees(&self, more: u64, site: usize, result: &str) {
         for way in ["usual", "https"] {
             let enough = self.count(site, way, result).await + more;
             let what = format!("site {site} gave {result} by the {way} way");

@@ -40,6 +40,8 @@ pub enum Verdict {
     Refused,
     Unknown,
     Denied,
+    /// The account service gives another pepper than the account was enrolled with, or says that it would.
+    OtherPepper,
     /// The fleet answered that the account is missing or locked, has lost a guess, or holds another key.
     Altered,
     /// Nothing was sent, so this says nothing about the fleet.

@@ -10,19 +10,25 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::join_all;
+use hushvault_client::pepper::PepperSecret;
 use hushvault_client::{
-    Account, BackupKey, Client, FleetFile, Options, Outcome, Password, Stretching,
+    Account, BackupKey, BadAccount, Client, Credentials, FleetFile, Options, Outcome, Password,
+    Stretching,
 };
-use hushvault_protocol::GUESSES;
+use hushvault_protocol::{AccountId, FleetId, GUESSES};
 use tokio::net::TcpListener;
 use tokio::process::Command;
 use tokio::time::MissedTickBehavior;
 
 use self::metrics::{Metrics, Verdict, Way};
+use crate::pepper::OtherSecret;
 
 const PASSWORD: &str = "the prober's public password";
+/// The exit code with which the command for credentials says that the account service has the wrong pepper secret.
+pub const OTHER_SECRET: u8 = 16;
 
 pub struct Prober {
+    fleet: FleetId,
     sites: Vec<Site>,
     /// A shell command that prints credentials for `$ACCOUNT`, so that the issuer's key stays with the account service.
     sign_in: String,
@@ -65,6 +71,7 @@ impl Prober {
             "the fleet file lists no gateway in any site"
         );
         Ok(Self {
+            fleet: fleet.fleet,
             sites,
             sign_in,
             deadline,
@@ -81,6 +88,22 @@ impl Prober {
             }
         }
         Ok(())
+    }
+
+    /// Recovers a test account with the pepper from this secret, in place of the account service's. Gives its name.
+    pub async fn prove(&self, secret: &PepperSecret) -> Result<&str> {
+        let mut failures = Vec::new();
+        for site in &self.sites {
+            let credentials = Credentials {
+                pepper: Some(secret.pepper_of(&self.fleet, &AccountId::new(&site.account)?)),
+                ..self.credentials(site).await?
+            };
+            match site.probe(self.phone(site, Way::Usual, credentials)?).await {
+                Ok(_) => return Ok(&site.account),
+                Err((_, words)) => failures.push(format!("{}: {words}", site.account)),
+            }
+        }
+        bail!(failures.join("\n"))
     }
 
     /// Probes each site in each way once in `every`, and serves `/metrics`. It never returns.
@@ -104,7 +127,7 @@ impl Prober {
             turns.tick().await;
             let probed = match self.account(site, way).await {
                 Ok(account) => site.probe(account).await,
-                Err(error) => Err((Verdict::NoCredentials, format!("{error:#}"))),
+                Err(error) => Err(without_account(&error)),
             };
             let (verdict, words) = match probed {
                 Ok(wait) => {
@@ -123,6 +146,10 @@ impl Prober {
 
     /// A new phone with new credentials each time, since much-used ones are the first to be refused in a flood.
     async fn account(&self, site: &Site, way: Way) -> Result<Account> {
+        self.phone(site, way, self.credentials(site).await?)
+    }
+
+    async fn credentials(&self, site: &Site) -> Result<Credentials> {
         let mut command = Command::new("sh");
         command
             .args(["-c", &self.sign_in])
@@ -131,18 +158,24 @@ impl Prober {
             .kill_on_drop(true);
         let output = tokio::time::timeout(self.deadline, command.output()).await;
         let output = output.context("the command for credentials did not end in time")??;
+        ensure!(
+            output.status.code() != Some(OTHER_SECRET.into()),
+            OtherSecret
+        );
         let why = String::from_utf8_lossy(&output.stderr);
         ensure!(
             output.status.success(),
             "the command for credentials failed: {}",
             why.trim()
         );
-        let credentials = String::from_utf8_lossy(&output.stdout).trim().parse()?;
-        let (https_only, deadline) = (way == Way::Https, self.deadline);
+        Ok(String::from_utf8_lossy(&output.stdout).trim().parse()?)
+    }
+
+    fn phone(&self, site: &Site, way: Way, credentials: Credentials) -> Result<Account> {
         let options = Options {
             site: Some(0),
-            https_only,
-            deadline,
+            https_only: way == Way::Https,
+            deadline: self.deadline,
             ..Options::default()
         };
         Ok(site.client.account(&site.account, credentials, options)?)
@@ -180,8 +213,19 @@ impl Site {
     }
 }
 
+fn without_account(error: &anyhow::Error) -> (Verdict, String) {
+    let lacks_pepper = matches!(error.downcast_ref(), Some(BadAccount::Pepper));
+    let verdict = if lacks_pepper || error.is::<OtherSecret>() {
+        Verdict::OtherPepper
+    } else {
+        Verdict::NoCredentials
+    };
+    (verdict, format!("{error:#}"))
+}
+
 fn failure(outcome: &Outcome) -> (Verdict, String) {
     let verdict = match outcome {
+        _ if outcome.is_other_pepper() => Verdict::OtherPepper,
         Outcome::Refused { .. } => Verdict::Refused,
         Outcome::Unknown { .. } => Verdict::Unknown,
         Outcome::Denied { .. } => Verdict::Denied,

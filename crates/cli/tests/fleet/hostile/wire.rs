@@ -19,17 +19,17 @@ use crate::by_hand::{Link, relay};
 
 /// One direction of one connection, or one datagram.
 #[derive(Clone)]
-struct Recording {
+pub struct Recording {
     to: Option<String>,
-    bytes: Vec<u8>,
+    pub bytes: Vec<u8>,
 }
 
 #[derive(Clone, Default)]
-struct Wiretap(Arc<Mutex<Vec<Recording>>>);
+pub struct Wiretap(Arc<Mutex<Vec<Recording>>>);
 
 impl Wiretap {
     /// Puts itself on every link between boxes, and between gateways and boxes, and between phones and gateways.
-    async fn install(rig: &Rig) -> Self {
+    pub async fn install(rig: &Rig) -> Self {
         let (tap, folder) = (Self::default(), rig.folder());
         for one in rig.boxes() {
             let mut config = Config::load(&folder.config(one.number)).unwrap();
@@ -117,7 +117,7 @@ impl Wiretap {
         Ok(())
     }
 
-    fn recordings(&self) -> Vec<Recording> {
+    pub fn recordings(&self) -> Vec<Recording> {
         self.0.lock().unwrap().clone()
     }
 }
@@ -132,7 +132,7 @@ async fn replay(to: &str, bytes: &[u8]) {
 }
 
 /// Every call that a gateway sent to this port.
-fn calls_in(recordings: &[Recording], port: String) -> Vec<&[u8]> {
+pub fn calls_in(recordings: &[Recording], port: String) -> Vec<&[u8]> {
     let mut calls = Vec::new();
     for one in recordings
         .iter()

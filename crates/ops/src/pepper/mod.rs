@@ -1,8 +1,10 @@
 //! Keeping the account service's pepper secret.
 
+pub mod shares;
+
 use std::path::Path;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use hushvault_client::pepper::{PepperFingerprint, PepperSecret};
 use zeroize::Zeroizing;
 
@@ -29,11 +31,15 @@ pub fn load(path: &Path) -> Result<PepperSecret> {
     Ok(PepperSecret::new(bytes))
 }
 
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "the pepper secret is not the one that the fleet was founded with; restore that one from its shares"
+)]
+pub struct OtherSecret;
+
 /// An enrollment has no record to compare its pepper with, so only this keeps a wrong secret from stranding it.
-pub fn confirm(secret: &PepperSecret, founders: PepperFingerprint) -> Result<()> {
-    ensure!(
-        secret.fingerprint() == founders,
-        "the pepper secret is not the one that the fleet was founded with; restore that one from its shares"
-    );
-    Ok(())
+pub fn confirm(secret: &PepperSecret, founders: PepperFingerprint) -> Result<(), OtherSecret> {
+    (secret.fingerprint() == founders)
+        .then_some(())
+        .ok_or(OtherSecret)
 }

@@ -1,0 +1,135 @@
+//! The pepper secret in k-of-n shares: Shamir's scheme over GF(256), from `vsss-rs`.
+
+use anyhow::{Context, Result, anyhow, ensure};
+use aws_lc_rs::digest::{SHA256, digest};
+use hushvault_client::pepper::{PepperFingerprint, PepperSecret};
+use hushvault_protocol::format::Format;
+use hushvault_protocol::{public_bytes, secret_bytes};
+use serde::{Deserialize, Serialize};
+use vsss_rs::Gf256;
+use zeroize::Zeroizing;
+
+secret_bytes! {
+    /// The holder's number as `x`, and then one `y` for each byte of the secret.
+    Points, 33
+}
+
+public_bytes! {
+    /// The start of the SHA-256 of a share's points. It tells which share has rotted or was mistyped.
+    Checksum, 4
+}
+
+/// What one holder keeps, as a file.
+#[derive(Serialize, Deserialize)]
+pub struct Share {
+    version: Format<1>,
+    fingerprint: PepperFingerprint,
+    threshold: u8,
+    points: Points,
+    checksum: Checksum,
+}
+
+impl Share {
+    /// It must be whole, and of the secret with this fingerprint.
+    pub fn check(&self, founders: PepperFingerprint) -> Result<()> {
+        ensure!(self.checksum == checksum(&self.points), "it is damaged");
+        ensure!(self.fingerprint == founders, "it is of another secret");
+        Ok(())
+    }
+}
+
+/// Fewer than `threshold` of the shares say nothing about the secret.
+pub fn split(secret: &PepperSecret, threshold: u8, holders: u8) -> Result<Vec<Share>> {
+    ensure!(
+        (2..holders).contains(&threshold),
+        "the threshold must be at least 2, so that no holder has the secret, and below the number of shares, so that one may be lost"
+    );
+    let split = Gf256::split_bytes(
+        threshold.into(),
+        holders.into(),
+        secret.expose(),
+        rand::rng(),
+    );
+    let split = Zeroizing::new(split.map_err(|error| anyhow!("cannot split: {error}"))?);
+    let shares = split.iter().map(|bytes| {
+        let points = Points::new(bytes[..].try_into()?);
+        Ok(Share {
+            version: Format,
+            fingerprint: secret.fingerprint(),
+            threshold,
+            checksum: checksum(&points),
+            points,
+        })
+    });
+    shares.collect()
+}
+
+/// Gives the founders' secret or an error, and never another secret.
+pub fn restore(shares: &[Share], founders: PepperFingerprint) -> Result<PepperSecret> {
+    let threshold = shares.first().context("there are no shares")?.threshold;
+    ensure!(
+        shares.len() >= threshold.into(),
+        "the secret takes {threshold} shares; bring more"
+    );
+    let points = shares.iter().map(|share| share.points.expose().to_vec());
+    let points = Zeroizing::new(points.collect::<Vec<_>>());
+    let bytes = Gf256::combine_bytes(&*points).ok().map(Zeroizing::new);
+    let bytes = bytes.context("two of the shares have one number; bring each holder's once")?;
+    let secret = PepperSecret::new(bytes[..].try_into()?);
+    ensure!(
+        secret.fingerprint() == founders,
+        "these shares do not give the founders' secret; they may be from different splits, or one is false"
+    );
+    Ok(secret)
+}
+
+fn checksum(points: &Points) -> Checksum {
+    let digest = digest(&SHA256, points.expose());
+    Checksum(std::array::from_fn(|at| digest.as_ref()[at]))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::pepper::generate;
+
+    #[test]
+    fn any_three_of_five_restore_the_secret_and_no_two_do() {
+        let secret = generate();
+        for chosen in 0..32_u32 {
+            let mut shares = split(&secret, 3, 5).unwrap();
+            shares.retain(|share| chosen >> (share.points.expose()[0] - 1) & 1 == 1);
+            // The files' own word on the threshold must not be what stops two holders.
+            shares.iter_mut().for_each(|share| share.threshold = 1);
+            let restored = restore(&shares, secret.fingerprint()).ok();
+            assert_eq!(
+                restored.map(|it| *it.expose()),
+                (chosen.count_ones() >= 3).then_some(*secret.expose())
+            );
+        }
+    }
+
+    #[test]
+    fn shares_of_two_splits_give_an_error_and_no_secret() {
+        let secret = generate();
+        let [mut old, mut new] = [(); 2].map(|()| split(&secret, 2, 3).unwrap());
+        let mixed = [old.remove(0), new.remove(1)];
+        assert!(restore(&mixed, secret.fingerprint()).is_err());
+    }
+
+    /// Shares lie in safes for years, so no later release of ours or of the library may read them differently.
+    #[test]
+    fn the_field_is_that_of_aes() {
+        // On the line y = s + 0x57·x. FIPS 197 works out that 0x57·0x83 is 0xc1, and 0x57·0x13 is 0xfe.
+        let secret = PepperSecret::new([0x2a; 32]);
+        let shares = [(0x83, 0xc1), (0x13, 0xfe)].map(|(x, product)| {
+            let mut points = [0x2a ^ product; 33];
+            points[0] = x;
+            Share {
+                points: Points::new(points),
+                ..split(&secret, 2, 3).unwrap().remove(0)
+            }
+        });
+        assert!(restore(&shares, secret.fingerprint()).is_ok());
+    }
+}
