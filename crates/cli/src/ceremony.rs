@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, bail, ensure};
+#[cfg(feature = "lab")]
 use hushvault_lab::folder::Folder;
 use hushvault_ops::admin::Admin;
 use hushvault_ops::ceremony::{self, Ceremony, KeyFile, Opened};
@@ -18,7 +19,7 @@ use crate::orders::gather;
 #[derive(clap::Args)]
 pub struct Found {
     /// A folder from `lay-out`. The fleet is then opened as well, with the custodians' keys in it.
-    #[arg(long, conflicts_with = "parts")]
+    #[arg(long, conflicts_with = "parts", value_parser = crate::lab_folder)]
     dir: Option<PathBuf>,
     #[command(flatten)]
     parts: Option<FoundParts>,
@@ -56,7 +57,7 @@ struct FoundParts {
 #[derive(clap::Args)]
 pub struct Reopen {
     /// The fleet's folder, with the custodians' keys in it.
-    #[arg(long, conflicts_with = "parts")]
+    #[arg(long, conflicts_with = "parts", value_parser = crate::lab_folder)]
     dir: Option<PathBuf>,
     /// Bring back boxes that `fleet status` calls stranded, though that interrupts a vault that serves.
     #[arg(long)]
@@ -88,6 +89,7 @@ struct ReopenParts {
 #[tokio::main(flavor = "current_thread")]
 pub async fn found(args: Found) -> Result<ExitCode> {
     match (args.dir, args.parts) {
+        #[cfg(feature = "lab")]
         (Some(dir), _) => {
             let folder = Folder::at(&dir)?;
             let fleet = folder.found().await?.fleet;
@@ -182,6 +184,7 @@ fn name_and_address(text: &str) -> Result<(String, IpAddr)> {
 #[tokio::main(flavor = "current_thread")]
 pub async fn reopen(args: Reopen) -> Result<ExitCode> {
     let mut ceremony = match (args.dir, args.parts) {
+        #[cfg(feature = "lab")]
         (Some(dir), _) => Folder::at(&dir)?.ceremony()?,
         (_, Some(parts)) => Ceremony {
             charter: gather(&[parts.charter])?.into_charter()?.order,

@@ -1,19 +1,18 @@
-//! What a fleet is made from: `make` for one thing at a time, `lay-out` for all of it in one folder.
+//! What a fleet is made from: `make`, for one thing at a time.
 
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::Result;
 use hushvault_core::charter::PublicKey;
-use hushvault_lab::folder::{Folder, Layout};
 use hushvault_ops::ceremony::{self, Custodian, KeyFile, KeyKind, OrderFile};
 use hushvault_ops::factory::Factory;
 use hushvault_ops::files;
 use hushvault_ops::issuer::{jwk, pem};
+use hushvault_protocol::fleet::Stretching;
 use hushvault_protocol::token::{Issuer, IssuerKey};
 
 use crate::orders::Warnings;
-use crate::up::Cost;
 
 #[derive(clap::Subcommand)]
 pub enum Thing {
@@ -85,21 +84,20 @@ pub struct Charter {
 }
 
 #[derive(clap::Args)]
-pub struct LayOut {
-    /// A new folder.
+pub struct Cost {
+    /// Found the fleet with the least Argon2id cost, for load tests. The boxes' work is the same.
     #[arg(long)]
-    dir: PathBuf,
-    /// The hosts of one site's boxes, separated by commas. Give it once for each site.
-    #[arg(long = "site", value_name = "HOSTS", required = true)]
-    sites: Vec<String>,
-    /// The hosts of one site's gateways, likewise. Without it, the first host of each site runs one.
-    #[arg(long, value_name = "HOSTS")]
-    gateways: Vec<String>,
-    /// Calls come in on this port, boxes use the next and the operator the third. A repeated host takes the next three.
-    #[arg(long, default_value_t = 7000)]
-    port: u16,
-    #[command(flatten)]
-    cost: Cost,
+    cheap_stretching: bool,
+}
+
+impl Cost {
+    pub fn stretching(&self) -> Stretching {
+        if self.cheap_stretching {
+            Stretching::CHEAP
+        } else {
+            Stretching::STANDARD
+        }
+    }
 }
 
 pub fn run(thing: Thing) -> Result<ExitCode> {
@@ -165,32 +163,6 @@ fn charter(args: Charter) -> Result<()> {
     (charter.allowance, charter.deletions) = (args.allowance, args.deletions);
     args.warnings
         .publish(&args.file, &OrderFile::propose_charter(charter))
-}
-
-pub fn lay_out(args: &LayOut) -> Result<ExitCode> {
-    let (boxes, mut gateways) = (split_sites(&args.sites), split_sites(&args.gateways));
-    if gateways.is_empty() {
-        gateways = boxes
-            .iter()
-            .map(|hosts| hosts.iter().take(1).cloned().collect())
-            .collect();
-    }
-    let layout = Layout::of_hosts(&boxes, &gateways, args.port)?;
-    let folder = Folder::at(&args.dir)?;
-    folder.lay_out(&layout, args.cost.stretching())?;
-    for member in layout.members() {
-        println!(
-            "copy {} to {}",
-            folder.home_of(member).display(),
-            layout.place(member).host
-        );
-    }
-    println!("run in each copy: hushvault-box --config config.toml, or hushvault-gateway likewise");
-    println!(
-        "then run here:    hushvault found --dir {}",
-        args.dir.display()
-    );
-    Ok(ExitCode::SUCCESS)
 }
 
 pub fn split_sites(sites: &[String]) -> Vec<Vec<String>> {

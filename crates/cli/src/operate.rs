@@ -5,8 +5,8 @@ use std::process::{self, ExitCode, Stdio};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use hushvault_lab::folder::Folder;
-use hushvault_lab::local;
+#[cfg(feature = "lab")]
+use hushvault_lab::{folder::Folder, local};
 use hushvault_ops::admin::{Admin, Admins};
 use hushvault_ops::files;
 use hushvault_ops::operate::{Operator, Restart};
@@ -28,7 +28,7 @@ pub enum Command {
 #[derive(clap::Args)]
 pub struct Boxes {
     /// The fleet's folder.
-    #[arg(long, conflicts_with_all = ["admins", "fleet"], required_unless_present = "admins")]
+    #[arg(long, conflicts_with_all = ["admins", "fleet"], required_unless_present = "admins", value_parser = crate::lab_folder)]
     dir: Option<PathBuf>,
     /// Every box's admin address, by seat, separated by commas.
     #[arg(long, value_name = "ADDRESSES", value_delimiter = ',')]
@@ -123,10 +123,11 @@ async fn restart(args: &RestartArgs) -> Result<ExitCode> {
 
 impl Boxes {
     pub fn admins(&self) -> Result<Admins> {
-        match &self.dir {
-            Some(dir) => Folder::at(dir)?.admins(),
-            None => admins(&self.fleet, &self.admins),
+        #[cfg(feature = "lab")]
+        if let Some(dir) = &self.dir {
+            return Folder::at(dir)?.admins();
         }
+        admins(&self.fleet, &self.admins)
     }
 
     async fn meet(&self) -> Result<Operator> {
@@ -144,10 +145,11 @@ pub fn admins(fleet_file: &Path, addresses: &[String]) -> Result<Admins> {
 
 impl RestartArgs {
     fn restart_box(&self, seat: usize, Admin(address): &Admin) -> Result<()> {
-        let Some(command) = &self.command else {
-            let dir = self.boxes.dir.as_ref().context("give --command")?;
+        #[cfg(feature = "lab")]
+        if let (None, Some(dir)) = (&self.command, &self.boxes.dir) {
             return local::ask_restart(&Folder::at(dir)?, seat);
-        };
+        }
+        let command = self.command.as_ref().context("give --command")?;
         let host = address
             .rsplit_once(':')
             .map_or(&**address, |(host, _)| host)

@@ -6,10 +6,10 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use hushvault_client::transport::System;
 use hushvault_client::{
     Account, AccountId, BackupKey, BadAccount, Client, Options, Outcome, Password,
 };
+#[cfg(feature = "lab")]
 use hushvault_lab::folder::Folder;
 use zeroize::Zeroizing;
 
@@ -42,8 +42,11 @@ fn exit_code(outcome: &Outcome) -> u8 {
 #[command(after_help = EXIT_CODES)]
 pub struct Args {
     /// The fleet's fleet.json.
-    #[arg(long, value_name = "FILE")]
-    fleet: PathBuf,
+    #[arg(long, value_name = "FILE", required_unless_present = "dir")]
+    fleet: Option<PathBuf>,
+    /// In place of --fleet: the folder of a fleet from `up`. It also gives the credentials, unless you do.
+    #[arg(long, conflicts_with = "fleet", value_parser = crate::lab_folder)]
+    dir: Option<PathBuf>,
     /// The account's name. A token for any other is denied, and nothing is sent.
     #[arg(long, value_name = "NAME", value_parser = |name: &str| AccountId::new(name))]
     account: AccountId,
@@ -218,6 +221,16 @@ impl Args {
     }
 
     fn credentials(&self) -> Result<Zeroizing<String>> {
+        #[cfg(feature = "lab")]
+        if let Some(dir) = &self.dir
+            && self.token_file.is_none()
+            && std::env::var_os("HUSHVAULT_TOKEN").is_none()
+        {
+            let credentials = Folder::at(dir)?
+                .account_service()?
+                .credentials(&self.account);
+            return Ok(Zeroizing::new(credentials.expose().to_string()));
+        }
         let word = match &self.token_file {
             Some(path) => std::fs::read_to_string(path)
                 .with_context(|| format!("cannot read the token file {}", path.display())),
@@ -230,18 +243,20 @@ impl Args {
     }
 
     fn client(&self) -> Result<Client> {
-        let path = self.fleet.display();
-        let json = std::fs::read(&self.fleet)
-            .with_context(|| format!("cannot read the fleet file {path}"))?;
+        let in_dir = self.dir.as_ref().map(|dir| dir.join("fleet.json"));
+        let file = self.fleet.clone().or(in_dir).context("give --fleet")?;
+        let path = file.display();
+        let json =
+            std::fs::read(&file).with_context(|| format!("cannot read the fleet file {path}"))?;
         let fleet =
             serde_json::from_slice(&json).with_context(|| format!("{path} is not a fleet.json"))?;
         // A file that still lies in its lab folder, beside every key of its fleet, is no app's.
-        let in_its_folder = Folder::at(self.fleet.with_file_name(".").as_path())?.is_laid_out();
-        Ok(if in_its_folder {
-            Client::allowing_test_fleets(fleet, System)
-        } else {
-            Client::new(fleet)
-        }?)
+        #[cfg(feature = "lab")]
+        if Folder::at(&file.with_file_name("."))?.is_laid_out() {
+            let transport = hushvault_client::transport::System;
+            return Ok(Client::allowing_test_fleets(fleet, transport)?);
+        }
+        Ok(Client::new(fleet)?)
     }
 
     fn options(&self) -> Options {

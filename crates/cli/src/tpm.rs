@@ -6,6 +6,7 @@ use std::process::ExitCode;
 use anyhow::{Context, Result};
 use hushvault_box::tpm::{DEVICE, TpmConfig};
 use hushvault_core::releases::{Approvals, Release, TpmTerms};
+#[cfg(feature = "lab")]
 use hushvault_lab::tpm::Emulator;
 use hushvault_ops::admin::Admin;
 use hushvault_ops::attest::{attest, endorsement, measure};
@@ -40,6 +41,7 @@ pub enum Command {
         connection: String,
     },
     /// Stand in for measured boot: start a software TPM, record the program in it, and run the program.
+    #[cfg(feature = "lab")]
     Boot {
         /// The folder with the TPM's state.
         tpm: PathBuf,
@@ -98,6 +100,7 @@ pub async fn run(command: Command) -> Result<ExitCode> {
             };
             println!("{}", endorsement(&tpm, &read_makers(&makers)?)?);
         }
+        #[cfg(feature = "lab")]
         Command::Boot { tpm, command } => {
             let (program, arguments) = command.split_first().context("name a program to boot")?;
             match Emulator(tpm).boot(&std::env::current_exe()?, program, arguments)? {}

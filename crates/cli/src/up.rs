@@ -8,8 +8,9 @@ use anyhow::{Context, Result, bail, ensure};
 use hushvault_box::tpm::TpmError;
 use hushvault_lab::local::{self, LocalFleet};
 use hushvault_lab::page::Page;
-use hushvault_protocol::fleet::Stretching;
 use tokio::signal::unix::{SignalKind, signal};
+
+use crate::make::Cost;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -59,23 +60,6 @@ impl Shape {
             stretching: self.cost.stretching(),
             ..local::Options::new(this_program()?, dir)
         })
-    }
-}
-
-#[derive(clap::Args)]
-pub struct Cost {
-    /// Found the fleet with the least Argon2id cost, for load tests. The boxes' work is the same.
-    #[arg(long)]
-    cheap_stretching: bool,
-}
-
-impl Cost {
-    pub fn stretching(&self) -> Stretching {
-        if self.cheap_stretching {
-            Stretching::CHEAP
-        } else {
-            Stretching::STANDARD
-        }
     }
 }
 

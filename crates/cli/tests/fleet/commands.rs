@@ -184,3 +184,35 @@ async fn an_enrollment_whose_answer_is_lost_is_unknown_and_may_be_committed() {
     })
     .await;
 }
+
+#[tokio::test]
+async fn a_local_fleets_folder_stands_in_for_its_file_and_the_credentials() {
+    let rig = Rig::five().await;
+    let call = |name, password| {
+        let mut command = hushvault([name, "--account", "ana", "--password-stdin", "--dir"]);
+        command
+            .arg(rig.folder().path())
+            .env_remove("HUSHVAULT_TOKEN");
+        run(
+            command.args(["--deadline-ms", &PATIENCE.as_millis().to_string()]),
+            password,
+        )
+    };
+    assert_eq!(call("enroll", "hunter2").status.code(), Some(17));
+    let key = stdout_of(call("enroll", "plum-tree-41"));
+    // Only choosing a password can be refused, and never trying one.
+    assert_eq!(call("recover", "hunter2").status.code(), Some(11));
+    assert_eq!(stdout_of(call("recover", "plum-tree-41")), key);
+}
+
+#[test]
+fn the_help_groups_the_commands_and_there_are_completions_and_man_pages() {
+    let help = succeed(&mut hushvault(["--help"]), "");
+    let groups = Vec::from_iter(help.split("\n\n").filter(|part| part.starts_with("For ")));
+    assert_eq!(groups.len(), 6, "{help}");
+    assert!(groups[1].contains("custodians:") && groups[1].contains("\n  order "));
+    assert!(succeed(&mut hushvault(["completions", "bash"]), "").contains("--password-stdin"));
+    let folder = tempfile::tempdir().unwrap();
+    succeed(hushvault(["man"]).arg(folder.path()), "");
+    assert!(folder.path().join("hushvault-order-sign.1").exists());
+}

@@ -1,0 +1,100 @@
+//! The commands for local fleets, load and faults. A release from `deploy/build` has none of them.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::Result;
+use hushvault_lab::folder::{Folder, Layout};
+
+use crate::make::{Cost, split_sites};
+use crate::{bench, check, many, simulate, up};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Start a fleet on this machine and tell the story of one account.
+    Demo,
+    /// Run a fleet on this machine, one process for each box and gateway.
+    Up(up::Args),
+    /// Print an app's credentials, standing in for the account service.
+    Token(many::Token),
+    /// Run JSON requests from standard input, one a line, concurrently.
+    Batch(many::Args),
+    /// Make a folder with all that a fleet on other machines needs.
+    LayOut(LayOut),
+    /// Run a command that dies with the given parent. `up` starts its boxes through this.
+    #[command(hide = true)]
+    Tethered(up::Tethered),
+    /// Run a workload with its attacks and faults, check every answer, and report the waits.
+    Bench(bench::Args),
+    /// Run a thousand random faults, and check the answers, the service, memory and open files.
+    Soak(bench::Soak),
+    /// Merge the records of several load machines, check them, and report.
+    Merge(bench::Merge),
+    /// Write many accounts straight onto the disks of a new test fleet.
+    Fill(bench::Fill),
+    /// Check a recorded history against the promises.
+    Check(check::Args),
+    /// Run the real core under faults in virtual time, replayable by seed.
+    Simulate(simulate::Args),
+}
+
+pub fn run(command: Command) -> Result<ExitCode> {
+    match command {
+        Command::Demo => up::demo(),
+        Command::Up(args) => up::run(&args),
+        Command::Token(args) => many::token(args),
+        Command::Batch(args) => many::batch(&args),
+        Command::LayOut(args) => lay_out(&args),
+        Command::Tethered(args) => up::tethered(&args),
+        Command::Bench(args) => bench::run(&args),
+        Command::Soak(args) => bench::soak(&args),
+        Command::Merge(args) => bench::merge(&args),
+        Command::Fill(args) => bench::fill(args),
+        Command::Check(args) => check::run(&args),
+        Command::Simulate(args) => Ok(simulate::run(&args)),
+    }
+}
+
+#[derive(clap::Args)]
+pub struct LayOut {
+    /// A new folder.
+    #[arg(long)]
+    dir: PathBuf,
+    /// The hosts of one site's boxes, separated by commas. Give it once for each site.
+    #[arg(long = "site", value_name = "HOSTS", required = true)]
+    sites: Vec<String>,
+    /// The hosts of one site's gateways, likewise. Without it, the first host of each site runs one.
+    #[arg(long, value_name = "HOSTS")]
+    gateways: Vec<String>,
+    /// Calls come in on this port, boxes use the next and the operator the third. A repeated host takes the next three.
+    #[arg(long, default_value_t = 7000)]
+    port: u16,
+    #[command(flatten)]
+    cost: Cost,
+}
+
+fn lay_out(args: &LayOut) -> Result<ExitCode> {
+    let (boxes, mut gateways) = (split_sites(&args.sites), split_sites(&args.gateways));
+    if gateways.is_empty() {
+        gateways = boxes
+            .iter()
+            .map(|hosts| hosts.iter().take(1).cloned().collect())
+            .collect();
+    }
+    let layout = Layout::of_hosts(&boxes, &gateways, args.port)?;
+    let folder = Folder::at(&args.dir)?;
+    folder.lay_out(&layout, args.cost.stretching())?;
+    for member in layout.members() {
+        println!(
+            "copy {} to {}",
+            folder.home_of(member).display(),
+            layout.place(member).host
+        );
+    }
+    println!("run in each copy: hushvault-box --config config.toml, or hushvault-gateway likewise");
+    println!(
+        "then run here:    hushvault found --dir {}",
+        args.dir.display()
+    );
+    Ok(ExitCode::SUCCESS)
+}
