@@ -49,7 +49,7 @@ impl World {
                 self.roll()?;
                 self.audit(true, &at_risk)?;
             }
-            self.stage_attacks()?;
+            self.stage_attacks(sound_disks)?;
         } else {
             self.note("the vault stayed closed for good");
             self.schedule_calls(10, seconds(1));
@@ -127,7 +127,7 @@ impl World {
     }
 
     /// An order is out of date if the old era moves on while it is drafted, so the custodians may try again.
-    fn reopen_honestly(&mut self, owed: bool) -> Checked<bool> {
+    pub fn reopen_honestly(&mut self, owed: bool) -> Checked<bool> {
         for _ in 0..if owed { 3 } else { 1 } {
             // Only retired chips may have taken the last order, and this waits for the highest era.
             let least = if self.plan.amendments {

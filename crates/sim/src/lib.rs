@@ -14,6 +14,7 @@ mod custodians;
 mod dice;
 mod ending;
 mod faults;
+mod fork;
 mod gateway;
 mod hardware;
 mod load;
@@ -88,8 +89,6 @@ pub fn seed(seed: u64, options: Options) -> Totals {
 
 fn run(seed: u64, options: Options) -> (Totals, world::Checked) {
     let mut world = World::new(seed, options);
-    let outcome = world
-        .run()
-        .and_then(|()| world.compare_with_twin(seed, options));
+    let outcome = world.run().and_then(|()| world.compare_with_twin());
     world.into_totals(outcome)
 }

@@ -1,4 +1,4 @@
-//! Two attacks that a storm seldom makes by chance, staged after the audit on an account of their own.
+//! Attacks that a storm seldom makes by chance, staged after the audit on an account of their own.
 
 use super::agenda::{millis, seconds};
 use super::clients::{Guess, Manner, Op, account_id};
@@ -12,14 +12,20 @@ use hushvault_check::history::Got;
 const ACCOUNT: usize = 99;
 
 impl World {
-    pub fn stage_attacks(&mut self) -> Checked {
+    pub fn stage_attacks(&mut self, sound_disks: bool) -> Checked {
         if self.dice.chance(0.3)
-            && self.call_alone(Op::Enroll, Manner::default())? == Some(Got::Enrolled)
+            && self.call_alone(ACCOUNT, Op::Enroll, Manner::default())? == Some(Got::Enrolled)
         {
             self.recover_behind_the_count()?;
             if self.plan.plot != Plot::CopiedChips {
                 self.roll_back_and_reopen()?;
             }
+        } else if sound_disks
+            && self.tampered_disks() == 0
+            && self.plan.plot != Plot::CopiedChips
+            && self.dice.chance(0.5)
+        {
+            self.start_on_an_abandoned_fork()?;
         }
         Ok(())
     }
@@ -42,7 +48,7 @@ impl World {
         self.note("in the end, a box missed a wrong guess");
         let ways = [(leader, behind)];
         self.network.cut(&ways);
-        self.call_alone(Op::Try(Guess::Wrong), Manner::only_at(leader))?;
+        self.call_alone(ACCOUNT, Op::Try(Guess::Wrong), Manner::only_at(leader))?;
         self.call(
             ACCOUNT,
             Op::Try(Guess::Right),
@@ -62,7 +68,7 @@ impl World {
             .iter()
             .map(|machine| machine.hardware.image())
             .collect();
-        if self.call_alone(Op::Try(Guess::Wrong), Manner::default())? != Some(Got::Wrong) {
+        if self.call_alone(ACCOUNT, Op::Try(Guess::Wrong), Manner::default())? != Some(Got::Wrong) {
             return Ok(());
         }
         self.note("in the end, every disk was rolled back");
@@ -87,8 +93,8 @@ impl World {
         Ok(())
     }
 
-    fn call_alone(&mut self, op: Op, manner: Manner) -> Checked<Option<Got>> {
-        let call = self.call(ACCOUNT, op, manner, seconds(3));
+    pub fn call_alone(&mut self, account: usize, op: Op, manner: Manner) -> Checked<Option<Got>> {
+        let call = self.call(account, op, manner, seconds(3));
         self.run_until(seconds(4), |world| {
             world.clients.calls[call].result.is_some()
         })?;

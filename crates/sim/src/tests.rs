@@ -36,6 +36,7 @@ fn five_boxes_keep_the_promises_under_every_fault() {
         "a person typed the same again after `unknown`",
         "in the end, a box missed a wrong guess",
         "in the end, every disk was rolled back",
+        "in the end, a box started on an abandoned fork",
     ] {
         assert!(totals.situations.contains_key(situation), "{totals}");
     }

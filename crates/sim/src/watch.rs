@@ -510,8 +510,11 @@ impl World {
                     "a chip has leapt to an era that no later order can follow",
                 ));
             }
-            self.check_agreement(&status)
-                .map_err(|what| format!("{what}, at box {index}"))?;
+            // A box may load an abandoned fork's ledger, as long as it does not serve from it.
+            if status.ready || self.fork.host != Some(index) {
+                self.check_agreement(&status)
+                    .map_err(|what| format!("{what}, at box {index}"))?;
+            }
             self.check_amendments(index, &status)
                 .map_err(|what| format!("box {index} {what}"))?;
             let machine = &mut self.machines[index];

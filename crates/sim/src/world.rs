@@ -18,6 +18,7 @@ use super::clients::{ClientEvent, Clients};
 use super::custodians::Custodians;
 use super::dice::Dice;
 use super::faults::{FaultEvent, Operator};
+use super::fork::Fork;
 use super::gateway::Gateway;
 use super::hardware::Hardware;
 use super::load::Crowd;
@@ -50,10 +51,12 @@ pub struct World {
     pub custodians: Custodians,
     pub amendments: Amendments,
     pub operator: Operator,
+    pub fork: Fork,
     pub watch: Watch,
     pub wiretap: Wiretap,
     pub totals: Totals,
-    tracing: bool,
+    seed: u64,
+    options: Options,
 }
 
 pub enum Happening {
@@ -128,13 +131,24 @@ impl World {
             operator: Operator::default(),
             watch: Watch::new(&plan),
             totals: Totals::default(),
-            tracing: options.trace,
+            fork: Fork::default(),
+            seed,
+            options,
             plan,
             dice,
             charter,
             machines,
             custodians,
         }
+    }
+
+    /// The same seed, from its beginning.
+    pub fn twin(&self) -> Self {
+        let options = Options {
+            trace: false,
+            ..self.options
+        };
+        Self::new(self.seed, options)
     }
 
     pub fn run(&mut self) -> Checked {
@@ -177,17 +191,11 @@ impl World {
 
     /// Commit before compare: replays the seed with one try made from the opposite password. Until an entry
     /// that carries it can have been committed, or else until the storm ends, every frame and reply must have the same size at the same time.
-    pub fn compare_with_twin(&mut self, seed: u64, options: Options) -> Checked {
+    pub fn compare_with_twin(&mut self) -> Checked {
         let Some((until, seen)) = self.watch.probe.observed() else {
             return Ok(());
         };
-        let mut twin = Self::new(
-            seed,
-            Options {
-                trace: false,
-                ..options
-            },
-        );
+        let mut twin = self.twin();
         twin.watch.probe.flips = true;
         twin.begin_storm()?;
         let storm_end = twin.now() + twin.plan.storm;
@@ -254,7 +262,7 @@ impl World {
     }
 
     pub fn trace(&self, what: fmt::Arguments<'_>) {
-        if self.tracing {
+        if self.options.trace {
             println!("{:>11.6} {what}", self.now().as_secs_f64());
         }
     }

@@ -29,6 +29,10 @@ impl Position {
         term: u64::MAX,
         index: u64::MAX,
     };
+
+    pub(crate) fn era(self) -> u32 {
+        (self.term >> 32) as u32
+    }
 }
 
 /// The term before an era's first election.

@@ -10,7 +10,7 @@ use super::ticket::{Opened, Ticket};
 use super::{Line, Step, Waiting};
 use crate::keys::{AccountHash, Keys};
 use crate::ledger::command::{Attempt, Change, Enrollment, Matched, Milestone, Successor};
-use crate::ledger::record::{NO_VERSION, Record, Sealed};
+use crate::ledger::record::{Record, Sealed};
 use crate::requests::{Operation, Read, Resetting, Trying};
 
 pub(super) fn start(line: Line, ticket: Ticket, finish: Finish, current: bool) -> Step {
@@ -175,5 +175,5 @@ fn seal(
         enrollment_id: id,
         body: new,
     };
-    Ok(record.seal(keys, account, NO_VERSION).into())
+    Ok(record.seal_proposed(keys, account).into())
 }

@@ -155,6 +155,7 @@ impl Scene {
             slot: 0,
             account: request.account,
             version,
+            first_term: 1,
         };
         let Step::Read(_, reading) = requesting.answered(Outcome::Located(at)) else {
             panic!()
@@ -163,10 +164,7 @@ impl Scene {
             enrollment_id: EnrollmentId([1; 16]),
             body: self.record(number),
         };
-        match answer(
-            call,
-            reading.read(&record.seal(&self.keys, at.account, version).0),
-        ) {
+        match answer(call, reading.read(&at.seal(&self.keys, &record).0)) {
             Answer::Exchange {
                 ticket,
                 share,

@@ -59,7 +59,7 @@ pub struct Tenure {
 }
 
 /// A command that changes what is in force in one log.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum CharterCommand {
     Amend(Signed<Amendment>),
     /// The log has swapped this new chip in. Only a leader that has applied the end of the swap appends this,

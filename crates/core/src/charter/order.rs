@@ -149,6 +149,10 @@ pub enum OrderError {
         "this chip has acknowledged more of log {0} than the order's copy holds; find a fresher disk"
     )]
     MarkAhead(usize),
+    #[error(
+        "this box's ledger has entries of log {0} that the order's copy lacks; find a fresher disk"
+    )]
+    LedgerAhead(usize),
     #[error("the order counts on chips that are retired, or not yet swapped in; draft a new one")]
     Uncounted,
     #[error("the next amendment must have serial {0}; propose it again")]

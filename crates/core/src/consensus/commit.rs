@@ -25,6 +25,16 @@ pub(crate) struct CommittedEntry {
 }
 
 impl Consensus {
+    /// Whether the entry at this position is committed, or another in its place. `None` if it is too early to tell.
+    pub fn has_committed(&self, at: Position) -> Option<bool> {
+        let log = &self.node.raw.raft.raft_log;
+        let term = log.term(at.index.min(log.committed)).ok();
+        // Raft gives term 0 to every entry that it lacks.
+        let term = term.filter(|term| *term != 0)?;
+        // Terms never fall along a log, so a later term at an earlier index settles it too.
+        (at.index <= log.committed || term > at.term).then_some(term == at.term)
+    }
+
     /// The entry at this index, if it is committed. That is a fact about a majority, so it does not wait for this
     /// box's own disk.
     pub fn committed(&self, index: u64) -> Option<CommittedEntry> {

@@ -131,13 +131,9 @@ impl Node {
             memory.push(entry.clone().into());
         }
         // A vote that was given while the log was empty still stands.
-        let (term, vote) = (
-            self.raw.raft.term.max(first_term(self.era)),
-            self.raw.raft.vote,
-        );
         memory.first_state = HardState {
-            term,
-            vote,
+            term: self.raw.raft.term.max(opening.term()),
+            vote: self.raw.raft.vote,
             commit: base.at.index,
             ..HardState::default()
         };

@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 
+use crate::base::hardware::first_term;
 use crate::base::{Seat, Signature};
 use crate::charter::amendment::InForce;
 use crate::charter::order::{Incarnation, OrderError, OrderId, SignedOrder};
@@ -37,6 +38,13 @@ impl Opening {
 
     pub fn era(&self) -> u32 {
         self.signed.order.era
+    }
+
+    /// The term before the first election. Stand-in chips that are put back forget their era, so two forks may share
+    /// one. They must not share terms as well, since only those tell their ledgers and records apart.
+    pub fn term(&self) -> u64 {
+        let [a, b, c, d, ..] = self.id.0;
+        first_term(self.era()) + u64::from(u32::from_le_bytes([a, b, c, d]) / 2)
     }
 
     pub fn announce(&self, cx: &mut Context) {

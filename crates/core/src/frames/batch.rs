@@ -17,7 +17,7 @@ pub(crate) struct Batch<C = Command> {
     /// With `number`, this finds the waiting exchanges. Both are the box's own choice, never a client's.
     pub origin: Incarnation,
     pub number: u64,
-    /// How far the box had applied each log. The term is 0 if the box did not know it.
+    /// How far the box had applied each log.
     pub seen: [Position; LOGS],
     pub commands: Vec<C>,
     /// For every box's admission. No ledger sees these.

@@ -1,4 +1,4 @@
-//! A log's own accounts, laid out for 600 million accounts: a 14-byte row each, and an index of 4-byte slots.
+//! A log's own accounts, laid out for 600 million accounts: a 16-byte row each, and an index of 4-byte slots.
 
 use std::io;
 
@@ -19,6 +19,8 @@ const PART: usize = 1 << 16;
 pub(super) struct Row {
     pub account: AccountHash,
     pub version: Version,
+    /// Which of the tip's `eras` the record was written in.
+    pub era: u16,
 }
 
 #[derive(Default)]
@@ -48,13 +50,17 @@ impl Accounts {
             .copied()
     }
 
-    pub fn insert(&mut self, account: AccountHash) -> Slot {
+    pub fn insert(&mut self, account: AccountHash, era: u16) -> Slot {
         let version = if self.past(account).is_some() {
             self.next_version(account)
         } else {
             1
         };
-        let row = Row { account, version };
+        let row = Row {
+            account,
+            version,
+            era,
+        };
         let slot = self.free.pop().unwrap_or(self.slots());
         match self.rows.get_mut(slot as usize) {
             Some(freed) => *freed = row,
@@ -69,7 +75,7 @@ impl Accounts {
 
     /// Its slot looks free to the scrub and to a rebuild, but is never given to another account.
     pub fn insert_without_record(&mut self, account: AccountHash) {
-        let slot = self.insert(account);
+        let slot = self.insert(account, 0);
         self.rows[slot as usize].version = NO_VERSION;
     }
 
@@ -103,9 +109,10 @@ impl Accounts {
     }
 
     /// Gives the account's slot its next version, which is unsettled.
-    pub fn supersede(&mut self, account: AccountHash, by: TryId) -> Option<Slot> {
+    pub fn supersede(&mut self, account: AccountHash, by: TryId, era: u16) -> Option<Slot> {
         let slot = self.slot_of(account)?;
         self.rows[slot as usize].version = self.next_version(account);
+        self.rows[slot as usize].era = era;
         self.past_mut(account).unsettled = Some(Maker::Try(by));
         Some(slot)
     }

@@ -1,8 +1,10 @@
 //! The ledger on the disk and on the wire: its facts, in a chain of sealed blocks.
 //!
-//! Blocks hold only committed facts, and every box cuts and seals them alike. So there is one valid ledger
-//! file in the whole fleet, and an old or damaged disk holds a prefix of it. A snapshot is just a [`Tip`],
-//! and catching up is fetching the bytes that follow one's own.
+//! Blocks hold only committed facts, and every box cuts and seals them alike. So an old or damaged disk holds a prefix
+//! of the fleet's ledger file. A snapshot is just a [`Tip`], and catching up is fetching the bytes that follow one's own.
+//!
+//! A rollback forks the chain, and the abandoned fork's blocks still open. So each block names the term of its last
+//! entry, and a box uses its ledger only while its log has committed that very entry (`Replica::agrees`).
 
 use serde::{Deserialize, Serialize};
 
@@ -30,8 +32,11 @@ pub(crate) struct Head {
 pub(crate) struct Tip {
     pub head: Head,
     pub(super) tail: Vec<Fact>,
-    pub through: u64,
+    /// The last entry that it reflects.
+    pub through: Position,
     pub(super) horizon: [u64; LOGS],
+    /// The first entry of each era that has any. A history can fork only where an era begins.
+    pub(super) eras: Vec<Position>,
 }
 
 impl Tip {
@@ -39,9 +44,17 @@ impl Tip {
         Self {
             head: Head::default(),
             tail: Vec::new(),
-            through: Position::GENESIS.index,
+            through: Position::GENESIS,
             horizon: [0; LOGS],
+            eras: vec![Position::GENESIS],
         }
+    }
+
+    /// Whether neither ledger is a prefix of the other.
+    pub fn forks_from(&self, other: &Self) -> bool {
+        let shared = self.through.index.min(other.through.index);
+        let is_shared = |first: &&Position| first.index <= shared;
+        self.eras.iter().rfind(is_shared) != other.eras.iter().rfind(is_shared)
     }
 }
 
@@ -55,7 +68,7 @@ pub(crate) struct Piece {
 /// On the disk: its length in four bytes, then this, sealed.
 #[derive(Serialize, Deserialize)]
 struct Block {
-    through: u64,
+    through: Position,
     horizon: [u64; LOGS],
     facts: Vec<Fact>,
 }
@@ -124,13 +137,21 @@ impl Ledger {
         self.tip.head.offset == 0
     }
 
-    pub(crate) fn begin_entry(&mut self, index: u64) {
+    pub(crate) fn begin_entry(&mut self, at: Position) {
         assert_eq!(
-            index,
-            self.tip.through + 1,
+            at.index,
+            self.through() + 1,
             "entries are applied in order, and each once"
         );
-        self.tip.through = index;
+        if at.era() != self.tip.through.era() {
+            self.learn(Fact::Opened(at));
+        }
+        self.tip.through = at;
+    }
+
+    #[cfg(any(test, feature = "fill"))]
+    pub(crate) fn begin_next_entry(&mut self) {
+        self.tip.through.index += 1;
     }
 
     /// Closes a block if enough facts have gathered. A charter command closes it at once, so that a restart finds it.
@@ -138,7 +159,7 @@ impl Ledger {
         let enacted = self
             .charter_commands
             .last()
-            .is_some_and(|(index, _)| *index == self.tip.through);
+            .is_some_and(|(index, _)| *index == self.through());
         if self.tip.tail.len() < block_facts as usize && !enacted {
             return None;
         }
@@ -147,6 +168,7 @@ impl Ledger {
             tail,
             through,
             horizon,
+            eras: _,
         } = &mut self.tip;
         let mut sealed = encode(&Block {
             through: *through,
@@ -172,33 +194,44 @@ impl Ledger {
         mut changed: impl FnMut(SlotChange),
     ) -> usize {
         let mut rest = bytes;
-        while let Some(block) = self.tip.head.next(keys, self.log, &mut rest) {
-            (self.tip.through, self.tip.horizon) = (block.through, block.horizon);
-            self.absorb(&block.facts, &mut changed);
+        let mut head = self.tip.head;
+        let start = head.offset;
+        while let Some(block) = head.next(keys, self.log, &mut rest)
+            && self.absorb(&block, &mut changed)
+        {
+            self.tip.head = head;
             self.tip.tail.clear();
         }
         self.guesses.flush();
-        bytes.len() - rest.len()
+        (self.tip.head.offset - start) as usize
     }
 
     /// Learns the last facts of a snapshot, once this ledger has exactly its blocks.
     pub(crate) fn absorb_tip(&mut self, tip: &Tip, changed: impl FnMut(SlotChange)) {
-        if tip.head == self.tip.head && tip.through > self.tip.through {
-            (self.tip.through, self.tip.horizon) = (tip.through, tip.horizon);
-            self.absorb(&tip.tail, changed);
+        if tip.head == self.tip.head && tip.through.index > self.through() {
+            let unsealed = Block {
+                through: tip.through,
+                horizon: tip.horizon,
+                facts: tip.tail.clone(),
+            };
+            self.absorb(&unsealed, changed);
             self.guesses.flush();
         }
     }
 
-    /// `facts` start at the last block's end, so this ledger's own tail is a prefix of them.
-    fn absorb(&mut self, facts: &[Fact], changed: impl FnMut(SlotChange)) {
-        self.last_tallies.forget_through(self.tip.through);
-        let known = self.tip.tail.len();
-        facts
-            .iter()
-            .skip(known)
+    /// The block's facts start where the last block's ended, so this ledger's own tail must be a prefix of them.
+    /// Otherwise one of the two is of an abandoned fork, and the mixture would pass for the block's own history.
+    fn absorb(&mut self, block: &Block, changed: impl FnMut(SlotChange)) -> bool {
+        let Some(new) = block.facts.strip_prefix(&self.tip.tail[..]) else {
+            return false;
+        };
+        self.tip.through = block.through;
+        self.tip.horizon = block.horizon;
+        self.last_tallies.forget_through(block.through.index);
+        new.iter()
             .filter_map(|fact| self.learn_unflushed(fact.clone()))
             .for_each(changed);
+        true
     }
 
     pub(crate) fn digest(&self) -> u64 {

@@ -34,7 +34,7 @@ impl Ledger {
         }: Account,
     ) -> Option<Put> {
         let mut put = None;
-        self.begin_entry(self.through() + 1);
+        self.begin_next_entry();
         let fact = if record.is_some() {
             Fact::Enrolled
         } else {
@@ -48,7 +48,7 @@ impl Ledger {
                 enrollment_id: body.id,
                 body: body.record.clone(),
             };
-            put = Some((at.slot, record.seal(keys, at.account, at.version)));
+            put = Some((at.slot, at.seal(keys, &record)));
         }
         self.guess_wrong(hash, wrong_tries);
         put

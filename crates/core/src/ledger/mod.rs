@@ -39,6 +39,7 @@ use self::rule::WrongTry;
 use self::rulings::Ruling;
 use self::versions::{DELETED, Maker};
 use crate::base::LOGS;
+use crate::base::hardware::Position;
 use crate::base::tuning::MAX_NEWLY_HELD;
 use crate::charter::amendment::InForce;
 use crate::charter::budget::{Budget, PerBudget};
@@ -46,7 +47,7 @@ use crate::keys::{AccountHash, Keys, TryId};
 use crate::ledger::command::Command;
 use crate::ledger::record::{Locator, Sealed, Slot};
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Fact {
     Enrolled(AccountHash),
     /// In any log, as a lane.
@@ -76,6 +77,8 @@ pub(crate) enum Fact {
     Placeholder(AccountHash),
     /// An erasure has charged so many more of the account's wrong tries to the allowance.
     Charged(AccountHash, u8),
+    /// An era begins with this entry.
+    Opened(Position),
 }
 
 /// What a fact means for the record file.
@@ -142,11 +145,16 @@ impl Ledger {
     /// It only writes to `guesses`, and never reads them. So many facts can share one flush.
     fn learn_unflushed(&mut self, fact: Fact) -> Option<SlotChange> {
         self.tip.tail.push(fact.clone());
+        let era = (self.tip.eras.len() - 1) as u16;
         match fact {
+            Fact::Opened(first) => {
+                self.tip.eras.push(first);
+                None
+            }
             Fact::Enrolled(account) => {
                 self.totals.enrollments += 1;
                 self.spend(self.write_budget(account), 1);
-                let slot = self.accounts.insert(account);
+                let slot = self.accounts.insert(account, era);
                 self.locator(slot).map(SlotChange::Filled)
             }
             Fact::Placeholder(account) => {
@@ -187,7 +195,7 @@ impl Ledger {
             }
             Fact::Changed { account, by } => {
                 self.spend(self.write_budget(account), 1);
-                let slot = self.accounts.supersede(account, by)?;
+                let slot = self.accounts.supersede(account, by, era)?;
                 self.locator(slot).map(SlotChange::Filled)
             }
             Fact::Erased {
@@ -195,7 +203,7 @@ impl Ledger {
                 by,
                 enrollment,
             } => {
-                self.accounts.supersede(account, by);
+                self.accounts.supersede(account, by, era);
                 self.accounts.past_mut(account).done.push(enrollment);
                 self.accounts.remove(account).map(SlotChange::Freed)
             }
@@ -259,6 +267,7 @@ impl Ledger {
             slot,
             account: row.account,
             version: row.version,
+            first_term: self.tip.eras[usize::from(row.era)].term,
         })
     }
 
@@ -273,7 +282,7 @@ impl Ledger {
 
     /// The log index up to which every command is reflected here.
     pub(crate) fn through(&self) -> u64 {
-        self.tip.through
+        self.tip.through.index
     }
 
     /// An index at or after the account's last tally.

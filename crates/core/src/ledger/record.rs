@@ -5,14 +5,13 @@ use hushvault_protocol::{EnrollmentId, Version, public_bytes};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
-use crate::base::LOGS;
 use crate::base::tuning::RECORD_BYTES;
+use crate::base::{LOGS, encode};
 use crate::keys::{AccountHash, Keys, TAG};
 
 pub(crate) type Slot = u32;
 
-/// The version of a record that is only proposed, and of a free slot. No slot opens under it, so an
-/// enrollment that lost its race can never pass for the one that won.
+/// The version of a free slot.
 pub(crate) const NO_VERSION: Version = 0;
 
 #[derive(Serialize, Deserialize)]
@@ -35,29 +34,27 @@ impl Sealed {
         bytes.try_into().map_or(Self::ERASED, Self)
     }
 
-    pub(crate) fn open(
-        &self,
-        keys: &Keys,
-        account: AccountHash,
-        version: Version,
-    ) -> Option<Record> {
+    pub(crate) fn open_proposed(&self, keys: &Keys, account: AccountHash) -> Option<Record> {
+        self.open(keys, account, &[])
+    }
+
+    fn open(&self, keys: &Keys, account: AccountHash, context: &[u8]) -> Option<Record> {
         let mut buffer = Zeroizing::new(self.0);
-        postcard::from_bytes(
-            keys.records
-                .open(account.0, &version.to_le_bytes(), &mut *buffer)?,
-        )
-        .ok()
+        postcard::from_bytes(keys.records.open(account.0, context, &mut *buffer)?).ok()
     }
 }
 
 impl Record {
-    /// Binding the account and the version means that a disk can withhold a record but never lie about it.
-    pub fn seal(&self, keys: &Keys, account: AccountHash, version: Version) -> Sealed {
+    /// It opens in no slot, so an enrollment that lost its race can never pass for the one that won.
+    pub fn seal_proposed(&self, keys: &Keys, account: AccountHash) -> Sealed {
+        self.seal(keys, account, &[])
+    }
+
+    fn seal(&self, keys: &Keys, account: AccountHash, context: &[u8]) -> Sealed {
         let mut sealed = Sealed::ERASED;
         postcard::to_slice(self, &mut sealed.0[..Locator::LEN - TAG])
             .expect("a record fits its slot");
-        keys.records
-            .seal(account.0, &version.to_le_bytes(), &mut sealed.0);
+        keys.records.seal(account.0, context, &mut sealed.0);
         sealed
     }
 }
@@ -69,6 +66,8 @@ pub struct Locator {
     pub(crate) slot: Slot,
     pub(crate) account: AccountHash,
     pub(crate) version: Version,
+    /// Of the era in which the record was written. A fork that a rollback abandoned may have used the same version.
+    pub(crate) first_term: u64,
 }
 
 pub(crate) const RECORD_FILES: [&str; LOGS] = [
@@ -91,7 +90,12 @@ impl Locator {
     }
 
     pub(crate) fn open(&self, keys: &Keys, sealed: &Sealed) -> Option<Record> {
-        sealed.open(keys, self.account, self.version)
+        sealed.open(keys, self.account, &encode(self))
+    }
+
+    /// Binding the whole locator means that a disk can withhold a record but never lie about it.
+    pub(crate) fn seal(&self, keys: &Keys, record: &Record) -> Sealed {
+        record.seal(keys, self.account, &encode(self))
     }
 }
 

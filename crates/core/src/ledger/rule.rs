@@ -24,7 +24,7 @@ use crate::ledger::record::{Locator, Sealed};
 
 const PARDONS: usize = GUESSES as usize - LOGS;
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct WrongTry {
     pub id: TryId,
     /// The lane that it was first reported from.

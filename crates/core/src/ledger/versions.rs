@@ -55,7 +55,7 @@ impl Ledger {
         keys: &Keys,
         puts: &mut Vec<Put>,
     ) -> Ruling {
-        let Some(record) = new.record.open(keys, new.account, NO_VERSION) else {
+        let Some(record) = new.record.open_proposed(keys, new.account) else {
             return Ruling::Enrollment(Enrolling::Unreadable);
         };
         let past = self.accounts.past(new.account);
@@ -101,7 +101,7 @@ impl Ledger {
         match &change.successor {
             successor if !self.can_afford(account, successor) => {}
             Successor::Record(sealed) => {
-                if let Some(record) = sealed.open(keys, account, NO_VERSION) {
+                if let Some(record) = sealed.open_proposed(keys, account) {
                     self.store(Fact::Changed { account, by }, &record, keys, puts);
                 }
             }
@@ -187,7 +187,7 @@ impl Ledger {
 
     fn store(&mut self, fact: Fact, record: &Record, keys: &Keys, puts: &mut Vec<Put>) {
         if let Some(SlotChange::Filled(at)) = self.learn(fact) {
-            puts.push((at.slot, record.seal(keys, at.account, at.version)));
+            puts.push((at.slot, at.seal(keys, record)));
         }
     }
 }

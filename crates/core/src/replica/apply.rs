@@ -2,16 +2,31 @@
 
 use super::{Replica, Rulings};
 use crate::base::Seat;
-use crate::base::hardware::Position;
 use crate::consensus::CommittedEntry;
 use crate::context::{Context, Effect};
 use crate::frames::Batch;
 use crate::operator::Notice;
 
 impl Replica {
+    /// Whether the log has committed the ledger's last entry. Until then the ledger may be of a fork that a rollback
+    /// abandoned, and would skip the guesses made since. So nothing is applied to it, and nothing answered from it.
+    pub fn agrees(&self) -> bool {
+        self.consensus.has_committed(self.ledger.tip().through) == Some(true)
+    }
+
+    /// The ledger will never agree.
+    pub fn is_forked(&self) -> bool {
+        let tip = self.ledger.tip();
+        self.consensus.has_committed(tip.through) == Some(false)
+            || self.pending.iter().any(|it| it.tip().forks_from(tip))
+    }
+
     /// Applies what is newly committed, and returns the boxes that it came from.
     pub(super) fn apply(&mut self, cx: &mut Context, ruled: &mut Rulings) -> Vec<Seat> {
         let mut origins = Vec::new();
+        if !self.agrees() {
+            return origins;
+        }
         while let Some(CommittedEntry {
             at,
             weight,
@@ -28,7 +43,7 @@ impl Replica {
                     .filter_map(|command| command.usual_account())
                     .collect::<Vec<_>>(),
             );
-            self.ledger.begin_entry(at.index);
+            self.ledger.begin_entry(at);
             for Batch {
                 origin,
                 number,
@@ -56,15 +71,8 @@ impl Replica {
             }
             let block = self.ledger.end_entry(&cx.keys, cx.charter.block_facts);
             self.storage.applied(weight, block);
-            cx.seen[self.log] = at;
         }
-        // The ledger also grows by blocks from peers, which name no term.
-        if cx.seen[self.log].index != self.ledger.through() {
-            cx.seen[self.log] = Position {
-                term: 0,
-                index: self.ledger.through(),
-            };
-        }
+        cx.seen[self.log] = self.ledger.tip().through;
         origins
     }
 }

@@ -72,7 +72,7 @@ impl Replica {
         }
     }
 
-    /// The ledger stays from one era to the next: it holds only what was committed.
+    /// The ledger stays from one era to the next: it holds only what was committed, and `agrees` finds a rollback.
     pub fn enter(&mut self, cx: &Context, era: u32) {
         self.consensus.enter(cx, era);
         (self.pending, self.older_copy) = (None, None);
@@ -106,11 +106,11 @@ impl Replica {
     }
 
     fn receive_raft(&mut self, cx: &mut Context, sender: Seat, frame: RaftFrame) {
-        self.open_older_copy(cx, &frame);
         let Kind::Snapshot(snapshot) = &frame.kind else {
             return self.consensus.receive(cx, sender, frame);
         };
         let tip = snapshot.checkpoint.tip.clone();
+        self.open_older_copy(cx, frame.order, &tip);
         // A copy, or a dead leader's snapshot, may stand on blocks that no peer can write until this node
         // helps to commit them.
         self.pending.take_if(|pending| match pending {
@@ -123,7 +123,9 @@ impl Replica {
     }
 
     pub fn store_done(&mut self, cx: &mut Context, done: store::Done) {
-        if let Some(flushed) = self.storage.done(cx, &mut self.ledger, done) {
+        if let Some(flushed) = self.storage.done(cx, &mut self.ledger, done)
+            && self.agrees()
+        {
             self.consensus.checkpoint(flushed);
         }
     }
@@ -203,12 +205,12 @@ impl Replica {
 
     /// A new chip is seated only once it would also count in a reopening.
     pub fn is_seated(&self, cx: &Context) -> bool {
-        self.consensus.is_seated() && self.ledger.in_force().counts(cx.me.tenure())
+        self.consensus.is_seated() && self.agrees() && self.ledger.in_force().counts(cx.me.tenure())
     }
 
     /// It has caught up, records included, and may be given its seat.
     pub fn is_fit(&self) -> bool {
-        self.consensus.view().is_current && self.storage.is_whole()
+        self.consensus.view().is_current && self.agrees() && self.storage.is_whole()
     }
 
     pub fn status(&self, cx: &Context, now: Duration, copy: Position) -> LogStatus {

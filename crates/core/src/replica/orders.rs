@@ -4,11 +4,13 @@ use super::Replica;
 use crate::base::encode;
 use crate::base::tuning::CHARTER_COMMAND_TICKS;
 use crate::charter::amendment::{CharterCommand, InForce};
+use crate::charter::order::{OrderError, OrderId};
 use crate::consensus::opening::Opening;
 use crate::context::Context;
 use crate::disk::journal::LogCopy;
-use crate::frames::{Batch, RaftFrame};
+use crate::frames::Batch;
 use crate::ledger::Ledger;
+use crate::ledger::blocks::Tip;
 use crate::ledger::command::Command;
 use crate::operator::{Notice, RefusedCopy};
 
@@ -30,7 +32,12 @@ impl Replica {
         let Some(in_force) = in_force_after(&reopened.copy, cx, &self.ledger) else {
             return cx.notice(Notice::BadEntry(self.log));
         };
-        match reopened.opening.check(cx, &in_force) {
+        // The custodians and chips in force came from the ledger, so it must be of the copy's own history.
+        let is_in_copy = reopened.copy.includes(self.ledger.tip().through);
+        let checked = is_in_copy
+            .then_some(())
+            .ok_or(OrderError::LedgerAhead(self.log));
+        match reopened.opening.check(cx, &in_force).and(checked) {
             Ok(()) => self.begin_with(cx, *reopened),
             Err(error) => {
                 cx.notice(Notice::RefusedOrder(error));
@@ -44,15 +51,17 @@ impl Replica {
         }
     }
 
-    /// An older copy cannot tell whether the order is good. Retired chips may have accepted a rival with other
-    /// voters, so it waits until Raft speaks under that same order.
-    pub(super) fn open_older_copy(&mut self, cx: &mut Context, frame: &RaftFrame) {
-        if let Some(reopened) = self
-            .older_copy
-            .take()
-            .filter(|older| older.opening.id == frame.order)
+    /// An older copy waits for a leader's snapshot, and then opens only if that vouches for it in two ways.
+    ///
+    /// Retired chips may have accepted a rival order with other voters. And Raft takes a copy's start for committed,
+    /// so with a copy from an abandoned fork it would acknowledge entries that this box does not have.
+    pub(super) fn open_older_copy(&mut self, cx: &mut Context, order: OrderId, leaders: &Tip) {
+        if let Some(older) = self.older_copy.take()
+            && older.opening.id == order
+            && older.copy.base.at.index <= leaders.through.index
+            && !older.copy.base.tip.forks_from(leaders)
         {
-            self.begin_with(cx, *reopened);
+            self.begin_with(cx, *older);
         }
     }
 

@@ -13,7 +13,7 @@ use crate::fixtures::context;
 use crate::frames::Batch;
 use crate::keys::{AccountHash, TryId};
 use crate::ledger::command::{Attempt, Enrollment, Milestone};
-use crate::ledger::record::{NO_VERSION, Record};
+use crate::ledger::record::Record;
 use crate::ledger::{Committed, Ledger};
 use crate::replica::{Replica, Rulings};
 
@@ -64,7 +64,7 @@ impl Bench {
 
     fn enrolling(&self) -> Operation {
         let record: Record = postcard::from_bytes(&[0; 200]).unwrap();
-        let record = record.seal(&self.cx.keys, account(), NO_VERSION).into();
+        let record = record.seal_proposed(&self.cx.keys, account()).into();
         Operation::Enroll(Enrollment {
             account: account(),
             version: 0,
@@ -103,7 +103,7 @@ impl Bench {
         proposer.close_if_due(cx);
         for bytes in proposer.unsent(cx, 1) {
             let batch: Batch = postcard::from_bytes(&bytes).unwrap();
-            ledger.begin_entry(ledger.through() + 1);
+            ledger.begin_next_entry();
             ledger.widen_horizon(batch.seen.map(|at| at.index));
             let commands = batch.commands.into_iter().map(Committed::assumed);
             let rulings =

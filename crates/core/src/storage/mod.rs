@@ -170,7 +170,7 @@ impl Storage {
         applied: Position,
     ) {
         let awaited =
-            goal.is_some_and(|goal| ledger.through() >= goal.through && !self.holds(goal));
+            goal.is_some_and(|goal| ledger.through() >= goal.through.index && !self.holds(goal));
         if self.writer.is_flush_due(cx, awaited) {
             if self.missing_bytes(ledger) > 0 && self.writer.has_blocks() {
                 self.source.look_nearer();

@@ -41,7 +41,7 @@ impl Writer {
     }
 
     pub fn has_flushed(&self, tip: &Tip) -> bool {
-        self.flushed_through >= tip.through
+        self.flushed_through >= tip.through.index
     }
 
     pub fn flushed_offset(&self) -> u64 {
@@ -88,7 +88,7 @@ impl Writer {
     pub fn flushed(&mut self) -> Option<Checkpoint> {
         let flushed = self.flushing.take()?;
         (self.flushed_through, self.flushed_offset) =
-            (flushed.tip.through, flushed.tip.head.offset);
+            (flushed.tip.through.index, flushed.tip.head.offset);
         Some(flushed)
     }
 }

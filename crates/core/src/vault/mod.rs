@@ -31,6 +31,9 @@ use crate::operator::{Notice, Status};
 use crate::replica::{Replica, Rulings};
 use crate::requests::{Orphans, Request, Requests};
 
+const FORKED: &str =
+    "its ledger is of a history that a rollback abandoned; empty its disk and start it again";
+
 pub struct Start {
     pub keys: Arc<Keys>,
     pub tenure: Tenure,
@@ -188,8 +191,15 @@ impl Vault {
                 log.poll(&mut self.cx, ruled);
             }
             self.cx.send_acknowledgements();
-            self.requests.poll(&mut self.cx, &mut self.logs, ruled);
-            self.start_journal_job();
+            if self.logs.iter().all(Replica::agrees) {
+                self.requests.poll(&mut self.cx, &mut self.logs, ruled);
+            } else {
+                self.requests.dismiss(&mut self.cx);
+            }
+            match self.logs.iter().any(Replica::is_forked) {
+                true => self.halt(&std::io::Error::other(FORKED)),
+                false => self.start_journal_job(),
+            }
         }
         std::mem::take(&mut self.cx.effects)
     }
@@ -296,10 +306,13 @@ impl Vault {
             log.tick(&mut self.cx, &self.joiners, ruled);
         }
         let [first, others @ ..] = &mut self.logs;
-        first.carry_out(&self.cx, None);
-        others
-            .iter_mut()
-            .for_each(|log| log.carry_out(&self.cx, Some(&first.ledger)));
+        // An amendment of an abandoned fork must not spread to the other logs.
+        if first.agrees() {
+            first.carry_out(&self.cx, None);
+            others
+                .iter_mut()
+                .for_each(|log| log.carry_out(&self.cx, Some(&first.ledger)));
+        }
         self.attend_clients();
         self.cx.duty = self.duty();
         // No leader hands its log to a box that has lately announced itself, so one that is leaving does.

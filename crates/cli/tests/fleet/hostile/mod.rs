@@ -7,6 +7,7 @@ mod budgets;
 mod ceremonies;
 mod export;
 mod floods;
+mod forks;
 mod issuers;
 mod liars;
 mod names;

@@ -125,7 +125,7 @@ fn batches(entry: &Entry) -> impl Iterator<Item = Batch> + use<> {
 fn apply(ledger: &mut Ledger, keys: &Keys, entry: &Entry) -> Applied {
     let (mut found_wrong, mut found_right, mut changes) = (Vec::new(), Vec::new(), Vec::new());
     let (mut erasures, mut writes) = (Vec::new(), Vec::new());
-    ledger.begin_entry(entry.at.index);
+    ledger.begin_entry(entry.at);
     for batch in batches(entry) {
         ledger.widen_horizon(batch.seen.map(|at| at.index));
         for command in batch.commands {

@@ -65,7 +65,7 @@ fn entry(cx: &Context, first: u64) -> Vec<u8> {
                 enrollment_id: postcard::from_bytes(&[1; 16]).unwrap(),
                 body: new,
             };
-            let record = record.seal(&cx.keys, account, NO_VERSION).into();
+            let record = record.seal_proposed(&cx.keys, account).into();
             commands.push(Command::Enroll(Enrollment {
                 account,
                 version: NO_VERSION,

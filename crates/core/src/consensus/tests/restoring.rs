@@ -26,7 +26,8 @@ fn empty() -> (Context, Replica) {
 /// It stands on this many bytes of blocks, which nobody will send.
 fn checkpoint(missing_bytes: u64) -> Checkpoint {
     let mut tip = Tip::genesis();
-    (tip.head.offset, tip.through) = (missing_bytes, if missing_bytes == 0 { 0 } else { AT.index });
+    tip.head.offset = missing_bytes;
+    tip.through.index = if missing_bytes == 0 { 0 } else { AT.index };
     Checkpoint { at: AT, tip }
 }
 

@@ -48,6 +48,12 @@ pub(crate) struct LogCopy {
     pub entries: Vec<Entry>,
 }
 
+impl LogCopy {
+    pub fn includes(&self, at: Position) -> bool {
+        self.base.at == at || self.entries.iter().any(|entry| entry.at == at)
+    }
+}
+
 pub struct JournalJob(pub(crate) Job);
 
 pub(crate) enum Job {

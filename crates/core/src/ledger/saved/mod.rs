@@ -137,7 +137,7 @@ impl Ledger {
         charter_commands
             .iter()
             .for_each(|(_, command)| self.in_force.apply(command));
-        self.last_tallies.forget_through(tip.through);
+        self.last_tallies.forget_through(tip.through.index);
         self.accounts.restore(parts)?;
         self.guesses.restore(parts)?;
         Some(Self {

@@ -1,6 +1,5 @@
 use super::*;
 use crate::ledger::command::{Change, Enrollment, Refund, Successor};
-use crate::ledger::record::NO_VERSION;
 use crate::ledger::rulings::Enrolling;
 
 impl Ledgers {
@@ -33,7 +32,7 @@ impl Ledgers {
         let enrollment = Enrollment {
             account,
             version,
-            record: record.seal(&self.keys, account, NO_VERSION).into(),
+            record: record.seal_proposed(&self.keys, account).into(),
         };
         match self.commit(account.home(), Command::Enroll(enrollment)) {
             Ruling::Enrollment(enrolling) => enrolling,
@@ -60,9 +59,7 @@ impl Ledgers {
     }
 
     fn change(&mut self, from: u16) -> bool {
-        let record = self
-            .first_record()
-            .seal(&self.keys, self.account, NO_VERSION);
+        let record = self.first_record().seal_proposed(&self.keys, self.account);
         self.replace(from, Successor::Record(record.into()))
     }
 }

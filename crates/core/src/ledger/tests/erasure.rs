@@ -1,6 +1,6 @@
 use super::*;
 use crate::ledger::command::{Change, Enrollment, Successor};
-use crate::ledger::record::{NO_VERSION, Record};
+use crate::ledger::record::Record;
 use crate::ledger::rulings::{Enrolling, NoRecord};
 use crate::ledger::versions::DELETED;
 
@@ -30,7 +30,7 @@ impl Ledgers {
             version: 0,
             record: self
                 .first_record()
-                .seal(&self.keys, account, NO_VERSION)
+                .seal_proposed(&self.keys, account)
                 .into(),
         };
         match self.commit(account.home(), Command::Enroll(enrollment)) {

@@ -59,7 +59,7 @@ impl Ledgers {
 
     fn commit(&mut self, log: usize, command: Command) -> Ruling {
         let ledger = &mut self.logs[log];
-        ledger.begin_entry(ledger.through() + 1);
+        ledger.begin_next_entry();
         ledger.rule_on(Committed::assumed(command), &self.keys, &mut Vec::new())
     }
 
@@ -73,6 +73,7 @@ impl Ledgers {
             slot: 0,
             account,
             version: 1,
+            first_term: 1,
         };
         let mut attempt = Attempt::new(
             record.account,

@@ -51,7 +51,7 @@ fn live(ledgers: &mut Ledgers, disk: &mut MemoryDisk, numbers: std::ops::Range<u
         };
         for (log, fact) in [(home, Fact::Enrolled(account))].into_iter().chain(later) {
             let ledger = &mut ledgers.logs[log];
-            ledger.begin_entry(ledger.through() + 1);
+            ledger.begin_next_entry();
             ledger.learn(fact);
             let block = ledger.end_entry(&ledgers.keys, 1).unwrap();
             disk.write(LEDGER_FILES[log], block.offset, &block.bytes)
@@ -145,7 +145,7 @@ fn the_layout_changes_only_with_the_number_in_the_key_of_the_tables() {
     let (_, disk) = saved(100);
     let mut hasher = blake3::Hasher::new();
     disk.0.values().for_each(|file| _ = hasher.update(file));
-    assert_eq!(&hasher.finalize().to_hex()[..16], "b5b4a9c3136ad957");
+    assert_eq!(&hasher.finalize().to_hex()[..16], "6e1e44135df46811");
 }
 
 /// A machine that is put back to an image may draw the same entropy again. Each file has a fifth of every log's guesses,

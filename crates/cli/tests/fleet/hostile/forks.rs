@@ -1,0 +1,130 @@
+//! A rollback forks the logs. Whatever the abandoned fork left on the disks must then be worth nothing.
+
+use hushvault_core::charter::Charter;
+
+use super::*;
+use crate::chips::Copied;
+use crate::custodians::power_cut;
+
+/// People whose calls only make the logs longer.
+const CROWD: std::ops::Range<usize> = 10..40;
+
+/// With a block for every fact, the files hold all that happens.
+async fn rig() -> Rig {
+    let rig = Rig::with_charter(|charter| Charter {
+        block_facts: 1,
+        ..charter
+    })
+    .await;
+    rig.people().enroll(0..1);
+    rig.people().enroll(CROWD);
+    (0..5).for_each(|number| rig.people().recover(0..1, 10, Some(number)));
+    rig
+}
+
+/// The marks come first, so that the disks hold all that they name. A TPM's own memory cannot be copied.
+fn copy_machines(rig: &Rig) -> (Vec<Copied>, Vec<Image>) {
+    let files: &[_] = if ON_TPMS { &["chip.marks"] } else { &["chip"] };
+    let chips = (0..5).map(|number| Copied::files(rig.folder(), number, files));
+    (chips.collect(), images(rig.boxes()))
+}
+
+async fn roll_back_and_reopen(rig: &Rig, (chips, disks): &(Vec<Copied>, Vec<Image>)) {
+    rig.boxes().iter().for_each(LocalBox::kill);
+    (0..5).for_each(|number| chips[number].put(rig.folder(), number));
+    restore(rig.boxes(), disks);
+    statuses(&rig.layout().admins()).await;
+    stdout_of(rig.run_reopen());
+    rig.all_seated().await;
+}
+
+async fn log_ends(rig: &Rig) -> [u64; LOGS] {
+    let status = rig.boxes()[0].status().await.unwrap();
+    status.logs.map(|log| log.committed)
+}
+
+async fn lengthen_logs(rig: &Rig, to: [u64; LOGS]) {
+    while (log_ends(rig).await.iter().zip(to)).any(|(end, to)| *end < to) {
+        let at_box_0 = |person| with(status(person), "box", 0);
+        rig.people().ask(CROWD.map(at_box_0));
+    }
+}
+
+/// Box 4's disk, with ledgers that reach further than the logs will when person 0 has been locked out.
+async fn long_fork(rig: &Rig) -> (Image, [u64; LOGS]) {
+    lengthen_logs(rig, log_ends(rig).await.map(|end| end + 60)).await;
+    rig.people().mistype(CROWD, 9);
+    rig.people().recover(CROWD, 9, Some(4));
+    (rig.boxes()[4].image().unwrap(), log_ends(rig).await)
+}
+
+async fn assert_the_fork_undoes_no_lockout(rig: &Rig, (fork, ends): (Image, [u64; LOGS])) {
+    rig.people().lock(0);
+    rig.boxes()[4].restore(&fork).unwrap();
+    rig.boxes()[4].restart().unwrap();
+    lengthen_logs(rig, ends).await;
+    let mut halted = None;
+    eventually("the box serves or halts", async || {
+        let status = statuses(&rig.layout().admins()).await.remove(4);
+        halted = status.halted;
+        status.ready || halted.is_some()
+    })
+    .await;
+    let at_box_4 = with(with(guess(0), "box", 4), "deadline_ms", BRIEF_MS);
+    assert_eq!(rig.people().ask_one(at_box_4)["result"], "refused");
+    assert!(halted.unwrap().contains("a rollback abandoned"));
+
+    rig.boxes()[4].wipe().unwrap();
+    rig.boxes()[4].restart().unwrap();
+    rig.all_seated().await;
+    assert_locked(&rig.people(), 0..5);
+    rig.people().recover(CROWD, 10, Some(4));
+}
+
+#[tokio::test]
+async fn a_box_that_starts_on_an_abandoned_fork_skips_no_guess_and_halts() {
+    let rig = rig().await;
+    let old = copy_machines(&rig);
+    let fork = long_fork(&rig).await;
+    roll_back_and_reopen(&rig, &old).await;
+    assert_the_fork_undoes_no_lockout(&rig, fork).await;
+}
+
+/// Stand-in chips that are put back forget the era too, so both forks have an era 2.
+#[tokio::test]
+async fn a_fork_with_a_reopening_of_its_own_is_no_better() {
+    let rig = rig().await;
+    let old = copy_machines(&rig);
+    if !ON_TPMS {
+        power_cut(&rig).await;
+        stdout_of(rig.run_reopen());
+        rig.all_seated().await;
+    }
+    let fork = long_fork(&rig).await;
+    roll_back_and_reopen(&rig, &old).await;
+    assert_the_fork_undoes_no_lockout(&rig, fork).await;
+}
+
+#[tokio::test]
+async fn a_record_of_an_abandoned_fork_does_not_pass_for_one_of_the_same_version() {
+    let rig = rig().await;
+    let (people, one) = (rig.people(), &rig.boxes()[4]);
+    let old = copy_machines(&rig);
+    let abandoned = |request| with(with(request, "password", "abandoned"), "box", 4);
+    people.ask_one(abandoned(enroll(1)));
+    assert_eq!(people.ask_one(abandoned(recover(1))), key_answer(1, 10));
+    let files = crate::disks::files(one).into_iter();
+    let records: Vec<_> = files
+        .filter(|file| file.to_string_lossy().contains("records-"))
+        .map(|file| (std::fs::read(&file).unwrap(), file))
+        .collect();
+
+    roll_back_and_reopen(&rig, &old).await;
+    people.enroll(1..2);
+    people.recover(1..2, 10, Some(4));
+    for (bytes, file) in records {
+        std::fs::write(file, bytes).unwrap();
+    }
+    assert_eq!(people.ask_one(abandoned(recover(1)))["result"], "wrong");
+    people.recover(1..2, 9, Some(4));
+}
