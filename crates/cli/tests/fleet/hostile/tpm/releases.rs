@@ -2,6 +2,8 @@
 
 use std::path::PathBuf;
 
+use hushvault_ops::ceremony::KeyKind;
+
 use super::*;
 
 /// The fleet's release with one more byte. It runs the same, but measures differently.
@@ -110,6 +112,7 @@ async fn a_chip_with_a_seat_gets_no_secrets_unless_it_proves_its_maker_and_relea
 
         // Careless custodians take the identity from its log, and seat it all the same.
         let chip = one.log().rsplit_once("chip=").unwrap().1[..64].to_owned();
+        let chip = KeyKind::Chip.print(&hex::FromHex::from_hex(chip).unwrap());
         stdout_of(order(
             &rig,
             &format!("new-chip --seat 4 --chip {chip}"),
