@@ -259,7 +259,8 @@ def a_call_whose_reply_is_lost_or_forged_takes_effect_once(stage):
                 stage.new_phone(relay.file)
                 stage.expect(outcome, *request)
                 assert len(relay.finishes) > 1, "the reply was not lost"
-    stage.enroll()
+    stage.new_phone()
+    stage.expect("enrolled 8", "enroll", PASSWORD, stage.key)
     stage.expect_guesses_left(8)
 
 
