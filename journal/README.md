@@ -95,6 +95,7 @@ In reading order:
 - [One script of cases for every client](script-of-cases.md)
 - [Kotlin and Swift over the Rust client](kotlin-and-swift.md)
 - [A trial by a newcomer](trial-by-a-newcomer.md), in five settings, and what tripped it
+- [What custodians and operators lacked](tools-for-operators.md): a release of the tool, a gateway that says what is wrong, and real waits
 - [The audit's client, for sealed calls](audit-of-sealed-calls.md), and what its first run found
 - [Sealed calls, reviewed](sealed-calls-reviewed.md): what an attacker with every gateway could and could not do
 - [The layout of the code](layout.md): folders with no circle, plain words, and the constants in one place

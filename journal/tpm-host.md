@@ -3,7 +3,8 @@
 **The problem.** A measured boot fixes the program, but the operator still writes its config and fills its folders. An independent review made
 `tpm.connection` a link that led first to the true TPM and then to a file of canned answers. The box opened it anew for each job, so in 13 boots
 the approved release "sealed" its root into that file. The same review had the inspectors' recipe certify a key of its own, since the recipe read the
-handle `0x81010001`, which the TPM's owner can fill. All of this ran on `swtpm`.
+handle `0x81010001`, which the TPM's owner can fill. All of this ran on `swtpm`. Six tests in `hostile/tpm/chip/host.rs` failed on the old code;
+in one, a TPM that was swapped in after the quote got the root.
 
 ## The bus
 
