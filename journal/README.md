@@ -33,6 +33,7 @@ In reading order:
 - [A chip made of a TPM](tpm-chip.md), and approved releases
 - [What an operator hands to an approved release](tpm-host.md): the bus, the environment, links, a planted key, and why retiring stays unbounded
 - [The TPM chip, attacked](tpm-attacked.md): a replayed quote, a false founder, and marks that never grow old
+- [Bounding a rollback on TPMs](bounding-a-rollback.md) to 25 minutes, and keeping retired custodians out of office
 - [No way out of a chip](no-way-out-of-a-chip.md): test fleets, and the box as a program of its own
 - [Abandoned forks](abandoned-forks.md): why one rollback gave 49 guesses
 - [A minority must refuse](a-minority-refuses.md)

@@ -47,7 +47,7 @@ We found no simple cure in the chip. These were weighed by argument, and not bui
 **So the floor went to the custodians,** who sign every reopening anyway. The statement now says how far each log had come, and
 `order sign --since` refuses an older copy. That needs no clock and no write to a TPM, and it also covers stand-in chips that were restored. It is
 only as good as the custodians' habit. The position is the box's current term with its commit index, so a statement that was made in the
-instant of an election can refuse an honest order; the one before it then serves.
+instant of an election can refuse an honest order; the one before it then serves. (`--since` is gone now: [the chips keep a bound](bounding-a-rollback.md).)
 
 ## 4. A maker's certificate says nothing of the host
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use hushvault_core::amendment::Tenure;
 use hushvault_core::charter::{Charter, Signature};
-use hushvault_core::hardware::{Chip, Marks, SealingKey};
+use hushvault_core::hardware::{Advance, Chip, Marks, SealingKey};
 use hushvault_core::keys::{Membership, Seed};
 use hushvault_core::releases::DatedApprovals;
 
@@ -126,5 +126,9 @@ impl Chip for AnyChip {
             Self::File(chip) => chip.raise(marks),
             Self::Tpm(chip) => chip.raise(marks),
         }
+    }
+
+    fn begin_advance(&self) -> Advance {
+        self.either().begin_advance()
     }
 }

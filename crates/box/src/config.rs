@@ -88,6 +88,8 @@ impl Config {
             rebuild_bytes_per_s: self
                 .rebuild_mb_s
                 .map_or(usual.rebuild_bytes_per_s, |mb| mb * 1_000_000),
+            rollback: (self.tpm.as_ref().and_then(|tpm| tpm.rollback_ms))
+                .map_or(usual.rollback, Duration::from_millis),
             ..usual
         }
     }

@@ -54,9 +54,6 @@ pub struct Sign {
     /// The custodian's own copy of the fleet file. Only a charter needs none.
     #[arg(long)]
     fleet: Option<PathBuf>,
-    /// The latest statement that the custodian has verified. No reopening from before it is signed.
-    #[arg(long, value_name = "STATEMENT")]
-    since: Option<PathBuf>,
     /// Sign only the order with this id, which `order inspect` prints first.
     #[arg(long)]
     id: Option<String>,
@@ -231,9 +228,6 @@ fn sign(args: Sign) -> Result<()> {
         args.id.is_none_or(|id| id == order.id()),
         "the file holds another order than --id names; do not sign it"
     );
-    if let Some(statement) = args.since {
-        order.check_against(&files::read(&statement)?)?;
-    }
     let custodian = KeyFile::read(&args.key)?;
     let review = order.review()?;
     ensure!(

@@ -22,6 +22,9 @@ pub struct Args {
     /// Have the custodians amend the charter throughout: top-ups, new custodians, issuers and new chips
     #[arg(long)]
     amendments: bool,
+    /// Make the chips TPMs, and hold what a rollback could undo to its bound
+    #[arg(long, conflicts_with = "load")]
+    tpm: bool,
     /// Run every seed under load, on at least 15 boxes, and check that everyone is served
     #[arg(long, conflicts_with = "amendments")]
     load: bool,
@@ -35,6 +38,7 @@ pub fn run(args: &Args) -> ExitCode {
     let options = Options {
         boxes: args.boxes.into(),
         amendments: args.amendments,
+        tpm: args.tpm,
         load: args.load,
         trace: args.trace,
     };
@@ -47,9 +51,10 @@ pub fn run(args: &Args) -> ExitCode {
         return ExitCode::SUCCESS;
     };
     let amendments = if args.amendments { " --amendments" } else { "" };
+    let tpm = if args.tpm { " --tpm" } else { "" };
     let load = if args.load { " --load" } else { "" };
     eprintln!(
-        "replay with: hushvault simulate --boxes {}{amendments}{load} --seed {} --trace",
+        "replay with: hushvault simulate --boxes {}{amendments}{tpm}{load} --seed {} --trace",
         args.boxes, failure.seed
     );
     ExitCode::FAILURE

@@ -97,6 +97,7 @@ pub async fn run(command: Command) -> Result<ExitCode> {
                 certificate,
                 intermediates,
                 advance_ms: None,
+                rollback_ms: None,
             };
             println!("{}", endorsement(&tpm, &read_makers(&makers)?)?);
         }

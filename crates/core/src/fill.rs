@@ -72,6 +72,7 @@ impl<D: Disk> Fill<D> {
             log: self.ledger.log(),
             base,
             entries: Vec::new(),
+            committed: at.index,
         }];
         journal
             .run(JournalJob(Job::Write {

@@ -126,6 +126,7 @@ impl Emulator {
             certificate: None,
             intermediates: Some(self.intermediates()),
             advance_ms: None,
+            rollback_ms: None,
         }
     }
 

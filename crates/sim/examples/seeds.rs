@@ -1,4 +1,4 @@
-//! `seeds FIRST COUNT [boxes=N] [amendments] [load] [trace]`: the simulator alone, which builds much sooner than
+//! `seeds FIRST COUNT [boxes=N] [amendments] [tpm] [load] [trace]`: the simulator alone, which builds much sooner than
 //! `hushvault simulate`. `verification/planted/run` builds it once for every bug.
 
 use hushvault_sim::Options;
@@ -14,6 +14,7 @@ fn main() -> std::process::ExitCode {
     let options = Options {
         boxes,
         amendments: has("amendments"),
+        tpm: has("tpm"),
         load: has("load"),
         trace: has("trace"),
     };

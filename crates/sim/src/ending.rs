@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use hushvault_core::LOGS;
 use hushvault_core::hardware::Chip;
+use hushvault_core::{LOGS, Status};
 
 use super::agenda::{millis, seconds};
 use super::clients::{Call, Guess, Manner, Op};
@@ -148,6 +148,7 @@ impl World {
             }
             if owed {
                 self.note("an honest ceremony had to be repeated");
+                self.still_the_logs()?;
             }
         }
         if owed {
@@ -159,13 +160,20 @@ impl World {
         Ok(false)
     }
 
+    /// On TPMs a vault that still serves outdates every order with its empty entries, so the operator restarts the boxes.
+    fn still_the_logs(&mut self) -> Checked {
+        if self.charter.tpm.is_none() || !self.statuses().iter().any(|status| status.ready) {
+            return Ok(());
+        }
+        (0..self.machines.len()).for_each(|index| self.kill(index));
+        (0..self.machines.len()).try_for_each(|index| self.start(index))?;
+        self.run_for(millis(200))
+    }
+
     /// Tests what the fleet now claims: that it can lose any minority with their disks, or all its power.
     fn final_blow(&mut self) -> Checked {
         if self.machines.iter().any(|machine| machine.copied) {
-            self.demand(
-                "the boxes did not catch up with each other",
-                Self::all_caught_up,
-            )?;
+            self.demand_all_caught_up("the boxes did not catch up with each other")?;
         }
         let minority = self.dice.sample(
             self.running().iter().map(|one| one.machine),
@@ -194,10 +202,7 @@ impl World {
             self.run_for(millis(200))?;
             self.reopen_honestly(true)?;
         }
-        self.demand(
-            "the boxes that lost their disks did not get their seats back",
-            Self::all_caught_up,
-        )
+        self.demand_all_caught_up("the boxes that lost their disks did not get their seats back")
     }
 
     /// The moment is one at which boxes differ most in what they have synced. It may ruin a `minority` of disks.
@@ -344,6 +349,22 @@ impl World {
         self.statuses()
             .iter()
             .all(|status| status.ready && status.era == status.marks.era)
+    }
+
+    /// On TPMs the logs never stand still, so every box must reach where they ended once all were ready.
+    fn demand_all_caught_up(&mut self, otherwise: &str) -> Checked {
+        if self.charter.tpm.is_none() {
+            return self.demand(otherwise, Self::all_caught_up);
+        }
+        self.demand(otherwise, Self::all_ready)?;
+        let before = self.statuses();
+        self.demand(otherwise, |world| {
+            let has_reached = |now: &Status, then: &Status| {
+                (0..LOGS).all(|log| now.logs[log].applied >= then.logs[log].copy.index)
+            };
+            let is_level = |now: &Status| before.iter().all(|then| has_reached(now, then));
+            world.all_ready() && world.statuses().iter().all(is_level)
+        })
     }
 
     /// A box that lost its seat to a clone believes itself ready until it has applied that swap.

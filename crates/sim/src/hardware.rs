@@ -4,10 +4,12 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::io;
 use std::rc::Rc;
+use std::sync::{Arc, Mutex};
 
 use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
+use hushvault_core::LOGS;
 use hushvault_core::charter::{PublicKey, Signature};
-use hushvault_core::hardware::{Chip, Disk, Marks, SealingKey};
+use hushvault_core::hardware::{Advance, Chip, Disk, Marks, Position, SealingKey};
 
 use super::dice::Dice;
 
@@ -21,6 +23,8 @@ pub struct Hardware(Rc<RefCell<State>>);
 struct State {
     identity: Rc<Identity>,
     marks: Marks,
+    /// As a TPM: how far back its marks could be put.
+    floor: Arc<Mutex<[Position; LOGS]>>,
     files: Image,
     unsynced: BTreeMap<String, Unsynced>,
     /// Files whose removal a power cut may still undo.
@@ -64,6 +68,7 @@ impl Hardware {
         let state = State {
             identity,
             marks,
+            floor: Arc::default(),
             files,
             unsynced: BTreeMap::new(),
             removed: Image::new(),
@@ -76,6 +81,10 @@ impl Hardware {
         let state = self.0.borrow();
         let key = state.identity.signing_key.public_key().as_ref();
         PublicKey(key.try_into().expect("an Ed25519 key has 32 bytes"))
+    }
+
+    pub fn floor(&self) -> [Position; LOGS] {
+        *self.0.borrow().floor.lock().unwrap()
     }
 
     pub fn image(&self) -> Image {
@@ -236,6 +245,16 @@ impl Chip for Hardware {
         })?;
         // The call may also fail after it has taken effect.
         self.operate(|_| ())
+    }
+
+    /// It takes effect as late as it may, and not at all if the box dies first.
+    fn begin_advance(&self) -> Advance {
+        let floor = self.0.borrow().floor.clone();
+        let marks = self.marks().logs;
+        Box::new(move || {
+            *floor.lock().unwrap() = marks;
+            Ok(())
+        })
     }
 }
 

@@ -8,6 +8,7 @@
 mod agenda;
 mod amendments;
 mod app;
+mod bound;
 mod changers;
 mod clients;
 mod custodians;
@@ -51,6 +52,8 @@ pub struct Options {
     pub boxes: usize,
     /// The custodians amend the charter throughout, starting from a tiny allowance.
     pub amendments: bool,
+    /// The chips are TPMs, and what a rollback could undo is held to its [`bound`].
+    pub tpm: bool,
     /// Every seed runs under load. Otherwise one in a thousand does, unless there are amendments.
     pub load: bool,
     /// Print every step to standard output.

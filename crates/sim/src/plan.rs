@@ -62,8 +62,14 @@ pub enum Plot {
 
 impl Plan {
     pub fn draw(seed: u64, options: Options, dice: &mut Dice) -> Self {
-        let plan = Self::of_a_storm(options, dice);
-        if !options.load && (options.amendments || seed % LOADED_ONE_IN != LOADED_ONE_IN - 1) {
+        let mut plan = Self::of_a_storm(options, dice);
+        // No follower can catch up with a log that outgrows its leader's memory within every round trip.
+        plan.tuning.rollback = match plan.tuning.memory_log_bytes {
+            ..1000 => seconds(90),
+            _ => millis(7500),
+        };
+        let is_special = options.amendments || options.tpm;
+        if !options.load && (is_special || seed % LOADED_ONE_IN != LOADED_ONE_IN - 1) {
             return plan;
         }
         Self {

@@ -3,12 +3,14 @@ use super::*;
 const FIVE: Options = Options {
     boxes: 5,
     amendments: false,
+    tpm: false,
     load: false,
     trace: false,
 };
 const FORTY_FIVE: Options = Options {
     boxes: 45,
     amendments: false,
+    tpm: false,
     load: false,
     trace: false,
 };
@@ -63,6 +65,21 @@ fn amendments_and_retired_chips_keep_the_promises_under_every_fault() {
 }
 
 #[test]
+fn on_tpms_no_rollback_could_undo_an_amendment_or_more_than_its_bound() {
+    for amendments in [false, true] {
+        let options = Options {
+            amendments,
+            tpm: true,
+            ..FIVE
+        };
+        let totals = seeds(0..200, options);
+        assert_passes(&totals);
+        let close = "a rollback could have come close to its bound";
+        assert!(totals.situations.contains_key(close), "{totals}");
+    }
+}
+
+#[test]
 fn forty_five_boxes_keep_the_promises() {
     assert_passes(&seeds(0..10, FORTY_FIVE));
 }
@@ -80,6 +97,7 @@ fn every_seed_that_once_failed_passes() {
         let options = Options {
             boxes: numbers.next().unwrap() as usize,
             amendments: false,
+            tpm: false,
             load: false,
             trace: false,
         };

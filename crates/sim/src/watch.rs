@@ -534,7 +534,9 @@ impl World {
                 machine.tampered.take_if(|how| *how == Tampered::SetBack);
             }
         }
-        self.agenda.after(millis(100), Happening::Inspection);
+        let period = millis(100);
+        self.check_bound(period)?;
+        self.agenda.after(period, Happening::Inspection);
         Ok(())
     }
 

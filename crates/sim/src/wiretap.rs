@@ -21,7 +21,7 @@ use super::world::{Checked, World};
 const LOGGED: usize = 16;
 
 pub struct Wiretap {
-    replay: Replay,
+    pub replay: Replay,
     proofs: BTreeMap<Vec<u8>, Followed>,
     /// For each account, the tries that some lane has compared and not found right.
     compared: BTreeMap<usize, BTreeSet<Share>>,
@@ -213,8 +213,10 @@ impl World {
                 erasures,
                 writes,
                 spent,
+                amendments,
             } in applied
             {
+                self.bound.note_commit(log, ledger_digest.0, amendments);
                 found_wrong
                     .iter()
                     .try_for_each(|attempt| self.count_comparison(log, attempt))?;

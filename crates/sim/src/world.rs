@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use hushvault_core::charter::{Charter, SeatHolder};
 use hushvault_core::keys::{Keys, Membership, Seed};
+use hushvault_core::releases::{Approvals, Measurement, Release, TpmTerms};
 use hushvault_protocol::GUESSES;
 use hushvault_protocol::fleet::Stretching;
 use hushvault_protocol::token::Issuer;
@@ -14,6 +15,7 @@ use super::Options;
 use super::agenda::{Agenda, millis, seconds};
 use super::amendments::Amendments;
 use super::app::{AppEvent, Apps};
+use super::bound::Bound;
 use super::clients::{ClientEvent, Clients};
 use super::custodians::Custodians;
 use super::dice::Dice;
@@ -53,6 +55,7 @@ pub struct World {
     pub operator: Operator,
     pub fork: Fork,
     pub watch: Watch,
+    pub bound: Bound,
     pub wiretap: Wiretap,
     pub totals: Totals,
     seed: u64,
@@ -109,7 +112,16 @@ impl World {
             pepper: Some(pepper_secret().fingerprint()),
             block_facts: plan.block_facts,
             test_fleet: false,
-            tpm: None,
+            tpm: options.tpm.then(|| TpmTerms {
+                makers: Vec::new(),
+                approvals: Approvals {
+                    least_version: 0,
+                    releases: vec![Release {
+                        version: 0,
+                        measurement: Measurement([0; _]),
+                    }],
+                },
+            }),
         };
         let membership = Membership {
             seed: Seed::new(dice.bytes()),
@@ -130,6 +142,7 @@ impl World {
             crowd: Crowd::default(),
             operator: Operator::default(),
             watch: Watch::new(&plan),
+            bound: Bound::default(),
             totals: Totals::default(),
             fork: Fork::default(),
             seed,

@@ -2,7 +2,6 @@
 
 use std::path::Path;
 use std::sync::{Arc, Mutex};
-use std::time::{Duration, Instant};
 
 use hushvault_core::LOGS;
 use hushvault_core::hardware::{Marks, Position};
@@ -10,7 +9,7 @@ use hushvault_core::releases::{DatedApprovals, Measurement};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
-use super::bus::{Bus, LONGEST_PERIOD, SLOTS, Tpm};
+use super::bus::{Bus, SLOTS, Tpm};
 use super::marks::MarksFile;
 use super::{Root, TpmError};
 use crate::lock;
@@ -34,7 +33,6 @@ pub struct Anchor {
     /// Changed only by the thread that has the bus. Neither lock is held while the TPM works.
     promises: Mutex<Promises>,
     marks: Mutex<MarksFile>,
-    advanced: Mutex<Instant>,
 }
 
 impl Anchor {
@@ -80,13 +78,11 @@ impl Anchor {
             running,
             promises: promises.into(),
             marks,
-            advanced: Instant::now().into(),
         };
         anchor.bus.with(|tpm| {
-            // Twice, because an earlier run may have left a copy with the next count, which the operator kept.
-            // And at every start, or restarts alone could put off the advance for ever.
+            // An earlier run may have left a copy with the next count, which the operator kept. It would outlast
+            // this run's first advance.
             anchor.advance_to(tpm, count + 1)?;
-            anchor.advance_to(tpm, count + 2)?;
             anchor.fit_slots(tpm)
         })?;
         Ok(anchor)
@@ -108,18 +104,8 @@ impl Anchor {
         lock(&self.promises).approved.clone()
     }
 
-    pub fn since_advance(&self) -> Duration {
-        lock(&self.advanced).elapsed()
-    }
-
     /// It calls the TPM only for a new era.
     pub fn raise(&self, marks: Marks) -> Result<(), TpmError> {
-        // A TPM that hangs must not widen what an operator can undo.
-        if self.since_advance() > LONGEST_PERIOD + LONGEST_PERIOD / 10 {
-            return Err(TpmError::Failed(
-                "its counter is overdue; reboot this machine".into(),
-            ));
-        }
         if marks.era > lock(&self.promises).era {
             self.bus
                 .with(|tpm| self.promise(tpm, |promises| promises.era = marks.era))?;
@@ -164,12 +150,10 @@ impl Anchor {
     }
 
     fn advance_to(&self, tpm: &mut dyn Tpm, count: u64) -> Result<(), TpmError> {
-        let began = Instant::now();
         lock(&self.marks).update(|copy| copy.count = count)?;
         if tpm.increment()? != count {
             return Err(TpmError::Disturbed("counter"));
         }
-        *lock(&self.advanced) = began;
         Ok(())
     }
 

@@ -3,7 +3,6 @@
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
 
 use hushvault_core::releases::{Approvals, Measurement};
 use serde::{Deserialize, Serialize};
@@ -23,9 +22,6 @@ pub(super) const SELECTION: [u8; 10] = [0, 0, 0, 1, 0, 0x0b, 3, 1 << PCR, 0, 0];
 /// Room for the new releases before the old are removed.
 pub(super) const SLOTS: u8 = 2 * Approvals::MAX_RELEASES as u8;
 
-/// Three advances an hour are about 263,000 writes in ten years, and a TPM is good for 500,000.
-pub const LONGEST_PERIOD: Duration = Duration::from_secs(20 * 60);
-
 /// `docs/configuration.md` describes each field.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -38,9 +34,12 @@ pub struct TpmConfig {
     pub certificate: Option<PathBuf>,
     /// The maker's certificates between its root and this TPM's own, in PEM.
     pub intermediates: Option<PathBuf>,
-    /// It can only shorten the period, since that bounds what an operator can undo.
+    /// Further advances, this far apart, so that tests can cut the power in one.
     #[cfg_attr(not(feature = "lab"), serde(skip))]
     pub advance_ms: Option<u64>,
+    /// Shortens what a rollback can undo of the logs that this box leads, so that tests can reach the bound.
+    #[cfg_attr(not(feature = "lab"), serde(skip))]
+    pub rollback_ms: Option<u64>,
 }
 
 /// The kernel's way to the host's TPM.
@@ -48,14 +47,6 @@ pub const DEVICE: &str = "/dev/tpmrm0";
 
 fn device() -> String {
     format!("device:{DEVICE}")
-}
-
-impl TpmConfig {
-    pub(super) fn period(&self) -> Duration {
-        self.advance_ms.map_or(LONGEST_PERIOD, |ms| {
-            Duration::from_millis(ms.max(10)).min(LONGEST_PERIOD)
-        })
-    }
 }
 
 /// A place in the TPM's memory that holds the root for one release.

@@ -2,6 +2,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::time::Duration;
 
 use hushvault_core::hardware::Position;
 use prometheus_client::metrics::counter::Counter;
@@ -26,23 +27,20 @@ pub async fn keep(tpm: Option<Arc<TpmHandle>>, vault: &VaultHandle, writes: &Cou
         }
     };
     tokio::select! {
-        Err(error) = advance(&tpm, anchor) => error,
+        Err(error) = advance(&tpm) => error,
         Err(error) = follow(&tpm, anchor, vault) => error,
         Err(error) = regain(&tpm, anchor, vault) => error,
         never = count_writes => never,
     }
 }
 
-async fn advance(tpm: &Arc<TpmHandle>, anchor: &Anchor) -> Result<Infallible, TpmError> {
-    let period = tpm.bus.config.period();
-    // Boxes that started together must not all be writing their TPMs when the power fails.
-    let first = period - period / 2 * u32::from(u16::from_le_bytes(crate::random())) / (1 << 16);
-    // Reading the disk may have taken minutes.
-    sleep(first.saturating_sub(anchor.since_advance())).await;
-    loop {
+/// Only for tests. The journal begins the advances that bound a rollback.
+async fn advance(tpm: &Arc<TpmHandle>) -> Result<(), TpmError> {
+    while let Some(ms) = tpm.bus.config.advance_ms {
+        sleep(Duration::from_millis(ms)).await;
         aside(tpm, Anchor::advance).await?;
-        sleep(period).await;
     }
+    Ok(())
 }
 
 async fn follow(

@@ -3,7 +3,7 @@
 //! So they live in a file. Each copy carries a *count*, and is believed only if that is the TPM's count or the
 //! next. To advance, the chip first syncs a copy with the next count, and only then increments the TPM's counter,
 //! so a power cut at any moment leaves a copy that is believed. **An operator can put back any copy since the
-//! last advance,** and a start ties it to the new count. That is the limit of this kind of chip: see `docs/tpm.md`.
+//! last advance,** and a start ties it to the new count. So the core's journal says when to advance: see its `floor.rs`.
 
 use std::fs::File;
 use std::io;

@@ -24,7 +24,7 @@ use std::{fs, io};
 use aws_lc_rs::aead::{AES_256_GCM_SIV, Aad, LessSafeKey, Nonce, UnboundKey};
 use hushvault_core::amendment::{Amendment, Provision};
 use hushvault_core::charter::{Charter, PublicKey, Signature};
-use hushvault_core::hardware::{Chip, Marks, SealingKey};
+use hushvault_core::hardware::{Advance, Chip, Marks, SealingKey};
 use hushvault_core::keys::Membership;
 use hushvault_core::releases::{DatedApprovals, Measurement};
 use hushvault_protocol::secret_bytes;
@@ -33,7 +33,7 @@ use zeroize::Zeroizing;
 
 pub use self::anchor::Anchor;
 use self::bus::{Bus, Tpm};
-pub use self::bus::{DEVICE, LONGEST_PERIOD, PCR, TpmConfig, extended};
+pub use self::bus::{DEVICE, PCR, TpmConfig, extended};
 use self::evidence::{Answer, Challenge, Claim, Evidence};
 pub(crate) use self::keeper::keep;
 use crate::certificates::{Authority, SigningKey, forever};
@@ -219,6 +219,13 @@ impl Chip for TpmChip {
 
     fn raise(&mut self, marks: Marks) -> io::Result<()> {
         self.anchor().raise(marks).map_err(io::Error::other)
+    }
+
+    fn begin_advance(&self) -> Advance {
+        let tpm = self.handle.clone();
+        let advance = move || tpm.anchor().expect("only a member has marks").advance();
+        let thread = std::thread::spawn(move || advance().map_err(io::Error::other));
+        Box::new(|| thread.join().expect("an advance does not panic"))
     }
 }
 

@@ -60,7 +60,14 @@ pub trait Chip {
     }
     /// Durable when it returns. A power cut during the call leaves the old marks or the new.
     fn raise(&mut self, marks: Marks) -> io::Result<()>;
+    /// For a chip whose marks can be put back: begins to make every copy of lower ones worthless. It does not wait.
+    fn begin_advance(&self) -> Advance {
+        Box::new(|| Ok(()))
+    }
 }
+
+/// Returns once an advance is done.
+pub type Advance = Box<dyn FnOnce() -> io::Result<()> + Send>;
 
 /// One flat folder. The operator may read, edit, copy and roll back anything in it.
 pub trait Disk {

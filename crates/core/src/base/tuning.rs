@@ -1,8 +1,9 @@
-//! Every timeout, bound and size of the core that is a matter of choice. None of them matters for safety.
+//! Every timeout, bound and size of the core that is a matter of choice. Only the bound on a rollback matters for safety.
 //!
 //! A name ends in its unit, unless its type has one. The relations between them are asserted at the end, so a change
 //! that breaks one does not compile. Numbers that belong to the rule or to a format stay with the code that they shape.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use hushvault_protocol::GUESSES;
@@ -28,6 +29,8 @@ pub struct Tuning {
     pub chunk_records: usize,
     /// How fast a box fetches a ledger and records that it lacks. What it lends is limited in proportion.
     pub rebuild_bytes_per_s: u64,
+    /// On TPMs, the most service that one reopening can undo. Nothing makes it longer than `LONGEST_ROLLBACK`.
+    pub rollback: Duration,
 }
 
 impl Tuning {
@@ -40,7 +43,14 @@ impl Tuning {
         append_bytes: 64 << 10,
         chunk_records: 4096,
         rebuild_bytes_per_s: 100_000_000,
+        rollback: LONGEST_ROLLBACK,
     };
+
+    /// The longest that a leader on TPMs goes without an empty entry: 10 s. A rollback spans one more of these than
+    /// it holds entries, and one is spare.
+    pub(crate) fn between_empty_entries(&self) -> Duration {
+        self.rollback.min(LONGEST_ROLLBACK) / (MAX_EMPTY_ENTRIES as u32 + 2)
+    }
 }
 
 impl Default for Tuning {
@@ -48,6 +58,15 @@ impl Default for Tuning {
         Self::USUAL
     }
 }
+
+// The bound on a rollback, which `disk/journal/floor.rs` keeps.
+
+pub const LONGEST_ROLLBACK: Duration = Duration::from_secs(25 * 60);
+/// So many empty entries of one log may be acknowledged above a chip's floor.
+pub const MAX_EMPTY_ENTRIES: u64 = 148;
+/// An advance begins at one of these counts, 23 minutes or more after the last, which a TPM bears for ten years.
+/// It then has a minute or more before the box must wait for it.
+pub const EARLY_EMPTY_ENTRIES: Range<u64> = 138..144;
 
 // Requests and the proposer.
 

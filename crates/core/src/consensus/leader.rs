@@ -21,6 +21,7 @@ pub(super) struct Leader {
     pub log: usize,
     pub term: u64,
     pub inbox: Inbox,
+    last_empty_entry: Duration,
     pub heard: Heard,
     pub last_handover: Duration,
     pub snapshots_sent: BTreeMap<u64, Duration>,
@@ -36,6 +37,8 @@ impl Leader {
             log,
             term,
             inbox: Inbox::default(),
+            // Raft has just begun the term with one, so no handover, however soon, stops the log's clock.
+            last_empty_entry: cx.now,
             heard: Heard::new(cx.now),
             last_handover: cx.now,
             snapshots_sent: BTreeMap::new(),
@@ -74,6 +77,15 @@ impl Leader {
         if node.raw.raft.lead_transferee.is_none() && !self.hand_over(cx, node, joiners, succession)
         {
             self.seat_newcomers(cx, node, joiners, in_force);
+        }
+    }
+
+    /// On TPMs, empty entries are the clock that bounds a rollback. One that is due goes before any other entry.
+    pub fn keep_time(&mut self, cx: &Context, node: &mut Node) {
+        let is_due = cx.now >= self.last_empty_entry + cx.tuning.between_empty_entries();
+        // Whenever Raft drops this proposal, it drops all others too.
+        if cx.charter.tpm.is_some() && is_due && node.raw.propose(Vec::new(), Vec::new()).is_ok() {
+            self.last_empty_entry = cx.now;
         }
     }
 

@@ -14,7 +14,7 @@
 //! | `touch` | whether a leader or a follower is there |
 //! | `inbox` | when a leader cuts an entry |
 //! | `routes` | which followers it reaches through their site's relay |
-//! | `leader`, `pacing`, `handover` | a leader's other duties |
+//! | `leader`, `pacing`, `handover` | a leader's other duties, but for `keep_time`, which bounds a rollback on TPMs |
 
 mod commit;
 mod elections;
@@ -225,8 +225,12 @@ impl Consensus {
         }
     }
 
-    pub fn cut_entries(&mut self, cx: &Context) {
+    pub fn cut_entries(&mut self, cx: &Context, serving: bool) {
         if let Some(leader) = &mut self.leader {
+            // The logs of a closed vault must stand still, or they would outdate every order to reopen it.
+            if serving || leader.inbox.wake_at(cx).is_some() {
+                leader.keep_time(cx, &mut self.node);
+            }
             leader.inbox.cut_entries(cx, &mut self.node);
         }
     }
@@ -337,6 +341,7 @@ impl Consensus {
             .collect();
         Some(Edit {
             log: self.log as u8,
+            committed: base.at.index,
             base: Some(base),
             entries,
         })

@@ -254,10 +254,13 @@ impl Node {
                     cx.notice(Notice::Truncated(self.log));
                 }
             }
-            let (committed, messages) = (
-                ready.take_committed_entries(),
-                ready.take_persisted_messages(),
-            );
+            let committed = ready.take_committed_entries();
+            let mut messages = ready.take_persisted_messages();
+            // A term's first entry may wait for the TPM. If that silenced the followers, no term would ever outlast it.
+            if cx.charter.tpm.is_some() && !self.is_current() {
+                let is_pulse = |it: &mut Message| it.msg_type == MessageType::MsgHeartbeatResponse;
+                self.send(cx, messages.extract_if(.., is_pulse).collect(), tip);
+            }
             self.held.push_back(Held {
                 edits: self.edits_made,
                 ready: ready.number(),
@@ -275,6 +278,7 @@ impl Node {
             log: self.log as u8,
             base,
             entries,
+            committed: self.raw.raft.raft_log.committed,
         });
         self.edits_made += 1;
     }

@@ -146,7 +146,7 @@ impl Replica {
         self.objection.take_if(|_| view.has_this_era);
     }
 
-    pub fn poll(&mut self, cx: &mut Context, ruled: &mut Rulings) {
+    pub fn poll(&mut self, cx: &mut Context, serving: bool, ruled: &mut Rulings) {
         match self
             .pending
             .take_if(|pending| self.storage.holds(pending.tip()))
@@ -164,7 +164,7 @@ impl Replica {
         {
             self.send_batches(cx);
         }
-        self.consensus.cut_entries(cx);
+        self.consensus.cut_entries(cx, serving);
         self.advance(cx, ruled);
         let goal = self.pending.as_ref().map(PendingRestore::tip);
         self.storage

@@ -187,8 +187,9 @@ impl Vault {
             }
             let own = self.cx.feed_site();
             self.receive_parcels(self.cx.me.seat(), own);
+            let serving = self.serves();
             for (log, ruled) in self.logs.iter_mut().zip(&mut ruled) {
-                log.poll(&mut self.cx, ruled);
+                log.poll(&mut self.cx, serving, ruled);
             }
             self.cx.send_acknowledgements();
             if self.logs.iter().all(Replica::agrees) {

@@ -8,7 +8,6 @@ use futures_util::future::join_all;
 use hushvault_box::admin::Report;
 use hushvault_core::amendment::{Amendment, InForce, Provision};
 use hushvault_core::charter::{Charter, PublicKey, Signature};
-use hushvault_core::hardware::Position;
 use hushvault_core::order::{Order, Signed, SignedOrder};
 use hushvault_core::{Seat, Status};
 use hushvault_protocol::FleetId;
@@ -17,7 +16,7 @@ use hushvault_protocol::signed_file::SignedFile;
 use serde::{Deserialize, Serialize};
 
 use super::open::{advice_to_go_without, all_but};
-use super::{Statement, draft, failed_openers, latest_in_force, warnings};
+use super::{draft, failed_openers, latest_in_force, warnings};
 use crate::admin::{Admins, commonest_refusal, genuine_report, one_for_each_seat};
 
 const GLANCE: Duration = Duration::from_millis(100);
@@ -203,29 +202,6 @@ impl OrderFile {
         let report = report
             .context("the report in the order's file is not its fleet's; propose it again")?;
         Ok(report.status)
-    }
-
-    /// Fails if this would reopen the vault from before the statement. Chips whose marks were put back cannot tell.
-    pub fn check_against(&self, statement: &SignedFile<Report>) -> Result<()> {
-        let fleet = self
-            .fleet()
-            .context("no statement comes before a charter")?;
-        let Statement(report) = Statement::verify(statement, fleet)?;
-        let Paper::Reopening(signed) = &self.paper else {
-            return Ok(());
-        };
-        for (number, log) in report.status.logs.iter().enumerate() {
-            let committed = Position {
-                term: log.term,
-                index: log.committed,
-            };
-            ensure!(
-                signed.order.copies[number] >= committed,
-                "the order would undo part of log {number} that your statement shows as committed. Do not sign it; \
-                 find out where the latest disks are"
-            );
-        }
-        Ok(())
     }
 
     /// Takes the signatures from another copy of the same order.

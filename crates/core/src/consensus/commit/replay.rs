@@ -2,7 +2,7 @@
 //!
 //! A box never calls this, and it can reach no vault. It reads only the frames that it is given.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use hushvault_protocol::exchange::Proof;
@@ -28,6 +28,7 @@ struct Overheard {
     /// Each with the position before it.
     entries: BTreeMap<Position, (Position, Entry)>,
     applied: Position,
+    committed: BTreeSet<Position>,
     ledger: Ledger,
 }
 
@@ -50,6 +51,7 @@ pub struct Applied {
     /// The version of each record that was stored.
     pub writes: Vec<Version>,
     pub spent: PerBudget,
+    pub amendments: u32,
 }
 
 /// A commit does not follow from those before it.
@@ -60,6 +62,7 @@ impl Replay {
         let logs = Ledger::for_each_log(&keys).map(|ledger| Overheard {
             entries: BTreeMap::new(),
             applied: Position::GENESIS,
+            committed: [Position::GENESIS].into(),
             ledger,
         });
         Self { keys, logs }
@@ -96,6 +99,7 @@ impl Replay {
         let Overheard {
             entries,
             applied,
+            committed,
             ledger,
         } = &mut self.logs[log];
         if through.index <= applied.index || !entries.contains_key(&through) {
@@ -110,11 +114,27 @@ impl Replay {
         if at != std::mem::replace(applied, through) {
             return Err(Fork);
         }
+        committed.extend(newest_first.iter().map(|entry| entry.at));
         Ok(newest_first
             .into_iter()
             .rev()
             .map(|entry| apply(ledger, &self.keys, entry))
             .collect())
+    }
+
+    /// The index of the last commit that is in every copy at or above `floor`, on whatever fork.
+    pub fn kept_above(&self, log: usize, floor: Position) -> u64 {
+        let Overheard {
+            entries, committed, ..
+        } = &self.logs[log];
+        let last_commit = |mut at: Position| {
+            while !committed.contains(&at) {
+                at = entries.get(&at)?.0;
+            }
+            Some(at.index)
+        };
+        let copies = entries.range(floor..).map(|(at, _)| *at).chain([floor]);
+        copies.filter_map(last_commit).min().unwrap_or(u64::MAX)
     }
 }
 
@@ -190,6 +210,7 @@ fn apply(ledger: &mut Ledger, keys: &Keys, entry: &Entry) -> Applied {
         erasures,
         writes,
         spent: ledger.totals.spent,
+        amendments: ledger.in_force().serial(),
     }
 }
 

@@ -104,10 +104,10 @@ fn cost_of_applying_a_try() {
         for entry in entries {
             let started = Instant::now();
             log.consensus.node.raw.propose(Vec::new(), entry).unwrap();
-            log.poll(cx, &mut Vec::new());
+            log.poll(cx, true, &mut Vec::new());
             let edits = log.consensus.take_edits(&mut Vec::new());
             log.synced(cx, edits);
-            log.poll(cx, &mut Vec::new());
+            log.poll(cx, true, &mut Vec::new());
             let applied = Instant::now();
             for effect in cx.effects.drain(..) {
                 if let Effect::Usage(usages) = effect {

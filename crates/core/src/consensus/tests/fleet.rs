@@ -331,7 +331,7 @@ impl Member {
         for parcel in cx.feed_site() {
             log.receive(cx, cx.me.seat(), LogFrame::Raft(parcel.frame));
         }
-        log.poll(cx, &mut Vec::new());
+        log.poll(cx, true, &mut Vec::new());
         if syncs {
             let edits = log.consensus.take_edits(&mut Vec::new());
             log.synced(cx, edits);

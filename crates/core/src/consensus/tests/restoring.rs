@@ -65,7 +65,7 @@ fn hear(cx: &mut Context, log: &mut Replica, term: u64, kind: Kind) {
             kind,
         }),
     );
-    log.poll(cx, &mut Vec::new());
+    log.poll(cx, true, &mut Vec::new());
 }
 
 #[test]

@@ -6,6 +6,7 @@
 //! are numbered by their nonces. So frames cannot be spliced or reordered, and no rollback repeats a nonce.
 //! All that an operator can do to a segment is cut it short, which leaves an older copy.
 
+mod floor;
 #[cfg(test)]
 mod tests;
 
@@ -15,6 +16,7 @@ use hushvault_protocol::FleetId;
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
+use self::floor::Floor;
 use crate::base::hardware::{Chip, Disk, Marks, Position};
 use crate::base::tuning::MAX_JOURNAL_FRAME_BYTES;
 use crate::base::{LOGS, Signature, encode};
@@ -32,6 +34,9 @@ pub(crate) struct Edit {
     pub log: u8,
     pub base: Option<Checkpoint>,
     pub entries: Vec<Entry>,
+    /// The index that the node knew to be committed. Only the floor reads it.
+    #[serde(skip)]
+    pub committed: u64,
 }
 
 impl Edit {
@@ -123,6 +128,8 @@ struct Segment {
 pub struct Journal<D, C> {
     disk: D,
     chip: C,
+    /// Only on TPMs.
+    floor: Option<Floor>,
     fleet: FleetId,
     salt: blake3::Hash,
     current: Option<Segment>,
@@ -133,9 +140,11 @@ impl<D: Disk, C: Chip> Journal<D, C> {
     /// `entropy` must be fresh at each start.
     pub fn open(disk: D, chip: C, keys: &Keys, entropy: [u8; 32]) -> (Self, Found) {
         let salt = blake3::hash(&entropy);
+        let tpm = keys.founding().charter.tpm.as_ref();
         let mut journal = Self {
             disk,
             chip,
+            floor: tpm.map(|_| Floor::new(entropy[0])),
             fleet: keys.fleet(),
             salt,
             current: None,
@@ -192,6 +201,9 @@ impl<D: Disk, C: Chip> Journal<D, C> {
         edits.iter().for_each(|edit| raise(&mut marks.logs, edit));
         if marks != before {
             self.chip.raise(marks)?;
+        }
+        if let Some(floor) = &mut self.floor {
+            floor.follow(&self.chip, before, edits)?;
         }
         self.prune()?;
         Ok(Done::Written {

@@ -9,6 +9,7 @@ use hushvault_box::tpm::{TpmChip, TpmError, extended};
 use hushvault_core::hardware::{Chip, Marks, Position};
 use hushvault_core::keys::{Membership, Seed};
 use hushvault_core::releases::{Approvals, DatedApprovals, Measurement, Release};
+use hushvault_core::tuning::EARLY_EMPTY_ENTRIES;
 use hushvault_lab::folder::{Folder, Layout};
 use hushvault_lab::local::Lease;
 use hushvault_lab::tpm::{Maker, Powered};
@@ -292,7 +293,7 @@ fn marks_can_be_put_back_as_far_as_the_last_advance_and_the_era_not_at_all() {
 }
 
 #[test]
-fn a_copy_that_was_written_for_an_advance_that_never_came_is_worthless_after_a_start() {
+fn a_copy_that_was_written_for_an_advance_that_never_came_is_worthless_before_a_box_acknowledges() {
     let mut bench = Workbench::new();
     let path = bench.file("chip.marks");
     let mut chip = bench.member(&[1]);
@@ -303,7 +304,11 @@ fn a_copy_that_was_written_for_an_advance_that_never_came_is_worthless_after_a_s
     let ahead = fs::read(&path).unwrap();
     bench.tap.traffic().cut_after = None;
 
-    bench.boot(1).unwrap().raise(marks(1, 9)).unwrap();
+    // This is what the journal does with the first edit of every start.
+    let mut chip = bench.boot(1).unwrap();
+    chip.raise(marks(1, 9)).unwrap();
+    chip.begin_advance()().unwrap();
+    drop(chip);
     fs::write(&path, ahead).unwrap();
     assert!(bench.boot(1).unwrap().has_lost_marks());
 }
@@ -606,11 +611,14 @@ fn ten_years_take_fewer_than_500_000_writes() {
         "raising the marks does not call the TPM"
     );
 
-    // Ten restarts a day, each with one early advance; a reopening a day; an upgrade a week.
-    let (days, period) = (3653, hushvault_box::tpm::LONGEST_PERIOD.as_secs() as usize);
+    // Ten restarts a day, a reopening a day and an upgrade a week. Each log may take an advance of its own for a
+    // start and for a new era, and two for each of an upgrade's two amendments.
+    let (days, period) = (3653, 10 * EARLY_EMPTY_ENTRIES.start as usize);
+    let each_log = LOGS * advance;
     let total = joining
-        + days * (86_400 / period * advance + 10 * (start + advance) + reopening)
-        + days / 7 * upgrade;
+        + days * 86_400 / period * advance
+        + days * (10 * (start + each_log) + reopening + each_log)
+        + days / 7 * (upgrade + 4 * each_log);
     println!(
         "joining {joining}, start {start}, advance {advance}, reopening {reopening}, upgrade {upgrade}: {total}"
     );

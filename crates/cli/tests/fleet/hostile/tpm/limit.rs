@@ -1,4 +1,6 @@
-//! Turning back a machine's files, its marks among them. `docs/tpm.md` states the limit that is shown here.
+//! Turning back a machine's files, its marks among them. `docs/tpm.md` states the bound that is shown here.
+
+use hushvault_core::tuning::MAX_EMPTY_ENTRIES;
 
 use super::*;
 
@@ -34,10 +36,34 @@ async fn advance(one: &LocalBox) {
     .await;
 }
 
+/// A fleet whose bound is 3 seconds in place of 25 minutes: its leaders append their empty entries that much sooner.
+async fn hurried() -> Rig {
+    let rig = Rig::five().await;
+    for number in 0..5 {
+        reconfigure(&rig, number, |tpm| tpm.rollback_ms = Some(3000));
+        rig.all_seated().await;
+    }
+    rig
+}
+
+/// Nobody calls meanwhile, so the logs grow by empty entries alone.
+async fn let_time_pass(one: &LocalBox, empty_entries: u64) {
+    let committed = async || {
+        let status = statuses(std::slice::from_ref(&one.admin)).await.remove(0);
+        status.logs.map(|log| log.committed)
+    };
+    let before = committed().await;
+    eventually("the logs' clocks have moved", async || {
+        let now = committed().await;
+        (0..LOGS).all(|log| now[log] >= before[log] + empty_entries)
+    })
+    .await;
+}
+
 /// This is weaker than promises 1, 3 and 5.
 #[tokio::test]
 async fn the_limit_an_operator_who_obtains_a_reopening_undoes_all_since_the_last_advance() {
-    // The first advance after a start is at least ten minutes away.
+    // The next advance is 23 minutes away.
     let rig = Rig::five().await;
     let people = rig.people();
     people.enroll(0..1);
@@ -65,9 +91,23 @@ async fn the_limit_an_operator_who_obtains_a_reopening_undoes_all_since_the_last
     assert_closed(&people);
 }
 
-/// A start believes marks that were put back, and ties them to the new count. So they never grow old.
 #[tokio::test]
-async fn the_limit_marks_that_are_put_back_at_every_restart_outlast_any_number_of_advances() {
+async fn an_operator_who_waits_beyond_the_bound_undoes_nothing() {
+    let rig = hurried().await;
+    let people = rig.people();
+    people.enroll(0..1);
+    let old = Machines::copy(&rig);
+    people.lock(0);
+    let_time_pass(&rig.boxes()[0], MAX_EMPTY_ENTRIES + 1).await;
+
+    old.put_back(&rig).await;
+    assert!(force_reopening(&rig).await < 3);
+    assert_closed(&people);
+}
+
+/// A start believes marks that were put back, and ties them to the new count. But they die before the box has a vote.
+#[tokio::test]
+async fn marks_that_are_put_back_at_every_restart_reopen_nothing() {
     let rig = Rig::five().await;
     let (people, folder) = (rig.people(), rig.folder());
     people.enroll(0..1);
@@ -88,68 +128,50 @@ async fn the_limit_marks_that_are_put_back_at_every_restart_outlast_any_number_o
         }
     }
     old.put_back(&rig).await;
-    stdout_of(rig.run_reopen());
-    people.recover(0..1, 10, None);
+    assert_eq!(force_reopening(&rig).await, 0);
+    assert_closed(&people);
 }
 
-/// A chip that is out of touch advances with the marks that it has, and a commit needs only one of those that reopen.
+/// A commit needs only one of the chips that reopen, and none of them serves for as long as the bound. But each
+/// learns from the log how much it has missed.
 #[tokio::test]
-async fn the_limit_chips_that_are_used_in_turn_each_add_a_window() {
-    let rig = Rig::five().await;
+async fn chips_that_are_used_in_turn_add_nothing_to_the_bound() {
+    let rig = hurried().await;
     let (people, boxes) = (rig.people(), rig.boxes());
-    let taps = super::slow::slowed(&rig, Some(100)).await;
     people.enroll(0..1);
     (0..5).for_each(|number| people.recover(0..1, 10, Some(number)));
     let mut old = Machines::copy(&rig);
 
-    // Boxes 3 and 4 see everything. The others wait for their turns, and each turn lasts for one advance.
+    // Boxes 3 and 4 see everything. The others wait for their turns.
     (1..3).for_each(|number| rig.cut(number).unwrap());
     for (one, guesses_left) in boxes.iter().zip([9, 8, 7]) {
-        if one.number > 0 {
-            advance(one).await;
-        }
-        taps[one.number].hang().await;
-        (old.0[one.number], old.1[one.number]) = (
-            one.image().unwrap(),
-            Copied::files(rig.folder(), one.number, &["chip.marks"]),
-        );
+        old.1[one.number] = Copied::files(rig.folder(), one.number, &["chip.marks"]);
+        old.0[one.number] = one.image().unwrap();
         rig.heal(one.number).unwrap();
         people.mistype(0..1, guesses_left);
+        let_time_pass(&boxes[4], MAX_EMPTY_ENTRIES / 3 + 1).await;
         one.kill();
-        // A tap that hangs is of no further use.
-        let emulator = Emulator::of_box(rig.folder(), one.number);
-        edit_config(&rig, one.number, |tpm| {
-            *tpm = emulator.config(emulator.port().unwrap())
-        });
     }
     old.put_back(&rig).await;
-    stdout_of(rig.run_reopen());
-    people.recover(0..1, 10, None);
+    assert!(force_reopening(&rig).await < 3);
+    assert_closed(&people);
 }
 
+/// In office again, they could approve a program that prints the root.
 #[tokio::test]
-async fn a_custodian_who_keeps_a_statement_signs_no_reopening_from_before_it() {
+async fn no_rollback_brings_back_custodians_whose_retirement_was_carried_out() {
     let rig = Rig::five().await;
     let people = rig.people();
     people.enroll(0..1);
-    statement(&rig, 0);
-    let sign = || {
-        say(&rig, "order propose --dir . --out order reopen");
-        let line =
-            "order sign --yes --fleet fleet.json --key custodians/0.key --since statement order";
-        crate::custodians::command(&rig, line)
-    };
-
-    crate::custodians::power_cut(&rig).await;
-    stdout_of(sign());
-    stdout_of(rig.run_reopen());
-    rig.all_seated().await;
-
     let old = Machines::copy(&rig);
-    people.mistype(0..1, 9);
-    statement(&rig, 0);
+    let heir = say(&rig, "make custodian custodians/heir.key");
+    let succession = format!("custodians --threshold 1 --keys {heir}");
+    stdout_of(order(&rig, &succession, &["0", "2", "4", "heir"]));
+
+    // The founders sign, and the power goes at once, so that no chip gains any time.
     old.put_back(&rig).await;
-    assert_fails(&sign(), "would undo part of log");
+    assert!(force_reopening(&rig).await < 3);
+    assert_closed(&people);
 }
 
 #[tokio::test]

@@ -1,0 +1,215 @@
+//! What bounds a rollback on TPMs, whose marks an operator can put back as far as the last advance.
+//!
+//! The marks as they were then are the chip's *floor*. A box acknowledges nothing that is more than 25 minutes of service
+//! above its floor, and no amendment that is above it at all. Any majority that accepts a reopening includes a chip
+//! that acknowledged the last commit, and that one refuses a copy below its floor.
+//!
+//! The time is the log's own: its leader appends an empty entry every 10 s, and Raft begins each term with one. A box
+//! that went by its own clock could be kept out of touch, and then be shown a year in a moment.
+
+use std::io;
+
+use super::Edit;
+use crate::base::LOGS;
+use crate::base::hardware::{Advance, Chip, Marks};
+use crate::base::tuning::{EARLY_EMPTY_ENTRIES, MAX_EMPTY_ENTRIES};
+use crate::charter::amendment::CharterCommand;
+use crate::frames::{Batch, Entry, Payload};
+use crate::ledger::command::Command;
+
+/// What must be below the floor before it is acknowledged counts as this many empty entries.
+const TOO_MANY: u64 = MAX_EMPTY_ENTRIES + 1;
+
+#[derive(Default)]
+pub(super) struct Floor {
+    /// For each log, the empty entries that were written above the floor.
+    above: [u64; LOGS],
+    /// For each log, the index of the last amendment that was written.
+    amendment: [u64; LOGS],
+    /// The advance that has begun, and how much of `above` it covers.
+    advancing: Option<(Advance, [u64; LOGS])>,
+    /// An advance begins at this count. Boxes differ, so that one power cut does not find all their TPMs writing.
+    early: u64,
+}
+
+impl Floor {
+    pub fn new(random: u8) -> Self {
+        let choices = EARLY_EMPTY_ENTRIES.end - EARLY_EMPTY_ENTRIES.start;
+        Self {
+            early: EARLY_EMPTY_ENTRIES.start + u64::from(random) % choices,
+            ..Self::default()
+        }
+    }
+
+    /// Returns once the edits may be acknowledged. The chip's marks have risen to them from `before`.
+    pub fn follow(&mut self, chip: &impl Chip, before: Marks, edits: &[Edit]) -> io::Result<()> {
+        edits.iter().for_each(|edit| self.count(edit, before));
+        loop {
+            let most = self.above.into_iter().max().unwrap_or_default();
+            if most >= self.early && self.advancing.is_none() {
+                self.advancing = Some((chip.begin_advance(), self.above));
+            }
+            let Some((finish, covered)) = self.advancing.take_if(|_| most >= TOO_MANY) else {
+                return Ok(());
+            };
+            // In calm running it ended a minute or more ago.
+            finish()?;
+            self.above = std::array::from_fn(|log| self.above[log] - covered[log]);
+        }
+    }
+
+    fn count(&mut self, edit: &Edit, before: Marks) {
+        let log = usize::from(edit.log);
+        // A base stands for any length of time. Every start has one, whatever marks were put back for that start.
+        if edit.base.is_some() {
+            self.above[log] += TOO_MANY;
+            self.amendment[log] = 0;
+        }
+        // Or a second rollback could go over to the fork that the first one left.
+        if edit.position().era() > before.logs[log].era() {
+            self.above[log] += TOO_MANY;
+        }
+        for entry in &edit.entries {
+            // Retired custodians could sign for a rollback to their own time, and then approve any program.
+            if amends(entry) {
+                self.above[log] += TOO_MANY;
+                self.amendment[log] = entry.at.index;
+            } else if matches!(&entry.payload, Payload::Batches(bytes) if bytes.is_empty()) {
+                // This may begin the term that commits the amendment. A copy from a term in between could lack
+                // the amendment and yet be above it, as in figure 8 of Raft's paper.
+                let may_commit_it = self.amendment[log] > edit.committed;
+                self.above[log] += if may_commit_it { TOO_MANY } else { 1 };
+            }
+        }
+    }
+}
+
+fn amends(entry: &Entry) -> bool {
+    let batches = Batch::all_in(entry).unwrap_or_default();
+    let mut commands = batches.iter().flat_map(|batch| &batch.commands);
+    commands.any(|it| matches!(it, Command::Enact(it) if matches!(**it, CharterCommand::Amend(_))))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::{Arc, Mutex};
+
+    use super::*;
+    use crate::base::hardware::{Position, SealingKey, first_term};
+    use crate::base::{Signature, encode};
+    use crate::charter::amendment::{Amendment, Provision};
+    use crate::charter::order::Signed;
+    use crate::fixtures::context;
+    use crate::frames::Checkpoint;
+    use crate::ledger::blocks::Tip;
+
+    /// It keeps log 0, and its every advance takes as long as it may.
+    #[derive(Default)]
+    struct Tpm {
+        marks: Marks,
+        floor: Arc<Mutex<Position>>,
+        committed: u64,
+    }
+
+    impl Chip for Tpm {
+        fn sealing_key(&self) -> SealingKey {
+            unimplemented!()
+        }
+
+        fn sign(&self, _: &[u8]) -> Signature {
+            unimplemented!()
+        }
+
+        fn marks(&self) -> Marks {
+            self.marks
+        }
+
+        fn raise(&mut self, _: Marks) -> io::Result<()> {
+            unimplemented!()
+        }
+
+        fn begin_advance(&self) -> Advance {
+            let floor = self.floor.clone();
+            let mark = self.marks.logs[0];
+            Box::new(move || {
+                *floor.lock().unwrap() = mark;
+                Ok(())
+            })
+        }
+    }
+
+    impl Tpm {
+        /// Returns how many entries are above the floor as the box acknowledges this one.
+        fn write(&mut self, floor: &mut Floor, term: u64, bytes: Vec<u8>) -> u64 {
+            let before = self.marks;
+            let index = before.logs[0].index + 1;
+            let at = Position { term, index };
+            let payload = Payload::Batches(bytes.into());
+            let edit = Edit {
+                log: 0,
+                base: (index == 1).then(|| Checkpoint {
+                    at: Position::default(),
+                    tip: Tip::genesis(),
+                }),
+                entries: vec![Entry { at, payload }],
+                committed: self.committed,
+            };
+            self.marks.logs[0] = at;
+            floor.follow(self, before, &[edit]).unwrap();
+            index - self.floor.lock().unwrap().index
+        }
+    }
+
+    fn amendment() -> Vec<u8> {
+        let cx = context(1);
+        let order = Amendment {
+            fleet: cx.keys.fleet(),
+            serial: 1,
+            change: Provision::TopUp { guesses: 1 },
+        };
+        let signatures = Vec::new();
+        let command = CharterCommand::Amend(Signed { order, signatures });
+        encode(&Batch {
+            origin: cx.me,
+            number: 0,
+            seen: cx.seen,
+            commands: vec![Command::Enact(command.into())],
+            usages: Vec::new(),
+        })
+    }
+
+    #[test]
+    fn in_calm_running_advances_are_23_minutes_apart_and_have_a_minute_to_end() {
+        for random in 0..=255 {
+            let mut floor = Floor::new(random);
+            let mut tpm = Tpm::default();
+            assert_eq!(tpm.write(&mut floor, 2, Vec::new()), 0, "a start");
+            let above = Vec::from_iter((0..1000).map(|_| tpm.write(&mut floor, 2, Vec::new())));
+            assert_eq!(above.iter().max(), Some(&MAX_EMPTY_ENTRIES));
+            let waits = Vec::from_iter((1..1000).filter(|at| above[*at] < above[at - 1]));
+            assert!(waits.windows(2).all(|pair| pair[1] - pair[0] >= 23 * 6));
+            assert!(waits.iter().all(|at| above[*at] >= 6));
+        }
+    }
+
+    #[test]
+    fn an_amendment_is_on_the_floor_and_so_is_every_term_that_might_commit_it() {
+        let mut floor = Floor::new(0);
+        let mut tpm = Tpm::default();
+        tpm.write(&mut floor, 2, Vec::new());
+        assert_eq!(tpm.write(&mut floor, 2, amendment()), 0);
+        assert_eq!(tpm.write(&mut floor, 4, Vec::new()), 0);
+        assert_eq!(tpm.write(&mut floor, 6, Vec::new()), 0);
+        tpm.committed = 2;
+        assert_eq!(tpm.write(&mut floor, 8, Vec::new()), 1);
+    }
+
+    #[test]
+    fn the_first_entry_of_an_era_is_on_the_floor() {
+        let mut floor = Floor::new(0);
+        let mut tpm = Tpm::default();
+        tpm.write(&mut floor, 2, Vec::new());
+        assert_eq!(tpm.write(&mut floor, first_term(1) + 1, Vec::new()), 0);
+        assert_eq!(tpm.write(&mut floor, first_term(1) + 2, Vec::new()), 1);
+    }
+}

@@ -1,0 +1,83 @@
+//! On TPMs: what an operator could undo at this moment, if he had kept every copy of every disk and of all marks.
+//!
+//! No seed carries the rollback out, since all other checks hold the fleet to promises that it would break.
+
+use std::time::Duration;
+
+use hushvault_core::LOGS;
+use hushvault_core::hardware::Position;
+use hushvault_core::tuning::MAX_EMPTY_ENTRIES;
+
+use super::agenda::millis;
+use super::watch::broken;
+use super::world::{Checked, World};
+
+/// A leader that is idle wakes this late for an empty entry. Against 10 s that is nothing, but here it adds up.
+const LATE: Duration = millis(30);
+
+#[derive(Default)]
+pub struct Bound {
+    /// For how long a majority has been ready, in all.
+    service: Duration,
+    /// For each log and seat, the highest that it has had. Some seeds copy old chips, which no TPM allows.
+    floors: [Vec<Position>; LOGS],
+    /// For each log, every commit: its index, the service before it, and the amendments as of it.
+    commits: [Vec<(u64, Duration, u32)>; LOGS],
+}
+
+impl Bound {
+    pub fn note_commit(&mut self, log: usize, index: u64, amendments: u32) {
+        self.commits[log].push((index, self.service, amendments));
+    }
+}
+
+impl World {
+    /// Call it once in every `period`.
+    pub fn check_bound(&mut self, period: Duration) -> Checked {
+        if self.charter.tpm.is_none() {
+            return Ok(());
+        }
+        let ready = self.statuses().iter().filter(|it| it.ready).count();
+        if ready >= self.plan.majority() {
+            self.bound.service += period;
+        }
+        (0..LOGS).try_for_each(|log| self.check_bound_of(log))
+    }
+
+    fn check_bound_of(&mut self, log: usize) -> Checked {
+        let lowest = self.lowest_copy(log);
+        let kept = self.wiretap.replay.kept_above(log, lowest);
+        let commits = &self.bound.commits[log];
+        let (kept, undone) = commits.split_at(commits.partition_point(|it| it.0 <= kept));
+        let (Some((_, since, _)), Some((.., amendments))) = (undone.first(), undone.last()) else {
+            return Ok(());
+        };
+        if *amendments > kept.last().map_or(0, |(.., amendments)| *amendments) {
+            let what = format!("a rollback could undo an amendment in log {log}");
+            return Err(broken(5, what));
+        }
+        let service = self.bound.service - *since;
+        let rollback = self.plan.tuning.rollback;
+        if service > rollback + LATE * MAX_EMPTY_ENTRIES as u32 {
+            let what = format!("a rollback could undo more of log {log} than the bound");
+            return Err(broken(5, what));
+        }
+        if service > rollback * 9 / 10 {
+            self.note("a rollback could have come close to its bound");
+        }
+        Ok(())
+    }
+
+    /// The lowest that the chips of a majority of the seats would accept, with their marks put back.
+    fn lowest_copy(&mut self, log: usize) -> Position {
+        let floors = &mut self.bound.floors[log];
+        floors.resize(self.plan.boxes, Position::GENESIS);
+        for machine in &self.machines {
+            let floor = &mut floors[usize::from(machine.seat)];
+            *floor = machine.hardware.floor()[log].max(*floor);
+        }
+        let mut floors = floors.clone();
+        floors.sort_unstable();
+        floors[self.plan.majority() - 1]
+    }
+}
