@@ -290,7 +290,7 @@ async fn phones_pay_for_their_links_and_faults_reach_gateways() {
     let starts = |log| {
         fs::read_to_string(out.join("logs").join(log))
             .unwrap()
-            .matches(" serving ")
+            .matches(" listening ")
             .count()
     };
     assert_eq!(["gateway-0.log", "gateway-2.log"].map(starts), [3, 2]);
