@@ -348,8 +348,7 @@ pub async fn fleet_file(args: FleetFileArgs) -> Result<ExitCode> {
         .fleet_file()
         .await
         .context("the box gave no fleet file")?;
-    let file = signed
-        .verify(&files::read(&args.fleet)?)
+    let file = hushvault_client::later_file::verify(&signed, &files::read(&args.fleet)?)
         .context("the box's fleet file is no good")?;
     files::publish(&args.out, &signed)?;
     args.plain

@@ -22,6 +22,7 @@
 
 #[cfg(feature = "driver")]
 mod driver;
+pub mod later_file;
 pub mod machine;
 mod options;
 mod outcome;

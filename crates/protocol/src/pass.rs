@@ -4,7 +4,6 @@
 //! nothing at a box and names no account. It comes with a key that is never sent, so an eavesdropper cannot
 //! use it up.
 
-use std::fmt;
 use std::str::FromStr;
 
 use base64::Engine;
@@ -65,7 +64,7 @@ impl PassSecret {
     }
 }
 
-/// All that an app gets from the account service. The pepper makes them a lasting secret, so they do not print.
+/// All that an app gets from the account service. The pepper makes them a lasting secret, so they have no `Debug` or `Display`.
 #[derive(Clone)]
 pub struct Credentials {
     pub pass: Pass,
@@ -103,11 +102,5 @@ impl Credentials {
         let pepper = self.pepper.as_ref().map_or(&[][..], |it| it.expose());
         let head = Zeroizing::new([&self.pass.0[..], &self.key.0, pepper].concat());
         format!("{}~{}", BASE64.encode(head), self.token)
-    }
-}
-
-impl fmt::Debug for Credentials {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str("Credentials(..)")
     }
 }

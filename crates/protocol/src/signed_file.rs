@@ -8,7 +8,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
-use crate::fleet::{FleetFile, Stretching};
+use crate::fleet::FleetFile;
 
 /// Where a gateway serves the fleet file.
 pub const PATH: &str = "/v2/fleet";
@@ -35,21 +35,12 @@ pub struct SignedFile<T = FleetFile> {
     kind: PhantomData<T>,
 }
 
-/// Why a file was not taken. The one in use stays as it is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Unfit {
-    #[error("the fleet file in use names no root, so nothing can replace it; ship a newer one")]
-    NoRoot,
     #[error("it is not a signed fleet file that this release can read")]
     Unreadable,
     #[error("this fleet's root did not sign it; distrust whoever served it")]
     Forged,
-    #[error("it is older than the fleet file in use")]
-    Older,
-    #[error(
-        "it changes the pepper or leaves the founders' bounds on the cost, so a box may be broken; report it"
-    )]
-    Weaker,
 }
 
 impl<T: Document> SignedFile<T> {
@@ -88,29 +79,5 @@ impl SignedFile {
             return Err(Unfit::Unreadable);
         }
         serde_json::from_slice(bytes).map_err(|_| Unfit::Unreadable)
-    }
-
-    /// The file, if it is the one `in_use` or a later one of the same fleet.
-    pub fn verify(&self, in_use: &FleetFile) -> Result<FleetFile, Unfit> {
-        let file = self.signed_by(&in_use.root.ok_or(Unfit::NoRoot)?.0)?;
-        // All test fleets have one root, since they have one seed.
-        if (file.fleet, file.root, file.test_fleet)
-            != (in_use.fleet, in_use.root, in_use.test_fleet)
-        {
-            return Err(Unfit::Forged);
-        }
-        let (least, cost) = (in_use.least_stretching, file.stretching);
-        // Every box can sign for the root, and a broken one must not weaken the records that phones make next.
-        if file.pepper != in_use.pepper
-            || file.least_stretching != least
-            || !cost.lies_within(least, Stretching::MOST)
-        {
-            return Err(Unfit::Weaker);
-        }
-        if file.serial < in_use.serial {
-            Err(Unfit::Older)
-        } else {
-            Ok(file)
-        }
     }
 }

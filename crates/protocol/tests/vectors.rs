@@ -296,8 +296,5 @@ fn a_peppered_record_and_credentials_are_as_published() {
     let credentials: Credentials = field::<String>(vector, "credentials").parse().unwrap();
     assert_eq!(json!(credentials.pepper), vector["pepper"]);
     assert_eq!(credentials.expose(), vector["credentials"]);
-    assert_eq!(
-        format!("{credentials:?} {:?}", credentials.pepper),
-        "Credentials(..) Some(Pepper(..))"
-    );
+    assert_eq!(format!("{:?}", credentials.pepper), "Some(Pepper(..))");
 }

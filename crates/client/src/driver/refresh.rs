@@ -10,6 +10,7 @@ use super::http::Line;
 use super::race::{Dialer, Listed};
 use super::transport::Route;
 use super::{Client, Edition};
+use crate::later_file::{self, NotTaken};
 use crate::machine::{Fleet, GatewayId};
 use crate::{BadFleet, FleetFile};
 
@@ -41,7 +42,7 @@ impl Client {
     /// Takes what [`Client::refresh`] gave earlier, or a signed file that came any other way. It is checked anew, so
     /// it may be kept anywhere. After an error the client goes on as before. It sends nothing.
     pub fn adopt(&self, signed: &[u8]) -> Result<(), BadFleet> {
-        let file = SignedFile::parse(signed)?.verify(&self.fleet())?;
+        let file = verify(signed, &self.fleet())?;
         // `verify` has seen to it that only a test fleet's file follows a test fleet's.
         self.advance_to(Edition::of(Fleet::allowing_test_fleets(file)?)?);
         Ok(())
@@ -95,10 +96,14 @@ impl Client {
         let file = match &signed[..] {
             // The gateway has only ever heard of the founders' file, which nobody signs.
             [] if in_use.serial == 0 => Ok(FleetFile::clone(in_use)),
-            signed => SignedFile::parse(signed).and_then(|signed| signed.verify(in_use)),
+            signed => verify(signed, in_use),
         };
         Some((file.ok()?, signed))
     }
+}
+
+fn verify(signed: &[u8], in_use: &FleetFile) -> Result<FleetFile, NotTaken> {
+    later_file::verify(&SignedFile::parse(signed)?, in_use)
 }
 
 /// So no one gateway can keep a phone on an old file for long, and none gets all the requests.

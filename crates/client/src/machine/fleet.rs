@@ -5,8 +5,8 @@ use std::sync::Arc;
 use hushvault_protocol::FleetId;
 use hushvault_protocol::envelope::{BadFleetKey, Recipient};
 use hushvault_protocol::fleet::BadStretching;
-use hushvault_protocol::signed_file::Unfit;
 
+use crate::later_file::NotTaken;
 use crate::{FleetFile, Gateway};
 
 pub struct Fleet {
@@ -33,7 +33,7 @@ pub enum BadFleet {
     #[error(transparent)]
     Stretching(#[from] BadStretching),
     #[error("the signed fleet file was not taken: {0}")]
-    Unfit(#[from] Unfit),
+    NotTaken(#[from] NotTaken),
 }
 
 /// One gateway of the fleet file. The file's `nearest` counts as a site after the last.

@@ -1,13 +1,14 @@
 //! The pepper's rules, against an account service that errs and a box that is broken.
 
 use ed25519_dalek::{Signer, SigningKey};
+use hushvault_client::later_file::{self, NotTaken};
 use hushvault_client::machine::{Fleet, Request, Session};
 use hushvault_client::pepper::{Pepper, PepperFingerprint, check};
 use hushvault_client::{
     BackupKey, BadAccount, Credentials, FleetFile, Obstacle, Outcome, Stretching,
 };
 use hushvault_protocol::fleet::RootKey;
-use hushvault_protocol::signed_file::{SignedFile, Unfit};
+use hushvault_protocol::signed_file::SignedFile;
 use serde_json::json;
 
 use crate::requests::{DEARER, change_to, key_of};
@@ -48,13 +49,12 @@ fn requests() -> [Request; 5] {
 }
 
 #[test]
-fn the_pepper_is_no_part_of_the_token_and_credentials_do_not_print() {
+fn the_pepper_is_no_part_of_the_token() {
     let word = credentials().expose();
     let read: Credentials = word.parse().unwrap();
     assert_eq!(read.pepper.as_ref().unwrap().expose(), pepper().expose());
     // Clients from before the pepper send all that follows the `~` to a box.
     assert_eq!(word.split_once('~').unwrap().1, credentials().token);
-    assert_eq!(format!("{read:?}"), "Credentials(..)");
 }
 
 #[test]
@@ -184,7 +184,7 @@ fn no_file_that_a_broken_box_signs_lowers_the_pepper_or_the_cost() {
         file.serial += 1;
         change(&mut file);
         let signed = SignedFile::new(&file, |digest| root.sign(digest).to_bytes());
-        signed.verify(&shipped).err()
+        later_file::verify(&signed, &shipped).err()
     };
     assert_eq!(later(|file| file.stretching.passes += 1), None);
     for refusal in [
@@ -195,6 +195,6 @@ fn no_file_that_a_broken_box_signs_lowers_the_pepper_or_the_cost() {
         later(|file| file.stretching.lanes += 1),
         later(|file| file.least_stretching = Stretching::CHEAP),
     ] {
-        assert_eq!(refusal, Some(Unfit::Weaker));
+        assert_eq!(refusal, Some(NotTaken::Weaker));
     }
 }
