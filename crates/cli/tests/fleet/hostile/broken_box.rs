@@ -5,16 +5,16 @@
 use std::collections::HashSet;
 use std::fs;
 
-use aws_lc_rs::aead::{AES_256_GCM_SIV, Aad, LessSafeKey, Nonce, UnboundKey};
+use aws_lc_rs::cipher::{AES_256, EncryptingKey, UnboundCipherKey};
 use hushvault_client::pepper::{Pepper, PepperCheck, PepperSecret, check};
 use hushvault_client::{Password, Stretched, Stretching};
 use hushvault_core::Locator;
 use hushvault_core::charter::Charter;
 use hushvault_core::keys::{Keys, Membership};
+use hushvault_protocol::FleetId;
 use hushvault_protocol::envelope::{Envelope, Unsealer};
 use hushvault_protocol::exchange::WrappedKey;
 use hushvault_protocol::wire::Finish;
-use hushvault_protocol::{FleetId, Version};
 
 use super::wire::{Wiretap, calls_in};
 use super::*;
@@ -90,16 +90,22 @@ impl Loot {
         }
     }
 
+    /// AES-256-GCM-SIV (RFC 8452) without checking the tag, so the attacker need not know what a slot is bound to.
     fn open_records(&mut self, membership: &Membership, file: &[u8]) {
-        let key = UnboundKey::new(&AES_256_GCM_SIV, &derive("hushvault 1 records", membership));
-        let key = LessSafeKey::new(key.unwrap());
-        let victim = Keys::new(membership).hash(&account(VICTIM));
-        for slot in file.chunks(Locator::LEN) {
-            let nonce = Nonce::assume_unique_for_key(victim.0);
-            let version = Aad::from(Version::to_le_bytes(1));
-            if let Ok(record) = key.open_in_place(nonce, version, &mut slot.to_vec()) {
-                self.records.extend(&*record);
-            }
+        let nonce = Keys::new(membership).hash(&account(VICTIM)).0;
+        let master = derive("hushvault 1 records", membership);
+        let key: Vec<u8> = (2..6)
+            .flat_map(|counter| aes(&master, counter, &nonce).into_iter().take(8))
+            .collect();
+        for slot in file.chunks_exact(Locator::LEN) {
+            let (text, tag) = slot.split_last_chunk::<16>().unwrap();
+            let (first, rest) = tag.split_first_chunk().unwrap();
+            let mut rest = rest.to_vec();
+            rest[11] |= 0x80;
+            let counters = (0..).map(|block| u32::from_le_bytes(*first).wrapping_add(block));
+            let stream = counters.flat_map(|counter| aes(&key, counter, &rest));
+            self.records
+                .extend(text.iter().zip(stream).map(|(byte, mask)| byte ^ mask));
         }
     }
 
@@ -140,6 +146,14 @@ impl Loot {
 
 fn derive(purpose: &str, membership: &Membership) -> [u8; 32] {
     blake3::derive_key(purpose, membership.seed.expose())
+}
+
+/// Encrypts the one block that is this counter and then 12 more bytes.
+fn aes(key: &[u8], counter: u32, rest: &[u8]) -> Vec<u8> {
+    let mut block = [&counter.to_le_bytes(), rest].concat();
+    let key = EncryptingKey::ecb(UnboundCipherKey::new(&AES_256, key).unwrap());
+    key.unwrap().encrypt(&mut block).unwrap();
+    block
 }
 
 /// Looks for each candidate's verifier among the bytes.
