@@ -21,6 +21,8 @@ const REDIAL_AFTER: Duration = Duration::from_millis(200);
 const MAX_READS: usize = 16;
 /// More than all the calls that a link may have under way. Only a box that replies without reading gets here.
 const MAX_UNWRITTEN: usize = 2 * link::MAX_UNDER_WAY * MAX_CALL;
+/// The room that an empty buffer keeps. A crowd leaves megabytes on every link.
+const KEPT_BYTES: usize = 64 << 10;
 
 /// Keeps one box connected: hands each new link to the pump, and waits until the pump drops it.
 pub async fn dial(seat: Seat, address: String, hub: Arc<Hub>, pump: mpsc::Sender<(Seat, Link)>) {
@@ -124,6 +126,7 @@ impl Link {
     pub fn queue(&mut self, frames: &mut Vec<u8>, now: Instant) {
         if self.delay.is_zero() {
             self.unwritten.append(frames);
+            frames.shrink_to(KEPT_BYTES);
         } else if !frames.is_empty() {
             self.leaving
                 .push_back((now + self.delay, std::mem::take(frames)));
@@ -139,6 +142,9 @@ impl Link {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => {}
                 result => drop(self.unwritten.drain(..result?)),
             }
+        }
+        if self.unwritten.is_empty() {
+            self.unwritten.shrink_to(KEPT_BYTES);
         }
         Ok(())
     }

@@ -9,6 +9,7 @@ use hushvault_protocol::packet::{CallId, Label, Reply};
 use hushvault_protocol::wire::Hint;
 
 use super::health::Health;
+use super::tables::shrink;
 use super::tuning::*;
 use super::{Caller, Event, Policy, Seat};
 
@@ -83,6 +84,10 @@ impl<W> Policy<W> {
             for label in Vec::from_iter(overdue.map(|(label, _)| *label)) {
                 self.end(&label, Reply::Hint(Hint::GaveUp), now);
             }
+            self.incomplete.shrink();
+            self.answers.shrink();
+            shrink(&mut self.under_way);
+            shrink(&mut self.labels);
         }
         let is_dead = |seat: &Seat| {
             self.boxes

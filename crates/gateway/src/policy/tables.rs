@@ -52,6 +52,12 @@ impl<K: Copy + Eq + Hash, V> Expiring<K, V> {
         }
     }
 
+    /// Gives back the room that a crowd has left behind.
+    pub fn shrink(&mut self) {
+        self.order.shrink_to(4 * self.order.len());
+        shrink(&mut self.entries);
+    }
+
     fn drop_oldest(&mut self) {
         let Some((since, key)) = self.order.pop_front() else {
             return;
@@ -65,6 +71,11 @@ impl<K: Copy + Eq + Hash, V> Expiring<K, V> {
             self.entries.remove(&key);
         }
     }
+}
+
+/// Leaves enough to spare that a steady load never makes the map grow again.
+pub fn shrink<K: Eq + Hash, V>(map: &mut HashMap<K, V>) {
+    map.shrink_to(4 * map.len());
 }
 
 /// The places that one hash may have. With a single one, a few thousand passes would include two that erase each
@@ -150,6 +161,18 @@ pub fn fingerprint(hash: u64) -> u32 {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_crowd_that_has_gone_leaves_no_room_behind() {
+        let (start, life) = (Instant::now(), Duration::from_secs(2));
+        let mut table = Expiring::new(life, 100_000);
+        (0..100_000).for_each(|key| table.insert(key, (), start));
+        table.insert(-1, (), start + life);
+        table.expire(start + life);
+        table.shrink();
+        assert_eq!(table.len(), 1);
+        assert!(table.entries.capacity() + table.order.capacity() < 100);
+    }
 
     #[test]
     fn keys_that_fall_on_one_place_do_not_displace_each_other_even_in_a_full_table() {
