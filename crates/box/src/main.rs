@@ -6,10 +6,6 @@ use std::process::ExitCode;
 
 use hushvault_box::Config;
 
-/// glibc's allocator keeps the most that each thread ever used, so every outage would leave the process larger.
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
 const USAGE: &str = "Usage: hushvault-box --config FILE [--log-json] [--save-tables]
 
   --config FILE   The box's TOML config; see docs/configuration.md
