@@ -83,6 +83,7 @@ In reading order:
 - [A fleet on one machine](local-fleet.md)
 - [The load generator](load-generator.md), and [the same through gateways](load-through-gateways.md)
 - [The soak](soak.md), and what it found
+- [Memory that stayed after a fault](memory-after-faults.md)
 - [The history checker](history-checker.md)
 - [Bugs found by simulation](bugs-found-by-simulation.md)
 - [A hostile gateway in the simulator](a-hostile-gateway.md), and [load in it](load-in-the-simulator.md)

@@ -17,6 +17,8 @@ import host
 from faults import KILLS, sleep_until
 
 STOP_PATIENCE_S = 10
+# As in deploy/hushvault.service, which says why.
+TUNABLES = {"GLIBC_TUNABLES": "glibc.malloc.trim_threshold=1048576:glibc.malloc.mmap_threshold=1048576"}
 
 
 class Server:
@@ -48,7 +50,8 @@ class Server:
 
     def start(self):
         with self.log.open("a") as log:
-            command, environment = [self.program, "--config", self.config], self.host and self.host.environment
+            command = [self.program, "--config", self.config]
+            environment = (self.host.environment if self.host else os.environ) | TUNABLES
             self.process, self.stopped = subprocess.Popen(command, stdout=log, stderr=log, env=environment), False
 
     def await_ready(self, patience_s):

@@ -9,6 +9,7 @@
 mod admin;
 mod config;
 mod datagrams;
+mod heap;
 mod hub;
 mod links;
 pub mod passes;
@@ -94,6 +95,7 @@ async fn serve(config: &Config, notice: Duration) -> anyhow::Result<()> {
     });
     tokio::spawn(admin.clone().serve(listen(config.listen.admin)?));
     tokio::spawn(admin.log_readiness());
+    tokio::spawn(heap::keep_trimmed());
     tracing::info!(site = config.site, listen = ?config.listen, "listening");
 
     tokio::select! {

@@ -6,10 +6,6 @@ use std::time::Duration;
 use clap::Parser;
 use hushvault_gateway::Config;
 
-/// glibc's allocator keeps the most that each thread ever used, so every outage would leave the process larger.
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
 /// Takes sealed calls from phones, and hands each to the nearest box that has room
 #[derive(Parser)]
 #[command(name = "hushvault-gateway", version)]

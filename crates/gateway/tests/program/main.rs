@@ -187,6 +187,32 @@ async fn a_sender_who_never_finishes_is_closed_and_holds_up_nobody() {
     }
 }
 
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
+#[tokio::test]
+async fn the_memory_that_a_crowd_took_is_given_back() {
+    let rig = Rig::start().await;
+    let resident = async || {
+        let (_, metrics) = rig.admin("/metrics").await.unwrap();
+        let mut lines = metrics.lines();
+        let bytes = lines.find_map(|line| line.strip_prefix("process_resident_memory_bytes "));
+        bytes.unwrap().parse::<f64>().unwrap()
+    };
+    let before = resident().await;
+    let mut crowd = Vec::new();
+    for _ in 0..800 {
+        let mut phone = TcpStream::connect(rig.listen.http.unwrap()).await.unwrap();
+        let head = format!("GET / HTTP/1.1\r\nlong: {}\r\n\r\n", "a".repeat(15_000));
+        phone.write_all(head.as_bytes()).await.unwrap();
+        phone.read_u8().await.unwrap();
+        crowd.push(phone);
+    }
+    let taken = resident().await - before;
+    assert!(taken > 8e6, "{taken}");
+    // Those who stay are scattered over the heap, and keep it from shrinking at its end.
+    let _staying = Vec::from_iter(crowd.into_iter().step_by(50));
+    until(async || resident().await - before < taken / 2.0).await;
+}
+
 #[tokio::test]
 async fn the_certificate_and_the_pass_secrets_are_reloaded_and_bad_ones_ignored() {
     let rig = Rig::start().await;

@@ -252,6 +252,10 @@ fn log_path(folder: &Folder, member: Member) -> PathBuf {
     folder.home_of(member).join("log")
 }
 
+/// As in `deploy/hushvault.service`, which says why.
+const GLIBC_TUNABLES: &str =
+    "glibc.malloc.trim_threshold=1048576:glibc.malloc.mmap_threshold=1048576";
+
 fn spawn(tether: &Path, command: &[PathBuf], host: Option<&Host>, log: &Path) -> Result<Process> {
     let log = File::options()
         .create(true)
@@ -261,7 +265,8 @@ fn spawn(tether: &Path, command: &[PathBuf], host: Option<&Host>, log: &Path) ->
     let mut tethered = Command::new(tether);
     tethered
         .args(["tethered", &std::process::id().to_string(), "--"])
-        .args(command);
+        .args(command)
+        .env("GLIBC_TUNABLES", GLIBC_TUNABLES);
     host.inspect(|host| host.preload(&mut tethered));
     tethered
         .stdin(Stdio::null())
