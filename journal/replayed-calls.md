@@ -20,7 +20,8 @@ An `open` and a `finish` share no bit, so replaying the one cannot sink the othe
 ## Near variants
 
 - **Two tokens could erase each other in the same way.** A full bucket gave up its least used entry, which was always the last newcomer. It now
-  gives up the oldest, with credit for use and for copies, and has 16 places where it had 4.
+  gives up the oldest, with credit for use and for copies, and has 16 places where it had 4. That first mend still failed where every other entry
+  was recent and well used, as its own test showed on one run. So an entry of the present second now goes last.
 - **So could two passes at a gateway,** whose tables had one place for each hash. They have eight.
 - **Honest gateways never charged a repeated label,** and a refusal is not kept, so one label could be sent as fast as it was refused. A box now says
   whether it blames the sender or a copy. After a copy, the gateway treats that pass's repeats as suspects, and leaves its new calls alone.

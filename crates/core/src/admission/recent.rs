@@ -146,10 +146,12 @@ impl Entry {
         (now.as_secs() as u32).wrapping_sub(self.last_new_call) % CLOCK
     }
 
-    /// Each call makes up for eight seconds of age, and each copy for a minute. Going by use alone would give a
-    /// full bucket's newcomers one cell, where two replayed calls would erase each other and stay new for ever.
-    fn worth(self, now: Duration) -> u32 {
-        CLOCK - self.age(now) + 8 * self.calls.count_ones() + 60 * self.copies
+    /// An entry of this very second goes last, however little it is used. Otherwise a full bucket could leave its
+    /// newcomers one cell, where two replayed calls would erase each other and stay new for ever. Among the rest,
+    /// each call makes up for eight seconds of age, and each copy for a minute.
+    fn worth(self, now: Duration) -> (bool, u32) {
+        let credit = 8 * self.calls.count_ones() + 60 * self.copies;
+        (self.age(now) == 0, CLOCK - self.age(now) + credit)
     }
 }
 
@@ -194,6 +196,17 @@ mod tests {
             [0, 45].map(|then| recent.note(Duration::from_secs(then), usage).0),
             [32, 1]
         );
+    }
+
+    #[test]
+    fn newcomers_to_a_bucket_of_much_used_names_do_not_erase_each_other() {
+        let (recent, name) = (Recent::default(), |number| [1, 2, 3, 4, number]);
+        for (number, call) in (0..100).flat_map(|number| (0..20).map(move |call| (number, call))) {
+            let name = name(number);
+            recent.note(Duration::ZERO, Usage::Token { name, call });
+        }
+        let is_new = |number| recent.note(Duration::from_secs(1), token(name(number))).1;
+        assert_eq!([200, 201, 200, 201].map(is_new), [true, true, false, false]);
     }
 
     #[test]
