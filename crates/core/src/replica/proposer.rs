@@ -56,6 +56,8 @@ pub(crate) struct Proposer {
     pending: BTreeMap<u64, Pending>,
     /// Of the batches that have committed, the one that left last: when it first did, and its number.
     got_through: (Duration, u64),
+    /// When the last batch committed, and how long that had taken.
+    last_commit: Option<(Duration, Duration)>,
     /// Attempts that should have committed by the last tick.
     pub late_attempts: usize,
     pub delay: LogDelay,
@@ -84,6 +86,18 @@ impl Proposer {
             .map(|pending| &pending.waiters)
             .chain([&self.waiters]);
         waiters.map(|waiters| waiters.enrollments).sum::<usize>() >= MAX_ENROLLMENTS
+    }
+
+    /// How long a commit takes at present: as long as the last one took, or as the next has waited. `unmeasured`
+    /// stands in for a last one that is too old to go by.
+    pub fn commit_time(&self, cx: &Context, unmeasured: Duration) -> Duration {
+        let last = self
+            .last_commit
+            .filter(|(at, _)| cx.within(RESEND_TICKS, *at));
+        // A batch that a later one has overtaken is lost, and says nothing of the log's pace.
+        let next = self.pending.range(self.got_through.1..).next();
+        let waited = next.map_or(Duration::ZERO, |(_, it)| cx.now - it.closed);
+        waited.max(last.map_or(unmeasured, |(_, took)| took))
     }
 
     pub fn is_idle(&self) -> bool {
@@ -172,6 +186,7 @@ impl Proposer {
             .got_through
             .max(sent.map_or_else(Default::default, |sent| (sent.first, number)));
         self.delay.committed(now, closed);
+        self.last_commit = Some((now, now - closed));
         let barriers = waiters
             .barriers
             .into_iter()
@@ -235,6 +250,23 @@ mod tests {
         assert_eq!(sent_again(&mut proposer, &mut cx, 2), [1, 2, 3, 4]);
         proposer.committed(cx.now, 1, Vec::new());
         assert_eq!(sent_again(&mut proposer, &mut cx, 2), [4]);
+    }
+
+    #[test]
+    fn a_commit_takes_as_long_as_the_last_did_or_the_next_has_waited() {
+        let (mut proposer, mut cx) = (Proposer::default(), context(3));
+        let ticks = |proposer: &Proposer, cx: &Context| {
+            let time = proposer.commit_time(cx, cx.ticks(1));
+            time.as_millis() / cx.tuning.tick.as_millis()
+        };
+        (0..3).for_each(|_| send_one(&mut proposer, &mut cx));
+        cx.now += cx.ticks(5);
+        assert_eq!(ticks(&proposer, &cx), 7);
+        proposer.committed(cx.now, 3, Vec::new());
+        cx.now += cx.ticks(RESEND_TICKS);
+        assert_eq!(ticks(&proposer, &cx), 5, "the first two are lost");
+        cx.now += cx.ticks(1);
+        assert_eq!(ticks(&proposer, &cx), 1);
     }
 
     #[test]

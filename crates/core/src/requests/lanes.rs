@@ -5,8 +5,9 @@
 //! really holds, since home believes it, and [`settle`] must wait for every fence and tally.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
-use crate::base::tuning::ORPHAN_TICKS;
+use crate::base::tuning::{LATE_TICKS, ORPHAN_TICKS};
 use crate::base::{LOGS, RequestId};
 use crate::charter::budget::Budget;
 use crate::consensus::Reach;
@@ -16,9 +17,9 @@ use crate::ledger::command::{Attempt, Command, Matched, Milestone, Refund, Tally
 use crate::ledger::rule::{Hold, Pardon, WrongTry};
 use crate::replica::Replica;
 
-/// Sends an attempt to the nearest lane that may compare it, and returns the log to wait for.
+/// Sends an attempt to the quickest lane that may compare it, and returns the log to wait for.
 ///
-/// Tries that block nearer lanes are tallied on the way. If no lane is free, or the try is already known to be
+/// Tries that block quicker lanes are tallied on the way. If no lane is free, or the try is already known to be
 /// wrong, the wait is for a barrier behind those tallies, and then the request looks again.
 pub(crate) fn place(
     cx: &Context,
@@ -28,9 +29,7 @@ pub(crate) fn place(
 ) -> usize {
     let (account, home) = (attempt.account, attempt.account.home());
     let judged = is_judged(logs, attempt);
-    let mut lanes: [usize; LOGS] = std::array::from_fn(|at| (home + at) % LOGS);
-    lanes.sort_by_key(|&lane| logs[lane].consensus.reach(cx));
-    for lane in lanes {
+    for lane in quickest_first(cx, logs, home) {
         if !judged
             && !logs[lane].ledger.is_spent(Budget::Allowance)
             && let Ok(pardon) = pardon(logs, lane, account)
@@ -52,6 +51,27 @@ pub(crate) fn place(
     }
     logs[home].proposer.barrier(Some(request_id));
     home
+}
+
+/// The nearest lane is the quickest by a wide-area round trip, unless its leader is slow. Among equals, home comes first.
+fn quickest_first(cx: &Context, logs: &mut [Replica; LOGS], home: usize) -> [usize; LOGS] {
+    let reach = logs.each_ref().map(|lane| lane.consensus.reach(cx));
+    let times: [Duration; LOGS] = std::array::from_fn(|lane| match reach[lane] {
+        Reach::Lost => Duration::MAX,
+        Reach::LedElsewhere => logs[lane].proposer.commit_time(cx, cx.ticks(LATE_TICKS)),
+        _ => logs[lane].proposer.commit_time(cx, Duration::ZERO),
+    });
+    let quickest = times.into_iter().min().unwrap_or_default();
+    let is_slow = |lane: usize| times[lane] - quickest > cx.tuning.tick;
+    for (lane, Replica { proposer, .. }) in logs.iter_mut().enumerate() {
+        // Unless something goes on measuring it, tries would find out again and again that it is slow.
+        if is_slow(lane) && reach[lane] < Reach::LedElsewhere && proposer.is_idle() {
+            proposer.barrier(None);
+        }
+    }
+    let mut lanes = std::array::from_fn(|at| (home + at) % LOGS);
+    lanes.sort_by_key(|&lane| (is_slow(lane), reach[lane]));
+    lanes
 }
 
 /// Whether `place` would find the attempt a lane that has a leader.
