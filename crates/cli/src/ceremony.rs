@@ -195,6 +195,7 @@ pub async fn reopen(args: Reopen) -> Result<ExitCode> {
                 .iter()
                 .map(|file| KeyFile::read(file)?.unlock())
                 .collect::<Result<_>>()?,
+            signs_for_many_eras: false,
         },
         _ => bail!("give --dir, or --fleet, --charter, --admins and --custodians"),
     };

@@ -137,6 +137,7 @@ impl Folder {
             without: Default::default(),
             charter: self.charter()?,
             custodians: self.custodians()?,
+            signs_for_many_eras: true,
         })
     }
 

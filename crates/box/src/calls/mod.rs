@@ -140,7 +140,7 @@ impl Calls {
             } else {
                 Step::End(Hint::Overload.into())
             };
-            started.push(self.complete(&vault, delivery, caller, step));
+            started.push(self.complete(&vault, delivery, caller, rank, step));
         }
         vault.admission.report(news);
         join_all(started).await;
@@ -151,6 +151,7 @@ impl Calls {
         vault: &VaultHandle,
         delivery: Delivery,
         caller: Caller,
+        rank: Option<Rank>,
         mut step: Step,
     ) {
         let ending = loop {
@@ -174,7 +175,7 @@ impl Calls {
             };
         };
         if matches!(ending.reply, Reply::Hint(_)) {
-            caller.unserved(&vault.admission.recent);
+            caller.unserved(rank, &vault.admission.recent);
         }
         delivery.end(ending);
     }

@@ -41,7 +41,10 @@ async fn a_fresh_enrollment_is_recoverable_at_once_at_every_site() {
         let enrolled = phone(person % 5)
             .enroll(typed.clone(), &BackupKey::new([person as u8; 32]))
             .await;
-        assert!(matches!(enrolled, Outcome::Enrolled { .. }), "{enrolled}");
+        assert!(
+            matches!(enrolled, Outcome::Enrolled { guesses_left: 10 }),
+            "{enrolled}"
+        );
         let recoveries = new_phones
             .iter_mut()
             .map(|phone| phone.recover(typed.clone()));

@@ -86,8 +86,12 @@ impl Caller {
     }
 
     /// The box refused the call or gave it up. That is the fleet's failing, so the retry does not sink.
-    pub fn unserved(&self, recent: &Recent) {
-        recent.count_copies(self.token, -1);
+    ///
+    /// A call that had sunk already stays counted, or a box too busy to serve replays would never blame them.
+    pub fn unserved(&self, rank: Option<Rank>, recent: &Recent) {
+        if rank < Some(Rank::Repeated) {
+            recent.count_copies(self.token, -1);
+        }
     }
 }
 
@@ -213,7 +217,28 @@ mod tests {
         let (recent, honest) = (Recent::default(), caller(1, 0, true));
         for _ in 0..1000 {
             assert_eq!(arrive(&recent, honest), Some(Finishing));
-            honest.unserved(&recent);
+            honest.unserved(Some(Finishing), &recent);
+        }
+    }
+
+    /// Each of these refusals costs the link its standing, so an honest gateway must be told to stop.
+    #[test]
+    fn a_box_that_is_too_busy_for_repeated_calls_still_blames_their_copies() {
+        let recent = Recent::default();
+        (0..7).for_each(|call| _ = arrive(&recent, caller(3, call, false)));
+        let expired = Caller {
+            expired: true,
+            ..caller(2, 0, true)
+        };
+        for replayed in [caller(1, 0, false), expired, caller(3, 0, false)] {
+            let blames = [(); 4].map(|()| {
+                let (rank, blame) = replayed.arrive(Duration::from_secs(1), &recent, &mut vec![]);
+                if rank >= Some(Repeated) {
+                    replayed.unserved(rank, &recent);
+                }
+                blame
+            });
+            assert_eq!(blames[3], Blame::Copy);
         }
     }
 

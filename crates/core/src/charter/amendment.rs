@@ -76,6 +76,8 @@ pub struct InForce {
     serial: u32,
     /// The latest, with its amendment's serial.
     pub edition: Option<(u32, Edition)>,
+    /// Of the last amendment that appointed custodians.
+    pub(super) custodians_serial: u32,
     /// Of the last amendment that approved releases.
     pub(super) releases_serial: u32,
     /// Chips that have lost their seats, with those seats.
@@ -91,6 +93,7 @@ impl InForce {
             charter,
             serial: 0,
             edition: None,
+            custodians_serial: 0,
             releases_serial: 0,
             retired: Vec::new(),
             changing_hands: Vec::new(),
@@ -215,6 +218,7 @@ impl InForce {
                 custodians,
                 threshold,
             } => {
+                self.custodians_serial = amendment.serial;
                 charter.custodians = custodians.clone();
                 charter.threshold = *threshold;
             }
@@ -242,11 +246,7 @@ impl InForce {
 
     /// The charter with the custodians to whom those in force have passed their office, in amendments that
     /// this log has not reached. Serials that it has reached are decided, so retired custodians gain nothing.
-    pub(crate) fn after(
-        &self,
-        roster: Option<&Roster>,
-        successions: &[Signed<Amendment>],
-    ) -> Charter {
+    pub fn after(&self, roster: Option<&Roster>, successions: &[Signed<Amendment>]) -> Charter {
         let mut later = self.clone();
         if let Some(roster) = roster.filter(|roster| roster.serial > self.serial) {
             later.serial = roster.serial;

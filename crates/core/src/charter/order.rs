@@ -84,6 +84,8 @@ pub struct Reopening {
 /// so that an order does not grow with their number.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Roster {
+    /// Of the amendment that appointed them. With the latest of any kind, a fork that a rollback abandoned would
+    /// bring back custodians who were retired after it.
     pub serial: u32,
     pub custodians: Vec<PublicKey>,
     pub threshold: u8,
@@ -93,7 +95,7 @@ pub struct Roster {
 impl Roster {
     pub(crate) fn of(in_force: &InForce, key: &[u8; 32]) -> Self {
         let mut roster = Self {
-            serial: in_force.serial(),
+            serial: in_force.custodians_serial,
             custodians: in_force.charter.custodians.clone(),
             threshold: in_force.charter.threshold,
             proof: RosterProof([0; 32]),

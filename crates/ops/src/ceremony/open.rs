@@ -34,6 +34,8 @@ pub struct Ceremony {
     pub without: BTreeSet<Seat>,
     /// Those who are present. They sign whatever is drafted.
     pub custodians: Vec<Custodian>,
+    /// Hosts can hide that the vault opened, guess, roll it back and ask again. Only a lab lets them go on unasked.
+    pub signs_for_many_eras: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -103,6 +105,14 @@ impl Ceremony {
                     self.check_custodians(
                         latest_in_force(&scene.up).map_or(&self.charter, |it| &it.charter),
                     )?;
+                    if let Opened::ByOrder { era } = opened {
+                        ensure!(
+                            self.signs_for_many_eras || era == order.era,
+                            "the custodians signed for era {era}, and the vault is not open in it. It may have opened \
+                             and closed again, so find out why before you run this again{}",
+                            advice_to_go_without(&without)
+                        );
+                    }
                     opened = Opened::ByOrder { era: order.era };
                     pacing.ordered(self.deliver(order.clone()).await);
                     last_order = Some((order, scene.up));

@@ -170,13 +170,18 @@ impl OrderFile {
                 )
             }
             Paper::Reopening(Signed { order, .. }) => {
-                let status = self.status()?;
-                let heirs = order.successions.iter().flat_map(|it| heirs(&it.order));
-                let all = status.in_force.charter.custodians.iter().chain(heirs);
-                (all.copied().collect(), Vec::new())
+                // As a box does, it passes over successions that the proposer has made up.
+                let in_force = self.status()?.in_force;
+                let charter = in_force.after(order.roster.as_ref(), &order.successions);
+                (charter.custodians.into_iter().collect(), Vec::new())
             }
             Paper::Amendment(Signed { order, .. }) => {
                 let status = self.status()?;
+                // Otherwise the order would seem out of turn, and that would be its only warning.
+                ensure!(
+                    order.serial.checked_sub(1) == Some(status.in_force.serial()),
+                    "the report in the order's file is from another time; propose it again"
+                );
                 let all = status
                     .in_force
                     .charter

@@ -7,12 +7,12 @@ use std::process::Output;
 use hushvault_box::admin::Report;
 use hushvault_core::amendment::{Amendment, Provision};
 use hushvault_core::order::SignedOrder;
-use hushvault_lab::ceremony::{Ceremony, Custodian, OrderFile};
+use hushvault_lab::ceremony::{Ceremony, Custodian, OrderFile, Paper};
 use hushvault_lab::files;
 use hushvault_protocol::signed_file::SignedFile;
 
 use super::*;
-use crate::custodians::{FOUNDERS, assert_says, command, power_cut, say, statement};
+use crate::custodians::{FOUNDERS, assert_says, command, order, power_cut, say, statement};
 
 /// A custodian signs the file `order`, and gives this answer when asked.
 fn answering(rig: &Rig, custodian: &str, answer: &str) -> Output {
@@ -330,4 +330,44 @@ async fn nothing_that_an_operator_adds_to_a_file_changes_what_its_reader_sees() 
     files::publish(&path("report"), &report).unwrap();
     let verify = "statement verify --fleet fleet.json report";
     assert_fails(&command(&rig, verify), "ask for a statement");
+}
+
+/// With an older report the order looks out of turn, though the boxes would carry it out.
+#[tokio::test]
+async fn an_old_report_in_an_orders_file_hides_no_warning() {
+    let rig = Rig::five().await;
+    let path = rig.folder().path().join("order");
+    stdout_of(order(&rig, "top-up --guesses 1000", &FOUNDERS));
+    let earlier: serde_json::Value = files::read(&path).unwrap();
+    stdout_of(propose(
+        &rig,
+        "top-up --guesses 2500000000 --despite-warnings",
+    ));
+    assert_says(&say(&rig, "order inspect order"), "count the digits");
+    let report = earlier["report"].clone();
+    files::publish(&path, &with(files::read(&path).unwrap(), "report", report)).unwrap();
+    assert_fails(&answering(&rig, "0", "yes\n"), "propose it again");
+}
+
+/// Boxes pass over a succession that nobody in office has signed, and would take the order.
+#[tokio::test]
+async fn a_false_succession_makes_nobody_a_signer_of_a_reopening() {
+    let rig = Rig::five().await;
+    let path = rig.folder().path().join("order");
+    power_cut(&rig).await;
+    stdout_of(propose(&rig, "reopen"));
+    let mut file: OrderFile = files::read(&path).unwrap();
+    let strangers = Vec::from_iter((0..200).map(|_| Custodian::generate()));
+    let Paper::Reopening(reopening) = &mut file.paper else {
+        panic!("a reopening was proposed")
+    };
+    let succession = Amendment {
+        fleet: reopening.order.fleet,
+        serial: 1,
+        change: handing_over(&strangers, 1),
+    };
+    reopening.order.successions.push(sign(succession, &[]));
+    *reopening = sign(reopening.order.clone(), &strangers);
+    files::publish(&path, &file).unwrap();
+    assert_says(&say(&rig, "order inspect order"), "Signatures so far: 0");
 }

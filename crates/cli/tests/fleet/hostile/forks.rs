@@ -4,7 +4,7 @@ use hushvault_core::charter::Charter;
 
 use super::*;
 use crate::chips::Copied;
-use crate::custodians::power_cut;
+use crate::custodians::{FOUNDERS, assert_says, order, power_cut, say};
 
 /// People whose calls only make the logs longer.
 const CROWD: std::ops::Range<usize> = 10..40;
@@ -127,4 +127,37 @@ async fn a_record_of_an_abandoned_fork_does_not_pass_for_one_of_the_same_version
     }
     assert_eq!(people.ask_one(abandoned(recover(1)))["result"], "wrong");
     people.recover(1..2, 9, Some(4));
+}
+
+#[tokio::test]
+async fn a_roster_of_an_abandoned_fork_brings_no_retired_custodians_back() {
+    let rig = rig().await;
+    let old = copy_machines(&rig);
+    for _ in 0..2 {
+        stdout_of(order(&rig, "top-up --guesses 5", &FOUNDERS));
+    }
+    let fork = statuses(&rig.layout().admins()).await.into_iter();
+    let fork = fork.max_by_key(|status| status.in_force.serial()).unwrap();
+    roll_back_and_reopen(&rig, &old).await;
+
+    let heir = say(&rig, "make custodian custodians/heir.key");
+    let succession = format!("custodians --threshold 1 --keys {heir}");
+    stdout_of(order(&rig, &succession, &["0", "2", "4", "heir"]));
+    let admins = rig.layout().admins();
+    eventually("every box knows the heir", async || {
+        let statuses = statuses(&admins).await;
+        statuses.iter().all(|it| it.in_force.serial() == 1)
+    })
+    .await;
+    power_cut(&rig).await;
+    let waiting = statuses(&admins).await;
+    let theirs = Reopening {
+        roster: Some(fork.roster),
+        ..reckless_order(&rig, &waiting)
+    };
+    let theirs = sign(theirs, &rig.folder().custodians().unwrap());
+    let knowing = waiting.iter().position(|it| it.in_force.serial() == 1);
+    let refusal = admins[knowing.unwrap()].order(&theirs).await.unwrap_err();
+    assert_says(&refusal.to_string(), "signatures of 1 different");
+    stdout_of(order(&rig, "reopen", &["heir"]));
 }

@@ -4,6 +4,8 @@ use std::collections::HashMap;
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::process::Output;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use serde_json::Value;
@@ -323,4 +325,36 @@ async fn a_host_that_shows_the_freshest_copy_and_never_opens_it_is_left_out_of_t
     );
     stdout_of(rig.run_reopen());
     rig.people().recover(0..1, 10, None);
+}
+
+/// On TPMs each era can give the operator ten more guesses at everyone, so the custodians must know of each.
+#[tokio::test]
+async fn hosts_that_hide_a_reopening_get_no_second_one_from_the_same_command() {
+    let rig = Rig::five().await;
+    let is_hiding = Arc::new(AtomicBool::new(true));
+    let hiding = |admin| {
+        let is_hiding = is_hiding.clone();
+        host(admin, move |_, answer, caller| {
+            if !(is_hiding.load(Relaxed) && answer.contains(r#"ready\":true"#)) {
+                caller.write_all(answer.as_bytes()).ok();
+            }
+        })
+    };
+    let admins = rig.layout().admins();
+    let hosts = through(&rig, &Vec::from_iter(admins.iter().map(hiding)));
+    power_cut(&rig).await;
+    let keys = FOUNDERS.map(|it| format!("custodians/{it}.key")).join(",");
+    let line =
+        format!("reopen --fleet fleet.json --charter charter.json {hosts} --custodians {keys}");
+    let mut reopen = hushvault(line.split(' '));
+    reopen.current_dir(rig.folder().path());
+    let reopening = std::thread::spawn(move || run(&mut reopen, ""));
+
+    rig.all_seated().await;
+    rig.boxes().iter().for_each(LocalBox::kill);
+    is_hiding.store(false, Relaxed);
+    power_cut(&rig).await;
+    assert_fails(&reopening.join().unwrap(), "signed for era 2");
+    assert!(statuses(&admins).await.iter().all(|it| it.marks.era <= 2));
+    say(&rig, &line);
 }
