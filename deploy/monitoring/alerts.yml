@@ -96,7 +96,7 @@ groups:
         expr: max(hushvault_unsaved_ledger_bytes and on (instance) hushvault_ready == 1) >= 2e9
         labels: {severity: ticket}
         annotations:
-          summary: A box would replay over 2 GB of ledger at its next start. Save its tables.
+          summary: A box would replay over 2 GB of ledger at its next start. If this lasts two hours, it cannot save its tables.
           runbook: docs/runbook.md#keeping-restarts-short
 
       - alert: ShuttingOutHonestCalls

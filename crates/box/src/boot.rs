@@ -69,15 +69,6 @@ pub fn run(config: Config, config_file: PathBuf) -> Result<(), BoxError> {
     })
 }
 
-/// Loads the ledgers, saves their tables and returns. Holding the chip makes sure that the box is not running.
-pub fn save_tables(config: &Config) -> Result<(), BoxError> {
-    process::harden()?;
-    let chip = AnyChip::hold(config, CHIP_PATIENCE)?;
-    let keys = Keys::new(chip.membership().ok_or(BoxError::NoFleet)?);
-    let saved = open_disk(&config.disk).and_then(|mut disk| ledgers::save(&mut disk, &keys));
-    saved.map_err(|error| BoxError::Disk(config.disk.clone(), error))
-}
-
 /// A box whose config has proved sound.
 struct Booting {
     config: Config,

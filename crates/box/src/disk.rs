@@ -10,7 +10,7 @@ use hushvault_core::hardware::Disk;
 use rustix::fs::{Mode, OFlags};
 use rustix::io::Errno;
 
-use crate::tuning::MAX_OPEN_FILES;
+use crate::tuning::{MAX_OPEN_FILES, RESERVED_DISK_BYTES};
 
 /// One thread's view of the folder.
 pub struct FileDisk {
@@ -108,6 +108,15 @@ impl Disk for FileDisk {
         self.open.remove(name);
         unless_missing(fs::remove_file(self.folder.join(name))).map(drop)
     }
+
+    fn is_nearly_full(&self) -> bool {
+        free_bytes(&self.folder).is_some_and(|free| free < RESERVED_DISK_BYTES)
+    }
+}
+
+pub fn free_bytes(folder: &Path) -> Option<u64> {
+    let disk = rustix::fs::statvfs(folder).ok()?;
+    Some(disk.f_bavail.saturating_mul(disk.f_frsize))
 }
 
 impl OpenFile {

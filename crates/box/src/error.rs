@@ -19,8 +19,6 @@ pub enum BoxError {
         "the config lists {peers} peers, but the fleet has {seats} seats; list one address for each seat"
     )]
     Peers { peers: usize, seats: usize },
-    #[error("this chip belongs to no fleet yet, so there are no tables to save")]
-    NoFleet,
     #[error("cannot listen on {0}: {1}")]
     Listen(SocketAddr, io::Error),
     #[error("cannot use the disk {0}: {1}")]

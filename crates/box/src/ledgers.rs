@@ -1,13 +1,12 @@
 //! Reads the five ledgers from the disk, each on a thread of its own.
 
+use std::thread;
 use std::time::Instant;
-use std::{io, thread};
 
 use hushvault_core::keys::Keys;
 use hushvault_core::{LOGS, Ledger, SavedTables};
 
 use crate::disk::FileDisk;
-use crate::random;
 
 pub fn load(disk: &FileDisk, keys: &Keys) -> [Ledger; LOGS] {
     let started = Instant::now();
@@ -18,16 +17,6 @@ pub fn load(disk: &FileDisk, keys: &Keys) -> [Ledger; LOGS] {
         "loaded the ledger"
     );
     ledgers
-}
-
-pub fn save(disk: &mut FileDisk, keys: &Keys) -> io::Result<()> {
-    let (ledgers, started) = (load(disk, keys), Instant::now());
-    SavedTables::save(&ledgers, disk, keys, random())?;
-    tracing::info!(
-        seconds = started.elapsed().as_secs_f32(),
-        "saved the tables"
-    );
-    Ok(())
 }
 
 fn restore(disk: &FileDisk, keys: &Keys) -> Option<[Ledger; LOGS]> {

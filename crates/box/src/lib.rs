@@ -36,7 +36,7 @@ mod sockets;
 pub mod tpm;
 mod tuning;
 
-pub use boot::{run, save_tables};
+pub use boot::run;
 pub use chip::{ChipError, FileChip};
 pub use config::{Config, ConfigError, Listen};
 pub use disk::FileDisk;

@@ -6,19 +6,14 @@ use std::process::ExitCode;
 
 use hushvault_box::Config;
 
-const USAGE: &str = "Usage: hushvault-box --config FILE [--log-json] [--save-tables]
+const USAGE: &str = "Usage: hushvault-box --config FILE [--log-json]
 
   --config FILE   The box's TOML config; see docs/configuration.md
   --log-json      Log one JSON object a line
-  --save-tables   Do not serve: save the ledger's tables, which makes later starts quicker, and exit
   --version       Print the version";
 
 enum Command {
-    Run {
-        config: PathBuf,
-        log_json: bool,
-        save_tables: bool,
-    },
+    Run { config: PathBuf, log_json: bool },
     Help,
     Version,
 }
@@ -26,12 +21,10 @@ enum Command {
 /// Too small to be worth a parser that auditors would have to read.
 fn parse() -> Option<Command> {
     let (mut words, mut config, mut log_json) = (std::env::args_os().skip(1), None, false);
-    let mut save_tables = false;
     while let Some(word) = words.next() {
         match word.to_str()? {
             "--config" => config = words.next(),
             "--log-json" => log_json = true,
-            "--save-tables" => save_tables = true,
             "--help" | "-h" => return Some(Command::Help),
             "--version" => return Some(Command::Version),
             _ => return None,
@@ -40,7 +33,6 @@ fn parse() -> Option<Command> {
     Some(Command::Run {
         config: config?.into(),
         log_json,
-        save_tables,
     })
 }
 
@@ -64,15 +56,10 @@ fn run(command: Command) -> Result<(), Box<dyn Error>> {
         Command::Run {
             config: file,
             log_json,
-            save_tables,
         } => {
             let config = Config::load(&file)?;
             start_logging(log_json);
-            if save_tables {
-                hushvault_box::save_tables(&config)?
-            } else {
-                hushvault_box::run(config, file)?
-            }
+            hushvault_box::run(config, file)?
         }
     }
     Ok(())

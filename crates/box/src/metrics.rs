@@ -209,8 +209,7 @@ fn gauges(status: Option<&Status>, disk: &Path) -> Registry {
         "Seated and in touch with a majority",
         status.is_some_and(|status| status.ready).into(),
     );
-    if let Ok(disk) = rustix::fs::statvfs(disk) {
-        let free = disk.f_bavail.saturating_mul(disk.f_frsize);
+    if let Some(free) = crate::disk::free_bytes(disk) {
         gauge("disk_free_bytes", "Room left on the disk", free as i64);
     }
     let Some(status) = status else {

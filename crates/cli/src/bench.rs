@@ -140,6 +140,9 @@ pub struct Fill {
     /// The share of the fillers that are locked. Each spends ten of the fleet's allowance.
     #[arg(long, default_value_t = 0.0)]
     locked: f64,
+    /// Save the tables too, as a box that had been running would have. They take about as much disk as memory.
+    #[arg(long)]
+    tables: bool,
     /// Fill only these boxes' disks. With no number, only found the fleet, so that copies of the folder agree.
     #[arg(long, value_delimiter = ',', num_args = 0..=1)]
     boxes: Option<Vec<usize>>,
@@ -240,6 +243,7 @@ pub fn fill(args: Fill) -> Result<ExitCode> {
         records: args.records.unwrap_or(args.accounts),
         mistyped: args.mistyped,
         locked: args.locked,
+        tables: args.tables,
         boxes: args
             .boxes
             .unwrap_or((0..folder.layout()?.boxes.len()).collect()),

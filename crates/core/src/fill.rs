@@ -13,6 +13,7 @@ use crate::frames::Checkpoint;
 use crate::keys::Keys;
 use crate::ledger::Ledger;
 pub use crate::ledger::fill::Account;
+use crate::ledger::saved::SavedTables;
 
 /// Fills one log, on any number of boxes' disks alike.
 pub struct Fill<D> {
@@ -45,7 +46,7 @@ impl<D: Disk> Fill<D> {
 
     /// The accounts must be new. Every log is given them all, since it may be the lane of any.
     pub fn add<'a>(&mut self, accounts: impl Iterator<Item = Account<'a>>) -> io::Result<()> {
-        let (log, mut puts, mut pieces) = (usize::from(self.ledger.log()), Vec::new(), Vec::new());
+        let (log, mut puts, mut pieces) = (usize::from(self.ledger.log), Vec::new(), Vec::new());
         for account in accounts {
             puts.extend(self.ledger.fill_in(&self.keys, account));
             pieces.extend(self.ledger.end_entry(&self.keys, self.block_facts));
@@ -56,6 +57,11 @@ impl<D: Disk> Fill<D> {
             }
         }
         Ok(())
+    }
+
+    /// As a box that had served all these accounts would have.
+    pub fn save_tables(logs: &[Self; LOGS], disk: &mut D) -> io::Result<()> {
+        SavedTables::save_all(logs.each_ref().map(|it| &it.ledger), disk, &logs[0].keys)
     }
 
     /// Gives a box the copy of this log that the fleet's first opening will name.
@@ -69,7 +75,7 @@ impl<D: Disk> Fill<D> {
             tip: self.ledger.tip().clone(),
         });
         let edits = vec![Edit {
-            log: self.ledger.log(),
+            log: self.ledger.log,
             base,
             entries: Vec::new(),
             committed: at.index,

@@ -24,28 +24,27 @@ const TAG: usize = 16;
 /// A file of sealed pieces, each after its length in four bytes. In the clear, a length takes one byte.
 struct Chain {
     cipher: LessSafeKey,
-    /// A piece's nonce and context, from its number and the file before it.
-    place: fn(usize, &[u8]) -> (usize, Vec<u8>),
 }
 
 impl Chain {
-    fn new(key: &[u8; 32], place: fn(usize, &[u8]) -> (usize, Vec<u8>)) -> Self {
+    fn new(key: &[u8; 32]) -> Self {
         Self {
             cipher: LessSafeKey::new(UnboundKey::new(&AES_256_GCM_SIV, key).unwrap()),
-            place,
         }
     }
 
-    fn binding(&self, number: usize, before: &[u8]) -> (Nonce, Aad<Vec<u8>>) {
-        let (nonce, context) = (self.place)(number, before);
-        let nonce = Nonce::try_assume_unique_for_key(&(nonce as u128).to_le_bytes()[..12]).unwrap();
+    /// A piece's nonce and context, from the file before it.
+    fn binding(&self, before: &[u8]) -> (Nonce, Aad<Vec<u8>>) {
+        let context = before.last_chunk().unwrap_or(&[0; TAG]).to_vec();
+        let nonce =
+            Nonce::try_assume_unique_for_key(&(before.len() as u128).to_le_bytes()[..12]).unwrap();
         (nonce, Aad::from(context))
     }
 
     fn seal(&self, clear: &[u8]) -> Vec<u8> {
         let mut file = Vec::new();
-        for (number, piece) in pieces(clear).enumerate() {
-            let ((nonce, context), mut piece) = (self.binding(number, &file), piece.to_vec());
+        for piece in pieces(clear) {
+            let ((nonce, context), mut piece) = (self.binding(&file), piece.to_vec());
             self.cipher
                 .seal_in_place_append_tag(nonce, context, &mut piece)
                 .unwrap();
@@ -61,7 +60,7 @@ impl Chain {
             .first_chunk()
             .map(|len| u32::from_le_bytes(*len) as usize)
         {
-            let (nonce, context) = self.binding(seeds.len() - 1, &file[..at]);
+            let (nonce, context) = self.binding(&file[..at]);
             let mut piece = file[at + 4..][..len].to_vec();
             let clear = self
                 .cipher
@@ -96,12 +95,7 @@ const LEDGER: &str = "ledger-0";
 impl Default for Ledgers {
     fn default() -> Self {
         let key = blake3::derive_key("hushvault 1 ledger blocks", MEMBERSHIP.seed.expose());
-        Self(Chain::new(&key, |_, before| {
-            (
-                before.len(),
-                before.last_chunk().unwrap_or(&[0; TAG]).into(),
-            )
-        }))
+        Self(Chain::new(&key))
     }
 }
 
@@ -143,7 +137,7 @@ impl Default for Journals {
             .unwrap();
         let context = [&KEYS.fleet().0, name.as_bytes()].concat();
         let key = blake3::keyed_hash(NumberedChip::new(0).sealing_key().expose(), &context);
-        let chain = Chain::new(key.as_bytes(), |number, _| (number, Vec::new()));
+        let chain = Chain::new(key.as_bytes());
         Self {
             chain,
             file: disk.whole(&name),

@@ -8,10 +8,8 @@ use crate::fleet::{Fleet, KEYS};
 use crate::hardware::Files;
 use crate::{Target, phone};
 
-/// For every saving, as on a machine that was put back to an image.
-const ENTROPY: [u8; 32] = [0; 32];
-
-type Saving = [Vec<u8>; LOGS];
+/// Each log's file, and last the one that names them.
+type Saving = [Vec<u8>; LOGS + 1];
 
 const FLIP: u8 = 0;
 const CUT: u8 = 1;
@@ -42,21 +40,23 @@ impl Default for Tables {
     }
 }
 
-fn name(log: usize) -> String {
-    format!("tables-{log}")
-}
+const LATEST: &str = "tables";
 
 fn save(ledgers: &[Ledger; LOGS]) -> Saving {
     let mut disk = Files::default();
-    SavedTables::save(ledgers, &mut disk, &KEYS, ENTROPY).unwrap();
-    std::array::from_fn(|log| disk.whole(&name(log)))
+    SavedTables::save_all(ledgers.each_ref(), &mut disk, &KEYS).unwrap();
+    let tables = SavedTables::find(&disk).unwrap();
+    std::array::from_fn(|log| match log {
+        LOGS => disk.whole(LATEST),
+        _ => disk.whole(&tables.file(log as u8)),
+    })
 }
 
 impl Tables {
     fn edited(&self, input: &[u8]) -> Saving {
         let (mut files, sources) = (self.savings[1].clone(), self.savings.as_flattened());
         for &[kind, file, source, at_low, at_high, len_low, len_high] in input.as_chunks().0 {
-            let file = &mut files[usize::from(file) % LOGS];
+            let file = &mut files[usize::from(file) % (LOGS + 1)];
             let at = usize::from(u16::from_le_bytes([at_low, at_high])) % file.len().max(1);
             let end = at + usize::from(u16::from_le_bytes([len_low, len_high]));
             match kind % 3 {
@@ -81,22 +81,24 @@ impl Tables {
 
 impl Target for Tables {
     fn seeds(&self) -> Vec<Vec<u8>> {
-        let earlier = (0..LOGS as u8).flat_map(|log| [SPLICE, log, log, 0, 0, u8::MAX, u8::MAX]);
+        let earlier = (0..=LOGS as u8).flat_map(|log| [SPLICE, log, log, 0, 0, u8::MAX, u8::MAX]);
         vec![vec![FLIP; 7], earlier.collect()]
     }
 
     fn run(&mut self, input: &[u8]) -> bool {
-        for (log, file) in self.edited(input).iter().enumerate() {
-            self.disk
-                .remove(&name(log))
-                .and_then(|()| self.disk.write(&name(log), 0, file))
-                .unwrap();
+        let (files, mut disk) = (self.edited(input), self.disk.clone());
+        let earlier = disk.list().unwrap().into_iter();
+        for name in earlier.filter(|name| name.starts_with(LATEST)) {
+            disk.remove(&name).unwrap();
         }
-        let Some(saved) = SavedTables::find(&self.disk) else {
+        disk.write(LATEST, 0, &files[LOGS]).unwrap();
+        let Some(saved) = SavedTables::find(&disk) else {
             return false;
         };
-        let restored =
-            Ledger::for_each_log(&KEYS).map(|empty| saved.restore(empty, &self.disk, &KEYS));
+        for (log, file) in (0..).zip(&files[..LOGS]) {
+            disk.write(&saved.file(log), 0, file).unwrap();
+        }
+        let restored = Ledger::for_each_log(&KEYS).map(|empty| saved.restore(empty, &disk, &KEYS));
         let Some(ledgers) = SavedTables::all_or_none(restored) else {
             return false;
         };

@@ -130,13 +130,8 @@ impl World {
         );
         if self.plan.amendments && self.dice.chance(0.3) {
             let ledgers = load_ledgers(&hardware, &self.keys);
-            SavedTables::save(
-                &ledgers,
-                &mut hardware.clone(),
-                &self.keys,
-                self.dice.bytes(),
-            )
-            .expect("it was mended");
+            SavedTables::save_all(ledgers.each_ref(), &mut hardware.clone(), &self.keys)
+                .expect("it was mended");
         }
         let start = Start {
             keys: self.keys.clone(),

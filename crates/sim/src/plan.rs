@@ -129,6 +129,11 @@ impl Plan {
                 segment_bytes: dice.pick(&[300, 2_000, 20_000, 1 << 20]),
                 memory_log_bytes: dice.pick(&[100, 500, 3_000, 1 << 20]),
                 chunk_records: dice.pick(&[1, 2, 5, 256]),
+                unsaved_bytes: if amendments {
+                    dice.pick(&[100, 2_000, 1 << 30])
+                } else {
+                    1 << 30
+                },
                 ..Tuning::default()
             },
             block_facts: dice.pick(&[1, 2, 3, 5, 16, 2048]),

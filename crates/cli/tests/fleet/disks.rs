@@ -236,9 +236,8 @@ async fn an_erased_slot_is_overwritten_and_used_again() {
 
 #[tokio::test]
 async fn a_box_starts_from_its_saved_tables_and_keeps_every_count() {
-    // A box on a TPM cannot save its tables yet: see docs/runbook.md.
-    let rig = Rig::on_files().await;
-    let (people, one) = (rig.people(), &rig.boxes()[4]);
+    let rig = Rig::five().await;
+    let (people, one) = (rig.people(), &rig.boxes()[0]);
     people.enroll(0..40);
     people.mistype(0..20, 9);
     people.lock(20);
@@ -246,12 +245,16 @@ async fn a_box_starts_from_its_saved_tables_and_keeps_every_count() {
     stdout_of(order(&rig, "top-up --guesses 5", &FOUNDERS));
     let written = |log| one.disk().join(format!("ledger-{log}")).exists();
     eventually("the blocks are written", async || (0..5).all(written)).await;
-    one.stop().await;
-    let config = one.disk().with_file_name("config.toml");
-    succeed(
-        &mut hushvault_box(["--config", config.to_str().unwrap(), "--save-tables"]),
-        "",
-    );
+    let path = rig.folder().config(0);
+    let usual = fs::read_to_string(&path).unwrap();
+    fs::write(&path, format!("unsaved_bytes = 1\n{usual}")).unwrap();
+    one.restart().unwrap();
+    eventually("it saves", async || one.log().contains("has saved its")).await;
+    people.mistype(35..36, 9);
+    people.recover(35..36, 9, Some(0));
+    eventually("it is done", async || one.disk().join("tables").exists()).await;
+    one.kill();
+    fs::write(&path, usual).unwrap();
 
     people.mistype(0..10, 8);
     one.restart().unwrap();
@@ -265,12 +268,12 @@ async fn a_box_starts_from_its_saved_tables_and_keeps_every_count() {
     );
     for (person, guesses_left) in [(0, 8), (10, 9), (30, 10)] {
         assert_eq!(
-            people.ask_one(with(recover(person), "box", 4)),
+            people.ask_one(with(recover(person), "box", 0)),
             key_answer(person, guesses_left)
         );
     }
     assert_eq!(
-        people.ask_one(with(recover(20), "box", 4))["result"],
+        people.ask_one(with(recover(20), "box", 0))["result"],
         "locked"
     );
 }

@@ -93,7 +93,7 @@ async fn filled_accounts_give_their_keys_and_an_opened_fleet_cannot_be_filled() 
 #[tokio::test]
 async fn a_rebuild_survives_an_interruption_and_damage_at_its_source() {
     let _turn = turn(3).await;
-    let dir = filled(900_000);
+    let dir = filled(1_800_000);
     let fleet = LocalFleet::start(&Options::new(PROGRAM, dir.path().join("fleet")))
         .await
         .unwrap();

@@ -79,4 +79,8 @@ pub trait Disk {
     /// Makes the file's name and contents survive a power cut. A missing file needs nothing.
     fn sync(&mut self, file: &str) -> io::Result<()>;
     fn remove(&mut self, file: &str) -> io::Result<()>;
+    /// What room is left must be kept for the journal, the ledger and the records.
+    fn is_nearly_full(&self) -> bool {
+        false
+    }
 }

@@ -31,6 +31,8 @@ pub struct Tuning {
     pub rebuild_bytes_per_s: u64,
     /// On TPMs, the most service that one reopening can undo. Nothing makes it longer than `LONGEST_ROLLBACK`.
     pub rollback: Duration,
+    /// A box saves its tables once a restart would replay more of the ledgers than this.
+    pub unsaved_bytes: u64,
 }
 
 impl Tuning {
@@ -44,6 +46,7 @@ impl Tuning {
         chunk_records: 4096,
         rebuild_bytes_per_s: 100_000_000,
         rollback: LONGEST_ROLLBACK,
+        unsaved_bytes: 1_000_000_000,
     };
 
     /// The longest that a leader on TPMs goes without an empty entry: 10 s. A rollback spans one more of these than
@@ -150,8 +153,8 @@ pub(crate) const RAFT_UNCOMMITTED_BYTES: usize = 32 << 20;
 pub(crate) const MAX_LOG_BYTES: usize = 256 << 20;
 /// The same bound, on Raft's outputs that wait for a sync.
 pub(crate) const MAX_HELD_READIES: usize = 10_000;
-/// More than a log can hold in memory, and so more than any frame of the journal.
-pub(crate) const MAX_JOURNAL_FRAME_BYTES: usize = 512 << 20;
+/// More than a log can hold in memory, and so more than any frame on the disk.
+pub(crate) const MAX_STORED_FRAME_BYTES: usize = 512 << 20;
 /// A follower that has yet to be sent this many committed entries would only keep its clients
 /// waiting.
 pub(crate) const BEHIND_ENTRIES: u64 = 32;
@@ -210,8 +213,8 @@ pub(crate) const REPLY_TICKS: u32 = 40;
 pub(crate) const IMPORT_TICKS: u32 = 200;
 /// It waits this much longer for each neighbour that comes before it, so that only one imports.
 pub(crate) const IMPORT_STAGGER_TICKS: u32 = 25;
-/// Ranges on their way at once. Those of all five logs fit in one link's queue.
-pub(crate) const RANGES_IN_FLIGHT: usize = 4;
+/// Batches of records on their way at once. Those of all five logs fit in one link's queue.
+pub(crate) const BATCHES_IN_FLIGHT: usize = 3;
 /// In one reply, whatever was asked for, so that it fits in a frame.
 pub(crate) const MAX_LENT_RECORDS: usize = 16_384;
 /// This much of a rebuild's rate may be saved up, so a box that was only restarted is not held
@@ -219,6 +222,8 @@ pub(crate) const MAX_LENT_RECORDS: usize = 16_384;
 pub(crate) const BURST_TICKS: u32 = 10;
 /// A rebuild's rate is taken, and the operator told, this often.
 pub(crate) const REPORT_TICKS: u32 = 500;
+/// Boxes save their tables by turns. The usual `unsaved_bytes` make a turn 100 s and a little more.
+pub(crate) const TURN_BYTES_PER_S: u64 = 10_000_000;
 /// Round 0 of a repair asks this disk, the rounds before this one ask one peer each, and the rest
 /// everyone.
 pub(crate) const ASK_ALL_ROUND: u8 = 4;
@@ -227,7 +232,7 @@ pub(crate) const ASK_ALL_ROUND: u8 = 4;
 pub(crate) const REPAIR_ROUNDS: u8 = ASK_ALL_ROUND + 3;
 /// The shortest wait for replies when everyone is asked. Later rounds double it.
 pub(crate) const ASK_ALL_TICKS: u32 = 15;
-/// Requests that may wait for repairs in one log. It bounds their memory.
+/// No request may wait for a repair in a log that lacks so many records. It bounds their memory.
 pub(crate) const MAX_REPAIR_REQUESTS: usize = 10_000;
 /// A request waits this long for a record. Another box will have it on its disk.
 pub(crate) const REPAIR_PATIENCE_TICKS: u32 = 70;
@@ -321,19 +326,19 @@ const _: () = {
     assert!(ENTRY_BYTES + usual.append_bytes <= MAX_FRAME / 4 && ENTRY_BYTES <= MAX_INBOX_BYTES);
     assert!(MAX_UNCOMMITTED_BYTES + ENTRY_BYTES <= RAFT_UNCOMMITTED_BYTES);
     assert!(usual.memory_log_bytes + RAFT_UNCOMMITTED_BYTES < MAX_LOG_BYTES);
-    assert!(MAX_LOG_BYTES + MAX_FRAME < MAX_JOURNAL_FRAME_BYTES);
+    assert!(MAX_LOG_BYTES + MAX_FRAME < MAX_STORED_FRAME_BYTES);
 
     // A follower leaves its relay before it counts as lagging.
     assert!(RELAY_STEP_ENTRIES < RELAY_BEGIN_ENTRIES && RELAY_BEGIN_ENTRIES < RELAY_SLOW_ENTRIES);
     assert!(RELAY_SLOW_ENTRIES < LAG_ENTRIES && RELAY_REST_TICKS < RELAY_LONG_REST_TICKS);
     assert!(LAGGARDS_IN_TURN * APPENDS_IN_TURN < APPENDS_IN_FLIGHT);
 
-    // A lender gives all that is asked for. It fits in a frame, and five logs' ranges fit in a link's queue.
+    // A lender gives all that is asked for. It fits in a frame, and five logs' batches fit in a link's queue.
     assert!(
         usual.chunk_records <= MAX_LENT_RECORDS
             && MAX_LENT_RECORDS * (RECORD_BYTES + 32) < MAX_FRAME
     );
-    assert!(LOGS * RANGES_IN_FLIGHT * usual.chunk_records * RECORD_BYTES < LINK_QUEUE_BYTES);
+    assert!(LOGS * BATCHES_IN_FLIGHT * usual.chunk_records * RECORD_BYTES < LINK_QUEUE_BYTES);
     assert!(REPLY_TICKS < REPAIR_PATIENCE_TICKS && REPLY_TICKS < IMPORT_TICKS);
 
     // Nobody is hostile for opening once and using all ten guesses.

@@ -7,7 +7,7 @@ use crate::charter::order::{Incarnation, OrderId};
 use crate::frames::{Checkpoint, Entry, Kind, Payload, RaftFrame, Snapshot};
 use crate::ledger::blocks::Tip;
 
-/// `tip` completes a snapshot. A message that no box ever needs to send gives `None`.
+/// `tip` completes a snapshot. A message that is not to be sent gives `None`.
 pub(super) fn frame_of(
     era: u32,
     order: OrderId,
@@ -35,7 +35,10 @@ pub(super) fn frame_of(
         MessageType::MsgRequestPreVoteResponse => Kind::RequestVoteResponse { pre: true, reject },
         MessageType::MsgRequestVoteResponse => Kind::RequestVoteResponse { pre: false, reject },
         MessageType::MsgTimeoutNow => Kind::TimeoutNow,
-        MessageType::MsgSnapshot => {
+        // A ledger that is lent falls behind its log, and the receiver could never make up the gap.
+        MessageType::MsgSnapshot
+            if tip.through.index >= message.get_snapshot().get_metadata().index =>
+        {
             let mut metadata = message.take_snapshot().take_metadata();
             let at = Position {
                 term: metadata.term,

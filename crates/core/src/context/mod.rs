@@ -44,7 +44,7 @@ pub(crate) struct Context {
     pub linked: BTreeSet<Seat>,
     pub beat: Beat,
     pub relay: Relay,
-    /// This box is about to stop.
+    /// This box is about to stop, or to save its tables.
     pub leaving: bool,
     pub duty: Duty,
     /// How far this box has applied each log.

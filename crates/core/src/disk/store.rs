@@ -9,9 +9,14 @@ use crate::base::Seat;
 use crate::base::hardware::Disk;
 use crate::frames::{LogFrame, Records};
 use crate::keys::Keys;
-use crate::ledger::Put;
-use crate::ledger::blocks::{CHUNK, Head, LEDGER_FILES, Piece};
+use crate::ledger::blocks::{self, CHUNK, LEDGER_FILES, Piece};
+use crate::ledger::chain::Head;
 use crate::ledger::record::{Locator, NO_VERSION, RECORD_FILES, Sealed, Slot, slot_offset};
+use crate::ledger::saved::SavedTables;
+use crate::ledger::{Ledger, Put};
+
+/// A slot's number and its record.
+const FOUND_BYTES: usize = size_of::<Slot>() + Locator::LEN;
 
 pub struct StoreJob {
     pub(crate) log: usize,
@@ -29,7 +34,7 @@ pub(crate) enum Task {
     Put(Vec<Put>),
     /// Syncs the records and only then writes the blocks, so that a block on the disk vouches for its records.
     Flush(Vec<Piece>),
-    /// For a peer, or for this box itself. `reply` comes back with `found` filled in.
+    /// For a peer. `reply` comes back with `found` filled in.
     ReadRecords {
         asker: Seat,
         wanted: Vec<Locator>,
@@ -39,19 +44,17 @@ pub(crate) enum Task {
         asker: Seat,
         offset: u64,
     },
-    ReadRange {
-        asker: Seat,
-        first: Slot,
-        slots: usize,
-    },
-    /// Finds out which of these records this disk lacks.
-    FindMissing(Vec<Locator>),
-    /// Writes those of the wanted records that open. `bytes` are a peer's slots, from `first` on.
-    PutRange {
+    /// Writes those of the wanted records that open, from what a peer has `found`. Without that, looks on this disk.
+    TakeRecords {
+        request: u64,
         wanted: Vec<Locator>,
-        first: Slot,
-        bytes: Bytes,
+        offered: Option<(Seat, Bytes)>,
     },
+    /// Learning facts is mostly waiting for memory, so a rebuild does it here, for all five logs at once.
+    Absorb(Box<Ledger>, Piece),
+    Save(Box<Ledger>, SavedTables),
+    /// With the saving, if it is whole.
+    EndSaving(Option<SavedTables>),
     CheckRecords(Vec<Locator>),
     CheckBlocks(Head),
 }
@@ -62,15 +65,25 @@ pub struct StoreDone {
 }
 
 pub(crate) enum Done {
-    Put,
+    Nothing,
     Flushed,
     Read {
         asker: Seat,
         reply: LogFrame,
     },
-    /// Both with the records that are still missing.
-    FoundMissing(Vec<Locator>),
-    PutRange(Vec<Locator>),
+    TookRecords {
+        request: u64,
+        from: Option<Seat>,
+        sound: Vec<Put>,
+    },
+    Absorbed {
+        lent: Box<Ledger>,
+        valid: Piece,
+        /// Those that the valid blocks name.
+        records: Vec<Locator>,
+    },
+    /// A saving that fails harms nothing else.
+    Saved(Box<Ledger>, io::Result<()>),
     DamagedRecords(Vec<Locator>),
     /// How far the chain holds, within one chunk.
     CheckedBlocks(Head),
@@ -96,20 +109,21 @@ impl<D: Disk> Store<D> {
     pub fn run(&mut self, StoreJob { log, task }: StoreJob) -> StoreDone {
         let result = match task {
             _ if self.failed => Err(io::Error::other("an earlier write failed")),
-            Task::Put(puts) => self.put(log, &puts).map(|()| Done::Put),
+            Task::Put(puts) => self.put(log, &puts).map(|()| Done::Nothing),
             Task::Flush(pieces) => self.flush(log, &pieces).map(|()| Done::Flushed),
             Task::ReadRecords {
                 asker,
                 wanted,
                 mut reply,
             } => {
-                let slots = wanted
-                    .iter()
-                    .map(|locator| locator.slot)
-                    .zip(self.read_records(log, &wanted));
-                reply.found = slots
-                    .filter(|(_, sealed)| *sealed != Sealed::ERASED)
-                    .collect();
+                let mut found = Vec::with_capacity(wanted.len() * FOUND_BYTES);
+                for (at, sealed) in wanted.iter().zip(self.read_records(log, &wanted)) {
+                    if sealed != Sealed::ERASED {
+                        found.extend(at.slot.to_le_bytes());
+                        found.extend(sealed.0);
+                    }
+                }
+                reply.found = found.into();
                 Ok(Done::Read {
                     asker,
                     reply: LogFrame::Records(reply),
@@ -122,32 +136,41 @@ impl<D: Disk> Store<D> {
                     reply: LogFrame::Blocks { offset, bytes },
                 })
             }
-            Task::ReadRange {
-                asker,
-                first,
-                slots,
-            } => {
-                let bytes =
-                    self.disk
-                        .read(RECORD_FILES[log], slot_offset(first), slots * Locator::LEN);
-                let reply = LogFrame::Range {
-                    first,
-                    bytes: bytes.unwrap_or_default().into(),
-                };
-                Ok(Done::Read { asker, reply })
-            }
-            Task::FindMissing(wanted) => Ok(Done::FoundMissing(self.find_missing(log, &wanted))),
-            Task::PutRange {
+            Task::TakeRecords {
+                request,
                 wanted,
-                first,
-                bytes,
-            } => self
-                .put_range(log, wanted, first, &bytes)
-                .map(Done::PutRange),
+                offered,
+            } => {
+                let (from, found) = offered.unzip();
+                let sound = self.take_records(log, wanted, found);
+                sound.map(|sound| Done::TookRecords {
+                    request,
+                    from,
+                    sound,
+                })
+            }
+            Task::Absorb(mut lent, mut valid) => {
+                let mut records = Vec::new();
+                let len = lent.absorb_blocks(&self.keys, &valid.bytes, |at| records.push(at));
+                valid.bytes.truncate(len);
+                Ok(Done::Absorbed {
+                    lent,
+                    valid,
+                    records,
+                })
+            }
+            Task::Save(lent, tables) => {
+                let result = tables.save(&lent, &mut self.disk, &self.keys);
+                Ok(Done::Saved(lent, result))
+            }
+            Task::EndSaving(whole) => {
+                SavedTables::end(whole, log as u8, &mut self.disk).map(|()| Done::Nothing)
+            }
             Task::CheckRecords(locators) => {
                 self.check_records(log, &locators).map(Done::DamagedRecords)
             }
-            Task::CheckBlocks(from) => Ok(Done::CheckedBlocks(from.verify(
+            Task::CheckBlocks(from) => Ok(Done::CheckedBlocks(blocks::verify(
+                from,
                 &self.keys,
                 log,
                 &self.read_blocks(log, from.offset),
@@ -205,32 +228,34 @@ impl<D: Disk> Store<D> {
             .unwrap_or_default()
     }
 
-    fn find_missing(&self, log: usize, wanted: &[Locator]) -> Vec<Locator> {
-        let found = wanted.iter().zip(self.read_records(log, wanted));
-        let missing = found.filter(|(at, sealed)| {
-            *sealed == Sealed::ERASED || at.open(&self.keys, sealed).is_none()
-        });
-        missing.map(|(at, _)| *at).collect()
-    }
-
-    fn put_range(
+    /// Returns those that open, by rising slot.
+    fn take_records(
         &mut self,
         log: usize,
         mut wanted: Vec<Locator>,
-        first: Slot,
-        bytes: &[u8],
-    ) -> io::Result<Vec<Locator>> {
-        let mut puts = Vec::with_capacity(wanted.len());
-        wanted.retain(|at| {
-            let sealed = bytes
-                .chunks(Locator::LEN)
-                .nth((at.slot - first) as usize)
-                .map(Sealed::from_slice);
-            let sound = sealed.filter(|sealed| at.open(&self.keys, sealed).is_some());
-            puts.extend(sound.map(|sealed| (at.slot, sealed)));
-            sound.is_none()
+        found: Option<Bytes>,
+    ) -> io::Result<Vec<Put>> {
+        wanted.sort_unstable();
+        let mut sound: Vec<Put> = match &found {
+            Some(found) => (found.as_chunks::<FOUND_BYTES>().0.iter())
+                .map(|&[a, b, c, d, sealed @ ..]| {
+                    (Slot::from_le_bytes([a, b, c, d]), Sealed(sealed))
+                })
+                .collect(),
+            None => (wanted.iter().map(|at| at.slot))
+                .zip(self.read_records(log, &wanted))
+                .filter(|(_, sealed)| *sealed != Sealed::ERASED)
+                .collect(),
+        };
+        sound.retain(|(slot, sealed)| {
+            let at = wanted.binary_search_by_key(slot, |at| at.slot);
+            at.is_ok_and(|at| wanted[at].open(&self.keys, sealed).is_some())
         });
-        self.put(log, &puts).map(|()| wanted)
+        sound.sort_unstable_by_key(|(slot, _)| *slot);
+        if found.is_some() {
+            self.put(log, &sound)?;
+        }
+        Ok(sound)
     }
 
     /// Also erases again whatever an old disk has brought back into a free slot.

@@ -11,9 +11,8 @@ pub(crate) use self::raft_frame::{Kind, RaftFrame, Snapshot};
 use crate::base::hardware::Position;
 use crate::base::{LOGS, Signature};
 use crate::charter::order::{Incarnation, OrderId};
-use crate::ledger::Put;
 use crate::ledger::blocks::Tip;
-use crate::ledger::record::{Locator, Slot};
+use crate::ledger::record::Locator;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Frame {
@@ -78,15 +77,6 @@ pub(crate) enum LogFrame {
         wanted: Vec<Locator>,
     },
     Records(Records),
-    GetRange {
-        first: Slot,
-        slots: u32,
-    },
-    /// Consecutive slots, straight from the sender's disk, so the receiver verifies them.
-    Range {
-        first: Slot,
-        bytes: Bytes,
-    },
     /// The sender misses its leader, and its log ends here.
     Leaderless(Position),
 }
@@ -94,8 +84,8 @@ pub(crate) enum LogFrame {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Records {
     pub request: u64,
-    /// Straight from the sender's disk, so the receiver verifies them.
-    pub found: Vec<Put>,
+    /// Each after its slot's number. They are straight from the sender's disk, so the receiver verifies them.
+    pub found: Bytes,
     /// Erased or replaced by a committed command that the receiver has not reached yet.
     pub superseded: Vec<Locator>,
 }

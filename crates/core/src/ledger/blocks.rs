@@ -8,24 +8,18 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::chain::{Head, frames};
+use super::record::Locator;
 use super::{Fact, Ledger, SlotChange};
 use crate::base::hardware::{Disk, Position};
 use crate::base::{LOGS, encode};
-use crate::keys::{Keys, TAG};
+use crate::keys::Keys;
 
 pub(crate) const LEDGER_FILES: [&str; LOGS] =
     ["ledger-0", "ledger-1", "ledger-2", "ledger-3", "ledger-4"];
 
 /// How much of a ledger file is read or sent at once. It is more than any block.
-pub(crate) const CHUNK: usize = 1 << 20;
-
-/// The end of a chain of blocks.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Head {
-    pub offset: u64,
-    /// The last block's tag, which the next block is bound to.
-    tag: [u8; TAG],
-}
+pub(crate) const CHUNK: usize = 2 << 20;
 
 /// Names a whole ledger: its blocks, and the facts that are not yet in one.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -37,6 +31,8 @@ pub(crate) struct Tip {
     pub(super) horizon: [u64; LOGS],
     /// The first entry of each era that has any. A history can fork only where an era begins.
     pub(super) eras: Vec<Position>,
+    /// How many its facts have written. It tells a box that rebuilds how much is to come.
+    pub records: u64,
 }
 
 impl Tip {
@@ -47,6 +43,7 @@ impl Tip {
             through: Position::GENESIS,
             horizon: [0; LOGS],
             eras: vec![Position::GENESIS],
+            records: 0,
         }
     }
 
@@ -65,7 +62,6 @@ pub(crate) struct Piece {
     pub bytes: Vec<u8>,
 }
 
-/// On the disk: its length in four bytes, then this, sealed.
 #[derive(Serialize, Deserialize)]
 struct Block {
     through: Position,
@@ -73,47 +69,15 @@ struct Block {
     facts: Vec<Fact>,
 }
 
-impl Head {
-    fn nonce(&self, log: u8) -> [u8; 12] {
-        let mut nonce = [log; 12];
-        nonce[..8].copy_from_slice(&self.offset.to_le_bytes());
-        nonce
+/// The head after all the valid blocks that `bytes` begins with.
+pub(crate) fn verify(mut head: Head, keys: &Keys, log: usize, bytes: &[u8]) -> Head {
+    for sealed in frames(bytes) {
+        let block: Option<Block> = head.open(&keys.blocks, log as u8, &mut sealed.to_vec());
+        if block.is_none() {
+            break;
+        }
     }
-
-    fn pass(&mut self, sealed: &[u8]) {
-        self.offset += 4 + sealed.len() as u64;
-        self.tag.copy_from_slice(&sealed[sealed.len() - TAG..]);
-    }
-
-    /// Takes the block that follows this head off the front of `bytes`, if it is there.
-    fn next(&mut self, keys: &Keys, log: u8, bytes: &mut &[u8]) -> Option<Block> {
-        let (len, rest) = bytes.split_first_chunk()?;
-        let (sealed, rest) = rest.split_at_checked(u32::from_le_bytes(*len) as usize)?;
-        let block = postcard::from_bytes(keys.blocks.open(
-            self.nonce(log),
-            &self.tag,
-            &mut sealed.to_vec(),
-        )?)
-        .ok()?;
-        self.pass(sealed);
-        *bytes = rest;
-        Some(block)
-    }
-
-    /// Whether the block that ends at this head is in the log's ledger file.
-    pub(super) fn is_on(&self, disk: &impl Disk, log: usize) -> bool {
-        let Some(tag_at) = self.offset.checked_sub(TAG as u64) else {
-            return true;
-        };
-        disk.read(LEDGER_FILES[log], tag_at, TAG)
-            .is_ok_and(|tag| tag == self.tag)
-    }
-
-    /// The head after all the valid blocks that `bytes` begins with.
-    pub fn verify(mut self, keys: &Keys, log: usize, mut bytes: &[u8]) -> Self {
-        while self.next(keys, log as u8, &mut bytes).is_some() {}
-        self
-    }
+    head
 }
 
 impl Ledger {
@@ -125,7 +89,7 @@ impl Ledger {
                 self.tip.head.offset,
                 CHUNK,
             );
-            if self.absorb_blocks(keys, chunk.as_deref().unwrap_or_default(), |_| ()) == 0 {
+            if self.absorb_blocks(keys, chunk.as_deref().unwrap_or_default(), drop) == 0 {
                 self.found_damage = !chunk.is_ok_and(|rest| rest.is_empty());
                 return self;
             }
@@ -138,6 +102,7 @@ impl Ledger {
     }
 
     pub(crate) fn begin_entry(&mut self, at: Position) {
+        assert!(!self.is_lent, "a lent ledger would forget what it rules");
         assert_eq!(
             at.index,
             self.through() + 1,
@@ -163,27 +128,15 @@ impl Ledger {
         if self.tip.tail.len() < block_facts as usize && !enacted {
             return None;
         }
-        let Tip {
-            head,
-            tail,
-            through,
-            horizon,
-            eras: _,
-        } = &mut self.tip;
-        let mut sealed = encode(&Block {
-            through: *through,
-            horizon: *horizon,
-            facts: std::mem::take(tail),
-        });
-        sealed.extend([0; TAG]);
-        keys.blocks
-            .seal(head.nonce(self.log), &head.tag, &mut sealed);
-        let piece = Piece {
-            offset: head.offset,
-            bytes: [&(sealed.len() as u32).to_le_bytes(), &*sealed].concat(),
+        let block = Block {
+            through: self.tip.through,
+            horizon: self.tip.horizon,
+            facts: std::mem::take(&mut self.tip.tail),
         };
-        head.pass(&sealed);
-        Some(piece)
+        Some(Piece {
+            offset: self.tip.head.offset,
+            bytes: self.tip.head.seal(&keys.blocks, self.log, &block),
+        })
     }
 
     /// Learns from the blocks in `bytes` that follow this ledger's head, and returns their length.
@@ -191,46 +144,51 @@ impl Ledger {
         &mut self,
         keys: &Keys,
         bytes: &[u8],
-        mut changed: impl FnMut(SlotChange),
+        mut filled: impl FnMut(Locator),
     ) -> usize {
-        let mut rest = bytes;
         let mut head = self.tip.head;
         let start = head.offset;
-        while let Some(block) = head.next(keys, self.log, &mut rest)
-            && self.absorb(&block, &mut changed)
-        {
-            self.tip.head = head;
+        for sealed in frames(bytes) {
+            match head.open(&keys.blocks, self.log, &mut sealed.to_vec()) {
+                Some(block) if self.absorb(&block, &mut filled) => self.tip.head = head,
+                _ => break,
+            }
             self.tip.tail.clear();
         }
         self.guesses.flush();
         (self.tip.head.offset - start) as usize
     }
 
-    /// Learns the last facts of a snapshot, once this ledger has exactly its blocks.
-    pub(crate) fn absorb_tip(&mut self, tip: &Tip, changed: impl FnMut(SlotChange)) {
+    /// Learns the last facts of a snapshot, once this ledger has exactly its blocks. Returns their records.
+    pub(crate) fn absorb_tip(&mut self, tip: &Tip) -> Vec<Locator> {
+        let mut records = Vec::new();
         if tip.head == self.tip.head && tip.through.index > self.through() {
             let unsealed = Block {
                 through: tip.through,
                 horizon: tip.horizon,
                 facts: tip.tail.clone(),
             };
-            self.absorb(&unsealed, changed);
+            self.absorb(&unsealed, |locator| records.push(locator));
             self.guesses.flush();
         }
+        records
     }
 
     /// The block's facts start where the last block's ended, so this ledger's own tail must be a prefix of them.
     /// Otherwise one of the two is of an abandoned fork, and the mixture would pass for the block's own history.
-    fn absorb(&mut self, block: &Block, changed: impl FnMut(SlotChange)) -> bool {
+    fn absorb(&mut self, block: &Block, mut filled: impl FnMut(Locator)) -> bool {
         let Some(new) = block.facts.strip_prefix(&self.tip.tail[..]) else {
             return false;
         };
         self.tip.through = block.through;
         self.tip.horizon = block.horizon;
         self.last_tallies.forget_through(block.through.index);
-        new.iter()
-            .filter_map(|fact| self.learn_unflushed(fact.clone()))
-            .for_each(changed);
+        for fact in new {
+            // A freed slot is left to the scrub. Erasing it now could destroy a later record that is already there.
+            if let Some(SlotChange::Filled(locator)) = self.learn_unflushed(fact.clone()) {
+                filled(locator);
+            }
+        }
         true
     }
 

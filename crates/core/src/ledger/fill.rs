@@ -19,10 +19,6 @@ pub struct Account<'a> {
 }
 
 impl Ledger {
-    pub(crate) fn log(&self) -> u8 {
-        self.log
-    }
-
     /// Begins an entry with the account in it, and returns its record if this log keeps it.
     pub(crate) fn fill_in(
         &mut self,

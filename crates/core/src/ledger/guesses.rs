@@ -28,6 +28,7 @@ const MAX_TRIES: usize = 15;
 const PREFETCHED: usize = 32;
 
 /// One log's view of the shared table.
+#[derive(Clone)]
 pub(super) struct Guesses {
     log: usize,
     shards: Arc<[Mutex<PackedMap>; SHARDS]>,

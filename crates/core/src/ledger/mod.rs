@@ -7,6 +7,7 @@
 mod accounts;
 pub(crate) mod blocks;
 mod budgets;
+pub(crate) mod chain;
 mod charter_commands;
 pub(crate) mod command;
 mod committed;
@@ -29,7 +30,8 @@ use hushvault_protocol::Version;
 use serde::{Deserialize, Serialize};
 
 use self::accounts::Accounts;
-use self::blocks::{Head, Tip};
+use self::blocks::Tip;
+use self::chain::Head;
 use self::charter_commands::Enacted;
 use self::committed::CommittedCommand;
 pub(crate) use self::committed::{Committed, NeedsWitness};
@@ -92,7 +94,9 @@ pub(crate) type Put = (Slot, Sealed);
 
 /// One log's accounts.
 pub struct Ledger {
-    log: u8,
+    pub(crate) log: u8,
+    /// The store has the tables. What is left here tells only where the ledger stood.
+    is_lent: bool,
     accounts: Accounts,
     guesses: Guesses,
     last_tallies: LastTallies,
@@ -104,7 +108,7 @@ pub struct Ledger {
     pub(crate) newly_held: VecDeque<(AccountHash, TryId)>,
     /// Loading stopped before the end of the file.
     pub(crate) found_damage: bool,
-    /// How much of the file the saved tables spared this start from replaying.
+    /// How much of the file the saved tables cover.
     pub(crate) saved_bytes: u64,
 }
 
@@ -123,6 +127,7 @@ impl Ledger {
     pub fn for_each_log(keys: &Keys) -> [Self; LOGS] {
         Guesses::for_each_log().map(|guesses| Self {
             log: guesses.log() as u8,
+            is_lent: false,
             accounts: Accounts::default(),
             guesses,
             last_tallies: LastTallies::default(),
@@ -134,6 +139,31 @@ impl Ledger {
             found_damage: false,
             saved_bytes: 0,
         })
+    }
+
+    /// Hands the ledger to another thread, for long work. The copy that stays has no accounts, and must rule on nothing.
+    pub(crate) fn lend(&mut self) -> Box<Self> {
+        let stays = Self {
+            is_lent: true,
+            accounts: Accounts::default(),
+            guesses: self.guesses.clone(),
+            last_tallies: LastTallies::default(),
+            tip: self.tip.clone(),
+            charter_commands: self.charter_commands.clone(),
+            in_force: self.in_force.clone(),
+            newly_held: VecDeque::new(),
+            ..*self
+        };
+        Box::new(std::mem::replace(self, stays))
+    }
+
+    pub(crate) fn is_lent(&self) -> bool {
+        self.is_lent
+    }
+
+    /// What a restart would replay.
+    pub(crate) fn unsaved_bytes(&self) -> u64 {
+        self.tip.head.offset - self.saved_bytes
     }
 
     fn learn(&mut self, fact: Fact) -> Option<SlotChange> {
@@ -154,6 +184,7 @@ impl Ledger {
             Fact::Enrolled(account) => {
                 self.totals.enrollments += 1;
                 self.spend(self.write_budget(account), 1);
+                self.tip.records += 1;
                 let slot = self.accounts.insert(account, era);
                 self.locator(slot).map(SlotChange::Filled)
             }
@@ -195,6 +226,7 @@ impl Ledger {
             }
             Fact::Changed { account, by } => {
                 self.spend(self.write_budget(account), 1);
+                self.tip.records += 1;
                 let slot = self.accounts.supersede(account, by, era)?;
                 self.locator(slot).map(SlotChange::Filled)
             }
@@ -261,6 +293,10 @@ impl Ledger {
 
     /// What belongs in a slot. A free slot has `NO_VERSION`.
     pub(crate) fn locator(&self, slot: Slot) -> Option<Locator> {
+        assert!(
+            !self.is_lent,
+            "a lent ledger would say that no slot is filled"
+        );
         let row = self.accounts.row(slot)?;
         Some(Locator {
             log: self.log,

@@ -60,7 +60,7 @@ impl Record {
 }
 
 /// Where a record lies on the disk, and what the ledger says must be there.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Locator {
     pub(crate) log: u8,
     pub(crate) slot: Slot,

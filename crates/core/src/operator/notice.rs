@@ -18,26 +18,20 @@ pub enum Notice {
     DamagedRecords { log: usize, count: usize },
     #[error("no box could supply {count} records of log {log}; the scrub will ask again")]
     RecordsUnavailable { log: usize, count: usize },
-    #[error("{count} wanted records of log {log} have since been erased or replaced")]
-    RecordsSuperseded { log: usize, count: usize },
-    #[error("log {log} fetched its ledger up to byte {offset} of {goal}")]
-    FetchedBlocks { log: usize, offset: u64, goal: u64 },
     #[error(
-        "log {log} has fetched {percent}% of its ledger and records, and needs about {seconds} s more"
+        "log {log} lacks {megabytes} MB of ledger and records, and needs about {seconds} s more"
     )]
     Rebuilding {
         log: usize,
-        percent: u64,
+        megabytes: u64,
         seconds: u64,
     },
-    #[error("log {log} is fetching {count} records from box {from}")]
-    FetchingRecords {
-        log: usize,
-        count: usize,
-        from: Seat,
-    },
-    #[error("box {seat} has stopped sending records of log {log}; asking others")]
-    SilentSource { log: usize, seat: Seat },
+    #[error("this box takes no calls while it saves its tables")]
+    SavingTables,
+    #[error("this box has saved its tables")]
+    SavedTables,
+    #[error("the tables were not saved ({0}), so restarts will grow slow; check the disk's room")]
+    TablesNotSaved(String),
     #[error(
         "box {0} sent a frame that this version cannot read; check that both run compatible versions"
     )]
@@ -93,6 +87,7 @@ impl Notice {
                 | Self::DamagedLedger(_)
                 | Self::DamagedRecords { .. }
                 | Self::RecordsUnavailable { .. }
+                | Self::TablesNotSaved(_)
                 | Self::BadFrame(_)
                 | Self::BadEntry(_)
                 | Self::Removed(_)

@@ -14,6 +14,10 @@ impl Replica {
         self.consensus.has_committed(self.ledger.tip().through) == Some(true)
     }
 
+    pub fn is_usable(&self) -> bool {
+        self.agrees() && !self.ledger.is_lent()
+    }
+
     /// The ledger will never agree.
     pub fn is_forked(&self) -> bool {
         let tip = self.ledger.tip();
@@ -24,7 +28,7 @@ impl Replica {
     /// Applies what is newly committed, and returns the boxes that it came from.
     pub(super) fn apply(&mut self, cx: &mut Context, ruled: &mut Rulings) -> Vec<Seat> {
         let mut origins = Vec::new();
-        if !self.agrees() {
+        if !self.is_usable() {
             return origins;
         }
         while let Some(CommittedEntry {

@@ -19,6 +19,7 @@ use crate::frames::{Batch, Frame, Kind, LogFrame, RaftFrame};
 use crate::ledger::Ledger;
 use crate::ledger::blocks::Tip;
 use crate::ledger::record::Locator;
+use crate::ledger::saved::SavedTables;
 use crate::operator::{LogStatus, Notice, RefusedCopy};
 use crate::storage::Storage;
 
@@ -101,7 +102,7 @@ impl Replica {
             LogFrame::Propose(batch) => self.consensus.propose(cx, from, batch),
             LogFrame::Committed(at) => self.consensus.hear_of_commit(at),
             LogFrame::Leaderless(end) => self.consensus.hear_of_candidate(cx, from, end),
-            other => self.storage.receive(cx, &mut self.ledger, from, other),
+            other => self.storage.receive(cx, &self.ledger, from, other),
         }
     }
 
@@ -130,6 +131,15 @@ impl Replica {
         }
     }
 
+    pub fn can_save(&self) -> bool {
+        self.is_usable() && self.pending.is_none() && self.storage.can_save()
+    }
+
+    pub fn save(&mut self, cx: &mut Context, tables: SavedTables) {
+        let applied = self.consensus.view().applied;
+        self.storage.save(cx, &mut self.ledger, applied, tables);
+    }
+
     pub fn synced(&mut self, cx: &mut Context, edits: u64) {
         self.consensus.synced(cx, edits, self.ledger.tip());
     }
@@ -141,7 +151,9 @@ impl Replica {
             .tick_as_leader(cx, joiners, self.ledger.in_force());
         self.send_batches(cx);
         let view = self.consensus.view();
-        self.storage.tick(cx, &self.ledger, view.is_current);
+        let goal = self.pending.as_ref().map(PendingRestore::tip);
+        let is_current = view.is_current && self.is_usable();
+        self.storage.tick(cx, &self.ledger, goal, is_current);
         self.consensus.end_tick(cx);
         self.objection.take_if(|_| view.has_this_era);
     }
@@ -228,11 +240,13 @@ impl Replica {
             committed: view.committed,
             applied: view.applied.index,
             copy: if baseless { Position::GENESIS } else { copy },
-            missing_records: self.storage.missing_records() as u64,
+            missing_records: self
+                .storage
+                .missing_records(&self.ledger, self.pending.as_ref().map(PendingRestore::tip)),
             missing_ledger_bytes: self.storage.missing_bytes(&self.ledger),
             ledger_bytes: self.ledger.head().offset,
-            unsaved_ledger_bytes: self.ledger.head().offset - self.ledger.saved_bytes,
-            rebuild_seconds_left: self.storage.seconds_left(&self.ledger),
+            unsaved_ledger_bytes: self.ledger.unsaved_bytes(),
+            rebuild_seconds_left: self.storage.seconds_left(),
             enrollments: totals.enrollments,
             wrong_guesses: totals.wrong_guesses,
             lockouts: totals.lockouts,

@@ -51,31 +51,20 @@ impl Lender {
             LogFrame::GetBlocks { offset } => {
                 cx.store(self.log, Task::ReadBlocks { asker, offset })
             }
-            LogFrame::GetRange { first, slots } => {
-                writer.write_records(cx);
-                cx.store(
-                    self.log,
-                    Task::ReadRange {
-                        asker,
-                        first,
-                        slots: MAX_LENT_RECORDS.min(slots as usize),
-                    },
-                );
-            }
             LogFrame::GetRecords {
                 request,
                 through,
                 wanted,
             } => {
-                let superseded =
-                    |locator: &Locator| ledger.through() >= through && !ledger.holds(locator);
+                let knows_better = !ledger.is_lent() && ledger.through() >= through;
+                let superseded = |locator: &Locator| knows_better && !ledger.holds(locator);
                 let (superseded, wanted) = wanted
                     .into_iter()
                     .take(MAX_LENT_RECORDS)
                     .partition(superseded);
                 let reply = Records {
                     request,
-                    found: Vec::new(),
+                    found: Bytes::new(),
                     superseded,
                 };
                 writer.write_records(cx);
@@ -94,7 +83,9 @@ impl Lender {
 
     /// Sends what the store has read.
     pub fn reply(&mut self, cx: &mut Context, asker: Seat, reply: LogFrame) {
-        if let LogFrame::Blocks { bytes, .. } | LogFrame::Range { bytes, .. } = &reply {
+        if let LogFrame::Blocks { bytes, .. } | LogFrame::Records(Records { found: bytes, .. }) =
+            &reply
+        {
             self.throttle.lent(cx, bytes.len());
         }
         cx.send(asker, &Frame::Log(self.log as u8, reply));

@@ -1,4 +1,4 @@
-//! How fast one log's ledger is arriving, and so how long the rest will take.
+//! How fast one log's ledger and records are arriving, and so how long the rest will take.
 
 use std::time::Duration;
 
@@ -8,39 +8,33 @@ use crate::operator::Notice;
 
 #[derive(Default)]
 pub(super) struct Progress {
-    /// The time of the last report, and how long the ledger file was then.
+    /// The time of the last report, and how many bytes were missing then.
     reported: Option<(Duration, u64)>,
-    /// Between the last two reports.
+    /// Each report counts half as much as the next.
     bytes_per_s: Option<f64>,
+    pub seconds_left: Option<u64>,
 }
 
 impl Progress {
-    /// The ledger file has grown to `offset`, of the `goal` bytes that it must reach.
-    pub fn fetched(&mut self, cx: &mut Context, log: usize, offset: u64, goal: u64) {
-        if self
-            .reported
-            .is_none_or(|(at, _)| !cx.within(REPORT_TICKS, at))
-        {
-            let before = self.reported.replace((cx.now, offset));
-            self.bytes_per_s = before
-                .map(|(at, from)| offset.saturating_sub(from) as f64 / (cx.now - at).as_secs_f64());
-            cx.notice(match self.seconds_for(goal.saturating_sub(offset)) {
-                Some(seconds) => Notice::Rebuilding {
-                    log,
-                    percent: 100 * offset / goal.max(1),
-                    seconds,
-                },
-                None => Notice::FetchedBlocks { log, offset, goal },
+    pub fn tick(&mut self, cx: &mut Context, log: usize, missing: u64) {
+        let (at, before) = *self.reported.get_or_insert((cx.now, missing));
+        if missing == 0 {
+            *self = Self::default();
+        } else if !cx.within(REPORT_TICKS, at) {
+            let latest = before.saturating_sub(missing) as f64 / (cx.now - at).as_secs_f64();
+            let rate = latest.midpoint(self.bytes_per_s.unwrap_or(latest));
+            let seconds = (missing as f64 / rate.max(1.0)).ceil() as u64;
+            *self = Self {
+                reported: Some((cx.now, missing)),
+                bytes_per_s: Some(rate),
+                seconds_left: Some(seconds),
+            };
+            let megabytes = missing / 1_000_000;
+            cx.notice(Notice::Rebuilding {
+                log,
+                megabytes,
+                seconds,
             });
         }
-        if offset >= goal {
-            *self = Self::default();
-        }
-    }
-
-    /// Unknown until the fetching has gone on for a while.
-    pub fn seconds_for(&self, bytes: u64) -> Option<u64> {
-        self.bytes_per_s
-            .map(|rate| (bytes as f64 / rate).ceil() as u64)
     }
 }

@@ -1,103 +1,89 @@
-//! Repairs single records that the ledger names and this disk may lack. Each is sought on this disk, then at one peer
-//! after another, and at last at all of them.
+//! Gets the records that the ledger names and this disk may lack: those of fetched blocks, damaged ones, and those that
+//! a client waits for. Each batch is sought on this disk, then at one peer after another, and at last at all of them.
+//!
+//! The store opens and writes what is offered, so a rebuild's cryptography is spread over five threads.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::{Source, Task};
-use crate::base::RequestId;
+use super::{Source, Task, Throttle};
 use crate::base::tuning::{
-    ASK_ALL_ROUND, ASK_ALL_TICKS, MAX_REPAIR_REQUESTS, REPAIR_PATIENCE_TICKS, REPAIR_ROUNDS,
-    REPLY_TICKS,
+    ASK_ALL_ROUND, ASK_ALL_TICKS, BATCHES_IN_FLIGHT, MAX_REPAIR_REQUESTS, REPAIR_PATIENCE_TICKS,
+    REPAIR_ROUNDS, REPLY_TICKS,
 };
+use crate::base::{RequestId, Seat};
 use crate::context::{Context, Outcome};
 use crate::frames::{Frame, LogFrame, Records};
 use crate::ledger::record::{Locator, Sealed, Slot};
-use crate::ledger::{Ledger, Put, SlotChange};
+use crate::ledger::{Ledger, Put};
 use crate::operator::Notice;
 
-struct Missing {
-    locator: Locator,
-    round: u8,
-    /// Its fact came from a peer, so no block with that fact is on this disk yet.
-    new: bool,
+/// Why records are wanted, the most urgent first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Reason {
+    Client,
+    /// Their facts came from a peer, so no block with those facts is on this disk yet.
+    New,
+    Damaged,
 }
 
-struct Request {
-    round: u8,
+struct Batch {
+    reason: Reason,
     wanted: Vec<Locator>,
+    round: u8,
+    /// When this round ends, once it has begun.
+    deadline: Option<Duration>,
     replies: usize,
-    expected: usize,
-    deadline: Duration,
+    store_jobs: usize,
 }
 
+#[derive(Default)]
 pub(super) struct Repair {
     log: usize,
-    missing: BTreeMap<Slot, Missing>,
-    new: usize,
+    /// By the number that their requests and replies carry.
+    batches: BTreeMap<u64, Batch>,
+    last_number: u64,
+    /// The peer that is asked first: the last that had anything.
+    pub helper: Option<Seat>,
     clients: BTreeMap<(Slot, RequestId), Duration>,
-    requests: u64,
-    request: Option<Request>,
 }
 
 impl Repair {
     pub fn new(log: usize) -> Self {
         Self {
             log,
-            missing: BTreeMap::new(),
-            new: 0,
-            clients: BTreeMap::new(),
-            requests: 0,
-            request: None,
+            ..Self::default()
         }
     }
 
     pub fn len(&self) -> usize {
-        self.missing.len()
+        self.batches.values().map(|batch| batch.wanted.len()).sum()
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.batches.is_empty()
     }
 
     pub fn holds_up_blocks(&self) -> bool {
-        self.new > 0
+        self.batches.values().any(|it| it.reason == Reason::New)
     }
 
-    /// A freed slot is left to the scrub. Erasing it now could destroy a later record that is already there.
-    pub fn absorbed(&mut self, change: SlotChange) {
-        match change {
-            SlotChange::Filled(locator) => {
-                self.remove(locator.slot);
-                self.missing.insert(
-                    locator.slot,
-                    Missing {
-                        locator,
-                        round: 0,
-                        new: true,
-                    },
-                );
-                self.new += 1;
-            }
-            SlotChange::Freed(slot) => self.remove(slot),
+    pub fn want(&mut self, cx: &Context, reason: Reason, records: &[Locator]) {
+        for wanted in records.chunks(cx.tuning.chunk_records) {
+            self.last_number += 1;
+            let batch = Batch {
+                reason,
+                wanted: wanted.to_vec(),
+                round: 0,
+                deadline: None,
+                replies: 0,
+                store_jobs: 0,
+            };
+            self.batches.insert(self.last_number, batch);
         }
     }
 
-    /// The records that a range fetch did not get.
-    pub fn take_over(&mut self, ledger: &Ledger, left_over: Vec<Locator>) {
-        for locator in left_over
-            .into_iter()
-            .filter(|locator| ledger.holds(locator))
-        {
-            self.absorbed(SlotChange::Filled(locator));
-        }
-    }
-
-    pub fn damaged(&mut self, locator: Locator) {
-        self.missing.entry(locator.slot).or_insert(Missing {
-            locator,
-            round: 1,
-            new: false,
-        });
-    }
-
-    /// The disk is asked first, since the record may have been on its way there.
+    /// The disk is asked first even so, since the record may have been on its way there.
     pub fn for_client(
         &mut self,
         cx: &mut Context,
@@ -105,35 +91,16 @@ impl Repair {
         request_id: RequestId,
         locator: Locator,
     ) {
-        if !ledger.holds(&locator) || self.clients.len() >= MAX_REPAIR_REQUESTS {
+        if !ledger.holds(&locator) || self.len() >= MAX_REPAIR_REQUESTS {
             return cx.answer(request_id, Outcome::Fetched(None));
         }
-        self.missing.entry(locator.slot).or_insert(Missing {
-            locator,
-            round: 0,
-            new: false,
-        });
         self.clients.insert((locator.slot, request_id), cx.now);
-    }
-
-    fn remove(&mut self, slot: Slot) {
-        self.new -= usize::from(self.missing.remove(&slot).is_some_and(|one| one.new));
-    }
-
-    fn settle(&mut self, cx: &mut Context, slot: Slot, sealed: Option<Sealed>) {
-        self.remove(slot);
-        for ((_, request_id), _) in self
-            .clients
-            .extract_if((slot, 0)..=(slot, RequestId::MAX), |_, _| true)
-        {
-            cx.answer(request_id, Outcome::Fetched(sealed.map(Box::new)));
+        match self.batches.values_mut().next_back() {
+            Some(last) if (last.reason, last.round, last.deadline) == (Reason::Client, 0, None) => {
+                last.wanted.push(locator)
+            }
+            _ => self.want(cx, Reason::Client, &[locator]),
         }
-    }
-
-    fn is_wanted(&self, locator: &Locator) -> bool {
-        self.missing
-            .get(&locator.slot)
-            .is_some_and(|one| one.locator == *locator)
     }
 
     pub fn give_up(&mut self, cx: &mut Context, serving: bool) {
@@ -145,147 +112,136 @@ impl Repair {
         }
     }
 
-    pub fn is_due(&self, cx: &Context) -> bool {
-        !self.missing.is_empty()
-            && self
-                .request
-                .as_ref()
-                .is_none_or(|request| cx.now >= request.deadline)
-    }
-
-    /// Ends the last request and makes the next, for the records that have been sought least.
-    pub fn ask(&mut self, cx: &mut Context, ledger: &Ledger, source: &mut Source) {
-        if let Some(request) = self.request.take() {
-            self.end(cx, ledger, request);
-        }
-        let Some(round) = self.missing.values().map(|one| one.round).min() else {
-            return;
-        };
-        let due = self
-            .missing
-            .values()
-            .filter(|one| one.round == round)
-            .map(|one| one.locator);
-        let wanted: Vec<_> = due.take(cx.tuning.chunk_records).collect();
-        self.requests += 1;
-        let (request, through) = (self.requests, ledger.through());
-        let frame = || {
-            Frame::Log(
-                self.log as u8,
-                LogFrame::GetRecords {
-                    request,
-                    through,
-                    wanted: wanted.clone(),
-                },
-            )
-        };
-        let (expected, ticks) = match source.current(cx) {
-            _ if round == 0 => {
-                let reply = Records {
-                    request,
-                    found: Vec::new(),
-                    superseded: Vec::new(),
-                };
-                cx.store(
-                    self.log,
-                    Task::ReadRecords {
-                        asker: cx.me.seat(),
-                        wanted: wanted.clone(),
-                        reply,
-                    },
-                );
-                (1, REPLY_TICKS)
-            }
-            Some(peer) if round < ASK_ALL_ROUND => {
-                source.pass_over(peer);
-                cx.send(peer, &frame());
-                (1, REPLY_TICKS)
-            }
-            _ => {
-                cx.broadcast(&frame());
-                (
-                    usize::MAX,
-                    ASK_ALL_TICKS << round.saturating_sub(ASK_ALL_ROUND + 1),
-                )
-            }
-        };
-        self.request = Some(Request {
-            round,
-            wanted,
-            replies: 0,
-            expected,
-            deadline: cx.now + cx.ticks(ticks),
-        });
-    }
-
-    fn end(&mut self, cx: &mut Context, ledger: &Ledger, request: Request) {
-        // Silence proves nothing: a box that is cut off keeps asking.
-        let heard = request.round < ASK_ALL_ROUND || request.replies + 1 >= cx.charter.majority();
-        let mut count = 0;
-        for locator in request.wanted {
-            let Some(one) = self
-                .missing
-                .get_mut(&locator.slot)
-                .filter(|one| one.locator == locator)
-            else {
+    /// Ends the rounds that are over.
+    pub fn review(&mut self, cx: &mut Context) {
+        for batch in self.batches.values_mut() {
+            let is_answered = batch.round < ASK_ALL_ROUND && batch.replies > 0;
+            let is_over = |at: &mut Duration| is_answered || cx.now >= *at;
+            if batch.wanted.is_empty()
+                || batch.store_jobs > 0
+                || batch.deadline.take_if(is_over).is_none()
+            {
                 continue;
-            };
-            one.round += u8::from(heard);
+            }
+            self.helper.take_if(|_| batch.round == 1);
+            // Silence proves nothing: a box that is cut off keeps asking.
+            let heard = batch.round < ASK_ALL_ROUND || batch.replies + 1 >= cx.charter.majority();
+            batch.round += u8::from(heard);
             // One record that is lost everywhere must not keep every box from its seat.
-            let lost = one.round >= REPAIR_ROUNDS;
-            if lost || !ledger.holds(&locator) {
-                count += usize::from(lost);
-                self.settle(cx, locator.slot, None);
+            if batch.round == REPAIR_ROUNDS {
+                cx.notice(Notice::RecordsUnavailable {
+                    log: self.log,
+                    count: std::mem::take(&mut batch.wanted).len(),
+                });
             }
         }
-        if count > 0 {
-            cx.notice(Notice::RecordsUnavailable {
-                log: self.log,
-                count,
-            });
-        }
+        self.batches.retain(|_, batch| !batch.wanted.is_empty());
     }
 
-    /// Takes what opens of a reply, however late it is, and says whether any of it was of use.
-    pub fn take(
+    /// The batch to ask for next, if there is room for one: of the most urgent, the one that has been sought least.
+    pub fn due(&self, cx: &Context, throttle: &Throttle) -> Option<u64> {
+        let asked = self.batches.values().filter(|it| it.deadline.is_some());
+        let waiting = self.batches.iter().filter(|(_, it)| it.deadline.is_none());
+        let (number, next) = waiting.min_by_key(|(_, it)| (it.reason, it.round))?;
+        let is_paced = next.reason == Reason::New && next.round > 0;
+        (asked.count() < BATCHES_IN_FLIGHT && (!is_paced || throttle.is_open(cx)))
+            .then_some(*number)
+    }
+
+    /// Begins the batch's next round, and returns how many bytes that asks a peer for.
+    pub fn ask(
         &mut self,
         cx: &mut Context,
         ledger: &Ledger,
-        reply: Records,
-        puts: &mut Vec<Put>,
-    ) -> bool {
-        let before = self.len();
-        for (slot, sealed) in reply.found {
-            let locator = self.missing.get(&slot).map(|one| one.locator);
-            if locator.is_some_and(|at| ledger.holds(&at) && at.open(&cx.keys, &sealed).is_some()) {
-                puts.push((slot, sealed));
-                self.settle(cx, slot, Some(sealed));
+        source: &mut Source,
+        request: u64,
+    ) -> usize {
+        let batch = self.batches.get_mut(&request).expect("it is due");
+        batch.replies = 0;
+        batch.deadline = Some(cx.now + cx.ticks(REPLY_TICKS));
+        if batch.round == 0 {
+            self.offer(cx, ledger, request, None);
+            return 0;
+        }
+        let frame = LogFrame::GetRecords {
+            request,
+            through: ledger.through(),
+            wanted: batch.wanted.clone(),
+        };
+        let frame = Frame::Log(self.log as u8, frame);
+        match self
+            .helper
+            .filter(|_| batch.round == 1)
+            .or(source.current(cx))
+        {
+            Some(peer) if batch.round < ASK_ALL_ROUND => {
+                if self.helper != Some(peer) || batch.round > 1 {
+                    source.pass_over(peer);
+                }
+                cx.send(peer, &frame);
+            }
+            _ => {
+                let ticks = ASK_ALL_TICKS << batch.round.saturating_sub(ASK_ALL_ROUND + 1);
+                batch.deadline = Some(cx.now + cx.ticks(ticks));
+                cx.broadcast(&frame);
             }
         }
-        let superseded: Vec<_> = reply
-            .superseded
-            .into_iter()
-            .filter(|at| self.is_wanted(at))
-            .collect();
-        if !superseded.is_empty() {
-            cx.notice(Notice::RecordsSuperseded {
-                log: self.log,
-                count: superseded.len(),
-            });
-            superseded
-                .iter()
-                .for_each(|locator| self.settle(cx, locator.slot, None));
+        batch.wanted.len() * Locator::LEN
+    }
+
+    /// Has the store look at a peer's reply, however late it is, or else at this disk.
+    pub fn offer(
+        &mut self,
+        cx: &mut Context,
+        ledger: &Ledger,
+        request: u64,
+        reply: Option<(Seat, Records)>,
+    ) {
+        let Some(batch) = self.batches.get_mut(&request) else {
+            return;
+        };
+        let mut superseded = Vec::from_iter(reply.iter().flat_map(|(_, it)| &it.superseded));
+        superseded.sort_unstable();
+        // A slot may have been erased or filled anew meanwhile, and must not get its old record back.
+        let is_gone =
+            |at: &mut Locator| !ledger.holds(at) || superseded.binary_search(&&*at).is_ok();
+        for gone in batch.wanted.extract_if(.., is_gone) {
+            answer(&mut self.clients, cx, gone.slot, None);
         }
-        if let Some(mut request) = self.request.take_if(|_| reply.request == self.requests) {
-            request.replies += 1;
-            if request.replies >= request.expected
-                || !request.wanted.iter().any(|at| self.is_wanted(at))
-            {
-                self.end(cx, ledger, request);
-            } else {
-                self.request = Some(request);
-            }
-        }
-        self.len() < before
+        batch.store_jobs += 1;
+        let task = Task::TakeRecords {
+            request,
+            wanted: batch.wanted.clone(),
+            offered: reply.map(|(from, reply)| (from, reply.found)),
+        };
+        cx.store(self.log, task);
+    }
+
+    /// These records, by rising slot, have opened and are on the disk.
+    pub fn taken(&mut self, cx: &mut Context, request: u64, from: Option<Seat>, sound: &[Put]) {
+        let Some(batch) = self.batches.get_mut(&request) else {
+            return;
+        };
+        batch.store_jobs -= 1;
+        batch.replies += 1;
+        self.helper = from.filter(|_| !sound.is_empty()).or(self.helper);
+        batch.wanted.retain(|at| {
+            let found = sound.binary_search_by_key(&at.slot, |(slot, _)| *slot);
+            found
+                .map(|found| answer(&mut self.clients, cx, at.slot, Some(&sound[found].1)))
+                .is_err()
+        });
+    }
+}
+
+fn answer(
+    clients: &mut BTreeMap<(Slot, RequestId), Duration>,
+    cx: &mut Context,
+    slot: Slot,
+    sealed: Option<&Sealed>,
+) {
+    for ((_, request_id), _) in clients.extract_if((slot, 0)..=(slot, RequestId::MAX), |_, _| true)
+    {
+        cx.answer(request_id, Outcome::Fetched(sealed.copied().map(Box::new)));
     }
 }

@@ -10,7 +10,8 @@ use super::Task;
 use crate::base::tuning::{SCRUB_PASS_TICKS, SCRUB_STEP_TICKS};
 use crate::context::Context;
 use crate::ledger::Ledger;
-use crate::ledger::blocks::Head;
+use crate::ledger::blocks::verify;
+use crate::ledger::chain::Head;
 use crate::ledger::record::Slot;
 use crate::operator::Notice;
 
@@ -44,6 +45,10 @@ impl Scrub {
 
     pub fn is_urgent(&self) -> bool {
         self.urgent
+    }
+
+    pub fn is_checking(&self) -> bool {
+        self.next_step.is_none()
     }
 
     pub fn is_due(&self, cx: &Context) -> bool {
@@ -115,7 +120,7 @@ impl Scrub {
             return 0;
         };
         let ours = bytes.len().min(flushed.saturating_sub(offset) as usize);
-        let mended = head.verify(&cx.keys, self.log, &bytes[..ours]);
+        let mended = verify(head, &cx.keys, self.log, &bytes[..ours]);
         if mended != head {
             (self.place, self.next_step) = (Place::Blocks(mended), Some(cx.now));
         }

@@ -3,7 +3,10 @@
 //! When a whole site has lost its disks, one of its boxes *imports* each log from another site, and the rest copy
 //! from their neighbours. So the wide area carries the data once.
 
+use std::time::Duration;
+
 use crate::base::Seat;
+use crate::base::tuning::IMPORT_TICKS;
 use crate::charter::Charter;
 use crate::context::Context;
 
@@ -12,6 +15,7 @@ pub(super) struct Source {
     peers: Vec<Seat>,
     neighbours: usize,
     turn: usize,
+    looked_nearer: Option<Duration>,
     /// The neighbours that import this log in preference to this box.
     importers: Vec<Seat>,
 }
@@ -38,6 +42,7 @@ impl Source {
             peers,
             neighbours,
             turn: 0,
+            looked_nearer: None,
             importers,
         }
     }
@@ -83,8 +88,14 @@ impl Source {
     }
 
     /// Asks the neighbours again, as one may have come up or caught up. A distant source is next after them.
-    pub fn look_nearer(&mut self) {
-        if (self.neighbours..self.peers.len()).contains(&self.turn) {
+    ///
+    /// That takes eight round trips in a site that is rebuilding as a whole, so it is not done for every request.
+    pub fn look_nearer(&mut self, cx: &Context) {
+        let is_due = self
+            .looked_nearer
+            .is_none_or(|at| !cx.within(IMPORT_TICKS, at));
+        if is_due && (self.neighbours..self.peers.len()).contains(&self.turn) {
+            self.looked_nearer = Some(cx.now);
             self.peers.swap(self.neighbours, self.turn);
             self.turn = 0;
         }

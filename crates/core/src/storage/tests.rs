@@ -20,11 +20,9 @@ fn one_of_45(seat: Seat) -> Context {
 
 /// Whom a box with an empty disk asks for a long ledger in so many seconds, if nobody has anything for it.
 fn asked(mut cx: Context, log: usize, seconds: u64) -> Vec<Seat> {
-    let [ledger, ..] = Ledger::for_each_log(&cx.keys);
     let (mut blocks, mut source) = (BlockFetch::new(&cx, log), Source::new(&cx, log));
-    blocks.goal_offset = 1 << 30;
     while cx.now < Duration::from_secs(seconds) {
-        blocks.ask(&mut cx, &ledger, &mut source, 0);
+        blocks.ask(&mut cx, &mut source, 0, 1 << 30);
         blocks.got_nothing(&cx);
         cx.now += cx.tuning.tick;
     }

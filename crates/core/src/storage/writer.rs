@@ -5,6 +5,7 @@
 use std::time::Duration;
 
 use super::Task;
+use crate::base::hardware::Position;
 use crate::base::tuning::WRITE_TICKS;
 use crate::context::Context;
 use crate::frames::Checkpoint;
@@ -78,9 +79,15 @@ impl Writer {
             && (awaited || self.has_blocks() || self.unflushed > cx.tuning.segment_bytes / 16)
     }
 
-    pub fn flush(&mut self, cx: &mut Context, checkpoint: Checkpoint) {
+    pub fn is_flushing(&self) -> bool {
+        self.flushing.is_some()
+    }
+
+    pub fn flush(&mut self, cx: &mut Context, ledger: &Ledger, at: Position) {
         self.write_records(cx);
-        (self.unflushed, self.flushing) = (0, Some(checkpoint));
+        let tip = ledger.tip().clone();
+        self.unflushed = 0;
+        self.flushing = Some(Checkpoint { at, tip });
         cx.store(self.log, Task::Flush(std::mem::take(&mut self.blocks)));
     }
 

@@ -2,6 +2,7 @@
 
 mod journaling;
 mod orders;
+mod saving;
 #[cfg(test)]
 mod tests;
 
@@ -12,6 +13,7 @@ use bytes::Bytes;
 use hushvault_protocol::wire::Hint;
 
 use self::journaling::Journaling;
+use self::saving::Saving;
 use crate::admission::{Pressure, Usage};
 use crate::base::tuning::{
     ANNOUNCE_TICKS, CALLS_TICKS, FLEET_BACKLOG_ATTEMPTS, MAX_USAGES, Tuning, USAGES_FOR_A_BATCH,
@@ -23,7 +25,7 @@ use crate::consensus::opening::Opening;
 use crate::consensus::{Joiners, Reach, Touch};
 use crate::context::{Context, Duty, Effect, Outcome};
 use crate::disk::journal::{Found, JournalDone};
-use crate::disk::store::StoreDone;
+use crate::disk::store::{Done, StoreDone};
 use crate::frames::{Frame, Join, LogFrame, Parcel};
 use crate::keys::Keys;
 use crate::ledger::Ledger;
@@ -77,6 +79,8 @@ pub struct Vault {
     next_tick: Duration,
     next_announcement: Duration,
     halted: Option<String>,
+    stopping: bool,
+    saving: Saving,
     journal: Journaling,
     /// An order that waits for the chip.
     submitted: Option<SignedOrder>,
@@ -117,6 +121,8 @@ impl Vault {
             next_tick: now,
             next_announcement: now,
             halted: None,
+            stopping: false,
+            saving: Saving::Idle(now),
             journal: Journaling::new(found, now),
             submitted: None,
             refused_order: None,
@@ -130,7 +136,7 @@ impl Vault {
             Event::Request {
                 request_id,
                 request,
-            } if self.serves() => {
+            } if self.takes_requests() => {
                 self.last_request = Some(now);
                 self.requests
                     .request(&mut self.cx, &mut self.logs, request_id, request)
@@ -139,7 +145,10 @@ impl Vault {
                 self.cx.answer(request_id, Outcome::Hint(Hint::NoMajority))
             }
             _ if self.halted.is_some() => {}
-            Event::Leave => self.cx.leaving = true,
+            Event::Leave => {
+                self.stopping = true;
+                self.cx.leaving = true;
+            }
             Event::Linked(seat) => {
                 self.cx.linked.insert(seat);
                 if let Some(join) = self.last_join {
@@ -164,6 +173,7 @@ impl Vault {
                     .checked_sub(1)
                     .expect("each job ends once");
                 match result {
+                    Ok(Done::Saved(ledger, result)) => self.saved(ledger, result),
                     Ok(done) => self.logs[log].store_done(&mut self.cx, done),
                     Err(error) => self.halt(&error),
                 }
@@ -192,7 +202,7 @@ impl Vault {
                 log.poll(&mut self.cx, serving, ruled);
             }
             self.cx.send_acknowledgements();
-            if self.logs.iter().all(Replica::agrees) {
+            if self.logs.iter().all(Replica::is_usable) {
                 self.requests.poll(&mut self.cx, &mut self.logs, ruled);
             } else {
                 self.requests.dismiss(&mut self.cx);
@@ -231,7 +241,7 @@ impl Vault {
             .filter(|log| log.consensus.reach(&self.cx) != Reach::Lost);
         let attempts: usize = lanes.map(|log| log.proposer.late_attempts).sum();
         Pressure {
-            serving: self.serves(),
+            serving: self.takes_requests(),
             threads: Duration::ZERO,
             logs: self.logs.each_ref().map(|log| log.proposer.delay.at(now)),
             backlog: (attempts * (self.cx.linked.len() + 1)) as f32 / FLEET_BACKLOG_ATTEMPTS as f32,
@@ -288,6 +298,11 @@ impl Vault {
             && self.logs_in_touch(Touch::Out) == LOGS
             && self.logs_in_touch(Touch::Late) > 1
             && self.is_seated()
+            && self.logs.iter().all(Replica::is_usable)
+    }
+
+    fn takes_requests(&self) -> bool {
+        self.serves() && !self.saving.has_begun()
     }
 
     fn logs_in_touch(&self, at_worst: Touch) -> usize {
@@ -314,6 +329,8 @@ impl Vault {
                 .iter_mut()
                 .for_each(|log| log.carry_out(&self.cx, Some(&first.ledger)));
         }
+        self.save_if_due();
+        self.cx.leaving = self.stopping || self.saving.has_begun();
         self.attend_clients();
         self.cx.duty = self.duty();
         // No leader hands its log to a box that has lately announced itself, so one that is leaving does.

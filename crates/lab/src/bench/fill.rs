@@ -38,6 +38,8 @@ pub struct Filling {
     /// The shares of the fillers that have made one wrong try, and ten.
     pub mistyped: f64,
     pub locked: f64,
+    /// Whether the boxes start from saved tables.
+    pub tables: bool,
     /// Whose disks to fill. The same filling gives the same files on any machine.
     pub boxes: Vec<usize>,
 }
@@ -90,7 +92,10 @@ impl Filling {
         let mut logs = Fill::for_each_log(&keys, block_facts, views);
         self.write(&keys, folder.pepper_secret()?.as_ref(), &mut logs)
             .context("cannot write the accounts")?;
-        for (disk, chip) in boxes {
+        for (mut disk, chip) in boxes {
+            if self.tables {
+                Fill::save_tables(&logs, &mut disk).context("cannot save the tables")?;
+            }
             let (mut journal, _) = Journal::open(disk, chip, &keys, rand::random());
             logs.iter()
                 .try_for_each(|log| log.finish(&mut journal))

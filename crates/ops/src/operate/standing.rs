@@ -5,6 +5,7 @@ use std::ops::RangeInclusive;
 
 use anyhow::{Context, Result, ensure};
 use futures_util::future::select_ok;
+use hushvault_core::Locator;
 use hushvault_core::{LOGS, Status};
 use serde::Serialize;
 
@@ -192,18 +193,17 @@ fn why_not_ready(status: &Status, eras: &RangeInclusive<u32>) -> String {
         };
         format!("{seated}, and hears no leader in some log")
     } else if logs().all(|log| log.seated) {
-        "stopping".into()
+        "stopping, or saving its tables".into()
     } else {
         let (bytes, records): (u64, u64) = (
             logs().map(|log| log.missing_ledger_bytes).sum(),
             logs().map(|log| log.missing_records).sum(),
         );
-        let held = status.total(|log| log.ledger_bytes);
-        let percent = 100.0 * held as f64 / (held as f64 + bytes as f64);
+        let gigabytes = (bytes + records * Locator::LEN as u64) as f64 / 1e9;
         match status.rebuild_seconds_left() {
             Some(left) => {
                 format!(
-                    "catching up: {percent:.0}% done, about {} min {} s left",
+                    "catching up: {gigabytes:.1} GB to go, about {} min {} s left",
                     left / 60,
                     left % 60
                 )

@@ -2,8 +2,7 @@
 //!
 //! A box never trusts its journal with a vote. Only the custodians' reopening reads it back.
 //!
-//! It is a few *segments*. Each is written once, by one incarnation, under a key of its own, and its frames
-//! are numbered by their nonces. So frames cannot be spliced or reordered, and no rollback repeats a nonce.
+//! It is a few *segments*. Each is a chain of sealed frames, written once, by one incarnation, under a key of its own.
 //! All that an operator can do to a segment is cut it short, which leaves an older copy.
 
 mod floor;
@@ -18,12 +17,12 @@ use zeroize::Zeroizing;
 
 use self::floor::Floor;
 use crate::base::hardware::{Chip, Disk, Marks, Position};
-use crate::base::tuning::MAX_JOURNAL_FRAME_BYTES;
-use crate::base::{LOGS, Signature, encode};
+use crate::base::{LOGS, Signature};
 use crate::charter::order::{OrderError, SignedOrder};
 use crate::frames::{Checkpoint, Entry};
-use crate::keys::{Keys, Sealer, TAG};
+use crate::keys::{Keys, Sealer};
 use crate::ledger::blocks::Tip;
+use crate::ledger::chain::Head;
 
 /// A segment's name is this and then its salt. The digit is the format's version.
 const PREFIX: &str = "journal-1-";
@@ -118,8 +117,7 @@ impl Found {
 struct Segment {
     name: String,
     sealer: Sealer,
-    frames: u64,
-    len: u64,
+    head: Head,
     /// For each log, the freshest copy that the segment holds at any point.
     copies: [Position; LOGS],
 }
@@ -207,7 +205,10 @@ impl<D: Disk, C: Chip> Journal<D, C> {
         }
         self.prune()?;
         Ok(Done::Written {
-            segment_bytes: self.current.as_ref().map_or(0, |segment| segment.len),
+            segment_bytes: self
+                .current
+                .as_ref()
+                .map_or(0, |segment| segment.head.offset),
         })
     }
 
@@ -304,8 +305,7 @@ impl<D: Disk, C: Chip> Journal<D, C> {
         Segment {
             name,
             sealer: Sealer::new(&key),
-            frames: 0,
-            len: 0,
+            head: Head::default(),
             copies: Default::default(),
         }
     }
@@ -332,36 +332,21 @@ impl<D: Disk, C: Chip> Journal<D, C> {
 
 impl Segment {
     fn append(&mut self, disk: &mut impl Disk, edits: &[Edit]) -> io::Result<()> {
-        let mut bytes = Vec::new();
-        for edit in edits {
-            // Sealing overwrites the plain text in place.
-            let mut frame = encode(edit);
-            frame.extend([0; TAG]);
-            self.sealer.seal(nonce(self.frames), &[], &mut frame);
-            self.frames += 1;
-            bytes.extend((frame.len() as u32).to_le_bytes());
-            bytes.extend(frame);
-        }
-        disk.write(&self.name, self.len, &bytes)?;
+        let offset = self.head.offset;
+        let seal = |edit| self.head.seal(&self.sealer, 0, edit);
+        let frames: Vec<_> = edits.iter().map(seal).collect();
+        disk.write(&self.name, offset, &frames.concat())?;
         disk.sync(&self.name)?;
-        self.len += bytes.len() as u64;
         edits.iter().for_each(|edit| raise(&mut self.copies, edit));
         Ok(())
     }
 
     /// The frames before the first damaged one.
     fn edits<'a>(&'a self, disk: &'a impl Disk) -> impl Iterator<Item = Edit> + 'a {
-        let mut offset = 0;
-        (0..).map_while(move |number| {
-            let len = u32::from_le_bytes(disk.read(&self.name, offset, 4).ok()?.try_into().ok()?)
-                as usize;
-            let mut frame = Zeroizing::new(
-                disk.read(&self.name, offset + 4, len.min(MAX_JOURNAL_FRAME_BYTES))
-                    .ok()?,
-            );
-            offset += 4 + len as u64;
-            let edit: Edit =
-                postcard::from_bytes(self.sealer.open(nonce(number), &[], &mut frame)?).ok()?;
+        let mut head = Head::default();
+        std::iter::from_fn(move || {
+            let mut frame = Zeroizing::new(head.read(disk, &self.name)?);
+            let edit: Edit = head.open(&self.sealer, 0, &mut frame)?;
             (usize::from(edit.log) < LOGS).then_some(edit)
         })
     }
@@ -399,10 +384,4 @@ impl Segment {
 fn raise(positions: &mut [Position; LOGS], edit: &Edit) {
     let position = &mut positions[usize::from(edit.log)];
     *position = edit.position().max(*position);
-}
-
-fn nonce(frame: u64) -> [u8; 12] {
-    let mut nonce = [0; 12];
-    nonce[..8].copy_from_slice(&frame.to_le_bytes());
-    nonce
 }

@@ -132,7 +132,7 @@ fn a_restart_finds_every_copy_that_the_log_has_had_and_no_other() {
 
 #[test]
 fn damage_at_any_byte_leaves_an_older_copy_and_the_chip_shows_that_it_is_old() {
-    let len = written().current.unwrap().len as usize;
+    let len = written().current.unwrap().head.offset as usize;
     for place in 0..len {
         let is_older = |found: Found| {
             found.is_stale() && [Position::GENESIS, at(2, 3), at(2, 5)].contains(&found.copies[0])

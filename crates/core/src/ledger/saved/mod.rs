@@ -1,9 +1,11 @@
 //! Saved tables: the ledgers as they lie in memory, so that a start need replay only the blocks that came later.
 //!
 //! They are only a short cut. The ledger files stay whole, and a box that cannot use its saved tables replays those.
-//! They are written from ledgers that have just been loaded and that no log is feeding, so they hold exactly the
-//! facts of a prefix of each file. Putting back old ones, or another box's, therefore gains an operator nothing.
+//! They hold exactly the facts of a prefix of each log, so putting back old ones, or another box's, gains an operator
+//! nothing. `vault/saving.rs` says when they are written.
 
+#[cfg(any(test, feature = "fill"))]
+mod fill;
 mod parts;
 
 use std::collections::VecDeque;
@@ -12,20 +14,19 @@ use std::io;
 use serde::{Deserialize, Serialize};
 
 pub(super) use self::parts::Parts;
-use super::blocks::Tip;
+use super::blocks::{LEDGER_FILES, Tip};
 use super::charter_commands::Enacted;
 use super::{Ledger, Totals};
 use crate::base::hardware::Disk;
 use crate::base::{LOGS, encode};
-use crate::keys::{AccountHash, Keys, TryId};
+use crate::keys::{AccountHash, Keys, TAG, TryId};
 
-const FILES: [&str; LOGS] = ["tables-0", "tables-1", "tables-2", "tables-3", "tables-4"];
+/// Names the last saving that is whole. The one before it stays until then, so a crash costs no long replay.
+const LATEST: &str = "tables";
 
-/// Each file begins with it.
-type Salt = [u8; 32];
-
-/// One saving of all five ledgers.
-pub struct SavedTables(Salt);
+/// One saving of all five ledgers, by its salt.
+#[derive(Clone, Copy)]
+pub struct SavedTables([u8; TAG]);
 
 /// The five ledgers share one table of guesses, of which each file has a fifth. So one that was restored is of no
 /// use, and would miss wrong guesses, unless all five were. Only [`SavedTables::all_or_none`] takes it out.
@@ -41,46 +42,46 @@ struct Summary {
 }
 
 impl SavedTables {
-    /// Replaces the disk's saved tables. After an error there are none, since half of them may have filled the disk.
-    pub fn save(
-        ledgers: &[Ledger; LOGS],
-        disk: &mut impl Disk,
-        keys: &Keys,
-        entropy: [u8; 32],
-    ) -> io::Result<()> {
-        // Files of two savings would forget the wrong guesses between them, and a machine that is put back to an image
-        // may repeat its entropy. With the heads in it, one salt means the same five ledgers.
-        let heads = ledgers.each_ref().map(Ledger::head);
-        let salt: Salt = blake3::keyed_hash(&entropy, &encode(&heads)).into();
-        Self::remove(disk)?;
-        let saved = ledgers.iter().enumerate().try_for_each(|(log, ledger)| {
-            assert!(
-                ledger.tip.tail.is_empty(),
-                "only a block on the disk vouches for a fact's record"
-            );
-            disk.write(FILES[log], 0, &salt)?;
-            ledger.save(&mut Parts::new(&mut *disk, keys, salt, log))?;
-            disk.sync(FILES[log])
-        });
-        saved.or_else(|error| Self::remove(disk).and(Err(error)))
-    }
-
-    fn remove(disk: &mut impl Disk) -> io::Result<()> {
-        FILES.iter().try_for_each(|file| disk.remove(file))
+    /// Files of two savings would forget the wrong guesses between them. So one salt means the same five ledgers.
+    pub(crate) fn of(ledgers: [&Ledger; LOGS]) -> Self {
+        let hash = blake3::hash(&encode(&ledgers.map(Ledger::tip)));
+        Self(std::array::from_fn(|at| hash.as_bytes()[at]))
     }
 
     pub fn find(disk: &impl Disk) -> Option<Self> {
-        Some(Self(
-            disk.read(FILES[0], 0, size_of::<Salt>())
-                .ok()?
-                .try_into()
-                .ok()?,
-        ))
+        Some(Self(*disk.read(LATEST, 0, TAG).ok()?.first_chunk()?))
+    }
+
+    pub fn file(self, log: u8) -> String {
+        format!("tables-{log}-{:032x}", u128::from_be_bytes(self.0))
+    }
+
+    /// All five may be saved in parallel, while none of them changes.
+    pub(crate) fn save(self, ledger: &Ledger, disk: &mut impl Disk, keys: &Keys) -> io::Result<()> {
+        // A crash may have left half a saving behind.
+        Self::end(None, ledger.log, disk)?;
+        ledger.save(&mut Parts::new(&mut *disk, keys, self, ledger.log))?;
+        disk.sync(&self.file(ledger.log))
+    }
+
+    /// Makes a `whole` saving the latest, and removes this log's files of all others.
+    pub(crate) fn end(whole: Option<Self>, log: u8, disk: &mut impl Disk) -> io::Result<()> {
+        if let Some(Self(salt)) = whole {
+            disk.write(LATEST, 0, &salt)?;
+            disk.sync(LATEST)?;
+        }
+        let latest = Self::find(disk).map(|tables| tables.file(log));
+        for file in disk.list()? {
+            if file.starts_with(&format!("tables-{log}")) && Some(&file) != latest.as_ref() {
+                disk.remove(&file)?;
+            }
+        }
+        Ok(())
     }
 
     /// For each ledger of one `Ledger::for_each_log`. They may be restored in parallel.
     pub fn restore(&self, empty: Ledger, disk: &impl Disk, keys: &Keys) -> Restored {
-        let mut parts = Parts::new(disk, keys, self.0, empty.log.into());
+        let mut parts = Parts::new(disk, keys, *self, empty.log);
         Restored(empty.restore(&mut parts, disk))
     }
 
@@ -106,18 +107,17 @@ impl Ledger {
             totals,
             newly_held,
             log: _,
+            is_lent: _,
             in_force: _,
             last_tallies: _,
             found_damage: _,
             saved_bytes: _,
         } = self;
-        let (tip, charter_commands, newly_held) =
-            (tip.clone(), charter_commands.clone(), newly_held.clone());
         parts.write(&Summary {
-            tip,
-            charter_commands,
+            tip: tip.clone(),
+            charter_commands: charter_commands.clone(),
             totals: *totals,
-            newly_held,
+            newly_held: newly_held.clone(),
         })?;
         accounts.save(parts)?;
         guesses.save(parts)
@@ -131,7 +131,7 @@ impl Ledger {
             newly_held,
         } = parts.read()?;
         // A box that is ahead of its own ledger file would leave a gap in it, and could not lend those blocks.
-        if !tip.head.is_on(disk, self.log.into()) {
+        if !tip.head.is_on(disk, LEDGER_FILES[usize::from(self.log)]) {
             return None;
         }
         charter_commands

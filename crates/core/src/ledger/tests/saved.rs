@@ -64,7 +64,7 @@ fn live(ledgers: &mut Ledgers, disk: &mut MemoryDisk, numbers: std::ops::Range<u
 fn saved(accounts: u64) -> (Ledgers, MemoryDisk) {
     let (mut ledgers, mut disk) = (Ledgers::new(), MemoryDisk::default());
     live(&mut ledgers, &mut disk, 1..accounts);
-    SavedTables::save(&ledgers.logs, &mut disk, &ledgers.keys, [1; 32]).unwrap();
+    SavedTables::save_all(ledgers.logs.each_ref(), &mut disk, &ledgers.keys).unwrap();
     (ledgers, disk)
 }
 
@@ -73,6 +73,10 @@ fn restore(disk: &MemoryDisk, keys: &Keys) -> Option<[Ledger; LOGS]> {
     SavedTables::all_or_none(
         Ledger::for_each_log(keys).map(|empty| saved.restore(empty, disk, keys)),
     )
+}
+
+fn file(disk: &MemoryDisk, log: u8) -> String {
+    SavedTables::find(disk).unwrap().file(log)
 }
 
 /// All that the rule can ask about an account.
@@ -115,23 +119,24 @@ fn any_damage_to_one_file_or_a_file_of_another_saving_spoils_all_five() {
     let (mut ledgers, mut disk) = saved(50);
     let earlier = disk.clone();
     live(&mut ledgers, &mut disk, 50..100);
-    SavedTables::save(&ledgers.logs, &mut disk, &ledgers.keys, [2; 32]).unwrap();
+    SavedTables::save_all(ledgers.logs.each_ref(), &mut disk, &ledgers.keys).unwrap();
     let survives = |harm: &dyn Fn(&mut MemoryDisk)| {
         let mut disk = disk.clone();
         harm(&mut disk);
         restore(&disk, &ledgers.keys).is_some()
     };
     assert!(survives(&|_| ()));
-    for name in ["tables-0", "tables-3"] {
-        for at in (32..disk.0[name].len()).step_by(disk.0[name].len() / 20) {
+    for log in [0, 3] {
+        let name = &file(&disk, log);
+        for at in (0..disk.0[name].len()).step_by(disk.0[name].len() / 20) {
             assert!(!survives(&|disk| disk.file(name)[at] ^= 1));
             assert!(!survives(&|disk| disk.file(name).truncate(at)));
         }
         assert!(!survives(&|disk| disk
             .file(name)
-            .clone_from(&earlier.0[name])));
+            .clone_from(&earlier.0[&file(&earlier, log)])));
         assert!(!survives(
-            &|disk| *disk.file(name) = disk.0["tables-1"].clone()
+            &|disk| *disk.file(name) = disk.0[&file(disk, 1)].clone()
         ));
     }
     assert!(!survives(&|disk| disk
@@ -145,21 +150,22 @@ fn the_layout_changes_only_with_the_number_in_the_key_of_the_tables() {
     let (_, disk) = saved(100);
     let mut hasher = blake3::Hasher::new();
     disk.0.values().for_each(|file| _ = hasher.update(file));
-    assert_eq!(&hasher.finalize().to_hex()[..16], "6e1e44135df46811");
+    assert_eq!(&hasher.finalize().to_hex()[..16], "fb70232c50b4e88f");
 }
 
-/// A machine that is put back to an image may draw the same entropy again. Each file has a fifth of every log's guesses,
-/// so one older file among four newer ones would forget wrong guesses that no replay brings back.
+/// Each file has a fifth of every log's guesses, so one older file among four newer ones would forget wrong guesses that
+/// no replay brings back.
 #[test]
-fn savings_cannot_be_mixed_even_if_their_entropy_repeats() {
+fn savings_cannot_be_mixed() {
     let (mut ledgers, mut disk) = saved(50);
     let earlier = disk.clone();
     live(&mut ledgers, &mut disk, 50..100);
-    SavedTables::save(&ledgers.logs, &mut disk, &ledgers.keys, [1; 32]).unwrap();
+    SavedTables::save_all(ledgers.logs.each_ref(), &mut disk, &ledgers.keys).unwrap();
     assert!(restore(&disk, &ledgers.keys).is_some());
-    for name in ["tables-0", "tables-3"] {
+    for log in [0, 3] {
+        let name = &file(&disk, log);
         let mut disk = disk.clone();
-        disk.file(name).clone_from(&earlier.0[name]);
+        disk.file(name).clone_from(&earlier.0[&file(&earlier, log)]);
         assert!(
             restore(&disk, &ledgers.keys).is_none(),
             "an older {name} was taken"
@@ -170,11 +176,12 @@ fn savings_cannot_be_mixed_even_if_their_entropy_repeats() {
 /// One ledger may lie in memory in several ways, since its logs load side by side. Half of each is neither.
 #[test]
 fn a_part_opens_only_after_the_part_that_it_was_written_after() {
-    let ((mut ledgers, mut disk), name) = (saved(50), "tables-2");
+    let (mut ledgers, mut disk) = saved(50);
+    let name = &file(&disk, 2);
     let other = disk.0[name].clone();
     ledgers.logs[2].totals.refunded += 1;
-    SavedTables::save(&ledgers.logs, &mut disk, &ledgers.keys, [1; 32]).unwrap();
-    let second_part = 36 + u32::from_le_bytes(*other[32..].first_chunk().unwrap()) as usize;
+    SavedTables::save_all(ledgers.logs.each_ref(), &mut disk, &ledgers.keys).unwrap();
+    let second_part = 4 + u32::from_le_bytes(*other.first_chunk().unwrap()) as usize;
     disk.file(name)[second_part..].copy_from_slice(&other[second_part..]);
     assert!(restore(&disk, &ledgers.keys).is_none());
 }
@@ -192,7 +199,7 @@ impl Disk for SmallDisk {
     }
 
     fn write(&mut self, file: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        if file == "tables-4" && offset > 1000 {
+        if file.starts_with("tables-4") && offset > 1000 {
             return Err(io::ErrorKind::StorageFull.into());
         }
         self.0.write(file, offset, bytes)
@@ -207,12 +214,29 @@ impl Disk for SmallDisk {
     }
 }
 
-/// The box starts next, and would halt at its first write.
+/// The box would halt at its next write.
 #[test]
-fn a_saving_that_fills_the_disk_gives_the_room_back() {
-    let (ledgers, disk) = saved(50);
+fn a_saving_that_fills_the_disk_gives_the_room_back_and_leaves_the_last_one() {
+    let (mut ledgers, mut disk) = saved(50);
+    live(&mut ledgers, &mut disk, 50..100);
+    let before = disk.clone();
     let mut disk = SmallDisk(disk);
-    let error = SavedTables::save(&ledgers.logs, &mut disk, &ledgers.keys, [2; 32]).unwrap_err();
-    assert_eq!(error.kind(), io::ErrorKind::StorageFull);
-    assert_eq!(disk.list().unwrap(), LEDGER_FILES);
+    let saved = SavedTables::save_all(ledgers.logs.each_ref(), &mut disk, &ledgers.keys);
+    assert_eq!(saved.unwrap_err().kind(), io::ErrorKind::StorageFull);
+    assert!(disk.0.0 == before.0);
+}
+
+#[test]
+fn tables_that_were_saved_between_two_blocks_take_the_later_one() {
+    let (mut ledgers, mut disk) = saved(50);
+    let (account, keys) = (account(7000), &ledgers.keys);
+    ledgers.logs[0].begin_next_entry();
+    ledgers.logs[0].learn(Fact::Held(account, id(1)));
+    SavedTables::save_all(ledgers.logs.each_ref(), &mut disk, keys).unwrap();
+    live(&mut ledgers, &mut disk, 50..100);
+    let [restored, ..] = restore(&disk, &ledgers.keys).unwrap();
+    let restored = restored.load(&disk, &ledgers.keys);
+    assert_eq!(restored.digest(), ledgers.logs[0].digest());
+    assert_eq!(restored.totals.spent, ledgers.logs[0].totals.spent);
+    assert_eq!(restored.held(account), Some(id(1)));
 }

@@ -111,7 +111,7 @@ fn no_variable_makes_the_tpms_library_print_the_root() {
     fs::write(folder.config(0), config.to_toml().unwrap()).unwrap();
     for (name, value) in [("TSS2_LOG", "all+trace"), ("OPENSSL_CONF", "/dev/null")] {
         bench.power_on(1);
-        let mut program = hushvault_box(["--save-tables", "--config"]);
+        let mut program = hushvault_box(["--config"]);
         let output = program.arg(folder.config(0)).env(name, value).output();
         let output = output.unwrap();
         assert!(!String::from_utf8_lossy(&output.stderr).contains(&root[..32]));
