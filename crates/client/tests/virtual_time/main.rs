@@ -7,6 +7,7 @@ mod driver;
 mod failover;
 mod hostile;
 mod model;
+mod onset;
 mod pepper;
 mod requests;
 mod vault;

@@ -78,7 +78,15 @@ pub enum Mood {
     Paused,
     /// It takes calls and says that all is well, but its boxes cannot commit.
     Cut,
+    /// What it sends is 150 ms late, to boxes and phones alike, and it loses 15% of its datagrams.
+    Slow,
     Says(Hint),
+}
+
+impl Mood {
+    fn lateness(self) -> Duration {
+        ms(if self == Self::Slow { 150 } else { 0 })
+    }
 }
 
 /// What a gateway does with a call that is new to it: the replies that it sends, and after how long.
@@ -120,6 +128,7 @@ pub struct Seen {
     pub packets: Vec<(Duration, GatewayId, Vec<u8>)>,
     /// Each call once for each time that a gateway took it on.
     pub calls: Vec<Vec<u8>>,
+    pub replies: usize,
     pub connections: usize,
     pub handshakes: usize,
     pub obstacles: Vec<(Duration, Obstacle)>,
@@ -461,7 +470,7 @@ impl World {
             _ if packet.piece.is_empty() => {
                 return self.reply(way, id, &Reply::Hint(Hint::Working));
             }
-            Mood::Serving | Mood::Cut => {}
+            Mood::Serving | Mood::Cut | Mood::Slow => {}
         }
         let carried = self.carried.entry(key).or_default();
         let is_late = carried.since.is_some_and(|since| now >= since + ms(60))
@@ -488,7 +497,10 @@ impl World {
                 .concat();
             if !(mood == Mood::Cut && is_finish(&call)) {
                 for (takes, reply) in (self.conduct)(&mut self.vault, &call) {
-                    self.after(takes, Happening::Served(gateway, id, reply));
+                    self.after(
+                        takes + mood.lateness(),
+                        Happening::Served(gateway, id, reply),
+                    );
                 }
             }
             self.seen.calls.push(call);
@@ -524,11 +536,18 @@ impl World {
     }
 
     fn reply(&mut self, way: Way, id: CallId, reply: &Reply) {
+        let (Way::Datagram(gateway) | Way::Post(_, gateway)) = way;
+        let mood = (self.mood)(gateway, self.now);
+        self.seen.replies += 1;
         let takes = match way {
+            Way::Datagram(_) if mood == Mood::Slow && self.random.random_bool(0.15) => return,
             Way::Datagram(_) if self.link.loses_replies_too && self.is_lost(self.now) => return,
             Way::Datagram(gateway) => self.one_way(gateway),
             Way::Post(_, gateway) => self.by_tcp(gateway, false, true),
         };
-        self.after(takes, Happening::Returns(way, reply.encode(id)));
+        self.after(
+            takes + mood.lateness(),
+            Happening::Returns(way, reply.encode(id)),
+        );
     }
 }

@@ -1,0 +1,148 @@
+//! A population of phones in the ten seconds after a fault begins, with five gateways in each site.
+//!
+//! ```sh
+//! cargo test -p hushvault-client --test virtual_time onset -- --ignored --nocapture
+//! ```
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use hushvault_client::machine::{Fleet, GatewayId, Session};
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+
+use crate::world::{
+    GOOD, HOME, Link, Mood, POOR, World, at_home, credentials, fleet_file, is_finish, ms,
+};
+
+const TYPING: Duration = ms(3000);
+const WINDOW_MS: u64 = 10_000;
+const BUSIEST_SITE: f64 = 0.45;
+
+/// What befalls the busiest site: its first so many gateways fall into a mood.
+#[derive(Clone, Copy)]
+struct Fault(usize, Mood);
+
+const CALM: Fault = Fault(0, Mood::Serving);
+
+#[derive(Clone)]
+struct Crowd {
+    fleet: Arc<Fleet>,
+    link: Link,
+    prepared: bool,
+    fault: Fault,
+}
+
+impl Crowd {
+    fn new(link: Link, prepared: bool, fault: Fault) -> Self {
+        let mut file = fleet_file();
+        file.sites = vec![vec![file.sites[0][0].clone(); 5]; 5];
+        Self {
+            fleet: Arc::new(Fleet::new(file).unwrap()),
+            link,
+            prepared,
+            fault,
+        }
+    }
+
+    /// One phone at its tap, which falls anywhere in the window.
+    fn phone(&self, seed: u64) -> World {
+        let mut random = StdRng::seed_from_u64(seed ^ 0x5eed);
+        let mut world = World::new(seed, self.link.clone(), at_home());
+        let fleet = self.fleet.clone();
+        world.session = Session::new(fleet, "ana", credentials(), at_home(), &mut random).unwrap();
+        let onset = TYPING.saturating_sub(ms(random.random_range(0..WINDOW_MS)));
+        let lives_there = random.random_bool(BUSIEST_SITE);
+        let site = if lives_there { HOME } else { HOME + 1 };
+        let Fault(gateways, mood) = self.fault;
+        world.mood = Box::new(move |gateway: GatewayId, now| {
+            if gateway.site == site && gateway.number < gateways && now >= onset {
+                mood
+            } else {
+                Mood::Serving
+            }
+        });
+        // Real commits vary. This gives about the median and the tail that 45 machines have in calm.
+        world.conduct = Box::new(move |vault, call| {
+            let (takes, reply) = vault.serve(call);
+            let most = if is_finish(call) { 36 } else { 2 };
+            vec![(takes + ms(random.random_range(0..most)), reply)]
+        });
+        if self.prepared {
+            world.prepare(TYPING);
+        }
+        world.now = TYPING;
+        world
+    }
+
+    fn measure(&self, phones: u64) -> Figures {
+        let mut figures = Figures::default();
+        for seed in 0..phones {
+            let mut world = self.phone(seed);
+            figures.waits.push(world.wait_for_key());
+            figures.datagrams += world.seen.packets.len() + world.seen.replies;
+            figures.calls += world.seen.calls.len();
+        }
+        figures.waits.sort();
+        figures
+    }
+}
+
+#[derive(Default)]
+struct Figures {
+    waits: Vec<Duration>,
+    /// To and from gateways.
+    datagrams: usize,
+    calls: usize,
+}
+
+impl Figures {
+    fn percentile(&self, percent: usize) -> Duration {
+        self.waits[self.waits.len() * percent / 100]
+    }
+
+    fn for_each_try(&self, count: usize) -> f64 {
+        count as f64 / self.waits.len() as f64
+    }
+}
+
+#[test]
+#[ignore = "prints a table, and checks nothing"]
+fn model_of_a_faults_onset() {
+    let faults = [
+        ("calm", CALM),
+        ("one gateway slow", Fault(1, Mood::Slow)),
+        ("one gateway silent", Fault(1, Mood::Paused)),
+        ("one gateway lies", Fault(1, Mood::Cut)),
+        ("site paused", Fault(5, Mood::Paused)),
+        ("site killed", Fault(5, Mood::DeadInACrowd)),
+        ("site killed, and says so", Fault(5, Mood::Dead)),
+    ];
+    let cell = |crowd: Crowd| {
+        let figures = crowd.measure(6000);
+        format!(
+            " {} / {} ({:.1}, {:.2}) |",
+            figures.percentile(50).as_millis(),
+            figures.percentile(99).as_millis(),
+            figures.for_each_try(figures.datagrams),
+            figures.for_each_try(figures.calls)
+        )
+    };
+    println!(
+        "| p50 / p99 (datagrams, calls) | good, prepared | good, cold | poor, prepared | poor, cold |"
+    );
+    std::thread::scope(|scope| {
+        let rows = faults.map(|(name, fault)| {
+            let cells = [(GOOD, true), (GOOD, false), (POOR, true), (POOR, false)].map(
+                |(link, prepared)| scope.spawn(move || cell(Crowd::new(link, prepared, fault))),
+            );
+            (name, cells)
+        });
+        for (name, cells) in rows {
+            println!(
+                "| {name} |{}",
+                cells.map(|cell| cell.join().unwrap()).concat()
+            );
+        }
+    });
+}
