@@ -8,7 +8,7 @@ use tokio::sync::oneshot;
 
 use crate::datagrams::{Ports, ReturnPath};
 use crate::passes::{Checked, Passes};
-use crate::policy::{Caller, Delivery, Policy};
+use crate::policy::{Caller, Delivery, Policy, WayBack};
 use crate::reload::Reloaded;
 
 pub enum Way {
@@ -78,6 +78,15 @@ impl Hub {
 
     pub fn begin_round(&self) {
         self.woken.store(false, Ordering::SeqCst);
+    }
+}
+
+impl WayBack for Way {
+    fn again(&self) -> Option<Self> {
+        match self {
+            Self::Datagram(path) => Some(Self::Datagram(*path)),
+            Self::Request(_) => None,
+        }
     }
 }
 

@@ -7,6 +7,8 @@ use hushvault_protocol::token::MAX_LIFETIME;
 
 /// The length of a reply that carries an answer: version, call id, kind, answer.
 const LONGEST_REPLY: usize = 1 + size_of::<CallId>() + 1 + size_of::<SealedAnswer>();
+/// An acknowledgement, with the headers of IPv6 and UDP, since it is a datagram more than we got.
+const ACKNOWLEDGEMENT: usize = 1 + size_of::<CallId>() + 2 + 48;
 /// A packet with a bad MAC is tried under each secret.
 const MAX_SECRETS: usize = 4;
 /// As long as a token may last, and five minutes for the rounding up and for clocks that differ.
@@ -35,10 +37,11 @@ impl Passes {
     }
 
     /// Its source may be forged, to aim our reply at a victim. So one that could earn an answer must be at
-    /// least as long as that answer. A hint is shorter than any packet.
+    /// least as long as that answer and its acknowledgement. A hint is shorter than any packet.
     pub fn check_datagram<'a>(&self, bytes: &'a [u8], unix_s: u64) -> Checked<'a> {
         let fits = |packet: &Packet| {
-            packet.piece.is_empty() || (LONGEST_REPLY..=MAX_DATAGRAM).contains(&bytes.len())
+            packet.piece.is_empty()
+                || (LONGEST_REPLY + ACKNOWLEDGEMENT..=MAX_DATAGRAM).contains(&bytes.len())
         };
         self.check(Packet::decode(bytes).filter(fits), unix_s)
     }

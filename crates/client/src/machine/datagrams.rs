@@ -1,10 +1,12 @@
-//! Carries a call by datagram: sends copies, repeats what seems lost, and leaves a gateway that is silent.
+//! Carries a call by datagram: sends copies, repeats what seems lost, and hedges when a gateway is silent.
+//!
+//! A gateway replies at once to a call, with the answer or an acknowledgement. So silence shows after one round trip.
 
 use std::time::Duration;
 
 use super::courier::{Call, Heard};
 use super::timing::{
-    COPY_SPACING, FIRST_PROBE, FIRST_SCOUT, LATE_PROBE, UNMEASURED, doubled, patience, stall,
+    COPY_SPACING, EARLIEST_HEDGE, LATE_PROBE, SITE_DISTANCE, UNMEASURED, doubled, patience, stall,
 };
 use super::tour::{Setback, Tour};
 use super::{Effect, GatewayId, Turn, earliest};
@@ -17,7 +19,11 @@ pub struct Datagrams {
     must_locate: bool,
     sockets: Vec<Socket>,
     path: Path,
-    followed_a_scout: bool,
+    /// When the oldest datagram left that no reply and no hedge has followed.
+    unanswered_since: Option<Duration>,
+    /// A call is itself sent as a hedge only once. Later hedges are probes.
+    has_hedged: bool,
+    followed_a_probe: bool,
     visit: Visit,
 }
 
@@ -49,7 +55,7 @@ struct Visit {
     heard_at: Option<Duration>,
     call_arrived: bool,
     has_probed: bool,
-    scouts: usize,
+    hedges: usize,
 }
 
 impl Datagrams {
@@ -62,7 +68,9 @@ impl Datagrams {
             must_locate,
             sockets,
             path: Path::Unknown,
-            followed_a_scout: false,
+            unanswered_since: None,
+            has_hedged: false,
+            followed_a_probe: false,
             visit,
         }
     }
@@ -88,7 +96,9 @@ impl Datagrams {
             .iter_mut()
             .for_each(|socket| socket.asked_at = None);
         self.tour.begin_call();
-        self.followed_a_scout = false;
+        self.unanswered_since = None;
+        self.has_hedged = false;
+        self.followed_a_probe = false;
         self.visit = Visit {
             begins: turn.now,
             ..Visit::default()
@@ -103,7 +113,7 @@ impl Datagrams {
     }
 
     pub fn wake_at(&self, call: &Call) -> Option<Duration> {
-        let probe_at = earliest([self.probe_at(call), self.first_scout_at()]);
+        let probe_at = earliest([self.probe_at(call), self.hedge_at()]);
         earliest([
             Some(self.send_at(call)),
             self.copy_at(),
@@ -117,9 +127,6 @@ impl Datagrams {
             self.stall(turn);
         }
         if turn.now >= self.send_at(call) {
-            // A live gateway answers a repeated call at once, with `Working` if it has nothing better.
-            let ignored = self.visit.sends > 1
-                && self.visit.heard_at.is_none_or(|at| at < self.visit.sent_at);
             self.visit.copies_left = if self.visit.sends == 0 {
                 self.copies - 1
             } else {
@@ -127,9 +134,7 @@ impl Datagrams {
             };
             (self.visit.sends, self.visit.sent_at) = (self.visit.sends + 1, turn.now);
             self.transmit(call, turn);
-            if ignored {
-                self.scout(call, turn);
-            }
+            self.unanswered_since.get_or_insert(turn.now);
         } else if turn.is_past(self.copy_at()) {
             self.visit.copies_left -= 1;
             self.transmit(call, turn);
@@ -138,8 +143,8 @@ impl Datagrams {
             self.visit.has_probed = true;
             self.send(self.tour.current(), call.probe(), turn);
         }
-        if turn.is_past(self.first_scout_at()) {
-            self.scout(call, turn);
+        if turn.is_past(self.hedge_at()) {
+            self.hedge(call, turn);
         }
     }
 
@@ -162,20 +167,23 @@ impl Datagrams {
         let is_silent = self
             .visit
             .heard_at
-            .is_none_or(|at| self.visit.scouts > 0 && at < self.visit.sent_at);
+            .is_none_or(|at| self.visit.hedges > 0 && at < self.visit.sent_at);
         if is_current {
             self.visit.heard_at = Some(turn.now);
-            self.visit.call_arrived |= heard == Heard::Working;
+            self.unanswered_since = None;
         }
+        self.visit.call_arrived |= heard == Heard::Working;
         match heard {
+            Heard::Answer if is_silent && self.has_hedged => self.tour.go_to(gateway),
             Heard::Answer => self.tour.answered_by(gateway),
-            // Either the probe that ends a rest, or another site that has answered before this one.
+            // Either the probe that ends a rest, or another gateway that has answered before this one.
             Heard::Ready if (is_current && self.visit.probing) || (!is_current && is_silent) => {
                 // Gateways that answer probes and ignore calls must not pass a call around for free.
-                if !is_current && std::mem::replace(&mut self.followed_a_scout, true) {
+                if !is_current && std::mem::replace(&mut self.followed_a_probe, true) {
                     self.stall(turn);
                 }
                 self.tour.go_to(gateway);
+                self.unanswered_since = None;
                 self.visit = Visit {
                     begins: turn.now,
                     heard_at: Some(turn.now),
@@ -228,6 +236,10 @@ impl Datagrams {
             }
         }
         let next = self.tour.set_back(setback, 1, turn);
+        // A dead gateway's neighbours may be dead too, so the time to the hedge runs on.
+        if setback != Setback::Dead || !next.rest.is_zero() {
+            self.unanswered_since = None;
+        }
         let probing = next.probe || (setback == Setback::Stalled && self.visit.probing);
         self.visit = Visit {
             begins: turn.now + next.rest,
@@ -263,42 +275,25 @@ impl Datagrams {
             .then(|| self.visit.sent_at + COPY_SPACING * next.into())
     }
 
-    /// A probe beside the call says at once what the call would say only when a box has answered.
     fn probe_at(&self, call: &Call) -> Option<Duration> {
-        let Visit {
-            sends,
-            probing,
-            has_probed,
-            begins,
-            ..
-        } = self.visit;
-        let at = if self.path == Path::Unknown {
-            begins + FIRST_PROBE
-        } else {
-            call.sent_at + LATE_PROBE
-        };
-        (sends > 0 && !probing && !has_probed && at > begins).then_some(at)
+        let visit = &self.visit;
+        let at = call.sent_at + LATE_PROBE;
+        (visit.sends > 0 && !visit.probing && !visit.has_probed && at > visit.begins).then_some(at)
     }
 
-    /// With a measured round trip, it takes an ignored repeat to send out a scout.
-    fn first_scout_at(&self) -> Option<Duration> {
-        let Visit {
-            sends,
-            scouts,
-            heard_at,
-            begins,
-            ..
-        } = self.visit;
-        (sends > 0 && scouts == 0 && heard_at.is_none() && self.tour.round_trip().is_none())
-            .then_some(begins + FIRST_SCOUT)
+    fn hedge_at(&self) -> Option<Duration> {
+        let patience = self.tour.round_trip().map(patience).unwrap_or_default();
+        Some(self.unanswered_since? + patience.max(EARLIEST_HEDGE))
     }
 
+    /// An acknowledgement does not postpone this, or a gateway could hold a call by lying.
     fn leave_at(&self, call: &Call) -> Duration {
-        self.visit.begins
-            + doubled(
-                stall(self.round_trip()) + self.work(call),
-                self.tour.doublings(),
-            )
+        // A call that comes round to the nearest site again must not move on faster than it did elsewhere.
+        let round_trip = match self.tour.stalls() {
+            0 => self.round_trip(),
+            _ => self.round_trip().max(SITE_DISTANCE),
+        };
+        self.visit.begins + doubled(stall(round_trip) + self.work(call), self.tour.doublings())
     }
 
     fn transmit(&mut self, call: &Call, turn: &mut Turn) {
@@ -313,12 +308,24 @@ impl Datagrams {
             .for_each(|datagram| self.send(gateway, datagram, turn));
     }
 
-    /// A probe costs no box anything, so it can leave long before a second copy of the call should.
-    fn scout(&mut self, call: &Call, turn: &mut Turn) {
-        let gateway = self.tour.elsewhere().cycle().nth(self.visit.scouts);
-        self.visit.scouts += 1;
-        if let Some(gateway) = gateway {
-            self.send(gateway, call.probe(), turn);
+    /// Asks a neighbour, in case this gateway is at fault, and another site, in case the whole site is.
+    ///
+    /// Until a round trip is measured the gateway may merely be far, so they get probes, which cost no box anything.
+    fn hedge(&mut self, call: &Call, turn: &mut Turn) {
+        let is_late = self.tour.round_trip().is_some() && !self.visit.probing;
+        let datagrams = if is_late && !std::mem::replace(&mut self.has_hedged, true) {
+            call.datagrams()
+        } else {
+            vec![call.probe()]
+        };
+        let neighbour = self.tour.neighbour().filter(|_| self.visit.hedges == 0);
+        let elsewhere = self.tour.elsewhere().cycle().nth(self.visit.hedges);
+        self.visit.hedges += 1;
+        self.unanswered_since = None;
+        for gateway in neighbour.into_iter().chain(elsewhere) {
+            for datagram in &datagrams {
+                self.send(gateway, datagram.clone(), turn);
+            }
         }
     }
 

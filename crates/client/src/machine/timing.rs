@@ -15,12 +15,10 @@ pub const UNMEASURED: Duration = ms(300);
 
 /// Between the copies of a datagram, so that one burst of loss does not take them all.
 pub const COPY_SPACING: Duration = ms(25);
-/// A box may be slow to answer the first call. A probe then shows that datagrams pass, and saves a handshake.
-pub const FIRST_PROBE: Duration = ms(25);
 /// A box may take a call just before it finds that it has no majority. This probe finds out in time to tell the app.
 pub const LATE_PROBE: Duration = ms(1700);
-/// A gateway that has said nothing for this long may be far or stopped. A probe of another site tells which.
-pub const FIRST_SCOUT: Duration = ms(100);
+/// Busy machines stall for tens of milliseconds, which is no reason to hedge, however near they are.
+pub const EARLIEST_HEDGE: Duration = ms(100);
 
 /// Datagrams run alone for this long. It is under any mobile round trip, so TCP is ready when TLS is due.
 pub const HEAD_START: Duration = ms(30);

@@ -75,7 +75,7 @@ impl Tour {
             .filter(|(round, _, gateways)| round < gateways)
             .map(|(round, site, gateways)| GatewayId {
                 site,
-                number: (first + round) % gateways,
+                number: in_turn(first, round, gateways),
             })
             .filter(|gateway| usable(fleet.gateway(*gateway)))
             .map(|gateway| Stop {
@@ -99,6 +99,15 @@ impl Tour {
 
     pub fn current(&self) -> GatewayId {
         self.stops[0].gateway
+    }
+
+    /// The next gateway of the current site that is not known to be dead.
+    pub fn neighbour(&self) -> Option<GatewayId> {
+        let here = self.current().site;
+        self.stops[1..]
+            .iter()
+            .find(|stop| stop.gateway.site == here && !stop.dead)
+            .map(|stop| stop.gateway)
     }
 
     /// The gateways of other sites, in their turn.
@@ -252,6 +261,16 @@ impl Tour {
             .position(|stop| stop.gateway == gateway)
             .expect("only the tour names gateways")
     }
+}
+
+/// Which of a site's gateways has this round. Phones that share their first differ in their second, so that the
+/// phones of a failed gateway spread over all its neighbours.
+fn in_turn(lot: usize, round: usize, gateways: usize) -> usize {
+    let after_first = match round {
+        0 => 0,
+        _ => 1 + (lot / gateways + round) % (gateways - 1),
+    };
+    (lot + after_first) % gateways
 }
 
 /// From a half to one and a half times the rest, so that phones refused together do not return together.

@@ -473,18 +473,16 @@ impl World {
             Mood::Serving | Mood::Cut | Mood::Slow => {}
         }
         let carried = self.carried.entry(key).or_default();
-        let is_late = carried.since.is_some_and(|since| now >= since + ms(60))
-            && carried.callers.contains(&way);
-        if let Some(reply) = carried
-            .answer
-            .clone()
-            .or(is_late.then_some(Reply::Hint(Hint::Working)))
-        {
+        if let Some(reply) = carried.answer.clone() {
             return if is_last {
                 self.reply(way, id, &reply)
             };
         }
-        carried.callers.extend(is_last.then_some(way));
+        let is_copy = carried.since.is_some();
+        let copies = carried.callers.iter().filter(|earlier| **earlier == way);
+        if is_last && copies.count() < 2 {
+            carried.callers.push(way);
+        }
         if packet.count == 1 {
             carried.pieces.clear();
         }
@@ -504,6 +502,10 @@ impl World {
                 }
             }
             self.seen.calls.push(call);
+        }
+        let is_new_finish = !is_copy && packet.count == 1 && is_finish(packet.piece);
+        if matches!(way, Way::Datagram(_)) && is_last && (is_copy || is_new_finish) {
+            self.reply(way, id, &Reply::Hint(Hint::Working));
         }
     }
 

@@ -50,6 +50,25 @@ pub struct Caller<W> {
     pub way: W,
 }
 
+/// A way back to a phone.
+pub trait WayBack: Sized {
+    /// The same way once more, if it can carry a second reply. A datagram's can, and a request's cannot.
+    fn again(&self) -> Option<Self>;
+}
+
+impl<W: WayBack> Caller<W> {
+    fn is_datagram(&self) -> bool {
+        matches!(self.source, Source::Datagram(_))
+    }
+
+    /// Tells the phone at once that its call has arrived, so that it need not wait for a commit to notice silence.
+    fn acknowledgement(&self, id: CallId) -> Option<Delivery<W>> {
+        let way = self.way.again().filter(|_| self.is_datagram())?;
+        let reply = Reply::Hint(Hint::Working);
+        Some(Delivery { way, id, reply })
+    }
+}
+
 pub struct Delivery<W> {
     pub way: W,
     pub id: CallId,
@@ -93,7 +112,7 @@ pub struct Policy<W> {
     call_seconds: Histogram,
 }
 
-impl<W> Policy<W> {
+impl<W: WayBack> Policy<W> {
     /// `seed` must be secret and random.
     pub fn new(site: u8, boxes: usize, seed: u64, now: Instant) -> Self {
         Self {
@@ -120,7 +139,7 @@ impl<W> Policy<W> {
         self.suspects.touch_every_page();
     }
 
-    /// Takes one datagram, or the body of one request. A packet earns at most one delivery.
+    /// Takes one datagram, or the body of one request. A packet earns at most one reply and one acknowledgement.
     pub fn receive(&mut self, checked: Checked, caller: Caller<W>, now: Instant) {
         match checked {
             Checked::Junk => self.counts.add(Event::Junk),
@@ -190,13 +209,14 @@ impl<W> Policy<W> {
         let caller = (packet.index + 1 == packet.count).then_some(caller);
         if let Some(call) = self.under_way.get_mut(&label) {
             self.counts.add(Event::Copy);
-            let is_retry = matches!(source, Source::Datagram(_))
-                && now - call.since >= LATE_COPY
-                && call.callers.iter().any(|earlier| earlier.source == source);
-            if is_retry || call.callers.len() >= MAX_COPIES {
-                return self.deliver(caller, label.id, &Reply::Hint(Hint::Working));
+            let Some(caller) = caller else { return };
+            let from_there = call.callers.iter().filter(|it| it.source == source);
+            let is_repeat = caller.is_datagram() && from_there.count() >= ANSWERS_TO_A_SOURCE;
+            if is_repeat || call.callers.len() >= MAX_COPIES {
+                return self.deliver([caller], label.id, &Reply::Hint(Hint::Working));
             }
-            return call.callers.extend(caller);
+            self.deliveries.extend(caller.acknowledgement(label.id));
+            return call.callers.push(caller);
         }
         if let Some(answer) = self.answers.get_mut(&label) {
             self.counts.add(Event::Copy);
@@ -262,6 +282,11 @@ impl<W> Policy<W> {
         } else {
             Event::Forwarded
         });
+        // An `open` is answered in a moment. If it is not, its second copy is acknowledged.
+        if matches!(envelope, Envelope::Finish(_)) {
+            let first = callers.first().and_then(|it| it.acknowledgement(label.id));
+            self.deliveries.extend(first);
+        }
         self.retries.earn(RETRY_SHARE);
         self.boxes.count_call();
         self.next_number += 1;

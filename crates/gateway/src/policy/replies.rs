@@ -11,9 +11,9 @@ use hushvault_protocol::wire::Hint;
 use super::health::Health;
 use super::tables::shrink;
 use super::tuning::*;
-use super::{Caller, Event, Policy, Seat};
+use super::{Caller, Event, Policy, Seat, WayBack};
 
-impl<W> Policy<W> {
+impl<W: WayBack> Policy<W> {
     pub fn link_up(&mut self, seat: Seat, now: Instant) {
         self.boxes.set(seat, Some(Health::new(now)));
     }

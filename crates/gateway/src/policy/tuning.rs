@@ -14,8 +14,8 @@ pub const MAX_INCOMPLETE: usize = 32_768;
 /// How long an answer is kept for further copies of its call, and how many are kept.
 pub const ANSWER_KEPT: Duration = ms(2000);
 pub const MAX_ANSWERS: usize = 200_000;
-/// A datagram that comes this long after the first is a retry, and not one of a pair.
-pub const LATE_COPY: Duration = ms(60);
+/// A phone sends a pair of copies, and each earns an answer. What it repeats later is only acknowledged.
+pub const ANSWERS_TO_A_SOURCE: usize = 2;
 /// The most copies of one call that wait for its answer.
 pub const MAX_COPIES: usize = 8;
 pub const MAX_UNDER_WAY: usize = 65_536;

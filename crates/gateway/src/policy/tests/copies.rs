@@ -53,22 +53,67 @@ fn an_answer_is_kept_for_two_seconds() {
 }
 
 #[test]
-fn a_late_copy_hears_that_the_box_is_working_unless_it_comes_from_a_new_address() {
+fn a_finish_is_acknowledged_at_once_and_an_open_only_at_its_second_copy() {
+    let by_https = Call {
+        source: Source::Connection(1),
+        ..finish(1)
+    };
+    for (call, at_ms) in [(finish(1), &[0, 25][..]), (open(1), &[25]), (by_https, &[])] {
+        let mut world = World::new();
+        let start = world.now;
+        world.send(call);
+        world.wait(25);
+        world.send(call);
+        world.wait(200);
+        let acknowledged = world
+            .acknowledged
+            .iter()
+            .map(|at| (*at - start).as_millis());
+        assert_eq!(Vec::from_iter(acknowledged), at_ms);
+        assert_eq!(world.replies(), [answer(), answer()]);
+    }
+}
+
+#[test]
+fn a_third_copy_is_only_acknowledged_unless_it_comes_from_a_new_address() {
     let mut world = World::new();
-    world.change(0..45, |fake| fake.work_ms = 500);
-    world.send(finish(1));
-    world.wait(200);
-    world.send(finish(1));
+    (0..3).for_each(|_| world.send(finish(1)));
     world.send(Call {
         source: address(2),
         ..finish(1)
     });
-    world.wait(400);
-    assert_eq!(
-        world.replies(),
-        [Reply::Hint(Hint::Working), answer(), answer()]
-    );
+    world.wait(200);
+    assert_eq!(world.acknowledged.len(), 4);
+    assert_eq!(world.replies(), vec![answer(); 3]);
     assert_eq!(world.calls(0..45), 1);
+}
+
+#[test]
+fn an_answer_and_its_acknowledgement_are_no_longer_than_the_datagram_even_with_their_headers() {
+    const HEADERS: usize = 48;
+    let mut world = World::new();
+    let mut served = 0;
+    for length in 380..520 {
+        let call = finish(length);
+        let credentials =
+            &PassSecret::new([7; 32]).credentials(pass_of(&call.packets()[0]), String::new());
+        let packer = Packer {
+            credentials,
+            id: CallId([0; 8]),
+            only_box: None,
+        };
+        // A datagram that is too short for a call of its own may still be a copy of one.
+        world.send(call);
+        world.policy.take_deliveries();
+        let packet = packer.whole(&vec![FINISH; length as usize]);
+        world.send_packet(call, &packet);
+        if let Some(to) = world.policy.take_deliveries().pop() {
+            let earned = to.reply.encode(to.id).len() + answer().encode(to.id).len();
+            assert!(earned + HEADERS <= packet.len(), "{length}");
+            served += 1;
+        }
+    }
+    assert!(served > 0);
 }
 
 #[test]
@@ -107,7 +152,7 @@ fn a_short_datagram_cannot_earn_a_long_answer() {
             .map(|to| to.reply.encode(to.id).len())
             .sum::<usize>();
         assert!(
-            earned <= packet.len() && (earned > 0 || length < 399),
+            earned <= packet.len() && (earned > 0 || length < 399 + 59),
             "{length}: {earned}"
         );
     }

@@ -40,6 +40,15 @@ struct World {
     boxes: Vec<FakeBox>,
     /// To which phone, and when.
     heard: VecDeque<(u64, Reply, Instant)>,
+    /// When `Working` was said, which `heard` leaves out.
+    acknowledged: Vec<Instant>,
+}
+
+/// A phone's number.
+impl WayBack for u64 {
+    fn again(&self) -> Option<Self> {
+        Some(*self)
+    }
 }
 
 /// One call of one phone. A phone has its own pass, and unless told otherwise its own address.
@@ -130,6 +139,7 @@ impl World {
             now,
             boxes: vec![idle; 45],
             heard: VecDeque::new(),
+            acknowledged: Vec::new(),
         };
         for seat in 0..45 {
             world.policy.link_up(seat, now);
@@ -186,9 +196,12 @@ impl World {
                     .into_iter()
                     .for_each(|seat| self.policy.link_down(seat, self.now));
             }
-            let deliveries = self.policy.take_deliveries().into_iter();
-            self.heard
-                .extend(deliveries.map(|Delivery { way, reply, .. }| (way, reply, self.now)));
+            for Delivery { way, reply, .. } in self.policy.take_deliveries() {
+                match reply {
+                    Reply::Hint(Hint::Working) => self.acknowledged.push(self.now),
+                    reply => self.heard.push_back((way, reply, self.now)),
+                }
+            }
             self.now += Duration::from_millis(1);
         }
     }
