@@ -127,11 +127,12 @@ impl Tour {
         gateways
     }
 
-    /// To the current gateway: as measured, or else as far as another site than the nearest one measured.
+    /// To the current site: as measured, or else as far as another site than the nearest one measured.
     pub fn round_trip(&self) -> Option<Duration> {
-        self.stops[0]
-            .round_trip
-            .or_else(|| Some(self.nearest()? + SITE_DISTANCE))
+        let here = self.current().site;
+        let stops = self.stops.iter().filter(|stop| stop.gateway.site == here);
+        let measured = stops.filter_map(|stop| stop.round_trip).min();
+        measured.or_else(|| Some(self.nearest()? + SITE_DISTANCE))
     }
 
     /// The shortest round trip measured, which is that of the phone's own link.

@@ -12,7 +12,7 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
 use crate::world::{
-    GOOD, HOME, Link, Mood, POOR, World, at_home, credentials, fleet_file, is_finish, ms,
+    GOOD, HOME, Link, Mood, NONE, POOR, World, at_home, credentials, fleet_file, is_finish, ms,
 };
 
 const TYPING: Duration = ms(3000);
@@ -104,6 +104,77 @@ impl Figures {
     fn for_each_try(&self, count: usize) -> f64 {
         count as f64 / self.waits.len() as f64
     }
+}
+
+fn prepared(fault: Fault) -> Figures {
+    Crowd::new(GOOD, true, fault).measure(600)
+}
+
+#[test]
+fn phones_that_have_prepared_at_a_site_that_then_stops_wait_under_450_ms() {
+    for mood in [Mood::Paused, Mood::DeadInACrowd, Mood::Dead] {
+        let wait = prepared(Fault(5, mood)).percentile(98);
+        assert!(wait <= ms(450), "{mood:?}: {wait:?}");
+    }
+}
+
+#[test]
+fn a_slow_gateway_costs_its_phones_one_silent_round_trip() {
+    let wait = prepared(Fault(1, Mood::Slow)).percentile(99);
+    assert!(wait <= ms(340), "{wait:?}");
+}
+
+#[test]
+fn in_calm_hardly_any_call_is_hedged() {
+    for link in [GOOD, POOR] {
+        let link = Link {
+            loses_replies_too: true,
+            ..link
+        };
+        let figures = Crowd::new(link, true, CALM).measure(600);
+        assert!(figures.for_each_try(figures.calls) <= 2.02);
+    }
+}
+
+/// A box that sees a lane hold a try does not place it again, so only copies that race each other are both charged.
+#[test]
+fn a_typo_reaches_no_second_gateway_before_it_is_committed() {
+    for link in [NONE, GOOD, POOR] {
+        let crowd = Crowd::new(link, true, CALM);
+        let races = |seed: &u64| {
+            let mut world = crowd.phone(*seed);
+            assert_eq!(world.recover("typo").name(), "wrong");
+            matches!(world.seen.finishes_at[..], [first, second, ..] if second - first < ms(200))
+        };
+        assert!((0..300).filter(races).count() <= 3);
+    }
+}
+
+#[test]
+fn a_gateway_that_acknowledges_and_drops_gains_no_phones_and_no_time() {
+    let liar = Crowd::new(GOOD, false, Fault(1, Mood::Cut)).measure(600);
+    assert!(liar.for_each_try(liar.calls) - 2.0 <= 2.0 * BUSIEST_SITE / 5.0);
+    // The `open`, the stall, and a call to another site, each at its slowest.
+    assert!(liar.percentile(99) <= ms(82 + 2 * 82 + 330 + 160 + 131));
+}
+
+#[test]
+fn the_phones_of_a_silent_gateway_spread_over_its_neighbours() {
+    let crowd = Crowd::new(NONE, false, Fault(1, Mood::Paused));
+    let mut moved_to = [0; 5];
+    for seed in 0..1000 {
+        let mut world = crowd.phone(seed);
+        world.wait_for_key();
+        let asked = |at: usize| world.seen.packets[at].1;
+        if asked(0).number == 0 {
+            moved_to[asked(world.seen.packets.len() - 1).number] += 1;
+        }
+    }
+    let moved: usize = moved_to[1..].iter().sum();
+    assert!(
+        moved_to[1..].iter().all(|to| *to < moved / 2),
+        "{moved_to:?}"
+    );
 }
 
 #[test]

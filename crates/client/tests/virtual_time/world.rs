@@ -128,6 +128,8 @@ pub struct Seen {
     pub packets: Vec<(Duration, GatewayId, Vec<u8>)>,
     /// Each call once for each time that a gateway took it on.
     pub calls: Vec<Vec<u8>>,
+    /// When each of those that was a `finish` arrived.
+    pub finishes_at: Vec<Duration>,
     pub replies: usize,
     pub connections: usize,
     pub handshakes: usize,
@@ -501,6 +503,9 @@ impl World {
                     );
                 }
             }
+            self.seen
+                .finishes_at
+                .extend(is_finish(&call).then_some(now));
             self.seen.calls.push(call);
         }
         let is_new_finish = !is_copy && packet.count == 1 && is_finish(packet.piece);
