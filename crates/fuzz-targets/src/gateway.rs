@@ -1,11 +1,11 @@
 //! A gateway's parsers and its policy, under phones and boxes that say anything in any order.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use hushvault_gateway::passes::Passes;
 use hushvault_gateway::policy::tuning::GIVE_UP;
-use hushvault_gateway::policy::{Caller, Policy, Source};
+use hushvault_gateway::policy::{Caller, Policy, Source, WayBack};
 use hushvault_protocol::envelope::SealedAnswer;
 use hushvault_protocol::link::{self, Blame, Room, State, ToGateway};
 use hushvault_protocol::packet::{CallId, Packer, Reply};
@@ -36,12 +36,27 @@ const HINTS: [Hint; 4] = [
 #[derive(Default)]
 pub struct Gateways;
 
+/// Back to the sender of the packet with this number.
+enum Way {
+    Reply(usize),
+    Acknowledgement(usize),
+}
+
+impl WayBack for Way {
+    fn again(&self) -> Option<Self> {
+        let (Self::Reply(packet) | Self::Acknowledgement(packet)) = *self;
+        Some(Self::Acknowledgement(packet))
+    }
+}
+
 struct Run {
-    policy: Policy<usize>,
+    policy: Policy<Way>,
     passes: Passes,
     now: Instant,
-    /// By its number, the length of each packet that has not had a reply, and whether it must get one.
+    /// By its number, the bytes that each packet without a reply may still earn, and whether it must get one.
     owed: BTreeMap<usize, (usize, bool)>,
+    /// The datagrams that have had no acknowledgement.
+    unacknowledged: BTreeSet<usize>,
     packets: usize,
     answered: bool,
 }
@@ -66,6 +81,7 @@ impl Target for Gateways {
             passes,
             now,
             owed: BTreeMap::new(),
+            unacknowledged: BTreeSet::new(),
             packets: 0,
             answered: false,
         };
@@ -173,6 +189,8 @@ impl Run {
             self.passes.check_body(bytes, 0)
         };
         self.packets += 1;
+        self.unacknowledged
+            .extend(by_datagram.then_some(self.packets));
         let most = if by_datagram { bytes.len() } else { usize::MAX };
         self.owed.insert(
             self.packets,
@@ -182,7 +200,7 @@ impl Run {
             checked,
             Caller {
                 source,
-                way: self.packets,
+                way: Way::Reply(self.packets),
             },
             self.now,
         );
@@ -199,14 +217,17 @@ impl Run {
 
     fn check_replies(&mut self) {
         for delivery in self.policy.take_deliveries() {
-            let (most, _) = self
-                .owed
-                .remove(&delivery.way)
-                .expect("a packet earns one reply at most");
-            assert!(
-                delivery.reply.encode(delivery.id).len() <= most,
-                "a reply is longer than its datagram"
-            );
+            let (Way::Reply(packet) | Way::Acknowledgement(packet)) = delivery.way;
+            let owed = self.owed.get_mut(&packet);
+            let (most, _) = owed.expect("a packet earns one reply at most");
+            *most = (most.checked_sub(delivery.reply.encode(delivery.id).len()))
+                .expect("replies are no longer than their datagram");
+            if let Way::Reply(_) = delivery.way {
+                self.owed.remove(&packet);
+            } else {
+                assert!(self.unacknowledged.remove(&packet));
+                assert_eq!(delivery.reply, Reply::Hint(Hint::Working));
+            }
             self.answered |= matches!(delivery.reply, Reply::Answer(_));
         }
     }
