@@ -13,6 +13,7 @@ use crate::frames::Checkpoint;
 use crate::keys::Keys;
 use crate::ledger::Ledger;
 pub use crate::ledger::fill::Account;
+use crate::ledger::record::Slot;
 use crate::ledger::saved::SavedTables;
 
 /// Fills one log, on any number of boxes' disks alike.
@@ -20,6 +21,7 @@ pub struct Fill<D> {
     keys: Arc<Keys>,
     block_facts: u32,
     ledger: Ledger,
+    unlisted: Option<Slot>,
     stores: Vec<Store<D>>,
 }
 
@@ -39,16 +41,23 @@ impl<D: Disk> Fill<D> {
                 keys: keys.clone(),
                 block_facts,
                 ledger,
+                unlisted: None,
                 stores,
             }
         })
+    }
+
+    /// Keeps placeholders out of memory, which is much quicker. They must then all come before the first record, none
+    /// may be locked, and the tables cannot be saved.
+    pub fn skip_placeholders(&mut self) {
+        self.unlisted = Some(0);
     }
 
     /// The accounts must be new. Every log is given them all, since it may be the lane of any.
     pub fn add<'a>(&mut self, accounts: impl Iterator<Item = Account<'a>>) -> io::Result<()> {
         let (log, mut puts, mut pieces) = (usize::from(self.ledger.log), Vec::new(), Vec::new());
         for account in accounts {
-            puts.extend(self.ledger.fill_in(&self.keys, account));
+            puts.extend(self.ledger.fill_in(&self.keys, account, &mut self.unlisted));
             pieces.extend(self.ledger.end_entry(&self.keys, self.block_facts));
         }
         for store in &mut self.stores {

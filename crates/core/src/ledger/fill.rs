@@ -7,7 +7,7 @@ use super::rule::WrongTry;
 use super::{Fact, Ledger, Put, SlotChange};
 use crate::base::LOGS;
 use crate::keys::{AccountHash, Keys, TryId};
-use crate::ledger::record::Record;
+use crate::ledger::record::{Record, Slot};
 
 /// An account as it is to be found on the disks.
 pub struct Account<'a> {
@@ -20,6 +20,8 @@ pub struct Account<'a> {
 
 impl Ledger {
     /// Begins an entry with the account in it, and returns its record if this log keeps it.
+    ///
+    /// With `unlisted`, placeholders go into the blocks alone, and are counted there.
     pub(crate) fn fill_in(
         &mut self,
         keys: &Keys,
@@ -28,6 +30,7 @@ impl Ledger {
             record,
             wrong_tries,
         }: Account,
+        unlisted: &mut Option<Slot>,
     ) -> Option<Put> {
         let mut put = None;
         self.begin_next_entry();
@@ -36,14 +39,22 @@ impl Ledger {
         } else {
             Fact::Placeholder
         };
-        if hash.home() == usize::from(self.log)
-            && let Some(SlotChange::Filled(at)) = self.learn(fact(hash))
+        let is_home = hash.home() == usize::from(self.log);
+        if is_home
+            && record.is_none()
+            && let Some(unlisted) = unlisted
+        {
+            self.tip.tail.push(Fact::Placeholder(hash));
+            *unlisted += 1;
+        } else if is_home
+            && let Some(SlotChange::Filled(mut at)) = self.learn(fact(hash))
             && let Some(body) = record.filter(|_| wrong_tries < GUESSES)
         {
             let record = Record {
                 enrollment_id: body.id,
                 body: body.record.clone(),
             };
+            at.slot += unlisted.unwrap_or(0);
             put = Some((at.slot, at.seal(keys, &record)));
         }
         self.guess_wrong(hash, wrong_tries);

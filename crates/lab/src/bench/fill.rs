@@ -90,6 +90,9 @@ impl Filling {
         let views = || boxes.iter().map(|(disk, _)| disk.view()).collect();
         let block_facts = membership.charter.block_facts;
         let mut logs = Fill::for_each_log(&keys, block_facts, views);
+        if !self.tables && self.locked == 0.0 {
+            logs.iter_mut().for_each(Fill::skip_placeholders);
+        }
         self.write(&keys, folder.pepper_secret()?.as_ref(), &mut logs)
             .context("cannot write the accounts")?;
         for (mut disk, chip) in boxes {
