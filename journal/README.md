@@ -93,6 +93,7 @@ In reading order:
 - [A hostile operator](hostile-operator.md)
 - [Tokens, names, and a flood with neither](tokens-and-names.md): three holes that a review found
 - [The six holes, tried again](six-holes-again.md) after sealed calls
+- [The eight holes, tried again](eight-holes-again.md): five more in the mends, and a check of the changed tests
 - [A second client](typescript-client.md), from the document alone, and [its port to sealed calls and browsers](browser-client.md)
 - [One script of cases for every client](script-of-cases.md)
 - [Kotlin and Swift over the Rust client](kotlin-and-swift.md)

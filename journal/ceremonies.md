@@ -26,7 +26,7 @@ We then asked of every other field whether a slip in it is for good.
 
 Warnings are the tool's and not the box's: rehearsals need a site that cannot be lost, and tests need a budget of 50. The proposer must insist,
 and each signer's own tool works the warning out again. For that an order's file carries one signed report, which also tells a machine with no network
-who the custodians are. An operator can put in an old report. That can hide a warning about writes, but changes nothing that a box checks.
+who the custodians are. An operator can put in an old report. We thought that this could hide only a warning about writes, and [were wrong](eight-holes-again.md).
 
 ## A reopening outgrew 64 KiB
 

@@ -130,6 +130,7 @@ async fn a_record_of_an_abandoned_fork_does_not_pass_for_one_of_the_same_version
 }
 
 #[tokio::test]
+#[cfg_attr(feature = "tpm", ignore = "on TPMs no rollback undoes an amendment")]
 async fn a_roster_of_an_abandoned_fork_brings_no_retired_custodians_back() {
     let rig = rig().await;
     let old = copy_machines(&rig);
