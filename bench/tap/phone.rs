@@ -6,7 +6,7 @@ use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
 use hushvault_client::transport::{Connection, Datagrams, Pending, Route, System, Transport};
-use hushvault_client::{Client, Options, Outcome, Password};
+use hushvault_client::{Client, Field, Options, Outcome, Password};
 use hushvault_protocol::packet::Reply;
 use serde::Deserialize;
 use tokio::time::{sleep, sleep_until};
@@ -86,14 +86,16 @@ async fn main() -> anyhow::Result<()> {
         ..Options::default()
     };
     let mut account = client.account(&screen.account, screen.credentials.parse()?, options)?;
-    let typing = async {
-        for (ms, _text) in &screen.keys {
+    let typing = account.typing();
+    let person = async {
+        for (ms, text) in &screen.keys {
             sleep_until(at(*ms).into()).await;
+            typing.typed(Field::Current, text);
         }
         sleep_until(at(screen.tap).into()).await;
     };
     tokio::select! {
-        () = typing => {}
+        () = person => {}
         () = async { account.prepare().await; std::future::pending().await } => {}
     }
     let outcome = account.recover(Password::new(&screen.password)).await;

@@ -37,6 +37,7 @@ private suspend fun CoroutineScope.obey(fields: List<String>): List<Any> {
         "refresh" -> listOf(client.refresh()?.toHexString() ?: "none")
         "adopt" -> listOf(orObjection { client.adopt(first.hexToByteArray()) })
         "told" -> listOf("told") + told.map { it.name.lowercase() }
+        "typed" -> ok.also { account.typed(Field.valueOf(first.uppercase()), second) }
         "renew" -> listOf(orObjection { account.renew(first) })
         "start" -> ok.also { started = launch(start = CoroutineStart.UNDISPATCHED) { obey(fields.drop(1)) } }
         "cancel" -> started.cancelAndJoin().let { listOf(if (account.mayBeCommitted) "unknown" else "refused") }

@@ -40,6 +40,7 @@ actor Phone {
         case "refresh": return [await client.refresh().map(hex) ?? "none"]
         case "adopt": try client.adopt(kept: bytes(first))
         case "told": return ["told"] + told.obstacles.withLock { $0.map(snakeCase) }
+        case "typed": account.typed(first == "new" ? .new : .current, text: second)
         case "renew": try await account.renew(credentials: first)
         case "start": started = Task { try await obey(Array(fields.dropFirst())) }
         case "cancel":

@@ -16,6 +16,7 @@ mod orders;
 mod pepper;
 mod person;
 mod probe;
+mod prompt;
 #[cfg(feature = "lab")]
 mod simulate;
 mod tpm;

@@ -7,13 +7,20 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use hushvault_client::{
-    Account, AccountId, BackupKey, BadAccount, Client, Options, Outcome, Password,
+    Account, AccountId, BackupKey, BadAccount, Client, Field, Options, Outcome, Password, Typing,
 };
 #[cfg(feature = "lab")]
 use hushvault_lab::folder::Folder;
 use zeroize::Zeroizing;
 
-const MAX_PASSWORD_BYTES: usize = 4096;
+use crate::prompt::{MAX_PASSWORD_BYTES, Terminal};
+
+/// Which password is asked for, and by what name.
+type Question = (Field, &'static str);
+
+const PASSWORD: Question = (Field::Current, "Password");
+const FIRST_PASSWORD: Question = (Field::New, "Password");
+const NEW_PASSWORD: Question = (Field::New, "New password");
 
 const NO_SECOND_LINE: &str = "standard input has no second line; put the new password there";
 
@@ -91,31 +98,31 @@ pub struct ResetArgs {
 
 pub fn enroll(args @ EnrollArgs { person, .. }: &EnrollArgs) -> Result<ExitCode> {
     let key = args.key()?;
-    let enroll =
-        async |account: &mut Account| Ok(account.enroll(person.chosen("Password")?, &key).await);
+    let enroll = async |account: &mut Account| {
+        let password = person.password(account, FIRST_PASSWORD).await?;
+        Ok(account.enroll(password, &key).await)
+    };
     args.report(&person.call(enroll)?, &key)
 }
 
 pub fn replace_key(args @ EnrollArgs { person, .. }: &EnrollArgs) -> Result<ExitCode> {
     let key = args.key()?;
-    args.report(
-        &person.call(async |account| Ok(account.replace_key(person.password()?, &key).await))?,
-        &key,
-    )
+    let replace = async |account: &mut Account| {
+        let password = person.password(account, PASSWORD).await?;
+        Ok(account.replace_key(password, &key).await)
+    };
+    args.report(&person.call(replace)?, &key)
 }
 
 pub fn change_password(person: &Args) -> Result<ExitCode> {
     let change = async |account: &mut Account| {
-        let current = person.password()?;
-        let new = if person.password_stdin {
-            let Some(new) = next_line(std::io::stdin().lock())? else {
-                return Ok(Outcome::Invalid {
-                    reason: NO_SECOND_LINE.into(),
-                });
-            };
-            new
-        } else {
-            person.chosen("New password")?
+        let passwords = person
+            .passwords(account, vec![PASSWORD, NEW_PASSWORD])
+            .await?;
+        let Ok([current, new]) = <[Password; 2]>::try_from(passwords) else {
+            return Ok(Outcome::Invalid {
+                reason: NO_SECOND_LINE.into(),
+            });
         };
         Ok(account.change_password(current, new).await)
     };
@@ -125,9 +132,8 @@ pub fn change_password(person: &Args) -> Result<ExitCode> {
 pub fn reset_password(ResetArgs { person, key_file }: &ResetArgs) -> Result<ExitCode> {
     let key = read_key(key_file)?;
     let reset = async |account: &mut Account| {
-        Ok(account
-            .reset_password(&key, person.chosen("New password")?)
-            .await)
+        let new = person.password(account, NEW_PASSWORD).await?;
+        Ok(account.reset_password(&key, new).await)
     };
     person.report(&person.call(reset)?, None)
 }
@@ -135,16 +141,18 @@ pub fn reset_password(ResetArgs { person, key_file }: &ResetArgs) -> Result<Exit
 pub fn repair(ResetArgs { person, key_file }: &ResetArgs) -> Result<ExitCode> {
     let key = read_key(key_file)?;
     let repair = async |account: &mut Account| {
-        Ok(account.repair(&key, person.chosen("New password")?).await)
+        let new = person.password(account, NEW_PASSWORD).await?;
+        Ok(account.repair(&key, new).await)
     };
     person.report(&person.call(repair)?, None)
 }
 
 pub fn erase(person: &Args) -> Result<ExitCode> {
-    person.report(
-        &person.call(async |account| Ok(account.erase(person.password()?).await))?,
-        None,
-    )
+    let erase = async |account: &mut Account| {
+        let password = person.password(account, PASSWORD).await?;
+        Ok(account.erase(password).await)
+    };
+    person.report(&person.call(erase)?, None)
 }
 
 pub fn delete(person: &Args) -> Result<ExitCode> {
@@ -155,7 +163,10 @@ pub fn delete(person: &Args) -> Result<ExitCode> {
 }
 
 pub fn recover(person: &Args) -> Result<ExitCode> {
-    let outcome = person.call(async |account| Ok(account.recover(person.password()?).await))?;
+    let outcome = person.call(async |account| {
+        let password = person.password(account, PASSWORD).await?;
+        Ok(account.recover(password).await)
+    })?;
     person.report(
         &outcome,
         if let Outcome::Key { key, .. } = &outcome {
@@ -208,9 +219,7 @@ impl Args {
             Ok(account) => account,
             Err(bad) => return Ok(bad.into()),
         };
-        if !self.json {
-            account.on_obstacle(|obstacle| eprintln!("Still trying, though {obstacle}."));
-        }
+        self.tell_obstacles(&mut account);
         let runtime = tokio::runtime::Builder::new_current_thread()
             .enable_all()
             .build()?;
@@ -218,6 +227,12 @@ impl Args {
         // A name lookup that hangs must not outlast the deadline.
         runtime.shutdown_background();
         outcome
+    }
+
+    fn tell_obstacles(&self, account: &mut Account) {
+        if !self.json {
+            account.on_obstacle(|obstacle| eprintln!("Still trying, though {obstacle}."));
+        }
     }
 
     fn credentials(&self) -> Result<Zeroizing<String>> {
@@ -269,27 +284,32 @@ impl Args {
         }
     }
 
-    fn password(&self) -> Result<Password> {
-        if !self.password_stdin {
-            return prompt("Password: ");
-        }
-        Ok(next_line(std::io::stdin().lock())?.unwrap_or_else(|| Password::new("")))
+    async fn password(&self, account: &mut Account, question: Question) -> Result<Password> {
+        let password = self.passwords(account, vec![question]).await?.pop();
+        Ok(password.unwrap_or_else(|| Password::new("")))
     }
 
-    /// Asks twice, since a slip of the finger here would lose the key.
-    fn chosen(&self, name: &str) -> Result<Password> {
+    /// On a terminal the account prepares and stretches meanwhile. Standard input may have too few lines.
+    async fn passwords(
+        &self,
+        account: &mut Account,
+        questions: Vec<Question>,
+    ) -> Result<Vec<Password>> {
         if self.password_stdin {
-            return self.password();
+            let lines = questions.iter().map(|_| next_line(std::io::stdin().lock()));
+            return lines.filter_map(Result::transpose).collect();
         }
-        let (password, again) = (
-            prompt(&format!("{name}: "))?,
-            prompt(&format!("{name} again: "))?,
-        );
-        ensure!(
-            again.expose() == password.expose(),
-            "the two passwords differ, so nothing was stored"
-        );
-        Ok(password)
+        let terminal = Terminal::open()?;
+        let typing = account.typing();
+        let mut asking = tokio::task::spawn_blocking(move || ask(terminal, &questions, &typing));
+        // Nothing may be printed into the prompt.
+        account.on_obstacle(|_| ());
+        let passwords = tokio::select! {
+            () = account.prepare() => asking.await,
+            passwords = &mut asking => passwords,
+        };
+        self.tell_obstacles(account);
+        passwords?
     }
 
     /// A key has standard output to itself, so that it can be piped to a file.
@@ -312,11 +332,21 @@ impl Args {
     }
 }
 
-fn prompt(question: &str) -> Result<Password> {
-    let typed = rpassword::prompt_password(question).context(
-        "cannot ask for the password on a terminal; pipe it in and add --password-stdin",
-    )?;
-    Ok(Password::new(&Zeroizing::new(typed)))
+fn ask(mut terminal: Terminal, questions: &[Question], typing: &Typing) -> Result<Vec<Password>> {
+    let mut passwords = Vec::new();
+    for (field, name) in questions {
+        let password = terminal.ask(name, |text| typing.typed(*field, text))?;
+        // A slip of the finger in a new password would lose the key.
+        if *field == Field::New {
+            let again = terminal.ask(&format!("{name} again"), |_| ())?;
+            ensure!(
+                again.expose() == password.expose(),
+                "the two passwords differ, so nothing was stored"
+            );
+        }
+        passwords.push(password);
+    }
+    Ok(passwords)
 }
 
 /// Only the line ending is dropped: spaces are part of a password.

@@ -1,12 +1,14 @@
 //! What an app links to enroll and recover a backup key.
 //!
 //! ```no_run
-//! use hushvault_client::{Client, Credentials, FleetFile, Options, Outcome, Password};
+//! use hushvault_client::{Client, Credentials, Field, FleetFile, Options, Outcome, Password};
 //!
 //! # async fn example(fleet: FleetFile, credentials: Credentials) -> anyhow::Result<()> {
 //! let client = Client::new(fleet)?;
 //! let mut account = client.account("ana", credentials, Options::default())?;
-//! account.prepare().await; // While the person types.
+//! let typing = account.typing();
+//! account.prepare().await; // When the password screen appears.
+//! typing.typed(Field::Current, "plum-tree-41"); // After each key.
 //! match account.recover(Password::new("plum-tree-41")).await {
 //!     Outcome::Key { key, .. } => { /* decrypt the backup with key.expose() */ }
 //!     other => println!("{other}"),
@@ -20,6 +22,7 @@
 //! tokio. `docs/apps.md` says what to show a person for each [`Outcome`], and `examples/` restores a backup and
 //! issues credentials.
 
+mod argon2id;
 #[cfg(feature = "driver")]
 mod driver;
 pub mod later_file;
@@ -36,9 +39,9 @@ pub use hushvault_protocol::pass::Credentials;
 pub use hushvault_protocol::password::{BackupKey, Stretched};
 
 #[cfg(feature = "driver")]
-pub use driver::{Account, Client, Watch, transport};
+pub use driver::{Account, Client, Typing, Watch, transport};
 pub use machine::{BadAccount, BadFleet};
 pub use options::Options;
 pub use outcome::{Obstacle, Outcome};
-pub use password::{Password, Secret};
+pub use password::{Field, Password, Secret};
 pub use strength::{Strength, Weakness};

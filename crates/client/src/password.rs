@@ -4,14 +4,15 @@
 
 use std::fmt;
 
-use argon2::{Algorithm, Argon2, Block, Params, Version};
 use hushvault_protocol::fleet::{BadStretching, Stretching};
 use hushvault_protocol::password::Stretched;
 use hushvault_protocol::{AccountId, FleetId};
 use sha2::{Digest, Sha256};
+use subtle::ConstantTimeEq;
 use unicode_normalization::UnicodeNormalization;
 use zeroize::{ZeroizeOnDrop, Zeroizing};
 
+use crate::argon2id::{self, Memory, Pace};
 use crate::pepper::{self, Pepper};
 
 /// A typed password in NFKC, so that two keyboards that show the same text give the same bytes.
@@ -40,21 +41,81 @@ impl Password {
         cost: Stretching,
     ) -> Result<Stretched, BadStretching> {
         cost.validate()?;
-        let params = Params::new(cost.memory_kib, cost.passes, cost.lanes, None)
-            .map_err(|_| BadStretching)?;
-        let mut memory = Zeroizing::new(vec![Block::default(); params.block_count()]);
-        let mut output = Zeroizing::new([0; 32]);
-        let salt = Zeroizing::new(match pepper {
-            Some(pepper) => pepper::salt(pepper, fleet, account),
-            None => salt(fleet, account),
-        });
-        Argon2::new(Algorithm::Argon2id, Version::V0x13, params)
-            .hash_password_into_with_memory(self.0.as_bytes(), &*salt, &mut *output, &mut *memory)
-            .map_err(|_| BadStretching)?;
+        let job = Job {
+            password: self.clone(),
+            recipe: Recipe::new(fleet, account, pepper, cost),
+        };
+        Ok(job.run_alone())
+    }
+}
+
+/// Which password: the record's as it stands, or that of the record to come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Field {
+    Current,
+    New,
+}
+
+/// All that the result of stretching depends on, but for the text.
+#[derive(Clone)]
+pub(crate) struct Recipe {
+    /// It follows from the fleet, the account and the pepper.
+    salt: Zeroizing<[u8; 32]>,
+    pepper: Option<Pepper>,
+    pub cost: Stretching,
+}
+
+impl Recipe {
+    /// The cost must be valid.
+    pub fn new(
+        fleet: &FleetId,
+        account: &AccountId,
+        pepper: Option<&Pepper>,
+        cost: Stretching,
+    ) -> Self {
+        Self {
+            salt: Zeroizing::new(match pepper {
+                Some(pepper) => pepper::salt(pepper, fleet, account),
+                None => salt(fleet, account),
+            }),
+            pepper: pepper.cloned(),
+            cost,
+        }
+    }
+}
+
+/// Equal jobs have equal results.
+#[derive(Clone)]
+pub(crate) struct Job {
+    pub password: Password,
+    pub recipe: Recipe,
+}
+
+impl PartialEq for Job {
+    fn eq(&self, other: &Self) -> bool {
+        let same_text = (self.password.0.as_bytes()).ct_eq(other.password.0.as_bytes());
+        let same_salt = self.recipe.salt.ct_eq(&*other.recipe.salt);
+        self.recipe.cost == other.recipe.cost && (same_text & same_salt).into()
+    }
+}
+
+impl Job {
+    /// `None` if `pace` stopped it. Either way the caller must wipe `memory`.
+    pub fn run(&self, memory: &mut Memory, pace: Pace) -> Option<Stretched> {
+        let Recipe { salt, pepper, cost } = &self.recipe;
+        let mut output = argon2id::hash(self.password.0.as_bytes(), &**salt, *cost, memory, pace)?;
         if let Some(pepper) = pepper {
             *output = pepper::mix(pepper, &output);
         }
-        Ok(Stretched::from_output(&output))
+        Some(Stretched::from_output(&output))
+    }
+
+    /// On the caller's thread.
+    pub fn run_alone(&self) -> Stretched {
+        let mut memory = Memory::default();
+        let result = self.run(&mut memory, Pace::ALONE);
+        memory.wipe(1);
+        result.expect("nothing stops it")
     }
 }
 

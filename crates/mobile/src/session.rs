@@ -5,8 +5,9 @@
 
 use std::sync::Arc;
 
-use hushvault_client::{self as rust, BadAccount, Credentials, Obstacle, Watch};
+use hushvault_client::{self as rust, BadAccount, Credentials, Field, Obstacle, Typing, Watch};
 use tokio::sync::{Mutex, MutexGuard, Notify};
+use zeroize::Zeroizing;
 
 use crate::client::{Client, Options, SetupError};
 use crate::outcome::{BadKey, Outcome, backup_key};
@@ -19,6 +20,14 @@ pub struct RawSession {
     /// Tells a preparation that the person was quicker.
     wanted: Notify,
     watch: Watch,
+    typing: Typing,
+}
+
+/// Which password is being typed: the record's as it stands, or that of the record to come.
+#[uniffi::remote(Enum)]
+pub enum Field {
+    Current,
+    New,
 }
 
 /// For `Account` alone.
@@ -93,6 +102,7 @@ impl RawSession {
         account.on_obstacle(move |obstacle| listener.tell(obstacle));
         Ok(Self {
             watch: account.watch(),
+            typing: account.typing(),
             account: Mutex::new(account),
             wanted: Notify::new(),
         })
@@ -110,6 +120,11 @@ impl RawSession {
             () = wanted => {}
             () = account.prepare() => {}
         }
+    }
+
+    /// Waits for no call.
+    pub fn typed(&self, field: Field, text: String) {
+        self.typing.typed(field, &Zeroizing::new(text));
     }
 
     /// Gives nothing if it is cancelled.

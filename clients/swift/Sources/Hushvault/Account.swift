@@ -32,6 +32,10 @@ public final class Account: Sendable {
         await cancellable { await session.prepare(cancellation: $0) }
     }
 
+    /// Call this with the field's whole text after each change, so that the password is stretched before the tap.
+    /// It returns at once and sends nothing. The call at the tap still takes the password itself.
+    public func typed(_ field: Field, text: String) { session.typed(field: field, text: text) }
+
     /// Stores a key of 32 bytes under a password.
     public func enroll(password: String, key: Data) async throws -> Outcome {
         try await call(.enroll(password: password, key: key))

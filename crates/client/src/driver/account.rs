@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use tokio::time::{Instant, Sleep, sleep};
 
+use super::typing::{Stretcher, Typing};
 use super::wires::Wires;
 use crate::machine::{Effect, Event, Request, Session, StretchResult};
 use crate::{BackupKey, BadAccount, Credentials, Obstacle, Outcome, Secret};
@@ -23,9 +24,10 @@ const LONGEST_SLEEP: Duration = Duration::from_secs(3600);
 /// Keep it for as long as the password screen is shown: it holds the ticket and the connections that make the
 /// next try quick, and recognises a password that is typed again after [`Outcome::Unknown`]. Then drop it.
 ///
-/// It starts no task. Dropping a call's future stops the call, though not what has already been sent.
+/// It starts no task, and threads only to stretch. Dropping a call's future stops the call, though not what has already been sent.
 pub struct Account {
     session: Session,
+    stretcher: Stretcher,
     wires: Wires,
     epoch: Instant,
     watch: Option<Watch>,
@@ -49,6 +51,7 @@ impl Account {
     pub(super) fn new(session: Session, wires: Wires) -> Self {
         Self {
             session,
+            stretcher: Stretcher::new(wires.client.0.cores),
             wires,
             epoch: Instant::now(),
             watch: None,
@@ -60,6 +63,12 @@ impl Account {
         self.watch.get_or_insert_default().clone()
     }
 
+    /// Gives the handle that hears each key. From then on [`prepare`](Self::prepare) also gets the memory for
+    /// stretching ready, which is 64 MiB as standard. A call with a password gives it back.
+    pub fn typing(&self) -> Typing {
+        self.stretcher.typing(self.session.recipes())
+    }
+
     /// `tell` hears within two seconds why a call is still waiting, and again if a better reason is found.
     pub fn on_obstacle(&mut self, tell: impl FnMut(Obstacle) + Send + 'static) {
         self.tell = Some(Box::new(tell));
@@ -67,7 +76,9 @@ impl Account {
 
     /// Takes newer credentials for the same account, and keeps what is known of tries in doubt.
     pub fn renew(&mut self, credentials: Credentials) -> Result<(), BadAccount> {
-        self.session.renew(credentials)
+        self.session.renew(credentials)?;
+        self.stretcher.follow(|| self.session.recipes());
+        Ok(())
     }
 
     /// Does all that needs no password, so that the next call waits for one round trip and one commit.
@@ -75,6 +86,7 @@ impl Account {
     /// Call it when the password screen appears. If the person is quicker, drop its future: the next call
     /// carries on from there. A failure here is left for that call to report.
     pub async fn prepare(&mut self) {
+        self.stretcher.keep_warm(true);
         self.run(Request::Prepare).await;
     }
 
@@ -158,9 +170,12 @@ impl Account {
     }
 
     async fn call(&mut self, request: Request) -> Outcome {
-        self.run(request)
-            .await
-            .expect("only preparing ends without an outcome")
+        let is_status = matches!(request, Request::Status);
+        let outcome = self.run(request).await;
+        if !is_status {
+            self.stretcher.keep_warm(false);
+        }
+        outcome.expect("only preparing ends without an outcome")
     }
 
     async fn run(&mut self, request: Request) -> Option<Outcome> {
@@ -212,6 +227,7 @@ impl Account {
     fn handle(&mut self, event: Event) {
         self.session
             .handle(self.epoch.elapsed(), event, &mut rand::rng());
+        self.stretcher.follow(|| self.session.recipes());
     }
 
     /// Leaves no effect waiting, since the future may be dropped as soon as this returns.
@@ -221,10 +237,8 @@ impl Account {
         while let Some(effect) = self.session.next_effect() {
             match effect {
                 Effect::Stretch(stretch) => {
-                    let client = self.wires.client.clone();
-                    *stretching = Some(Box::pin(
-                        client.off_thread(stretch.cost(), || stretch.run()),
-                    ));
+                    let turns = self.wires.client.0.stretches.clone();
+                    *stretching = Some(Box::pin(self.stretcher.stretch(stretch, turns)));
                 }
                 Effect::Datagram { gateway, bytes } => self.wires.send(gateway, bytes),
                 Effect::CloseSocket(gateway) => self.wires.close_socket(gateway),

@@ -5,6 +5,7 @@ mod http;
 mod race;
 mod refresh;
 pub mod transport;
+mod typing;
 mod wires;
 
 use std::sync::{Arc, PoisonError, RwLock};
@@ -12,15 +13,13 @@ use std::sync::{Arc, PoisonError, RwLock};
 use tokio::sync::Semaphore;
 
 use crate::machine::{Fleet, Session};
-use crate::{BadAccount, BadFleet, Credentials, FleetFile, Options, Stretching};
+use crate::{BadAccount, BadFleet, Credentials, FleetFile, Options};
 use http::Http;
 use transport::{System, Transport};
 use wires::Wires;
 
 pub use account::{Account, Watch};
-
-/// Stretching this many KiB, over all passes, takes less time than moving to another thread and back.
-const TRIVIAL_STRETCH_KIB: u64 = 64;
+pub use typing::Typing;
 
 /// Each stretch holds its memory, 64 MiB as standard, so a burst of calls must queue.
 const MAX_STRETCHES: usize = 16;
@@ -32,6 +31,7 @@ pub struct Client(Arc<Shared>);
 struct Shared {
     edition: RwLock<Arc<Edition>>,
     transport: Box<dyn Transport>,
+    cores: usize,
     stretches: Arc<Semaphore>,
 }
 
@@ -76,6 +76,7 @@ impl Client {
         Ok(Self(Arc::new(Shared {
             edition: RwLock::new(Edition::of(fleet)?.into()),
             transport,
+            cores,
             stretches,
         })))
     }
@@ -115,22 +116,5 @@ impl Client {
             session,
             Wires::new(self.clone(), edition, site),
         ))
-    }
-
-    /// Runs Argon2id without holding up the async threads.
-    async fn off_thread<T: Send + 'static>(
-        self,
-        cost: Stretching,
-        stretch: impl FnOnce() -> T + Send + 'static,
-    ) -> T {
-        if u64::from(cost.memory_kib) * u64::from(cost.passes) <= TRIVIAL_STRETCH_KIB {
-            return stretch();
-        }
-        let turn = Arc::clone(&self.0.stretches).acquire_owned().await;
-        let stretching = tokio::task::spawn_blocking(move || {
-            let _turn = turn;
-            stretch()
-        });
-        stretching.await.expect("stretching runs to its end")
     }
 }

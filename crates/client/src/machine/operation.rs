@@ -10,8 +10,9 @@ use zeroize::Zeroizing;
 
 use super::Turn;
 use super::attempt::{Deed, Record};
-use crate::pepper::{Pepper, PepperCheck};
-use crate::{BackupKey, Password, Secret, Strength, Stretched, Stretching};
+use crate::password::Job;
+use crate::pepper::PepperCheck;
+use crate::{BackupKey, Field, Password, Secret, Strength, Stretched, Stretching};
 
 /// `Account`'s methods say what each of these does.
 pub enum Request {
@@ -30,10 +31,8 @@ pub enum Request {
 /// One run of Argon2id.
 pub struct Stretch {
     pub(super) serial: u32,
-    pub(super) password: Password,
-    pub(super) binding: Binding,
-    pub(super) pepper: Option<Pepper>,
-    pub(super) cost: Stretching,
+    pub(crate) field: Field,
+    pub(crate) job: Job,
 }
 
 pub struct StretchResult {
@@ -44,23 +43,18 @@ pub struct StretchResult {
 
 impl Stretch {
     pub fn cost(&self) -> Stretching {
-        self.cost
+        self.job.recipe.cost
     }
 
+    /// On the caller's thread.
     pub fn run(self) -> StretchResult {
-        let Self {
-            serial,
-            password,
-            binding,
-            pepper,
-            cost,
-        } = self;
-        let password = password
-            .stretch(&binding.fleet, &binding.account, pepper.as_ref(), cost)
-            .expect("the cost was checked");
+        self.ended(self.job.run_alone())
+    }
+
+    pub(crate) fn ended(&self, password: Stretched) -> StretchResult {
         StretchResult {
-            serial,
-            cost,
+            serial: self.serial,
+            cost: self.cost(),
             password,
         }
     }
@@ -78,13 +72,6 @@ pub enum Goal {
     Repair,
     Delete,
     Status,
-}
-
-/// Whose password: the record's as it stands, or that of the record to come.
-#[derive(Clone, Copy)]
-pub enum Role {
-    Current,
-    New,
 }
 
 struct Slot {
@@ -105,7 +92,7 @@ impl Intent {
 /// What stands between an operation and its attempt.
 pub enum Need {
     Nothing,
-    Stretch(Role, Password, Stretching),
+    Stretch(Field, Password, Stretching),
     /// The caller stretched the password itself, at another cost than the record's.
     Impossible,
 }
@@ -182,7 +169,7 @@ impl Operation {
     }
 
     pub fn tries_a_password(&self) -> bool {
-        self.passwords[Role::Current as usize].is_some()
+        self.passwords[Field::Current as usize].is_some()
     }
 
     /// With another pepper than the record's, a right password would be counted wrong, and a reset would leave a
@@ -192,14 +179,14 @@ impl Operation {
     }
 
     pub fn need(&self, record_cost: Stretching) -> Need {
-        for (role, cost) in [(Role::New, self.fleet_cost), (Role::Current, record_cost)] {
-            let Some(Slot { typed, stretched }) = &self.passwords[role as usize] else {
+        for (field, cost) in [(Field::New, self.fleet_cost), (Field::Current, record_cost)] {
+            let Some(Slot { typed, stretched }) = &self.passwords[field as usize] else {
                 continue;
             };
             if stretched.as_ref().is_none_or(|(at, _)| *at != cost) {
                 return typed
                     .clone()
-                    .map_or(Need::Impossible, |typed| Need::Stretch(role, typed, cost));
+                    .map_or(Need::Impossible, |typed| Need::Stretch(field, typed, cost));
             }
         }
         Need::Nothing
@@ -209,8 +196,8 @@ impl Operation {
         !matches!(self.need(record_cost), Need::Stretch(..))
     }
 
-    pub fn stretched(&mut self, role: Role, result: StretchResult) {
-        if let Some(slot) = &mut self.passwords[role as usize] {
+    pub fn stretched(&mut self, field: Field, result: StretchResult) {
+        if let Some(slot) = &mut self.passwords[field as usize] {
             slot.stretched = Some((result.cost, result.password));
         }
     }
@@ -233,23 +220,23 @@ impl Operation {
     /// Each call gives a fresh `x` or id.
     pub fn deed(&self, binding: &Binding, turn: &mut Turn) -> Deed {
         let key = || self.key.as_ref().expect("this request came with a key");
-        let record = |role| self.record(role, key(), binding);
+        let record = |field| self.record(field, key(), binding);
         match self.goal {
             // No box can wrap the key anew, so a change of password recovers it first.
             Goal::Recover | Goal::ChangePassword => self.a_try(Aim::Recover, None, turn),
-            Goal::ReplaceKey => self.a_try(Aim::Change(record(Role::Current)), None, turn),
+            Goal::ReplaceKey => self.a_try(Aim::Change(record(Field::Current)), None, turn),
             Goal::Erase => self.a_try(Aim::Erase, None, turn),
             Goal::Enroll => Deed::Enroll(Enroll {
                 id: EnrollmentId(turn.bytes()),
                 version: 0,
-                record: record(Role::New),
+                record: record(Field::New),
             }),
             Goal::ResetPassword | Goal::Repair => {
                 let secret = ResetSecret::of(key(), binding);
                 Deed::Reset(Reset {
                     id: ResetId(turn.bytes()),
                     secret,
-                    record: record(Role::New),
+                    record: record(Field::New),
                 })
             }
             Goal::Delete => Deed::Delete,
@@ -266,14 +253,14 @@ impl Operation {
         turn: &mut Turn,
     ) -> Deed {
         self.a_try(
-            Aim::Change(self.record(Role::New, key, binding)),
+            Aim::Change(self.record(Field::New, key, binding)),
             Some(read_from),
             turn,
         )
     }
 
     fn a_try(&self, aim: Aim, only_from: Option<Version>, turn: &mut Turn) -> Deed {
-        let (cost, password) = self.password(Role::Current);
+        let (cost, password) = self.password(Field::Current);
         let typed = Box::new(Try::new(password.clone(), &Zeroizing::new(turn.bytes())));
         Deed::Try {
             typed,
@@ -283,13 +270,13 @@ impl Operation {
         }
     }
 
-    fn record(&self, role: Role, key: &BackupKey, binding: &Binding) -> NewRecord {
-        let (cost, password) = self.password(role);
+    fn record(&self, field: Field, key: &BackupKey, binding: &Binding) -> NewRecord {
+        let (cost, password) = self.password(field);
         NewRecord::new(binding, password, *cost, self.pepper_check, key)
     }
 
-    fn password(&self, role: Role) -> &(Stretching, Stretched) {
-        let slot = self.passwords[role as usize].as_ref();
+    fn password(&self, field: Field) -> &(Stretching, Stretched) {
+        let slot = self.passwords[field as usize].as_ref();
         slot.and_then(|slot| slot.stretched.as_ref())
             .expect("the operation needs nothing")
     }

@@ -17,10 +17,11 @@ use rand_core::CryptoRng;
 
 use super::attempt::{Attempt, Deed, MOST_FINISHES, Record};
 use super::courier::Courier;
-use super::operation::{Goal, Intent, Need, Operation, Role};
+use super::operation::{Goal, Intent, Need, Operation};
 use super::timing::{COMMIT, TELL_AFTER, TELL_SILENCE_AFTER, TICKET_LIFE};
 use super::{Effect, Event, Fleet, Request, Stretch, Turn, earliest};
-use crate::{Credentials, Obstacle, Options, Outcome, Stretching, pepper};
+use crate::password::{Job, Recipe};
+use crate::{Credentials, Field, Obstacle, Options, Outcome, Stretching, pepper};
 
 /// Why no call can be made for an account. Nothing was sent.
 #[derive(Debug, thiserror::Error)]
@@ -110,7 +111,7 @@ struct Running {
     started: Duration,
     /// There is none while a password is being stretched.
     deadline: Option<Duration>,
-    stretching: Option<Role>,
+    stretching: Option<Field>,
     attempt: Option<Attempt>,
     /// How many `Finish` calls this request has sealed for the attempt.
     finishes: u8,
@@ -189,9 +190,9 @@ impl Session {
                     .running
                     .as_mut()
                     .filter(|_| result.serial == state.stretches)
-                    && let Some(role) = running.stretching.take()
+                    && let Some(field) = running.stretching.take()
                 {
-                    running.operation.stretched(role, result);
+                    running.operation.stretched(field, result);
                 }
                 None
             }
@@ -226,6 +227,19 @@ impl Session {
             running.reopen_at,
             self.state.tell_at(),
         ])
+    }
+
+    /// How each [`Field`] would be stretched if the tap came now.
+    #[cfg(feature = "driver")]
+    pub(crate) fn recipes(&self) -> [Recipe; 2] {
+        let state = &self.state;
+        let file = state.fleet.file();
+        let record = state.ticket.as_ref().and_then(|held| held.record);
+        // A false box must not have the phone stretch at a cost that exhausts it, or that is cheap to guess at.
+        let current = (record.map(|record| record.cost))
+            .filter(|cost| state.options.accepts(*cost, file))
+            .unwrap_or(state.record_cost);
+        [current, file.stretching].map(|cost| state.recipe(cost))
     }
 
     /// Whether the request in progress would be `unknown` if it were abandoned now.
@@ -399,20 +413,23 @@ impl State {
         match running.operation.need(cost) {
             Need::Impossible if is_confirmed => return Some(self.fail(Obstacle::Cost)),
             Need::Nothing | Need::Impossible => {}
-            Need::Stretch(role, password, cost) => {
-                (running.stretching, running.deadline) = (Some(role), None);
+            Need::Stretch(field, password, cost) => {
+                (running.stretching, running.deadline) = (Some(field), None);
                 self.stretches += 1;
-                let (serial, binding) = (self.stretches, self.binding.clone());
+                let recipe = self.recipe(cost);
                 turn.emit(Effect::Stretch(Stretch {
-                    serial,
-                    password,
-                    binding,
-                    pepper: self.credentials.pepper.clone(),
-                    cost,
+                    serial: self.stretches,
+                    field,
+                    job: Job { password, recipe },
                 }));
             }
         }
         None
+    }
+
+    fn recipe(&self, cost: Stretching) -> Recipe {
+        let pepper = self.credentials.pepper.as_ref();
+        Recipe::new(&self.binding.fleet, &self.binding.account, pepper, cost)
     }
 
     fn finish(&mut self, turn: &mut Turn) -> Option<Ending> {

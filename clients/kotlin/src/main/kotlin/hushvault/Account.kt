@@ -28,6 +28,12 @@ class Account(
     /** Does all that needs no password. Launch it when the screen appears: any other call takes over from it. */
     suspend fun prepare() = session.prepare(null)
 
+    /**
+     * Call this with the field's whole [text] after each change, so that the password is stretched before the tap.
+     * It returns at once and sends nothing. The call at the tap still takes the password itself.
+     */
+    fun typed(field: Field, text: String) = session.typed(field, text)
+
     /** Stores a [key] of 32 bytes under [password]. */
     suspend fun enroll(password: String, key: ByteArray) = call(RawRequest.Enroll(password, key))
 

@@ -1,0 +1,148 @@
+//! Reads a password from the terminal key by key, so that it can be stretched while it is typed.
+
+use std::fs::File;
+use std::io::{Read, Write};
+
+use anyhow::{Context, Result, bail, ensure};
+use hushvault_client::Password;
+use rustix::process::{Signal, getpid, kill_process};
+use rustix::termios::{
+    LocalModes, OptionalActions, SpecialCodeIndex, Termios, tcgetattr, tcsetattr,
+};
+use zeroize::Zeroizing;
+
+pub const MAX_PASSWORD_BYTES: usize = 4096;
+
+const CTRL_C: char = '\x03';
+const CTRL_D: char = '\x04';
+const BACKSPACE: char = '\x08';
+const CTRL_U: char = '\x15';
+const CTRL_W: char = '\x17';
+const ESCAPE: char = '\x1b';
+const DELETE: char = '\x7f';
+
+/// It shows nothing that is typed, until it is dropped.
+pub struct Terminal {
+    device: File,
+    usual: Termios,
+}
+
+impl Terminal {
+    pub fn open() -> Result<Self> {
+        let device = File::options()
+            .read(true)
+            .write(true)
+            .open("/dev/tty")
+            .context(
+                "cannot ask for the password on a terminal; pipe it in and add --password-stdin",
+            )?;
+        let usual = tcgetattr(&device)?;
+        let mut quiet = usual.clone();
+        // Ctrl-C comes as a key, since its signal would end the program with the echo still off.
+        quiet.local_modes -=
+            LocalModes::ECHO | LocalModes::ECHONL | LocalModes::ICANON | LocalModes::ISIG;
+        quiet.special_codes[SpecialCodeIndex::VMIN] = 1;
+        quiet.special_codes[SpecialCodeIndex::VTIME] = 0;
+        tcsetattr(&device, OptionalActions::Now, &quiet)?;
+        Ok(Self { device, usual })
+    }
+
+    /// `typed` hears the whole text after each key.
+    pub fn ask(&mut self, question: &str, typed: impl FnMut(&str)) -> Result<Password> {
+        write!(self.device, "{question}: ")?;
+        let password = read_line(&mut self.device, typed);
+        writeln!(self.device)?;
+        password?.with_context(|| {
+            self.restore();
+            let _ = kill_process(getpid(), Signal::INT);
+            "interrupted, so nothing was tried or stored"
+        })
+    }
+
+    fn restore(&self) {
+        let _ = tcsetattr(&self.device, OptionalActions::Now, &self.usual);
+    }
+}
+
+impl Drop for Terminal {
+    fn drop(&mut self) {
+        self.restore();
+    }
+}
+
+/// `None` after Ctrl-C. Only Enter ends a password: half of one, from a terminal that has closed, would cost a guess.
+fn read_line(keys: &mut impl Read, mut typed: impl FnMut(&str)) -> Result<Option<Password>> {
+    // A string that grew would leave copies behind.
+    let mut text = Zeroizing::new(String::with_capacity(MAX_PASSWORD_BYTES + 4));
+    loop {
+        match read_key(keys)? {
+            '\r' | '\n' => return Ok(Some(Password::new(&text))),
+            CTRL_C => return Ok(None),
+            CTRL_D if text.is_empty() => bail!("no password was typed"),
+            BACKSPACE | DELETE => _ = text.pop(),
+            CTRL_U => text.clear(),
+            CTRL_W => {
+                let last_word = text.trim_end().rfind(' ').map_or(0, |space| space + 1);
+                text.truncate(last_word);
+            }
+            // Arrows and the like, which end with a letter or a tilde.
+            ESCAPE if matches!(read_key(keys)?, '[' | 'O') => {
+                while !('@'..='~').contains(&read_key(keys)?) {}
+            }
+            key if key.is_control() => {}
+            key => text.push(key),
+        }
+        ensure!(
+            text.len() < MAX_PASSWORD_BYTES,
+            "the password must be shorter than {MAX_PASSWORD_BYTES} bytes"
+        );
+        typed(&text);
+    }
+}
+
+fn read_key(keys: &mut impl Read) -> Result<char> {
+    let mut bytes = Zeroizing::new([0; 4]);
+    for length in 1..=bytes.len() {
+        keys.read_exact(&mut bytes[length - 1..length])
+            .context("the terminal has closed")?;
+        match str::from_utf8(&bytes[..length]) {
+            Ok(key) => return Ok(key.parse()?),
+            Err(error) if error.error_len().is_some() => break,
+            Err(_) => {}
+        }
+    }
+    bail!("cannot read the password as UTF-8; set the terminal to it")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn editing_keys_edit_and_the_last_text_heard_is_the_password() {
+        for keys in [
+            "plum tré\r",
+            "plux\x7fm tréé\x08\n",
+            "pear\x15plum bush \x17tré\r",
+            "plum\x1b[D\x1b[3~\x1bOP \t\x04tré\rnext line",
+        ] {
+            let mut heard = String::new();
+            let password = read_line(&mut keys.as_bytes(), |text| heard = text.into());
+            assert_eq!(password.unwrap().unwrap().expose(), "plum tré", "{keys:?}");
+            assert_eq!(heard, "plum tré");
+        }
+    }
+
+    #[test]
+    fn without_enter_there_is_no_password() {
+        assert!(
+            read_line(&mut &b"plum\x03\r"[..], |_| ())
+                .unwrap()
+                .is_none()
+        );
+        let long = format!("{}\r", "x".repeat(MAX_PASSWORD_BYTES));
+        for keys in [&b"plum"[..], b"\x04\r", b"plum\xff\r", long.as_bytes()] {
+            assert!(read_line(&mut &*keys, |_| ()).is_err());
+        }
+    }
+}
