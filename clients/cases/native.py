@@ -56,6 +56,25 @@ def renewed_credentials_are_used_if_they_are_for_the_same_name(stage):
 
 
 @case
+def typing_costs_no_guess_and_only_the_text_of_the_tap_counts(stage):
+    def type_in(field, text):
+        for length in range(len(text) + 1):
+            stage.expect("ok", "typed", field, text[:length])
+
+    # The other fleet stretches at the standard cost.
+    stage.new_phone(stage.other.file, stage.other.credentials(stage.name))
+    stage.expect("ok", "start", "prepare")
+    type_in("new", PASSWORD)
+    stage.expect("enrolled 10", "enroll", PASSWORD, stage.key)
+    type_in("current", TYPO)
+    stage.expect(f"key {stage.key} 10", "recover", PASSWORD)
+    type_in("current", PASSWORD)
+    type_in("new", "poir\u00e9-bush-52")
+    stage.expect("changed", "change_password", PASSWORD, "poir\u00e9-bush-52")
+    assert stage.other.rust("recover", stage.name, password="poire\u0301-bush-52") == f"key {stage.key} 10"
+
+
+@case
 def a_call_takes_over_from_a_preparation_and_can_be_cancelled_at_no_cost(stage):
     stage.enroll()
     stage.pause(*stage.fleet.gateways)

@@ -22,8 +22,9 @@ fun main(arguments: Array<String>) = runBlocking {
     }
 
     Account(client, name, credentials) { obstacle -> println("Still trying: ${obstacle.reason}") }.use { account ->
-        launch { account.prepare() } // While the person types.
+        launch { account.prepare() } // When the screen appears.
         for (typed in listOf("plum-tree-14", "plum-tree-41")) {
+            account.typed(Field.CURRENT, typed) // After each key.
             when (val outcome = account.recover(typed)) {
                 is Outcome.Key -> println(if (outcome.key.contentEquals(key)) "The key is back." else "Another key.")
                 is Outcome.Wrong -> println("Wrong password. ${outcome.guessesLeft} tries left.")

@@ -18,8 +18,9 @@ case let other: print(other)
 }
 
 let account = try Account(client: client, name: name, credentials: credentials) { print("Still trying:", $0.reason) }
-Task { await account.prepare() }  // While the person types.
+Task { await account.prepare() }  // When the screen appears.
 for typed in ["plum-tree-14", "plum-tree-41"] {
+    account.typed(.current, text: typed)  // After each key.
     switch try await account.recover(password: typed) {
     case .key(let recovered, _): print(recovered == key ? "The key is back." : "Another key.")
     case .wrong(let guessesLeft): print("Wrong password. \(guessesLeft) tries left.")

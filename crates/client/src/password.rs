@@ -100,7 +100,8 @@ impl PartialEq for Job {
 }
 
 impl Job {
-    /// `None` if `pace` stopped it. Either way the caller must wipe `memory`.
+    /// `None` if `pace` stopped it. Either way the caller must wipe `memory`, which wipes the stack too.
+    #[inline(never)] // Its frame must lie in the stack that the caller wipes.
     pub fn run(&self, memory: &mut Memory, pace: Pace) -> Option<Stretched> {
         let Recipe { salt, pepper, cost } = &self.recipe;
         let mut output = argon2id::hash(self.password.0.as_bytes(), &**salt, *cost, memory, pace)?;

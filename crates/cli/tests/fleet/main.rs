@@ -23,4 +23,5 @@ mod running_box;
 mod small;
 mod soak;
 mod ssh;
+mod terminal;
 mod upkeep;

@@ -30,7 +30,7 @@ pub enum Request {
 
 /// One run of Argon2id.
 pub struct Stretch {
-    pub(super) serial: u32,
+    pub(crate) serial: u32,
     pub(crate) field: Field,
     pub(crate) job: Job,
 }
@@ -38,10 +38,14 @@ pub struct Stretch {
 pub struct StretchResult {
     pub(super) serial: u32,
     pub(super) cost: Stretching,
-    pub(super) password: Stretched,
+    pub(crate) password: Stretched,
 }
 
 impl Stretch {
+    pub fn field(&self) -> Field {
+        self.field
+    }
+
     pub fn cost(&self) -> Stretching {
         self.job.recipe.cost
     }

@@ -19,8 +19,8 @@ use crate::requests::key_of;
 use crate::vault::{KEY, PASSWORD, Vault};
 use crate::world::{at_home, credentials, fleet_file, ms};
 
-const V4: &str = "192.0.2.1";
-const V6: &str = "2001:db8::1";
+pub const V4: &str = "192.0.2.1";
+pub const V6: &str = "2001:db8::1";
 const NAT64: &str = "64:ff9b::c000:201";
 const OLD_V4: &str = "198.51.100.9";
 const OLD_V6: &str = "2001:db8::9";
@@ -28,7 +28,7 @@ const ROUND_TRIP: Duration = Duration::from_millis(70);
 const LOOKUP: Duration = Duration::from_millis(40);
 
 #[derive(Clone, Copy, Debug, PartialEq)]
-enum Host {
+pub enum Host {
     Gateway,
     Silent,
     Unreachable,
@@ -37,23 +37,46 @@ enum Host {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
-enum Ways {
+pub enum Ways {
     Both,
     HttpsOnly,
     DatagramsDropped,
 }
 
 #[derive(Clone)]
-struct Network {
-    vault: Arc<Mutex<Vault>>,
+pub struct Network {
+    pub vault: Arc<Mutex<Vault>>,
     /// What the name leads to. If it is empty, the resolver never answers.
     resolved: Vec<&'static str>,
     /// All other addresses are unreachable.
     hosts: Vec<(&'static str, Host)>,
     ways: Ways,
+    made: Instant,
+    pub sent: Arc<Mutex<Vec<Sent>>>,
 }
 
+/// When the phone sent what, and how many bytes.
+type Sent = (Duration, &'static str, usize);
+
 impl Network {
+    pub fn new(ways: Ways, resolved: &[&'static str], hosts: &[(&'static str, Host)]) -> Self {
+        Self {
+            vault: Arc::new(Vault::enrolled(1).into()),
+            resolved: resolved.into(),
+            hosts: hosts.into(),
+            ways,
+            made: Instant::now(),
+            sent: Arc::default(),
+        }
+    }
+
+    fn note(&self, what: &'static str, bytes: usize) {
+        self.sent
+            .lock()
+            .unwrap()
+            .push((self.made.elapsed(), what, bytes));
+    }
+
     fn host(&self, route: Route) -> Host {
         // Given a name, the operating system takes its first address.
         let ip = (route.address.parse::<SocketAddr>())
@@ -79,6 +102,7 @@ impl Network {
 impl Transport for Network {
     fn lookup(&self, name: &str, _: Way) -> Option<Pending<Vec<SocketAddr>>> {
         assert_eq!(name, "vault.example:443");
+        self.note("lookup", 0);
         let found = Vec::from_iter(self.resolved.iter().map(|it| (ip(it), 443).into()));
         Some(Box::pin(async {
             if found.is_empty() {
@@ -106,6 +130,7 @@ impl Transport for Network {
     }
 
     fn connect(&self, route: Route) -> Pending<Connection> {
+        self.note("connection", 0);
         let line = Line(self.clone(), self.host(route));
         Box::pin(async {
             match line.1 {
@@ -122,6 +147,7 @@ struct Line(Network, Host);
 
 impl Post for Line {
     fn post(&mut self, _: &str, body: Vec<u8>) -> Pending<Vec<u8>> {
+        self.0.note("post", body.len());
         let packet = Packet::decode(&body).unwrap();
         let answer = (self.0.clone()).answer(self.1, packet.label.id, packet.piece.into());
         Box::pin(async { Ok(answer.await) })
@@ -138,6 +164,7 @@ struct Socket {
 impl Datagrams for Socket {
     fn send(&mut self, datagram: &[u8]) -> io::Result<()> {
         let Line(network, host) = &self.line;
+        network.note("datagram", datagram.len());
         if *host == Host::Silent || network.ways == Ways::DatagramsDropped {
             return Ok(());
         }
@@ -180,12 +207,7 @@ async fn wait(
     for gateway in fleet.sites.iter_mut().flatten() {
         gateway.addresses = listed.iter().map(|it| ip(it)).collect();
     }
-    let network = Network {
-        vault: Arc::new(Vault::enrolled(1).into()),
-        resolved: resolved.into(),
-        hosts: hosts.into(),
-        ways,
-    };
+    let network = Network::new(ways, resolved, hosts);
     let options = Options {
         https_only: ways == Ways::HttpsOnly,
         ..at_home()
@@ -197,8 +219,8 @@ async fn wait(
     start.elapsed()
 }
 
-const ALL_WAYS: [Ways; 3] = [Ways::Both, Ways::HttpsOnly, Ways::DatagramsDropped];
-const HEALTHY: &[(&str, Host)] = &[(V6, Host::Gateway), (V4, Host::Gateway)];
+pub const ALL_WAYS: [Ways; 3] = [Ways::Both, Ways::HttpsOnly, Ways::DatagramsDropped];
+pub const HEALTHY: &[(&str, Host)] = &[(V6, Host::Gateway), (V4, Host::Gateway)];
 
 #[tokio::test(start_paused = true)]
 async fn a_kind_of_address_that_is_dropped_in_silence_costs_at_most_250_ms() {

@@ -10,6 +10,8 @@ mod model;
 mod onset;
 mod pepper;
 mod requests;
+#[cfg(feature = "driver")]
+mod typing;
 mod vault;
 mod waits;
 mod world;

@@ -3,6 +3,9 @@
 //! The state machine never hears of a key. It asks for a stretch after the tap, and may find it done. So no packet
 //! can carry a prefix, which would cost a guess, or follow the keys, which would show the password's length and rhythm.
 
+#[cfg(test)]
+mod tests;
+
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
 use std::thread;
@@ -44,6 +47,7 @@ struct State {
     fields: [Option<Typed>; 2],
     changed_last: usize,
     tapped: Option<Tapped>,
+    /// Until its memory is wiped.
     running: Option<Job>,
     begun_ahead: u32,
     /// Whether to keep the working memory ready, though there is nothing to stretch.
@@ -130,7 +134,7 @@ impl Stretcher {
         let shared = self.0.clone();
         async move {
             if is_trivial(&stretch.job) {
-                shared.lock().fields[stretch.field as usize] = None;
+                shared.lock().fields[stretch.field() as usize] = None;
                 return stretch.run();
             }
             let turn = turns.acquire_owned().await.expect("nobody closes it");
@@ -179,7 +183,7 @@ impl State {
         turn: OwnedSemaphorePermit,
     ) {
         let job = stretch.job.clone();
-        let field = &mut self.fields[stretch.field as usize];
+        let field = &mut self.fields[stretch.field() as usize];
         match field
             .as_ref()
             .filter(|typed| typed.job == job)
@@ -195,7 +199,7 @@ impl State {
             }
         }
         // Taking the value out would leave a copy of it behind, unwiped.
-        self.fields[stretch.field as usize] = None;
+        self.fields[stretch.field() as usize] = None;
     }
 
     /// The texts that are worth stretching ahead, the latest first.
@@ -297,6 +301,7 @@ impl Shared {
                 return;
             }
             state = self.lock();
+            state.running = None;
         }
     }
 
@@ -313,12 +318,9 @@ impl Shared {
             may_go_on: &may_go_on,
         };
         let result = job.run(memory, pace);
-        let mut state = self.lock();
-        state.running = None;
         if let Some(result) = &result {
-            state.deliver(job, result);
+            self.lock().deliver(job, result);
         }
-        drop(state);
         // The first blocks follow from the text by two hashes, so they would give the password away letter by letter.
         memory.wipe(self.cores);
     }

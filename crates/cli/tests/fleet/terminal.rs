@@ -1,0 +1,107 @@
+//! The password prompt, on a pseudo-terminal.
+
+use std::fs::File;
+use std::io::{Read, Write};
+use std::process::{Child, Command, ExitStatus};
+
+use hushvault_core::charter::Charter;
+use hushvault_protocol::fleet::Stretching;
+use rustix::pty::{OpenptFlags, ioctl_tiocgptpeer, openpt, unlockpt};
+use rustix::termios::{LocalModes, tcgetattr};
+
+use crate::rig::*;
+
+struct Screen {
+    terminal: File,
+    program: Child,
+    shown: String,
+}
+
+impl Screen {
+    fn run(rig: &Rig, command: &str) -> Self {
+        let flags = OpenptFlags::RDWR | OpenptFlags::NOCTTY | OpenptFlags::CLOEXEC;
+        let terminal = File::from(openpt(flags).unwrap());
+        unlockpt(&terminal).unwrap();
+        let its_end = || ioctl_tiocgptpeer(&terminal, flags).unwrap();
+        let program = Command::new("setsid")
+            .args(["--ctty", PROGRAM, command, "--account", account(0).as_str()])
+            .args(["--deadline-ms", &PATIENCE.as_millis().to_string(), "--dir"])
+            .arg(rig.folder().path())
+            .stdin(its_end())
+            .stdout(its_end())
+            .stderr(its_end())
+            .spawn()
+            .unwrap();
+        Self {
+            terminal,
+            program,
+            shown: String::new(),
+        }
+    }
+
+    fn answer(mut self, question: &str, keys: &str) -> Self {
+        while !self.shown.ends_with(question) {
+            let mut byte = [0];
+            self.terminal.read_exact(&mut byte).expect(&self.shown);
+            self.shown.push(byte[0].into());
+        }
+        self.terminal.write_all(keys.as_bytes()).unwrap();
+        self
+    }
+
+    /// Nothing that was typed has been shown, and the terminal is as it was.
+    fn end(mut self) -> (ExitStatus, String) {
+        // It ends with an error, once the program has closed its end.
+        let _ = self.terminal.read_to_string(&mut self.shown);
+        assert!(!self.shown.contains("plum"), "{}", self.shown);
+        let modes = tcgetattr(&self.terminal).unwrap().local_modes;
+        assert!(modes.contains(LocalModes::ECHO | LocalModes::ICANON | LocalModes::ISIG));
+        (self.program.wait().unwrap(), self.shown)
+    }
+}
+
+#[tokio::test]
+async fn a_person_enrolls_changes_and_recovers_at_the_prompt_and_only_enter_costs_a_guess() {
+    let stretching = Stretching {
+        memory_kib: 1024,
+        passes: 1,
+        lanes: 4,
+    };
+    let rig = Rig::with_charter(|charter| Charter {
+        stretching,
+        ..charter
+    })
+    .await;
+    let enroll = |again| {
+        let screen = Screen::run(&rig, "enroll").answer("Password: ", "plum-tree-41\r");
+        screen.answer("Password again: ", again).end()
+    };
+    assert!(
+        enroll("plum-tree-14\r")
+            .1
+            .contains("the two passwords differ")
+    );
+    let (status, shown) = enroll("plum-tree-41\r");
+    assert!(status.success(), "{shown}");
+    let key = shown.split_whitespace().last().unwrap();
+
+    let (status, _) = Screen::run(&rig, "recover")
+        .answer("Password: ", "plum-tr\x03")
+        .end();
+    assert!(!status.success());
+
+    let (status, shown) = Screen::run(&rig, "change-password")
+        .answer("Password: ", "plum-tree-14\x7f\x7f41\r")
+        .answer("New password: ", "plum-bush-52\r")
+        .answer("New password again: ", "plum-bush-52\r")
+        .end();
+    assert!(status.success(), "{shown}");
+    let (_, shown) = Screen::run(&rig, "recover")
+        .answer("Password: ", "plum-bush-52\r")
+        .end();
+    assert!(shown.contains(key), "{shown}");
+    assert_eq!(
+        rig.people().ask_one(crate::rig::status(0))["guesses_left"],
+        10
+    );
+}
