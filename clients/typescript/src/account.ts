@@ -8,11 +8,15 @@ import { denied } from "./outcome.js";
 import type { Active, Changed, Enrolled, Erased, Exists, Failure, Key, Outcome, Wrong } from "./outcome.js";
 import type { Platform } from "./platform/platform.js";
 import { parseCredentials, type Credentials } from "./protocol/credentials.js";
-import type { Fleet, Owner } from "./protocol/fleet.js";
+import type { Fleet, Owner, Stretching } from "./protocol/fleet.js";
 import { resetSecret } from "./protocol/password.js";
 import { join } from "./protocol/primitives.js";
 import { Session, type Request } from "./session.js";
 import { weaknessOf } from "./strength.js";
+import { Typing, type Field } from "./typing.js";
+
+/** After these no password will be typed again. */
+const ENDS_THE_SCREEN: Outcome["result"][] = ["key", "enrolled", "changed", "erased", "locked"];
 
 /** No call can be made with this name or these credentials. Nothing was sent. */
 export class BadAccount extends Error {
@@ -31,6 +35,10 @@ export class Account {
   readonly #owner: Owner;
   readonly #isPeppered: boolean;
   readonly #session: Session;
+  readonly #typing: Typing;
+  readonly #cost: Stretching;
+  /** The worker and its memory are kept until this aborts. */
+  #screen?: AbortController;
   #preparing?: Call;
   #isBusy = false;
 
@@ -43,24 +51,38 @@ export class Account {
     }
     [this.#platform, this.#settings, this.#owner] = [platform, settings, { fleet: fleet.id, account: name }];
     this.#isPeppered = fleet.pepper !== null;
-    this.#session = new Session(platform, fleet, settings, name, this.#checked(credentials));
+    this.#cost = fleet.stretching;
+    this.#typing = new Typing(platform, (field, text) => this.#session.jobFor(field, text));
+    const stretch = this.#typing.take.bind(this.#typing);
+    this.#session = new Session(platform, fleet, settings, name, this.#checked(credentials), stretch);
   }
 
   /** Takes newer credentials for the same account, and keeps what is known of tries in doubt. */
   renew(credentials: string): void {
     this.#session.renew(this.#checked(credentials));
+    this.#typing.update();
   }
 
   /**
    * Does all that needs no password, so that the next call waits for one round trip and one commit. Call it when
    * the password screen appears, and do not wait for it. A failure is left for the next call to find and report.
+   * Abort the signal if the screen is closed without success, which wipes what was typed and frees the worker.
    */
   async prepare({ signal }: CallOptions = {}): Promise<void> {
     if (this.#isBusy) return;
-    this.#platform.prepare?.();
+    this.#openScreen(signal);
     this.#preparing?.end("cancelled");
     const call = (this.#preparing = new Call(this.#platform, this.#settings, signal));
     await this.#session.prepare(call).finally(() => call.end("cancelled"));
+    this.#typing.update(); // The box may have named another cost.
+  }
+
+  /**
+   * Takes a field's whole text after each change, and "" when it is cleared. After `prepare`, the latest text is
+   * stretched while the person types. This returns at once and sends nothing. The call must still pass the text.
+   */
+  typed(field: Field, text: string): void {
+    this.#typing.typed(field, text);
   }
 
   /** Stores a 32-byte key under a password. */
@@ -163,7 +185,35 @@ export class Account {
 
   async #ask<T extends Outcome>(request: Request, options?: CallOptions): Promise<T | Failure> {
     const flaw = this.#flawIn(request);
-    return flaw ? invalid(flaw) : this.#alone<T>((call) => this.#session.carryOut(request, call), options);
+    return flaw ? invalid(flaw) : this.#alone<T>((call) => this.#carryOut(request, call), options);
+  }
+
+  async #carryOut(request: Request, call: Call): Promise<Outcome> {
+    // The app may not have prepared, or the worker may have failed to load then.
+    if ((request.current ?? request.next) !== undefined) this.#platform.prepare?.(call.signal);
+    this.#typing.hold();
+    try {
+      const outcome = await this.#session.carryOut(request, call);
+      if (ENDS_THE_SCREEN.includes(outcome.result)) this.#closeScreen();
+      return outcome;
+    } finally {
+      this.#typing.resume();
+    }
+  }
+
+  #openScreen(signal?: AbortSignal): void {
+    if (signal?.aborted) return;
+    const earlier = this.#screen;
+    const screen = (this.#screen = new AbortController());
+    signal?.addEventListener("abort", () => this.#closeScreen(), { signal: screen.signal });
+    this.#platform.prepare?.(screen.signal, this.#cost);
+    earlier?.abort();
+    this.#typing.update();
+  }
+
+  #closeScreen(): void {
+    this.#typing.forget();
+    this.#screen?.abort();
   }
 
   #flawIn({ current, next, key }: Request): string | undefined {

@@ -53,6 +53,8 @@ export class Client {
   }
 
   #platformFor(fleet: Fleet): Platform {
-    return { ...platformFor(fleet.gatewayRoots), ...this.#own };
+    const platform = platformFor(fleet.gatewayRoots);
+    // An app that stretches in its own way needs no worker of ours.
+    return { ...platform, ...(this.#own.stretch && { prepare: undefined }), ...this.#own };
   }
 }

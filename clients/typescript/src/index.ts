@@ -16,4 +16,5 @@ export type {
 export { isOtherPepper } from "./outcome.js";
 export type { Platform } from "./platform/platform.js";
 export { parseFleet, type Fleet, type Stretching } from "./protocol/fleet.js";
+export type { Field } from "./typing.js";
 export { weaknessOf, type Weakness } from "./strength.js";

@@ -18,9 +18,10 @@ import {
   type Stretching,
 } from "./protocol/fleet.js";
 import type { Answer } from "./protocol/messages.js";
-import { Secrets, jobFor } from "./protocol/password.js";
+import { Secrets, jobFor, type Job } from "./protocol/password.js";
 import { join } from "./protocol/primitives.js";
 import { Tickets, type Opened } from "./tickets.js";
+import type { Field, Typing } from "./typing.js";
 
 const GUESSES = 10;
 /** A false box gets one uncounted guess for each share that is answered, so a try answers no more. */
@@ -53,11 +54,12 @@ export class Session {
   readonly #doubted = new Map<string, Attempt>();
 
   constructor(
-    private readonly platform: Platform,
+    platform: Platform,
     private readonly fleet: Fleet,
     private readonly settings: Settings,
     account: string,
     credentials: Credentials,
+    private readonly stretch: Typing["take"],
   ) {
     this.owner = { fleet: fleet.id, account };
     this.#courier = new Courier(platform, fleet, settings);
@@ -69,6 +71,12 @@ export class Session {
     this.#credentials = credentials;
     // A ticket stands for the token that it was opened with.
     this.#tickets.drop();
+  }
+
+  /** What a call would stretch for this text, as far as is known. It changes nothing. */
+  jobFor(field: Field, text: string): Job {
+    const cost = field === "current" ? this.#recordCost : this.fleet.stretching;
+    return jobFor(text, this.owner, cost, this.#credentials.pepper);
   }
 
   /** It keeps no failure: `no_account` is true of the moment when it was asked, and not of a later try. */
@@ -111,20 +119,20 @@ export class Session {
     const opening = this.#open(request.purpose, call);
     opening.catch(() => {}); // It is awaited below, unless the call ends first.
     const { pepper } = this.#credentials;
-    const stretch = async (typed: string | undefined, cost: Stretching) => {
+    const stretch = async (field: Field, typed: string | undefined, cost: Stretching) => {
       if (typed === undefined) return undefined;
       const job = jobFor(typed, this.owner, cost, pepper);
-      const stretched = call.outsideDeadline((signal) => this.platform.stretch(job, signal));
+      const stretched = call.outsideDeadline((signal) => this.stretch(field, job, signal));
       return new Secrets(await stretched.finally(() => job.password.fill(0)), cost, pepper);
     };
-    const next = await stretch(request.next, this.fleet.stretching);
-    const current = await stretch(request.current, this.#recordCost);
+    const next = await stretch("new", request.next, this.fleet.stretching);
+    const current = await stretch("current", request.current, this.#recordCost);
     // An attempt in doubt speaks first: the record may be gone only because that attempt erased it.
     if (this.#doubted.has(intentOf(request, { current, next }))) return { current, next };
     const opened = await opening;
     if (!current || opened.kind !== "exchange" || isSameCost(opened.cost, current.cost))
       return { current, next };
-    if (this.#accepts(opened.cost)) return { current: await stretch(request.current, opened.cost), next };
+    if (this.#accepts(opened.cost)) return { current: await stretch("current", request.current, opened.cost), next };
     this.#tickets.drop();
     throw new Stop("cost");
   }

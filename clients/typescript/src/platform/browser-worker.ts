@@ -1,4 +1,26 @@
-import { runArgon2 } from "./argon2.js";
+import { serve } from "./worker.js";
 
-// A rejected promise would not reach the page, but an error that is reported does.
-onmessage = ({ data }) => runArgon2(data).then((stretched) => postMessage(stretched), reportError);
+// A timer would wait for 4 ms, and a message to oneself does not wait.
+const { port1, port2 } = new MessageChannel();
+
+const obey = serve({
+  threads: self.crossOriginIsolated ? navigator.hardwareConcurrency : 1,
+  start(hear, fail) {
+    const helper = new Worker(location.href, { type: "module" });
+    helper.onmessage = ({ data }) => hear(data);
+    helper.onerror = (error) => {
+      error.preventDefault(); // The page would take it for a failure of this worker.
+      fail();
+    };
+    return { post: (order) => helper.postMessage(order) };
+  },
+  reply: (reply, transfer) => postMessage(reply, { transfer }),
+  pause: () =>
+    new Promise((resolve) => {
+      port1.onmessage = resolve;
+      port2.postMessage(null);
+    }),
+  close: () => close(),
+});
+
+onmessage = ({ data }) => obey(data);

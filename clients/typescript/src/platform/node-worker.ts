@@ -1,4 +1,15 @@
-import { parentPort, workerData } from "node:worker_threads";
-import { runArgon2 } from "./argon2.js";
+import { availableParallelism } from "node:os";
+import { setImmediate } from "node:timers/promises";
+import { parentPort } from "node:worker_threads";
+import { startThread } from "./node-thread.js";
+import { serve } from "./worker.js";
 
-parentPort?.postMessage(await runArgon2(workerData));
+const obey = serve({
+  threads: availableParallelism(),
+  start: startThread,
+  reply: (reply, transfer) => parentPort!.postMessage(reply, transfer),
+  pause: setImmediate,
+  close: () => process.exit(),
+});
+
+parentPort!.on("message", obey);

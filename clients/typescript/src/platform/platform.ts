@@ -1,14 +1,15 @@
 // All that the client needs of the world. Browsers and Node differ only here, and tests bring their own.
 
+import type { Stretching } from "../protocol/fleet.js";
 import type { Job } from "../protocol/password.js";
 
 export type Fetch = (url: string, request: RequestInit) => Promise<Response>;
 
 export type Platform = {
   fetch: Fetch;
-  /** Loads whatever `stretch` will need, so that nothing is fetched after the tap. */
-  prepare?(): void;
-  /** Runs Argon2id on another thread. */
+  /** Loads whatever `stretch` needs, and keeps it until the signal. With a cost, it also readies the memory. */
+  prepare?(until: AbortSignal, cost?: Stretching): void;
+  /** Runs Argon2id on another thread. Any key may start it, so it must fetch nothing, and must stop soon when told. */
   stretch(job: Job, signal: AbortSignal): Promise<Uint8Array>;
   /** In milliseconds. */
   now(): number;

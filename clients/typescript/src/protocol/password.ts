@@ -10,7 +10,7 @@ import { G, join, kdf, scalarBytes, seal, unseal, wide } from "./primitives.js";
 export type Job = { password: Uint8Array; salt: Uint8Array; cost: Stretching };
 
 export const jobFor = (password: string, owner: Owner, cost: Stretching, pepper?: Pepper): Job => ({
-  password: join(password.normalize("NFKC")),
+  password: new TextEncoder().encode(password.normalize("NFKC")),
   salt: pepper?.salt(owner) ?? sha256(join("hushvault v1 salt", owner.fleet, owner.account)),
   cost,
 });

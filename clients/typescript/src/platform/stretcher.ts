@@ -1,0 +1,67 @@
+// The app's end of worker.ts. A page or a process has one, so it has one working memory.
+
+import { Stop } from "../outcome.js";
+import type { Platform } from "./platform.js";
+import type { Reply, Start, Thread } from "./worker.js";
+
+export function stretcher(start: Start): Required<Pick<Platform, "prepare" | "stretch">> {
+  const waiting = new Map<number, (stretched?: Uint8Array) => void>();
+  let worker: Thread | undefined;
+  let users = 0;
+  let lastId = 0;
+
+  function hear({ id, stretched }: Reply): void {
+    const settle = waiting.get(id!);
+    if (settle) settle(stretched);
+    else stretched?.fill(0); // It crossed the order to cancel.
+  }
+
+  function load(): Thread | undefined {
+    try {
+      const loaded = start(hear, () => worker === loaded && close());
+      return loaded;
+    } catch {
+      return undefined; // The page's policy forbids it.
+    }
+  }
+
+  /** The next `prepare` loads another. */
+  function close(): void {
+    for (const settle of waiting.values()) settle();
+    worker?.post({ kind: "close" });
+    worker = undefined;
+  }
+
+  return {
+    prepare(until, cost) {
+      if (until.aborted) return;
+      users += 1;
+      until.addEventListener("abort", () => --users === 0 && close());
+      worker ??= load();
+      if (cost) worker?.post({ kind: "prepare", cost });
+    },
+
+    stretch(job, signal) {
+      const id = ++lastId;
+      return new Promise((resolve, reject) => {
+        signal.throwIfAborted();
+        if (!worker) throw new Stop("no_worker");
+        function settle(stretched?: Uint8Array) {
+          waiting.delete(id);
+          signal.removeEventListener("abort", cancel);
+          worker?.setAwaited?.(waiting.size > 0);
+          if (stretched) return resolve(stretched);
+          worker?.post({ kind: "cancel", id });
+          reject(signal.reason ?? new Stop("no_worker"));
+        }
+        const cancel = () => settle();
+        signal.addEventListener("abort", cancel);
+        waiting.set(id, settle);
+        // Bytes that are transferred leave no copy on the way.
+        const password = job.password.slice();
+        worker.post({ kind: "stretch", id, job: { ...job, password } }, [password.buffer]);
+        worker.setAwaited?.(true);
+      });
+    },
+  };
+}
