@@ -35,7 +35,10 @@ async function protect(chats: string[]): Promise<Uint8Array<ArrayBuffer>> {
   const key = crypto.getRandomValues(new Uint8Array(32));
   const account = await signIn();
   for (;;) {
-    const password = await view.askPassword("enroll", (typed) => weaknessOf(typed)?.reason);
+    const password = await view.askPassword("enroll", (text) => {
+      account.typed("new", text);
+      return weaknessOf(text)?.reason;
+    });
     const outcome = await view.timed(() => account.enroll(password, key), wordsFor);
     if (outcome.result === "enrolled") return encrypt(key, chats);
   }
@@ -45,7 +48,7 @@ async function protect(chats: string[]): Promise<Uint8Array<ArrayBuffer>> {
 async function restore(backup: Uint8Array<ArrayBuffer>): Promise<string[] | undefined> {
   const account = await signIn();
   for (;;) {
-    const password = await view.askPassword("recover");
+    const password = await view.askPassword("recover", (text) => void account.typed("current", text));
     const outcome = await view.timed(() => account.recover(password), wordsFor);
     if (outcome.result === "key") return decrypt(outcome.key, backup);
     if (outcome.result === "locked" || (outcome.result === "wrong" && outcome.guessesLeft === 0))

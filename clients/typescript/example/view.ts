@@ -51,14 +51,15 @@ function show(screen: string): Promise<HTMLFormElement> {
   });
 }
 
+/** `changed` hears the text after each key, and may object to it. */
 export async function askPassword(
   screen: string,
-  objection?: (typed: string) => string | undefined,
+  changed: (text: string) => string | undefined,
 ): Promise<string> {
   const input = byId(screen).querySelector("input")!;
   input.oninput = () => {
-    const reason = input.value && objection?.(input.value);
-    notify(reason ? sentence(reason) : "");
+    const reason = changed(input.value);
+    notify(input.value && reason ? sentence(reason) : "");
   };
   await show(screen);
   return input.value;
@@ -112,7 +113,7 @@ export async function timed<T extends Outcome>(
   const [sentAt = end] = requests;
   byId("parts").textContent =
     requests.length === 1
-      ? `${Math.round(sentAt - start)} to stretch, ${Math.round(end - sentAt)} for one round trip`
-      : `stretching, and ${requests.length} requests`;
+      ? `${Math.round(sentAt - start)} on the phone, ${Math.round(end - sentAt)} for one round trip`
+      : `for ${requests.length} requests`;
   return outcome;
 }

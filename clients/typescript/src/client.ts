@@ -55,6 +55,10 @@ export class Client {
   #platformFor(fleet: Fleet): Platform {
     const platform = platformFor(fleet.gatewayRoots);
     // An app that stretches in its own way needs no worker of ours.
-    return { ...platform, ...(this.#own.stretch && { prepare: undefined }), ...this.#own };
+    return {
+      ...platform,
+      ...(this.#own.stretch && { prepare: undefined, sealOpen: undefined }),
+      ...this.#own,
+    };
   }
 }

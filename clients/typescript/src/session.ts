@@ -132,7 +132,8 @@ export class Session {
     const opened = await opening;
     if (!current || opened.kind !== "exchange" || isSameCost(opened.cost, current.cost))
       return { current, next };
-    if (this.#accepts(opened.cost)) return { current: await stretch("current", request.current, opened.cost), next };
+    if (this.#accepts(opened.cost))
+      return { current: await stretch("current", request.current, opened.cost), next };
     this.#tickets.drop();
     throw new Stop("cost");
   }

@@ -46,7 +46,10 @@ export class Tickets {
   /** Gives the answer that belongs to the purpose, or throws a `Stop`. */
   async open(purpose: Purpose, credentials: Credentials, call: Call): Promise<Answer> {
     for (let lags = 0; ; lags++) {
-      const sealed = await sealOpen(this.fleet, { account: this.account, token: credentials.token, purpose });
+      const open = { account: this.account, token: credentials.token, purpose };
+      const sealed = await call.race(
+        this.platform.sealOpen?.(this.fleet, open) ?? sealOpen(this.fleet, open),
+      );
       const answer = await this.courier.deliver(sealed, credentials, call);
       if (answer.kind === "locked" || answer.kind === "no_account") throw new Stop({ result: answer.kind });
       if (answer.kind === "allowance_spent") throw new Stop(answer.kind);

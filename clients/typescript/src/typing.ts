@@ -47,7 +47,13 @@ export class Typing {
 
   /** Stretches the latest texts again if their cost or pepper has changed, or if their stretch failed. */
   update(): void {
-    for (const [field, { text }] of [...this.#entries]) this.#set(field, text);
+    for (const [field, { text }] of [...this.#entries]) {
+      this.#set(field, text);
+      // The fields keep their order, whichever of them changed.
+      const entry = this.#entries.get(field)!;
+      this.#entries.delete(field);
+      this.#entries.set(field, entry);
+    }
     this.#startNext();
   }
 

@@ -60,8 +60,10 @@ test("a person sets a password, loses the phone, recovers, and at last locks the
 
   await page.goto(url);
   await prepared(1);
-  if (workers.length === 0) await page.waitForEvent("worker", { timeout: 10_000 });
-  assert.deepEqual(workers, [`${url}browser-worker.js`], "the worker is loaded before the tap");
+  assert.ok(await page.evaluate(() => crossOriginIsolated));
+  // One seals, and one stretches. Its helpers come later, and workers.ts counts them.
+  while (workers.length < 2) await page.waitForEvent("worker", { timeout: 10_000 });
+  assert.deepEqual(new Set(workers), new Set([`${url}browser-worker.js`]), "they are loaded before the tap");
   await field.fill("x7");
   await notice("add 2 or more characters");
   await submit(PASSWORD, "Your backup is protected.");
@@ -81,13 +83,12 @@ test("a person sets a password, loses the phone, recovers, and at last locks the
   assert.match((await page.locator("#wait").textContent())!, /^\d+$/);
   if (process.argv[2]) await page.screenshot({ path: process.argv[2] });
 
+  await page.route("**/browser-worker.js", (route) => route.abort());
   await lose();
   await prepared(3);
-  await page.route("**/browser-worker.js", (route) => route.abort());
-  await submit("typo 8", "8 tries left");
   await submit(PASSWORD, "No try was used, but the script that stretches passwords did not run");
   await page.unrouteAll();
-  for (let left = 7; left >= 0; left--) await submit(`typo ${left}`, `Wrong password. ${left} tr`);
+  for (let left = 8; left >= 0; left--) await submit(`typo ${left}`, `Wrong password. ${left} tr`);
   await page.getByText("This backup is gone").waitFor();
   assert.deepEqual(errors, []);
 });

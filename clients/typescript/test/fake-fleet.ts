@@ -46,6 +46,8 @@ export const HINT = { working: 0, noMajority: 1, overload: 2, unreadable: 4, bad
 /** An answer, a hint's number, a whole response, or a failure of the network. */
 export type Reply = Uint8Array | number | Response | "silence" | "reset";
 export type Heard = { site: number; at: number; kind: "probe" | "open" | "finish"; message: Uint8Array };
+/** One stretch. `password` and `stretched` are the client's own buffers, to see whether it wipes them. */
+type Run = { text: string; from: number; until?: number; password: Uint8Array; stretched: Uint8Array };
 export type Script = (heard: Heard) => Reply | Promise<Reply>;
 
 /** The share in a try for the account `ana`. */
@@ -60,6 +62,7 @@ export function credentialsWith(pepper: Uint8Array): string {
 export class FakeFleet {
   readonly heard: Heard[] = [];
   readonly stretched: Stretching[] = [];
+  readonly runs: Run[] = [];
   stretchMs = 0;
   now = 0;
   #timers = new Set<{ at: number; then: () => void }>();
@@ -114,10 +117,21 @@ export class FakeFleet {
       this.#timers.add(timer);
       return () => this.#timers.delete(timer);
     },
-    stretch: async ({ password, cost }) => {
+    stretch: async ({ password, salt, cost }, signal) => {
       this.stretched.push(cost);
-      const stretched = sha256(join(password, JSON.stringify(cost)));
-      return this.sleep(this.stretchMs).then(() => stretched);
+      const stretched = sha256(join(password, salt, JSON.stringify(cost)));
+      const run: Run = { text: Buffer.from(password).toString(), from: this.now, password, stretched };
+      this.runs.push(run);
+      await new Promise<void>((resolve, reject) => {
+        const cancel = this.#platform.after(this.stretchMs, resolve);
+        signal.addEventListener("abort", () => {
+          cancel();
+          run.until ??= this.now;
+          reject(signal.reason);
+        });
+      });
+      run.until = this.now;
+      return stretched;
     },
     fetch: async (url, { body }) => {
       const [site, packet] = [Number(/site(\d+)/.exec(url)?.[1]), body as Uint8Array];

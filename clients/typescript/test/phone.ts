@@ -9,6 +9,10 @@ let told: string[] = [];
 
 export async function obey(line: string): Promise<string> {
   const [request, first = "", second = "", ...rest] = line.split("\t");
+  // The cases must come out the same when the passwords were stretched ahead.
+  if (request === "recover" || request === "change_password") account.typed("current", first);
+  if (request === "enroll") account.typed("new", first);
+  if (request === "change_password") account.typed("new", second);
   const calls: Record<string, () => Promise<string | Outcome>> = {
     account: async () => signIn(first, second, ...rest),
     prepare: () => account.prepare().then(() => "ok"),

@@ -23,15 +23,13 @@ test("M and N are the published ones", () => {
 });
 
 for (const [index, vector] of vectors.exchanges.entries()) {
-  test(`exchange ${index} gives the published values, and fails if one is altered`, async () => {
+  test(`exchange ${index} gives the published values, and fails if one is altered`, async (t) => {
     const owner = { fleet: bytes(vector.fleet), account: vector.account };
     const pepper = vector.credentials && (parseCredentials(vector.credentials, owner) as Credentials).pepper;
     const job = jobFor(vector.password, owner, vector.stretching, pepper);
-    const secrets = new Secrets(
-      await platformFor().stretch(job, new AbortController().signal),
-      job.cost,
-      pepper,
-    );
+    const platform = platformFor();
+    platform.prepare!(t.signal);
+    const secrets = new Secrets(await platform.stretch(job, t.signal), job.cost, pepper);
     assert.equal(hex(scalarBytes(secrets.w0)), vector.w0);
     assert.equal(hex(scalarBytes(secrets.w1)), vector.w1);
     const record = secrets.record(bytes(vector.backup_key), owner);

@@ -96,10 +96,13 @@ impl Server {
         };
         let response = Response::builder()
             .status(status)
-            .header(CONTENT_TYPE, kind);
+            .header(CONTENT_TYPE, kind)
+            // Under these two, a page's workers may share memory and stretch a password together.
+            .header("cross-origin-opener-policy", "same-origin")
+            .header("cross-origin-embedder-policy", "require-corp");
         Ok(response
             .body(body.into())
-            .expect("the status and the header are constants"))
+            .expect("the status and the headers are constants"))
     }
 
     async fn content(&self, request: Request<Incoming>) -> Result<(&'static str, Vec<u8>)> {

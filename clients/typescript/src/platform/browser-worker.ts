@@ -1,3 +1,6 @@
+// One script serves as the worker that stretches, as each of its helpers, and as the worker that seals.
+
+import { sealOpen } from "../protocol/envelope.js";
 import { serve } from "./worker.js";
 
 // A timer would wait for 4 ms, and a message to oneself does not wait.
@@ -23,4 +26,8 @@ const obey = serve({
   close: () => close(),
 });
 
-onmessage = ({ data }) => obey(data);
+onmessage = ({ data, ports: [port] }) => {
+  if (!port) return obey(data);
+  // A rejected promise would not reach the page, but an error that is reported does.
+  sealOpen(data.fleet, data.open).then((sealed) => port.postMessage(sealed), reportError);
+};

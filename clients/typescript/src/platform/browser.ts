@@ -1,13 +1,36 @@
+import { sealOpen, type SealedCall } from "../protocol/envelope.js";
 import { clock, type Platform } from "./platform.js";
 import { stretcher } from "./stretcher.js";
 
+const startWorker = () => new Worker(new URL("./browser-worker.js", import.meta.url), { type: "module" });
+
 const stretching = stretcher((hear, fail) => {
-  const worker = new Worker(new URL("./browser-worker.js", import.meta.url), { type: "module" });
+  const worker = startWorker();
   worker.onmessage = ({ data }) => hear(data);
   worker.onerror = fail;
   return { post: (order, transfer) => worker.postMessage(order, { transfer }) };
 });
 
+let sealer: Worker | undefined;
+
+/** The first X-Wing takes 40 ms or more in one piece, and comes just when the person starts to type. */
+const sealInWorker: typeof sealOpen = ({ id, key }, open) => {
+  const done = new AbortController();
+  return new Promise<SealedCall>((resolve, reject) => {
+    const { port1, port2 } = new MessageChannel();
+    port1.onmessage = ({ data }) => resolve(data);
+    done.signal.onabort = () => port1.close();
+    if (!sealer) {
+      sealer = startWorker();
+      sealer.onerror = () => (sealer = undefined);
+    }
+    sealer.addEventListener("error", reject, { signal: done.signal });
+    sealer.postMessage({ fleet: { id, key }, open }, [port2]);
+  })
+    .catch(() => sealOpen({ id, key }, open))
+    .finally(() => done.abort());
+};
+
 export function platformFor(_gatewayRoots?: string): Platform {
-  return { ...clock, ...stretching, fetch: (url, request) => fetch(url, request) };
+  return { ...clock, ...stretching, sealOpen: sealInWorker, fetch: (url, request) => fetch(url, request) };
 }

@@ -1,6 +1,8 @@
 // All that the client needs of the world. Browsers and Node differ only here, and tests bring their own.
 
-import type { Stretching } from "../protocol/fleet.js";
+import type { SealedCall } from "../protocol/envelope.js";
+import type { Fleet, Stretching } from "../protocol/fleet.js";
+import type { Open } from "../protocol/messages.js";
 import type { Job } from "../protocol/password.js";
 
 export type Fetch = (url: string, request: RequestInit) => Promise<Response>;
@@ -11,6 +13,8 @@ export type Platform = {
   prepare?(until: AbortSignal, cost?: Stretching): void;
   /** Runs Argon2id on another thread. Any key may start it, so it must fetch nothing, and must stop soon when told. */
   stretch(job: Job, signal: AbortSignal): Promise<Uint8Array>;
+  /** Seals on another thread. It never waits for a stretch, or its packet would follow the keys. */
+  sealOpen?(fleet: Pick<Fleet, "id" | "key">, open: Open): Promise<SealedCall>;
   /** In milliseconds. */
   now(): number;
   /** Gives a function that cancels the timer. */

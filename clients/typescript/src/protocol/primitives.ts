@@ -9,7 +9,8 @@ import { concatBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 
 export type Point = InstanceType<typeof ristretto255.Point>;
 export const Point: typeof ristretto255.Point = ristretto255.Point;
-export const G: Point = Point.BASE;
+/** A copy, since the library would hold the thread for 30 ms to build a table for its own, and a try uses it once. */
+export const G: Point = Point.fromBytes(Point.BASE.toBytes());
 
 export const wide = (bytes: Uint8Array): bigint => Point.Fn.create(bytesToNumberLE(bytes));
 export const scalarBytes = (scalar: bigint): Uint8Array => Point.Fn.toBytes(scalar);
