@@ -95,6 +95,7 @@ In reading order:
 - [The six holes, tried again](six-holes-again.md) after sealed calls
 - [The eight holes, tried again](eight-holes-again.md): five more in the mends, and a check of the changed tests
 - [A second client](typescript-client.md), from the document alone, and [its port to sealed calls and browsers](browser-client.md)
+- [Stretching while the person types, in a browser](typing-in-a-browser.md): no package could be stopped midway
 - [One script of cases for every client](script-of-cases.md)
 - [Kotlin and Swift over the Rust client](kotlin-and-swift.md)
 - [A trial by a newcomer](trial-by-a-newcomer.md), in five settings, and what tripped it
