@@ -1,5 +1,6 @@
 //! The calls that an app makes.
 
+use std::convert::Infallible;
 use std::future::poll_fn;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
@@ -88,6 +89,16 @@ impl Account {
     pub async fn prepare(&mut self) {
         self.stretcher.keep_warm(true);
         self.run(Request::Prepare).await;
+    }
+
+    /// Prepares, and then probes the gateway once a second, and moves on if it has become slow or died.
+    ///
+    /// It never ends. Call it in place of [`prepare`](Self::prepare), and drop its future at the tap.
+    pub async fn stand_by(&mut self) -> Infallible {
+        self.prepare().await;
+        let mut timer = pin!(sleep(LONGEST_SLEEP));
+        poll_fn(|context| self.poll(context, &mut None, timer.as_mut())).await;
+        unreachable!("no request is running")
     }
 
     /// Stores `key` under `password`.

@@ -12,6 +12,7 @@ use hushvault_protocol::wire::{Answer, Hint};
 
 use super::datagrams::Datagrams;
 use super::https::Https;
+use super::lookout::Lookout;
 use super::tour::{Setback, Tour};
 use super::{Event, Fleet, GatewayId, Turn, earliest};
 use crate::{Credentials, Obstacle, Options};
@@ -140,6 +141,13 @@ impl Courier {
         self.call = None;
     }
 
+    /// Probes the gateway until the next call.
+    pub fn look_out(&mut self, credentials: &Credentials, turn: &mut Turn) {
+        if let Some(datagrams) = self.datagrams.as_mut().filter(|it| it.suffice()) {
+            datagrams.lookout = Some(Lookout::new(credentials, self.only_box, turn));
+        }
+    }
+
     /// Sends the next call to another site.
     pub fn move_on(&mut self) {
         self.datagrams.iter_mut().for_each(Datagrams::move_on);
@@ -160,7 +168,9 @@ impl Courier {
     }
 
     pub fn wake_at(&self) -> Option<Duration> {
-        let call = self.call.as_ref()?;
+        let Some(call) = &self.call else {
+            return self.datagrams.as_ref()?.lookout.as_ref()?.wake_at();
+        };
         let datagrams = self
             .datagrams
             .as_ref()
@@ -176,6 +186,7 @@ impl Courier {
         let mut answer = None;
         match event {
             Event::Datagram { gateway, bytes } => {
+                self.datagrams.as_mut()?.heard_between_calls(gateway, bytes);
                 let heard = self.read(gateway, bytes, &mut answer)?;
                 self.datagrams
                     .as_mut()?
@@ -216,8 +227,10 @@ impl Courier {
     }
 
     pub fn advance(&mut self, turn: &mut Turn) {
-        if let Some((datagrams, call)) = self.datagrams.as_mut().zip(self.call.as_ref()) {
-            datagrams.advance(call, turn);
+        match (&mut self.datagrams, &self.call) {
+            (Some(datagrams), Some(call)) => datagrams.advance(call, turn),
+            (Some(datagrams), None) => datagrams.look_out(turn),
+            (None, _) => {}
         }
         if self.datagrams.as_ref().is_some_and(Datagrams::suffice) {
             self.by_https = false;

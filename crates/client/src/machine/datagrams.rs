@@ -5,8 +5,9 @@
 use std::time::Duration;
 
 use super::courier::{Call, Heard};
+use super::lookout::Lookout;
 use super::timing::{
-    COPY_SPACING, EARLIEST_HEDGE, LATE_PROBE, SITE_DISTANCE, UNMEASURED, doubled, patience, stall,
+    COPY_SPACING, LATE_PROBE, SITE_DISTANCE, UNMEASURED, doubled, hedge_delay, patience, stall,
 };
 use super::tour::{Setback, Tour};
 use super::{Effect, GatewayId, Turn, earliest};
@@ -25,6 +26,8 @@ pub struct Datagrams {
     has_hedged: bool,
     followed_a_probe: bool,
     visit: Visit,
+    /// From the end of a preparation to the next call.
+    pub lookout: Option<Lookout>,
 }
 
 /// What is known of datagrams on this network.
@@ -72,6 +75,7 @@ impl Datagrams {
             has_hedged: false,
             followed_a_probe: false,
             visit,
+            lookout: None,
         }
     }
 
@@ -95,6 +99,7 @@ impl Datagrams {
         self.sockets
             .iter_mut()
             .for_each(|socket| socket.asked_at = None);
+        self.lookout = None;
         self.tour.begin_call();
         self.unanswered_since = None;
         self.has_hedged = false;
@@ -109,6 +114,21 @@ impl Datagrams {
                 .other_sites()
                 .into_iter()
                 .for_each(|gateway| self.send(gateway, call.probe(), turn));
+        }
+    }
+
+    pub fn look_out(&mut self, turn: &mut Turn) {
+        let Some(lookout) = &mut self.lookout else {
+            return;
+        };
+        for gateway in lookout.advance(&self.tour, turn) {
+            self.note_socket(gateway, turn.now);
+        }
+    }
+
+    pub fn heard_between_calls(&mut self, gateway: GatewayId, bytes: &[u8]) {
+        if let Some(lookout) = &mut self.lookout {
+            lookout.heard(gateway, bytes, &mut self.tour);
         }
     }
 
@@ -282,8 +302,7 @@ impl Datagrams {
     }
 
     fn hedge_at(&self) -> Option<Duration> {
-        let patience = self.tour.round_trip().map(patience).unwrap_or_default();
-        Some(self.unanswered_since? + patience.max(EARLIEST_HEDGE))
+        Some(self.unanswered_since? + hedge_delay(self.tour.round_trip()))
     }
 
     /// An acknowledgement does not postpone this, or a gateway could hold a call by lying.
@@ -330,17 +349,21 @@ impl Datagrams {
     }
 
     fn send(&mut self, gateway: GatewayId, bytes: Vec<u8>, turn: &mut Turn) {
+        self.note_socket(gateway, turn.now);
+        turn.emit(Effect::Datagram { gateway, bytes });
+    }
+
+    fn note_socket(&mut self, gateway: GatewayId, now: Duration) {
         match self
             .sockets
             .iter_mut()
             .find(|socket| socket.gateway == gateway)
         {
-            Some(socket) => _ = socket.asked_at.get_or_insert(turn.now),
+            Some(socket) => _ = socket.asked_at.get_or_insert(now),
             None => self.sockets.push(Socket {
                 gateway,
-                asked_at: Some(turn.now),
+                asked_at: Some(now),
             }),
         }
-        turn.emit(Effect::Datagram { gateway, bytes });
     }
 }

@@ -4,6 +4,7 @@
 //! session    one account: tickets, tries and doubt. It alone decides what an answer means.
 //! courier    gets one sealed call to a box, and its answer back. It decides nothing but the wait.
 //!   datagrams, https    the two ways that it races
+//!     lookout           probes while the person types
 //!     tour              which gateway is next, and how long to rest first
 //!     timing            every timer
 //! ```
@@ -16,6 +17,7 @@ mod courier;
 mod datagrams;
 mod fleet;
 mod https;
+mod lookout;
 mod operation;
 mod session;
 mod timing;

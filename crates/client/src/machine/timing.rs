@@ -18,7 +18,10 @@ pub const COPY_SPACING: Duration = ms(25);
 /// A box may take a call just before it finds that it has no majority. This probe finds out in time to tell the app.
 pub const LATE_PROBE: Duration = ms(1700);
 /// Busy machines stall for tens of milliseconds, which is no reason to hedge, however near they are.
-pub const EARLIEST_HEDGE: Duration = ms(100);
+const EARLIEST_HEDGE: Duration = ms(100);
+/// While the person types, the gateway is probed this often, and for so long.
+pub const PROBE_INTERVAL: Duration = ms(1000);
+pub const PROBE_FOR: Duration = ms(30_000);
 
 /// Datagrams run alone for this long. It is under any mobile round trip, so TCP is ready when TLS is due.
 pub const HEAD_START: Duration = ms(30);
@@ -41,6 +44,11 @@ pub const TICKET_LIFE: Duration = Duration::from_secs(9 * 60);
 /// How long a reply may take before its packet is taken for lost.
 pub fn patience(round_trip: Duration) -> Duration {
     round_trip * 5 / 4 + ms(30)
+}
+
+/// How long a gateway may be silent before others are asked too.
+pub fn hedge_delay(round_trip: Option<Duration>) -> Duration {
+    round_trip.map_or(EARLIEST_HEDGE, |it| patience(it).max(EARLIEST_HEDGE))
 }
 
 /// How long a site may keep a call that came by datagram, beyond the box's work, before another gets it too.

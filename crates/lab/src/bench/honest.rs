@@ -13,7 +13,7 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 use super::driver::Driver;
 use super::lock;
@@ -249,8 +249,7 @@ impl Honest {
         self.listen_for_obstacles(&mut phone, recovery.due);
         if recovery.prepared {
             // The person does not wait for an app that is still preparing.
-            let _ = timeout(self.clock.until(recovery.due), phone.prepare()).await;
-            sleep(self.clock.until(recovery.due)).await;
+            let _ = timeout(self.clock.until(recovery.due), phone.stand_by()).await;
         }
         self.note_lag(recovery.due);
         for tries in 1.. {

@@ -207,6 +207,9 @@ impl Session {
                 .as_ref()
                 .is_some_and(|running| running.is_preparing());
             state.stop();
+            if is_preparing {
+                state.courier.look_out(&state.credentials, turn);
+            }
             turn.emit(match ending {
                 Ending::With(outcome) if !is_preparing => Effect::Done(outcome),
                 _ => Effect::Prepared,
@@ -220,7 +223,9 @@ impl Session {
     }
 
     pub fn wake_at(&self) -> Option<Duration> {
-        let running = self.state.running.as_ref()?;
+        let Some(running) = &self.state.running else {
+            return self.state.courier.wake_at();
+        };
         earliest([
             self.state.courier.wake_at(),
             running.deadline,
