@@ -109,16 +109,23 @@ impl RawSession {
     }
 
     /// Does nothing while another call is running, and stops as soon as one is made.
-    pub async fn prepare(&self, cancellation: Option<Arc<RawCancellation>>) {
+    pub async fn prepare(&self, stand_by: bool, cancellation: Option<Arc<RawCancellation>>) {
         let wanted = self.wanted.notified();
         let Ok(mut account) = self.account.try_lock() else {
             return;
+        };
+        let preparing = async {
+            if stand_by {
+                account.stand_by().await;
+            } else {
+                account.prepare().await;
+            }
         };
         tokio::select! {
             biased;
             () = cancelled(cancellation) => {}
             () = wanted => {}
-            () = account.prepare() => {}
+            () = preparing => {}
         }
     }
 

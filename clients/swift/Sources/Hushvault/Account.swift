@@ -29,7 +29,12 @@ public final class Account: Sendable {
 
     /// Does all that needs no password. Start it when the screen appears: any other call takes over from it.
     public func prepare() async {
-        await cancellable { await session.prepare(cancellation: $0) }
+        await cancellable { await session.prepare(standBy: false, cancellation: $0) }
+    }
+
+    /// Prepares, and then probes the gateway for up to half a minute, so that the tap does not find it slow or dead.
+    public func standBy() async {
+        await cancellable { await session.prepare(standBy: true, cancellation: $0) }
     }
 
     /// Call this with the field's whole text after each change, so that the password is stretched before the tap.

@@ -1,6 +1,5 @@
 //! The calls that an app makes.
 
-use std::convert::Infallible;
 use std::future::poll_fn;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
@@ -91,14 +90,20 @@ impl Account {
         self.run(Request::Prepare).await;
     }
 
-    /// Prepares, and then probes the gateway once a second, and moves on if it has become slow or died.
+    /// Prepares, and then probes the gateway once a second, so that the tap does not find it slow or dead.
     ///
-    /// It never ends. Call it in place of [`prepare`](Self::prepare), and drop its future at the tap.
-    pub async fn stand_by(&mut self) -> Infallible {
+    /// Call it in place of [`prepare`](Self::prepare), and drop its future at the tap. It ends after half a minute.
+    pub async fn stand_by(&mut self) {
         self.prepare().await;
         let mut timer = pin!(sleep(LONGEST_SLEEP));
-        poll_fn(|context| self.poll(context, &mut None, timer.as_mut())).await;
-        unreachable!("no request is running")
+        poll_fn(|context| {
+            let _ = self.poll(context, &mut None, timer.as_mut());
+            match self.session.wake_at() {
+                Some(_) => Poll::Pending,
+                None => Poll::Ready(()),
+            }
+        })
+        .await;
     }
 
     /// Stores `key` under `password`.

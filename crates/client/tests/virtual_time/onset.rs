@@ -8,9 +8,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hushvault_client::machine::{Fleet, GatewayId, Session};
+use hushvault_protocol::wire::Hint;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
+use crate::vault::COMMIT;
 use crate::world::{
     GOOD, HOME, Link, Mood, NONE, POOR, World, at_home, credentials, fleet_file, is_finish, ms,
 };
@@ -122,6 +124,38 @@ fn phones_that_have_prepared_at_a_site_that_then_stops_wait_under_450_ms() {
 fn a_slow_gateway_costs_its_phones_one_silent_round_trip() {
     let wait = prepared(Fault(1, Mood::Slow)).percentile(99);
     assert!(wait <= ms(340), "{wait:?}");
+}
+
+#[test]
+fn a_phone_leaves_a_gateway_that_fails_while_its_person_types() {
+    for mood in [Mood::Slow, Mood::Paused, Mood::Says(Hint::NoMajority)] {
+        let mut world = World::usual();
+        world.prepare(ms(500));
+        let first = world.seen.packets[0].1;
+        world.mood = Box::new(move |gateway, _| {
+            if gateway == first {
+                mood
+            } else {
+                Mood::Serving
+            }
+        });
+        world.idle(ms(700));
+        assert_eq!(world.wait_for_key(), ms(1) + COMMIT, "{mood:?}");
+    }
+}
+
+#[test]
+fn a_screen_that_is_left_open_sends_few_probes_and_then_none() {
+    for (mood, most) in [(Mood::Serving, 30), (Mood::Paused, 90)] {
+        let mut world = World::usual();
+        world.prepare(ms(500));
+        let before = world.seen.packets.len();
+        world.mood = Box::new(move |_, _| mood);
+        world.idle(ms(600_000));
+        let probes = &world.seen.packets[before..];
+        assert!(probes.len() <= most && probes.iter().all(|(.., probe)| probe.len() == 44));
+        assert_eq!(world.session.wake_at(), None);
+    }
 }
 
 #[test]

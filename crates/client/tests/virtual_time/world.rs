@@ -258,6 +258,11 @@ impl World {
     pub fn prepare(&mut self, typing: Duration) {
         let until = self.now + typing;
         self.run(Request::Prepare, until);
+        self.idle(until - self.now);
+    }
+
+    pub fn idle(&mut self, time: Duration) {
+        let until = self.now + time;
         self.go_on(until);
         self.now = until;
     }

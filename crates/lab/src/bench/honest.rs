@@ -13,7 +13,7 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::driver::Driver;
 use super::lock;
@@ -250,6 +250,7 @@ impl Honest {
         if recovery.prepared {
             // The person does not wait for an app that is still preparing.
             let _ = timeout(self.clock.until(recovery.due), phone.stand_by()).await;
+            sleep(self.clock.until(recovery.due)).await;
         }
         self.note_lag(recovery.due);
         for tries in 1.. {

@@ -26,7 +26,10 @@ class Account(
     val mayBeCommitted: Boolean get() = session.mayBeCommitted()
 
     /** Does all that needs no password. Launch it when the screen appears: any other call takes over from it. */
-    suspend fun prepare() = session.prepare(null)
+    suspend fun prepare() = session.prepare(false, null)
+
+    /** Prepares, and then probes the gateway for up to half a minute, so that the tap does not find it slow or dead. */
+    suspend fun standBy() = session.prepare(true, null)
 
     /**
      * Call this with the field's whole [text] after each change, so that the password is stretched before the tap.
