@@ -5,7 +5,7 @@ so the wait is set by how a loss is repaired. A new phone knows neither its roun
 alive. And every remedy is more load: hedges over HTTP collapsed the prototype's gateway.
 
 **The choice.** Datagrams and HTTPS each make their own way through the gateways, and HTTPS stands down as soon as a datagram comes back.
-The numbers are in `crates/client/src/machine/timing.rs`.
+The numbers are in `crates/client/src/machine/timing.rs`. [Acknowledgements and hedges](hedges.md) came later.
 
 - Each datagram goes twice, 25 ms apart. After that it is repeated singly, at 1.25 round trips and 30 ms, doubling.
 - TCP connects after 30 ms without a reply. TLS starts only at twice the round trip that the connection measured.
