@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::{array, thread};
 
 use blake2::{Blake2b256, Blake2b512, Digest};
+use memmap2::MmapMut;
 use multiversion::multiversion;
 use zeroize::{Zeroizing, optimization_barrier, zeroize_stack};
 
@@ -44,22 +45,32 @@ impl Pace<'_> {
 
 /// The working memory. It serves for one stretch after another, since fresh pages are slow at their first touch.
 #[derive(Default)]
-pub struct Memory(Vec<Block>);
+pub struct Memory(Option<MmapMut>);
 
 impl Memory {
     pub fn fits(&self, cost: Stretching) -> bool {
-        self.0.len() >= cost.memory_kib as usize
+        (self.0.as_ref()).is_some_and(|pages| pages.len() / 1024 >= cost.memory_kib as usize)
     }
 
     pub fn grow_to(&mut self, cost: Stretching) {
-        if !self.fits(cost) {
-            self.0 = vec![[0; WORDS]; cost.memory_kib as usize];
+        if self.fits(cost) {
+            return;
         }
+        let bytes = (cost.memory_kib as usize).saturating_mul(1024);
+        let pages = MmapMut::map_anon(bytes).expect("there is memory for stretching");
+        // Blocks are read at random, so with small pages nearly every read would miss the TLB.
+        #[cfg(target_os = "linux")]
+        let _ = pages.advise(memmap2::Advice::HugePage);
+        self.0 = Some(pages);
+    }
+
+    fn blocks(&mut self) -> &mut [Block] {
+        (self.0.as_mut()).map_or(&mut [], |pages| bytemuck::cast_slice_mut(pages))
     }
 
     /// It also wipes the stack below the caller, and touches every page.
     pub fn wipe(&mut self, threads: usize) {
-        let parts = self.0.chunks_mut(16 * 1024);
+        let parts = self.blocks().chunks_mut(16 * 1024);
         share_out(parts, threads, |blocks| {
             blocks.as_flattened_mut().fill(0);
             optimization_barrier(blocks);
@@ -79,7 +90,7 @@ pub fn hash(
     let length = cost.memory_kib as usize / (SLICES * lanes);
     memory.grow_to(cost);
     // Slice by slice, and in a slice lane by lane. So the segments that are written at once lie side by side.
-    let blocks = &mut memory.0[..SLICES * lanes * length];
+    let blocks = &mut memory.blocks()[..SLICES * lanes * length];
     let seed = seed(password, salt, cost);
     for (lane, segment) in (0..cost.lanes).zip(blocks.chunks_mut(length)) {
         segment[0] = first_block(&seed, 0, lane);
@@ -114,8 +125,10 @@ pub fn hash(
         }
     }
 
-    let last_segments = blocks.chunks(length).skip((SLICES - 1) * lanes);
-    let last = last_segments.fold([0; WORDS], |sum, segment| xor(&sum, &segment[length - 1]));
+    let mut last = [0; WORDS];
+    for segment in blocks.chunks(length).skip((SLICES - 1) * lanes) {
+        xor(&mut last, &segment[length - 1]);
+    }
     let mut output = Blake2b256::new_with_prefix(OUTPUT_BYTES.to_le_bytes());
     last.iter()
         .for_each(|word| output.update(word.to_le_bytes()));
@@ -209,7 +222,8 @@ impl Step<'_> {
                 addresses = self.addresses(lane, at / WORDS + 1);
             }
             let column = self.slice * self.length + at;
-            let previous = self.block(segment, lane, (column + lane_length - 1) % lane_length);
+            let (done, rest) = segment.split_at_mut(at);
+            let previous = self.block(done, lane, (column + lane_length - 1) % lane_length);
             let random = if is_independent {
                 addresses[at % WORDS]
             } else {
@@ -221,12 +235,8 @@ impl Step<'_> {
                 (random >> 32) as usize % self.cost.lanes as usize
             };
             let other_column = self.other_column(random as u32, at, other_lane == lane);
-            let block = compress(previous, self.block(segment, other_lane, other_column));
-            segment[at] = if self.pass == 0 {
-                block
-            } else {
-                xor(&segment[at], &block)
-            };
+            let other = self.block(done, other_lane, other_column);
+            compress(previous, other, &mut rest[0], self.pass > 0);
         }
         true
     }
@@ -256,7 +266,10 @@ impl Step<'_> {
             ARGON2ID.into(),
             counter as u64,
         ]);
-        compress(&[0; WORDS], &compress(&[0; WORDS], &input))
+        for _ in 0..2 {
+            compress(&[0; WORDS], &input.clone(), &mut input, false);
+        }
+        input
     }
 
     /// Section 3.4.2: one of the blocks that are finished, but not the previous one, and recent ones more often.
@@ -278,15 +291,24 @@ impl Step<'_> {
 }
 
 #[inline(always)]
-fn xor(one: &Block, other: &Block) -> Block {
-    array::from_fn(|at| one[at] ^ other[at])
+fn xor(sum: &mut Block, block: &Block) {
+    sum.iter_mut()
+        .zip(block)
+        .for_each(|(sum, word)| *sum ^= word);
 }
 
-/// G of section 3.5. A block is 8 rows and 8 columns of two words each.
+/// G of section 3.5, which replaces `output`, or from the second pass on is XORed into it.
+///
+/// A block is 8 rows and 8 columns of two words each.
 #[multiversion(targets("x86_64+avx2"))]
-fn compress(one: &Block, other: &Block) -> Block {
-    let sum = xor(one, other);
-    let mut block = sum;
+fn compress(one: &Block, other: &Block, output: &mut Block, keeps_output: bool) {
+    let mut block = *one;
+    xor(&mut block, other);
+    if keeps_output {
+        xor(output, &block)
+    } else {
+        *output = block
+    }
     for row in block.as_chunks_mut().0 {
         *row = permute(*row);
     }
@@ -297,7 +319,7 @@ fn compress(one: &Block, other: &Block) -> Block {
             block[place(at)] = word;
         }
     }
-    xor(&block, &sum)
+    xor(output, &block);
 }
 
 /// P of section 3.6.
