@@ -23,7 +23,7 @@ const SLICES: usize = 4;
 const WORDS: usize = 128;
 /// Half a MiB is a fraction of a millisecond's work.
 const BLOCKS_BETWEEN_CHECKS: usize = 512;
-/// More stack than a stretch uses. Copies of blocks lie there, and the stack of an ended thread is kept for the next.
+/// More stack than a stretch uses.
 const STACK_BYTES: usize = 64 * 1024;
 
 type Block = [u64; WORDS];
@@ -68,7 +68,7 @@ impl Memory {
         (self.0.as_mut()).map_or(&mut [], |pages| bytemuck::cast_slice_mut(pages))
     }
 
-    /// It also wipes the stack below the caller, and touches every page.
+    /// This touches every page, too.
     pub fn wipe(&mut self, threads: usize) {
         let parts = self.blocks().chunks_mut(16 * 1024);
         share_out(parts, threads, |blocks| {
@@ -78,7 +78,7 @@ impl Memory {
     }
 }
 
-/// `None` if `pace` stopped it. The cost must be valid. The caller must wipe `memory`.
+/// `None` if `pace` stopped it. The cost must be valid. The caller must wipe `memory` and its stack.
 pub fn hash(
     password: &[u8],
     salt: &[u8],
@@ -91,11 +91,13 @@ pub fn hash(
     memory.grow_to(cost);
     // Slice by slice, and in a slice lane by lane. So the segments that are written at once lie side by side.
     let blocks = &mut memory.blocks()[..SLICES * lanes * length];
-    let seed = seed(password, salt, cost);
-    for (lane, segment) in (0..cost.lanes).zip(blocks.chunks_mut(length)) {
-        segment[0] = first_block(&seed, 0, lane);
-        segment[1] = first_block(&seed, 1, lane);
-    }
+    wiping_stack(|| {
+        let seed = seed(password, salt, cost);
+        for (lane, segment) in (0..cost.lanes).zip(blocks.chunks_mut(length)) {
+            segment[0] = first_block(&seed, 0, lane);
+            segment[1] = first_block(&seed, 1, lane);
+        }
+    });
 
     let is_stopped = AtomicBool::new(false);
     for pass in 0..cost.passes {
@@ -135,6 +137,18 @@ pub fn hash(
     Some(Zeroizing::new(output.finalize().into()))
 }
 
+/// One word of a first block is enough to test guesses cheaply. A thread's stack outlives it, and starting another
+/// thread copies stale words from it. So whatever touches a block runs in a frame of its own, which is then wiped.
+pub fn wiping_stack<T>(work: impl FnOnce() -> T) -> T {
+    #[inline(never)]
+    fn in_own_frame<T>(work: impl FnOnce() -> T) -> T {
+        work()
+    }
+    let result = in_own_frame(work);
+    zeroize_stack::<STACK_BYTES>();
+    result
+}
+
 /// The caller works too, and does it all if no thread can be started.
 fn share_out<T>(
     parts: impl ExactSizeIterator<Item = T> + Send,
@@ -144,12 +158,7 @@ fn share_out<T>(
     let threads = threads.min(parts.len());
     let parts = Mutex::new(parts);
     let next = || parts.lock().expect("no holder panics").next();
-    // Through `dyn` it is not inlined, so its frame lies in the stack that is wiped.
-    let work: &(dyn Fn(T) + Sync) = std::hint::black_box(&work);
-    let take_part = || {
-        std::iter::from_fn(next).for_each(work);
-        zeroize_stack::<STACK_BYTES>();
-    };
+    let take_part = || wiping_stack(|| std::iter::from_fn(next).for_each(&work));
     thread::scope(|scope| {
         for _ in 1..threads {
             let _ = thread::Builder::new().spawn_scoped(scope, take_part);

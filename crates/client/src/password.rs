@@ -100,15 +100,17 @@ impl PartialEq for Job {
 }
 
 impl Job {
-    /// `None` if `pace` stopped it. Either way the caller must wipe `memory`, which wipes the stack too.
-    #[inline(never)] // Its frame must lie in the stack that the caller wipes.
+    /// `None` if `pace` stopped it. Either way the caller must wipe `memory`.
     pub fn run(&self, memory: &mut Memory, pace: Pace) -> Option<Stretched> {
         let Recipe { salt, pepper, cost } = &self.recipe;
-        let mut output = argon2id::hash(self.password.0.as_bytes(), &**salt, *cost, memory, pace)?;
-        if let Some(pepper) = pepper {
-            *output = pepper::mix(pepper, &output);
-        }
-        Some(Stretched::from_output(&output))
+        argon2id::wiping_stack(|| {
+            let mut output =
+                argon2id::hash(self.password.0.as_bytes(), &**salt, *cost, memory, pace)?;
+            if let Some(pepper) = pepper {
+                *output = pepper::mix(pepper, &output);
+            }
+            Some(Stretched::from_output(&output))
+        })
     }
 
     /// On the caller's thread.

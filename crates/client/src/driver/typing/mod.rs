@@ -12,7 +12,7 @@ use std::thread;
 
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
-use crate::argon2id::{Memory, Pace};
+use crate::argon2id::{Memory, Pace, wiping_stack};
 use crate::machine::{Stretch, StretchResult};
 use crate::password::{Job, Recipe};
 use crate::{Field, Password, Stretched};
@@ -317,10 +317,11 @@ impl Shared {
             threads: self.cores,
             may_go_on: &may_go_on,
         };
-        let result = job.run(memory, pace);
-        if let Some(result) = &result {
-            self.lock().deliver(job, result);
-        }
+        wiping_stack(|| {
+            if let Some(result) = &job.run(memory, pace) {
+                self.lock().deliver(job, result);
+            }
+        });
         // The first blocks follow from the text by two hashes, so they would give the password away letter by letter.
         memory.wipe(self.cores);
     }
