@@ -3,14 +3,15 @@
 //! It is our own because it must stop midway when another key is typed, and the `argon2` crate cannot. The tests
 //! compare it with that crate. `journal/typing.md` has both, measured.
 
+use std::array;
 use std::cmp::Ordering::{Equal, Greater, Less};
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::{array, thread};
 
 use blake2::{Blake2b256, Blake2b512, Digest};
 use memmap2::MmapMut;
 use multiversion::multiversion;
+use rayon::ThreadPool;
 use zeroize::{Zeroizing, optimization_barrier, zeroize_stack};
 
 use crate::Stretching;
@@ -30,15 +31,15 @@ type Block = [u64; WORDS];
 
 #[derive(Clone, Copy)]
 pub struct Pace<'a> {
-    /// The most to use, the caller's included.
-    pub threads: usize,
+    /// Threads that work beside the caller's.
+    pub helpers: Option<&'a ThreadPool>,
     /// Every thread asks this often. One `false` stops the stretch.
     pub may_go_on: &'a (dyn Fn() -> bool + Sync),
 }
 
 impl Pace<'_> {
     pub const ALONE: Self = Self {
-        threads: 1,
+        helpers: None,
         may_go_on: &|| true,
     };
 }
@@ -69,9 +70,9 @@ impl Memory {
     }
 
     /// This touches every page, too.
-    pub fn wipe(&mut self, threads: usize) {
+    pub fn wipe(&mut self, helpers: Option<&ThreadPool>) {
         let parts = self.blocks().chunks_mut(16 * 1024);
-        share_out(parts, threads, |blocks| {
+        share_out(parts, helpers, |blocks| {
             blocks.as_flattened_mut().fill(0);
             optimization_barrier(blocks);
         });
@@ -114,7 +115,7 @@ pub fn hash(
             };
             share_out(
                 segments.chunks_mut(length).enumerate(),
-                pace.threads,
+                pace.helpers,
                 |(lane, segment)| {
                     if !step.fill(lane, segment, pace) {
                         is_stopped.store(true, Ordering::Relaxed);
@@ -137,8 +138,8 @@ pub fn hash(
     Some(Zeroizing::new(output.finalize().into()))
 }
 
-/// One word of a first block is enough to test guesses cheaply. A thread's stack outlives it, and starting another
-/// thread copies stale words from it. So whatever touches a block runs in a frame of its own, which is then wiped.
+/// One word of a first block is enough to test guesses cheaply. A thread's stack outlives it, and handing work to
+/// another thread copies stale words from it. So whatever touches a block runs in a frame of its own, which is then wiped.
 pub fn wiping_stack<T>(work: impl FnOnce() -> T) -> T {
     #[inline(never)]
     fn in_own_frame<T>(work: impl FnOnce() -> T) -> T {
@@ -149,20 +150,20 @@ pub fn wiping_stack<T>(work: impl FnOnce() -> T) -> T {
     result
 }
 
-/// The caller works too, and does it all if no thread can be started.
+/// The caller works too. Each thread takes the next part when it is free, since a phone's cores differ in speed.
 fn share_out<T>(
-    parts: impl ExactSizeIterator<Item = T> + Send,
-    threads: usize,
+    parts: impl Iterator<Item = T> + Send,
+    helpers: Option<&ThreadPool>,
     work: impl Fn(T) + Sync,
 ) {
-    let threads = threads.min(parts.len());
     let parts = Mutex::new(parts);
     let next = || parts.lock().expect("no holder panics").next();
     let take_part = || wiping_stack(|| std::iter::from_fn(next).for_each(&work));
-    thread::scope(|scope| {
-        for _ in 1..threads {
-            let _ = thread::Builder::new().spawn_scoped(scope, take_part);
-        }
+    let Some(helpers) = helpers else {
+        return take_part();
+    };
+    helpers.in_place_scope(|scope| {
+        scope.spawn_broadcast(|_, _| take_part());
         take_part();
     });
 }
@@ -371,6 +372,13 @@ pub mod tests {
 
     use super::*;
 
+    fn pool(threads: usize) -> ThreadPool {
+        rayon::ThreadPoolBuilder::new()
+            .num_threads(threads)
+            .build()
+            .unwrap()
+    }
+
     fn reference(cost: Stretching) -> Argon2<'static> {
         let params = Params::new(cost.memory_kib, cost.passes, cost.lanes, None).unwrap();
         Argon2::new(Algorithm::Argon2id, Version::V0x13, params)
@@ -423,6 +431,7 @@ pub mod tests {
                 lanes,
             });
         }
+        let pools = [None, Some(pool(1)), Some(pool(3))];
         let mut memory = Memory::default();
         for cost in costs {
             let password: Vec<u8> = (0..random.random_range(0..300))
@@ -435,7 +444,7 @@ pub mod tests {
                 .hash_password_into_with_memory(&password, &salt, &mut expected, blocks)
                 .unwrap();
             let pace = Pace {
-                threads: random.random_range(1..=5),
+                helpers: pools[random.random_range(0..pools.len())].as_ref(),
                 ..Pace::ALONE
             };
             let output = hash(&password, &salt, cost, &mut memory, pace).unwrap();
@@ -451,13 +460,14 @@ pub mod tests {
             passes: 2,
             lanes: 4,
         };
+        let helpers = pool(1);
         let checks_in_a_slice = 4 * 2;
         let mut memory = Memory::default();
         for no_at in 0..2 * SLICES * checks_in_a_slice {
             let asked = AtomicUsize::new(0);
             let may_go_on = || asked.fetch_add(1, Ordering::Relaxed) != no_at;
             let pace = Pace {
-                threads: 2,
+                helpers: Some(&helpers),
                 may_go_on: &may_go_on,
             };
             assert!(hash(b"plum", &[0; 32], cost, &mut memory, pace).is_none());

@@ -117,7 +117,7 @@ impl Job {
     pub fn run_alone(&self) -> Stretched {
         let mut memory = Memory::default();
         let result = self.run(&mut memory, Pace::ALONE);
-        memory.wipe(1);
+        memory.wipe(None);
         result.expect("nothing stops it")
     }
 }

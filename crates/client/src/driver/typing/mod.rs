@@ -10,12 +10,13 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
 use std::thread;
 
+use rayon::{ThreadPool, ThreadPoolBuilder};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
 use crate::argon2id::{Memory, Pace, wiping_stack};
 use crate::machine::{Stretch, StretchResult};
 use crate::password::{Job, Recipe};
-use crate::{Field, Password, Stretched};
+use crate::{Field, Password, Stretched, Stretching};
 
 /// Shorter text is seldom a password. If it is one, it is stretched at the tap.
 const SHORTEST_AHEAD: usize = 4;
@@ -274,6 +275,7 @@ impl Shared {
 
     /// The worker's thread. It ends, and gives its memory back, when nothing is left to do or to wait for.
     fn work(&self) {
+        let helpers = self.helpers();
         let mut memory = Memory::default();
         let mut state = self.lock();
         loop {
@@ -283,7 +285,7 @@ impl Shared {
                 state.running = Some(job.clone());
                 self.is_wanted.store(true, Ordering::Relaxed);
                 drop(state);
-                self.run(&job, &mut memory);
+                self.run(&job, &mut memory, helpers.as_ref());
             } else if let Some(cost) = state.warm_for().map(|recipe| recipe.cost) {
                 if memory.fits(cost) {
                     state = self
@@ -294,7 +296,7 @@ impl Shared {
                 }
                 drop(state);
                 memory.grow_to(cost);
-                memory.wipe(self.cores);
+                memory.wipe(helpers.as_ref());
             } else {
                 state.has_worker = false;
                 drop(state);
@@ -305,7 +307,14 @@ impl Shared {
         }
     }
 
-    fn run(&self, job: &Job, memory: &mut Memory) {
+    /// A thread for each further lane that has a core. If none can be started, the worker does it all.
+    fn helpers(&self) -> Option<ThreadPool> {
+        let threads = self.cores.min(Stretching::STANDARD.lanes as usize);
+        let pool = ThreadPoolBuilder::new().num_threads(threads - 1);
+        (threads > 1).then(|| pool.build().ok())?
+    }
+
+    fn run(&self, job: &Job, memory: &mut Memory, helpers: Option<&ThreadPool>) {
         let may_go_on = || {
             // Until the tap, packets and the screen come first. A packet that waited for a core would show the keys.
             if !self.is_awaited.load(Ordering::Relaxed) {
@@ -314,7 +323,7 @@ impl Shared {
             self.is_wanted.load(Ordering::Relaxed)
         };
         let pace = Pace {
-            threads: self.cores,
+            helpers,
             may_go_on: &may_go_on,
         };
         wiping_stack(|| {
@@ -323,7 +332,7 @@ impl Shared {
             }
         });
         // The first blocks follow from the text by two hashes, so they would give the password away letter by letter.
-        memory.wipe(self.cores);
+        memory.wipe(helpers);
     }
 }
 
