@@ -140,6 +140,12 @@ pub struct Fill {
     /// The share of the fillers that are locked. Each spends ten of the fleet's allowance.
     #[arg(long, default_value_t = 0.0)]
     locked: f64,
+    /// The share of the other fillers with records that have changed or reset their password.
+    #[arg(long, default_value_t = 0.0)]
+    changed: f64,
+    /// The share of those that have been deleted.
+    #[arg(long, default_value_t = 0.0)]
+    deleted: f64,
     /// Save the tables too, as a box that had been running would have. They take about as much disk as memory.
     #[arg(long)]
     tables: bool,
@@ -243,6 +249,8 @@ pub fn fill(args: Fill) -> Result<ExitCode> {
         records: args.records.unwrap_or(args.accounts),
         mistyped: args.mistyped,
         locked: args.locked,
+        changed: args.changed,
+        deleted: args.deleted,
         tables: args.tables,
         boxes: args
             .boxes

@@ -318,6 +318,14 @@ impl World {
         }
         call.result = Some(result);
         let (account, op, share) = (call.account, call.op, call.share);
+        // A try that was counted, and retried until its account had been closed, hears `locked`.
+        let was_forgotten = result == Got::Locked
+            && matches!(op, Op::Try(_) | Op::Owner(..))
+            && now - call.start >= self.plan.tuning.close_after
+            && self
+                .wiretap
+                .closed
+                .contains(&self.keys.hash(&account_id(account)).0);
         let record = |password: Option<usize>, key: Option<[u8; 32]>| history::Call {
             account: account_id(account).as_str().to_owned(),
             start_us: call.start.as_micros() as u64,
@@ -329,7 +337,7 @@ impl World {
                 None
             },
             key: key.map(hex::encode),
-            result,
+            result: if was_forgotten { Got::Unknown } else { result },
             guesses_left,
             forged: false,
             malformed: false,

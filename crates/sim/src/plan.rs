@@ -68,6 +68,10 @@ impl Plan {
             ..1000 => seconds(90),
             _ => millis(7500),
         };
+        // At the usual ten minutes, no run would last until an account is closed.
+        if seed % 4 == 1 {
+            plan.tuning.close_after = seconds(1);
+        }
         let is_special = options.amendments || options.tpm;
         if !options.load && (is_special || seed % LOADED_ONE_IN != LOADED_ONE_IN - 1) {
             return plan;

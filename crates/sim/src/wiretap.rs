@@ -37,6 +37,8 @@ pub struct Wiretap {
     pub typos: BTreeSet<(usize, Share)>,
     /// The accounts that some box has called locked.
     locked: BTreeSet<usize>,
+    /// The accounts for which some leader has appended a fence that closes them.
+    pub closed: BTreeSet<[u8; 12]>,
     changes: BTreeSet<TryId>,
 }
 
@@ -64,6 +66,7 @@ impl Wiretap {
             extra_writes: [0; LOGS],
             typos,
             locked,
+            closed: BTreeSet::new(),
             changes,
         }
     }
@@ -156,6 +159,8 @@ impl Wiretap {
         for (log, at, attempt) in self.replay.overhear(frame) {
             self.proof_in(&attempt).carriers.push((log, at));
         }
+        self.closed
+            .extend(self.replay.closed.drain(..).map(|account| account.0));
     }
 
     /// How many of these wrong tries, by account, can never be refunded.
@@ -259,6 +264,9 @@ impl World {
                         self.wiretap.extra_writes[log] += 1;
                         self.note("an account wrote past its eighth version");
                     }
+                }
+                if !self.wiretap.closed.is_empty() {
+                    self.note("a log went on after a locked account was closed");
                 }
                 self.wiretap.check_spending(log, spent)?;
                 self.watch.check_digest(log, ledger_digest)?;

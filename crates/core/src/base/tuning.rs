@@ -33,6 +33,8 @@ pub struct Tuning {
     pub rollback: Duration,
     /// A box saves its tables once a restart would replay more of the ledgers than this.
     pub unsaved_bytes: u64,
+    /// How long a locked account's tries are remembered. A retry that comes later hears `locked` in place of `wrong`.
+    pub close_after: Duration,
 }
 
 impl Tuning {
@@ -47,6 +49,7 @@ impl Tuning {
         rebuild_bytes_per_s: 100_000_000,
         rollback: LONGEST_ROLLBACK,
         unsaved_bytes: 1_000_000_000,
+        close_after: TICKET_LIFETIME,
     };
 
     /// The longest that a leader on TPMs goes without an empty entry: 10 s. A rollback spans one more of these than
@@ -103,6 +106,8 @@ pub(crate) const FLEET_BACKLOG_ATTEMPTS: usize = 16_384;
 /// Held tries that wait to be checked for a tally. Only a ledger that is loading or catching up
 /// has so many.
 pub(crate) const MAX_NEWLY_HELD: usize = 1 << 15;
+/// Locked accounts that wait to be closed: ten minutes of 400 lockouts a second. Any more keep their bytes.
+pub(crate) const MAX_UNCLOSED: usize = 1 << 18;
 
 // Elections and seats.
 

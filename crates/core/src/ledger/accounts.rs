@@ -6,8 +6,10 @@ use hashbrown::HashTable;
 use hushvault_protocol::Version;
 use serde::{Deserialize, Serialize};
 
+use super::packed::PackedMap;
 use super::saved::Parts;
 use super::versions::{Maker, Past};
+use crate::base::encode;
 use crate::base::hardware::Disk;
 use crate::keys::{AccountHash, TryId};
 use crate::ledger::record::{NO_VERSION, Slot};
@@ -28,9 +30,9 @@ pub(super) struct Accounts {
     /// By slot. Every box fills and frees slots in the same order, so their record files are alike.
     rows: Vec<Row>,
     free: Vec<Slot>,
-    index: Shards<Slot>,
+    index: Index,
     /// Only accounts that have been changed, erased or deleted are here.
-    pasts: Shards<(AccountHash, Past)>,
+    pasts: PackedMap,
 }
 
 impl Accounts {
@@ -92,20 +94,25 @@ impl Accounts {
         Some(slot)
     }
 
-    pub fn past(&self, account: AccountHash) -> Option<&Past> {
-        self.pasts.get(account)
+    pub fn past(&self, account: AccountHash) -> Option<Past> {
+        let bytes = self.pasts.get(account)?;
+        Some(postcard::from_bytes(bytes).expect("`edit_past` encoded it"))
     }
 
-    pub fn past_mut(&mut self, account: AccountHash) -> &mut Past {
-        self.pasts.get_or(
-            account,
-            Past {
-                version: 1,
-                unsettled: None,
-                charged: 0,
-                done: Vec::new(),
-            },
-        )
+    pub fn edit_past<T>(&mut self, account: AccountHash, edit: impl FnOnce(&mut Past) -> T) -> T {
+        let mut past = self.past(account).unwrap_or(Past {
+            version: 1,
+            unsettled: None,
+            charged: 0,
+            done: Vec::new(),
+        });
+        let result = edit(&mut past);
+        self.pasts.set(account, &encode(&past));
+        result
+    }
+
+    pub fn forget_past(&mut self, account: AccountHash) {
+        self.pasts.set(account, &[]);
     }
 
     /// Gives the account's slot its next version, which is unsettled.
@@ -113,14 +120,15 @@ impl Accounts {
         let slot = self.slot_of(account)?;
         self.rows[slot as usize].version = self.next_version(account);
         self.rows[slot as usize].era = era;
-        self.past_mut(account).unsettled = Some(Maker::Try(by));
+        self.edit_past(account, |past| past.unsettled = Some(Maker::Try(by)));
         Some(slot)
     }
 
     fn next_version(&mut self, account: AccountHash) -> Version {
-        let past = self.past_mut(account);
-        past.version = past.version.saturating_add(1);
-        past.version
+        self.edit_past(account, |past| {
+            past.version = past.version.saturating_add(1);
+            past.version
+        })
     }
 
     pub fn save(&self, parts: &mut Parts<&mut impl Disk>) -> io::Result<()> {
@@ -131,15 +139,12 @@ impl Accounts {
         self.free
             .chunks(PART)
             .try_for_each(|free| parts.write(free))?;
-        self.index
-            .0
-            .iter()
-            .zip(&self.pasts.0)
-            .try_for_each(|(index, pasts)| {
-                let mut slots = Vec::from_iter(index.iter().copied());
-                slots.sort_unstable();
-                parts.write(&(slots, Vec::from_iter(pasts)))
-            })
+        for shard in &self.index.0 {
+            let mut slots = Vec::from_iter(shard.iter().copied());
+            slots.sort_unstable();
+            parts.write(&slots)?;
+        }
+        self.pasts.save(parts)
     }
 
     /// The index is built one shard at a time, at its final size, so that the shard stays in the processor's cache.
@@ -153,17 +158,15 @@ impl Accounts {
         }
         let hash = |slot: &Slot| spread(self.rows[*slot as usize].account);
         for index in &mut self.index.0 {
-            let (slots, pasts): (Vec<Slot>, Vec<(AccountHash, Past)>) = parts.read()?;
+            let slots: Vec<Slot> = parts.read()?;
             // Apart from the inserts, these reads overlap their waits for memory.
             let hashes: Vec<_> = slots.iter().map(hash).collect();
             *index = HashTable::with_capacity(slots.len());
             for (slot, its_hash) in slots.into_iter().zip(hashes) {
                 index.insert_unique(its_hash, slot, hash);
             }
-            for (account, past) in pasts {
-                self.pasts.get_or(account, past);
-            }
         }
+        self.pasts = PackedMap::restore(parts)?;
         Some(())
     }
 }
@@ -174,11 +177,11 @@ pub(super) fn spread(account: AccountHash) -> u64 {
 }
 
 /// Many small tables, so that growing one stalls the log only briefly.
-struct Shards<T>(Vec<HashTable<T>>);
+struct Index(Vec<HashTable<Slot>>);
 
 const SHARDS: usize = 2048;
 
-impl<T> Default for Shards<T> {
+impl Default for Index {
     fn default() -> Self {
         Self(
             std::iter::repeat_with(HashTable::new)
@@ -188,30 +191,13 @@ impl<T> Default for Shards<T> {
     }
 }
 
-impl<T> Shards<T> {
-    fn of(&self, account: AccountHash) -> &HashTable<T> {
+impl Index {
+    fn of(&self, account: AccountHash) -> &HashTable<Slot> {
         &self.0[shard(account)]
     }
 
-    fn of_mut(&mut self, account: AccountHash) -> &mut HashTable<T> {
+    fn of_mut(&mut self, account: AccountHash) -> &mut HashTable<Slot> {
         &mut self.0[shard(account)]
-    }
-}
-
-impl<T> Shards<(AccountHash, T)> {
-    fn get(&self, account: AccountHash) -> Option<&T> {
-        self.of(account)
-            .find(spread(account), |entry| entry.0 == account)
-            .map(|entry| &entry.1)
-    }
-
-    fn get_or(&mut self, account: AccountHash, first: T) -> &mut T {
-        let entry = self.of_mut(account).entry(
-            spread(account),
-            |entry| entry.0 == account,
-            |entry| spread(entry.0),
-        );
-        &mut entry.or_insert((account, first)).into_mut().1
     }
 }
 

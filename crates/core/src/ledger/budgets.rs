@@ -55,7 +55,7 @@ impl Ledger {
     /// For the tallied tries that no earlier erasure charged, whether or not their lanes have refunded them.
     pub(super) fn charge_erasure(&mut self, account: AccountHash) {
         let tallied = self.guesses.tallied(account).count() as u8;
-        let charged = self.accounts.past_mut(account).charged;
+        let charged = self.accounts.past(account).map_or(0, |past| past.charged);
         if tallied > charged {
             self.learn(Fact::Charged(account, tallied - charged));
         }

@@ -1,9 +1,10 @@
 //! Facts that no log has committed, for a new test fleet. No box is built with this.
 
-use hushvault_protocol::GUESSES;
 use hushvault_protocol::wire::Enroll;
+use hushvault_protocol::{GUESSES, Version};
 
 use super::rule::WrongTry;
+use super::versions::{CLOSED, DELETED};
 use super::{Fact, Ledger, Put, SlotChange};
 use crate::base::LOGS;
 use crate::keys::{AccountHash, Keys, TryId};
@@ -16,6 +17,9 @@ pub struct Account<'a> {
     pub record: Option<&'a Enroll>,
     /// With ten it is locked. Fewer were typos, and have been refunded.
     pub wrong_tries: u8,
+    /// It has had its password changed or reset once, which leave the same facts. It must have a record.
+    pub changed: bool,
+    pub deleted: bool,
 }
 
 impl Ledger {
@@ -29,6 +33,8 @@ impl Ledger {
             hash,
             record,
             wrong_tries,
+            changed,
+            deleted,
         }: Account,
         unlisted: &mut Option<Slot>,
     ) -> Option<Put> {
@@ -40,15 +46,25 @@ impl Ledger {
             Fact::Placeholder
         };
         let is_home = hash.home() == usize::from(self.log);
-        if is_home
-            && record.is_none()
-            && let Some(unlisted) = unlisted
-        {
-            self.tip.tail.push(Fact::Placeholder(hash));
-            *unlisted += 1;
-        } else if is_home
-            && let Some(SlotChange::Filled(mut at)) = self.learn(fact(hash))
-            && let Some(body) = record.filter(|_| wrong_tries < GUESSES)
+        let is_closed = deleted || wrong_tries == GUESSES;
+        let mut slot = None;
+        match unlisted {
+            _ if !is_home => {}
+            Some(unlisted) if record.is_none() => {
+                self.tip.tail.push(Fact::Placeholder(hash));
+                *unlisted += 1;
+            }
+            _ => slot = self.learn(fact(hash)),
+        }
+        if changed {
+            let change = Fact::Changed {
+                account: hash,
+                by: TryId([GUESSES; _]),
+            };
+            slot = self.change_in_three_steps(hash, change, 2);
+        }
+        if let Some(SlotChange::Filled(mut at)) = slot
+            && let Some(body) = record.filter(|_| !is_closed)
         {
             let record = Record {
                 enrollment_id: body.id,
@@ -58,7 +74,28 @@ impl Ledger {
             put = Some((at.slot, at.seal(keys, &record)));
         }
         self.guess_wrong(hash, wrong_tries);
+        if deleted {
+            self.change_in_three_steps(hash, Fact::Deleted(hash), DELETED);
+        }
+        if is_closed {
+            self.learn(Fact::Fenced(hash, CLOSED));
+        }
         put
+    }
+
+    fn change_in_three_steps(
+        &mut self,
+        account: AccountHash,
+        first: Fact,
+        version: Version,
+    ) -> Option<SlotChange> {
+        let is_home = account.home() == usize::from(self.log);
+        let slot = is_home.then(|| self.learn(first)).flatten();
+        self.learn(Fact::Fenced(account, version));
+        if is_home {
+            self.learn(Fact::Settled(account));
+        }
+        slot
     }
 
     /// The tries go round the lanes, so the last five of ten block one each.

@@ -16,6 +16,7 @@ use tinyvec::ArrayVec;
 use super::packed::PackedMap;
 use super::rule::WrongTry;
 use super::saved::Parts;
+use super::versions::CLOSED;
 use crate::base::LOGS;
 use crate::base::hardware::Disk;
 use crate::keys::{AccountHash, TryId};
@@ -211,6 +212,7 @@ impl Entry {
                     .filter(|one| one.id == id.0)
                     .for_each(|one| one.charged &= !(1 << log));
             }
+            Edit::Fence(CLOSED) => self.close(log, home),
             Edit::Fence(version) => self.fences[log] = version,
             Edit::Tally(WrongTry { id, lane }) if log == home && usize::from(lane) < LOGS => {
                 // A lane may have added the try before earlier ones were tallied, so it moves to the end.
@@ -223,6 +225,20 @@ impl Entry {
             }
             Edit::Tally(_) => {}
         }
+    }
+
+    /// Drops this log's part. A try goes once no log has a part in it.
+    fn close(&mut self, log: usize, home: usize) {
+        self.fences[log] = CLOSED;
+        self.holds[log] = None;
+        for one in &mut self.tries {
+            one.charged &= !(1 << log);
+            one.tallied_from.take_if(|_| log == home);
+        }
+        self.tries.retain(|one| {
+            let is_held = self.holds.contains(&Some(TryId(one.id)));
+            is_held || one.charged != 0 || one.tallied_from.is_some()
+        });
     }
 
     /// `None` if there is no room, which takes facts that no rule produced. Even those must not crash a box.
@@ -243,7 +259,7 @@ impl Entry {
     /// |---|---|
     /// | 3 | six numbers of four bits: which try each lane holds, counted from 1, and how many tries there are |
     /// | 9 for each try | its id; five bits of `charged`; three of `tallied_from`, counted from 1 |
-    /// | 10, or none | the five fences, unless all are zero |
+    /// | 10, 2 or none | the five fences; one if they are equal, and none if they are zero |
     fn pack(&self) -> ArrayVec<[u8; 256]> {
         let number = |held: TryId| {
             self.tries
@@ -259,9 +275,12 @@ impl Entry {
             bytes.extend_from_slice(&one.id);
             bytes.push(one.tallied_from.map_or(0, |lane| lane + 1) << LOGS | one.charged);
         }
-        if self.fences != [0; LOGS] {
-            bytes.extend(self.fences.iter().flat_map(|fence| fence.to_le_bytes()));
-        }
+        let fences = match self.fences {
+            [0, 0, 0, 0, 0] => &[][..],
+            [first, ..] if self.fences == [first; LOGS] => &self.fences[..1],
+            _ => &self.fences,
+        };
+        bytes.extend(fences.iter().flat_map(|fence| fence.to_le_bytes()));
         bytes
     }
 
@@ -282,9 +301,8 @@ impl Entry {
                     .map(|at| TryId(one(&tries[at]).id))
             }),
             fences: std::array::from_fn(|lane| {
-                fences
-                    .get(lane)
-                    .map_or(0, |fence| Version::from_le_bytes(*fence))
+                let fence = fences.get(lane).or(fences.first());
+                fence.map_or(0, |fence| Version::from_le_bytes(*fence))
             }),
             tries: tries.iter().map(one).collect(),
         }

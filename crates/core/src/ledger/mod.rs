@@ -39,6 +39,7 @@ use self::guesses::{Edit, Guesses};
 use self::last_tallies::LastTallies;
 use self::rule::WrongTry;
 use self::rulings::Ruling;
+pub(crate) use self::versions::CLOSED;
 use self::versions::{DELETED, Maker};
 use crate::base::LOGS;
 use crate::base::hardware::Position;
@@ -106,6 +107,8 @@ pub struct Ledger {
     pub(crate) totals: Totals,
     /// The latest tries that this lane has held, until someone takes them.
     pub(crate) newly_held: VecDeque<(AccountHash, TryId)>,
+    /// Likewise the accounts that this home log has locked or begun to delete.
+    pub(crate) newly_locked: VecDeque<AccountHash>,
     /// Loading stopped before the end of the file.
     pub(crate) found_damage: bool,
     /// How much of the file the saved tables cover.
@@ -136,6 +139,7 @@ impl Ledger {
             in_force: keys.founding().clone(),
             totals: Totals::default(),
             newly_held: VecDeque::new(),
+            newly_locked: VecDeque::new(),
             found_damage: false,
             saved_bytes: 0,
         })
@@ -152,6 +156,7 @@ impl Ledger {
             charter_commands: self.charter_commands.clone(),
             in_force: self.in_force.clone(),
             newly_held: VecDeque::new(),
+            newly_locked: VecDeque::new(),
             ..*self
         };
         Box::new(std::mem::replace(self, stays))
@@ -197,10 +202,7 @@ impl Ledger {
             Fact::Held(account, try_id) => {
                 self.spend(Budget::Allowance, 1);
                 self.guesses.write(account, Edit::Hold(try_id));
-                if self.newly_held.len() == MAX_NEWLY_HELD {
-                    self.newly_held.pop_front();
-                }
-                self.newly_held.push_back((account, try_id));
+                remember(&mut self.newly_held, (account, try_id));
                 None
             }
             Fact::Refunded(account, try_id) => {
@@ -219,9 +221,10 @@ impl Ledger {
                 self.guesses.write(account, Edit::Tally(wrong));
                 None
             }
-            // The ten try ids outlive the record, as its tombstone.
+            // The ten try ids outlive the record, until the account is closed.
             Fact::Locked(account) => {
                 self.totals.lockouts += 1;
+                remember(&mut self.newly_locked, account);
                 self.accounts.remove(account).map(SlotChange::Freed)
             }
             Fact::Changed { account, by } => {
@@ -236,31 +239,40 @@ impl Ledger {
                 enrollment,
             } => {
                 self.accounts.supersede(account, by, era);
-                self.accounts.past_mut(account).done.push(enrollment);
+                self.accounts
+                    .edit_past(account, |past| past.done.push(enrollment));
                 self.accounts.remove(account).map(SlotChange::Freed)
             }
             Fact::Charged(account, tries) => {
                 self.totals.charged_by_erasures += u64::from(tries);
                 self.spend(Budget::Allowance, tries.into());
-                let past = self.accounts.past_mut(account);
-                past.charged = past.charged.saturating_add(tries);
+                self.accounts.edit_past(account, |past| {
+                    past.charged = past.charged.saturating_add(tries);
+                });
                 None
             }
             Fact::Deleted(account) => {
                 self.spend(Budget::Deletions, 1);
-                let past = self.accounts.past_mut(account);
-                (past.version, past.unsettled) = (DELETED, Some(Maker::Deletion));
+                self.accounts.edit_past(account, |past| {
+                    past.version = DELETED;
+                    past.unsettled = Some(Maker::Deletion);
+                });
+                remember(&mut self.newly_locked, account);
                 self.accounts.remove(account).map(SlotChange::Freed)
             }
             Fact::Fenced(account, version) => {
                 self.guesses.write(account, Edit::Fence(version));
+                if version == CLOSED {
+                    self.accounts.forget_past(account);
+                }
                 None
             }
             Fact::Settled(account) => {
-                let past = self.accounts.past_mut(account);
-                if let Some(Maker::Try(by)) = past.unsettled.take() {
-                    past.done.push(by);
-                }
+                self.accounts.edit_past(account, |past| {
+                    if let Some(Maker::Try(by)) = past.unsettled.take() {
+                        past.done.push(by);
+                    }
+                });
                 None
             }
         }
@@ -345,4 +357,11 @@ impl Ledger {
     pub(crate) fn tip(&self) -> &Tip {
         &self.tip
     }
+}
+
+fn remember<T>(latest: &mut VecDeque<T>, one: T) {
+    if latest.len() == MAX_NEWLY_HELD {
+        latest.pop_front();
+    }
+    latest.push_back(one);
 }

@@ -1,7 +1,7 @@
 //! A map from accounts to short byte strings, with almost no overhead. It knows nothing of guesses.
 //!
 //! An open-addressed table is a third empty on average, and a value of varying length needs an allocation of its
-//! own. Here a bucket is one allocation, with its entries end to end: the account, a byte of length, and the value.
+//! own. Here a bucket is one allocation, with its entries end to end: the account, a length, and the value.
 //! It grows by linear hashing, one bucket at a time, so it never pauses to double.
 
 use std::io;
@@ -9,10 +9,10 @@ use std::ops::Range;
 
 use super::accounts::spread;
 use super::saved::Parts;
+use crate::base::encode;
 use crate::base::hardware::Disk;
 use crate::keys::AccountHash;
 
-const KEY: usize = size_of::<AccountHash>();
 /// The mean size of a bucket. Larger ones take longer to search, and smaller ones waste more on their pointers.
 const BUCKET_BYTES: usize = 512;
 const BUCKETS_IN_A_PART: usize = 2048;
@@ -26,7 +26,7 @@ pub(super) struct PackedMap {
 impl PackedMap {
     pub fn get(&self, account: AccountHash) -> Option<&[u8]> {
         let bucket = self.buckets.get(self.bucket_of(account))?;
-        find(bucket, account).map(|entry| &bucket[entry][KEY + 1..])
+        find(bucket, account).map(|(_, value)| value)
     }
 
     /// Reads the cache lines of these accounts' buckets. No read depends on another, so their waits overlap.
@@ -45,28 +45,28 @@ impl PackedMap {
         );
     }
 
-    /// The value must be shorter than 256 bytes.
+    /// An empty value removes the account.
     pub fn set(&mut self, account: AccountHash, value: &[u8]) {
         if self.bytes >= self.buckets.len() * BUCKET_BYTES {
             self.add_bucket();
         }
         let at = self.bucket_of(account);
         let bucket = &mut self.buckets[at];
-        let old = find(bucket, account).unwrap_or(bucket.len()..bucket.len());
-        if old.len() == KEY + 1 + value.len() {
-            return bucket[old][KEY + 1..].copy_from_slice(value);
-        }
-        let len = u8::try_from(value.len()).expect("a value is short");
-        self.bytes = self.bytes - old.len() + KEY + 1 + value.len();
-        *bucket = [
-            &bucket[..old.start],
-            &account.0,
-            &[len],
-            value,
-            &bucket[old.end..],
-        ]
-        .concat()
-        .into();
+        let old = match find(bucket, account) {
+            Some((old, before)) if before.len() == value.len() => {
+                return bucket[old.end - value.len()..old.end].copy_from_slice(value);
+            }
+            Some((old, _)) => old,
+            None => bucket.len()..bucket.len(),
+        };
+        let new = match value {
+            [] => Vec::new(),
+            _ => encode(&(account.0, value)),
+        };
+        self.bytes = self.bytes - old.len() + new.len();
+        *bucket = [&bucket[..old.start], &new, &bucket[old.end..]]
+            .concat()
+            .into();
     }
 
     pub fn save(&self, parts: &mut Parts<&mut impl Disk>) -> io::Result<()> {
@@ -105,7 +105,7 @@ impl PackedMap {
             std::mem::take(&mut self.buckets[old]),
             [Vec::new(), Vec::new()],
         );
-        for (account, entry) in entries(&split) {
+        for (account, entry, _) in entries(&split) {
             halves[usize::from(self.bucket_of(account) == new)].extend(&split[entry]);
         }
         [self.buckets[old], self.buckets[new]] = halves.map(|half| half.as_slice().into());
@@ -121,18 +121,21 @@ impl PackedMap {
     }
 }
 
-fn find(bucket: &[u8], account: AccountHash) -> Option<Range<usize>> {
+fn find(bucket: &[u8], account: AccountHash) -> Option<(Range<usize>, &[u8])> {
     entries(bucket)
-        .find(|(theirs, _)| *theirs == account)
-        .map(|(_, entry)| entry)
+        .find(|(theirs, ..)| *theirs == account)
+        .map(|(_, entry, value)| (entry, value))
 }
 
-fn entries(bucket: &[u8]) -> impl Iterator<Item = (AccountHash, Range<usize>)> {
-    let mut end = 0;
+/// Each with its place in the bucket, and its value.
+fn entries(bucket: &[u8]) -> impl Iterator<Item = (AccountHash, Range<usize>, &[u8])> {
+    let mut rest = bucket;
     std::iter::from_fn(move || {
-        let start = end;
-        let (account, rest) = bucket[start..].split_first_chunk()?;
-        end += KEY + 1 + usize::from(rest[0]);
-        Some((AccountHash(*account), start..end))
+        let start = bucket.len() - rest.len();
+        let (account, after) = rest.split_first_chunk()?;
+        let value;
+        (value, rest) = postcard::take_from_bytes(after).ok()?;
+        let entry = start..bucket.len() - rest.len();
+        Some((AccountHash(*account), entry, value))
     })
 }

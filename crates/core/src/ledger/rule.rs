@@ -13,7 +13,7 @@ use hushvault_protocol::GUESSES;
 use serde::{Deserialize, Serialize};
 
 use super::rulings::{Known, NoRecord, Ruling};
-use super::versions::DELETED;
+use super::versions::{CLOSED, DELETED};
 use super::{Fact, Ledger, Put, SlotChange};
 use crate::base::LOGS;
 use crate::charter::budget::Budget;
@@ -158,6 +158,9 @@ impl Ledger {
     }
 
     pub(crate) fn guesses_left(&self, account: AccountHash) -> u8 {
-        GUESSES.saturating_sub(self.guesses.tallied(account).count() as u8)
+        match self.fence(account) {
+            CLOSED => 0,
+            _ => GUESSES.saturating_sub(self.guesses.tallied(account).count() as u8),
+        }
     }
 }

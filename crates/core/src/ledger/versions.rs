@@ -12,6 +12,8 @@
 //!
 //! A reset is such a change, which the backup key earns in place of the password. A deletion is a change to the
 //! version [`DELETED`], which has no record and no successor.
+//!
+//! Some minutes after an account is locked or deleted, every log is fenced at [`CLOSED`], and forgets all else of it.
 
 use hushvault_protocol::Version;
 use serde::{Deserialize, Serialize};
@@ -25,7 +27,9 @@ use crate::ledger::command::{Attempt, Change, Deletion, Enrollment, Milestone, S
 use crate::ledger::record::{NO_VERSION, Record, Sealed};
 
 /// Above every version that a record can have, so a lane that is fenced at it compares nothing ever again.
-pub(super) const DELETED: Version = Version::MAX;
+pub(super) const DELETED: Version = CLOSED - 1;
+/// A lane that is fenced here needs no hold to refuse the account, and a home log needs no tallies to call it locked.
+pub(crate) const CLOSED: Version = Version::MAX;
 
 /// What the home log remembers of an account that has been changed, erased or deleted.
 #[derive(Serialize, Deserialize)]
@@ -60,7 +64,7 @@ impl Ledger {
         };
         let past = self.accounts.past(new.account);
         let id = keys.enrollment(new.account, &record.enrollment_id);
-        let was_erased = past.is_some_and(|past| past.done.contains(&id));
+        let was_erased = past.as_ref().is_some_and(|past| past.done.contains(&id));
         let version = past.map_or(NO_VERSION, |past| past.version);
         let budget = self.write_budget(new.account);
         let guesses_left = self.guesses_left(new.account);

@@ -10,6 +10,7 @@
 //! *horizon*. No answer shows a tally until every lane's horizon has passed it, and a right try reads the count
 //! only once this box has reached its lane's horizon. The waiting thus falls on wrong tries.
 
+mod closing;
 mod deleting;
 mod enrolling;
 mod lanes;
@@ -25,6 +26,7 @@ use std::time::Duration;
 use hushvault_protocol::Version;
 use hushvault_protocol::wire::{self, Hint};
 
+pub(crate) use self::closing::Closing;
 pub(crate) use self::lanes::Orphans;
 use self::lanes::settle;
 pub(crate) use self::reading::Read;

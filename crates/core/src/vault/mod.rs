@@ -31,7 +31,7 @@ use crate::keys::Keys;
 use crate::ledger::Ledger;
 use crate::operator::{Notice, Status};
 use crate::replica::{Replica, Rulings};
-use crate::requests::{Orphans, Request, Requests};
+use crate::requests::{Closing, Orphans, Request, Requests};
 
 const FORKED: &str =
     "its ledger is of a history that a rollback abandoned; empty its disk and start it again";
@@ -73,6 +73,7 @@ pub struct Vault {
     requests: Requests,
     last_request: Option<Duration>,
     orphans: Orphans,
+    closing: Closing,
     joiners: Joiners,
     /// What this box last asked of the leaders.
     last_join: Option<Join>,
@@ -116,6 +117,7 @@ impl Vault {
             requests: Requests::default(),
             last_request: None,
             orphans: Orphans::default(),
+            closing: Closing::default(),
             joiners: Joiners::default(),
             last_join: None,
             next_tick: now,
@@ -372,6 +374,7 @@ impl Vault {
             .for_each(|log| log.give_up(&mut self.cx, serving));
         if serving {
             self.orphans.tick(&self.cx, &mut self.logs);
+            self.closing.tick(&self.cx, &mut self.logs);
             self.requests.tick(&mut self.cx, &mut self.logs);
         } else {
             self.requests.dismiss(&mut self.cx);

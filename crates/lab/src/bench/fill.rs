@@ -38,6 +38,9 @@ pub struct Filling {
     /// The shares of the fillers that have made one wrong try, and ten.
     pub mistyped: f64,
     pub locked: f64,
+    /// The shares that have changed or reset their password, and that have been deleted.
+    pub changed: f64,
+    pub deleted: f64,
     /// Whether the boxes start from saved tables.
     pub tables: bool,
     /// Whose disks to fill. The same filling gives the same files on any machine.
@@ -169,10 +172,15 @@ impl Filling {
                 self.wrong_tries(placed.position),
             ),
         };
+        // These shares are independent of the typos, and leave out the locked.
+        let share = (placed.position % 1009) as f64 / 1009.0;
+        let may_change = placed.own.is_none() && record.is_some() && wrong_tries < GUESSES;
         Account {
             hash: placed.hash,
             record,
             wrong_tries,
+            changed: may_change && share < self.changed,
+            deleted: may_change && 1.0 - share <= self.deleted,
         }
     }
 

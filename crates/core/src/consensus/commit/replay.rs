@@ -14,14 +14,16 @@ use crate::base::{LOGS, encode};
 use crate::charter::budget::PerBudget;
 use crate::frames::{Batch, Entry, Frame, Kind, LogFrame};
 use crate::keys::{AccountHash, Keys, TryId};
-use crate::ledger::Ledger;
 use crate::ledger::command::{Attempt, Change, Command, Enrollment, Milestone, Successor};
 use crate::ledger::record::Locator;
 use crate::ledger::rulings::{NoRecord, Ruling};
+use crate::ledger::{CLOSED, Ledger};
 
 pub struct Replay {
     keys: Arc<Keys>,
     logs: [Overheard; LOGS],
+    /// The accounts that overheard entries close, until someone takes them.
+    pub closed: Vec<AccountHash>,
 }
 
 struct Overheard {
@@ -65,7 +67,11 @@ impl Replay {
             committed: [Position::GENESIS].into(),
             ledger,
         });
-        Self { keys, logs }
+        Self {
+            keys,
+            logs,
+            closed: Vec::new(),
+        }
     }
 
     /// Returns the attempts in the entries that are new, each with its log and position.
@@ -83,8 +89,12 @@ impl Replay {
             let at = entry.at;
             self.logs[log].entries.entry(at).or_insert_with(|| {
                 for command in batches(&entry).flat_map(|batch| batch.commands) {
-                    if let Command::Attempt(attempt) = command {
-                        attempts.push((log, at, encode(&attempt)));
+                    match command {
+                        Command::Attempt(attempt) => attempts.push((log, at, encode(&attempt))),
+                        Command::Fence(fence) if fence.version == CLOSED => {
+                            self.closed.push(fence.account)
+                        }
+                        _ => {}
                     }
                 }
                 (before, entry)

@@ -108,6 +108,7 @@ impl Ledger {
             newly_held,
             log: _,
             is_lent: _,
+            newly_locked: _,
             in_force: _,
             last_tallies: _,
             found_damage: _,

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use hushvault_protocol::Version;
 
 use super::*;
+use crate::ledger::CLOSED;
 use crate::ledger::guesses::{Edit, Guesses};
 use crate::ledger::last_tallies::{GENERATION, LastTallies};
 
@@ -44,8 +45,15 @@ fn each_log_finds_just_what_it_stored_whatever_the_others_do() {
                 guesses.write(account, Edit::Refund(id));
                 own.charged.remove(&id);
             }
+            4 if number < 32 => {
+                guesses.write(account, Edit::Fence(CLOSED));
+                *own = Plain {
+                    fence: CLOSED,
+                    ..Plain::default()
+                };
+            }
             4 => {
-                own.fence = Version::from_le_bytes([number, high]);
+                own.fence = Version::from_le_bytes([number % 2, high / 2]);
                 guesses.write(account, Edit::Fence(own.fence));
             }
             _ if log == account.home() && own.tallied.iter().all(|(tallied, _)| *tallied != id) => {
@@ -111,6 +119,27 @@ fn bytes_for_each_account_with(wrong_tries: u64) -> usize {
 #[test]
 fn a_first_wrong_guess_takes_27_bytes_and_a_locked_account_113() {
     assert_eq!([1, 10].map(bytes_for_each_account_with), [27, 113]);
+}
+
+#[test]
+fn an_account_keeps_a_thousand_changes_among_its_neighbours() {
+    let mut ledgers = Ledgers::new();
+    let (busy, log) = (ledgers.account, &mut ledgers.logs[account(0).home()]);
+    for number in 1..1000 {
+        for account in [busy, account(number)] {
+            log.accounts
+                .edit_past(account, |past| past.done.push(id(number)));
+        }
+    }
+    log.accounts.forget_past(account(7));
+    let done = |account| log.accounts.past(account).map(|past| past.done);
+    assert_eq!(done(busy), Some((1..1000).map(id).collect()));
+    for number in 1..1000 {
+        assert_eq!(
+            done(account(number)),
+            (number != 7).then(|| vec![id(number)])
+        );
+    }
 }
 
 #[test]
