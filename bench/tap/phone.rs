@@ -96,7 +96,7 @@ async fn main() -> anyhow::Result<()> {
     };
     tokio::select! {
         () = person => {}
-        () = async { account.prepare().await; std::future::pending().await } => {}
+        () = async { account.stand_by().await; std::future::pending().await } => {}
     }
     let outcome = account.recover(Password::new(&screen.password)).await;
     let (held, tap) = (Instant::now(), at(screen.tap));

@@ -305,7 +305,7 @@ impl Args {
         // Nothing may be printed into the prompt.
         account.on_obstacle(|_| ());
         let passwords = tokio::select! {
-            () = account.prepare() => asking.await,
+            () = account.stand_by() => asking.await,
             passwords = &mut asking => passwords,
         };
         self.tell_obstacles(account);

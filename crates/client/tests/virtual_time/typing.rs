@@ -60,7 +60,7 @@ async fn show_screen(account: &mut Account, people: &[Person]) {
     };
     tokio::select! {
         biased;
-        () = async { account.prepare().await; std::future::pending().await } => {}
+        () = async { account.stand_by().await; std::future::pending().await } => {}
         () = person => {}
     }
 }
