@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use hushvault_core::LOGS;
 use hushvault_core::hardware::Position;
-use hushvault_core::tuning::MAX_EMPTY_ENTRIES;
+use hushvault_core::tuning::{LONGEST_ROLLBACK, MAX_EMPTY_ENTRIES};
 
 use super::agenda::millis;
 use super::watch::broken;
@@ -58,7 +58,7 @@ impl World {
         }
         let service = self.bound.service - *since;
         let rollback = self.plan.tuning.rollback;
-        if service > rollback + LATE * MAX_EMPTY_ENTRIES as u32 {
+        if service > LONGEST_ROLLBACK.min(rollback + LATE * MAX_EMPTY_ENTRIES as u32) {
             let what = format!("a rollback could undo more of log {log} than the bound");
             return Err(broken(5, what));
         }

@@ -7,6 +7,7 @@ use super::plan::Plot;
 use super::watch::broken;
 use super::world::{Checked, World};
 use hushvault_check::history::Got;
+use hushvault_core::LOGS;
 
 /// No other client comes to this one.
 const ACCOUNT: usize = 99;
@@ -26,8 +27,34 @@ impl World {
             && self.dice.chance(0.5)
         {
             self.start_on_an_abandoned_fork()?;
+        } else if self.charter.tpm.is_some() && self.plan.minority() >= LOGS {
+            self.part_the_leaders()?;
         }
         Ok(())
+    }
+
+    /// No leader serves, since each misses another's log. If a majority still does, the logs must keep time.
+    fn part_the_leaders(&mut self) -> Checked {
+        // Each log goes home first.
+        self.run_for(seconds(5))?;
+        let leads = |index: &usize| {
+            let seat = Some(self.machines[*index].seat);
+            self.status(*index)
+                .is_some_and(|it| it.logs.iter().any(|log| log.leader == seat))
+        };
+        let leaders = Vec::from_iter((0..self.machines.len()).filter(leads));
+        let pairs = leaders
+            .iter()
+            .flat_map(|from| leaders.iter().map(|to| (*from, *to)));
+        let ways = Vec::from_iter(pairs.filter(|(from, to)| from != to));
+        self.network.cut(&ways);
+        self.run_for(seconds(20))?;
+        let ready = self.statuses().iter().filter(|it| it.ready).count();
+        if ready >= self.plan.majority() {
+            self.note("in the end, a majority served and no leader did");
+        }
+        self.heal(&ways);
+        self.run_for(seconds(1))
     }
 
     /// One box stops hearing the account's home log. It misses a wrong guess, and is then asked for the key.

@@ -79,6 +79,33 @@ fn on_tpms_no_rollback_could_undo_an_amendment_or_more_than_its_bound() {
     }
 }
 
+/// Every other test shortens the bound, and must then allow for leaders that wake late.
+#[test]
+fn on_tpms_an_idle_fleet_comes_close_to_25_minutes_and_never_passes_them() {
+    let mut world = World::new(5, Options { tpm: true, ..FIVE });
+    world.plan.tuning.rollback = hushvault_core::Tuning::default().rollback;
+    let outcome = world.run();
+    let outcome = outcome.and_then(|()| world.run_for(agenda::seconds(52 * 60)));
+    let (totals, outcome) = world.into_totals(outcome);
+    assert_eq!(outcome, Ok(()));
+    let close = "a rollback could have come close to its bound";
+    assert!(totals.situations.contains_key(close), "{totals}");
+}
+
+/// With eleven boxes, the five leaders are a minority.
+#[test]
+fn on_tpms_the_bound_holds_though_no_leader_serves() {
+    let options = Options {
+        boxes: 11,
+        tpm: true,
+        ..FIVE
+    };
+    let totals = seeds(0..16, options);
+    assert_passes(&totals);
+    let parted = "in the end, a majority served and no leader did";
+    assert!(totals.situations.contains_key(parted), "{totals}");
+}
+
 #[test]
 fn forty_five_boxes_keep_the_promises() {
     assert_passes(&seeds(0..10, FORTY_FIVE));

@@ -225,10 +225,10 @@ impl Consensus {
         }
     }
 
-    pub fn cut_entries(&mut self, cx: &Context, serving: bool) {
+    pub fn cut_entries(&mut self, cx: &Context, is_open: bool) {
         if let Some(leader) = &mut self.leader {
             // The logs of a closed vault must stand still, or they would outdate every order to reopen it.
-            if serving || leader.inbox.wake_at(cx).is_some() {
+            if is_open || leader.inbox.wake_at(cx).is_some() {
                 leader.keep_time(cx, &mut self.node);
             }
             leader.inbox.cut_entries(cx, &mut self.node);

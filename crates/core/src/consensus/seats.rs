@@ -58,6 +58,12 @@ impl Joiners {
         self.0.insert(join.incarnation.seat(), (join, cx.now));
     }
 
+    /// A box that is ready never asks to join.
+    pub fn make_a_majority_with_us(&self, cx: &Context) -> bool {
+        let is_recent = |at: &&(Join, Duration)| cx.within(JOIN_MEMORY_TICKS, at.1);
+        self.0.values().filter(is_recent).count() + 1 >= cx.charter.majority()
+    }
+
     pub(super) fn last_heard(&self, seat: Seat) -> Option<Duration> {
         self.0.get(&seat).map(|(_, at)| *at)
     }

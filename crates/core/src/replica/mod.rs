@@ -158,7 +158,7 @@ impl Replica {
         self.objection.take_if(|_| view.has_this_era);
     }
 
-    pub fn poll(&mut self, cx: &mut Context, serving: bool, ruled: &mut Rulings) {
+    pub fn poll(&mut self, cx: &mut Context, is_open: bool, ruled: &mut Rulings) {
         match self
             .pending
             .take_if(|pending| self.storage.holds(pending.tip()))
@@ -176,7 +176,7 @@ impl Replica {
         {
             self.send_batches(cx);
         }
-        self.consensus.cut_entries(cx, serving);
+        self.consensus.cut_entries(cx, is_open);
         self.advance(cx, ruled);
         let goal = self.pending.as_ref().map(PendingRestore::tip);
         self.storage

@@ -199,9 +199,10 @@ impl Vault {
             }
             let own = self.cx.feed_site();
             self.receive_parcels(self.cx.me.seat(), own);
-            let serving = self.serves();
+            // An operator could cut the five leaders off from each other alone, while all other boxes serve.
+            let is_open = self.serves() || !self.joiners.make_a_majority_with_us(&self.cx);
             for (log, ruled) in self.logs.iter_mut().zip(&mut ruled) {
-                log.poll(&mut self.cx, serving, ruled);
+                log.poll(&mut self.cx, is_open, ruled);
             }
             self.cx.send_acknowledgements();
             if self.logs.iter().all(Replica::is_usable) {
