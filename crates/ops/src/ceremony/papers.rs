@@ -300,6 +300,7 @@ async fn reopen(admins: &Admins, signed: &SignedOrder) -> Result<()> {
 /// A box may die with the amendment, so it is offered again until it or a rival is committed.
 async fn amend(admins: &Admins, signed: &Signed<Amendment>) -> Result<()> {
     let (serial, deadline) = (signed.order.serial, Instant::now() + PATIENCE);
+    let mut was_taken = false;
     loop {
         let (statuses, _) = look(admins).await?;
         let (_, report) = admins
@@ -321,10 +322,9 @@ async fn amend(admins: &Admins, signed: &Signed<Amendment>) -> Result<()> {
             None => {
                 let answers =
                     join_all(admins.ports.iter().map(|admin| admin.amendment(signed))).await;
-                // Boxes also turn it down once they have carried it out.
-                if answers.iter().all(Result::is_err)
-                    && look(admins).await?.1.serial() == report.status.in_force.serial()
-                {
+                // Boxes also turn it down while their TPMs hold it up, and once they have carried it out.
+                was_taken |= answers.iter().any(Result::is_ok);
+                if !was_taken && look(admins).await?.1.serial() == report.status.in_force.serial() {
                     bail!(
                         "no box took the amendment; for example, {}",
                         commonest_refusal(&answers)

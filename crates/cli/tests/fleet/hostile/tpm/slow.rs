@@ -61,6 +61,20 @@ async fn power_cuts_of_the_whole_fleet_lose_nothing_while_slow_tpms_advance_with
     people.recover(0..5, 7, Some(4));
 }
 
+/// Each advance outlasts an election, so for a while no box is ready. That is no reason to say that none took it.
+#[tokio::test]
+async fn an_amendment_is_carried_out_though_every_advance_takes_seconds() {
+    let rig = Rig::five().await;
+    let (people, taps) = (rig.people(), slowed(&rig, None).await);
+    people.enroll(0..5);
+    for tap in &taps {
+        tap.traffic().delay = Duration::from_millis(1200);
+    }
+    stdout_of(order(&rig, "top-up --guesses 1000000", &FOUNDERS));
+    rig.all_seated().await;
+    people.mistype(0..5, 9);
+}
+
 #[tokio::test]
 async fn a_box_whose_tpm_is_missing_locked_out_or_cleared_says_so_and_stays_out() {
     let rig = Rig::five().await;
