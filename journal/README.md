@@ -35,6 +35,7 @@ In reading order:
 - [The TPM chip, attacked](tpm-attacked.md): a replayed quote, a false founder, and marks that never grow old
 - [Bounding a rollback on TPMs](bounding-a-rollback.md) to 25 minutes, and keeping retired custodians out of office
 - [No way out of a chip](no-way-out-of-a-chip.md): test fleets, and the box as a program of its own
+- [The mended TPM chip, reviewed](tpm-bound-reviewed.md): leaders that kept no time, a fork within an era, and what held
 - [Abandoned forks](abandoned-forks.md): why one rollback gave 49 guesses
 - [A minority must refuse](a-minority-refuses.md)
 

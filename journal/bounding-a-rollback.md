@@ -56,7 +56,7 @@ Only the chosen one was built. The others were weighed by argument.
   an election would depose every leader. On TPMs those answers now go at once until the term has committed something.
 - **Logs that always grow cannot be reopened.** At first a leader kept time even in a closed vault. In the simulator's first 400 seeds with amendments, 3 could not reopen:
   some logs still had leaders, and outdated every order. Restarting all boxes before each order made it 10, since that wipes the objections from which the next order
-  is drafted. Now a leader keeps time only while it serves or has a command to append. A vault that does serve must be restarted before a reopening, as one under load always had to be.
+  is drafted. Now a leader keeps time only while the vault serves or it has a command to append ([at first](tpm-bound-reviewed.md), only while it served itself). A vault that does serve must be restarted before a reopening, as one under load always had to be.
 - **The simulator assumed logs that come to rest.** Half the seeds failed its check that all boxes are level, and those whose leaders keep 100 bytes chased snapshots for ever.
   With `--tpm` it now waits for a fixed index, and such seeds have a bound of 90 s in place of 7.5 s.
 - **Wear.** A start advanced twice, and now may advance once more for each log. That came to 524,000 writes in ten years. The second advance was there to kill a copy that was written

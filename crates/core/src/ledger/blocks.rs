@@ -29,7 +29,8 @@ pub(crate) struct Tip {
     /// The last entry that it reflects.
     pub through: Position,
     pub(super) horizon: [u64; LOGS],
-    /// The first entry of each era that has any. A history can fork only where an era begins.
+    /// The first entry of each era that has any. An abandoned fork shows here, unless the rollback was to a
+    /// deposed leader's copy, which parts from the committed history within an era.
     pub(super) eras: Vec<Position>,
     /// How many its facts have written. It tells a box that rebuilds how much is to come.
     pub records: u64,
@@ -47,7 +48,7 @@ impl Tip {
         }
     }
 
-    /// Whether neither ledger is a prefix of the other.
+    /// Whether their eras show that neither ledger is a prefix of the other. Only `Replica::agrees` finds every fork.
     pub fn forks_from(&self, other: &Self) -> bool {
         let shared = self.through.index.min(other.through.index);
         let is_shared = |first: &&Position| first.index <= shared;

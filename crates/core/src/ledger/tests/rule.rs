@@ -1,4 +1,5 @@
 use super::*;
+use crate::base::hardware::{Position, first_term};
 use crate::ledger::rule::Hold;
 use crate::ledger::rulings::{Known, NoRecord};
 
@@ -110,4 +111,22 @@ fn ledgers_that_are_loaded_from_their_blocks_in_any_order_rule_as_the_first_ones
         loaded.home().comparable(loaded.account, id(3)),
         Err(Known::Wrong { guesses_left: 6 })
     );
+}
+
+/// A rollback may choose the copy of a deposed leader, which enrolled the account with another password. `docs/tpm.md` admits it.
+#[test]
+fn the_limit_a_record_opens_on_a_fork_that_parted_within_its_era_and_on_no_other() {
+    let keys = context(1).keys;
+    let enrolled_in = |era, election| {
+        let [mut ledger, ..] = Ledger::for_each_log(&keys);
+        let terms = [first_term(1) + 1, first_term(era) + election];
+        for (term, index) in terms.into_iter().zip(2..) {
+            ledger.begin_entry(Position { term, index });
+        }
+        ledger.learn(Fact::Enrolled(account(0)));
+        ledger.locate(account(0)).unwrap()
+    };
+    let abandoned = enrolled_in(1, 3).seal(&keys, &Ledgers::new().first_record());
+    assert!(enrolled_in(1, 2).open(&keys, &abandoned).is_some());
+    assert!(enrolled_in(2, 1).open(&keys, &abandoned).is_none());
 }
