@@ -23,8 +23,6 @@ pub struct Hardware(Rc<RefCell<State>>);
 struct State {
     identity: Rc<Identity>,
     marks: Marks,
-    /// As a TPM: how far back its marks could be put.
-    floor: Arc<Mutex<[Position; LOGS]>>,
     files: Image,
     unsynced: BTreeMap<String, Unsynced>,
     /// Files whose removal a power cut may still undo.
@@ -36,6 +34,8 @@ struct State {
 struct Identity {
     sealing_key: [u8; 32],
     signing_key: Ed25519KeyPair,
+    /// As a TPM: how far back its marks could be put. No copy of the machine takes that back.
+    floor: Arc<Mutex<[Position; LOGS]>>,
 }
 
 struct Unsynced {
@@ -52,6 +52,7 @@ impl Hardware {
             Rc::new(Identity {
                 sealing_key: dice.bytes(),
                 signing_key,
+                floor: Arc::default(),
             }),
             Marks::default(),
             Image::new(),
@@ -68,7 +69,6 @@ impl Hardware {
         let state = State {
             identity,
             marks,
-            floor: Arc::default(),
             files,
             unsynced: BTreeMap::new(),
             removed: Image::new(),
@@ -84,7 +84,7 @@ impl Hardware {
     }
 
     pub fn floor(&self) -> [Position; LOGS] {
-        *self.0.borrow().floor.lock().unwrap()
+        *self.0.borrow().identity.floor.lock().unwrap()
     }
 
     pub fn image(&self) -> Image {
@@ -249,10 +249,11 @@ impl Chip for Hardware {
 
     /// It takes effect as late as it may, and not at all if the box dies first.
     fn begin_advance(&self) -> Advance {
-        let floor = self.0.borrow().floor.clone();
+        let floor = self.0.borrow().identity.floor.clone();
         let marks = self.marks().logs;
         Box::new(move || {
-            *floor.lock().unwrap() = marks;
+            let mut floor = floor.lock().unwrap();
+            *floor = std::array::from_fn(|log| floor[log].max(marks[log]));
             Ok(())
         })
     }
