@@ -193,14 +193,14 @@ async fn recorded_traffic_played_back_gets_past_no_boxs_handshake_and_changes_no
     for (number, admin) in admins.iter().enumerate() {
         let (mut link, before) = (
             Link::to(&rig, number).await,
-            metric(admin, r#"result="wrong""#).await,
+            metric(admin, r#"responses_total{result="wrong"}"#).await,
         );
         for call in &calls {
             link.send(call).await;
             link.reply().await;
         }
         assert!(
-            metric(admin, r#"result="wrong""#).await > before,
+            metric(admin, r#"responses_total{result="wrong"}"#).await > before,
             "no replay reached the vault"
         );
     }
