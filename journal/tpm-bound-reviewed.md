@@ -27,6 +27,9 @@ Ledgers are safe, since they are compared by term. A record is bound only to its
 (`the_limit_a_record_opens_on_a_fork_…`). Both lie in the undone time and share one count of guesses. A term in every account's row would mend it, at
 1.2 GB or more for each box. `docs/tpm.md` admits it. A box with such a fork's ledger may also stay unseated without saying why.
 
+**A false alarm.** Seed 36 with amendments said that a rollback could undo one. The simulator had put a whole machine back, and with it an advance that its check,
+which looks every 100 ms, had yet to see. No TPM allows that, so the floor now belongs to the chip's identity. The same seed on the same code then passed.
+
 ## What held
 
 | attack | why it fails | how we know |
@@ -41,5 +44,8 @@ Ledgers are safe, since they are compared by term. A record is bound only to its
 | lost marks, learners, new chips | Each advances past a snapshot before it counts. | reading; the simulator |
 | a planted slot, promise, counter or endorsement key; a config that names other files | The first gives the operator only a fleet of his own. The rest are refused. | reading; the existing tests |
 | an amendment that is offered again and again, or elections that never end behind a slow TPM | Boxes refuse it once it is committed, and the writes stopped. | the run above |
+
+With the mend, 1,400 new seeds passed: 600 with amendments on stand-in chips, and 800 on TPMs. So no box halted wrongly or stayed unseated in them. Raft's figure 8 for an amendment
+still has only its unit test. Tables that a box saves while it runs came too late for more than a reading.
 
 A host can still wear out its own TPM, and so can a link that keeps forcing snapshots. No alert watches `hushvault_tpm_writes_total`.
