@@ -10,8 +10,14 @@ export async function show({ fleet, account: name, credentials, keys, tap, passw
     const times = { sent: performance.now() };
     requests.push(times);
     const response = await fetch(url, request);
-    times.answered = performance.now();
-    return response;
+    // The head of a response may come long before the answer, which is in its body.
+    const noteAnswer = new TransformStream({
+      transform(chunk, onward) {
+        times.answered = performance.now();
+        onward.enqueue(chunk);
+      },
+    });
+    return new Response(response.body.pipeThrough(noteAnswer), response);
   }
   const client = new Client(parseFleet(fleet), { fetch: timedFetch });
 

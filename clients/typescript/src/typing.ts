@@ -18,8 +18,8 @@ type Entry = { text: string; job: Job; stretched?: Uint8Array; hasFailed?: boole
 type Running = { entry: Entry; stop: AbortController; ended: Promise<void> };
 
 export class Typing {
-  /** The field that changed last is last. */
   readonly #entries = new Map<Field, Entry>();
+  #changedLast: Field = "current";
   #running?: Running;
   #started = 0;
   #isHeld = false;
@@ -31,6 +31,7 @@ export class Typing {
   ) {}
 
   typed(field: Field, text: string): void {
+    this.#changedLast = field;
     this.#set(field, text);
     this.#startNext();
   }
@@ -47,13 +48,7 @@ export class Typing {
 
   /** Stretches the latest texts again if their cost or pepper has changed, or if their stretch failed. */
   update(): void {
-    for (const [field, { text }] of [...this.#entries]) {
-      this.#set(field, text);
-      // The fields keep their order, whichever of them changed.
-      const entry = this.#entries.get(field)!;
-      this.#entries.delete(field);
-      this.#entries.set(field, entry);
-    }
+    for (const [field, { text }] of [...this.#entries]) this.#set(field, text);
     this.#startNext();
   }
 
@@ -105,7 +100,8 @@ export class Typing {
   }
 
   #startNext(): void {
-    const entry = [...this.#entries.values()].findLast((entry) => !entry.stretched && !entry.hasFailed);
+    const inOrder = [this.#entries.get(this.#changedLast), ...this.#entries.values()];
+    const entry = inOrder.find((entry) => entry && !entry.stretched && !entry.hasFailed);
     if (!entry || entry === this.#running?.entry || this.#isHeld || this.#started === MOST_AHEAD) return;
     this.#stop();
     this.#started += 1;

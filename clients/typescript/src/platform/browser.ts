@@ -13,7 +13,10 @@ const stretching = stretcher((hear, fail) => {
 
 let sealer: Worker | undefined;
 
-/** The first X-Wing takes 40 ms or more in one piece, and comes just when the person starts to type. */
+/**
+ * The first X-Wing takes 40 ms or more in one piece, and comes just when the person starts to type.
+ * If the worker does not load, the page seals for itself, so a call with no password needs none.
+ */
 const sealInWorker: typeof sealOpen = ({ id, key }, open) => {
   const done = new AbortController();
   return new Promise<SealedCall>((resolve, reject) => {
@@ -22,7 +25,10 @@ const sealInWorker: typeof sealOpen = ({ id, key }, open) => {
     done.signal.onabort = () => port1.close();
     if (!sealer) {
       sealer = startWorker();
-      sealer.onerror = () => (sealer = undefined);
+      sealer.onerror = () => {
+        sealer?.terminate();
+        sealer = undefined;
+      };
     }
     sealer.addEventListener("error", reject, { signal: done.signal });
     sealer.postMessage({ fleet: { id, key }, open }, [port2]);
