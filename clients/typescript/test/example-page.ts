@@ -58,6 +58,24 @@ test("a person sets a password, loses the phone, recovers, and at last locks the
     await notice(words);
   }
 
+  /** The keys must start the stretch, and the tap none. */
+  async function typeAndSubmit(password: string, words: string) {
+    await field.fill("");
+    await page.evaluate("stretched.length = 0");
+    await field.pressSequentially(password, { delay: 150 });
+    const texts = Array.from(password, (_, at) => password.slice(0, at + 1)).slice(3);
+    assert.deepEqual(await page.evaluate("stretched"), texts);
+    await field.press("Enter");
+    await notice(words);
+    assert.deepEqual(await page.evaluate("stretched"), texts);
+  }
+
+  await page.addInitScript(`self.stretched = [];
+    const post = Worker.prototype.postMessage;
+    Worker.prototype.postMessage = function (order, transfer) {
+      if (order.job) stretched.push(new TextDecoder().decode(order.job.password));
+      post.call(this, order, transfer);
+    };`);
   await page.goto(url);
   await prepared(1);
   assert.ok(await page.evaluate(() => crossOriginIsolated));
@@ -66,7 +84,7 @@ test("a person sets a password, loses the phone, recovers, and at last locks the
   assert.deepEqual(new Set(workers), new Set([`${url}browser-worker.js`]), "they are loaded before the tap");
   await field.fill("x7");
   await notice("add 2 or more characters");
-  await submit(PASSWORD, "Your backup is protected.");
+  await typeAndSubmit(PASSWORD, "Your backup is protected.");
   await page.context().setOffline(true);
   await lose();
   await notice("Can't sign in");
@@ -77,7 +95,7 @@ test("a person sets a password, loses the phone, recovers, and at last locks the
   await submit(PASSWORD, "We couldn't confirm that.");
   await page.context().setOffline(false);
   await submit("plum-tree-14", "9 tries left");
-  await submit(PASSWORD, "Right password");
+  await typeAndSubmit(PASSWORD, "Right password");
   await page.getByText("gate code is 4417").waitFor();
   assert.equal(await page.locator("#left").textContent(), "9");
   assert.match((await page.locator("#wait").textContent())!, /^\d+$/);
