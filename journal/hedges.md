@@ -29,13 +29,20 @@ gateway of its five does. So a call must get away quickly, and for one gateway i
 | datagrams in and out for a try, in calm | 12 | 12 | 16 |
 | calls to boxes for a try, in calm | 2.00 | 2.00 | 2.00 |
 
-The columns are a7be798, 8ccd1c4, and "Probe the gateway once a second while the person types". Probes change nothing for a cold try:
+The columns are a7be798, 8ccd1c4 and 87581f2. Probes change nothing for a cold try:
 
 | p99 in ms, cold, before and after | good link | poor link |
 |---|---|---|
 | calm | 281; 281 | 711; 709 |
 | one slow gateway | 868; 440 | 1,282; 988 |
 | the site paused | 690; 690 | 1,341; 1,342 |
+
+## On a real fleet
+
+One run of the old code and one of the new, side by side, at 600 tries a second with 5 boxes and 25 gateways. The machine's load average was over 100 and the generator
+fell seconds behind, so **they say nothing about waits.** No answer was wrong. In calm, a try cost boxes 1,608 µs before and 1,627 after, and gateways 1,145 and 1,262.
+At that rate much of it is the cost of idling, so the gateways' true rise is more than that 10%. Charges for each wrong guess were 1.09 and 1.13, counting holds
+that were not yet tallied. The budgets of 25% and 1.05 have still to be confirmed on quiet machines.
 
 ## The budgets
 
