@@ -176,6 +176,11 @@ impl Admin {
             "Connections closed to make room",
             ConstCounter::new(evicted),
         );
+        registry.register(
+            "connections_turned_away",
+            "Connections reset before their handshake, since the gateway was crowded",
+            ConstCounter::new(self.connections.turned_away()),
+        );
         for (name, help, value) in [
             (
                 "ready",

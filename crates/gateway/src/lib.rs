@@ -83,7 +83,9 @@ async fn serve(config: &Config, notice: Duration) -> anyhow::Result<()> {
             tls,
             stopping: stopping.subscribe(),
         };
-        tokio::spawn(door.serve(listen(address)?));
+        let listener = listen(address)?;
+        web::save_packets(&listener)?;
+        tokio::spawn(door.serve(listener));
     }
     let admin = Arc::new(Admin {
         hub: hub.clone(),

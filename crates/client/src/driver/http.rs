@@ -23,8 +23,9 @@ use rustls::pki_types::{CertificateDer, ServerName};
 use rustls::{ClientConfig, RootCertStore};
 use tokio_rustls::TlsConnector;
 
+use super::last_flight::LastFlight;
 use super::transport::{Connection, Post, Stream};
-use crate::machine::GatewayId;
+use crate::machine::{Failure, GatewayId};
 use crate::{BadFleet, FleetFile};
 
 pub struct Http {
@@ -82,8 +83,9 @@ impl Http {
         line: Line,
         to: GatewayId,
         body: Vec<u8>,
+        on_head: impl FnOnce(),
     ) -> io::Result<(Line, Vec<u8>)> {
-        self.post_to(packet::PATH, MAX_DATAGRAM, line, to, body)
+        self.post_to(packet::PATH, MAX_DATAGRAM, line, to, body, on_head)
             .await
     }
 
@@ -96,6 +98,7 @@ impl Http {
                 line,
                 from,
                 Vec::new(),
+                || {},
             )
             .await?
             .1)
@@ -108,6 +111,7 @@ impl Http {
         line: Line,
         to: GatewayId,
         body: Vec<u8>,
+        on_head: impl FnOnce(),
     ) -> io::Result<(Line, Vec<u8>)> {
         let origin = &self.origins[to.site][to.number];
         let mut exchanger = match line {
@@ -124,7 +128,7 @@ impl Http {
             .header(CONTENT_LENGTH, body.len())
             .body(Full::new(body.into()))
             .map_err(io::Error::other)?;
-        let reply = exchanger.exchange(request, longest_reply).await?;
+        let reply = exchanger.exchange(request, longest_reply, on_head).await?;
         Ok((Line::Used(exchanger), reply))
     }
 
@@ -134,7 +138,12 @@ impl Http {
         origin: &Origin,
     ) -> io::Result<Box<Exchanger>> {
         let stream: Box<dyn Stream> = match &origin.tls_name {
-            Some(name) => Box::new(self.tls.connect(name.clone(), stream).await?),
+            Some(name) => {
+                let handshake = self.tls.connect(name.clone(), LastFlight::new(stream));
+                let mut secured = handshake.await.map_err(mark_turned_away)?;
+                secured.get_mut().0.end_handshake();
+                Box::new(secured)
+            }
             None => stream,
         };
         // Head and body leave in one write, and so in one packet.
@@ -163,6 +172,7 @@ impl Exchanger {
         &mut self,
         request: Request<Full<Bytes>>,
         longest_reply: usize,
+        on_head: impl FnOnce(),
     ) -> io::Result<Vec<u8>> {
         let Self { sender, connection } = self;
         let mut exchange = pin!(async {
@@ -174,6 +184,7 @@ impl Exchanger {
             if response.status() != StatusCode::OK {
                 return Err(io::Error::other("the gateway did not answer 200"));
             }
+            on_head();
             let body = Limited::new(response.into_body(), longest_reply)
                 .collect()
                 .await;
@@ -246,7 +257,28 @@ fn connector(roots: RootCertStore) -> TlsConnector {
     TlsConnector::from(Arc::new(config))
 }
 
-pub fn is_bad_certificate(error: &io::Error) -> bool {
-    let cause = error.get_ref().and_then(|cause| cause.downcast_ref());
-    matches!(cause, Some(rustls::Error::InvalidCertificate(_)))
+#[derive(Debug, thiserror::Error)]
+#[error("the gateway reset the connection before the handshake")]
+struct TurnedAway;
+
+fn mark_turned_away(error: io::Error) -> io::Error {
+    match error.kind() {
+        io::ErrorKind::ConnectionReset | io::ErrorKind::BrokenPipe => io::Error::other(TurnedAway),
+        _ => error,
+    }
+}
+
+pub fn failure(error: &io::Error) -> Failure {
+    match error.get_ref() {
+        Some(cause) if cause.is::<TurnedAway>() => Failure::TurnedAway,
+        Some(cause)
+            if matches!(
+                cause.downcast_ref(),
+                Some(rustls::Error::InvalidCertificate(_))
+            ) =>
+        {
+            Failure::BadCertificate
+        }
+        _ => Failure::Other,
+    }
 }

@@ -2,6 +2,7 @@
 
 mod account;
 mod http;
+mod last_flight;
 mod race;
 mod refresh;
 pub mod transport;

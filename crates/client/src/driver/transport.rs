@@ -7,7 +7,7 @@ use std::task::{Context, Poll, ready};
 
 use socket2::{Domain, Socket, Type};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use tokio::net::{TcpStream, UdpSocket, lookup_host};
+use tokio::net::{TcpSocket, TcpStream, UdpSocket, lookup_host};
 
 pub type Pending<T> = Pin<Box<dyn Future<Output = io::Result<T>> + Send>>;
 
@@ -91,10 +91,16 @@ impl Transport for System {
 }
 
 impl System {
+    /// Takes the first of the host's addresses that accepts.
     pub async fn tcp(address: &str) -> io::Result<TcpStream> {
-        let stream = TcpStream::connect(address).await?;
-        stream.set_nodelay(true)?;
-        Ok(stream)
+        let mut outcome = Err(io::ErrorKind::AddrNotAvailable.into());
+        for address in lookup_host(address).await? {
+            outcome = stream_to(address).await;
+            if outcome.is_ok() {
+                break;
+            }
+        }
+        outcome
     }
 
     /// Takes the first of the host's addresses to which there is a route.
@@ -108,6 +114,18 @@ impl System {
         }
         outcome
     }
+}
+
+async fn stream_to(address: SocketAddr) -> io::Result<TcpStream> {
+    let socket = match address {
+        SocketAddr::V4(_) => TcpSocket::new_v4()?,
+        SocketAddr::V6(_) => TcpSocket::new_v6()?,
+    };
+    socket.set_nodelay(true)?;
+    // Acknowledgements then travel with the next message of the handshake, and not in packets of their own.
+    #[cfg(any(target_os = "linux", target_os = "android"))]
+    socket2::SockRef::from(&socket).set_tcp_quickack(false)?;
+    socket.connect(address).await
 }
 
 /// Connecting binds as well, and makes the kernel report a port at which nothing listens.

@@ -1,15 +1,16 @@
 //! One account's sockets and connections. Nothing here runs unless the account's call is being polled.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Context, Poll};
 
 use hushvault_protocol::packet::{MAX_DATAGRAM, Reply};
 
-use super::http::{Line, is_bad_certificate};
+use super::http::{Line, failure};
 use super::race::{Dialer, Listed, Socket};
 use super::transport::{Connection, Pending, Route};
 use super::{Client, Edition};
-use crate::machine::{ConnectionId, Event, GatewayId};
+use crate::machine::{ConnectionId, Event, Failure, GatewayId};
 
 pub struct Wires {
     pub client: Client,
@@ -27,7 +28,8 @@ pub struct Wires {
 enum Stage {
     Connecting(Pending<Connection>),
     Idle(Line),
-    Posting(Pending<(Line, Vec<u8>)>),
+    /// With whether the head of the response has come, and is yet to be reported.
+    Posting(Pending<(Line, Vec<u8>)>, Arc<AtomicBool>),
 }
 
 impl Wires {
@@ -91,9 +93,13 @@ impl Wires {
                 self.suspects.push(gateway);
             }
             let edition = self.edition.clone();
-            let posting = Box::pin(async move { edition.http.post(line, gateway, body).await });
+            let has_head = Arc::new(AtomicBool::new(false));
+            let told = has_head.clone();
+            let on_head = move || told.store(true, Ordering::Relaxed);
+            let posting =
+                Box::pin(async move { edition.http.post(line, gateway, body, on_head).await });
             self.connections
-                .push((id, gateway, Stage::Posting(posting)));
+                .push((id, gateway, Stage::Posting(posting, has_head)));
         }
     }
 
@@ -116,7 +122,10 @@ impl Wires {
                         return Poll::Ready(Event::Connected { connection, timed });
                     }
                 },
-                Stage::Posting(posting) => match posting.as_mut().poll(context) {
+                Stage::Posting(posting, has_head) => match posting.as_mut().poll(context) {
+                    Poll::Pending if has_head.swap(false, Ordering::Relaxed) => {
+                        return Poll::Ready(Event::Acknowledged(connection));
+                    }
                     Poll::Pending => continue,
                     Poll::Ready(Err(error)) => error,
                     Poll::Ready(Ok((line, body))) => {
@@ -133,10 +142,13 @@ impl Wires {
             };
             self.connections.swap_remove(at);
             // A stranger's certificate at a stale address says nothing of the gateway, whose name is tried next.
-            let bad_certificate = is_bad_certificate(&error) && !self.by_file.contains(&connection);
+            let failure = match failure(&error) {
+                Failure::BadCertificate if self.by_file.contains(&connection) => Failure::Other,
+                failure => failure,
+            };
             return Poll::Ready(Event::ConnectionFailed {
                 connection,
-                bad_certificate,
+                failure,
             });
         }
         let mut datagram = [0; MAX_DATAGRAM];

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use hushvault_protocol::envelope::SealedCall;
+use hushvault_protocol::envelope::{Envelope, SealedCall};
 use hushvault_protocol::packet::{CallId, Packer, Reply};
 use hushvault_protocol::wire::{Answer, Hint};
 
@@ -14,7 +14,7 @@ use super::datagrams::Datagrams;
 use super::https::Https;
 use super::lookout::Lookout;
 use super::tour::{Setback, Tour};
-use super::{Event, Fleet, GatewayId, Turn, earliest};
+use super::{Event, Failure, Fleet, GatewayId, Turn, earliest};
 use crate::{Credentials, Obstacle, Options};
 
 /// One site may be misconfigured or hostile. When this many agree that a call is no good, waiting will not help.
@@ -54,6 +54,11 @@ impl Call {
 
     pub fn probe(&self) -> Vec<u8> {
         self.packer(self.probe_id).whole(&[])
+    }
+
+    /// Gateways acknowledge these at once.
+    pub fn is_finish(&self) -> bool {
+        matches!(Envelope::of(&self.sealed.bytes), Some(Envelope::Finish(_)))
     }
 
     /// An answer that has waited for a commit says little about the round trip.
@@ -148,6 +153,11 @@ impl Courier {
         }
     }
 
+    /// While the person is still typing, a lost packet costs no wait.
+    pub fn set_preparing(&mut self, is_preparing: bool) {
+        self.https.is_preparing = is_preparing;
+    }
+
     /// Sends the next call to another site.
     pub fn move_on(&mut self) {
         self.datagrams.iter_mut().for_each(Datagrams::move_on);
@@ -194,6 +204,7 @@ impl Courier {
             }
             Event::SocketFailed(gateway) => self.datagrams.as_mut()?.failed(gateway, turn),
             Event::Connected { connection, timed } => self.https.connected(connection, timed, turn),
+            Event::Acknowledged(connection) => self.https.acknowledged(connection),
             Event::Response { connection, bytes } => {
                 let (gateway, took) = self.https.responded(connection, turn.now)?;
                 // What is no reply at all comes from something that is no gateway, such as a captive portal.
@@ -211,12 +222,12 @@ impl Courier {
             }
             Event::ConnectionFailed {
                 connection,
-                bad_certificate,
+                failure,
             } => {
-                if bad_certificate {
+                if failure == Failure::BadCertificate {
                     self.obstacle = self.obstacle.max(Obstacle::Certificate);
                 }
-                let refused_by = self.https.failed(connection, bad_certificate, turn);
+                let refused_by = self.https.failed(connection, failure, turn);
                 self.datagrams
                     .as_mut()?
                     .connection_refused(refused_by?, turn);

@@ -1,7 +1,8 @@
 //! Carries a call by HTTPS.
 //!
-//! TCP is slow to repair a loss, so on a mobile link a late call is posted once more on a second connection, and
-//! on a long link every call is. That is the whole budget: two posts of a call for each gateway.
+//! TCP is slow to repair a loss, so on a mobile link a late `open` is posted once more on a second connection, and
+//! on a long link every call is. A `finish` that is not acknowledged in a round trip goes to another site too, once.
+//! That is the whole budget: two posts of a call for each gateway, and one early move.
 
 use std::time::Duration;
 
@@ -11,7 +12,7 @@ use super::timing::{
     patience,
 };
 use super::tour::{Setback, Tour};
-use super::{ConnectionId, Effect, GatewayId, Turn, earliest};
+use super::{ConnectionId, Effect, Failure, GatewayId, Turn, earliest};
 
 const POSTS: u32 = 2;
 /// In one visit to one gateway.
@@ -29,6 +30,9 @@ pub struct Https {
     next_id: u32,
     /// When the datagrams set out, for as long as they may yet make a handshake needless.
     race: Option<Duration>,
+    /// An app's own HTTP stack hides them.
+    sees_acknowledgements: bool,
+    pub is_preparing: bool,
     visit: Visit,
 }
 
@@ -62,6 +66,8 @@ struct Visit {
     posts: u32,
     /// When the reply to the last post is late.
     due: Duration,
+    /// The call is a `finish`, whose acknowledgement we would see and have not yet seen.
+    awaits_acknowledgement: bool,
     broken: u32,
 }
 
@@ -73,6 +79,8 @@ impl Https {
             connections: Vec::new(),
             next_id: 0,
             race: None,
+            sees_acknowledgements: false,
+            is_preparing: false,
             visit: Visit::default(),
         }
     }
@@ -132,12 +140,32 @@ impl Https {
             connection.gateway,
             turn.now.saturating_sub(connection.since),
         );
+        self.sees_acknowledgements = timed;
         if timed {
             self.tour.measured(gateway, took);
         }
         if std::mem::take(&mut self.must_locate) {
             self.tour.go_to(gateway);
             self.close(|connection| connection.gateway != gateway, turn);
+        } else if gateway != self.tour.current() && !self.visit.awaits_acknowledgement {
+            // The standby is not needed, unless it has shown that the gateway is slow, and not the phone's link.
+            if timed && patience(took) < self.round_trip() && self.is_preparing {
+                self.tour.go_to(gateway);
+                self.visit = Visit {
+                    begins: turn.now,
+                    ..Visit::default()
+                };
+            } else {
+                self.close(|connection| connection.id == id, turn);
+            }
+        }
+    }
+
+    /// It never postpones the move from a gateway that does not answer, so a false one gains nothing over silence.
+    pub fn acknowledged(&mut self, id: ConnectionId) {
+        if self.here().any(|connection| connection.id == id) && self.visit.awaits_acknowledgement {
+            self.visit.awaits_acknowledgement = false;
+            self.visit.posts = POSTS;
         }
     }
 
@@ -184,7 +212,7 @@ impl Https {
     pub fn failed(
         &mut self,
         id: ConnectionId,
-        bad_certificate: bool,
+        failure: Failure,
         turn: &mut Turn,
     ) -> Option<GatewayId> {
         let connection = self
@@ -196,7 +224,13 @@ impl Https {
         }
         // A gateway closes connections that lie idle, so one that breaks in use gets a second chance.
         self.visit.broken += 1;
-        if connection.state == State::Connecting || bad_certificate || self.visit.broken > POSTS {
+        if failure == Failure::TurnedAway && self.visit.connects > 0 {
+            // Its neighbours have the same crowd.
+            self.set_back(Setback::Refused, turn);
+        } else if connection.state == State::Connecting
+            || failure == Failure::BadCertificate
+            || self.visit.broken > POSTS
+        {
             self.set_back(Setback::Dead, turn);
         } else {
             self.visit.posts = self.visit.posts.saturating_sub(1);
@@ -294,6 +328,11 @@ impl Https {
                         .max(SECOND_CONNECTION),
             );
         }
+        // A spare pays only where it is used at once, or where a person waits for an `open`.
+        let needs_no_spare = self.is_preparing || self.visit.awaits_acknowledgement;
+        if posts > 0 && needs_no_spare && self.round_trip() < FAR {
+            return None;
+        }
         // The spare is connected as soon as there is a post to back up. One that is busy gets time to finish.
         if posts > 0 && self.here().count() > 1 {
             return self.here().map(|connection| self.late_at(connection)).min();
@@ -307,11 +346,12 @@ impl Https {
     }
 
     fn leave_at(&self, call: &Call) -> Duration {
-        self.visit.begins
-            + doubled(
-                https_stall(self.round_trip()) + call.work,
-                self.tour.doublings(),
-            )
+        let stall = https_stall(self.round_trip()) + call.work;
+        let stalled_at = self.visit.begins + doubled(stall, self.tour.doublings());
+        match self.visit.awaits_acknowledgement {
+            true => stalled_at.min(self.visit.due.max(self.visit.begins + EARLIEST_TLS)),
+            false => stalled_at,
+        }
     }
 
     fn post(&mut self, call: &Call, turn: &mut Turn) {
@@ -324,7 +364,20 @@ impl Https {
             turn.now,
         );
         let posting = *connection;
-        self.visit.due = self.late_at(&posting) + call.work;
+        // Only a call's first gateway is left early: if the next is silent too, the phone's link is the likelier cause.
+        let may_leave_early = self.sees_acknowledgements
+            && !self.visit.probing
+            && self.tour.stalls() == 0
+            && self.tour.elsewhere().next().is_some();
+        self.visit.awaits_acknowledgement = call.is_finish() && may_leave_early;
+        self.visit.due = match self.visit.awaits_acknowledgement {
+            true => self.late_at(&posting),
+            false => self.late_at(&posting) + call.work,
+        };
+        let seems_far = self.is_preparing && may_leave_early && self.round_trip() >= FAR;
+        if self.visit.posts == 0 && (self.visit.awaits_acknowledgement || seems_far) {
+            self.connect_standby(turn);
+        }
         (self.visit.posts, self.race) = (self.visit.posts + 1, None);
         let bytes = if self.visit.probing {
             call.probe()
@@ -335,6 +388,16 @@ impl Https {
             connection: id,
             bytes,
         });
+    }
+
+    /// It costs the other site's gateway three packets, and saves a round trip to it if the call has to move.
+    fn connect_standby(&mut self, turn: &mut Turn) {
+        let standby = self.tour.elsewhere().next();
+        let is_connected =
+            |gateway: &GatewayId| self.connections.iter().any(|open| open.gateway == *gateway);
+        if let Some(gateway) = standby.filter(|gateway| !is_connected(gateway)) {
+            self.connect(gateway, turn);
+        }
     }
 
     fn connect(&mut self, gateway: GatewayId, turn: &mut Turn) {

@@ -54,6 +54,8 @@ pub enum Event<'a> {
         /// Whether this took a round trip. An app's own stack connects later, unseen.
         timed: bool,
     },
+    /// The head of a response with status 200 has come before its body. An app's own stack does not say so.
+    Acknowledged(ConnectionId),
     /// The body of a response with status 200.
     Response {
         connection: ConnectionId,
@@ -62,8 +64,16 @@ pub enum Event<'a> {
     /// Connecting or posting has failed. The driver has closed the connection.
     ConnectionFailed {
         connection: ConnectionId,
-        bad_certificate: bool,
+        failure: Failure,
     },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Failure {
+    BadCertificate,
+    /// It was reset during the handshake, as a crowded gateway does.
+    TurnedAway,
+    Other,
 }
 
 pub enum Effect {

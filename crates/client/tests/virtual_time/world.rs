@@ -7,7 +7,7 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use hushvault_client::machine::{
-    ConnectionId, Effect, Event, Fleet, GatewayId, Request, Session, Stretch,
+    ConnectionId, Effect, Event, Failure, Fleet, GatewayId, Request, Session, Stretch,
 };
 use hushvault_client::pepper::PepperFingerprint;
 use hushvault_client::{
@@ -432,7 +432,7 @@ impl World {
                 self.connections.retain(|open| open.0 != connection);
                 self.tell(Event::ConnectionFailed {
                     connection,
-                    bad_certificate: false,
+                    failure: Failure::Other,
                 });
             }
             Happening::Connected(connection, gateway)

@@ -24,7 +24,7 @@ use hushvault_protocol::wire::Hint;
 use prometheus_client::metrics::histogram::Histogram;
 use tinyvec::ArrayVec;
 
-use self::budget::Budget;
+pub use self::budget::Budget;
 use self::counts::CALL_SECONDS;
 pub use self::counts::{Counts, Event, Snapshot};
 use self::routing::Boxes;

@@ -26,6 +26,7 @@ struct Table {
     open: [BTreeMap<(Instant, u64), Arc<Notify>>; 2],
     accepted: u64,
     evicted: u64,
+    turned_away: u64,
 }
 
 /// One connection's entry. Dropping it frees the place.
@@ -71,6 +72,20 @@ impl Connections {
             place: Mutex::new(place),
             eviction,
         }
+    }
+
+    /// Whether those with a pass hold so many places that a newcomer may soon push one of them out.
+    pub fn are_scarce(&self) -> bool {
+        let [_, known] = &lock(&self.table).open;
+        known.len() * 4 > self.most * 3
+    }
+
+    pub fn count_turned_away(&self) {
+        lock(&self.table).turned_away += 1;
+    }
+
+    pub fn turned_away(&self) -> u64 {
+        lock(&self.table).turned_away
     }
 
     /// How many are open, have been accepted, and have been closed to make room.

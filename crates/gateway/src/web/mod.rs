@@ -1,6 +1,7 @@
 //! HTTP/1.1 and HTTP/2, with TLS or behind a proxy.
 
 mod connections;
+mod crowding;
 mod fleet_file;
 mod requests;
 pub mod tls;
@@ -8,6 +9,7 @@ pub mod tls;
 use std::convert::Infallible;
 use std::io;
 use std::net::SocketAddr;
+use std::os::fd::AsRawFd;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -21,6 +23,7 @@ use tokio::sync::watch;
 use tokio_rustls::TlsAcceptor;
 
 pub use self::connections::Connections;
+use self::crowding::Crowding;
 pub use self::fleet_file::FleetFile;
 use self::requests::Visitor;
 pub use self::requests::{Response, text};
@@ -49,6 +52,34 @@ pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     socket.listen(65_535)
 }
 
+/// A packet costs a gateway more than all that it does with a call.
+pub fn save_packets(listener: &TcpListener) -> io::Result<()> {
+    #[cfg(target_os = "linux")]
+    {
+        // A reply follows most packets at once, and acknowledges them too. Accepted connections inherit this.
+        socket2::SockRef::from(listener).set_tcp_quickack(false)?;
+        // Phones make spare connections, and close most of them unused. For this long the kernel keeps those from us.
+        let seconds: libc::c_int = 1;
+        #[expect(
+            unsafe_code,
+            reason = "it reads one integer, and no crate that we use offers the option"
+        )]
+        let result = unsafe {
+            libc::setsockopt(
+                listener.as_raw_fd(),
+                libc::IPPROTO_TCP,
+                libc::TCP_DEFER_ACCEPT,
+                (&raw const seconds).cast(),
+                size_of_val(&seconds) as libc::socklen_t,
+            )
+        };
+        if result != 0 {
+            return Err(io::Error::last_os_error());
+        }
+    }
+    Ok(())
+}
+
 pub async fn accept(listener: &TcpListener) -> TcpStream {
     loop {
         match listener.accept().await {
@@ -72,11 +103,19 @@ pub struct Door {
 
 impl Door {
     pub async fn serve(mut self, listener: TcpListener) {
+        let mut crowding = Crowding::new(self.connections.clone());
         loop {
             let stream = tokio::select! {
                 stream = accept(&listener) => stream,
+                // A proxy has done the handshakes already, and its connection carries many phones.
+                () = crowding.look(), if self.tls.is_some() => continue,
                 _ = self.stopping.changed() => return,
             };
+            if crowding.turns_away() {
+                // The reset sends the phone to another site.
+                let _ = stream.set_zero_linger();
+                continue;
+            }
             let slot = self.connections.take_slot();
             let source = if self.tls.is_some() {
                 Source::Connection(slot.number())
@@ -103,13 +142,18 @@ impl Door {
 
     async fn shake_hands(self, stream: TcpStream, visitor: &Arc<Visitor>) {
         let Some(tls) = &self.tls else {
-            return self.converse(stream, visitor).await;
+            return Box::pin(self.converse(stream, visitor)).await;
         };
-        let handshake = TlsAcceptor::from(tls.get().config.clone()).accept(stream);
-        tokio::select! {
-            secured = handshake => if let Ok(stream) = secured { self.converse(stream, visitor).await },
-            () = visitor.slot.expired() => {}
-        }
+        // Each stage is boxed, or every connection would carry room for them all, and copy it about.
+        let handshake = Box::pin(TlsAcceptor::from(tls.get().config.clone()).accept(stream));
+        let stream = tokio::select! {
+            secured = handshake => match secured {
+                Ok(stream) => Box::new(stream),
+                Err(_) => return,
+            },
+            () = visitor.slot.expired() => return,
+        };
+        Box::pin(self.converse(stream, visitor)).await;
     }
 
     async fn converse(

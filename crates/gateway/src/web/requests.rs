@@ -1,14 +1,18 @@
 //! One HTTP request from a phone or a browser.
 
+use std::convert::Infallible;
+use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
+use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use bytes::Bytes;
-use http_body_util::{BodyExt, Full, Limited};
+use http_body_util::{BodyExt, Either, Full, Limited};
+use hushvault_protocol::envelope::Envelope;
 use hushvault_protocol::packet::{MAX_PACKET, PATH};
 use hushvault_protocol::signed_file;
-use hyper::body::Incoming;
+use hyper::body::{Body, Frame, Incoming};
 use hyper::header::{self, HeaderValue};
 use hyper::{Method, Request, StatusCode};
 use tokio::sync::oneshot;
@@ -25,7 +29,31 @@ const BODY_WITHIN: Duration = Duration::from_secs(5);
 const FREE_MISTAKES: u32 = 8;
 const PENALTY: Duration = Duration::from_millis(250);
 
-pub type Response = hyper::Response<Full<Bytes>>;
+pub type Response = hyper::Response<Either<Full<Bytes>, LaterReply>>;
+
+/// A body that follows its head when a box has answered. The head tells the phone that its call has arrived.
+pub struct LaterReply(Option<oneshot::Receiver<Vec<u8>>>);
+
+impl Body for LaterReply {
+    type Data = Bytes;
+    type Error = Infallible;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+    ) -> Poll<Option<Result<Frame<Bytes>, Infallible>>> {
+        let Some(reply) = &mut self.0 else {
+            return Poll::Ready(None);
+        };
+        let reply = ready!(Pin::new(reply).poll(context));
+        self.0 = None;
+        Poll::Ready(reply.ok().map(|reply| Ok(Frame::data(reply.into()))))
+    }
+
+    fn is_end_stream(&self) -> bool {
+        self.0.is_none()
+    }
+}
 
 /// What the requests of one connection share.
 pub struct Visitor {
@@ -42,7 +70,7 @@ impl Visitor {
         let response = match (request.method(), request.uri().path()) {
             (&Method::POST, PATH) => self.call(request.into_body()).await,
             (&Method::GET | &Method::POST, signed_file::PATH) => with(
-                Response::new(self.fleet_file.bytes().into()),
+                whole(self.fleet_file.bytes()),
                 header::CONTENT_TYPE,
                 "application/json",
             ),
@@ -80,6 +108,8 @@ impl Visitor {
         };
         let checked = self.hub.passes.get().check_body(&body, unix_s());
         let is_call = matches!(checked, Checked::Piece(_));
+        let is_finish = matches!(&checked, Checked::Piece(packet)
+            if matches!(Envelope::of(packet.piece), Some(Envelope::Finish(_))));
         if is_call || matches!(checked, Checked::Probe(_)) {
             self.mistakes.store(0, Ordering::Relaxed);
             self.slot.renew();
@@ -97,22 +127,41 @@ impl Visitor {
         if is_call && reply.is_empty() {
             self.hub.wake_pump();
         }
-        match reply.await {
-            Ok(reply) => with(
-                Response::new(reply.into()),
-                header::CONTENT_TYPE,
-                "application/octet-stream",
-            ),
-            Err(_) => text(
+        let response = if is_finish && reply.is_empty() {
+            self.acknowledge(reply)
+        } else if let Ok(reply) = reply.await {
+            whole(reply)
+        } else {
+            return text(
                 StatusCode::BAD_REQUEST,
                 "the body is not one whole packet of version 2\n",
+            );
+        };
+        with(response, header::CONTENT_TYPE, "application/octet-stream")
+    }
+
+    /// A `finish` waits for a commit, and a phone that heard nothing meanwhile could not tell us from a dead gateway.
+    fn acknowledge(&self, reply: oneshot::Receiver<Vec<u8>>) -> Response {
+        let response = Response::new(Either::Right(LaterReply(Some(reply))));
+        // A browser that guesses the type, and nginx, would keep the head until the body comes.
+        let response = with(response, header::X_CONTENT_TYPE_OPTIONS, "nosniff");
+        match self.source {
+            Source::Proxy => with(
+                response,
+                const { header::HeaderName::from_static("x-accel-buffering") },
+                "no",
             ),
+            _ => response,
         }
     }
 }
 
+fn whole(body: impl Into<Bytes>) -> Response {
+    Response::new(Either::Left(Full::new(body.into())))
+}
+
 fn preflight() -> Response {
-    let mut response = Response::default();
+    let mut response = whole("");
     *response.status_mut() = StatusCode::NO_CONTENT;
     response = with(response, header::ACCESS_CONTROL_ALLOW_METHODS, "POST");
     response = with(response, header::ACCESS_CONTROL_ALLOW_HEADERS, "*");
@@ -120,7 +169,7 @@ fn preflight() -> Response {
 }
 
 pub fn text(status: StatusCode, body: impl Into<Bytes>) -> Response {
-    let mut response = Response::new(Full::new(body.into()));
+    let mut response = whole(body);
     *response.status_mut() = status;
     with(response, header::CONTENT_TYPE, "text/plain; charset=utf-8")
 }

@@ -3,10 +3,10 @@
 use std::sync::Arc;
 use std::time::SystemTime;
 
-use rustls::ServerConfig;
 use rustls::crypto::aws_lc_rs;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::{CipherSuite, ServerConfig};
 use x509_cert::Certificate;
 use x509_cert::der::Decode;
 use x509_cert::time::Validity;
@@ -23,11 +23,16 @@ impl Identity {
     pub fn parse([certificate, key]: &[Vec<u8>; 2]) -> anyhow::Result<Self> {
         let own = Certificate::from_der(&CertificateDer::from_pem_slice(certificate)?)?;
         let chain = CertificateDer::pem_slice_iter(certificate).collect::<Result<_, _>>()?;
-        let mut config =
-            ServerConfig::builder_with_provider(Arc::new(aws_lc_rs::default_provider()))
-                .with_safe_default_protocol_versions()?
-                .with_no_client_auth()
-                .with_single_cert(chain, PrivateKeyDer::from_pem_slice(key)?)?;
+        let mut provider = aws_lc_rs::default_provider();
+        // Processors have instructions for SHA-256. SHA-384 took a tenth of a gateway's time.
+        provider
+            .cipher_suites
+            .sort_by_key(|suite| suite.suite() != CipherSuite::TLS13_AES_128_GCM_SHA256);
+        let mut config = ServerConfig::builder_with_provider(Arc::new(provider))
+            .with_safe_default_protocol_versions()?
+            .with_no_client_auth()
+            .with_single_cert(chain, PrivateKeyDer::from_pem_slice(key)?)?;
+        config.ignore_client_order = true;
         config.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
         // A person recovers once, so tickets for resumption would be work for nothing.
         config.send_tls13_tickets = 0;

@@ -290,6 +290,7 @@ impl State {
             Err(reason) => return Some(Ending::With(Outcome::Invalid { reason })),
         };
         let purpose = operation.purpose();
+        self.courier.set_preparing(operation.goal == Goal::Prepare);
         match &mut self.asked {
             // The person was quicker than the preparation, whose `open` will do. A status needs one of its own.
             Some(Asked::Open {

@@ -1,0 +1,100 @@
+//! Turns some new phones away before their handshake, while this gateway is short of CPU or of connections.
+//!
+//! Another site costs a phone 80 ms for each round trip, and a queue here would cost it seconds. The share that is
+//! turned away rises for as long as there is a queue, and falls when there is none, as in the BLUE algorithm. So one
+//! stall of the machine turns nearly nobody away.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep_until};
+
+use super::Connections;
+use crate::policy::Budget;
+
+/// How often we look, and how late a look must be to show that work is waiting for a thread.
+const LOOK_EVERY: Duration = Duration::from_millis(10);
+/// What one look adds to the share, or takes from it.
+const RISE_PERCENT: u32 = 4;
+const FALL_PERCENT: u32 = 1;
+/// A flood that keeps us busy must not shut the door. It can cost a phone three more connections on average.
+const MOST_PERCENT: u32 = 75;
+/// So few handshakes crowd nobody, whatever else keeps the machine busy.
+const ALWAYS_LET_IN_PER_S: f64 = 200.0;
+
+pub struct Crowding {
+    connections: Arc<Connections>,
+    percent: u32,
+    next_look: Instant,
+    always_let_in: Budget,
+}
+
+impl Crowding {
+    pub fn new(connections: Arc<Connections>) -> Self {
+        let now = Instant::now();
+        Self {
+            connections,
+            percent: 0,
+            next_look: now,
+            always_let_in: Budget::new(ALWAYS_LET_IN_PER_S, ALWAYS_LET_IN_PER_S, now.into_std()),
+        }
+    }
+
+    /// Waits for the next look, and takes it. It waits for a thread like any connection.
+    pub async fn look(&mut self) {
+        sleep_until(self.next_look).await;
+        let is_late = self.next_look.elapsed() > LOOK_EVERY;
+        self.percent = if is_late || self.connections.are_scarce() {
+            (self.percent + RISE_PERCENT).min(MOST_PERCENT)
+        } else {
+            self.percent.saturating_sub(FALL_PERCENT)
+        };
+        self.next_look = Instant::now() + LOOK_EVERY;
+    }
+
+    /// It is by lot, since whoever sends the most would win any race for the places.
+    pub fn turns_away(&mut self) -> bool {
+        let is_turned_away = !self.always_let_in.spend(Instant::now().into_std())
+            && rand::random_ratio(self.percent, 100);
+        if is_turned_away {
+            self.connections.count_turned_away();
+        }
+        is_turned_away
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Takes looks that are this late. Gives the percentage of a crowd that is then turned away.
+    async fn after(looks: u32, late_ms: u64, crowding: &mut Crowding) -> usize {
+        for _ in 0..looks {
+            tokio::time::advance(LOOK_EVERY + Duration::from_millis(late_ms)).await;
+            crowding.look().await;
+        }
+        (0..100_000).filter(|_| crowding.turns_away()).count() / 1000
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_lasting_queue_turns_most_away_but_never_all_and_one_stall_turns_few() {
+        let crowding = &mut Crowding::new(Connections::new(8));
+        assert!(after(1, 500, crowding).await < 5);
+        assert_eq!(after(4, 0, crowding).await, 0);
+        assert!((72..78).contains(&after(100, 20, crowding).await));
+        tokio::time::advance(Duration::from_secs(1)).await;
+        assert!((0..200).all(|_| !crowding.turns_away()));
+        assert_eq!(after(80, 0, crowding).await, 0);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_connections_with_a_pass_make_a_crowd() {
+        let connections = Connections::new(8);
+        let crowding = &mut Crowding::new(connections.clone());
+        crowding.look().await;
+        let slots: Vec<_> = (0..8).map(|_| connections.take_slot()).collect();
+        assert_eq!(after(30, 0, crowding).await, 0);
+        slots.iter().for_each(|slot| slot.renew());
+        assert!(after(30, 0, crowding).await > 70);
+    }
+}
