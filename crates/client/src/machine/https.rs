@@ -275,6 +275,11 @@ impl Https {
         self.tour.round_trip().unwrap_or(UNMEASURED)
     }
 
+    /// It goes by the phone's own link. The way to another site loses nothing, and must not double a crowd's handshakes.
+    fn is_far(&self) -> bool {
+        self.tour.nearest().is_some_and(|nearest| nearest >= FAR)
+    }
+
     fn may_post(&self) -> bool {
         // When two sites have stalled, loss is not the likely cause.
         let is_lossy = self.tour.nearest().unwrap_or(UNMEASURED) >= LOSSY;
@@ -290,7 +295,7 @@ impl Https {
             .race
             .map(|race| race + EARLIEST_TLS.max(measured * 2))
             .unwrap_or_default();
-        let due = if self.visit.posts == 0 || measured >= FAR {
+        let due = if self.visit.posts == 0 || self.is_far() {
             self.visit.begins
         } else {
             self.visit.due
@@ -330,7 +335,7 @@ impl Https {
         }
         // A spare pays only where it is used at once, or where a person waits for an `open`.
         let needs_no_spare = self.is_preparing || self.visit.awaits_acknowledgement;
-        if posts > 0 && needs_no_spare && self.round_trip() < FAR {
+        if posts > 0 && needs_no_spare && !self.is_far() {
             return None;
         }
         // The spare is connected as soon as there is a post to back up. One that is busy gets time to finish.
@@ -348,7 +353,8 @@ impl Https {
     fn leave_at(&self, call: &Call) -> Duration {
         let stall = https_stall(self.round_trip()) + call.work;
         let stalled_at = self.visit.begins + doubled(stall, self.tour.doublings());
-        match self.visit.awaits_acknowledgement {
+        // A spare connection to this gateway has its turn first.
+        match self.visit.awaits_acknowledgement && self.post_at().is_none() {
             true => stalled_at.min(self.visit.due.max(self.visit.begins + EARLIEST_TLS)),
             false => stalled_at,
         }
@@ -374,7 +380,7 @@ impl Https {
             true => self.late_at(&posting),
             false => self.late_at(&posting) + call.work,
         };
-        let seems_far = self.is_preparing && may_leave_early && self.round_trip() >= FAR;
+        let seems_far = self.is_preparing && may_leave_early && self.is_far();
         if self.visit.posts == 0 && (self.visit.awaits_acknowledgement || seems_far) {
             self.connect_standby(turn);
         }

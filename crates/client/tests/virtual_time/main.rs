@@ -3,6 +3,7 @@
 #[cfg(feature = "driver")]
 mod addresses;
 #[cfg(feature = "driver")]
+mod by_https;
 mod driver;
 mod failover;
 mod hostile;

@@ -78,6 +78,8 @@ pub enum Mood {
     Paused,
     /// It takes calls and says that all is well, but its boxes cannot commit.
     Cut,
+    /// It resets connections before their handshake.
+    Crowded,
     /// What it sends is 150 ms late, to boxes and phones alike, and it loses 15% of its datagrams.
     Slow,
     Says(Hint),
@@ -111,7 +113,9 @@ enum Happening {
     Arrives(Way, Vec<u8>),
     Served(GatewayId, CallId, Reply),
     Returns(Way, Vec<u8>),
+    HeadReturns(ConnectionId),
     Fails(Way),
+    TurnedAway(ConnectionId),
     Connected(ConnectionId, GatewayId),
 }
 
@@ -334,7 +338,8 @@ impl World {
         } else {
             one_way * 2 + ms(200).max(one_way * 4)
         };
-        let mut waited = Duration::ZERO;
+        let is_slow = is_reply && (self.mood)(gateway, self.now) == Mood::Slow;
+        let mut waited = ms(200) * is_slow.into();
         while (!is_reply || self.link.loses_replies_too) && self.is_lost(self.now + waited) {
             (waited, timeout) = (waited + timeout, timeout * 2);
         }
@@ -384,6 +389,11 @@ impl World {
                 if bytes.len() > MAX_DATAGRAM {
                     takes = takes.max(self.by_tcp(gateway, false, false));
                 }
+                if !was_warm && (self.mood)(gateway, self.now) == Mood::Crowded {
+                    takes += self.by_tcp(gateway, false, true);
+                    self.after(takes, Happening::TurnedAway(connection));
+                    return None;
+                }
                 if !was_warm {
                     self.seen.handshakes += 1;
                     takes += self.by_tcp(gateway, false, false) + self.by_tcp(gateway, false, true);
@@ -424,6 +434,11 @@ impl World {
                     bytes: &bytes,
                 });
             }
+            Happening::TurnedAway(connection) => self.tell(Event::ConnectionFailed {
+                connection,
+                failure: Failure::TurnedAway,
+            }),
+            Happening::HeadReturns(connection) => self.tell(Event::Acknowledged(connection)),
             Happening::Fails(Way::Datagram(gateway)) => {
                 self.sockets.retain(|open| *open != gateway);
                 self.tell(Event::SocketFailed(gateway));
@@ -477,7 +492,11 @@ impl World {
             _ if packet.piece.is_empty() => {
                 return self.reply(way, id, &Reply::Hint(Hint::Working));
             }
-            Mood::Serving | Mood::Cut | Mood::Slow => {}
+            Mood::Serving | Mood::Cut | Mood::Crowded | Mood::Slow => {}
+        }
+        if let (Way::Post(connection, _), true) = (way, is_finish(packet.piece)) {
+            let takes = self.by_tcp(gateway, false, true);
+            self.after(takes, Happening::HeadReturns(connection));
         }
         let carried = self.carried.entry(key).or_default();
         if let Some(reply) = carried.answer.clone() {

@@ -1,0 +1,88 @@
+//! How a phone that has only HTTPS gets away from a crowded, slow or silent gateway, and what that costs.
+
+use std::time::Duration;
+
+use hushvault_client::machine::GatewayId;
+use hushvault_client::{Options, Outcome};
+
+use crate::world::{HOME, Link, Mood, NONE, World, at_home, is_finish, ms};
+
+const TYPING: Duration = ms(3000);
+
+/// Its round trip is 70 ms, and 150 to another site. The home site is in `mood` from `since` on.
+fn phone(mood: Mood, since: Duration) -> World {
+    let link = Link {
+        round_trip_ms: 70..=70,
+        ..NONE
+    };
+    let options = Options {
+        https_only: true,
+        ..at_home()
+    };
+    let mut world = World::new(1, link, options);
+    world.mood =
+        Box::new(
+            move |gateway: GatewayId, now| match gateway.site == HOME && now >= since {
+                true => mood,
+                false => Mood::Serving,
+            },
+        );
+    world
+}
+
+fn prepared(mood: Mood, since: Duration) -> World {
+    let mut world = phone(mood, since);
+    world.prepare(TYPING);
+    world
+}
+
+#[test]
+fn a_crowded_site_costs_a_phone_two_round_trips_and_no_handshake() {
+    let mut cold = phone(Mood::Crowded, ms(0));
+    assert!(cold.wait_for_key() <= ms(2 * 70 + 4 * 150 + 100));
+    assert_eq!(cold.seen.handshakes, 1);
+    assert!(prepared(Mood::Crowded, ms(0)).wait_for_key() <= ms(150 + 100));
+}
+
+#[test]
+fn a_person_who_types_holds_one_connection() {
+    assert_eq!(prepared(Mood::Serving, ms(0)).seen.connections, 1);
+}
+
+#[test]
+fn a_finish_that_is_not_acknowledged_moves_to_a_connection_that_is_ready() {
+    let wait = prepared(Mood::Paused, TYPING).wait_for_key();
+    assert!(wait <= ms(3 * 150 + 100), "{wait:?}");
+}
+
+#[test]
+fn a_gateway_that_is_slow_while_the_phone_prepares_is_left_before_the_tap() {
+    let wait = prepared(Mood::Slow, ms(0)).wait_for_key();
+    assert!(wait <= ms(150 + 100), "{wait:?}");
+}
+
+#[test]
+fn a_wrong_password_is_posted_once_although_its_verdict_is_slow() {
+    let mut world = prepared(Mood::Serving, ms(0));
+    world.conduct = Box::new(|vault, call| vec![(ms(400), vault.serve(call).1)]);
+    assert!(matches!(world.recover("wrong"), Outcome::Wrong { .. }));
+    assert_eq!(
+        world
+            .seen
+            .calls
+            .iter()
+            .filter(|call| is_finish(call))
+            .count(),
+        1
+    );
+    assert_eq!(world.seen.handshakes, 1);
+}
+
+#[test]
+fn a_gateway_that_acknowledges_and_drops_gains_no_time_by_it() {
+    let wait = prepared(Mood::Cut, ms(0)).wait_for_key();
+    assert!(
+        wait <= ms(5 * 70 + 600 + 110) + ms(3 * 150 + 100),
+        "{wait:?}"
+    );
+}
