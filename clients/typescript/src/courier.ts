@@ -9,7 +9,7 @@ import type { Settings } from "./options.js";
 import { Stop, type Obstacle } from "./outcome.js";
 import type { Platform } from "./platform/platform.js";
 import type { Credentials } from "./protocol/credentials.js";
-import { openAnswer, type SealedCall } from "./protocol/envelope.js";
+import { isFinish, openAnswer, type SealedCall } from "./protocol/envelope.js";
 import type { Fleet } from "./protocol/fleet.js";
 import type { Answer } from "./protocol/messages.js";
 import { MAX_REPLY, PATH, pack, unpackReply, type Hint } from "./protocol/packet.js";
@@ -17,6 +17,10 @@ import { join } from "./protocol/primitives.js";
 
 /** Until a round trip has been measured, the link is taken for a poor one. */
 const UNMEASURED_MS = 300;
+/** On a shorter round trip, neither the gateway nor the link is slow. */
+const FAR_MS = 150;
+/** Busy machines stall for tens of milliseconds, which is no reason to hedge, however near they are. */
+const EARLIEST_HEDGE_MS = 100;
 const MOST_AT_ONCE = 3;
 /** One gateway may lie about the pass or the fleet. When this many say the same, asking on is useless. */
 const ENOUGH_WITNESSES = 3;
@@ -33,7 +37,13 @@ const OBSTACLE_OF: Record<Hint, Obstacle> = {
   expired_pass: "credentials",
 };
 
-type Post = { gateway: string; stop: AbortController; result: Promise<[Post, Answer | Obstacle]> };
+type Post = {
+  gateway: string;
+  stop: AbortController;
+  /** A gateway sends the head of its response to a `finish` at once, and the body when a box has answered. */
+  isAcknowledged: boolean;
+  result: Promise<[Post, Answer | Obstacle]>;
+};
 
 export class Courier {
   readonly #budget = new RetryBudget();
@@ -64,6 +74,10 @@ export class Courier {
     /** While a retry waits for its turn, this is when it comes. */
     let dueAt: number | undefined = this.platform.now();
     let stalledAt = Infinity;
+    // Only a call's first gateway is left early: if the next is silent too, the phone's link is the likelier cause.
+    const mayLeaveEarly = isFinish(sealed) && this.#tour.length > 1;
+    const hedgeMs = Math.max(EARLIEST_HEDGE_MS, lateAfter(this.#roundTripMs ?? UNMEASURED_MS));
+    let acknowledgedBy = mayLeaveEarly ? this.platform.now() + hedgeMs : Infinity;
     try {
       for (;;) {
         if (dueAt !== undefined && dueAt <= this.platform.now()) {
@@ -73,7 +87,12 @@ export class Courier {
           [dueAt, stalledAt] = [undefined, this.platform.now() + this.#patienceMs * slack];
         }
         const first = Promise.race([...posts].map((post) => post.result));
-        const heard = await call.race(first, Math.ceil((dueAt ?? stalledAt) - this.platform.now()));
+        const wakeAt = dueAt ?? Math.min(stalledAt, acknowledgedBy);
+        const heard = await call.race(first, Math.ceil(wakeAt - this.platform.now()));
+        const isInTime = wakeAt === acknowledgedBy && [...posts].some((post) => post.isAcknowledged);
+        acknowledgedBy = Infinity;
+        // `stalledAt` stands, so a false acknowledgement gains a gateway no more time than silence used to.
+        if (!heard && isInTime) continue;
         let pauseMs = 0;
         if (heard) {
           const [post, result] = heard;
@@ -95,6 +114,23 @@ export class Courier {
     } finally {
       for (const post of posts) post.stop.abort();
     }
+  }
+
+  /**
+   * While the person types: times the connection that is open, whose first post included its handshake. If that is
+   * slow, the next site shows whether the link or the gateway is to blame. So only one other can win the phone.
+   */
+  async measure(credentials: Credentials, call: Call): Promise<void> {
+    const [own, other] = this.#tour;
+    const time = async (gateway: string) => {
+      const sentAt = this.platform.now();
+      const probe = this.#serves(gateway, credentials, call.signal).catch(() => false);
+      return (await call.race(probe, this.#patienceMs)) ? this.platform.now() - sentAt : Infinity;
+    };
+    if (!own || !other) return;
+    const ownMs = await time(own);
+    if (ownMs < FAR_MS || (await time(other)) === Infinity) return;
+    if (lateAfter(await time(other)) < ownMs) this.#leave(own);
   }
 
   moveOn(): void {
@@ -127,24 +163,42 @@ export class Courier {
     const [, second] = posts;
     if (second && posts.size === MOST_AT_ONCE && posts.delete(second)) second.stop.abort();
     const [gateway, stop] = [this.#tour[0]!, new AbortController()];
-    const result = this.#post(gateway, packet, stop.signal).then(
+    const result = this.#post(gateway, packet, stop.signal, () => (post.isAcknowledged = true)).then(
       (reply) => read(sealed, reply),
       (): Obstacle => "unreachable",
     );
-    const post: Post = { gateway, stop, result: result.then((result) => [post, result]) };
+    const post: Post = {
+      gateway,
+      stop,
+      isAcknowledged: false,
+      result: result.then((result) => [post, result]),
+    };
     posts.add(post);
   }
 
   /** It sends no header of its own, so a browser needs no preflight. */
-  async #post(gateway: string, packet: Uint8Array, signal: AbortSignal): Promise<Uint8Array> {
+  async #post(
+    gateway: string,
+    packet: Uint8Array,
+    signal: AbortSignal,
+    onHead = () => {},
+  ): Promise<Uint8Array> {
     const sentAt = this.platform.now();
     const body = packet as Uint8Array<ArrayBuffer>;
     const request = { method: "POST", body, signal, credentials: "omit", redirect: "error" } as const;
     const response = await this.platform.fetch(gateway + PATH, { ...request, referrerPolicy: "no-referrer" });
+    onHead();
     const reply = await readAtMost(MAX_REPLY, response);
     if (response.status !== 200) throw new Error(`HTTP ${response.status}`);
     this.#roundTripMs = Math.min(this.#roundTripMs ?? Infinity, this.platform.now() - sentAt);
     return reply;
+  }
+
+  /** Sends a probe, which no box sees. */
+  async #serves(gateway: string, credentials: Credentials, signal: AbortSignal): Promise<boolean> {
+    const id = randomBytes(8);
+    const probe = pack(credentials, id, new Uint8Array(), this.settings.onlyBox);
+    return unpackReply(id, await this.#post(gateway, probe, signal)) === "working";
   }
 
   /** The nearest site first, and then a gateway of each site in turn. */
@@ -160,11 +214,9 @@ export class Courier {
   }
 
   async #quickestSite(sites: string[][], credentials: Credentials, call: Call): Promise<number> {
-    const [id, stop] = [randomBytes(8), new AbortController()];
-    const probe = pack(credentials, id, new Uint8Array(), this.settings.onlyBox);
+    const stop = new AbortController();
     const asked = sites.map(async ([gateway], site) => {
-      if (gateway && unpackReply(id, await this.#post(gateway, probe, stop.signal)) === "working")
-        return site;
+      if (gateway && (await this.#serves(gateway, credentials, stop.signal))) return site;
       throw new Error("this site does not serve");
     });
     const quickest = Promise.any(asked).catch(() => undefined);
@@ -192,6 +244,8 @@ export async function readAtMost(most: number, response: Response): Promise<Uint
   await reader.cancel();
   throw new RangeError("the reply is too long");
 }
+
+const lateAfter = (roundTripMs: number): number => 1.25 * roundTripMs + 30;
 
 const afterOverload = (earlier: number): number =>
   Math.min(AFTER_OVERLOAD_MS.first * 2 ** earlier, AFTER_OVERLOAD_MS.longest) * (1 + Math.random() / 2);

@@ -81,9 +81,10 @@ export class Session {
 
   /** It keeps no failure: `no_account` is true of the moment when it was asked, and not of a later try. */
   async prepare(call: Call): Promise<void> {
-    const opened = await this.#open("exchange", call).catch(toFailure);
+    let opened = await this.#open("exchange", call).catch(toFailure);
     if ("result" in opened && opened.result === "no_account")
-      await this.#open("write", call).catch(toFailure);
+      opened = await this.#open("write", call).catch(toFailure);
+    if (!("result" in opened)) await this.#courier.measure(this.#credentials, call).catch(toFailure);
   }
 
   async status(call: Call): Promise<Outcome> {

@@ -93,3 +93,36 @@ test("the client opens while it stretches, and the deadline starts afterwards", 
     [0, 20_000],
   );
 });
+
+/** A gateway that is this far away. */
+const after =
+  (fleet: FakeFleet, ms: number, script = working()): Script =>
+  (heard) =>
+    fleet.sleep(ms).then(() => script(heard));
+
+/** The first gateway is `own`, and the second is 150 ms away. Gives the wait from the tap, and who got the `finish`. */
+async function preparedTry(own: (fleet: FakeFleet) => Script): Promise<[number, number[]]> {
+  const fleet = new FakeFleet([]);
+  fleet.scripts = [own(fleet), after(fleet, 150)];
+  const account = fleet.account();
+  await fleet.run(account.prepare());
+  const tappedAt = fleet.now;
+  assert.equal((await fleet.run(account.recover("plum-tree-41"))).result, "wrong");
+  return [fleet.now - tappedAt, fleet.finishes.map(({ site }) => site)];
+}
+
+test("a finish that is not acknowledged within a round trip goes to another site", async () => {
+  const paused = (fleet: FakeFleet) => after(fleet, 70, box(ANSWER.exchange(1), "silence"));
+  assert.deepEqual(await preparedTry(paused), [118 + 150, [0, 1]]);
+});
+
+test("a finish that is acknowledged stays, but for no longer than a silent open would", async () => {
+  const onlyHead = new Response(new ReadableStream());
+  const lying = (fleet: FakeFleet) => after(fleet, 70, box(ANSWER.exchange(1), onlyHead));
+  assert.deepEqual(await preparedTry(lying), [600 + 4 * 70 + 150, [0, 1]]);
+});
+
+test("a gateway that is slow while the person types is left before the tap, and one that is only far is kept", async () => {
+  assert.deepEqual(await preparedTry((fleet) => after(fleet, 270)), [150, [1]]);
+  assert.deepEqual(await preparedTry((fleet) => after(fleet, 160)), [160, [0]]);
+});

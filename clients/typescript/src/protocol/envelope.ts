@@ -46,3 +46,5 @@ export function openAnswer({ answerSecret }: Pick<SealedCall, "answerSecret">, s
   const key = kdf(answerSecret, "hushvault v2 answer", 32, sealed.subarray(0, 16));
   return decodeAnswer(unseal(key, sealed.subarray(16)));
 }
+
+export const isFinish = ({ bytes }: SealedCall): boolean => bytes[0] === FINISH;
