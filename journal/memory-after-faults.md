@@ -33,6 +33,6 @@ mimalloc would have passed the check, but only by starting larger. It costs the 
 
 So a box runs with two of glibc's thresholds fixed at 1 MiB, by `GLIBC_TUNABLES` in its unit, in `up` and in the rehearsal. That adds no code to a box. It is
 not trimmed, since by arithmetic each trim would stall a box with 600 million accounts for 100 ms. A gateway shrinks its maps and buffers, and calls `malloc_trim`
-every five seconds. That is the project's only `unsafe`, and no box runs it.
+every five seconds. That takes `unsafe`, which no box runs.
 
 **Not solved.** Holes in the middle of a box's heaps stay resident until they are used again. They are bounded by the calls that a box may have under way.

@@ -76,7 +76,7 @@ export class Courier {
     let stalledAt = Infinity;
     // Only a call's first gateway is left early: if the next is silent too, the phone's link is the likelier cause.
     const mayLeaveEarly = isFinish(sealed) && this.#tour.length > 1;
-    const hedgeMs = Math.max(EARLIEST_HEDGE_MS, lateAfter(this.#roundTripMs ?? UNMEASURED_MS));
+    const hedgeMs = Math.max(EARLIEST_HEDGE_MS, 1.25 * (this.#roundTripMs ?? UNMEASURED_MS) + 30);
     let acknowledgedBy = mayLeaveEarly ? this.platform.now() + hedgeMs : Infinity;
     try {
       for (;;) {
@@ -130,7 +130,7 @@ export class Courier {
     if (!own || !other) return;
     const ownMs = await time(own);
     if (ownMs < FAR_MS || (await time(other)) === Infinity) return;
-    if (lateAfter(await time(other)) < ownMs) this.#leave(own);
+    if (1.25 * (await time(other)) < ownMs) this.#leave(own);
   }
 
   moveOn(): void {
@@ -244,8 +244,6 @@ export async function readAtMost(most: number, response: Response): Promise<Uint
   await reader.cancel();
   throw new RangeError("the reply is too long");
 }
-
-const lateAfter = (roundTripMs: number): number => 1.25 * roundTripMs + 30;
 
 const afterOverload = (earlier: number): number =>
   Math.min(AFTER_OVERLOAD_MS.first * 2 ** earlier, AFTER_OVERLOAD_MS.longest) * (1 + Math.random() / 2);

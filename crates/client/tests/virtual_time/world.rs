@@ -338,8 +338,7 @@ impl World {
         } else {
             one_way * 2 + ms(200).max(one_way * 4)
         };
-        let is_slow = is_reply && (self.mood)(gateway, self.now) == Mood::Slow;
-        let mut waited = ms(200) * is_slow.into();
+        let mut waited = Duration::ZERO;
         while (!is_reply || self.link.loses_replies_too) && self.is_lost(self.now + waited) {
             (waited, timeout) = (waited + timeout, timeout * 2);
         }
@@ -375,7 +374,10 @@ impl World {
                 self.seen.connections += 1;
                 self.connections.push((connection, gateway, false));
                 let takes = self.by_tcp(gateway, true, false) + self.by_tcp(gateway, true, true);
-                self.after(takes, Happening::Connected(connection, gateway));
+                self.after(
+                    takes + (self.mood)(gateway, self.now).lateness(),
+                    Happening::Connected(connection, gateway),
+                );
             }
             Effect::Post { connection, bytes } => {
                 let (_, gateway, warm) = self
@@ -496,7 +498,7 @@ impl World {
         }
         if let (Way::Post(connection, _), true) = (way, is_finish(packet.piece)) {
             let takes = self.by_tcp(gateway, false, true);
-            self.after(takes, Happening::HeadReturns(connection));
+            self.after(takes + mood.lateness(), Happening::HeadReturns(connection));
         }
         let carried = self.carried.entry(key).or_default();
         if let Some(reply) = carried.answer.clone() {

@@ -266,6 +266,30 @@ async fn hear_answer(phone: &UdpSocket) -> Reply {
 }
 
 #[tokio::test]
+async fn a_finish_gets_the_head_of_its_response_before_any_box_has_answered() {
+    let rig = Rig::start().await;
+    let _held = held_call(&rig).await;
+    let finish = [&[2], &[2; 320 + 16 + 512 + 16][..]].concat();
+    let body = pack(7, 2, |packer, _| packer.whole(&finish));
+    let head = format!(
+        "POST {PATH} HTTP/1.1\r\ncontent-length: {}\r\n\r\n",
+        body.len()
+    );
+    until(async || {
+        let mut phone = TcpStream::connect(rig.listen.http.unwrap()).await.unwrap();
+        phone
+            .write_all(&[head.as_bytes(), &body].concat())
+            .await
+            .unwrap();
+        let mut heard = Vec::with_capacity(4096);
+        phone.read_buf(&mut heard).await.unwrap();
+        let heard = String::from_utf8_lossy(&heard);
+        heard.starts_with("HTTP/1.1 200") && heard.split_once("\r\n\r\n").unwrap().1.is_empty()
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn a_call_outlives_its_box_and_the_gateway_is_ready_only_with_a_box() {
     let rig = Rig::start().await;
     let phone = held_call(&rig).await;
