@@ -39,6 +39,8 @@ use self::web::{Connections, Door, FleetFile};
 
 /// Each connection may hold some tens of kilobytes, however many files the system allows.
 const MAX_CONNECTIONS: usize = 100_000;
+/// Waking a thread costs more than a request. So one that has run out of work lets more gather for this long.
+const WEB_ROUND: Duration = Duration::from_millis(1);
 
 /// Serves until SIGTERM or SIGINT. Then it fails `/ready`, serves on for `notice` so that a balancer can
 /// see that, sends new calls away, and returns once the calls under way have their replies.
@@ -47,6 +49,7 @@ pub fn run(config: &Config, notice: Duration) -> anyhow::Result<()> {
     let runtime = runtime
         .worker_threads(config.workers())
         .thread_name("web")
+        .on_thread_park(|| std::thread::sleep(WEB_ROUND))
         .enable_all()
         .build()?;
     let result = runtime.block_on(serve(config, notice));
