@@ -18,7 +18,7 @@ pub const COPY_SPACING: Duration = ms(25);
 /// A box may take a call just before it finds that it has no majority. This probe finds out in time to tell the app.
 pub const LATE_PROBE: Duration = ms(1700);
 /// Busy machines stall for tens of milliseconds, which is no reason to hedge, however near they are.
-const EARLIEST_HEDGE: Duration = ms(100);
+pub const EARLIEST_HEDGE: Duration = ms(100);
 /// While the person types, the gateway is probed this often, and for so long.
 pub const PROBE_INTERVAL: Duration = ms(1000);
 pub const PROBE_FOR: Duration = ms(30_000);
