@@ -45,6 +45,7 @@ In reading order:
 - [A gateway's threads](gateway-threads.md): one pump, in rounds
 - [Which box gets a call](gateway-routing.md), and when a box counts as dead
 - [Floods at a gateway](gateway-floods.md): a million passes, each used seldom
+- [HTTPS in a crowd](https-in-a-crowd.md): fewer packets, turning phones away before the handshake, and leaving a silent gateway
 - [Sealed calls on 45 machines](tuning-on-45-machines.md): the beat, few boxes or many, and one datagram or two
 - [CPU for each try](cpu-per-try.md): what helped, what did not, and the miss
 - [Sending each entry once to a site](relays.md)
