@@ -14,3 +14,29 @@ showed it, on an idle machine with 32 cores of an AMD EPYC, against five boxes 8
 
 Typing made no difference, since nothing used it, and one core was as quick as four. Chromium's wait is 50 ms longer than the library's even with no stretching.
 On one core its main thread was held for up to 119 ms.
+
+## Typing stays outside the state machine
+
+The state machine never hears of a key. After the tap it asks for a stretch, as it always did, and the driver may find that stretch done or running. So no packet can depend on
+the text, and a result cannot serve for another text, pepper or cost, since it is looked up by all three. Keys as events of the machine would have needed a proof for each of its paths.
+In virtual time, the times and sizes of all packets before the tap are the same whether nobody types, or four different people do. That does not cover a real core that is busy. There the
+stretching threads yield after every 512 blocks until the tap, and the app's thread was at most 9 ms late.
+
+Every key from the fourth on starts a stretch. Waiting for a pause in the typing would save CPU, but any pause that we chose would be tuned to the benchmark's 150 ms.
+
+## A stretch must be able to stop
+
+No Argon2 crate that we read can stop midway, so a stretch of older text holds up the latest. That cannot show at the benchmark's pace, since a server's core is done before the next key.
+A phone's is not. So the benchmark also has a *hurried* person, who types five times as fast, and stands in for a phone that is five times as slow.
+
+We built both. The `argon2` crate with its `parallel` feature is `9ecb106`, and `86e987b` replaced it with about 250 lines of our own, with no `unsafe`. The tests compare the two at 200 random costs.
+`argon2-rust` was 1.8 times as quick as either on one core of a busy machine, with AVX-512, which no phone has. It cannot stop either, and has 26,000 lines and much `unsafe`.
+
+## Mistakes
+
+- **The first version missed the target for a pasted password.** At `86e987b`, 102 screens had 85 ms added at p99 and 68 in the median. Four cores were only twice as quick as one.
+  It started threads anew for each of the twelve slices, and its memory was in small pages.
+- **Wiping the memory and the stack was not enough.** A test that searches the whole process for traces of older text found one word of a first block, after a change that had nothing
+  to do with wiping. It lay in a thread's stack, outside the part that was wiped. Those 64 bits test a guess with two hashes. Now the first blocks are made in a frame of their own, which is
+  wiped before any other thread is given work. The test fails without either wipe. Registers, and the app's own strings, stay out of reach.
+- We expected plain 64-bit code to be as quick as the `argon2` crate, and it took 1.4 times as long. Compiled for AVX2 too, it is level. Two layouts meant to help the compiler vectorise were slower with AVX2.
