@@ -4,7 +4,9 @@
 
 use std::sync::LazyLock;
 
-use curve25519_dalek::ristretto::{CompressedRistretto, RistrettoBasepointTable};
+use curve25519_dalek::constants::RISTRETTO_BASEPOINT_POINT;
+use curve25519_dalek::ristretto::CompressedRistretto;
+use curve25519_dalek::traits::MultiscalarMul;
 use curve25519_dalek::{RistrettoPoint, Scalar};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256, Sha512};
@@ -136,21 +138,20 @@ impl BoxExchange {
         binding: &Binding,
         client_share: &Share,
     ) -> Result<(Proof, BoxReply), BadPoint> {
-        let (w0, y) = (
-            self.verifier.w0(),
-            Zeroizing::new(Scalar::from_bytes_mod_order(self.y.0)),
-        );
-        // A client that sends w0′·M makes this the identity exactly when its guess is right. Refusing the
-        // identity, as other implementations do, would be a verdict that nobody counted.
-        let unmasked = Zeroizing::new(client_share.point()? - &M.table * &*w0);
+        let w0 = self.verifier.w0();
+        let half_y = Zeroizing::new(Scalar::from_bytes_mod_order(self.y.0).div_by_2());
+        // Z is y·(X − w0·M). A client that sends w0′·M makes it the identity exactly when its guess is right.
+        // Refusing the identity, as other implementations do, would be a verdict that nobody counted.
+        let scalars = Zeroizing::new([*half_y, -(*half_y * *w0)]);
+        let half_z =
+            RistrettoPoint::multiscalar_mul(scalars.iter(), [client_share.point()?, M.point]);
         // Enrollment validated L. Should it fail to decode all the same, nobody knows the logarithm of N.
-        let l = Zeroizing::new(self.verifier.l().unwrap_or_else(|| N.table.basepoint()));
+        let l = Zeroizing::new(self.verifier.l().unwrap_or(N.point));
         let transcript = Transcript {
             binding,
             client_share,
             box_share: &self.share,
-            z: Zeroizing::new(*unmasked * *y),
-            v: Zeroizing::new(*l * *y),
+            halves: Zeroizing::new([half_z, *l * *half_y]),
             w0: &w0,
         };
         let (expected, agreed) = transcript.conclude();
@@ -202,13 +203,14 @@ impl Try {
         binding: &Binding,
         box_share: &Share,
     ) -> Result<(ClientExchange, Proof), BadPoint> {
-        let unmasked = Zeroizing::new(box_share.point()? - &N.table * &self.password.w0);
+        let unmasked = Zeroizing::new(box_share.point()? - N.point * self.password.w0);
         let transcript = Transcript {
             binding,
             client_share: &self.share,
             box_share,
-            z: Zeroizing::new(*unmasked * *self.x),
-            v: Zeroizing::new(*unmasked * self.password.w1),
+            halves: Zeroizing::new(
+                [&*self.x, &self.password.w1].map(|it| *unmasked * it.div_by_2()),
+            ),
             w0: &self.password.w0,
         };
         let (proof, agreed) = transcript.conclude();
@@ -236,7 +238,7 @@ impl ClientExchange {
 /// One of the two points that hide a share. They come from hashing, so nobody knows their logarithms.
 struct Mask {
     encoding: [u8; 32],
-    table: RistrettoBasepointTable,
+    point: RistrettoPoint,
 }
 
 static M: LazyLock<Mask> = LazyLock::new(|| Mask::from_label(b"M SPAKE2 ristretto255"));
@@ -247,16 +249,14 @@ impl Mask {
         let point = RistrettoPoint::from_uniform_bytes(&Sha512::digest(label).into());
         Self {
             encoding: point.compress().0,
-            table: RistrettoBasepointTable::create(&point),
+            point,
         }
     }
 
     fn share(&self, ephemeral: &Scalar, w0: &Scalar) -> Share {
-        Share(
-            (RistrettoPoint::mul_base(ephemeral) + &self.table * w0)
-                .compress()
-                .0,
-        )
+        let points = [RISTRETTO_BASEPOINT_POINT, self.point];
+        let share = RistrettoPoint::multiscalar_mul([ephemeral, w0], points);
+        Share(share.compress().0)
     }
 }
 
@@ -265,8 +265,8 @@ struct Transcript<'a> {
     binding: &'a Binding,
     client_share: &'a Share,
     box_share: &'a Share,
-    z: Zeroizing<RistrettoPoint>,
-    v: Zeroizing<RistrettoPoint>,
+    /// Half of `Z` and half of `V`. Encoding two doubles takes one inversion, where two points take two square roots.
+    halves: Zeroizing<[RistrettoPoint; 2]>,
     w0: &'a Scalar,
 }
 
@@ -292,10 +292,8 @@ impl Transcript<'_> {
     }
 
     fn hash(&self) -> Zeroizing<[u8; 32]> {
-        let (z, v) = (
-            Zeroizing::new(self.z.compress()),
-            Zeroizing::new(self.v.compress()),
-        );
+        // This takes the same time for the identity as for any other point.
+        let z_and_v = Zeroizing::new(RistrettoPoint::double_and_compress_batch(&*self.halves));
         let fields: [&[u8]; 10] = [
             b"hushvault v1 exchange",
             self.binding.account.as_str().as_bytes(),
@@ -304,8 +302,8 @@ impl Transcript<'_> {
             &N.encoding,
             &self.client_share.0,
             &self.box_share.0,
-            z.as_bytes(),
-            v.as_bytes(),
+            z_and_v[0].as_bytes(),
+            z_and_v[1].as_bytes(),
             self.w0.as_bytes(),
         ];
         let mut hash = Sha256::new();

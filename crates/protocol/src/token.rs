@@ -3,11 +3,13 @@
 //! They keep strangers from spending someone's guesses. Neither secrecy nor the count depends on them. A box
 //! holds only public keys, so its host can mint nothing.
 
+use std::sync::LazyLock;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD as BASE64;
-use ed25519_dalek::{Signature, Signer, SigningKey, VerifyingKey};
+use curve25519_dalek::constants::EIGHT_TORSION;
+use ed25519_dalek::{Signature, Signer, SigningKey, Verifier, VerifyingKey};
 use serde::de::{DeserializeOwned, IgnoredAny};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -17,6 +19,10 @@ use crate::{AccountId, FleetId, public_bytes, secret_bytes};
 const MAX_ISSUERS: usize = 8;
 /// Bounds how long a stolen token can spend its owner's guesses, and how long two issuers need overlap.
 pub const MAX_LIFETIME: Duration = Duration::from_secs(24 * 3600);
+
+/// The encodings of the points of small order.
+static SMALL_ORDER: LazyLock<[[u8; 32]; 8]> =
+    LazyLock::new(|| EIGHT_TORSION.map(|point| point.compress().0));
 
 secret_bytes! {
     /// The private key of RFC 8032, from which an issuer's key pair follows.
@@ -216,9 +222,12 @@ impl Issuers {
         // Both the decoding and the check are strict, so a signature has one spelling and one fingerprint.
         let signature = BASE64.decode(parts.signature).map_err(|_| Denial::Forged)?;
         let signature = Signature::from_slice(&signature).map_err(|_| Denial::Forged)?;
-        issuer
-            .verify_strict(parts.signed.as_bytes(), &signature)
-            .map_err(|_| Denial::Forged)?;
+        // This accepts what `verify_strict` does, without its square root: no issuer's key is weak, and `verify`
+        // takes only the canonical encoding of R.
+        let verified = issuer.verify(parts.signed.as_bytes(), &signature);
+        if verified.is_err() || SMALL_ORDER.contains(signature.r_bytes()) {
+            return Err(Denial::Forged);
+        }
         let fingerprint = Fingerprint(std::array::from_fn(|at| signature.r_bytes()[at]));
         Ok(Bearer {
             account,

@@ -146,6 +146,14 @@ fn a_share_that_cancels_the_mask_gets_no_free_verdict() {
     }
 }
 
+/// `Z` and `V` share one inversion. If a zero in it spoilt `V`, the proof would not depend on `w1`.
+#[test]
+fn the_identity_does_not_spoil_the_point_that_is_encoded_with_it() {
+    let v = RistrettoPoint::mul_base(&w0(&stretch("8351")));
+    let encoded = RistrettoPoint::double_and_compress_batch(&[v - v, v]);
+    assert_eq!(encoded, [v - v, v + v].map(|point| point.compress()));
+}
+
 #[test]
 fn whether_a_share_is_refused_depends_on_the_share_alone() {
     let passwords = [stretch("one"), stretch("another")];

@@ -4,10 +4,11 @@ use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD as BASE64;
 use curve25519_dalek::Scalar;
 use curve25519_dalek::constants::EIGHT_TORSION;
-use ed25519_dalek::{Signer, SigningKey};
+use ed25519_dalek::{Signature, Signer, SigningKey};
 use hushvault_protocol::token::{BadIssuers, Denial, Issuer, IssuerKey, Issuers, check_claims};
 use hushvault_protocol::{AccountId, FleetId};
 use serde_json::{Value, json};
+use sha2::{Digest, Sha512};
 
 const FLEET: FleetId = FleetId([7; 32]);
 
@@ -194,4 +195,17 @@ fn issuers_are_one_to_eight_distinct_keys_that_nobody_else_can_sign_for() {
         assert_eq!(Issuers::try_from(vec![key]), Err(BadIssuers::Weak(key)));
         assert!(serde_json::from_value::<Issuers>(json!([key])).is_err());
     }
+}
+
+#[test]
+fn a_signature_whose_nonce_has_small_order_is_refused() {
+    let (key, token) = (SigningKey::from_bytes(&[1; 32]), mint(1));
+    let (signed, _) = token.rsplit_once('.').unwrap();
+    let r = EIGHT_TORSION[0].compress().0;
+    let hash = Sha512::digest([&r, key.verifying_key().as_bytes(), signed.as_bytes()].concat());
+    let s = Scalar::from_bytes_mod_order_wide(&hash.into()) * key.to_scalar();
+    let signature = Signature::from_components(r, s.to_bytes());
+    assert!(key.verify(signed.as_bytes(), &signature).is_ok());
+    let token = format!("{signed}.{}", BASE64.encode(signature.to_bytes()));
+    assert_eq!(denial(&token), Some(Denial::Forged));
 }
