@@ -14,6 +14,7 @@ use std::time::{Duration, Instant};
 
 use hushvault_core::amendment::Tenure;
 use hushvault_core::charter::{Charter, PublicKey, Signature};
+use hushvault_core::encode;
 use hushvault_core::hardware::{Chip, Marks, SealingKey};
 use hushvault_core::keys::{FalseMark, Membership, Seed};
 use hushvault_protocol::format::{Format, UnknownFormat};
@@ -242,7 +243,7 @@ impl Chip for FileChip {
 
 /// A length, a checksum, then the value.
 pub fn pack(value: &impl Serialize) -> Zeroizing<Vec<u8>> {
-    let body = encode_secret(value);
+    let body = Zeroizing::new(encode(value));
     Zeroizing::new(
         [
             &(body.len() as u32).to_le_bytes()[..],
@@ -261,13 +262,6 @@ pub fn unpack<T: DeserializeOwned>(bytes: &[u8]) -> Option<(T, &[u8])> {
         return None;
     }
     Some((postcard::from_bytes(body).ok()?, rest))
-}
-
-/// Sizes the buffer first: one that grew would leave copies of the secret in freed memory.
-pub(crate) fn encode_secret(value: &impl Serialize) -> Zeroizing<Vec<u8>> {
-    let size = postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default());
-    let encoded = size.and_then(|size| postcard::to_extend(value, Vec::with_capacity(size)));
-    Zeroizing::new(encoded.expect("our own types always serialize"))
 }
 
 fn checksum(body: &[u8]) -> [u8; 32] {

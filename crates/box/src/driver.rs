@@ -95,12 +95,14 @@ impl Driver {
     pub async fn run(mut self) -> io::Result<Infallible> {
         let (mut inputs, mut requests) = (Vec::new(), Vec::new());
         let (alarm, mut set_for) = (Alarm::new()?, None);
-        alarm.set(Duration::ZERO)?;
+        let mut is_due = true;
         loop {
             tokio::select! {
                 biased;
                 1.. = self.inputs.recv_many(&mut inputs, VAULT_QUEUE) => {}
                 1.. = self.requests.recv_many(&mut requests, VAULT_QUEUE) => {}
+                // Work that is due waits only for the links. Setting a timer is dear, above all in a virtual machine.
+                () = tokio::task::yield_now(), if is_due => {}
                 rung = alarm.rings() => set_for = rung.map(|()| None)?,
             }
             inputs.extend(std::iter::from_fn(|| self.inputs.try_recv().ok()).take(VAULT_QUEUE));
@@ -131,7 +133,8 @@ impl Driver {
                     .send_replace(Arc::new(self.vault.in_force().clone()));
             }
             let wake_at = self.vault.wake_at();
-            if set_for.replace(wake_at) != Some(wake_at) {
+            is_due = wake_at <= now;
+            if !is_due && set_for.replace(wake_at) != Some(wake_at) {
                 alarm.set(wake_at.saturating_sub(self.admission.now()))?;
             }
         }

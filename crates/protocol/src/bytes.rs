@@ -52,6 +52,11 @@ macro_rules! secret_bytes {
     };
 }
 
+/// The length of a value in the binary format.
+pub fn encoded_size(value: &impl serde::Serialize) -> usize {
+    postcard::experimental::serialized_size(value).expect("our own types always serialize")
+}
+
 pub fn serialize<S: Serializer, const N: usize>(
     bytes: &[u8; N],
     serializer: S,

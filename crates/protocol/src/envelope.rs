@@ -18,6 +18,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
+use crate::bytes::encoded_size;
 use crate::kem::{self, ExpandedXWing};
 use crate::symmetric::{Root, TAG};
 use crate::wire::{Answer, Finish, Open};
@@ -310,9 +311,7 @@ fn open_padded<T: DeserializeOwned>(secret: &[u8], sealed: &[u8], label: &[u8]) 
 }
 
 fn padded(value: &impl Serialize) -> Zeroizing<Vec<u8>> {
-    let size =
-        postcard::experimental::serialized_size(value).expect("our own types always serialize");
-    let mut plain = Zeroizing::new(vec![0; size.next_multiple_of(PADDING)]);
+    let mut plain = Zeroizing::new(vec![0; encoded_size(value).next_multiple_of(PADDING)]);
     postcard::to_slice(value, &mut plain).expect("the buffer was made to fit");
     plain
 }

@@ -5,6 +5,7 @@
 
 use serde::{Deserialize, Serialize, Serializer};
 
+use crate::bytes::encoded_size;
 use crate::envelope::MAX_CALL;
 use crate::packet::Reply;
 
@@ -80,12 +81,11 @@ pub struct BadFrame;
 
 /// Appends the frame after its length, which is 2 bytes, big-endian.
 pub fn write(frame: &impl Serialize, buffer: &mut Vec<u8>) {
+    let length = u16::try_from(encoded_size(frame)).expect("no call or answer is that long");
     let start = buffer.len();
-    buffer.extend([0; 2]);
-    *buffer =
-        postcard::to_extend(frame, std::mem::take(buffer)).expect("our own types always serialize");
-    let length = u16::try_from(buffer.len() - start - 2).expect("no call or answer is that long");
-    buffer[start..start + 2].copy_from_slice(&length.to_be_bytes());
+    buffer.resize(start + 2 + usize::from(length), 0);
+    postcard::to_slice(&(length.to_be_bytes(), frame), &mut buffer[start..])
+        .expect("the buffer was made to fit");
 }
 
 /// Takes the first frame off `unread`, if all of it is there.

@@ -5,11 +5,11 @@
 use std::io;
 use std::sync::Arc;
 
-use hushvault_core::Seat;
 use hushvault_core::amendment::{InForce, Tenure};
 use hushvault_core::charter::PublicKey;
 use hushvault_core::keys::{Keys, Membership};
 use hushvault_core::releases::DatedApprovals;
+use hushvault_core::{Seat, encode};
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -17,7 +17,6 @@ use zeroize::Zeroizing;
 
 use super::tls::{Certified, ChipTls, Stream};
 use crate::any_chip::Offer;
-use crate::chip::encode_secret;
 use crate::tpm::evidence::{Answer, Challenge, Claim, Evidence, Unproven};
 use crate::tpm::{TpmError, TpmHandle};
 
@@ -267,7 +266,7 @@ async fn attest(peer: &mut Certified, tpm: &TpmHandle) -> Result<DatedApprovals,
 }
 
 pub(super) async fn say(peer: &mut Certified, hello: &Hello) -> io::Result<()> {
-    let body = encode_secret(hello);
+    let body = Zeroizing::new(encode(hello));
     let len = u16::try_from(body.len()).map_err(io::Error::other)?;
     let message = Zeroizing::new([&VERSION.to_be_bytes()[..], &len.to_be_bytes(), &body].concat());
     peer.stream.write_all(&message).await?;

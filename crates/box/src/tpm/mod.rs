@@ -24,6 +24,7 @@ use std::{fs, io};
 use aws_lc_rs::aead::{AES_256_GCM_SIV, Aad, LessSafeKey, Nonce, UnboundKey};
 use hushvault_core::amendment::{Amendment, Provision};
 use hushvault_core::charter::{Charter, PublicKey, Signature};
+use hushvault_core::encode;
 use hushvault_core::hardware::{Advance, Chip, Marks, SealingKey};
 use hushvault_core::keys::Membership;
 use hushvault_core::releases::{DatedApprovals, Measurement};
@@ -37,7 +38,7 @@ pub use self::bus::{DEVICE, PCR, TpmConfig, extended};
 use self::evidence::{Answer, Challenge, Claim, Evidence};
 pub(crate) use self::keeper::keep;
 use crate::certificates::{Authority, SigningKey, forever};
-use crate::chip::{CHIP_NAME, Device, OurFormat, create_private, encode_secret, pack, unpack};
+use crate::chip::{CHIP_NAME, Device, OurFormat, create_private, pack, unpack};
 use crate::disk::read_plain;
 
 /// Whether this build can reach a TPM.
@@ -371,7 +372,7 @@ fn write(
     device: &Device,
     membership: &Membership,
 ) -> Result<(), TpmError> {
-    let (mut text, (key, nonce)) = (encode_secret(&(device, membership)), cipher(root));
+    let (mut text, (key, nonce)) = (Zeroizing::new(encode(&(device, membership))), cipher(root));
     let tag = key
         .seal_in_place_separate_tag(nonce, Aad::empty(), &mut text)
         .expect("a charter is small");

@@ -4,6 +4,8 @@ pub mod hardware;
 mod signature;
 pub mod tuning;
 
+use hushvault_protocol::bytes::encoded_size;
+
 pub use self::signature::{PublicKey, Signature};
 
 /// How many logs a fleet has. Every log spans every box.
@@ -16,6 +18,10 @@ pub type Seat = u8;
 pub type RequestId = u64;
 
 /// The binary form of everything that boxes store, sign or send to each other.
+///
+/// It measures first. A buffer that grew would take time, and leave copies of a secret behind.
 pub fn encode(value: &impl serde::Serialize) -> Vec<u8> {
-    postcard::to_stdvec(value).expect("our own types always serialize")
+    let mut bytes = vec![0; encoded_size(value)];
+    postcard::to_slice(value, &mut bytes).expect("the buffer was made to fit");
+    bytes
 }

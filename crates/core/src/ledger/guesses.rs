@@ -59,8 +59,10 @@ impl Guesses {
         self.log
     }
 
-    pub fn held(&self, account: AccountHash) -> Option<TryId> {
-        self.read(account).holds[self.log]
+    /// Every attempt needs both, so they take one search.
+    pub fn held_and_fence(&self, account: AccountHash) -> (Option<TryId>, Version) {
+        let entry = self.read(account);
+        (entry.holds[self.log], entry.fences[self.log])
     }
 
     /// Whether this lane has charged the try to its allowance, and not refunded it since.
@@ -69,10 +71,6 @@ impl Guesses {
             .tries
             .iter()
             .any(|one| one.id == id.0 && one.charged & (1 << self.log) != 0)
-    }
-
-    pub fn fence(&self, account: AccountHash) -> Version {
-        self.read(account).fences[self.log]
     }
 
     /// In the order in which they were tallied. Only the home log has any.
@@ -129,11 +127,13 @@ impl Guesses {
 
     /// For accounts that are about to be read. Taking a lock waits for all earlier reads, so the locks come first.
     pub fn prefetch(&self, accounts: &[AccountHash]) {
+        let mut locked = Vec::with_capacity(PREFETCHED);
         for together in accounts.chunks(PREFETCHED) {
             let lock =
                 |one: &AccountHash| Some((self.shards[shard_of(*one)].try_lock().ok()?, *one));
-            let locked: Vec<_> = together.iter().filter_map(lock).collect();
+            locked.extend(together.iter().filter_map(lock));
             PackedMap::prefetch(locked.iter().map(|(shard, one)| (&**shard, *one)));
+            locked.clear();
         }
     }
 

@@ -49,15 +49,12 @@ impl Ledger {
     /// not compile. The committed attempt is the count: every box that applies it reaches the same ruling
     /// from this ledger alone, and no crash can come between the two.
     pub(crate) fn judge(&mut self, attempt: Committed<Attempt>) -> Ruling {
-        let held = self.held(attempt.account);
+        let (held, fence) = self.guesses.held_and_fence(attempt.account);
         if held == Some(attempt.try_id) {
             return Ruling::Held;
         }
         let pardoned = attempt.pardon == held.map(|held| Pardon(held, self.log));
-        if !pardoned
-            || attempt.version < self.fence(attempt.account)
-            || self.is_spent(Budget::Allowance)
-        {
+        if !pardoned || attempt.version < fence || self.is_spent(Budget::Allowance) {
             return Ruling::Declined;
         }
         if let Some(matched) = attempt.compare() {
@@ -69,7 +66,7 @@ impl Ledger {
 
     /// The last try that this lane found wrong.
     pub(crate) fn held(&self, account: AccountHash) -> Option<TryId> {
-        self.guesses.held(account)
+        self.guesses.held_and_fence(account).0
     }
 
     /// Asked of the home ledger: may `lane`, which holds the try `held`, compare again?

@@ -161,7 +161,7 @@ impl Ledger {
 
     /// The oldest version that this lane still compares with.
     pub(crate) fn fence(&self, account: AccountHash) -> Version {
-        self.guesses.fence(account)
+        self.guesses.held_and_fence(account).1
     }
 
     /// How many guesses are left, if the attempt's record is still in force. Otherwise, the attempt's answer.

@@ -42,11 +42,9 @@ impl Replica {
                 break;
             };
             let commands = batches.iter().flat_map(|batch| &batch.commands);
-            self.ledger.prefetch(
-                &commands
-                    .filter_map(|command| command.usual_account())
-                    .collect::<Vec<_>>(),
-            );
+            let mut accounts = Vec::with_capacity(commands.clone().count());
+            accounts.extend(commands.filter_map(|command| command.usual_account()));
+            self.ledger.prefetch(&accounts);
             self.ledger.begin_entry(at);
             for Batch {
                 origin,

@@ -68,10 +68,7 @@ fn each_log_finds_just_what_it_stored_whatever_the_others_do() {
         }
         shared.iter_mut().for_each(Guesses::flush);
         for (guesses, own) in shared.iter().zip(&plain[&account]) {
-            assert_eq!(
-                (guesses.held(account), guesses.fence(account)),
-                (own.held, own.fence)
-            );
+            assert_eq!(guesses.held_and_fence(account), (own.held, own.fence));
             assert_eq!(guesses.is_charged(account, id), own.charged.contains(&id));
             assert!(
                 guesses
