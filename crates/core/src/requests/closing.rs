@@ -14,18 +14,24 @@ use crate::ledger::command::{Command, Milestone};
 use crate::ledger::rulings::NoRecord;
 use crate::replica::Replica;
 
-/// Each account with the time at which it is due. Every box keeps the list, since any may be leader by then.
 #[derive(Default)]
-pub(crate) struct Closing(VecDeque<(Duration, AccountHash)>);
+pub(crate) struct Closing {
+    /// It counts ticks of service, so that an outage or a clock that leaps leaves a retry its time.
+    served: Duration,
+    /// Each with when it is due. Every box keeps the list, since any may be leader by then.
+    accounts: VecDeque<(Duration, AccountHash)>,
+}
 
 impl Closing {
     pub fn tick(&mut self, cx: &Context, logs: &mut [Replica; LOGS]) {
+        self.served += cx.tuning.tick;
         let locked = logs
             .iter_mut()
             .flat_map(|log| log.ledger.newly_locked.drain(..));
-        let due = locked.map(|account| (cx.now + cx.tuning.close_after, account));
-        self.0.extend(due.take(MAX_UNCLOSED - self.0.len()));
-        while let Some((_, account)) = self.0.pop_front_if(|(due, _)| *due <= cx.now) {
+        let due = locked.map(|account| (self.served + cx.tuning.close_after, account));
+        self.accounts
+            .extend(due.take(MAX_UNCLOSED - self.accounts.len()));
+        while let Some((_, account)) = self.accounts.pop_front_if(|(due, _)| *due <= self.served) {
             // This never changes once it is true. Closing any other account would destroy its key.
             let is_locked = logs[account.home()].ledger.locate(account) == Err(NoRecord::Locked);
             for log in logs
