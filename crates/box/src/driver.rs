@@ -112,7 +112,7 @@ impl Driver {
             requests
                 .drain(..)
                 .for_each(|request| self.take_request(now, request));
-            self.admission.exchange(now, &mut self.vault);
+            self.admission.exchange(&mut self.vault);
             let effects = self.vault.poll(now);
             let polled = Instant::now();
             effects
@@ -171,9 +171,7 @@ impl Driver {
         }
     }
 
-    fn take_request(&mut self, now: Duration, (request, since, reply): Requested) {
-        self.admission
-            .request_waited(self.admission.epoch + now - since);
+    fn take_request(&mut self, now: Duration, (request, reply): Requested) {
         self.last_request_id += 1;
         self.waiting.insert(self.last_request_id, reply);
         self.vault.handle(

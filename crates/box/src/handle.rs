@@ -7,7 +7,6 @@ use hushvault_core::amendment::{Amendment, InForce};
 use hushvault_core::order::{OrderError, Signed, SignedOrder};
 use hushvault_core::{Event, Outcome, Request, Seat, Status};
 use tokio::sync::{mpsc, oneshot, watch};
-use tokio::time::Instant;
 
 use crate::admission_state::AdmissionState;
 use crate::outbox::Outbox;
@@ -34,7 +33,7 @@ pub enum Input {
     ),
 }
 
-pub type Requested = (Request, Instant, oneshot::Sender<Outcome>);
+pub type Requested = (Request, oneshot::Sender<Outcome>);
 
 /// `None` from any of its methods means that the box is stopping.
 #[derive(Clone)]
@@ -72,10 +71,7 @@ impl VaultHandle {
 
     pub async fn request(&self, request: Request) -> Option<Outcome> {
         let (reply, answer) = oneshot::channel();
-        self.requests
-            .send((request, Instant::now(), reply))
-            .await
-            .ok()?;
+        self.requests.send((request, reply)).await.ok()?;
         answer.await.ok()
     }
 

@@ -67,7 +67,7 @@ impl Metrics {
             call_seconds: keep(r, "call_seconds", "From a call to its reply", by_result),
             commit_seconds: keep(r, "commit_seconds", "Time to commit a right try", long()),
             responses: by(r, "responses", "result", "Answers and hints that calls got"),
-            admitted: by(r, "admitted", "rank", "Calls that passed a gate"),
+            admitted: by(r, "admitted", "rank", "Calls that were served"),
             shed: by(r, "shed", "rank", "Calls turned away for lack of time"),
             queue_seconds: keep(r, "queue_seconds", "Waits for a thread", short()),
             gateway_links: add(

@@ -49,6 +49,12 @@ pub fn lower_thread_priority() {
     }
 }
 
+/// What all the threads of this process have used.
+pub fn cpu_time() -> Duration {
+    let time = rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime);
+    time.try_into().unwrap_or_default()
+}
+
 /// What a process has used, by the operating system's count.
 pub struct ProcessUsage {
     pub cpu: Duration,

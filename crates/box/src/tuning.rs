@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use hushvault_core::tuning::{LINK_QUEUE_BYTES, LONGEST_WAIT_WHEN_LEAVING};
+use hushvault_core::tuning::{LINK_QUEUE_BYTES, LONGEST_WAIT_WHEN_LEAVING, MAX_WAITING};
 use hushvault_protocol::link::{MAX_UNDER_WAY, SILENCE_S};
 
 // Starting and stopping.
@@ -64,17 +64,17 @@ pub const MIN_LINKS: usize = 64;
 /// threads.
 pub const CALLS_IN_A_BATCH: usize = 8;
 /// Calls on all links together. It bounds the memory that they can hold.
-pub const MAX_UNDER_WAY_IN_ALL: usize = 4 * MAX_UNDER_WAY;
+pub const MAX_UNDER_WAY_IN_ALL: usize = 2 * MAX_UNDER_WAY;
 /// One read takes up to this much, which is dozens of calls.
 pub const READ_BYTES: usize = 32 << 10;
 /// While this much waits to be written, nothing is read, so a sender that never reads piles
 /// nothing up.
 pub const MAX_UNSENT_BYTES: usize = 64 << 10;
-/// How long a stranger's link is left unread after a call of its own was refused. Even refusals
-/// cost time, and to close the link would only bring its sender back with another.
-pub const STRANGERS_PAUSE: Duration = Duration::from_millis(20);
-/// What a ping, or a frame that holds no envelope, costs its link in time unread. Neither meets a
-/// gate, and thousands fit in one read. A gateway sends no such scraps, and a ping at most every
+/// How long a link that is not proven is left unread after each read. Even refusals cost time, and
+/// to close the link would only bring its sender back with another.
+pub const STRANGERS_PAUSE: Duration = Duration::from_millis(5);
+/// What a ping, or a frame that holds no envelope, costs its link in time unread. Neither enters the
+/// queue, and thousands fit in one read. A gateway sends no such scraps, and a ping at most every
 /// few milliseconds.
 pub const IDLE_FRAME: Duration = Duration::from_millis(2);
 /// So much of that time is forgiven, so that a gateway's link never waits.
@@ -82,8 +82,10 @@ pub const IDLE_CREDIT: Duration = Duration::from_millis(500);
 /// The rest of a read waits until so many are paid for. Otherwise each new link would bring
 /// thousands for free.
 pub const IDLE_AT_ONCE: u32 = 32;
-/// How late the runtime's timers are when it has nothing else to do.
-pub const TIMER_SLACK: Duration = Duration::from_millis(2);
+/// How often the queue hears of the vault's backlog, and refuses those who have waited too long.
+pub const QUEUE_GLANCE: Duration = Duration::from_millis(20);
+/// The time over which a box measures the load that it tells gateways. It spans many beats.
+pub const LOAD_SPAN: Duration = Duration::from_millis(100);
 
 // Links to peers.
 
@@ -145,6 +147,8 @@ const _: () = {
     assert!(
         idle_read <= ms(IDLE_CREDIT) && idle_read + ms(STRANGERS_PAUSE) < SILENCE_S as u128 * 1000
     );
+    // Junk that waits cannot take the places of calls that would come before it.
+    assert!(2 * MAX_WAITING <= MAX_UNDER_WAY_IN_ALL);
     assert!(MIN_LINKS <= MAX_LINKS && MAX_OPEN_FILES < OWN_FILES);
 };
 

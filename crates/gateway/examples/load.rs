@@ -218,6 +218,7 @@ fn start_box(seat: u8) -> Result<String> {
                 seat,
                 site: 0,
                 room: Room::Everyone,
+                load_percent: 0,
             },
         )
     });

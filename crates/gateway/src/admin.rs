@@ -27,9 +27,8 @@ pub const MAX_CONNECTIONS: usize = 64;
 const REQUEST_WITHIN: Duration = Duration::from_secs(5);
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 
-const ROOMS: [(&str, Option<Room>); 6] = [
+const ROOMS: [(&str, Option<Room>); 5] = [
     ("everyone", Some(Room::Everyone)),
-    ("no_suspects", Some(Room::NoSuspects)),
     ("full", Some(Room::Full)),
     ("leaving", Some(Room::Leaving)),
     ("no_majority", Some(Room::NoMajority)),
@@ -207,11 +206,6 @@ impl Admin {
                 "answers_kept",
                 "Answers kept for further copies of their calls",
                 snapshot.answers_kept,
-            ),
-            (
-                "suspect_budget",
-                "Calls a second that suspects may make",
-                snapshot.suspects_per_s as usize,
             ),
         ] {
             registry.register(name, help, ConstGauge::new(value as i64));

@@ -13,7 +13,7 @@ use crate::packet::Reply;
 pub const GREETING: &[u8; 16] = b"hushvault link 2";
 /// A box closes a link that has been silent for this many seconds, so a gateway pings more often.
 pub const SILENCE_S: u64 = 10;
-/// The most calls that one link may have under way. A box answers further ones with `Overload`.
+/// The most calls that a gateway keeps under way on one link. A box takes twice as many on all its links together.
 pub const MAX_UNDER_WAY: usize = 8192;
 
 const MAX_FRAME: usize = MAX_CALL + 32;
@@ -59,14 +59,14 @@ pub struct State {
     pub seat: u8,
     pub site: u8,
     pub room: Room,
+    /// How much of its cores' time the box has used lately.
+    pub load_percent: u8,
 }
 
 /// Whom a box has room for, best first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Room {
     Everyone,
-    /// Work queues, and suspects are being refused.
-    NoSuspects,
     /// Calls with nothing against them are waiting too long, or being refused.
     Full,
     /// The box is about to stop. It still answers, but new calls belong elsewhere.

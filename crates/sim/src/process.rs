@@ -323,21 +323,17 @@ impl World {
     }
 
     fn take_call(&mut self, address: Address, delivery: usize) -> Checked {
-        let (now, entropy) = (self.now(), self.dice.bytes());
+        let entropy = self.dice.bytes();
         self.watch_arrival(address.machine, delivery);
         let Delivery { envelope, altered } = &self.gateway.deliveries[delivery];
         let envelope = &self.clients.envelopes[*envelope];
         let finishes = envelope.version.is_some();
-        let Process {
-            vault,
-            clock_offset,
-            ..
-        } = self.machines[address.machine]
+        let Process { vault, .. } = self.machines[address.machine]
             .process
             .as_ref()
             .expect(RUNNING);
         // A real box turns calls away while it does not serve, but it takes a moment to notice.
-        let step = if vault.pressure(now + *clock_offset).serving || self.dice.chance(0.2) {
+        let step = if vault.pressure().serving || self.dice.chance(0.2) {
             let issuers = &vault.in_force().charter.issuers;
             let circumstances = Circumstances {
                 now: self.time_of_day(address.machine),

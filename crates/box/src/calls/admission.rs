@@ -1,108 +1,123 @@
-//! Runs the core's admission policy: measures the pressure for it, and tells the gateways how much room is left.
+//! Shares the core's queue among the threads, and tells the gateways how busy this box is.
 
-use std::future::poll_fn;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU8, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
-use std::task::Poll;
-use std::time::Duration;
 
-use hushvault_core::admission::{Gates, Pressure, Rank};
+use hushvault_core::admission::{Queue, Rank};
+use hushvault_core::calls::Call;
 use hushvault_protocol::link::Room;
-use tokio::runtime::Handle;
-use tokio::sync::{SetOnce, watch};
+use hushvault_protocol::wire::Hint;
+use tokio::sync::{Notify, SetOnce, watch};
 use tokio::time::{Instant, sleep};
 
+use super::link::Delivery;
 use crate::handle::VaultHandle;
-use crate::lock;
 use crate::metrics::Metrics;
-use crate::tuning::TIMER_SLACK;
+use crate::tuning::{CALLS_IN_A_BATCH, LOAD_SPAN, QUEUE_GLANCE};
+use crate::{lock, process};
+
+pub struct Waiting {
+    pub delivery: Delivery,
+    /// A call that has opened comes back to the queue if its caller ranks below its link.
+    pub opened: Option<Box<Call>>,
+}
 
 pub struct Admission {
-    gates: Mutex<Gates>,
-    room: watch::Sender<Room>,
-    leaving: AtomicBool,
+    queue: Mutex<Queue<Waiting>>,
+    epoch: Instant,
+    has_work: Notify,
+    pub room: watch::Sender<Room>,
+    pub load_percent: AtomicU8,
+    pub leaving: AtomicBool,
     metrics: Arc<Metrics>,
 }
 
 impl Admission {
     pub fn new(metrics: Arc<Metrics>) -> Self {
         Self {
-            gates: Mutex::default(),
+            queue: Mutex::default(),
+            epoch: Instant::now(),
+            has_work: Notify::new(),
             room: watch::Sender::new(Room::NoMajority),
+            load_percent: 0.into(),
             leaving: false.into(),
             metrics,
         }
     }
 
-    /// A call with no rank always does.
-    pub fn passes(&self, rank: Option<Rank>) -> bool {
-        rank.is_none_or(|rank| {
-            let passes = lock(&self.gates).admit(rank);
-            let counters = if passes {
-                &self.metrics.admitted
-            } else {
-                &self.metrics.shed
-            };
-            counters.of(rank.into()).inc();
-            passes
-        })
-    }
-
-    pub fn room(&self) -> &watch::Sender<Room> {
-        &self.room
-    }
-
-    pub fn leave(&self) {
-        self.leaving.store(true, Relaxed);
-    }
-
-    /// Run this on the runtime for calls, whose queue it measures by waiting in it.
-    pub async fn measure(&self, vault: &SetOnce<VaultHandle>) {
-        let mut pressure = Pressure::default();
-        loop {
-            let round = self.next_round(pressure);
-            let due = Instant::now() + round + TIMER_SLACK;
-            sleep(round).await;
-            wait_in_line().await;
-            pressure = vault
-                .get()
-                .map(|vault| vault.admission.take_pressure())
-                .unwrap_or_default();
-            pressure.threads = pressure.threads.max(due.elapsed());
-            self.metrics
-                .queue_seconds
-                .observe(pressure.threads.as_secs_f64());
+    pub fn enter(&self, rank: Rank, delivery: Delivery, opened: Option<Box<Call>>) {
+        let waiting = Waiting { delivery, opened };
+        let mut queue = lock(&self.queue);
+        // Waking a thread for each call would cost more than the call. A thread with a full batch wakes the next.
+        let is_first = queue.has_none_of(rank);
+        match queue.push(self.epoch.elapsed(), rank, waiting) {
+            Some(refused) => self.refuse(refused),
+            None if is_first => self.has_work.notify_one(),
+            None => {}
         }
     }
 
-    fn next_round(&self, pressure: Pressure) -> Duration {
-        let mut gates = lock(&self.gates);
-        let round = gates.next_round(pressure);
-        let room = if self.leaving.load(Relaxed) {
-            gates.room().max(Room::Leaving)
-        } else {
-            gates.room()
-        };
+    pub async fn next_batch(&self) -> Vec<(Rank, Waiting)> {
+        loop {
+            let batch = {
+                let mut queue = lock(&self.queue);
+                let batch = std::iter::from_fn(|| queue.pop()).take(CALLS_IN_A_BATCH);
+                let batch = Vec::from_iter(batch);
+                self.tell_room(&queue);
+                batch
+            };
+            if batch.len() == CALLS_IN_A_BATCH {
+                self.has_work.notify_one();
+            }
+            if !batch.is_empty() {
+                return batch;
+            }
+            self.has_work.notified().await;
+        }
+    }
+
+    /// Passes the vault's pressure to the queue, and refuses the calls that have waited too long.
+    pub async fn watch_queue(&self, vault: &SetOnce<VaultHandle>) {
+        let vault = vault.wait().await;
+        loop {
+            sleep(QUEUE_GLANCE).await;
+            let mut queue = lock(&self.queue);
+            let now = self.epoch.elapsed();
+            // The threads may have left calls waiting for the logs.
+            if queue.pressure.backlog > 0.0 {
+                self.has_work.notify_one();
+            }
+            queue.pressure = vault.admission.pressure();
+            let wait = queue.wait(now).as_secs_f64();
+            self.metrics.queue_seconds.observe(wait);
+            std::iter::from_fn(|| queue.pop_overdue(now)).for_each(|call| self.refuse(call));
+            self.tell_room(&queue);
+        }
+    }
+
+    /// A queue shows only once a box is too busy. Its use of the cores lets gateways spread their calls before that.
+    pub async fn watch_load(&self, cores: usize) {
+        loop {
+            let began = Instant::now();
+            let used_before = process::cpu_time();
+            sleep(LOAD_SPAN).await;
+            let busy = (process::cpu_time() - used_before).div_duration_f32(began.elapsed());
+            let percent = 100.0 * busy / cores as f32;
+            self.load_percent.store(percent as u8, Relaxed);
+        }
+    }
+
+    fn tell_room(&self, queue: &Queue<Waiting>) {
+        let mut room = queue.room(self.epoch.elapsed());
+        if self.leaving.load(Relaxed) {
+            room = room.max(Room::Leaving);
+        }
         self.room
             .send_if_modified(|told| std::mem::replace(told, room) != room);
-        round
     }
-}
 
-/// Waits behind every task that is ready. A timer alone does not: the runtime lets its task go first.
-async fn wait_in_line() {
-    // A task that wakes itself goes to the end of its thread's queue.
-    let mut woken = false;
-    poll_fn(|context| {
-        if std::mem::replace(&mut woken, true) {
-            return Poll::Ready(());
-        }
-        context.waker().wake_by_ref();
-        Poll::Pending
-    })
-    .await;
-    // That queue overflows into a shared one, which a task joins by being woken from outside.
-    if Handle::current().metrics().global_queue_depth() > 0 {
-        tokio::task::spawn_blocking(|| ()).await.ok();
+    fn refuse(&self, (rank, waiting): (Rank, Waiting)) {
+        self.metrics.shed.of(rank.into()).inc();
+        waiting.delivery.end(Hint::Overload.into());
     }
 }

@@ -1,15 +1,13 @@
 //! One link from a gateway, or from anyone who claims to be one.
 
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use hushvault_core::admission::{Rank, Standing};
 use hushvault_core::calls::Ending;
 use hushvault_protocol::envelope::Envelope;
-use hushvault_protocol::link::{
-    self, Blame, GREETING, MAX_UNDER_WAY, Room, SILENCE_S, ToBox, ToGateway,
-};
+use hushvault_protocol::link::{self, Blame, GREETING, Room, SILENCE_S, ToBox, ToGateway};
 use hushvault_protocol::wire::Hint;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -21,26 +19,18 @@ use super::Calls;
 use crate::connection_limit::Place;
 use crate::lock;
 use crate::tuning::{
-    CALLS_IN_A_BATCH, IDLE_AT_ONCE, IDLE_CREDIT, IDLE_FRAME, MAX_UNDER_WAY_IN_ALL,
-    MAX_UNSENT_BYTES, READ_BYTES, STRANGERS_PAUSE,
+    IDLE_AT_ONCE, IDLE_CREDIT, IDLE_FRAME, MAX_UNDER_WAY_IN_ALL, MAX_UNSENT_BYTES, READ_BYTES,
+    STRANGERS_PAUSE,
 };
 
 struct Link {
     calls: Arc<Calls>,
     standing: Standing,
-    under_way: AtomicUsize,
     unsent: Mutex<Vec<u8>>,
     posted: Notify,
     written: Notify,
     /// It has carried a call with nothing against it.
     was_useful: Notify,
-}
-
-/// What one read brought.
-struct Taken {
-    all_welcome: bool,
-    /// How many pings, and frames with no envelope.
-    idle: u32,
 }
 
 /// One call, from its arrival until it has been given its reply.
@@ -62,11 +52,10 @@ pub async fn serve(calls: Arc<Calls>, mut tcp: TcpStream, place: Place) -> Optio
         .await?
         .ok()
         .filter(|_| greeting == *GREETING)?;
-    let (standing, under_way, unsent, posted, written, was_useful) = Default::default();
+    let (standing, unsent, posted, written, was_useful) = Default::default();
     let link = Arc::new(Link {
         calls,
         standing,
-        under_way,
         unsent,
         posted,
         written,
@@ -122,19 +111,19 @@ impl Link {
             };
             timeout(Duration::from_secs(SILENCE_S), more).await.ok()??;
             let mut unread = &buffer[..];
-            let Taken { all_welcome, idle } = self.take_frames(&mut unread).ok()?;
+            let idle = self.take_frames(&mut unread).ok()?;
             paid_until = paid_until.max(Instant::now()) + IDLE_FRAME * idle;
             left_over = idle == IDLE_AT_ONCE;
             buffer.drain(..buffer.len() - unread.len());
-            if !all_welcome && !self.standing.is_proven() {
+            if !self.standing.is_proven() {
                 sleep(STRANGERS_PAUSE).await;
             }
         }
     }
 
-    fn take_frames(self: &Arc<Self>, unread: &mut &[u8]) -> Result<Taken, link::BadFrame> {
-        let (room, mut admitted, mut all_welcome) =
-            (*self.calls.admission.room().borrow(), Vec::new(), true);
+    /// Gives the number of pings, and of frames with no envelope.
+    fn take_frames(self: &Arc<Self>, unread: &mut &[u8]) -> Result<u32, link::BadFrame> {
+        let room = *self.calls.admission.room.borrow();
         let mut idle = 0;
         while idle < IDLE_AT_ONCE
             && let Some(frame) = link::read(unread)?
@@ -152,26 +141,22 @@ impl Link {
                     suspect,
                     call,
                 } => match self.welcome(room, call, suspect) {
-                    Ok(()) => admitted.push(Delivery::new(self, number, call, suspect)),
+                    Ok(rank) => {
+                        let delivery = Delivery::new(self, number, call, suspect);
+                        self.calls.admission.enter(rank, delivery, None);
+                    }
                     Err(hint) => {
-                        all_welcome &= hint == Hint::NoMajority;
                         idle += u32::from(hint == Hint::Unreadable);
                         self.reply(number, hint.into(), Blame::Nobody);
                     }
                 },
             }
         }
-        while let Some(vault) = self.calls.vault.get().filter(|_| !admitted.is_empty()) {
-            let batch = admitted
-                .drain(..admitted.len().min(CALLS_IN_A_BATCH))
-                .collect();
-            tokio::spawn(self.calls.clone().serve(vault.clone(), batch));
-        }
-        Ok(Taken { all_welcome, idle })
+        Ok(idle)
     }
 
     /// Every call passes here before it costs any cryptography.
-    fn welcome(&self, room: Room, call: &[u8], suspect: bool) -> Result<(), Hint> {
+    fn welcome(&self, room: Room, call: &[u8], suspect: bool) -> Result<Rank, Hint> {
         let Some(envelope) = Envelope::of(call) else {
             self.standing.carried(false);
             return Err(Hint::Unreadable);
@@ -180,18 +165,14 @@ impl Link {
         if room == Room::NoMajority || !self.calls.vault.initialized() {
             return Err(Hint::NoMajority);
         }
-        let has_room = self.under_way.load(Relaxed) < MAX_UNDER_WAY
-            && self.calls.under_way.load(Relaxed) < MAX_UNDER_WAY_IN_ALL;
-        let passes = has_room
-            && self
-                .calls
-                .admission
-                .passes(self.standing.rank(&envelope, suspect));
-        passes.then_some(()).ok_or(Hint::Overload)
+        if self.calls.under_way.load(Relaxed) >= MAX_UNDER_WAY_IN_ALL {
+            return Err(Hint::Overload);
+        }
+        Ok(self.standing.rank(&envelope, suspect))
     }
 
     async fn write(&self, mut writer: WriteHalf<'_>) -> Option<()> {
-        let mut room = self.calls.admission.room().subscribe();
+        let mut room = self.calls.admission.room.subscribe();
         room.mark_changed();
         loop {
             tokio::select! {
@@ -223,7 +204,6 @@ impl Link {
 
 impl Delivery {
     fn new(link: &Arc<Link>, number: u64, bytes: &[u8], suspect: bool) -> Self {
-        link.under_way.fetch_add(1, Relaxed);
         link.calls.under_way.fetch_add(1, Relaxed);
         Self {
             link: link.clone(),
@@ -240,9 +220,9 @@ impl Delivery {
     }
 
     /// Credits or blames the link for a call of this rank. A gateway that gave warning is not blamed.
-    pub fn judge(&mut self, rank: Option<Rank>, blame: Blame) {
+    pub fn judge(&mut self, rank: Rank, blame: Blame) {
         if !self.suspect {
-            let is_good = rank.is_none_or(|rank| rank < Rank::Repeated);
+            let is_good = rank < Rank::Repeated;
             self.link.standing.carried(is_good);
             if is_good {
                 self.link.was_useful.notify_one();
@@ -261,7 +241,6 @@ impl Delivery {
 
 impl Drop for Delivery {
     fn drop(&mut self) {
-        self.link.under_way.fetch_sub(1, Relaxed);
         self.link.calls.under_way.fetch_sub(1, Relaxed);
     }
 }
@@ -291,11 +270,10 @@ mod tests {
     }
 
     fn proven_link() -> Arc<Link> {
-        let (standing, under_way, unsent, posted, written, was_useful) = Default::default();
+        let (standing, unsent, posted, written, was_useful) = Default::default();
         let link = Link {
             calls: calls(),
             standing,
-            under_way,
             unsent,
             posted,
             written,

@@ -20,10 +20,10 @@ use hushvault_protocol::packet::Reply;
 use hushvault_protocol::wire::Hint;
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::SetOnce;
-use tokio::task::JoinHandle;
+use tokio::task::{JoinHandle, yield_now};
 use tokio::time::sleep;
 
-use self::admission::Admission;
+use self::admission::{Admission, Waiting};
 use self::link::Delivery;
 use self::records::Records;
 use crate::connection_limit::ConnectionLimit;
@@ -32,6 +32,8 @@ use crate::metrics::Metrics;
 use crate::process;
 use crate::sockets::Port;
 use crate::tuning::{DISK_READERS, DRAIN_POLL, LAST_ARRIVALS, REOPEN_FILES};
+
+type Started = (Delivery, Caller, Rank, Step);
 
 pub struct Calls {
     keys: Arc<Keys>,
@@ -77,14 +79,18 @@ impl Calls {
             port.listen()?
         };
         let calls = Arc::new(self);
-        let [upkeep, measuring, serving] = [(); 3].map(|()| calls.clone());
+        let [upkeep, queue, load, serving] = [(); 4].map(|()| calls.clone());
         runtime.spawn(async move {
             loop {
                 sleep(REOPEN_FILES).await;
                 upkeep.records.close_files();
             }
         });
-        runtime.spawn(async move { measuring.admission.measure(&measuring.vault).await });
+        runtime.spawn(async move { queue.admission.watch_queue(&queue.vault).await });
+        runtime.spawn(async move { load.admission.watch_load(workers).await });
+        for _ in 0..workers {
+            runtime.spawn(calls.clone().work());
+        }
         let accepting = runtime.spawn(ConnectionLimit::run(
             listener,
             links,
@@ -103,11 +109,26 @@ impl Calls {
             seat: self.seat,
             site: self.keys.founding().charter.site_of(self.seat).unwrap_or(0),
             room,
+            load_percent: self.admission.load_percent.load(Relaxed),
+        }
+    }
+
+    async fn work(self: Arc<Self>) {
+        let vault = self.vault.wait().await;
+        loop {
+            let batch = self.admission.next_batch().await;
+            let started = self.begin(vault, batch);
+            let calls = self.clone();
+            tokio::spawn(async move {
+                join_all(started.into_iter().map(|call| calls.complete(call))).await
+            });
+            // The calls that have begun come first, so that all the waiting is done in the queue, by rank.
+            yield_now().await;
         }
     }
 
     /// Does the cryptography of the whole batch first, so that the vault's thread is woken once for all of it.
-    async fn serve(self: Arc<Self>, vault: VaultHandle, batch: Vec<Delivery>) {
+    fn begin(&self, vault: &VaultHandle, batch: Vec<(Rank, Waiting)>) -> Vec<Started> {
         let (in_force, mut news) = (vault.in_force(), Vec::new());
         let issuers = &in_force.charter.issuers;
         let circumstances = Circumstances {
@@ -117,43 +138,45 @@ impl Calls {
         };
         let (now, recent) = (vault.admission.now(), &vault.admission.recent);
         let mut started = Vec::with_capacity(batch.len());
-        for mut delivery in batch {
-            let unsealed = Call::unseal(
-                &self.keys,
-                circumstances,
-                &delivery.take_bytes(),
-                crate::random(),
-            );
-            let call = match unsealed {
-                Ok(call) => call,
-                Err(ending) => {
-                    delivery.judge(Some(Rank::Hostile), Blame::Sender);
-                    delivery.end(ending);
+        for (
+            mut rank,
+            Waiting {
+                mut delivery,
+                opened,
+            },
+        ) in batch
+        {
+            let call = if let Some(call) = opened {
+                *call
+            } else {
+                let bytes = delivery.take_bytes();
+                let call = match Call::unseal(&self.keys, circumstances, &bytes, crate::random()) {
+                    Ok(call) => call,
+                    Err(ending) => {
+                        delivery.judge(Rank::Hostile, Blame::Sender);
+                        delivery.end(ending);
+                        continue;
+                    }
+                };
+                let (callers_rank, blame) = call.caller.arrive(now, recent, &mut news);
+                delivery.judge(callers_rank, blame);
+                if callers_rank > rank {
+                    self.admission
+                        .enter(callers_rank, delivery, Some(call.into()));
                     continue;
                 }
+                rank = callers_rank;
+                call
             };
-            let caller = call.caller;
-            let (rank, blame) = caller.arrive(now, recent, &mut news);
-            delivery.judge(rank, blame);
-            let step = if self.admission.passes(rank) {
-                call.start()
-            } else {
-                Step::End(Hint::Overload.into())
-            };
-            started.push(self.complete(&vault, delivery, caller, rank, step));
+            self.metrics.admitted.of(rank.into()).inc();
+            started.push((delivery, call.caller, rank, call.start()));
         }
         vault.admission.report(news);
-        join_all(started).await;
+        started
     }
 
-    async fn complete(
-        &self,
-        vault: &VaultHandle,
-        delivery: Delivery,
-        caller: Caller,
-        rank: Option<Rank>,
-        mut step: Step,
-    ) {
+    async fn complete(&self, (delivery, caller, rank, mut step): Started) {
+        let vault = self.vault.wait().await;
         let ending = loop {
             let began = Instant::now();
             step = match step {
@@ -192,7 +215,7 @@ impl Serving {
     /// Tells the gateways to send elsewhere, and waits until the calls that are here have been answered.
     pub async fn drain(&self) {
         self.accepting.abort();
-        self.calls.admission.leave();
+        self.calls.admission.leaving.store(true, Relaxed);
         sleep(LAST_ARRIVALS).await;
         while self.calls.under_way.load(Relaxed) > 0 {
             sleep(DRAIN_POLL).await;

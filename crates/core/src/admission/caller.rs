@@ -1,4 +1,4 @@
-//! Ranks a call that has opened, by how much its token and its account have been used.
+//! Ranks a call that has opened, by how much its token has been used.
 
 use std::time::Duration;
 
@@ -7,14 +7,12 @@ use hushvault_protocol::token::Fingerprint;
 
 use super::recent::{MOST_COPIES, Name};
 use super::{Rank, Recent, Usage};
-use crate::base::tuning::{BUSY_ACCOUNT_CALLS, HOSTILE_CALLS, REPEATED_CALLS};
-use crate::keys::AccountHash;
+use crate::base::tuning::{HOSTILE_CALLS, REPEATED_CALLS};
 
 /// Who sent a call, as far as a valid token says.
 #[derive(Clone, Copy)]
 pub struct Caller {
     token: Name,
-    account: Name,
     /// A byte of a keyed hash of the call's bytes.
     call: u8,
     finishing: bool,
@@ -23,17 +21,9 @@ pub struct Caller {
 }
 
 impl Caller {
-    pub(crate) fn new(
-        token: Fingerprint,
-        account: AccountHash,
-        call: u8,
-        finishing: bool,
-        expired: bool,
-    ) -> Self {
-        let name = |bytes: &[u8]| std::array::from_fn(|at| bytes[at]);
+    pub(crate) fn new(token: Fingerprint, call: u8, finishing: bool, expired: bool) -> Self {
         Self {
-            token: name(&token.0),
-            account: name(&account.0),
+            token: std::array::from_fn(|at| token.0[at]),
             call,
             finishing,
             expired,
@@ -41,55 +31,39 @@ impl Caller {
     }
 
     /// Notes the call, and adds what the other boxes should hear of it to `news`.
-    ///
-    /// An `open` with nothing against it has no rank: it has passed a gate already, and has cost the most.
-    pub fn arrive(
-        &self,
-        now: Duration,
-        recent: &Recent,
-        news: &mut Vec<Usage>,
-    ) -> (Option<Rank>, Blame) {
-        let mut note = |usage| {
-            let (calls, is_new) = recent.note(now, usage);
-            news.extend(is_new.then_some(usage));
-            (calls, is_new)
-        };
+    pub fn arrive(&self, now: Duration, recent: &Recent, news: &mut Vec<Usage>) -> (Rank, Blame) {
         // The two kinds share no bit, or replays of an `open` could sink the `finish` that follows it.
-        let (calls, is_new) = note(Usage::Token {
+        let usage = Usage {
             name: self.token,
             call: self.call << 1 | u8::from(self.finishing),
-        });
-        let account = Usage::Account {
-            name: self.account,
-            call: self.call,
         };
-        let is_busy = self.finishing && note(account).0 >= BUSY_ACCOUNT_CALLS;
+        let (calls, is_new) = recent.note(now, usage);
         // Copies sink only copies, or a gateway could replay one call until its owner's token looked hostile.
         // The first keeps its rank, since a phone may send a call through a second gateway.
         let copies = if is_new {
+            news.push(usage);
             0
         } else {
             recent.count_copies(self.token, 1)
         };
         if calls >= HOSTILE_CALLS {
-            (Some(Rank::Hostile), Blame::Sender)
+            (Rank::Hostile, Blame::Sender)
         } else if copies == MOST_COPIES {
-            (Some(Rank::Hostile), Blame::Copy)
+            (Rank::Hostile, Blame::Copy)
         } else if copies > 1 || calls >= REPEATED_CALLS || self.expired {
-            (Some(Rank::Repeated), Blame::Nobody)
-        } else if is_busy {
-            // The owner of a flooded account has a fresh token, and so comes before those who flood it.
-            (Some(Rank::BusyAccount), Blame::Nobody)
+            (Rank::Repeated, Blame::Nobody)
+        } else if self.finishing {
+            (Rank::Finishing, Blame::Nobody)
         } else {
-            (self.finishing.then_some(Rank::Finishing), Blame::Nobody)
+            (Rank::Opening, Blame::Nobody)
         }
     }
 
     /// The box refused the call or gave it up. That is the fleet's failing, so the retry does not sink.
     ///
     /// A call that had sunk already stays counted, or a box too busy to serve replays would never blame them.
-    pub fn unserved(&self, rank: Option<Rank>, recent: &Recent) {
-        if rank < Some(Rank::Repeated) {
+    pub fn unserved(&self, rank: Rank, recent: &Recent) {
+        if rank < Rank::Repeated {
             recent.count_copies(self.token, -1);
         }
     }
@@ -97,20 +71,19 @@ impl Caller {
 
 #[cfg(test)]
 mod tests {
-    use super::Rank::{BusyAccount, Finishing, Hostile, Repeated};
+    use super::Rank::{Finishing, Hostile, Opening, Repeated};
     use super::*;
 
     fn caller(token: u8, call: u8, finishing: bool) -> Caller {
         Caller {
             token: [token, 0, 0, 1, 1],
-            account: [7, 1, 0, 1, 1],
             call,
             finishing,
             expired: false,
         }
     }
 
-    fn arrive(recent: &Recent, caller: Caller) -> Option<Rank> {
+    fn arrive(recent: &Recent, caller: Caller) -> Rank {
         caller
             .arrive(Duration::from_secs(1), recent, &mut Vec::new())
             .0
@@ -120,54 +93,50 @@ mod tests {
     fn a_token_sinks_with_use_and_the_accounts_owner_stays_above_it() {
         let recent = Recent::default();
         let ranks: Vec<_> = (0..13)
-            .filter_map(|call| arrive(&recent, caller(1, call, true)))
+            .map(|call| arrive(&recent, caller(1, call, true)))
             .collect();
-        assert_eq!(
-            ranks[2..7],
-            [Finishing, BusyAccount, BusyAccount, BusyAccount, Repeated]
-        );
+        assert_eq!(ranks[5..7], [Finishing, Repeated]);
         assert_eq!(ranks[11..], [Repeated, Hostile]);
-        assert_eq!(arrive(&recent, caller(2, 20, false)), None);
-        assert_eq!(arrive(&recent, caller(2, 21, true)), Some(BusyAccount));
+        assert_eq!(arrive(&recent, caller(2, 20, false)), Opening);
+        assert_eq!(arrive(&recent, caller(2, 21, true)), Finishing);
     }
 
     #[test]
     fn saved_up_tickets_sink_their_token_and_not_the_owner() {
         let recent = Recent::default();
         (0..13).for_each(|call| _ = arrive(&recent, caller(1, call, false)));
-        assert_eq!(arrive(&recent, caller(1, 20, true)), Some(Hostile));
-        assert_eq!(arrive(&recent, caller(2, 21, true)), Some(Finishing));
+        assert_eq!(arrive(&recent, caller(1, 20, true)), Hostile);
+        assert_eq!(arrive(&recent, caller(2, 21, true)), Finishing);
     }
 
     #[test]
     fn a_replayed_call_sinks_itself_and_not_its_token() {
         let recent = Recent::default();
         let ranks: Vec<_> = (0..1000)
-            .filter_map(|_| arrive(&recent, caller(1, 0, true)))
+            .map(|_| arrive(&recent, caller(1, 0, true)))
             .collect();
         assert_eq!(ranks[..4], [Finishing, Finishing, Repeated, Hostile]);
         assert_eq!(ranks[999], Hostile);
-        assert_eq!(arrive(&recent, caller(1, 1, true)), Some(Finishing));
+        assert_eq!(arrive(&recent, caller(1, 1, true)), Finishing);
     }
 
     #[test]
     fn replays_of_an_open_never_sink_its_finish_nor_blame_its_sender() {
         let recent = Recent::default();
         let replay = || caller(1, 0, false).arrive(Duration::ZERO, &recent, &mut Vec::new());
-        assert_eq!([(); 9].map(|()| replay())[8], (Some(Hostile), Blame::Copy));
-        assert_eq!(arrive(&recent, caller(1, 0, true)), Some(Finishing));
+        assert_eq!([(); 9].map(|()| replay())[8], (Hostile, Blame::Copy));
+        assert_eq!(arrive(&recent, caller(1, 0, true)), Finishing);
     }
 
     /// How many of these deliveries rank as well as an honest `finish`.
     fn unsunk(recent: &Recent, callers: impl Iterator<Item = Caller>) -> usize {
         let ranks = callers.map(|caller| arrive(recent, caller));
-        ranks.filter(|rank| *rank < Some(Repeated)).count()
+        ranks.filter(|rank| *rank < Repeated).count()
     }
 
     fn stranger() -> Caller {
         Caller {
             token: rand::random(),
-            account: rand::random(),
             call: rand::random(),
             ..caller(0, 0, true)
         }
@@ -178,7 +147,7 @@ mod tests {
         let recent = Recent::default();
         for round in 0..3_000_000 {
             let name = rand::random();
-            let usages = [0, 1].map(|call| Usage::Token { name, call });
+            let usages = [0, 1].map(|call| Usage { name, call });
             recent.note_all(Duration::from_millis(round / 100), &usages);
         }
         let twins = [1, 2, 3, 4, 5, 6].map(|number| Caller {
@@ -188,7 +157,7 @@ mod tests {
         let deliveries = twins.iter().cycle().take(6000);
         let ranks =
             deliveries.map(|twin| twin.arrive(Duration::from_secs(31), &recent, &mut vec![]).0);
-        assert!(ranks.filter(|rank| *rank < Some(Repeated)).count() <= 2 * twins.len());
+        assert!(ranks.filter(|rank| *rank < Repeated).count() <= 2 * twins.len());
     }
 
     #[test]
@@ -203,8 +172,8 @@ mod tests {
     fn a_hedge_keeps_its_rank_at_another_box_and_at_the_same() {
         let (here, there, mut news) = (Recent::default(), Recent::default(), Vec::new());
         for (call, rank) in [
-            (caller(1, 0, false), None),
-            (caller(1, 1, true), Some(Finishing)),
+            (caller(1, 0, false), Opening),
+            (caller(1, 1, true), Finishing),
         ] {
             assert_eq!(call.arrive(Duration::ZERO, &here, &mut news).0, rank);
             there.note_all(Duration::ZERO, &news);
@@ -216,8 +185,8 @@ mod tests {
     fn a_caller_who_is_refused_again_and_again_loses_no_rank() {
         let (recent, honest) = (Recent::default(), caller(1, 0, true));
         for _ in 0..1000 {
-            assert_eq!(arrive(&recent, honest), Some(Finishing));
-            honest.unserved(Some(Finishing), &recent);
+            assert_eq!(arrive(&recent, honest), Finishing);
+            honest.unserved(Finishing, &recent);
         }
     }
 
@@ -233,7 +202,7 @@ mod tests {
         for replayed in [caller(1, 0, false), expired, caller(3, 0, false)] {
             let blames = [(); 4].map(|()| {
                 let (rank, blame) = replayed.arrive(Duration::from_secs(1), &recent, &mut vec![]);
-                if rank >= Some(Repeated) {
+                if rank >= Repeated {
                     replayed.unserved(rank, &recent);
                 }
                 blame
@@ -250,6 +219,6 @@ mod tests {
         }
         assert_eq!(news.len(), 13);
         there.note_all(Duration::ZERO, &news);
-        assert_eq!(arrive(&there, caller(1, 20, false)), Some(Hostile));
+        assert_eq!(arrive(&there, caller(1, 20, false)), Hostile);
     }
 }

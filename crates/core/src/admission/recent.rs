@@ -1,8 +1,8 @@
-//! How many different calls each token and account has had lately, anywhere in the fleet.
+//! How many different calls each token has had lately, anywhere in the fleet.
 //!
-//! A name keeps a set of 32 bits, of which each call sets the one that its hash picks. So hearing of a call
+//! A token keeps a set of 32 bits, of which each call sets the one that its hash picks. So hearing of a call
 //! twice changes nothing, and a call may go uncounted but is never counted twice. A call whose bit is set already
-//! is taken for a copy, and a token also keeps how many of those this box has had since its last new call.
+//! is taken for a copy, and the token also keeps how many of those this box has had since its last new call.
 //!
 //! The table has a fixed size, and when it is full it forgets the old and little used. So a flood of new names cannot
 //! make an honest one look used, as it would in a count-min sketch, and cannot push out the much used either.
@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::base::tuning::{ACCOUNT_MEMORY_S, RECENT_BUCKETS, RECENT_WAYS, TOKEN_MEMORY_S};
+use crate::base::tuning::{RECENT_BUCKETS, RECENT_WAYS, TOKEN_MEMORY_S};
 
 /// The start of a hash that only its owner knows, so nobody can aim at someone else's place in the table.
 pub(super) type Name = [u8; 5];
@@ -25,16 +25,9 @@ const CLOCK: u32 = 1 << 12;
 
 /// What one box tells the others. `call` is a byte of a keyed hash of the call.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Usage {
-    Token {
-        name: Name,
-        call: u8,
-    },
-    /// Only a `finish` counts against an account, since an `open` costs it nothing.
-    Account {
-        name: Name,
-        call: u8,
-    },
+pub struct Usage {
+    pub(crate) name: Name,
+    pub(crate) call: u8,
 }
 
 /// Any thread reads and writes it without a lock. A race can only lose a usage.
@@ -59,7 +52,7 @@ impl Default for Recent {
 impl Recent {
     /// Nearly every bucket is a cache miss. Touching them all first lets the processor wait for many at once.
     pub fn note_all(&self, now: Duration, usages: &[Usage]) {
-        for Usage::Token { name, .. } | Usage::Account { name, .. } in usages {
+        for Usage { name, .. } in usages {
             // A bucket may lie across three cache lines.
             let (bucket, _) = self.bucket(*name);
             let cells = [0, RECENT_WAYS / 2, RECENT_WAYS - 1];
@@ -69,15 +62,11 @@ impl Recent {
     }
 
     /// Says how many different calls the name has had, and whether this one was news.
-    pub(super) fn note(&self, now: Duration, usage: Usage) -> (u32, bool) {
-        let (name, call, memory) = match usage {
-            Usage::Token { name, call } => (name, call, TOKEN_MEMORY_S),
-            Usage::Account { name, call } => (name, call, ACCOUNT_MEMORY_S),
-        };
+    pub(super) fn note(&self, now: Duration, Usage { name, call }: Usage) -> (u32, bool) {
         let (bucket, tag) = self.bucket(name);
         let found = self.find(name);
         let known = found
-            .filter(|(_, entry)| entry.age(now) < memory)
+            .filter(|(_, entry)| entry.age(now) < TOKEN_MEMORY_S)
             .map_or(0, |(_, entry)| entry.calls);
         let calls = known | 1 << (call % 32);
         if calls != known {
@@ -163,7 +152,7 @@ mod tests {
 
     /// Call 0 is among those that the name has had, or else it is the only one.
     fn token(name: Name) -> Usage {
-        Usage::Token { name, call: 0 }
+        Usage { name, call: 0 }
     }
 
     #[test]
@@ -174,7 +163,7 @@ mod tests {
             });
             recent.note_all(
                 at(0),
-                &[0, 1, 1, 2, 0].map(|call| Usage::Token { name: NAME, call }),
+                &[0, 1, 1, 2, 0].map(|call| Usage { name: NAME, call }),
             );
             assert_eq!(
                 [0, 299, 300, 9999].map(|then| recent.note(at(then), token(NAME))),
@@ -184,26 +173,11 @@ mod tests {
     }
 
     #[test]
-    fn an_account_is_forgiven_soon_after_the_worst_flood() {
-        let recent = Recent::default();
-        (0..=255)
-            .for_each(|call| _ = recent.note(Duration::ZERO, Usage::Account { name: NAME, call }));
-        let usage = Usage::Account {
-            name: NAME,
-            call: 0,
-        };
-        assert_eq!(
-            [0, 45].map(|then| recent.note(Duration::from_secs(then), usage).0),
-            [32, 1]
-        );
-    }
-
-    #[test]
     fn newcomers_to_a_bucket_of_much_used_names_do_not_erase_each_other() {
         let (recent, name) = (Recent::default(), |number| [1, 2, 3, 4, number]);
         for (number, call) in (0..100).flat_map(|number| (0..20).map(move |call| (number, call))) {
             let name = name(number);
-            recent.note(Duration::ZERO, Usage::Token { name, call });
+            recent.note(Duration::ZERO, Usage { name, call });
         }
         let is_new = |number| recent.note(Duration::from_secs(1), token(name(number))).1;
         assert_eq!([200, 201, 200, 201].map(is_new), [true, true, false, false]);
@@ -212,11 +186,11 @@ mod tests {
     #[test]
     fn a_flood_of_names_neither_hides_a_used_one_nor_uses_a_strangers() {
         let (recent, now) = (Recent::default(), Duration::ZERO);
-        (0..10).for_each(|call| _ = recent.note(now, Usage::Token { name: NAME, call }));
+        (0..10).for_each(|call| _ = recent.note(now, Usage { name: NAME, call }));
         (0..=255).for_each(|call| {
             _ = recent.note(
                 now,
-                Usage::Token {
+                Usage {
                     name: [1, 2, 3, call, 9],
                     call,
                 },

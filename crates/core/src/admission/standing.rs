@@ -18,15 +18,15 @@ impl Standing {
         self.credit.load(Relaxed) >= PROVEN_CALLS
     }
 
-    /// The rank of a call that has cost nothing yet. A `finish` opens almost for free, so it needs none.
+    /// The rank of a call that has cost nothing yet. A `finish` opens almost for free, so any link's may come first.
     ///
     /// `suspect` is the gateway's word. It sinks only this delivery, so a false gateway can brand no token.
-    pub fn rank(&self, envelope: &Envelope, suspect: bool) -> Option<Rank> {
+    pub fn rank(&self, envelope: &Envelope, suspect: bool) -> Rank {
         match envelope {
-            _ if suspect => Some(Rank::Hostile),
-            Envelope::Finish(_) => None,
-            Envelope::Open(_) if self.is_proven() => Some(Rank::Opening),
-            Envelope::Open(_) => Some(Rank::Stranger),
+            _ if suspect => Rank::Hostile,
+            Envelope::Finish(_) => Rank::Finishing,
+            Envelope::Open(_) if self.is_proven() => Rank::Opening,
+            Envelope::Open(_) => Rank::Stranger,
         }
     }
 

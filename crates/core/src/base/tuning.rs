@@ -82,8 +82,6 @@ pub(crate) const PATIENCE_TICKS: u32 = 140;
 pub const OUTCOME_TICKS: u32 = 150;
 /// A box that is about to stop ends every request within this time as well, however long a tick is.
 pub const LONGEST_WAIT_WHEN_LEAVING: Duration = Duration::from_secs(3);
-/// Requests that may be open at once. It bounds their memory, and more are told of overload.
-pub(crate) const MAX_REQUESTS: usize = 50_000;
 /// A held try that is not tallied by now has probably lost its box.
 pub(crate) const ORPHAN_TICKS: usize = 75;
 /// A batch closes early at this many, so that it fits in an entry.
@@ -256,51 +254,33 @@ pub(crate) const TICKET_LIFETIME: Duration = Duration::from_secs(600);
 pub(crate) const REPEATED_CALLS: u32 = 7;
 /// A token with this many is hostile. That is more than an `open` and all ten guesses.
 pub(crate) const HOSTILE_CALLS: u32 = 13;
-/// An account with this many recent tries or writes comes after other people's.
-pub(crate) const BUSY_ACCOUNT_CALLS: u32 = 4;
 /// So many more good calls than bad ones show a link to be worth the cost of opening its calls.
 pub(crate) const PROVEN_CALLS: i32 = 32;
 /// The most good calls that a link can save up. A gateway may deliver much junk before it learns
 /// who sends it.
 pub(crate) const MOST_CREDIT_CALLS: i32 = 1024;
-/// The gates are set anew this often while nothing queues, which spares an idle box wake-ups.
-pub(crate) const CALM_ROUND: Duration = Duration::from_millis(20);
-/// The same under pressure, when a queue grows fast.
-pub(crate) const BUSY_ROUND: Duration = Duration::from_millis(5);
-/// Even an open gate takes no sudden crowd at once, such as all who gathered while the box was
-/// frozen.
-pub(crate) const OPEN_ROOM_CALLS: f32 = 256.0;
 /// What a box admits is work for all 45. Its own spare time therefore says too little, and a quiet
 /// site would flood a busy one through the logs. So no box serves more hostile requests in a
 /// second than this.
-pub(crate) const HOSTILE_PER_SECOND: f32 = 1000.0;
-/// When calls wait this long for a thread, another box would serve them sooner, even one in
-/// another site.
-pub(crate) const FULL_DELAY: Duration = Duration::from_millis(10);
-/// At this part of its share of the backlog, a box tells gateways that it is full, before it must
-/// refuse.
-pub(crate) const FULL_BACKLOG: f32 = 0.8;
-/// A gate opens fully after so many rounds in which it refused nobody.
-pub(crate) const QUIET_ROUNDS: u32 = 200;
-/// The quickest commit of the last two such spans is the usual one. So a leader's move is soon
-/// forgotten.
-pub(crate) const LOG_DELAY_SPAN: Duration = Duration::from_secs(4);
-/// A delay that no commit has confirmed for this long is forgotten, or refusing everyone would
-/// keep it up.
-pub(crate) const LOG_DELAY_FRESH: Duration = Duration::from_millis(250);
+pub(crate) const HOSTILE_PER_SECOND: u32 = 300;
+/// When calls with nothing against them wait this long, a box tells gateways that it is full. That
+/// is enough work to keep it busy until they hear that it has room again.
+pub(crate) const FULL_WAIT: Duration = Duration::from_millis(20);
+/// A call that has waited this long is refused. By then its phone is about to send it elsewhere.
+pub(crate) const LONGEST_WAIT: Duration = Duration::from_millis(200);
+/// Past this many calls in the queue, the worst is refused at once. It bounds their memory.
+pub const MAX_WAITING: usize = 4096;
 /// The most usages that wait for a batch. Dropping one at worst spares an attacker's token once.
 pub const MAX_USAGES: usize = 4096;
 /// Fewer than this are not worth a batch of their own.
 pub(crate) const USAGES_FOR_A_BATCH: usize = 256;
-/// With `RECENT_WAYS`, two million names of tokens and accounts, in 16 MiB.
+/// With `RECENT_WAYS`, two million tokens, in 16 MiB.
 pub(crate) const RECENT_BUCKETS: usize = 1 << 17;
 /// Names in a bucket. One more than this could keep erasing each other, and it takes about half a
 /// million tokens to find so many for one bucket.
 pub(crate) const RECENT_WAYS: usize = 16;
 /// A token is forgotten this long after its last new call. It is one person's for minutes.
 pub(crate) const TOKEN_MEMORY_S: u32 = 300;
-/// An account is forgotten sooner, since its owner has it for life.
-pub(crate) const ACCOUNT_MEMORY_S: u32 = 45;
 
 /// The size of a record's slot. `ledger/record.rs` asserts it.
 pub(crate) const RECORD_BYTES: usize = 172;
@@ -324,8 +304,8 @@ const _: () = {
         usual.tick.as_millis() * OUTCOME_TICKS as u128 <= LONGEST_WAIT_WHEN_LEAVING.as_millis()
     );
 
-    // A leader drops a batch that is larger than an entry, however often it is sent. A usage takes 7 bytes.
-    assert!(MAX_BATCH_COMMANDS * COMMAND_BYTES + MAX_USAGES * 7 + 1024 <= ENTRY_BYTES);
+    // A leader drops a batch that is larger than an entry, however often it is sent. A usage takes 6 bytes.
+    assert!(MAX_BATCH_COMMANDS * COMMAND_BYTES + MAX_USAGES * 6 + 1024 <= ENTRY_BYTES);
     assert!(MAX_ENROLLMENTS <= MAX_BATCH_COMMANDS && USAGES_FOR_A_BATCH <= MAX_USAGES);
     // Entries fit in a frame, and our own bounds act before Raft's and the journal's.
     assert!(ENTRY_BYTES + usual.append_bytes <= MAX_FRAME / 4 && ENTRY_BYTES <= MAX_INBOX_BYTES);
@@ -348,6 +328,6 @@ const _: () = {
 
     // Nobody is hostile for opening once and using all ten guesses.
     assert!(REPEATED_CALLS < HOSTILE_CALLS && 1 + (GUESSES as u32) < HOSTILE_CALLS);
-    assert!(PROVEN_CALLS < MOST_CREDIT_CALLS && FULL_BACKLOG < 1.0);
-    assert!(BUSY_ROUND.as_micros() < FULL_DELAY.as_micros());
+    assert!(PROVEN_CALLS < MOST_CREDIT_CALLS);
+    assert!(FULL_WAIT.as_micros() < LONGEST_WAIT.as_micros());
 };

@@ -167,13 +167,7 @@ impl Content {
         let (Self::Open(ticket, _) | Self::Finish { ticket, .. }) = self;
         let finishing = matches!(self, Self::Finish { .. });
         let call = keys.call_name(bytes);
-        Caller::new(
-            ticket.token,
-            ticket.account,
-            call,
-            finishing,
-            ticket.has_expired(now),
-        )
+        Caller::new(ticket.token, call, finishing, ticket.has_expired(now))
     }
 }
 

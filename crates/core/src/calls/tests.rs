@@ -366,10 +366,7 @@ fn an_expired_ticket_comes_after_current_ones_and_after_those_that_a_reopening_e
             .arrive(Duration::ZERO, &Recent::default(), &mut Vec::new())
             .0
     });
-    assert_eq!(
-        ranks,
-        [Rank::Finishing, Rank::Finishing, Rank::Repeated].map(Some)
-    );
+    assert_eq!(ranks, [Rank::Finishing, Rank::Finishing, Rank::Repeated]);
 }
 
 #[test]

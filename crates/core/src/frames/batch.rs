@@ -70,12 +70,12 @@ mod tests {
         );
         assert!(encode(&Command::Change(change.unwrap())).len() <= COMMAND_BYTES);
         assert_eq!(
-            encode(&Usage::Token {
+            encode(&Usage {
                 name: [255; _],
                 call: 255
             })
             .len(),
-            7
+            6
         );
     }
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use crate::admission::{LogDelay, Usage};
+use crate::admission::Usage;
 use crate::base::tuning::{
     LATE_TICKS, MAX_BATCH_COMMANDS, MAX_ENROLLMENTS, PATIENCE_TICKS, RESEND_TICKS,
 };
@@ -60,7 +60,6 @@ pub(crate) struct Proposer {
     last_commit: Option<(Duration, Duration)>,
     /// Attempts that should have committed by the last tick.
     pub late_attempts: usize,
-    pub delay: LogDelay,
 }
 
 impl Proposer {
@@ -185,7 +184,6 @@ impl Proposer {
         self.got_through = self
             .got_through
             .max(sent.map_or_else(Default::default, |sent| (sent.first, number)));
-        self.delay.committed(now, closed);
         self.last_commit = Some((now, now - closed));
         let barriers = waiters
             .barriers

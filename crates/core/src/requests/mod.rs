@@ -32,7 +32,7 @@ use self::lanes::settle;
 pub(crate) use self::reading::Read;
 pub(crate) use self::resetting::Resetting;
 pub(crate) use self::trying::Trying;
-use crate::base::tuning::{MAX_REQUESTS, PATIENCE_TICKS};
+use crate::base::tuning::PATIENCE_TICKS;
 use crate::base::{LOGS, RequestId};
 use crate::consensus::Reach;
 use crate::context::{Context, Outcome};
@@ -194,7 +194,6 @@ impl Requests {
             Operation::Fetch(at) => {
                 return scene.logs[request.account.home()].fetch_record(scene.cx, request_id, *at);
             }
-            _ if self.open.len() >= MAX_REQUESTS => Next::Reply(Outcome::Hint(Hint::Overload)),
             Operation::Read(read) => read.begin(scene),
             Operation::Enroll(enrollment) => enrolling::begin(enrollment, scene),
             Operation::Try(trying) => trying.begin(scene),

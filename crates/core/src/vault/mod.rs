@@ -235,8 +235,8 @@ impl Vault {
         self.era
     }
 
-    /// For admission. The delay of the box's threads is for the caller to add.
-    pub fn pressure(&self, now: Duration) -> Pressure {
+    /// For admission.
+    pub fn pressure(&self) -> Pressure {
         // Attempts leave a lane that is lost, and the copies that stay behind are no reason to refuse anyone.
         let lanes = self
             .logs
@@ -245,8 +245,6 @@ impl Vault {
         let attempts: usize = lanes.map(|log| log.proposer.late_attempts).sum();
         Pressure {
             serving: self.takes_requests(),
-            threads: Duration::ZERO,
-            logs: self.logs.each_ref().map(|log| log.proposer.delay.at(now)),
             backlog: (attempts * (self.cx.linked.len() + 1)) as f32 / FLEET_BACKLOG_ATTEMPTS as f32,
         }
     }

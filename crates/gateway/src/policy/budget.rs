@@ -3,8 +3,8 @@
 use std::time::Instant;
 
 pub struct Budget {
-    pub per_s: f64,
-    pub most: f64,
+    per_s: f64,
+    most: f64,
     left: f64,
     at: Instant,
 }

@@ -60,5 +60,4 @@ pub struct Snapshot {
     pub incomplete: usize,
     pub under_way: usize,
     pub answers_kept: usize,
-    pub suspects_per_s: f64,
 }

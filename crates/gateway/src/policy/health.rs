@@ -24,7 +24,6 @@ pub struct Health {
     window: (Duration, Instant),
     /// Its price, and when it ends.
     probation: (Duration, Instant),
-    refusing_ends: Instant,
     /// The calls of about the last [`LOAD_WINDOW`], as of the last one.
     load: (f64, Instant),
 }
@@ -44,7 +43,6 @@ impl Health {
             queue: Duration::ZERO,
             window: (Duration::MAX, now),
             probation: (Duration::ZERO, now),
-            refusing_ends: now,
             load: (0.0, now),
         }
     }
@@ -64,14 +62,6 @@ impl Health {
 
     pub fn takes_calls(&self) -> bool {
         self.under_way < MAX_UNDER_WAY && self.room().is_some_and(|room| room != Room::NoMajority)
-    }
-
-    pub fn is_refusing(&self, now: Instant) -> bool {
-        self.room() == Some(Room::Full) && now < self.refusing_ends
-    }
-
-    pub fn hear_refusal(&mut self, now: Instant) {
-        self.refusing_ends = now + REFUSING;
     }
 
     pub fn site(&self) -> Option<u8> {
@@ -144,12 +134,12 @@ impl Health {
         } else {
             Duration::ZERO
         };
-        let fill = FILL_PER_S * LOAD_WINDOW.as_secs_f64() * if near { 1.0 } else { 0.5 };
+        let load_percent = self.state.map_or(0, |state| state.load_percent);
+        let fill_per_s = FILL_PER_S * (f64::from(LOAD_AIMED_AT) - f64::from(load_percent));
+        let fill = fill_per_s * LOAD_WINDOW.as_secs_f64() * if near { 1.0 } else { 0.5 };
         let for_room = match self.room() {
             Some(Room::Everyone) => Duration::ZERO,
-            Some(Room::NoSuspects) => PRICE_OF_NO_SUSPECTS,
             Some(Room::Leaving) => PRICE_OF_LEAVING,
-            _ if self.is_refusing(now) => PRICE_OF_REFUSING,
             _ => PRICE_OF_FULL,
         };
         DISTANCE_STEP * steps

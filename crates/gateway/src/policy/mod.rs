@@ -199,7 +199,6 @@ impl<W: WayBack> Policy<W> {
             incomplete: self.incomplete.len(),
             under_way: self.under_way.len(),
             answers_kept: self.answers.len(),
-            suspects_per_s: self.suspects.budget_per_s(),
         }
     }
 
@@ -273,8 +272,9 @@ impl<W: WayBack> Policy<W> {
             Ok(seat) => seat,
             Err(hint) => return self.end_with_hint(callers, label.id, hint),
         };
-        // Even the best box would refuse it. Refusing a `finish` would waste the work that its `open` took.
-        if self.boxes.is_refusing(seat, now) && matches!(envelope, Envelope::Open(_)) {
+        // Even the best box is full, and a refusal costs least here.
+        // Refusing a `finish` would waste the work that its `open` took.
+        if self.boxes.is_full(seat) && matches!(envelope, Envelope::Open(_)) {
             return self.end_with_hint(callers, label.id, Hint::Overload);
         }
         self.counts.add(if standing.suspect {

@@ -41,14 +41,8 @@ impl<W: WayBack> Policy<W> {
             ToGateway::State { ping, state } => {
                 let is_news = health.state.is_none_or(|before| before.room != state.room);
                 health.hear_state(ping, state, now);
-                match state.room {
-                    Room::NoSuspects | Room::Full if health.under_way > 0 => {
-                        self.suspects.press(state.room)
-                    }
-                    Room::NoMajority if is_news => {
-                        self.move_calls(seat, Some(Hint::NoMajority), now)
-                    }
-                    _ => {}
+                if is_news && state.room == Room::NoMajority {
+                    self.move_calls(seat, Some(Hint::NoMajority), now);
                 }
             }
         }
@@ -104,12 +98,6 @@ impl<W: WayBack> Policy<W> {
         let call = &self.under_way[&label];
         let flagged = blame != Blame::Nobody;
         self.suspects.blame(label.pass, call.standing, blame, now);
-        if reply == Reply::Hint(Hint::Overload) && !call.standing.suspect && !flagged {
-            self.boxes
-                .get_mut(seat)
-                .into_iter()
-                .for_each(|health| health.hear_refusal(now));
-        }
         let is_final = match reply {
             Reply::Answer(_) | Reply::Hint(Hint::Unreadable) => true,
             // The call has already moved on from this box.
@@ -146,8 +134,7 @@ impl<W: WayBack> Policy<W> {
         if label.only_box.is_some() || tried.len() == MAX_BOXES_TRIED {
             return false;
         }
-        let next = self.boxes.cheapest(&tried, now).ok();
-        let Some(seat) = next.filter(|seat| !self.boxes.is_refusing(*seat, now)) else {
+        let Ok(seat) = self.boxes.cheapest(&tried, now) else {
             return false;
         };
         if !self.retries.spend(now) {

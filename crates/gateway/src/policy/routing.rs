@@ -48,8 +48,8 @@ impl Boxes {
         self.get(seat)?.room()
     }
 
-    pub fn is_refusing(&self, seat: Seat, now: Instant) -> bool {
-        self.get(seat).is_some_and(|health| health.is_refusing(now))
+    pub fn is_full(&self, seat: Seat) -> bool {
+        self.room(seat) == Some(Room::Full)
     }
 
     pub fn seats(&self) -> impl Iterator<Item = Seat> + use<> {
@@ -81,7 +81,7 @@ impl Boxes {
             };
         }
         let (seat, left) = self.run;
-        if left == 0 || self.room(seat).is_none_or(|room| room > Room::NoSuspects) {
+        if left == 0 || self.room(seat) != Some(Room::Everyone) {
             self.run = (self.cheapest(&[], now)?, RUN);
         }
         Ok(self.run.0)

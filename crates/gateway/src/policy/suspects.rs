@@ -48,10 +48,9 @@ pub struct Suspects {
     junk_share: f64,
 }
 
-/// What has happened since the budget was revised.
+/// What has happened since the last look at whether the gateway is quiet.
 #[derive(Default)]
 struct Period {
-    pressed: bool,
     others: u32,
     suspects: u32,
     junk: u32,
@@ -59,14 +58,13 @@ struct Period {
 
 impl Suspects {
     pub fn new(seed: u64, now: Instant) -> Self {
-        let (_, most) = SUSPECTS_PER_S;
         Self {
             seed,
             sources: Forgetful::new(1 << 18, CONNECTION_KEPT, now),
             passes: Forgetful::new(1 << 21, PASS_KEPT, now),
             refused: Forgetful::new(1 << 20, REFUSAL_KEPT, now),
-            budget: Budget::new(most, most * BUDGET_SAVED.as_secs_f64(), now),
-            patient: Budget::new(PATIENT_PER_S, PATIENT_PER_S, now),
+            budget: Budget::new(SUSPECTS_PER_S, SUSPECTS_PER_S, now),
+            patient: Budget::new(SUSPECTS_PER_S, SUSPECTS_PER_S, now),
             revised: now,
             since: Period::default(),
             others_per_s: 0.0,
@@ -126,7 +124,7 @@ impl Suspects {
                     ..standing
                 });
             }
-            _ if self.fits(room) && self.budget.spend(now) => {
+            _ if room == Room::Everyone && (self.is_quiet() || self.budget.spend(now)) => {
                 self.since.suspects += 1;
                 return Some(Standing {
                     suspect: blamed || !self.is_quiet(),
@@ -158,24 +156,12 @@ impl Suspects {
             .update(self.hash(pass), now, |[.., marked]| *marked |= mark);
     }
 
-    /// A box that has calls of ours has this much room.
-    pub fn press(&mut self, room: Room) {
-        self.since.pressed |= !self.fits(room);
-    }
-
-    pub fn budget_per_s(&self) -> f64 {
-        self.budget.per_s
-    }
-
-    /// Every admitted guess is work for all boxes, and one box's `Room` shows that late. So suspects get
-    /// much only while few others call.
     pub fn tick(&mut self, now: Instant) {
         let passed = now - self.revised;
-        if passed < BUDGET_PERIOD {
+        if passed < QUIET_PERIOD {
             return;
         }
         let Period {
-            pressed,
             others,
             suspects,
             junk,
@@ -187,23 +173,12 @@ impl Suspects {
         self.junk_share = self
             .junk_share
             .midpoint(f64::from(junk) / f64::from(others + suspects + 1));
-        let (least, most) = SUSPECTS_PER_S;
-        let ceiling = most / (1.0 + self.others_per_s / OTHERS_THAT_HALVE);
-        let wanted = self.budget.per_s * if pressed { 0.6 } else { 1.25 };
-        self.budget.per_s = wanted.min(ceiling).max(least);
-        self.budget.most = self.budget.per_s * BUDGET_SAVED.as_secs_f64();
     }
 
+    /// Every admitted guess is work for all boxes, and one box's `Room` shows that late. So suspects get much only
+    /// while few others call.
     fn is_quiet(&self) -> bool {
         self.others_per_s < QUIET_PER_S && self.junk_share < QUIET_JUNK_SHARE
-    }
-
-    fn fits(&self, room: Room) -> bool {
-        room <= if self.is_quiet() {
-            Room::NoSuspects
-        } else {
-            Room::Everyone
-        }
     }
 
     fn is_crowded(&mut self, source: Source, pass: u64, now: Instant) -> bool {

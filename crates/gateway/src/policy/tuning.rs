@@ -45,22 +45,20 @@ pub const DISTANCE_STEP: Duration = ms(20);
 pub const DISTANCE_WINDOW: Duration = ms(5000);
 /// A ping may take this much longer than the quickest without showing a queue.
 pub const PING_NOISE: Duration = ms(4);
-/// What one gateway sends a box each second before it turns to the next. A box of 4 cores takes about
-/// 20,000 calls a second from all gateways together. Boxes of other sites get half of this.
-pub const FILL_PER_S: f64 = 4000.0;
+/// A gateway fills one box before it turns to the next, since batches save CPU. It sends a box this many calls a
+/// second for each percent by which the box's load is under the aim. Boxes of other sites get half of that.
+pub const FILL_PER_S: f64 = 80.0;
+pub const LOAD_AIMED_AT: u8 = 75;
 /// The time over which that rate is averaged, and the price of each call beyond it.
 pub const LOAD_WINDOW: Duration = ms(16);
 pub const PRICE_OF_EXCESS: Duration = Duration::from_micros(400);
-pub const PRICE_OF_NO_SUSPECTS: Duration = ms(15);
-pub const PRICE_OF_FULL: Duration = ms(50);
+/// More than the way to another site.
+pub const PRICE_OF_FULL: Duration = ms(100);
 /// A box that was silent may be out of date without knowing it, so even another site is better. One that has
 /// regained its majority is only worse than its neighbours, or restarting a site's boxes would send calls away.
 pub const PRICE_AFTER_SILENCE: Duration = ms(150);
 pub const PRICE_AFTER_NO_MAJORITY: Duration = ms(30);
 pub const PRICE_OF_LEAVING: Duration = ms(1000);
-pub const PRICE_OF_REFUSING: Duration = ms(2000);
-/// A full box that has refused an unsuspected call is taken to be refusing for this long.
-pub const REFUSING: Duration = ms(10);
 /// This many calls in a row go to one box, so that they share a write.
 pub const RUN: u8 = 8;
 
@@ -83,21 +81,18 @@ pub const CONNECTION_KEPT: Duration = ms(90_000);
 pub const PASS_KEPT: Duration = ms(300_000);
 /// Each call sets one of a pass's 64 bits. It takes about 63 calls to set this many; ten tries take 20.
 pub const BITS_OF_A_PHONE: u32 = 40;
-/// Calls a second from suspects: the least, and the most when nobody else calls.
-pub const SUSPECTS_PER_S: (f64, f64) = (300.0, 40_000.0);
-/// That most is halved by this many other calls a second, cut to a third by twice as many, and so on.
-pub const OTHERS_THAT_HALVE: f64 = 250.0;
+/// Calls a second from suspects, unless the gateway is quiet.
+pub const SUSPECTS_PER_S: f64 = 500.0;
 /// With fewer other calls a second than this, and under this share of junk, suspects harm nobody. Then the
 /// boxes are not told of them, since an import or a load test comes from one process and is honest.
 pub const QUIET_PER_S: f64 = 200.0;
 pub const QUIET_JUNK_SHARE: f64 = 0.1;
-/// How often the suspects' budget is revised, and for how long it can be saved up.
-pub const BUDGET_PERIOD: Duration = ms(100);
-pub const BUDGET_SAVED: Duration = ms(250);
-/// A refused suspect that comes again after this long is a patient one. Those have a budget of their own.
+/// How often the gateway looks whether it is quiet.
+pub const QUIET_PERIOD: Duration = ms(100);
+/// A refused suspect that comes again after this long is a patient one. Those have a budget of their own,
+/// of the same size.
 pub const PATIENCE: Duration = ms(30);
 pub const REFUSAL_KEPT: Duration = ms(10_000);
-pub const PATIENT_PER_S: f64 = 500.0;
 /// Datagrams a second that tell a suspect or a bad pass of its refusal. The rest hear nothing.
 pub const REFUSALS_TOLD_PER_S: f64 = 1000.0;
 

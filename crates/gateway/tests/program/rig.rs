@@ -212,6 +212,7 @@ async fn fake_link(
         seat,
         site: 0,
         room: Room::Everyone,
+        load_percent: 0,
     };
     let (mut unread, mut unsent, mut replies) = (vec![0; GREETING.len()], Vec::new(), Vec::new());
     stream.read_exact(&mut unread).await.ok()?;

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
-use hushvault_core::admission::{Gates, Rank};
+use hushvault_core::admission::{Queue, Rank};
 use hushvault_core::calls::Rehearsal;
 use hushvault_core::{Event, Outcome, RequestId};
 use hushvault_protocol::exchange::{Proof, Share};
@@ -47,24 +47,8 @@ pub struct Crowd {
 /// One box's admission, and whom it has let in.
 #[derive(Default)]
 pub struct Door {
-    gates: Gates,
-    round_ends: Duration,
-    /// Those whom the gates have passed, and who do not yet add up to a person.
-    passed: usize,
+    queue: Queue<u64>,
     inside: BTreeMap<RequestId, u64>,
-}
-
-impl Door {
-    /// The gates have their real sizes, so each person asks for all whom they stand for.
-    fn admits(&mut self) -> bool {
-        self.passed += (0..SCALE)
-            .filter(|_| self.gates.admit(Rank::Opening))
-            .count();
-        self.passed
-            .checked_sub(SCALE)
-            .inspect(|rest| self.passed = *rest)
-            .is_some()
-    }
 }
 
 impl Crowd {
@@ -122,17 +106,19 @@ impl World {
         let boxes = self.boxes_with_most_room();
         while let Some(&(_, person)) = self.crowd.retries.first().filter(|(at, _)| *at <= now) {
             let to = (!boxes.is_empty()).then(|| self.dice.pick(&boxes));
-            let admitted = to.filter(|to| self.process(to.machine).door.admits());
-            let pause = if admitted.is_some() {
-                SILENCE
-            } else {
-                self.back_off()
+            let Some(to) = to else {
+                let pause = self.back_off();
+                self.crowd.retry_at(person, now + pause);
+                continue;
             };
-            self.crowd.retry_at(person, now + pause);
-            admitted.into_iter().for_each(|to| {
-                self.agenda
-                    .after(Duration::ZERO, Happening::Input(to, Input::Try(person)))
-            });
+            self.crowd.retry_at(person, now + SILENCE);
+            let queue = &mut self.process(to.machine).door.queue;
+            if let Some((_, refused)) = queue.push(now, Rank::Opening, person) {
+                self.refuse(refused);
+            }
+        }
+        for address in self.running() {
+            self.serve_queue(address);
         }
         if now.subsec_millis() < STEP.as_millis() as u32 {
             let (served, longest) = (
@@ -148,7 +134,28 @@ impl World {
         Ok(())
     }
 
-    /// Ends each box's round of admission if it is due, and chooses as a gateway does.
+    fn serve_queue(&mut self, at: Address) {
+        let now = self.now();
+        if self.process(at.machine).backlog.is_some() {
+            return;
+        }
+        while let Some((_, person)) = self.process(at.machine).door.queue.pop_overdue(now) {
+            self.refuse(person);
+        }
+        while let Some((_, person)) = self.process(at.machine).door.queue.pop() {
+            self.agenda
+                .after(Duration::ZERO, Happening::Input(at, Input::Try(person)));
+        }
+    }
+
+    fn refuse(&mut self, person: u64) {
+        let again = self.now() + self.back_off();
+        if self.crowd.waiting.contains_key(&person) {
+            self.crowd.retry_at(person, again);
+        }
+    }
+
+    /// Tells each box's queue of its vault's pressure, and chooses as a gateway does.
     fn boxes_with_most_room(&mut self) -> Vec<Address> {
         let (now, mut rooms) = (self.now(), Vec::new());
         for address in self.running() {
@@ -156,13 +163,10 @@ impl World {
             if process.backlog.is_some() {
                 continue;
             }
-            if now >= process.door.round_ends {
-                let mut pressure = process.vault.pressure(now + process.clock_offset);
-                pressure.threads = process.processor.delay(now);
-                pressure.backlog *= SCALE as f32;
-                process.door.round_ends = now + process.door.gates.next_round(pressure);
-            }
-            rooms.push((process.door.gates.room().max(Room::NoSuspects), address));
+            let queue = &mut process.door.queue;
+            queue.pressure = process.vault.pressure();
+            queue.pressure.backlog *= SCALE as f32;
+            rooms.push((queue.room(now), address));
         }
         let best = rooms
             .iter()
@@ -211,10 +215,7 @@ impl World {
         };
         let now = self.now();
         if !Rehearsal::succeeded(outcome) {
-            let pause = self.back_off();
-            if self.crowd.waiting.contains_key(&person) {
-                self.crowd.retry_at(person, now + pause);
-            }
+            self.refuse(person);
         } else if let Some((arrived, at)) = self
             .crowd
             .waiting

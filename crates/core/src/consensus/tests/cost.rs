@@ -72,14 +72,10 @@ fn entry(cx: &Context, first: u64) -> Vec<u8> {
                 record,
             }));
         }
-        usages.extend([0, 1].map(|call| Usage::Token {
+        usages.extend([0, 1].map(|call| Usage {
             name: random(number),
             call,
         }));
-        usages.push(Usage::Account {
-            name: random(!number),
-            call: 0,
-        });
     }
     encode(&Batch {
         origin: cx.me,

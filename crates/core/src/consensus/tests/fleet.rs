@@ -95,7 +95,7 @@ impl Fleet {
             .collect();
         let Member { cx, log } = &mut members[0];
         log.consensus.node.raw.campaign().unwrap();
-        let filler = Usage::Token {
+        let filler = Usage {
             name: [0; _],
             call: 0,
         };

@@ -161,15 +161,6 @@ fn a_flood_over_many_passes_reaches_boxes_only_in_part_and_starves_nobody() {
 }
 
 #[test]
-fn the_budget_for_suspects_shrinks_while_boxes_have_no_room_for_them() {
-    let mut world = busy();
-    assert!(world.policy.snapshot().suspects_per_s > 3000.0);
-    world.set_room(0..45, Room::NoSuspects);
-    world.load(&mut (0..), 2, 700);
-    assert_eq!(world.policy.snapshot().suspects_per_s, SUSPECTS_PER_S.0);
-}
-
-#[test]
 fn one_process_may_make_many_calls_to_a_quiet_fleet_unless_they_are_junk() {
     for junk in [false, true] {
         let mut world = World::new();

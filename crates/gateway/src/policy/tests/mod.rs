@@ -21,6 +21,7 @@ const FINISH: u8 = 2;
 #[derive(Clone)]
 struct FakeBox {
     room: Room,
+    load_percent: u8,
     /// What it says in place of an answer.
     hint: Option<Hint>,
     blame: Blame,
@@ -123,6 +124,7 @@ impl World {
         let now = Instant::now();
         let idle = FakeBox {
             room: Room::Everyone,
+            load_percent: 0,
             hint: None,
             blame: Blame::Nobody,
             frozen: false,
@@ -160,6 +162,7 @@ impl World {
                 seat,
                 site: seat / 9,
                 room,
+                load_percent: self.boxes[usize::from(seat)].load_percent,
             };
             self.policy
                 .hear(seat, ToGateway::State { ping: None, state }, self.now);
@@ -221,6 +224,7 @@ impl World {
                         seat,
                         site: seat / 9,
                         room: fake.room,
+                        load_percent: fake.load_percent,
                     };
                     (
                         due,

@@ -4,10 +4,35 @@ use super::*;
 fn light_traffic_goes_to_one_box_and_heavier_traffic_to_as_many_as_it_fills() {
     for (per_ms, boxes) in [(3, 1), (10, 3), (48, 9)] {
         let mut world = World::new();
+        world.change(0..45, |fake| fake.load_percent = 25);
+        world.set_room(0..45, Room::Everyone);
         world.load(&mut (0..), per_ms, 500);
         assert_eq!(world.calls(9 - boxes..9), per_ms * 500);
         assert!(world.calls(9 - boxes..10 - boxes) > per_ms * 500 / boxes / 3);
     }
+}
+
+#[test]
+fn a_box_that_is_busy_with_other_work_is_passed_over() {
+    let mut world = World::new();
+    world.change(8..9, |fake| fake.load_percent = 80);
+    world.change(7..8, |fake| fake.load_percent = 60);
+    world.set_room(0..9, Room::Everyone);
+    world.load(&mut (0..), 3, 1000);
+    assert_eq!(world.calls(8..9), 0);
+    assert!((1000..1600).contains(&world.calls(7..8)));
+    assert_eq!(world.calls(6..8), 3000);
+}
+
+#[test]
+fn a_box_that_turns_slow_is_left_at_once_and_for_as_long_as_it_stays_slow() {
+    let (mut world, mut phones) = (World::new(), 0..);
+    world.load(&mut phones, 1, 200);
+    world.boxes[8].queue_ms = 100;
+    world.load(&mut phones, 1, 50);
+    let before = world.calls(8..9);
+    world.load(&mut phones, 1, 15_000);
+    assert_eq!(world.calls(8..9), before);
 }
 
 #[test]
@@ -150,18 +175,11 @@ fn retries_cannot_multiply_the_load_on_boxes_that_all_give_up() {
 }
 
 #[test]
-fn while_every_box_refuses_opens_are_refused_here_and_finishes_go_on() {
+fn while_every_box_is_full_opens_are_refused_here_and_finishes_go_on() {
     let mut world = World::new();
-    world.set_room(0..45, Room::Full);
-    assert_eq!(world.ask(open(1)).0, answer());
-    (0..45).for_each(|seat| {
-        world
-            .policy
-            .boxes
-            .get_mut(seat)
-            .unwrap()
-            .hear_refusal(world.now)
-    });
+    world.set_room(0..9, Room::Full);
+    assert_eq!(world.ask(open(1)), (answer(), 170));
+    world.set_room(9..45, Room::Full);
     assert_eq!(world.ask(open(2)), (Reply::Hint(Hint::Overload), 0));
     assert_eq!(world.ask(finish(3)).0, answer());
 }
