@@ -55,6 +55,7 @@ In reading order:
 - [Wide links that lose packets](lossy-links.md)
 - [Bounding connections](connection-limits.md)
 - [Admission](admission.md), and [the same without connections](admission-without-connections.md)
+- [One queue in place of six gates](one-queue.md), and what else was taken out
 - [Two replayed calls starved everyone](replayed-calls.md)
 - [What kept the fleet down after an outage](after-an-outage.md)
 - [The client's failover](client-failover.md), when it spoke to boxes

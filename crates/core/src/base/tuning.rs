@@ -263,8 +263,7 @@ pub(crate) const MOST_CREDIT_CALLS: i32 = 1024;
 /// site would flood a busy one through the logs. So no box serves more hostile requests in a
 /// second than this.
 pub(crate) const HOSTILE_PER_SECOND: u32 = 300;
-/// When calls with nothing against them wait this long, a box tells gateways that it is full. That
-/// is enough work to keep it busy until they hear that it has room again.
+/// When calls with nothing against them wait this long, a box tells gateways that it is full.
 pub(crate) const FULL_WAIT: Duration = Duration::from_millis(20);
 /// A call that has waited this long is refused. By then its phone is about to send it elsewhere.
 pub(crate) const LONGEST_WAIT: Duration = Duration::from_millis(200);

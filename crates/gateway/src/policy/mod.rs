@@ -272,11 +272,6 @@ impl<W: WayBack> Policy<W> {
             Ok(seat) => seat,
             Err(hint) => return self.end_with_hint(callers, label.id, hint),
         };
-        // Even the best box is full, and a refusal costs least here.
-        // Refusing a `finish` would waste the work that its `open` took.
-        if self.boxes.is_full(seat) && matches!(envelope, Envelope::Open(_)) {
-            return self.end_with_hint(callers, label.id, Hint::Overload);
-        }
         self.counts.add(if standing.suspect {
             Event::ForwardedSuspect
         } else {

@@ -48,10 +48,6 @@ impl Boxes {
         self.get(seat)?.room()
     }
 
-    pub fn is_full(&self, seat: Seat) -> bool {
-        self.room(seat) == Some(Room::Full)
-    }
-
     pub fn seats(&self) -> impl Iterator<Item = Seat> + use<> {
         0..self.links.len() as Seat
     }

@@ -175,13 +175,12 @@ fn retries_cannot_multiply_the_load_on_boxes_that_all_give_up() {
 }
 
 #[test]
-fn while_every_box_is_full_opens_are_refused_here_and_finishes_go_on() {
+fn calls_leave_a_full_site_unless_all_sites_are_full() {
     let mut world = World::new();
     world.set_room(0..9, Room::Full);
     assert_eq!(world.ask(open(1)), (answer(), 170));
     world.set_room(9..45, Room::Full);
-    assert_eq!(world.ask(open(2)), (Reply::Hint(Hint::Overload), 0));
-    assert_eq!(world.ask(finish(3)).0, answer());
+    assert_eq!(world.ask(open(2)), (answer(), 90));
 }
 
 #[test]
