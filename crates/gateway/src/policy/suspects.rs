@@ -41,6 +41,7 @@ pub struct Suspects {
     passes: Forgetful<3>,
     refused: Forgetful<0>,
     budget: Budget,
+    quiet_budget: Budget,
     patient: Budget,
     revised: Instant,
     since: Period,
@@ -64,6 +65,7 @@ impl Suspects {
             passes: Forgetful::new(1 << 21, PASS_KEPT, now),
             refused: Forgetful::new(1 << 20, REFUSAL_KEPT, now),
             budget: Budget::new(SUSPECTS_PER_S, SUSPECTS_PER_S, now),
+            quiet_budget: Budget::new(QUIET_SUSPECTS_PER_S, QUIET_SUSPECTS_PER_S, now),
             patient: Budget::new(SUSPECTS_PER_S, SUSPECTS_PER_S, now),
             revised: now,
             since: Period::default(),
@@ -124,7 +126,7 @@ impl Suspects {
                     ..standing
                 });
             }
-            _ if room == Room::Everyone && (self.is_quiet() || self.budget.spend(now)) => {
+            _ if room == Room::Everyone && self.budget().spend(now) => {
                 self.since.suspects += 1;
                 return Some(Standing {
                     suspect: blamed || !self.is_quiet(),
@@ -177,6 +179,14 @@ impl Suspects {
 
     /// Every admitted guess is work for all boxes, and one box's `Room` shows that late. So suspects get much only
     /// while few others call.
+    fn budget(&mut self) -> &mut Budget {
+        if self.others_per_s < QUIET_PER_S {
+            &mut self.quiet_budget
+        } else {
+            &mut self.budget
+        }
+    }
+
     fn is_quiet(&self) -> bool {
         self.others_per_s < QUIET_PER_S && self.junk_share < QUIET_JUNK_SHARE
     }

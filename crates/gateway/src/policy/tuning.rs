@@ -81,8 +81,9 @@ pub const CONNECTION_KEPT: Duration = ms(90_000);
 pub const PASS_KEPT: Duration = ms(300_000);
 /// Each call sets one of a pass's 64 bits. It takes about 63 calls to set this many; ten tries take 20.
 pub const BITS_OF_A_PHONE: u32 = 40;
-/// Calls a second from suspects, unless the gateway is quiet.
+/// Calls a second from suspects: as a rule, and while few others call.
 pub const SUSPECTS_PER_S: f64 = 500.0;
+pub const QUIET_SUSPECTS_PER_S: f64 = 20_000.0;
 /// With fewer other calls a second than this, and under this share of junk, suspects harm nobody. Then the
 /// boxes are not told of them, since an import or a load test comes from one process and is honest.
 pub const QUIET_PER_S: f64 = 200.0;
