@@ -134,7 +134,11 @@ fn entries(bucket: &[u8]) -> impl Iterator<Item = (AccountHash, Range<usize>, &[
         let start = bucket.len() - rest.len();
         let (account, after) = rest.split_first_chunk()?;
         let value;
-        (value, rest) = postcard::take_from_bytes(after).ok()?;
+        (value, rest) = match after {
+            // Nearly every length takes one byte, and every attempt searches a bucket on every box.
+            [len @ ..128, after @ ..] => after.split_at_checked(usize::from(*len))?,
+            _ => postcard::take_from_bytes(after).ok()?,
+        };
         let entry = start..bucket.len() - rest.len();
         Some((AccountHash(*account), entry, value))
     })
