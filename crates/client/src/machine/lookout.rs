@@ -24,8 +24,12 @@ pub struct Lookout {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum State {
     Content,
-    Asking { late_at: Duration },
+    Asking {
+        late_at: Duration,
+    },
     AskingOthers,
+    /// The gateway has replied, but late. It is still better than another site, and worse than a neighbour.
+    AskingNeighbour,
 }
 
 impl Lookout {
@@ -71,10 +75,18 @@ impl Lookout {
     /// A refusal counts as silence.
     pub fn heard(&mut self, gateway: GatewayId, bytes: &[u8], tour: &mut Tour) {
         let is_ready = Reply::decode(bytes) == Some((self.id, Reply::Hint(Hint::Working)));
-        if is_ready && (gateway == tour.current() || self.state == State::AskingOthers) {
-            self.state = State::Content;
-            tour.go_to(gateway);
-        }
+        let is_current = gateway == tour.current();
+        self.state = match self.state {
+            _ if !is_ready => return,
+            State::Asking { .. } if is_current => State::Content,
+            State::AskingOthers if is_current => State::AskingNeighbour,
+            State::AskingNeighbour if is_current || gateway.site != tour.current().site => return,
+            State::AskingOthers | State::AskingNeighbour => {
+                tour.go_to(gateway);
+                State::Content
+            }
+            State::Content | State::Asking { .. } => return,
+        };
     }
 
     fn probe_at(&self) -> Option<Duration> {
@@ -84,7 +96,7 @@ impl Lookout {
     fn late_at(&self) -> Option<Duration> {
         match self.state {
             State::Asking { late_at } => Some(late_at),
-            State::Content | State::AskingOthers => None,
+            State::Content | State::AskingOthers | State::AskingNeighbour => None,
         }
     }
 }

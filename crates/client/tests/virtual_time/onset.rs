@@ -144,6 +144,27 @@ fn a_phone_leaves_a_gateway_that_fails_while_its_person_types() {
     }
 }
 
+/// On 45 machines the late reply often came just before the neighbour's, and the phone then stayed.
+#[test]
+fn a_late_reply_keeps_no_phone_from_a_neighbour_that_replies_after_it() {
+    let link = Link {
+        round_trip_ms: 120..=120,
+        ..NONE
+    };
+    let mut world = World::new(1, link, at_home());
+    world.prepare(ms(500));
+    let first = world.seen.packets[0].1;
+    world.mood = Box::new(move |gateway, _| {
+        if gateway == first {
+            Mood::Slow
+        } else {
+            Mood::Serving
+        }
+    });
+    world.idle(ms(3000));
+    assert_eq!(world.wait_for_key(), ms(120) + COMMIT);
+}
+
 #[test]
 fn a_screen_that_is_left_open_sends_few_probes_and_then_none() {
     for (mood, most) in [(Mood::Serving, 30), (Mood::Paused, 90)] {
