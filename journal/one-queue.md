@@ -1,3 +1,69 @@
 # One queue in place of six gates
 
-A box serves calls from one queue, best rank first, and refuses those that have waited 200 ms. `bench/admission` has the workloads that compare it with the gates.
+**Problem.** A box had a gate for each of six ranks. Each gate adjusted its width from three kinds of delay, by nine numbers of its own. Half-idle boxes
+refused up to 3% of `open` calls at a calm peak (an earlier measurement), and nobody could say which parts were needed.
+
+**The choice.** Calls wait in one queue, best rank first, for at most 200 ms. A thread takes new calls only after those that it has begun, so all waiting is by rank
+and nothing has to be estimated. A box lost 210 lines. The tuned numbers of its admission went from 51 to 18, and those of the gateway's policy from 49 to 45.
+
+## Figures
+
+`bench/admission/run` puts three boxes on one core. Six such fleets ran side by side on a machine of 32 cores, six times. The host withheld much CPU in the last two rounds,
+so compare figures within a column with care. The commit "Take out each part of admission in turn" has the switches. No run had a violation.
+
+Honest p99 in ms under `attacks.toml`, one figure for each run:
+
+| | junk, direct | replays, direct | flood | own accounts, direct | insider | 2.5 s frozen |
+|---|---|---|---|---|---|---|
+| the gates | 111, 107, 175, 255 | 266, 409, 397, 434 | 298, 143, 277, 1,960 | 265, 225, 312, 1,310 | 131, 116, 217, 265 | 4,760, 3,470, 5,360, 6,190 |
+| **the queue** | 132, 121, 123, 175 | 520, 423, 436, 1,420 | 259, 164, 285, 769 | 215, 147, 404, 1,260 | 138, 136, 188, 439 | 4,230, 3,590, 3,950, 5,380 |
+| without ranks, but for `hostile` | 117, 264 | 1,090, **7,040** | 264, 993 | **905, 8,250** | 411, 1,320 | 4,160, 3,500 |
+| without a link's standing | **256, 262** | 578, 2,130 | 181, 188 | **2,130, 6,610** | 285, 1,120 | 3,550, 3,710 |
+| without the gateway's suspects | 111, 125 | 383, 463 | **over 1% failed, twice** | 1,510, 4,070 | 1,560, 9,320 | 3,660, 4,880 |
+| without the rate for `hostile` | 123, 137 | 366, 496 | 224, 355 | 166, 286 | 358, 176 | 3,530, 4,220 |
+| without the backlog | 106, 192 | 397, 2,680 | 243, 1,050 | 314, 2,330 | 135, 352 | 3,820, 5,280 |
+| without the strangers' pause | 128, 114 | 584, 594 | 166, 227 | 202, 628 | 159, 166 | 3,570, 3,880 |
+| without idle credit | 138, 151 | **2,560, 7,400** | 284, 1,240 | 287, 346 | 152, 267 | 3,720, 4,370 |
+
+With the gates 39 honest calls failed in these four runs, and with the queue none. The queue did worse under replays.
+
+The last row is a flaw of the workload. The tokenless attack then came first, and the later ones reused its links, which were still paying for its pings. So the
+replays were slowed in all other rows. That attack now comes after the others.
+
+Tries served a second under `twice.toml`, at twice the limit, and the best of the steps before:
+
+| | | share of the best |
+|---|---|---|
+| the gates | 1,494 of 1,734; 1,509 of 1,760; 1,324 of 1,373 | 86, 86, 96% |
+| the gates, with the ration of b7649e2 | 1,342 of 1,856; 1,344 of 1,567; 983 of 1,208 | 72, 86, 81% |
+| the queue, and a gateway refuses `open` calls for a full box | 1,552 of 1,800; 1,691 of 1,897; 1,334 of 1,802 | 86, 89, 74% |
+| **the queue alone** | 1,824 of 2,213; 1,395 of 1,863 | 82, 75% |
+
+The queue serves more, both at best and in overload, and the ration served least. **The targets of 90%, and of waits that are back in 3 s, are missed.** Waits were still over a second in the
+sixth to twelfth seconds afterwards. Each refused phone goes on trying for 10 s, and the boxes need about that long to serve that crowd.
+
+## What went
+
+| | why |
+|---|---|
+| the gates, and the measuring of the threads' delay | The queue does the same. |
+| the delay of each log | It closed gates to suspects. Their fixed rate, now 300 a second in place of 1,000, and the backlog do that. |
+| the rank for busy accounts, and the usages of accounts | The insider's column is about the same without. It also ranked a flooded account's owner below other people. |
+| the caps on requests, and on one link's calls | The cap on all calls is lower than the first, and four links got round the second. |
+| a box's word that it has no room for suspects, its price, and the suspects' adaptive budget | Two fixed budgets do. |
+| a gateway's own refusal of `open` calls, and the price of a refusing box | It served no more. |
+
+## What stays
+
+| | shown by |
+|---|---|
+| ranks, a link's standing, the gateway's suspects | the table |
+| the connection limit, the caps on waiting calls and on all calls | a bound on memory |
+| idle credit | `a_link_that_floods_pings_or_scraps_is_left_unread` |
+| the rate for `hostile`, the backlog, the cap on enrollments | [Earlier runs on 45 machines](after-an-outage.md). Three boxes cannot show the first, since it limits the work that each makes for all. We did not take out the last. |
+
+## Which box gets a call
+
+A gateway sent a box 4,000 calls a second before it used the next, whatever the box's size. With 45 boxes of one core the median box was then 31% busy and the busiest 88%.
+A box now tells its load, and a gateway sends it 80 calls a second for each percent under 75. So calls still meet at few boxes, which saves CPU, and spread before a queue forms.
+Choosing the less loaded of two was not built: it spreads light traffic over all boxes, which had cost 27% more CPU.
