@@ -160,7 +160,9 @@ impl Calls {
                 };
                 let (callers_rank, blame) = call.caller.arrive(now, recent, &mut news);
                 delivery.judge(callers_rank, blame);
-                if callers_rank > rank {
+                if callers_rank > rank
+                    && (callers_rank == Rank::Hostile || !hushvault_protocol::link::off("ranks"))
+                {
                     self.admission
                         .enter(callers_rank, delivery, Some(call.into()));
                     continue;
