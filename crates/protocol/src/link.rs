@@ -16,12 +16,6 @@ pub const SILENCE_S: u64 = 10;
 /// The most calls that a gateway keeps under way on one link. A box takes twice as many on all its links together.
 pub const MAX_UNDER_WAY: usize = 8192;
 
-/// For measuring only: whether the part of admission with this name is taken out.
-pub fn off(name: &str) -> bool {
-    static OFF: std::sync::OnceLock<String> = std::sync::OnceLock::new();
-    OFF.get_or_init(|| std::env::var("OFF").unwrap_or_default()) == name
-}
-
 const MAX_FRAME: usize = MAX_CALL + 32;
 
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]

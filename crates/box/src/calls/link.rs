@@ -112,11 +112,10 @@ impl Link {
             timeout(Duration::from_secs(SILENCE_S), more).await.ok()??;
             let mut unread = &buffer[..];
             let idle = self.take_frames(&mut unread).ok()?;
-            paid_until = paid_until.max(Instant::now())
-                + IDLE_FRAME * idle * u32::from(!hushvault_protocol::link::off("idle"));
+            paid_until = paid_until.max(Instant::now()) + IDLE_FRAME * idle;
             left_over = idle == IDLE_AT_ONCE;
             buffer.drain(..buffer.len() - unread.len());
-            if !self.standing.is_proven() && !hushvault_protocol::link::off("pause") {
+            if !self.standing.is_proven() {
                 sleep(STRANGERS_PAUSE).await;
             }
         }

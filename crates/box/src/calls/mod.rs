@@ -160,9 +160,7 @@ impl Calls {
                 };
                 let (callers_rank, blame) = call.caller.arrive(now, recent, &mut news);
                 delivery.judge(callers_rank, blame);
-                if callers_rank > rank
-                    && (callers_rank == Rank::Hostile || !hushvault_protocol::link::off("ranks"))
-                {
+                if callers_rank > rank {
                     self.admission
                         .enter(callers_rank, delivery, Some(call.into()));
                     continue;

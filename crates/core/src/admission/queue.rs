@@ -54,12 +54,7 @@ impl<T> Default for Queue<T> {
 impl<T> Queue<T> {
     /// Gives the call that must be refused to make room, which may be this one.
     pub fn push(&mut self, now: Duration, rank: Rank, call: T) -> Option<(Rank, T)> {
-        let rank = if hushvault_protocol::link::off("ranks") && rank < Rank::Hostile {
-            Rank::Opening
-        } else {
-            rank
-        };
-        if rank == Rank::Hostile && !hushvault_protocol::link::off("hostile") {
+        if rank == Rank::Hostile {
             if self.hostile_until > now + LONGEST_WAIT {
                 return Some((rank, call));
             }

@@ -25,9 +25,7 @@ impl Standing {
         match envelope {
             _ if suspect => Rank::Hostile,
             Envelope::Finish(_) => Rank::Finishing,
-            Envelope::Open(_) if self.is_proven() || hushvault_protocol::link::off("standing") => {
-                Rank::Opening
-            }
+            Envelope::Open(_) if self.is_proven() => Rank::Opening,
             Envelope::Open(_) => Rank::Stranger,
         }
     }

@@ -242,10 +242,7 @@ impl Vault {
             .logs
             .iter()
             .filter(|log| log.consensus.reach(&self.cx) != Reach::Lost);
-        let attempts: usize = lanes
-            .filter(|_| !hushvault_protocol::link::off("backlog"))
-            .map(|log| log.proposer.late_attempts)
-            .sum();
+        let attempts: usize = lanes.map(|log| log.proposer.late_attempts).sum();
         Pressure {
             serving: self.takes_requests(),
             backlog: (attempts * (self.cx.linked.len() + 1)) as f32 / FLEET_BACKLOG_ATTEMPTS as f32,

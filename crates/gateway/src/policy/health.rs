@@ -134,24 +134,18 @@ impl Health {
         } else {
             Duration::ZERO
         };
-        let load_percent = self.state.map_or(0, |state| {
-            if hushvault_protocol::link::off("load") {
-                25
-            } else {
-                state.load_percent
-            }
-        });
+        let load_percent = self.state.map_or(0, |state| state.load_percent);
         let fill_per_s = FILL_PER_S * (f64::from(LOAD_AIMED_AT) - f64::from(load_percent));
         let fill = fill_per_s * LOAD_WINDOW.as_secs_f64() * if near { 1.0 } else { 0.5 };
         let for_room = match self.room() {
             Some(Room::Everyone) => Duration::ZERO,
             Some(Room::Leaving) => PRICE_OF_LEAVING,
-            _ => PRICE_OF_FULL * u32::from(!hushvault_protocol::link::off("full")),
+            _ => PRICE_OF_FULL,
         };
         DISTANCE_STEP * steps
             // A queue counts twice: it is seen late, and has grown since.
-            + 2 * u32::from(!hushvault_protocol::link::off("queue")) * self.queue.max(overdue).saturating_sub(PING_NOISE)
-            + PRICE_OF_EXCESS * u32::from(!hushvault_protocol::link::off("excess")) * (self.load(now) - fill).max(0.0) as u32
+            + 2 * self.queue.max(overdue).saturating_sub(PING_NOISE)
+            + PRICE_OF_EXCESS * (self.load(now) - fill).max(0.0) as u32
             + self.probation.0 * u32::from(now < self.probation.1)
             + for_room
     }

@@ -112,10 +112,6 @@ impl Suspects {
                 blamed,
             )
         });
-        let standing = Standing {
-            suspect: standing.suspect && !hushvault_protocol::link::off("suspects"),
-            ..standing
-        };
         if !standing.suspect {
             self.since.others += 1;
             return Some(standing);
