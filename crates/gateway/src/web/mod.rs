@@ -4,6 +4,7 @@ mod connections;
 mod crowding;
 mod fleet_file;
 mod requests;
+mod threads;
 pub mod tls;
 
 use std::convert::Infallible;
@@ -27,6 +28,7 @@ use self::crowding::Crowding;
 pub use self::fleet_file::FleetFile;
 use self::requests::Visitor;
 pub use self::requests::{Response, text};
+pub use self::threads::Threads;
 use crate::hub::Hub;
 use crate::policy::Source;
 use crate::policy::tuning::GIVE_UP;
@@ -39,13 +41,14 @@ const MAX_STREAMS: (u32, u32) = (16, 256);
 /// A connection that is told to close has this long to finish its requests.
 pub const CLOSE_WITHIN: Duration = GIVE_UP.saturating_add(Duration::from_secs(1));
 
-pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
+pub fn listen(address: SocketAddr, is_shared: bool) -> io::Result<TcpListener> {
     let socket = if address.is_ipv4() {
         TcpSocket::new_v4()
     } else {
         TcpSocket::new_v6()
     }?;
     socket.set_reuseaddr(true)?;
+    socket.set_reuseport(is_shared)?;
     // Accepted connections inherit this.
     socket.set_nodelay(true)?;
     socket.bind(address)?;
@@ -53,7 +56,7 @@ pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
 }
 
 /// A packet costs a gateway more than all that it does with a call.
-pub fn save_packets(listener: &TcpListener) -> io::Result<()> {
+fn save_packets(listener: &TcpListener) -> io::Result<()> {
     #[cfg(target_os = "linux")]
     {
         // A reply follows most packets at once, and acknowledges them too. Accepted connections inherit this.
@@ -102,16 +105,16 @@ pub struct Door {
 }
 
 impl Door {
-    pub async fn serve(mut self, listener: TcpListener) {
+    async fn serve(mut self, listener: TcpListener) {
         let mut crowding = Crowding::new(self.connections.clone());
         loop {
             let stream = tokio::select! {
                 stream = accept(&listener) => stream,
-                // A proxy has done the handshakes already, and its connection carries many phones.
-                () = crowding.look(), if self.tls.is_some() => continue,
+                () = crowding.look() => continue,
                 _ = self.stopping.changed() => return,
             };
-            if crowding.turns_away() {
+            // A proxy has done the handshakes already, and its connection carries many phones.
+            if self.tls.is_some() && crowding.turns_away() {
                 // The reset sends the phone to another site.
                 let _ = stream.set_zero_linger();
                 continue;
