@@ -39,14 +39,17 @@ use self::web::{Connections, Door, FleetFile};
 
 /// Each connection may hold some tens of kilobytes, however many files the system allows.
 const MAX_CONNECTIONS: usize = 100_000;
+/// Waking a thread costs more than a request. So one that has run out of work lets more gather for this long.
+const WEB_ROUND: Duration = Duration::from_millis(1);
 
 /// Serves until SIGTERM or SIGINT. Then it fails `/ready`, serves on for `notice` so that a balancer can
 /// see that, sends new calls away, and returns once the calls under way have their replies.
 pub fn run(config: &Config, notice: Duration) -> anyhow::Result<()> {
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
     let runtime = runtime
-        .worker_threads(1)
-        .thread_name("admin")
+        .worker_threads(config.workers())
+        .thread_name("web")
+        .on_thread_park(|| std::thread::sleep(WEB_ROUND))
         .enable_all()
         .build()?;
     let result = runtime.block_on(serve(config, notice));
@@ -70,7 +73,7 @@ async fn serve(config: &Config, notice: Duration) -> anyhow::Result<()> {
     let hub = start_pump(config)?;
 
     let (leaving, stopping) = (watch::Sender::new(false), watch::Sender::new(false));
-    let threads = web::Threads::start(config.workers())?;
+    let listen = |address| web::listen(address).with_context(|| cannot_listen(address));
     for (address, tls) in [
         (config.listen.https, tls.clone()),
         (config.listen.http, None),
@@ -83,9 +86,9 @@ async fn serve(config: &Config, notice: Duration) -> anyhow::Result<()> {
             tls,
             stopping: stopping.subscribe(),
         };
-        threads
-            .open(&door, address)
-            .with_context(|| cannot_listen(address))?;
+        let listener = listen(address)?;
+        web::save_packets(&listener)?;
+        tokio::spawn(door.serve(listener));
     }
     let admin = Arc::new(Admin {
         hub: hub.clone(),
@@ -95,9 +98,7 @@ async fn serve(config: &Config, notice: Duration) -> anyhow::Result<()> {
         fleet_file,
         leaving: leaving.subscribe(),
     });
-    let listener = web::listen(config.listen.admin, false)
-        .with_context(|| cannot_listen(config.listen.admin))?;
-    tokio::spawn(admin.clone().serve(listener));
+    tokio::spawn(admin.clone().serve(listen(config.listen.admin)?));
     tokio::spawn(admin.log_readiness());
     tokio::spawn(heap::keep_trimmed());
     tracing::info!(site = config.site, listen = ?config.listen, "listening");
@@ -178,6 +179,6 @@ fn connection_limit(config: &Config) -> usize {
     let files = getrlimit(Resource::Nofile)
         .current
         .map_or(usize::MAX, |files| files as usize);
-    let kept_back = config.boxes.len() + 5 * config.workers() + admin::MAX_CONNECTIONS + 256;
+    let kept_back = config.boxes.len() + config.workers() + admin::MAX_CONNECTIONS + 256;
     files.saturating_sub(kept_back).clamp(16, MAX_CONNECTIONS)
 }

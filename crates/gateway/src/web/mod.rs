@@ -4,7 +4,6 @@ mod connections;
 mod crowding;
 mod fleet_file;
 mod requests;
-mod threads;
 pub mod tls;
 
 use std::convert::Infallible;
@@ -28,7 +27,6 @@ use self::crowding::Crowding;
 pub use self::fleet_file::FleetFile;
 use self::requests::Visitor;
 pub use self::requests::{Response, text};
-pub use self::threads::Threads;
 use crate::hub::Hub;
 use crate::policy::Source;
 use crate::policy::tuning::GIVE_UP;
@@ -41,14 +39,13 @@ const MAX_STREAMS: (u32, u32) = (16, 256);
 /// A connection that is told to close has this long to finish its requests.
 pub const CLOSE_WITHIN: Duration = GIVE_UP.saturating_add(Duration::from_secs(1));
 
-pub fn listen(address: SocketAddr, is_shared: bool) -> io::Result<TcpListener> {
+pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     let socket = if address.is_ipv4() {
         TcpSocket::new_v4()
     } else {
         TcpSocket::new_v6()
     }?;
     socket.set_reuseaddr(true)?;
-    socket.set_reuseport(is_shared)?;
     // Accepted connections inherit this.
     socket.set_nodelay(true)?;
     socket.bind(address)?;
@@ -56,7 +53,7 @@ pub fn listen(address: SocketAddr, is_shared: bool) -> io::Result<TcpListener> {
 }
 
 /// A packet costs a gateway more than all that it does with a call.
-fn save_packets(listener: &TcpListener) -> io::Result<()> {
+pub fn save_packets(listener: &TcpListener) -> io::Result<()> {
     #[cfg(target_os = "linux")]
     {
         // A reply follows most packets at once, and acknowledges them too. Accepted connections inherit this.
@@ -105,16 +102,16 @@ pub struct Door {
 }
 
 impl Door {
-    async fn serve(mut self, listener: TcpListener) {
+    pub async fn serve(mut self, listener: TcpListener) {
         let mut crowding = Crowding::new(self.connections.clone());
         loop {
             let stream = tokio::select! {
                 stream = accept(&listener) => stream,
-                () = crowding.look() => continue,
+                // A proxy has done the handshakes already, and its connection carries many phones.
+                () = crowding.look(), if self.tls.is_some() => continue,
                 _ = self.stopping.changed() => return,
             };
-            // A proxy has done the handshakes already, and its connection carries many phones.
-            if self.tls.is_some() && crowding.turns_away() {
+            if crowding.turns_away() {
                 // The reset sends the phone to another site.
                 let _ = stream.set_zero_linger();
                 continue;
