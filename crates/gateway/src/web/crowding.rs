@@ -25,7 +25,8 @@ const ALWAYS_LET_IN_PER_S: f64 = 200.0;
 pub struct Crowding {
     connections: Arc<Connections>,
     percent: u32,
-    next_look: Instant,
+    /// There is none while nobody comes.
+    next_look: Option<Instant>,
     always_let_in: Budget,
 }
 
@@ -35,25 +36,29 @@ impl Crowding {
         Self {
             connections,
             percent: 0,
-            next_look: now,
+            next_look: None,
             always_let_in: Budget::new(ALWAYS_LET_IN_PER_S, ALWAYS_LET_IN_PER_S, now.into_std()),
         }
     }
 
     /// Waits for the next look, and takes it. It waits for a thread like any connection.
     pub async fn look(&mut self) {
-        sleep_until(self.next_look).await;
-        let is_late = self.next_look.elapsed() > LOOK_EVERY;
+        let Some(due) = self.next_look else {
+            return std::future::pending().await;
+        };
+        sleep_until(due).await;
+        let is_late = due.elapsed() > LOOK_EVERY;
         self.percent = if is_late || self.connections.are_scarce() {
             (self.percent + RISE_PERCENT).min(MOST_PERCENT)
         } else {
             self.percent.saturating_sub(FALL_PERCENT)
         };
-        self.next_look = Instant::now() + LOOK_EVERY;
+        self.next_look = (self.percent > 0).then(|| Instant::now() + LOOK_EVERY);
     }
 
     /// It is by lot, since whoever sends the most would win any race for the places.
     pub fn turns_away(&mut self) -> bool {
+        self.next_look.get_or_insert(Instant::now() + LOOK_EVERY);
         let is_turned_away = !self.always_let_in.spend(Instant::now().into_std())
             && rand::random_ratio(self.percent, 100);
         if is_turned_away {
@@ -70,6 +75,7 @@ mod tests {
     /// Takes looks that are this late. Gives the percentage of a crowd that is then turned away.
     async fn after(looks: u32, late_ms: u64, crowding: &mut Crowding) -> usize {
         for _ in 0..looks {
+            crowding.turns_away();
             tokio::time::advance(LOOK_EVERY + Duration::from_millis(late_ms)).await;
             crowding.look().await;
         }
@@ -91,7 +97,6 @@ mod tests {
     async fn only_connections_with_a_pass_make_a_crowd() {
         let connections = Connections::new(8);
         let crowding = &mut Crowding::new(connections.clone());
-        crowding.look().await;
         let slots: Vec<_> = (0..8).map(|_| connections.take_slot()).collect();
         assert_eq!(after(30, 0, crowding).await, 0);
         slots.iter().for_each(|slot| slot.renew());

@@ -107,11 +107,11 @@ impl Door {
         loop {
             let stream = tokio::select! {
                 stream = accept(&listener) => stream,
-                // A proxy has done the handshakes already, and its connection carries many phones.
-                () = crowding.look(), if self.tls.is_some() => continue,
+                () = crowding.look() => continue,
                 _ = self.stopping.changed() => return,
             };
-            if crowding.turns_away() {
+            // A proxy has done the handshakes already, and its connection carries many phones.
+            if self.tls.is_some() && crowding.turns_away() {
                 // The reset sends the phone to another site.
                 let _ = stream.set_zero_linger();
                 continue;
