@@ -29,13 +29,16 @@ Every key from the fourth on starts a stretch. Waiting for a pause in the typing
 No Argon2 crate that we read can stop midway, so a stretch of older text holds up the latest. That cannot show at the benchmark's pace, since a server's core is done before the next key.
 A phone's is not. So the benchmark also has a *hurried* person, who types five times as fast, and stands in for a phone that is five times as slow.
 
-We built both. The `argon2` crate with its `parallel` feature is `9ecb106`, and `86e987b` replaced it with about 250 lines of our own, with no `unsafe`. The tests compare the two at 200 random costs.
+We built both. The `argon2` crate with its `parallel` feature is `9ecb106`, and `86e987b` replaced it with about 300 lines of our own, with no `unsafe`. The tests compare the two at 200 random costs.
 `argon2-rust` was 1.8 times as quick as either on one core of a busy machine, with AVX-512, which no phone has. It cannot stop either, and has 26,000 lines and much `unsafe`.
+**The hurried case has not been timed for either of ours,** so the choice rests on the design's rule and not on a figure.
 
 ## Mistakes
 
 - **The first version missed the target for a pasted password.** At `86e987b`, 102 screens had 85 ms added at p99 and 68 in the median. Four cores were only twice as quick as one.
-  It started threads anew for each of the twelve slices, and its memory was in small pages.
+  It started threads anew for each of the twelve slices, and its memory was in small pages. `7869fcb` asks for huge pages and copies no block, which on one core of a busy machine took the best of nine from
+  151 ms to 103. Android and iOS get only the smaller, second gain. `9182177` keeps the threads, on the strength of an earlier measurement of 37 ms with such a pool.
+  **Neither has been timed on an idle machine yet,** so the miss stands. `bench/tap/run --clients library terminal --cores 4 --screens 100 --phones 7` would settle it.
 - **Wiping the memory and the stack was not enough.** A test that searches the whole process for traces of older text found one word of a first block, after a change that had nothing
   to do with wiping. It lay in a thread's stack, outside the part that was wiped. Those 64 bits test a guess with two hashes. Now the first blocks are made in a frame of their own, which is
   wiped before any other thread is given work. The test fails without either wipe. Registers, and the app's own strings, stay out of reach.
