@@ -32,7 +32,7 @@ public final class Account: Sendable {
         await cancellable { await session.prepare(standBy: false, cancellation: $0) }
     }
 
-    /// Prepares, and then probes the gateway for up to half a minute, so that the tap does not find it slow or dead.
+    /// Prepares, and then probes the gateway for up to 15 s, so that the tap does not find it slow or dead.
     public func standBy() async {
         await cancellable { await session.prepare(standBy: true, cancellation: $0) }
     }

@@ -90,9 +90,9 @@ impl Account {
         self.run(Request::Prepare).await;
     }
 
-    /// Prepares, and then probes the gateway once a second, so that the tap does not find it slow or dead.
+    /// Prepares, and then probes the gateway twice a second, so that the tap does not find it slow or dead.
     ///
-    /// Call it in place of [`prepare`](Self::prepare), and drop its future at the tap. It ends after half a minute.
+    /// Call it in place of [`prepare`](Self::prepare), and drop its future at the tap. It ends after 15 s.
     pub async fn stand_by(&mut self) {
         self.prepare().await;
         let mut timer = pin!(sleep(LONGEST_SLEEP));

@@ -20,8 +20,8 @@ pub const LATE_PROBE: Duration = ms(1700);
 /// Busy machines stall for tens of milliseconds, which is no reason to hedge, however near they are.
 pub const EARLIEST_HEDGE: Duration = ms(100);
 /// While the person types, the gateway is probed this often, and for so long.
-pub const PROBE_INTERVAL: Duration = ms(1000);
-pub const PROBE_FOR: Duration = ms(30_000);
+pub const PROBE_INTERVAL: Duration = ms(500);
+pub const PROBE_FOR: Duration = ms(15_000);
 
 /// Datagrams run alone for this long. It is under any mobile round trip, so TCP is ready when TLS is due.
 pub const HEAD_START: Duration = ms(30);

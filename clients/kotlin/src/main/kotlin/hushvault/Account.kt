@@ -28,7 +28,7 @@ class Account(
     /** Does all that needs no password. Launch it when the screen appears: any other call takes over from it. */
     suspend fun prepare() = session.prepare(false, null)
 
-    /** Prepares, and then probes the gateway for up to half a minute, so that the tap does not find it slow or dead. */
+    /** Prepares, and then probes the gateway for up to 15 s, so that the tap does not find it slow or dead. */
     suspend fun standBy() = session.prepare(true, null)
 
     /**
