@@ -4,12 +4,12 @@
 refused up to 3% of `open` calls at a calm peak (an earlier measurement), and nobody could say which parts were needed.
 
 **The choice.** Calls wait in one queue, best rank first, for at most 200 ms. A thread takes new calls only after those that it has begun, so all waiting is by rank
-and nothing has to be estimated. A box lost 210 lines. The tuned numbers of its admission went from 51 to 18, and those of the gateway's policy from 49 to 45.
+and nothing has to be estimated. A box lost 210 lines. The tuned numbers of its admission went from 53 to 17, and those of the gateway's policy from 49 to 45.
 
 ## Figures
 
 `bench/admission/run` puts three boxes on one core. Six such fleets ran side by side on a machine of 32 cores, six times. The host withheld much CPU in the last two rounds,
-so compare figures within a column with care. The commit "Take out each part of admission in turn" has the switches. No run had a violation.
+so compare figures within a column with care. The commit "Take out each part of admission in turn" has the switches. In these runs a gateway still refused `open` calls for a full box, unless a row says otherwise. No run had a violation.
 
 Honest p99 in ms under `attacks.toml`, one figure for each run:
 
@@ -39,7 +39,7 @@ Tries served a second under `twice.toml`, at twice the limit, and the best of th
 | the queue, and a gateway refuses `open` calls for a full box | 1,552 of 1,800; 1,691 of 1,897; 1,334 of 1,802 | 86, 89, 74% |
 | **the queue alone** | 1,824 of 2,213; 1,395 of 1,863 | 82, 75% |
 
-The queue serves more, both at best and in overload, and the ration served least. **The targets of 90%, and of waits that are back in 3 s, are missed.** Waits were still over a second in the
+In the quiet rounds the queue served a little more than the gates, and the ration less. **The targets of 90%, and of waits that are back in 3 s, are missed.** Waits were still over a second in the
 sixth to twelfth seconds afterwards. Each refused phone goes on trying for 10 s, and the boxes need about that long to serve that crowd.
 
 ## What went
