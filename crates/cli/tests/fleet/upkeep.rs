@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use hushvault_box::Config;
 use hushvault_lab::files;
-use hushvault_lab::local::Lease;
+use hushvault_lab::local::{Lease, LocalBox};
 use hushvault_protocol::link::{self, GREETING, Room, State, ToBox, ToGateway};
 use hushvault_protocol::packet::Reply;
 use hushvault_protocol::wire::{Answer, Purpose};
@@ -65,6 +65,41 @@ async fn status_counts_down_the_boxes_that_may_be_lost_and_fails_without_a_major
         muddled.status.code() == Some(1) && table.matches("by seat").count() == 4,
         "{muddled:?}"
     );
+}
+
+#[tokio::test]
+async fn status_calls_the_vault_closed_after_a_power_cut_but_not_for_a_broken_network() {
+    let rig = Rig::five().await;
+    let table = || String::from_utf8_lossy(&fleet(&rig, &["status"]).stdout).into_owned();
+    let shows = async |words: &str, times: usize| {
+        eventually(words, async || table().matches(words).count() == times).await;
+    };
+
+    // A minority restarts, and no box reaches another. Three votes are left, and they are enough.
+    (0..5).for_each(|number| rig.cut(number).unwrap());
+    for one in &rig.boxes()[..2] {
+        one.restart().unwrap();
+    }
+    shows("has no vote", 2).await;
+    shows("has its vote", 3).await;
+    assert_eq!(standing(&rig)["closed"], false);
+    assert!(table().contains("restart none"), "{}", table());
+    (0..5).for_each(|number| rig.heal(number).unwrap());
+    rig.all_seated().await;
+
+    // A box that is down signs nothing, so it might be running behind a firewall.
+    rig.boxes().iter().for_each(LocalBox::kill);
+    for one in &rig.boxes()[..2] {
+        one.restart().unwrap();
+    }
+    shows("has no vote", 2).await;
+    assert_eq!(standing(&rig)["closed"], false);
+
+    rig.boxes()[2].restart().unwrap();
+    shows("the vault is closed", 1).await;
+    assert!(table().contains("hushvault reopen --dir"), "{}", table());
+    stdout_of(rig.run_reopen());
+    assert_eq!(standing(&rig)["closed"], false);
 }
 
 #[tokio::test]

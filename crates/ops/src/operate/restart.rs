@@ -101,6 +101,7 @@ mod tests {
             ready,
             spare: ready as isize - 3,
             swapping: false,
+            closed: false,
             era: 1,
             boxes,
         }

@@ -27,6 +27,8 @@ pub struct Standing {
     pub spare: isize,
     /// A change of seats is unfinished in some log.
     pub swapping: bool,
+    /// Too many boxes have signed that they have no vote, so only the custodians can make the vault serve.
+    pub closed: bool,
     pub era: u32,
     pub boxes: Vec<BoxStanding>,
 }
@@ -116,11 +118,19 @@ impl Operator {
         let ready = boxes.iter().filter(|one| one.ready).count();
         let swapping =
             statuses().any(|status| status.ready && status.logs.iter().any(|log| log.swapping));
+        // Only a signed report counts. A box that seems down may be cut off, or its host may be lying,
+        // and an operator who took that for a closed vault would ask for an order that it does not need.
+        let voteless = |log: usize| {
+            statuses()
+                .filter(|status| !status.logs[log].seated && status.logs[log].leader.is_none())
+                .count()
+        };
         Standing {
             majority,
             ready,
             spare: ready as isize - majority as isize,
             swapping,
+            closed: (0..LOGS).any(|log| answers.len() - voteless(log) < majority),
             era,
             boxes,
         }
@@ -186,12 +196,11 @@ fn why_not_ready(status: &Status, eras: &RangeInclusive<u32>) -> String {
     } else if status.era < era {
         format!("still in era {}", status.era)
     } else if logs().any(|log| log.leader.is_none() && log.missing_ledger_bytes == 0) {
-        let seated = if logs().all(|log| log.seated) {
-            "seated"
+        if logs().all(|log| log.seated) {
+            "has its vote, but hears no leader in some log".into()
         } else {
-            "not seated"
-        };
-        format!("{seated}, and hears no leader in some log")
+            "has no vote, and hears no leader in some log".into()
+        }
     } else if logs().all(|log| log.seated) {
         "stopping, or saving its tables".into()
     } else {
@@ -262,7 +271,19 @@ impl fmt::Display for Standing {
             self.boxes.len()
         )?;
         match spare {
-            ..0 => write!(f, "the vault does not serve; see docs/runbook.md"),
+            ..0 if self.closed => write!(
+                f,
+                "the vault is closed.\n\
+                 A majority of the boxes have no vote, as after a power cut. Start every box, and empty no disk.\n\
+                 Then run `hushvault order propose --admins ... --out order.json reopen`, for the custodians to sign.\n\
+                 On a local fleet, run `hushvault reopen --dir ...` instead."
+            ),
+            ..0 => write!(
+                f,
+                "the vault does not serve.\n\
+                 Boxes that are running may still have their votes, so restart none of them.\n\
+                 Mend the network, start the boxes that are down, and look again once none is loading."
+            ),
             _ if self.swapping => write!(
                 f,
                 "{spare} more may be lost once the seats have finished changing"
