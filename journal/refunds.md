@@ -44,3 +44,19 @@ now leave out just those tries. Planted, a second refund was caught by 221 seeds
 
 **The alert** looks at each log, and not at the total. The log that is led in the busiest site runs out first, at about half of the
 whole, and from then on everyone is short of a guess.
+
+## What honest use needs
+
+Honest use needs at most one top-up a year. This is arithmetic, for 600 million accounts with 40% of them in the busiest site.
+One try in ten is mistyped, and 98% of those are refunded (98.9% in the one run that measured it).
+
+| in millions | wrong tries | stay charged | in the busiest log, of its 50 |
+|---|---|---|---|
+| a launch week at peak, day and night | 1,814 | 36 | 14.5 |
+| one more recovery for every account in the year | 67 | 1.3 | 0.5 |
+| 2% of all people have forgotten their password, and use all ten guesses | 120 | 120 | 36 |
+| the launch year | | 157 | **51** |
+| a later year | | 121 | **36.5** |
+
+One top-up of 250 million a year carries 4.7% who have forgotten in the launch year, and 2.7% in later ones. Attacks come on top, and
+are meant to: 1,000 guesses a second at strangers spend the default in 69 hours.
