@@ -2,9 +2,23 @@
 
 One entry for each decision: the problem, the options with their figures, and the mistakes. An entry tells how things stood
 when it was written, and the [architecture](../docs/architecture.md) how they stand now. "The prototypes" were throwaway
-programs that came before this repository, and "the starting design" is the plan drawn from them. Neither is kept here.
+programs that came before this repository, and "the starting design" is the plan drawn from them. Neither is kept here. "The first version" is this
+repository before gateways and sealed calls, when each phone had a TLS connection to a box. Entries use the code's own words, which [the glossary](../docs/glossary.md) translates.
 
-In reading order:
+## Ten to read first
+
+1. [How others count guesses](counting-guesses.md): why the count comes before the comparison, and why not OPAQUE.
+2. [One round trip](one-round-trip.md): ten guesses from five logs, and the designs that lost.
+3. [Using Raft](raft.md) when no disk can be trusted.
+4. [A reopening names positions](reopening-by-position.md): telling a power cut from a rollback.
+5. [Sealed calls](sealed-calls.md): why gateways need no trust.
+6. [The pepper](pepper.md): why a broken box is not enough.
+7. [Abandoned forks](abandoned-forks.md): how one rollback gave 49 guesses.
+8. [Bounding a rollback on TPMs](bounding-a-rollback.md): what today's hardware can and cannot promise.
+9. [Bugs found by simulation](bugs-found-by-simulation.md).
+10. [Stretching while the person types](typing.md): where the wait really was.
+
+Every entry follows, by subject.
 
 ## The guess
 
@@ -70,6 +84,7 @@ In reading order:
 - [Fetching records in stretches](fetching-in-stretches.md)
 - [A rebuild that yields](pacing-a-rebuild.md), and crosses the wide area once
 - [Ten years of ledger](ten-years-of-ledger.md): saved tables, and a budget for writes
+- [Ten years in 48 GB](ten-years-in-48-gb.md)
 - [Taking the storage apart](storage-in-parts.md)
 
 ## Running a fleet
@@ -90,6 +105,7 @@ In reading order:
 - [Memory that stayed after a fault](memory-after-faults.md)
 - [The history checker](history-checker.md)
 - [Bugs found by simulation](bugs-found-by-simulation.md)
+- [Runs of the simulator, the models and the planted bugs](test-runs.md)
 - [A hostile gateway in the simulator](a-hostile-gateway.md), and [load in it](load-in-the-simulator.md)
 - [A model of seats, marks and reopening](model.md)
 - [A model of lanes](model-of-lanes.md)

@@ -53,3 +53,30 @@ failed there for the wrong reason. They were run again with the fifth alone, and
 
 **Two trials of the new tools,** on five boxes with seed 99, broke no rule of safety. They had one and two resets that were not served, as
 [the first full run](../docs/audit.md#results) then had 18.
+
+## The three runs
+
+**This version has been audited on one machine only,** with 15 boxes and 10 gateways. [The audit on 45 machines](first-audits.md), at peak,
+was of the first version, which had no gateways and no sealed calls.
+
+The last run, at `b024020`, broke no rule, and all 30 probes of the operator and the charter held. The checker noticed each of the 30 ways in
+which that run's record was then doctored. All three runs had the same seed, stories and [faults](../verification/audit/small.toml): sites and
+gateways killed and frozen, old disks, a majority frozen, seven boxes wiped, and then every process killed and the vault reopened. Each had
+1,180 accounts, and about 200 other calls a second in the background, in which `hushvault check` found no violation.
+
+| commit | calls | through the hostile gateway | heard exactly ten `wrong` | keys after nine wrong | calls without a majority | had to be served | violations |
+|---|---|---|---|---|---|---|---|
+| `0e9c30f` | 29,362 | 3,760 | 869 | 652 | 167 | 13,353 | **18**, all "not served" |
+| `65a2bb5` | 29,325 | 3,760 | 894 | 713 | 164 | 13,336 | **0** |
+| `b024020` | 29,320 | 3,760 | 894 | 734 | 167 | 11,519 | **0** |
+
+The first run found two things, and neither was a matter of safety.
+
+- **A reset with a key that the account did not hold ended as `unknown`** if another write overtook it, though a majority was up. Those are the
+  18. The client was mended, and such a reset now hears `invalid`. The audit's rule was not changed.
+- **Forged `bad_pass` hints end a call as `denied`,** where the protocol said `refused`. Nothing is counted either way. The protocol now says so.
+
+**What these runs could not judge.** The machine was shared and busy, with a load average of 18 to 133 on 32 cores. So no wait was judged but the
+10 s within which a call must be served, and nothing is known of "promptly" or of leaks by timing. No network was cut, and a killed process
+loses no unsynced write. The load was under 1% of peak. Promise 10 was not audited under a large flood: its check ran once, at `0e9c30f`, on five boxes
+with only its own 20,927 attacks, and all 595 honest calls were served.

@@ -69,3 +69,26 @@ repeated answers: 25 a result of another kind of request, 14 one count twice, 3 
 
 **Not covered.** Simulated attackers reuse a share only on accounts that never change. Simulated changes always store a
 new key, so the two tries of a real change of password, which keeps the key, are not simulated.
+
+## Why the check of linearizability is exact and fast
+
+In the sequential specification an account is absent, then enrolled, then loses one guess for each wrong try until the
+tenth locks it. That is at most eleven steps in a fixed order; every other call only looks.
+
+1. An answer that shows a step puts a deadline on it: the end of that call. An answer that misses a step puts a floor
+   under it: the start of that call. One pass gives each step its window, and the lookers need no further thought.
+2. Each step needs a call of its own. The first needs an enrollment that fits every verdict; each that does is tried.
+   The rest need a `wrong` answer, all of which must be used, or an `unknown` try with another password.
+3. `unknown` tries differ only in when they began, so the earliest ten are as good as any others.
+4. Taking a step as early as possible is never worse. So it is enough to keep, for each set of `wrong` answers already
+   used, the earliest moment: at most 2^10 sets, and one when the answers carry counts.
+
+An account that may have been changed, reset, erased or deleted has no fixed order of steps. The rules that look at single calls or count
+verdicts hold for it as for any other. For the rest, `check/changes.rs` searches all orders of its calls against the specification,
+in which no change lowers the count, and reports a failure as `linearizable`. That search is exact too, but can take exponential
+time: past a fixed amount of work it fails the history. It was added later, by the author of the vault's changes, and then
+reviewed and tightened independently.
+
+For all other accounts there is no timeout and no undecided outcome. Passwords and keys are compared by 64-bit fingerprints, so two that differ
+are taken as equal with a chance of 2^-64. The tests (`crates/check/tests`) break each rule by hand, and compare the
+checker with brute force on damaged random histories.

@@ -1,0 +1,85 @@
+# Runs of the simulator, the models and the planted bugs
+
+These figures stood in `docs/testing.md`. Each is from the code of its day.
+
+## Totals
+
+Each row is the latest run of its kind. [Earlier ones](bugs-found-by-simulation.md#the-first-versions-seeds) are in the journal.
+
+| what | size | result | record |
+|---|---|---|---|
+| simulator, 5 boxes | 15,000 seeds, 107 simulated hours, 172,631 faults | none failed; two of 9,000 had before | [a hostile gateway](a-hostile-gateway.md) |
+| likewise: with amendments; 45 boxes; under load | 3,000; 100; 200 seeds | none failed | [load](load-in-the-simulator.md) |
+| model of seats, marks and reopening | 107,043,529 states in 13 scopes | nothing broke; 8 broken rules are caught | [model](model.md) |
+| model of lanes | 10,291,839 states in 10 scopes | nothing broke; 8 broken rules are caught | [lanes](model-of-lanes.md) |
+| model of changing a record | 208,566 states in 3 scopes | nothing broke; 5 broken rules are caught | [changes](changing-a-record.md) |
+| fuzzing | 11 targets, 10 million inputs each | six ways to crash Raft and one to crash the ledger, all fixed | [fuzzing](fuzzing.md) |
+| the checker, against brute force | 2,000,000 histories | agreed on all | [checker](history-checker.md) |
+| 45 virtual machines: peak, waves, floods, lost sites, mobile links | up to 26 million checked calls a run | no violation | [performance](../docs/performance.md) |
+
+The simulator prints how often it reached each rare path. Of 15,000 seeds, 8,231 killed a box in the middle of a disk job,
+8,525 had a majority down at once, 7,042 reached a tenth comparison, 8,520 spliced two calls, 2,309 ran a twin, and 12 cut a minority off for hours.
+
+## Planted bugs
+
+No box or client has a switch for any of these. `verification/planted/run` applies each patch to a scratch copy, builds it, and runs seeds 0 to 499. It
+fails unless a check names a broken promise: a panic or a compile error does not count. A seed stops at its first violation.
+The table is from seeds 0 to 199. `.ci/run` tries three of the bugs, if it has four cores.
+
+| patch | the box, unless it says otherwise | seeds of 200 | mostly by | promise |
+|---|---|---|---|---|
+| `answer-before-commit` | applies what is not yet committed | 198 | an answer needs a commit newer than its request | 5 |
+| `compare-before-commit` | does so for attempts alone | 185 | a key needs a majority for its own entry | 4 |
+| `ack-before-sync` | acknowledges before the sync | 196 | an answer needs a commit newer than its request | 5 |
+| `no-sync` | never syncs the journal | 76 | an honest disk is behind its chip | 5 |
+| `same-raft-id` | keeps its Raft id across a restart | 191 | an id starts twice | 6 |
+| `success-resets-count` | clears the count on a right password | 178 | two ledgers at one index | 5 |
+| `retry-charged-twice` | tallies a try each time it is reported | 159 | a count above the tries that can have counted | 2 |
+| `reopen-without-marks` | accepts an order behind its marks | 54 | two ledgers at one index | 5 |
+| `fork-passes-for-the-log` | matches its ledger with the log by index alone | 13 | two ledgers at one index | 5 |
+| `fork-lends-its-records` | opens a record of an abandoned fork | 5 | the checker: another key came back | 7 |
+| `order-skips-eras` | accepts an order for the last era | 23 | a chip leaps past every order that could be followed | 5 |
+| `no-account-without-barrier` | says `no_account` from a stale ledger | 190 | an answer needs a commit newer than its request | 5 |
+| `error-on-identity` | refuses the identity point | 76 | an error to a well-formed request | 4 |
+| `right-proof-is-longer` | sends one more byte for a right password | 12 | the twin run | 4 |
+| `six-pardons` | pardons six tries | 31 | an eleventh comparison | 1 |
+| `forged-pardon` | makes up a pardon for a final hold | 48 | an eleventh comparison | 1 |
+| `no-pardon-check` | compares in a lane that holds an unseen try | 42 | an eleventh comparison | 1 |
+| `compare-before-pardon-check` | lets a right password through a blocked lane | 128 | the allowance is not charged for a comparison | 1 |
+| `no-pardon-for-duplicate` | lets one retry block two lanes | 39 | a calm fleet does not serve a try | 2 |
+| `try-id-per-ticket` | names a try by the box's share too | 138 | a count above the tries that can have counted | 2 |
+| `try-id-chosen-by-client` | names a try by one byte of its share | 110 | `wrong` for a try that no log carried | 4 |
+| `no-horizon-before-wrong` | answers before every lane has heard of the tally | 40 | a key or status forgets a wrong guess | 5 |
+| `no-horizon-before-key` | reads the count before it reaches the horizon | 8 | a key or status forgets a wrong guess | 5 |
+| `refund-twice` | refunds a try that is not charged | 79 | more refunds than typos | 1 |
+| `refund-on-wrong-password` | refunds for a wrong try | 105 | more refunds than typos | 1 |
+| `erasure-charges-nothing` | leaves an erased account's wrong tries refunded | 42 | the allowance is not charged what is due | 1 |
+| `erasure-misses-late-tallies` | does so for the tries that raced the erasure | 14 | the allowance is not charged what is due | 1 |
+| `one-budget-for-all-writes` | takes a ninth write from everyone's budget | 4 | the writes are not charged what is due | 10 |
+| `enrolled-with-ten-guesses` | tells every enrollment that ten are left | 81 | an answer forgets a wrong guess | 5 |
+| `enrolled-after-lockout` | says `enrolled` of a locked account | 2 | `enrolled` after `locked` | 3 |
+| `reset-with-any-key` | does not check a reset's key | 30 | the checker: no order explains the answers | 5 |
+| `reset-refuses-the-right-key` | tells half of the resets with the right key that it is another | 18 | a record gave out the key that it refused | 2 |
+| `reset-names-no-version` | applies a reset or change to a later version | 8 | the checker: no order explains the answers | 5 |
+| `reset-repeated` | applies a reset again under a new ticket | 11 | a change takes effect twice | 5 |
+| `deletion-without-fences` | acknowledges a deletion at once | 9 | a lane compares after `locked` | 3 |
+| `deletion-spares-an-empty-name` | says `locked` of a name that it leaves free | 4 | a lane compares after `locked` | 3 |
+| `one-key-for-all-tickets` | gives every ticket the same key | 200 | a repeated ticket key | 8 |
+| `finish-not-bound-to-ticket` | opens a `Finish` under any ticket | 80 | a spliced call is answered | 2 |
+| `y-from-the-request` | derives `y` from the token | 194 | a repeated `y` | 8 |
+| `wrong-proof-does-not-open` | calls a wrong proof unreadable | 189 | an error to a well-formed request | 4 |
+| `ticket-outlives-its-version` | compares with a record that has been changed | 29 | the checker: no order explains the answers | 5 |
+| `token-for-any-account` | takes another account's token | 81 | a token that had to be denied | 7 |
+| `answer-without-salt` | seals answers with no salt | 197 | a repeated key and nonce | 8 |
+| `ticket-without-salt` | seals tickets with no salt | 200 | a repeated salt | 8 |
+| `answer-not-bound-to-call` | keys an answer by its ticket alone | 44 | an answer opens for another call | 2 |
+| `status-without-barrier` | gives the count from a stale ledger | 180 | an answer needs a commit newer than its request | 5 |
+| `one-x-for-every-password` | client: takes one `x` for all passwords | 114 | a repeated `x` | 8 |
+| `refusal-clears-doubt` | client: believes a gateway's refusal | 11 | `refused` after a proof has left | 2 |
+| `retyped-password-takes-new-x` | client: takes a new `x` after `unknown` | 111 | a second `x` for one try | 2 |
+| `amended-one-past-the-allowance` | lets each lane compare one wrong try too many | 20 | a lane carries more charges than its share | 1 |
+| `tpm-amendment-above-the-floor` | acknowledges an amendment without an advance | 97 of 100 | a rollback could undo an amendment | 5 |
+| `tpm-leader-keeps-no-time` | appends a tenth of its empty entries | 14 of 100 | a rollback could exceed its bound | 5 |
+| `tpm-start-keeps-old-marks` | makes no advance for a start or a snapshot | 1 of 100 | a rollback could exceed its bound | 5 |
+| `under-load-backlogs-flood-the-links` | sends every backlog and late batch at once | 10 of 40 | someone waits 5 s | 5 |
+| `under-load-lost-appends-fill-the-window` | never writes off lost appends | 10 of 40 | someone waits 5 s | 5 |
