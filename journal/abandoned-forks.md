@@ -14,7 +14,7 @@ alone. Started on the fork's ledger, it skipped the new era's entries up to the 
 | the facts in a running box's memory | A true block was laid over the fork's unsealed facts, and the mixture had the true block's term. | Those facts must be a prefix of the block's. |
 | a reopening order | The custodians and chips in force came from the fork's ledger, and not from the named copy. | The copy must include the ledger's last entry. |
 | a record | The same account and version, with the abandoned password and key. | It is sealed with the first term of the era that wrote it. |
-| a journal | It opens as an older copy. Raft takes its start for committed, and acknowledges that index to any leader. | An older copy opens only once a leader's snapshot shows that its start is on the log. |
+| a journal | It opens as an older copy. Raft takes its start for committed, and acknowledges that index to any leader. | An older copy opens only if it starts within the named one. An acknowledgement of that index commits nothing, since Raft counts only a leader's own entries. |
 | a ticket | | It already named its era. |
 
 We found the second, the third and the fifth by reading. Only the fifth has a test of its own.
@@ -32,8 +32,10 @@ anyway. A box that discards data on what it is told would also be a new thing to
 **Two more bytes in each account's row,** for the era: 1.2 GB at 600 million. The record could carry its own position instead, at no cost in memory, but every thread
 that opens a record would then need the list of eras. A version needs only 10 of its 16 bits, so a tighter row could take most of this back.
 
-**A wrong guess.** We first ignored every older copy from an era before the named one's. The simulator's seed 721 then could not reopen: the only
-copies of an enrollment were in such journals.
+**Two wrong guesses.** We first ignored every older copy from an era before the named one's. The simulator's seed 721 then could not reopen: the only
+copies of an enrollment were in such journals. We then let an older copy open only once a leader's snapshot vouched for it, and that was committed.
+**It could lose an acknowledged record,** as seed 562 showed, 1 of 1,600. The named copy's disk had been edited, and the other boxes took the snapshot's facts in
+place of applying their own entries, which held the last sound copy. Older copies now open as early as they did before.
 
 ## In the simulator
 

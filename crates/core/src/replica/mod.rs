@@ -107,11 +107,11 @@ impl Replica {
     }
 
     fn receive_raft(&mut self, cx: &mut Context, sender: Seat, frame: RaftFrame) {
+        self.open_older_copy(cx, frame.order);
         let Kind::Snapshot(snapshot) = &frame.kind else {
             return self.consensus.receive(cx, sender, frame);
         };
         let tip = snapshot.checkpoint.tip.clone();
-        self.open_older_copy(cx, frame.order, &tip);
         // A copy, or a dead leader's snapshot, may stand on blocks that no peer can write until this node
         // helps to commit them.
         self.pending.take_if(|pending| match pending {

@@ -10,7 +10,6 @@ use crate::context::Context;
 use crate::disk::journal::LogCopy;
 use crate::frames::Batch;
 use crate::ledger::Ledger;
-use crate::ledger::blocks::Tip;
 use crate::ledger::command::Command;
 use crate::operator::{Notice, RefusedCopy};
 
@@ -26,7 +25,10 @@ impl Replica {
     /// The ledger must reach the copy's checkpoint.
     pub fn judge_copy(&mut self, cx: &mut Context, reopened: Box<Reopened>) {
         if !reopened.named {
-            self.older_copy = Some(reopened);
+            // Raft takes a copy's start for committed, and acknowledges it to any leader. Past the named copy's end it
+            // must be of an abandoned fork, and would count toward this era's entries, which this box does not have.
+            let end = reopened.opening.signed.order.copies[self.log];
+            self.older_copy = Some(reopened).filter(|it| it.copy.base.at.index <= end.index);
             return;
         }
         let Some(in_force) = in_force_after(&reopened.copy, cx, &self.ledger) else {
@@ -51,15 +53,11 @@ impl Replica {
         }
     }
 
-    /// An older copy waits for a leader's snapshot, and then opens only if that vouches for it in two ways.
-    ///
-    /// Retired chips may have accepted a rival order with other voters. And Raft takes a copy's start for committed,
-    /// so with a copy from an abandoned fork it would acknowledge entries that this box does not have.
-    pub(super) fn open_older_copy(&mut self, cx: &mut Context, order: OrderId, leaders: &Tip) {
+    /// An older copy cannot tell whether the order is good. Retired chips may have accepted a rival with other
+    /// voters, so it waits until Raft speaks under that same order.
+    pub(super) fn open_older_copy(&mut self, cx: &mut Context, order: OrderId) {
         if let Some(older) = self.older_copy.take()
             && older.opening.id == order
-            && older.copy.base.at.index <= leaders.through.index
-            && !older.copy.base.tip.forks_from(leaders)
         {
             self.begin_with(cx, *older);
         }

@@ -95,50 +95,38 @@ fn opening(cx: &Context, incarnations: Vec<Incarnation>) -> Opening {
     )
 }
 
-/// A ledger through index 9, in which era 2 begins at `second_era`, if at all.
-fn tip(second_era: Option<u64>) -> Tip {
-    let [mut ledger, ..] = Ledger::for_each_log(&context(3).keys);
-    for index in 2..=9 {
-        let era = 1 + u32::from(second_era.is_some_and(|first| index >= first));
-        let term = first_term(era) + 1;
-        ledger.begin_entry(Position { term, index });
-    }
-    ledger.tip().clone()
-}
-
-/// How many voters a box with an older copy takes from the order that it accepted, before and after a leader sends a
-/// snapshot under the order that names `spoken`.
-fn voters_taken(spoken: Vec<Incarnation>, own: Tip, leaders: Tip) -> [usize; 2] {
+/// How many voters a box with an older copy takes from the order that it accepted, before and after a
+/// leader speaks under the order that names `spoken`.
+fn voters_taken(accepted: Vec<Incarnation>, spoken: Vec<Incarnation>, start: u64) -> [usize; 2] {
     let mut cx = context(3);
     let [ledger, ..] = Ledger::for_each_log(&cx.keys);
-    let mut log = Replica::new(&mut cx, 0, 3, ledger);
+    let mut log = Replica::new(&mut cx, 0, 1, ledger);
     let copy = LogCopy {
         base: Checkpoint {
-            at: own.through,
-            tip: own,
+            at: Position {
+                term: 1,
+                index: start,
+            },
+            tip: Tip::genesis(),
         },
         entries: Vec::new(),
     };
     let reopened = Reopened {
         copy,
-        opening: opening(&cx, founders()),
+        opening: opening(&cx, accepted),
         named: false,
     };
     log.judge_copy(&mut cx, reopened.into());
     let before = log.consensus.node.memory().seats.voters.len();
 
-    let mut snapshot = Message {
-        msg_type: MessageType::MsgSnapshot,
+    let heartbeat = Message {
+        msg_type: MessageType::MsgHeartbeat,
         from: founders()[2].raft_id(),
         to: cx.me.raft_id(),
-        term: first_term(3) + 1,
+        term: first_term(1) + 1,
         ..Message::default()
     };
-    let metadata = snapshot.mut_snapshot().mut_metadata();
-    metadata.term = leaders.through.term;
-    metadata.index = leaders.through.index;
-    metadata.mut_conf_state().voters = vec![cx.me.raft_id()];
-    let frame = frame_of(3, opening(&cx, spoken).id, true, snapshot, &leaders).unwrap();
+    let frame = frame_of(1, opening(&cx, spoken).id, true, heartbeat, &Tip::genesis()).unwrap();
     log.receive(&mut cx, 2, LogFrame::Raft(frame));
     [before, log.consensus.node.memory().seats.voters.len()]
 }
@@ -146,16 +134,12 @@ fn voters_taken(spoken: Vec<Incarnation>, own: Tip, leaders: Tip) -> [usize; 2] 
 #[test]
 fn an_older_copy_opens_only_once_raft_speaks_under_its_own_order() {
     let rival = vec![founders()[0], incarnation(1, 1, 1), founders()[2]];
-    assert_eq!(
-        voters_taken(founders(), Tip::genesis(), Tip::genesis()),
-        [0, 3]
-    );
-    assert_eq!(voters_taken(rival, Tip::genesis(), Tip::genesis()), [0, 0]);
+    assert_eq!(voters_taken(founders(), founders(), 1), [0, 3]);
+    assert_eq!(voters_taken(founders(), rival, 1), [0, 0]);
 }
 
 #[test]
-fn an_older_copy_that_may_be_of_an_abandoned_fork_does_not_open() {
-    assert_eq!(voters_taken(founders(), tip(None), tip(None)), [0, 3]);
-    assert_eq!(voters_taken(founders(), tip(None), tip(Some(5))), [0, 0]);
-    assert_eq!(voters_taken(founders(), tip(None), Tip::genesis()), [0, 0]);
+fn an_older_copy_that_starts_past_the_named_one_is_of_an_abandoned_fork_and_does_not_open() {
+    assert_eq!(voters_taken(founders(), founders(), 9), [0, 3]);
+    assert_eq!(voters_taken(founders(), founders(), 10), [0, 0]);
 }
