@@ -83,6 +83,9 @@ Every entry follows, by subject.
 - [A wrong guess in 30 bytes](memory-for-wrong-guesses.md)
 - [Fetching records in stretches](fetching-in-stretches.md)
 - [A rebuild that yields](pacing-a-rebuild.md), and crosses the wide area once
+- [A rebuild that finishes](a-rebuild-that-finishes.md): why a wiped site got 12 MB a second
+- [Saving the tables by turns](saving-by-turns.md), so that a restart is short with no chore
+- [The first runs at scale](first-runs-at-scale.md), on five machines
 - [Ten years of ledger](ten-years-of-ledger.md): saved tables, and a budget for writes
 - [Ten years in 48 GB](ten-years-in-48-gb.md)
 - [Taking the storage apart](storage-in-parts.md)
