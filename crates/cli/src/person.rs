@@ -247,8 +247,9 @@ impl Args {
             return Ok(Zeroizing::new(credentials.expose().to_string()));
         }
         let word = match &self.token_file {
+            // The error leaves out the path, which may be the credentials themselves.
             Some(path) => std::fs::read_to_string(path)
-                .with_context(|| format!("cannot read the token file {}", path.display())),
+                .context("cannot read the file that --token-file names"),
             // The error for a value that is not UTF-8 would quote it.
             None => std::env::var("HUSHVAULT_TOKEN").ok().context(
                 "there are no credentials; put them in HUSHVAULT_TOKEN, or in a file for --token-file",

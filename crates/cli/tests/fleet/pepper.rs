@@ -96,6 +96,17 @@ async fn another_secret_is_refused_costs_nothing_and_is_noticed_by_the_prober() 
     assert_eq!(people.ask_one(status(1)), json!({"result": "no_account"}));
 }
 
+/// Whoever still types `--token` is told of `--token-file`, and may well change only the option's name.
+#[tokio::test]
+async fn credentials_in_place_of_their_files_name_are_not_printed() {
+    let rig = Rig::five().await;
+    let word = rig.credentials(0).expose();
+    let mut status = hushvault(["status", "--account", "ana", "--token-file", &word, "--dir"]);
+    let output = run(status.arg(rig.folder().path()), "");
+    assert_fails(&output, "--token-file");
+    assert!(!String::from_utf8_lossy(&output.stderr).contains(&word[64..107]));
+}
+
 #[tokio::test]
 async fn three_of_five_shares_restore_a_lost_secret_and_prove_it() {
     let rig = Rig::five().await;

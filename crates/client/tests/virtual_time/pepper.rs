@@ -57,6 +57,23 @@ fn the_pepper_is_no_part_of_the_token() {
     assert_eq!(word.split_once('~').unwrap().1, credentials().token);
 }
 
+/// As when a proxy adds a pass and a pepper of its own, or a file has a note after the credentials.
+#[test]
+fn credentials_with_a_pepper_after_the_first_tilde_are_never_sent() {
+    let word = credentials().expose();
+    let (head, _) = word.split_once('~').unwrap();
+    let in_hex = hex::encode(pepper().expose());
+    for garbled in [
+        format!("{head}~{word}"),
+        format!("{word}~{head}"),
+        format!("{word}\n{head}"),
+        format!("{word} # {in_hex}"),
+    ] {
+        let refusal = session(fleet_file(), garbled.parse().unwrap()).err();
+        assert!(matches!(refusal, Some(BadAccount::Token(_))), "{garbled}");
+    }
+}
+
 #[test]
 fn a_record_with_another_pepper_or_none_gets_no_finish() {
     for theirs in [Some(other_pepper()), None] {

@@ -258,6 +258,11 @@ fn check_credentials(
     fleet: &Fleet,
     account: &AccountId,
 ) -> Result<(), BadAccount> {
+    // All of the token goes to a box, and whatever has got in beside the JWT may be the pepper.
+    let is_of_a_jwt = |byte: u8| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte);
+    if !credentials.token.bytes().all(is_of_a_jwt) {
+        return Err(Denial::Malformed.into());
+    }
     check_claims(&credentials.token, &fleet.id(), account)?;
     // The app's own file decides. An account service that left the pepper out must not get a record without one.
     if credentials.pepper.is_some() != fleet.file().pepper.is_some() {
