@@ -320,7 +320,7 @@ impl World {
         let (account, op, share) = (call.account, call.op, call.share);
         // A try that was counted, and retried until its account had been closed, hears `locked`.
         let was_forgotten = result == Got::Locked
-            && matches!(op, Op::Try(_) | Op::Owner(..))
+            && matches!(op, Op::Try(Guess::Wrong | Guess::Several) | Op::Owner(..))
             && now - call.start >= self.plan.tuning.close_after
             && self
                 .wiretap
@@ -342,6 +342,14 @@ impl World {
             forged: false,
             malformed: false,
         };
+        // Only what became of the try is unknown. The account must still have been locked when it heard so.
+        self.clients.history.extend(was_forgotten.then(|| {
+            Line::Status(history::Call {
+                result,
+                new_password: None,
+                ..record(None, None)
+            })
+        }));
         self.clients.history.extend(match op {
             Op::Enroll => Some(Line::Enroll(record(Some(0), Some(call.key)))),
             Op::Status => Some(Line::Status(record(None, None))),

@@ -12,9 +12,9 @@ use crate::context::{Context, Effect, Outcome};
 use crate::fixtures::context;
 use crate::frames::Batch;
 use crate::keys::{AccountHash, TryId};
-use crate::ledger::command::{Attempt, Enrollment, Milestone};
+use crate::ledger::command::{Attempt, Command, Enrollment, Milestone};
 use crate::ledger::record::Record;
-use crate::ledger::{Committed, Ledger};
+use crate::ledger::{CLOSED, Committed, Ledger};
 use crate::replica::{Replica, Rulings};
 
 const HOME: usize = 0;
@@ -232,6 +232,25 @@ fn a_deletion_is_answered_only_once_every_lane_is_fenced() {
         );
         let outcome = rounds().find_map(|log| bench.commit(log));
         assert!(matches!(outcome, Some(Outcome::Answer(Answer::Locked))));
+    }
+}
+
+/// A reopening may undo more of one log than of another. See docs/threat-model.md.
+#[test]
+fn the_limit_a_fence_that_outlives_its_cause_leaves_every_try_unanswered() {
+    for version in [2, CLOSED] {
+        let (mut bench, lane) = (Bench::enrolled(), HOME + 1);
+        let account = account();
+        let fence = Command::Fence(Milestone { account, version });
+        bench.logs[lane].proposer.commit(&bench.cx, None, fence);
+        bench.commit(lane);
+        bench.request(trying(RIGHT));
+        let outcome = (0..OUTCOME_TICKS).find_map(|_| {
+            let committed = (0..LOGS).find_map(|log| bench.commit(log));
+            committed.or_else(|| bench.tick())
+        });
+        assert!(matches!(outcome, Some(Outcome::Hint(Hint::GaveUp))));
+        assert_eq!(bench.logs[HOME].ledger.standing(account).ok(), Some(10));
     }
 }
 
