@@ -45,3 +45,36 @@ Timed one by one in a fresh page, on the busy machine:
 
 The page still seals for itself if that worker does not load, so `status` and `delete` need none. That keeps X-Wing in both scripts.
 The library blinds the scalar only for its own base point, so the copy loses that. Both scalars were already used unblinded on the box's share.
+Rehearsing an exchange in `prepare` was tried and left out: it saved about 10 ms at the tap, and held the thread for 30 or more while the person typed.
+
+## What it measured
+
+`bench/tap/run` on an idle machine with 32 cores, seven phones at once, `070c646` and `ca24adb` alternately, three times each. The old client ignored shared memory.
+Each run had 14 screens for each case on four cores and 5 on one, so a p99 is the worst screen. Figures are in ms.
+
+| | added, median | added, p99 of each run | with no stretching, median | main thread held, worst | CPU for a screen | MiB |
+|---|---|---|---|---|---|---|
+| before, typed | 400 | 573, 472, 494 | 146 | 72 | 670 | 212 |
+| typed | 1 | 3, −7, 7 | 112 | 26 | 1,470 | 222 |
+| typed, shared memory | 1 | 3, −1, 2 | 110 | 30 | 1,970 | 233 |
+| before, pasted | 431 | 482, 464, 487 | 147 | 62 | 660 | 212 |
+| pasted | 180 | 190, 176, 183 | 116 | 30 | 550 | 222 |
+| pasted, shared memory | 85 | 97, 97, 84 | 116 | 44 | 710 | 232 |
+| one core: before, typed | 343 | 476, 341, 461 | 175 | 122 | 550 | 213 |
+| one core: typed | −1 | −11, 1, −3 | 119 | 34 | 1,370 | 224 |
+| one core: before, pasted | 424 | 611, 500, 463 | 172 | 110 | 580 | 214 |
+| one core: pasted | 164 | 205, 175, 157 | 130 | 38 | 480 | 222 |
+
+The old client was slower here than in the first measurement, where it added 337 to 360 at the median. The targets hold against either.
+Typing costs two to three times the CPU, since every key from the fourth starts a stretch. The example page's scripts grew from 270 to 383 kB, or 108 to 144 compressed.
+Nearly all of that is X-Wing in the worker; the two builds of the WebAssembly are 5 kB together.
+
+Three more runs of six screens were on a machine with 30 to 65 runnable threads for its 32 cores. Typed added up to 40 (before, 480 to 650). Pasted added 338 to 396,
+or 217 to 345 with shared memory (before, 533 to 667), which in the worst run is 65% of the old figure. The main thread was held for up to 66 ms (before, 170).
+
+## What is left
+
+- The tap's curve work is still on the main thread, about 20 ms in one piece. A phone three times as slow would pass 50 ms. Moving it would make every attempt asynchronous.
+- A page cannot lower a worker's priority. No code lets a packet follow a key, but on full cores the system may send a probe a few ms late, or make it look slower.
+- A key waits for one segment of older text and for the wipe, which is a few ms at the standard cost.
+- JavaScript cannot wipe strings, so each text that the field has held stays on the page's heap until that memory is reused.
