@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use hushvault_client::transport::{Connection, Datagrams, Pending, Route, System, Transport};
 use hushvault_client::{Client, Field, Options, Outcome, Password};
-use hushvault_protocol::packet::Reply;
+use hushvault_protocol::packet::{Packet, Reply};
 use serde::Deserialize;
 use tokio::time::{sleep, sleep_until};
 
@@ -28,7 +28,7 @@ struct Times {
     answered: Option<Instant>,
 }
 
-/// Notes when datagrams leave, and when the last answer came.
+/// Notes when the datagrams of calls leave, and when the last answer came.
 #[derive(Clone)]
 struct Timed<T>(T, Arc<Mutex<Times>>);
 
@@ -46,7 +46,10 @@ impl Transport for Timed<System> {
 
 impl Datagrams for Timed<Box<dyn Datagrams>> {
     fn send(&mut self, datagram: &[u8]) -> io::Result<()> {
-        self.1.lock().unwrap().sent.push(Instant::now());
+        // A probe is empty, and may leave while the phone is still stretching.
+        if Packet::decode(datagram).is_some_and(|packet| !packet.piece.is_empty()) {
+            self.1.lock().unwrap().sent.push(Instant::now());
+        }
         self.0.send(datagram)
     }
 
