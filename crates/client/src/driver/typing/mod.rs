@@ -6,6 +6,7 @@
 #[cfg(test)]
 mod tests;
 
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
 use std::thread;
@@ -143,7 +144,7 @@ impl Stretcher {
             let _waiting = Waiting(&shared);
             shared.change(|state| state.tap(&stretch, tell, turn));
             assert!(shared.can_deliver(), "no thread could be started");
-            stretch.ended(told.await.expect("only this future takes the tap back"))
+            stretch.ended(told.await.expect("there is memory for stretching"))
         }
     }
 }
@@ -264,13 +265,23 @@ impl Shared {
         } else if state.next().is_some() || state.warm_for().is_some() {
             let shared = self.clone();
             let worker = thread::Builder::new().name("stretching".into());
-            state.has_worker = worker.spawn(move || shared.work()).is_ok();
+            state.has_worker = worker.spawn(move || shared.work_or_give_up()).is_ok();
         }
     }
 
     fn can_deliver(&self) -> bool {
         let state = self.lock();
         state.has_worker || state.tapped.is_none()
+    }
+
+    /// A phone may have no memory to spare. A stretch has no deadline, so the call must hear of that, or it would hang.
+    fn work_or_give_up(&self) {
+        if catch_unwind(AssertUnwindSafe(|| self.work())).is_err() {
+            let mut state = self.lock();
+            state.has_worker = false;
+            state.running = None;
+            state.tapped = None;
+        }
     }
 
     /// The worker's thread. It ends, and gives its memory back, when nothing is left to do or to wait for.

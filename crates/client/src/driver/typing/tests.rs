@@ -183,6 +183,18 @@ fn the_tap_joins_a_running_stretch_and_a_cancelled_call_stops_it() {
     until_idle(&typing);
 }
 
+/// A cost with no lanes stands in for a phone with no memory to spare: either makes the worker panic.
+#[tokio::test]
+async fn a_worker_that_panics_fails_the_call_and_the_next_call_has_another() {
+    let (stretcher, _typing) = screen(LIGHT);
+    let doomed = job("plum", recipe(1, Stretching { lanes: 0, ..LIGHT }));
+    let call = tokio::spawn(tap(&stretcher, Field::Current, &doomed));
+    let ended = tokio::time::timeout(Duration::from_secs(90), call).await;
+    assert!(ended.expect("the call hangs").is_err());
+    let job = job("plum", recipe(1, LIGHT));
+    assert_is_of(&job, tap(&stretcher, Field::Current, &job).await);
+}
+
 #[tokio::test]
 async fn the_work_for_one_screen_is_bounded_and_the_tap_still_stretches() {
     let (stretcher, typing) = screen(LIGHT);
