@@ -143,3 +143,61 @@ fn an_older_copy_that_starts_past_the_named_one_is_of_an_abandoned_fork_and_does
     assert_eq!(voters_taken(founders(), founders(), 9), [0, 3]);
     assert_eq!(voters_taken(founders(), founders(), 10), [0, 0]);
 }
+
+/// Where a box's log ends, and whether it is seated, if its older copy starts at index 5 in this term. The leader has
+/// term 2 there, and sends all that it has committed.
+fn after_a_leaders_entries(term: u64) -> (u64, bool) {
+    let mut cx = context(3);
+    let [ledger, ..] = Ledger::for_each_log(&cx.keys);
+    let mut log = Replica::new(&mut cx, 0, 1, ledger);
+    let opening = opening(&cx, founders());
+    let leaders_term = opening.term() + 1;
+    let entry = |index| raft::eraftpb::Entry {
+        term: if index <= 9 { 2 } else { leaders_term },
+        index,
+        ..Default::default()
+    };
+    let append = Message {
+        msg_type: MessageType::MsgAppend,
+        from: founders()[2].raft_id(),
+        to: cx.me.raft_id(),
+        term: leaders_term,
+        log_term: 2,
+        index: 3,
+        entries: (4..=10).map(entry).collect(),
+        commit: 10,
+        commit_term: leaders_term,
+        ..Message::default()
+    };
+    let frame = frame_of(1, opening.id, true, append, &Tip::genesis()).unwrap();
+    let base = Checkpoint {
+        at: Position { term, index: 5 },
+        tip: Tip::genesis(),
+    };
+    let entries = Vec::new();
+    let reopened = Reopened {
+        copy: LogCopy { base, entries },
+        opening,
+        named: false,
+    };
+    log.judge_copy(&mut cx, reopened.into());
+    log.receive(&mut cx, 2, LogFrame::Raft(frame));
+    for _ in 0..2 {
+        log.consensus.advance(&mut cx, &Tip::genesis());
+        let edits = log.consensus.node.edits_made;
+        log.synced(&mut cx, edits);
+        log.consensus.hear_of_commit(Position {
+            term: leaders_term,
+            index: 10,
+        });
+    }
+    let last = log.consensus.node.memory().last().index;
+    (last, log.consensus.is_seated())
+}
+
+/// Its ledger agrees with its own copy, so with a seat it would give out tickets for the abandoned records.
+#[test]
+fn a_forks_copy_that_starts_within_the_named_one_takes_no_entry_and_no_seat() {
+    assert_eq!(after_a_leaders_entries(2), (10, true));
+    assert_eq!(after_a_leaders_entries(1), (5, false));
+}
