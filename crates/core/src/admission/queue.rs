@@ -18,7 +18,7 @@ pub enum Rank {
     Finishing,
     /// An `open` on a proven link, which could be anyone's.
     Opening,
-    /// A token that has had more than a few tries, or a call that this box has served before.
+    /// A token that has had more than a few tries, a call that this box has served before, or a stranger's `finish`.
     Repeated,
     /// An `open` on a link that is new, or has carried too much junk.
     Stranger,

@@ -18,13 +18,14 @@ impl Standing {
         self.credit.load(Relaxed) >= PROVEN_CALLS
     }
 
-    /// The rank of a call that has cost nothing yet. A `finish` opens almost for free, so any link's may come first.
+    /// The rank of a call that has cost nothing yet. Junk in the shape of a `finish` must not outrank a gateway's opens.
     ///
     /// `suspect` is the gateway's word. It sinks only this delivery, so a false gateway can brand no token.
     pub fn rank(&self, envelope: &Envelope, suspect: bool) -> Rank {
         match envelope {
             _ if suspect => Rank::Hostile,
-            Envelope::Finish(_) => Rank::Finishing,
+            Envelope::Finish(_) if self.is_proven() => Rank::Finishing,
+            Envelope::Finish(_) => Rank::Repeated,
             Envelope::Open(_) if self.is_proven() => Rank::Opening,
             Envelope::Open(_) => Rank::Stranger,
         }
@@ -52,5 +53,16 @@ mod tests {
         assert!(link.is_proven());
         (0..MOST_CREDIT_CALLS).for_each(|_| link.carried(false));
         assert!(!link.is_proven());
+    }
+
+    #[test]
+    fn nothing_from_a_stranger_comes_before_a_proven_links_open() {
+        let (stranger, gateway) = (Standing::default(), Standing::default());
+        (0..PROVEN_CALLS).for_each(|_| gateway.carried(true));
+        let open = Envelope::of(&[1; 1649]).unwrap();
+        let finish = Envelope::of(&[2; 609]).unwrap();
+        let ranks =
+            [&gateway, &stranger].map(|link| [&finish, &open].map(|it| link.rank(it, false)));
+        assert!(ranks.as_flattened().is_sorted_by(|a, b| a < b), "{ranks:?}");
     }
 }
