@@ -4,9 +4,7 @@
 
 use std::sync::LazyLock;
 
-use curve25519_dalek::constants::RISTRETTO_BASEPOINT_POINT;
-use curve25519_dalek::ristretto::CompressedRistretto;
-use curve25519_dalek::traits::MultiscalarMul;
+use curve25519_dalek::ristretto::{CompressedRistretto, RistrettoBasepointTable};
 use curve25519_dalek::{RistrettoPoint, Scalar};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256, Sha512};
@@ -140,18 +138,16 @@ impl BoxExchange {
     ) -> Result<(Proof, BoxReply), BadPoint> {
         let w0 = self.verifier.w0();
         let half_y = Zeroizing::new(Scalar::from_bytes_mod_order(self.y.0).div_by_2());
-        // Z is y·(X − w0·M). A client that sends w0′·M makes it the identity exactly when its guess is right.
-        // Refusing the identity, as other implementations do, would be a verdict that nobody counted.
-        let scalars = Zeroizing::new([*half_y, -(*half_y * *w0)]);
-        let half_z =
-            RistrettoPoint::multiscalar_mul(scalars.iter(), [client_share.point()?, M.point]);
+        // A client that sends w0′·M makes this the identity exactly when its guess is right. Refusing the
+        // identity, as other implementations do, would be a verdict that nobody counted.
+        let unmasked = Zeroizing::new(client_share.point()? - &M.table * &*w0);
         // Enrollment validated L. Should it fail to decode all the same, nobody knows the logarithm of N.
-        let l = Zeroizing::new(self.verifier.l().unwrap_or(N.point));
+        let l = Zeroizing::new(self.verifier.l().unwrap_or_else(|| N.table.basepoint()));
         let transcript = Transcript {
             binding,
             client_share,
             box_share: &self.share,
-            halves: Zeroizing::new([half_z, *l * *half_y]),
+            halves: Zeroizing::new([*unmasked * *half_y, *l * *half_y]),
             w0: &w0,
         };
         let (expected, agreed) = transcript.conclude();
@@ -203,7 +199,7 @@ impl Try {
         binding: &Binding,
         box_share: &Share,
     ) -> Result<(ClientExchange, Proof), BadPoint> {
-        let unmasked = Zeroizing::new(box_share.point()? - N.point * self.password.w0);
+        let unmasked = Zeroizing::new(box_share.point()? - &N.table * &self.password.w0);
         let transcript = Transcript {
             binding,
             client_share: &self.share,
@@ -238,7 +234,7 @@ impl ClientExchange {
 /// One of the two points that hide a share. They come from hashing, so nobody knows their logarithms.
 struct Mask {
     encoding: [u8; 32],
-    point: RistrettoPoint,
+    table: RistrettoBasepointTable,
 }
 
 static M: LazyLock<Mask> = LazyLock::new(|| Mask::from_label(b"M SPAKE2 ristretto255"));
@@ -249,13 +245,12 @@ impl Mask {
         let point = RistrettoPoint::from_uniform_bytes(&Sha512::digest(label).into());
         Self {
             encoding: point.compress().0,
-            point,
+            table: RistrettoBasepointTable::create(&point),
         }
     }
 
     fn share(&self, ephemeral: &Scalar, w0: &Scalar) -> Share {
-        let points = [RISTRETTO_BASEPOINT_POINT, self.point];
-        let share = RistrettoPoint::multiscalar_mul([ephemeral, w0], points);
+        let share = RistrettoPoint::mul_base(ephemeral) + &self.table * w0;
         Share(share.compress().0)
     }
 }
