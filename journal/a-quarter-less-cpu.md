@@ -11,8 +11,8 @@ Each operation alone, in µs: the least of 400 samples on a busy AMD EPYC with A
 | | before | option | option, with LTO | verdict |
 |---|---|---|---|---|
 | ML-KEM keeps its matrix (the crate's `alloc` feature, which we had switched off) | 15.0 | | 9.9 | kept |
-| the box's share: two tables, or Straus's method | 25.7 | 22.9 | 16.0 | kept |
-| `Z`: a table and a multiplication, or Straus's method | 27.1 | 22.9 | 16.0 | kept |
+| the box's share: two tables, or Straus's method | 25.7 | 22.9 | 16.0 | taken back, see below |
+| `Z`: a table and a multiplication, or Straus's method | 27.1 | 22.9 | 16.0 | taken back |
 | encoding `Z` and `V`: two square roots, or one inversion for their doubles | 9.9 | 5.5 | 5.3 | kept |
 | the token: `verify_strict`, or `verify` and a list of the eight points of small order | 25.2 | 19.3 | 19.6 | kept |
 | X25519 in aws-lc | 27.1 | 24.5 | 27.7 | no clear gain |
@@ -22,14 +22,17 @@ Each operation alone, in µs: the least of 400 samples on a busy AMD EPYC with A
 
 So the second copies of Ed25519 and ML-KEM are worth their place. Compiling for `x86-64-v3` gained nothing on the curve.
 
-The first attempt found Straus's method slower than tables, and we did not find out why it differs now. The tables use no vector
-code, so without AVX-512 they are probably still the quicker; we did not measure that. Dropping them also spares a phone building two at its first try.
+**Straus's method was a mistake, which the first attempt had warned of.** It went in with `b548bc8`, and on a second machine a try's cryptography
+then cost no less than before (241 to 246 µs, then 243 to 270, outliers aside). With AVX2 alone the method takes 41 µs, against 23 for the share's
+tables and 33 for `Z`. So it gains 7 to 21 µs a try on one kind of processor and loses 25 on the other, and secure hardware is seldom the newest.
+We presume that the second machine lacked AVX-512, and did not check. The other three changes save about 15 µs on both kinds, by these figures alone.
 
 A square root or an inversion takes 5 µs, and a try still has eight. The shared inversion must bear the identity, which an attacker gets
 for `Z` with a right guess. The library skips zeros in constant time, and a test checks that `V` survives. It does not wipe its
 intermediate values, which are now on the heap where they were on the stack.
 
-TIMING
+So [the test of timing](timing-before-the-commit.md) was repeated with `x = 0`, a million tries, while Straus's method was in. Right against
+wrong gave |t| ≤ 2.2 in every stage, and a planted branch of 30 ns was noticed in the call.
 
 ## Replication and applying
 
@@ -45,7 +48,17 @@ The last alone, in `cost_of_applying_a_try`, three runs side by side on a busy m
 
 ## Whole fleets
 
-FLEETS
+peak.toml for 7 s with 30,000 accounts, on a virtual machine of 32 cores that ran nothing else, three times in turn. The two fleets ran side by side, on
+cores of their own. No call failed and no promise was broken. **Both changed rows still have Straus's method;** the final code was not timed as a whole.
+
+| µs of box CPU a try | 45 boxes, 0.1 of peak | p99, ms | five boxes, 0.2 of peak | p99, ms |
+|---|---|---|---|---|
+| before, `dd8b58f` | 1,811, 1,623, 1,672 | 151, 135, 134 | 691, 649, 681 | 131, 127, 144 |
+| the changes above | 1,547, 1,649, 1,611 | 135, 124, 136 | 658, 680, 673 | 133, 131, 122 |
+| and the box with fat LTO and one codegen unit | 1,466, 1,534, 1,481 | 133, 145, 119 | 618, 647, 612 | 127, 132, 121 |
+
+The second row is within the noise of the first. The third is a tenth below it. `deploy/build` builds the box that way, which takes 114 s on that machine.
+`cargo build --release` does not: on a busy machine all three programs then took 12.5 minutes in place of 7, and the README's first command would suffer.
 
 ## Not done
 

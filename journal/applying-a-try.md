@@ -17,5 +17,4 @@ all read first, so that the misses overlap. Admission did that already, but a bu
 **Wrong guesses.** We expected decoding and allocation to matter. Each was about a twentieth. Comparing admission's slots without
 branches gained nothing, and was dropped.
 
-**What it means.** By arithmetic, 150,000 tries a second take a fifth to a third of that thread, so applying is not the limit. The ledger
-still searches twice for each attempt, once for its hold and once for its fence.
+**What it means.** By arithmetic, 150,000 tries a second take a fifth to a third of that thread, so applying is not the limit.
