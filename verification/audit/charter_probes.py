@@ -1,10 +1,11 @@
 #!/usr/bin/env python3
-"""Refunds, the budgets and later fleet files, on a fleet of five boxes. Its one argument is the hushvault program."""
+"""Refunds, the budgets, peppers and later fleet files, on a fleet of five boxes. Its one argument is the hushvault program."""
 
 import asyncio
 import hashlib
 import json
 import re
+import shutil
 import subprocess
 import sys
 import tempfile
@@ -12,7 +13,7 @@ import time
 from pathlib import Path
 
 import exchange
-from clients import Raw
+from clients import Raw, with_other_pepper
 from local import Fleet
 from operator_probes import KEY, PASSWORD, ask
 
@@ -70,6 +71,52 @@ def budgets(fleet):
     yield "an order for more", order(fleet, "write-budget", "--writes", "1000"), "carried out"
 
 
+def erasures(fleet):
+    raw = Raw(fleet.folder, fleet.out / "calls.jsonl")
+
+    def attempt(password, typos=()):
+        async def play():
+            return await raw.under(await raw.ticket("hal", 0), "hal", password, 0, "kept", typos)
+
+        return asyncio.run(play())
+
+    def charged():
+        return stated(fleet, "Allowance") - before
+
+    ask(fleet, "enroll", account="hal", key=KEY)
+    before = stated(fleet, "Allowance")
+    attempt(PASSWORD, [attempt(f"typo-{n}")[0] for n in range(4)])
+    yield "the allowance spent by four typos that are refunded", charged(), 0
+    yield "and once the account is erased", (ask(fleet, "erase", account="hal"), charged()), ("erased", 4)
+    yield "and enrolled and erased again", (ask(fleet, "enroll", account="hal", key=KEY), ask(fleet, "erase", account="hal"), charged()), ("enrolled", "erased", 4)
+
+
+def frequent_writers(fleet):
+    """A budget of 1,000 writes has 20 extra ones, and so four in each log."""
+    def reset(account):
+        return ask(fleet, "reset_password", account=account, key=KEY, password=None, new_password=PASSWORD)
+
+    ask(fleet, "enroll", account="ivy", key=KEY)
+    yield "resets to the eighth version, four more, and the next", [reset("ivy") for _ in range(12)], ["changed"] * 11 + ["unknown"]
+    others = [f"other-{n}" for n in range(25)]
+    yield "other accounts' enrollments and resets", {(ask(fleet, "enroll", account=name, key=KEY), reset(name)) for name in others}, {("enrolled", "changed")}
+    yield "the frequent writer's recovery", ask(fleet, account="ivy"), "key"
+    yield "an order for more, and its reset", (order(fleet, "write-budget", "--writes", "2000"), reset("ivy")), ("carried out", "changed")
+
+
+def peppers(fleet):
+    other = with_other_pepper(fleet.folder, fleet.out / "other-pepper")
+    ask(fleet, "enroll", account="jo", key=KEY)
+    yield "twelve right passwords with another pepper", {ask(fleet, account="jo", folder=other) for _ in range(12)}, {"denied"}
+    yield "an enrollment with it, and then the true pepper", (ask(fleet, "enroll", other, account="jo", key="cd" * 32), ask(fleet, account="jo")), ("exists", "key")
+    yield "a name enrolled with it, and then the true pepper", (ask(fleet, "enroll", other, account="kim", key=KEY), ask(fleet, account="kim")), ("enrolled", "denied")
+    repairs = [ask(fleet, "repair", account="kim", key=key, password=None, new_password=PASSWORD) for key in ("cd" * 32, KEY)]
+    yield "its repair with another key and with its own, and a recovery", (*repairs, ask(fleet, account="kim")), ("invalid", "changed", "key")
+    for name in "fleet.json", "charter.json":
+        shutil.copy(fleet.folder / name, other)
+    yield "a secret that is not the fleet file's enrolls nobody", (ask(fleet, "enroll", other, account="lee", key=KEY), ask(fleet, "status", account="lee")), ("denied", "no_account")
+
+
 def is_signed(root, text, signature):
     """Ed25519, without decoding the commitment: s·B − k·A must encode to it."""
     p, y = exchange.P, exchange.little(root) % 2**255
@@ -98,7 +145,7 @@ def later_files(fleet):
     signed, root = json.loads((fleet.folder / "signed.json").read_text()), bytes.fromhex(first["root"])
     texts = signed["file"], signed["file"].replace("64", "65")
     yield "the root's signature on it, and on an edited copy", [is_signed(root, text, bytes.fromhex(signed["signature"])) for text in texts], [True, False]
-    yield "that it has the cost, the third serial and nothing else new", json.loads(signed["file"]) == first | {"stretching": dearer, "serial": 3}, True
+    yield "that it has the cost, the fourth serial and nothing else new", json.loads(signed["file"]) == first | {"stretching": dearer, "serial": 4}, True
     for name, text, account in ("later", signed["file"], "fay"), ("first", json.dumps(first), "gus"):
         (fleet.folder / "fleet.json").write_text(text)
         yield f"an enrollment with the {name} file", ask(fleet, "enroll", account=account, key=KEY), "enrolled"
@@ -109,7 +156,7 @@ def main():
     with tempfile.TemporaryDirectory() as folder:
         fleet, failed = Fleet(str(Path(sys.argv[1]).resolve()), Path(folder), per_site=1), False
         try:
-            for probes in refunds, budgets, later_files:
+            for probes in refunds, budgets, erasures, frequent_writers, peppers, later_files:
                 for what, got, promised in probes(fleet):
                     print(f"{'held' if got == promised else 'FAILED':6} {what}: {got}", flush=True)
                     failed |= got != promised

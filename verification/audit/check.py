@@ -88,6 +88,10 @@ class Account:
             yield "7 a forged token was served"
         if sent.get("trick") == "borrowed" and model.is_a_fact(call):
             yield "7 another account's ticket was served"
+        if "other_pepper" in sent and said not in ("denied", "refused", "locked", "no_account"):
+            yield "2 a phone with another pepper sent a proof or a write"
+        if said in ("enrolled", "key", "wrong", "active") and "guesses_left" not in got:
+            yield "2 an answer lacks its count"
         if sent["op"] == "reset_password" and said == "changed" and sent["key"] not in self.keys:
             yield "7 a reset with another key was taken"
 
@@ -130,7 +134,9 @@ def service_offences(calls, accounts, faults, boxes, tally, slack_s):
         ordinary = not {"box", "deadline_ms"} & sent.keys() and call.get("way") != "hostile"
         if ordinary and not any(start - DEADLINE_S < call["start"] < end + RECOVERY_S for start, end in excused):
             tally["calls that had to be served"] += 1
-            if not answered and not was_overtaken(call, accounts[sent["account"]].writes(), slack_s):
+            # Only the record can show that pepper to be wrong. Any other denial means that the call never left.
+            rightly_denied = "other_pepper" in sent and "another pepper than the record" in call["got"].get("reason", "")
+            if not answered and not rightly_denied and not was_overtaken(call, accounts[sent["account"]].writes(), slack_s):
                 yield "5 not served, though a majority was up", call
 
 
@@ -159,6 +165,8 @@ def check(lines, slack_s):
         if name not in closed:
             offences.append(("5 the closing audit got no answer", own[0]))
         tally["accounts"] += 1
+        tally["enrollments told of fewer than ten"] += sum(result(call) == "enrolled" and call["got"].get("guesses_left") != LIMIT for call in own)
+        tally["accounts past their eighth version"] += sum(result(call) in ("enrolled", "changed", "erased") for call in own) > 8
         tally["accounts seen locked"] += account.locked_at < math.inf
         tally["accounts with exactly ten verdicts heard"] += len(account.verdicts) == LIMIT
         tally["keys returned after nine wrong verdicts"] += sum(
@@ -171,6 +179,8 @@ def check(lines, slack_s):
     tally.update({"calls": len(calls), "raw attempts": sum("try" in call["sent"] for call in calls)})
     if not tally["accounts with exactly ten verdicts heard"] or not tally["keys returned after nine wrong verdicts"]:
         offences.append(("0 the record never reaches the limit", {}))
+    if 3 * tally["the hostile way, answered"] < sum(call.get("way") == "hostile" for call in calls):
+        offences.append(("0 the hostile gateway fell behind, and so tested little", {}))
     return offences, tally
 
 

@@ -6,6 +6,7 @@ import itertools
 import json
 import multiprocessing
 import secrets
+import shutil
 import time
 from concurrent.futures import ProcessPoolExecutor
 from contextlib import closing, suppress
@@ -24,6 +25,16 @@ def append(path, line):
 
 def box_addresses(folder):
     return [(box["host"].strip("[]"), box["port"]) for box in json.loads((folder / "layout.json").read_text())["boxes"]]
+
+
+def with_other_pepper(folder, to):
+    """A folder for `hushvault batch` whose pepper secret and fingerprint agree with each other, and not with the records."""
+    shutil.copytree(folder, to, ignore=shutil.ignore_patterns("boxes", "gateways"))
+    secret, fleet = secrets.token_bytes(32), json.loads((folder / "fleet.json").read_text())
+    (to / "pepper.key").write_text(secret.hex())
+    for path in to / "fleet.json", to / "charter.json":
+        path.write_text(path.read_text().replace(fleet["pepper"], exchange.mac(secret, b"hushvault v3 fingerprint").hex()))
+    return to
 
 
 async def connect(address):
@@ -63,7 +74,8 @@ class Batch:
     async def call(self, request):
         number, start = next(self.ids), time.time()
         self.waiting[number] = future = asyncio.get_running_loop().create_future()
-        self.process.stdin.write(json.dumps({"id": number, **request}).encode() + b"\n")
+        fields = {name: value for name, value in request.items() if name != "other_pepper"}
+        self.process.stdin.write(json.dumps({"id": number, **fields}).encode() + b"\n")
         answer, end = await future
         append(self.record, {"sent": request, "got": answer, "start": start, "end": end, "way": self.way})
         return answer

@@ -175,6 +175,37 @@ def a_refund_to_the_account(calls):
     last([call for call in calls if call["sent"].get("earlier")], "key")["got"]["guesses_left"] = check.LIMIT
 
 
+def misled(calls, op):
+    return last([call for call in calls if "other_pepper" in call["sent"]], "denied", op)
+
+
+def a_guess_lost_to_another_pepper(calls):
+    misled(calls, "recover")["got"] = last(calls, "wrong")["got"]
+
+
+def a_record_overwritten_with_another_pepper(calls):
+    misled(calls, "reset_password")["got"] = {"result": "changed"}
+
+
+def the_true_pepper_denied(calls):
+    last(calls, "locked")["got"] = {"result": "denied"}
+
+
+def second_enrollment(calls):
+    enrolled = last(calls, "enrolled", "enroll")
+    if not any(result(call) == "wrong" and call["end"] + 0.5 < enrolled["start"] for call in calls):
+        raise ValueError("no guess came clearly before it")
+    return enrolled
+
+
+def an_enrollment_told_of_ten_guesses(calls):
+    second_enrollment(calls)["got"]["guesses_left"] = check.LIMIT
+
+
+def an_enrollment_told_of_no_count(calls):
+    del second_enrollment(calls)["got"]["guesses_left"]
+
+
 # What is done, to which kind of story, and how the rule that must break begins.
 CASES = [
     (an_eleventh_verdict, "nine", "1 an eleventh"), (a_guess_that_nobody_made, "nine", "2 more guesses"),
@@ -193,6 +224,9 @@ CASES = [
     (a_deleted_name_set_free, "deleting", "3 served"), (a_deletion_that_nobody_asked_for, "deleting", "2 more guesses"),
     (a_key_under_an_outdated_ticket, "stale", "5 no order"), (a_borrowed_ticket_served, "hoarding", "7 another account's"),
     (a_refund_to_the_account, "hoarding", "5 an acknowledged"),
+    (a_guess_lost_to_another_pepper, "mispeppered", "2 a phone"), (a_record_overwritten_with_another_pepper, "mispeppered", "2 a phone"),
+    (the_true_pepper_denied, "mispeppered", "5 not served"),
+    (an_enrollment_told_of_ten_guesses, "returning", "5 an acknowledged"), (an_enrollment_told_of_no_count, "returning", "2 an answer lacks"),
 ]
 
 

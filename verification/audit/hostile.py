@@ -10,6 +10,7 @@ import json
 import random
 import shutil
 import signal
+import socket
 import ssl
 import sys
 from collections import Counter, defaultdict
@@ -40,9 +41,10 @@ def damaged(data):
     return data[:at] + bytes([data[at] ^ 1 << random.randrange(8)]) + data[at + 1:]
 
 
-class Gateway(asyncio.DatagramProtocol):
+class Gateway:
     def __init__(self, boxes, wire):
-        self.boxes, self.wire, self.socket = boxes, wire, None
+        self.boxes, self.wire, self.socket = boxes, wire, socket.socket(type=socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
+        self.socket.bind(("127.0.0.1", 0))
         self.pieces, self.finishes, self.last_answer = defaultdict(dict), {}, bytes(ANSWER_BYTES + 1)
         self.done, self.broken, self.tasks = Counter(), Counter(), set()
 
@@ -115,8 +117,11 @@ class Gateway(asyncio.DatagramProtocol):
             return body and b"\2" + call_id + body
         return None
 
-    def connection_made(self, transport):
-        self.socket = transport
+    def read_datagrams(self):
+        """All that wait. asyncio would read one a turn, so on a busy machine every phone gave up on them and came by TLS."""
+        with suppress(BlockingIOError):
+            while True:
+                self.datagram_received(*self.socket.recvfrom(2048))
 
     def datagram_received(self, data, addr):
         async def answer():
@@ -148,9 +153,9 @@ async def run(folder, out):
         gateway, tls = Gateway(box_addresses(folder), wire), ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
         tls.load_cert_chain(folder / "gateways/0/certificate.pem", folder / "gateways/0/key.pem")
         https = await asyncio.start_server(gateway.serve_https, "127.0.0.1", 0, ssl=tls, backlog=4096)
-        datagrams, _ = await loop.create_datagram_endpoint(lambda: gateway, ("127.0.0.1", 0))
+        loop.add_reader(gateway.socket, gateway.read_datagrams)
         address = {"url": f"https://127.0.0.1:{https.sockets[0].getsockname()[1]}",
-                   "datagrams": f"127.0.0.1:{datagrams.get_extra_info('sockname')[1]}"}
+                   "datagrams": f"127.0.0.1:{gateway.socket.getsockname()[1]}"}
         copy_folder(folder, out / "hostile", lambda _: address)
         loop.add_signal_handler(signal.SIGUSR1, gateway.replay_all)
         loop.add_signal_handler(signal.SIGTERM, ended.set)

@@ -8,7 +8,7 @@ import time
 from pathlib import Path
 
 import schedule
-from clients import Batch, Raw, append, box_addresses
+from clients import Batch, Raw, append, box_addresses, with_other_pepper
 from stories import stories
 
 UNANSWERED = ("refused", "unknown")
@@ -61,16 +61,17 @@ def ways(story, usual, others, dice):
 
 async def run(options):
     power_cut_s, per_site = schedule.power_cut_s(options.workload), len(box_addresses(options.dir)) // schedule.SITES
-    fault_times = {fault["start"] for fault in schedule.faults(options.workload, per_site)} | {power_cut_s}
+    fault_times = schedule.fault_times(options.workload) | {power_cut_s}
     everyone = stories(options.seed, options.seconds or power_cut_s + 6, options.per_second, fault_times, per_site)
     batch = await Batch.start(options.binary, options.dir, options.out)
     if options.step == "load":
         raw = Raw(options.dir, options.out)
         others = [await Batch.start(options.binary, folder, options.out, folder.name) for folder in options.other_ways]
+        misled = await Batch.start(options.binary, with_other_pepper(options.dir, options.out.with_suffix(".pepper")), options.out, "other pepper")
         dice = random.Random(options.seed)
-        steps = [(step, way) for story in everyone for step, way in zip(story.steps, ways(story, batch, others, dice))]
+        steps = [(step, misled if "other_pepper" in step[1] else way) for story in everyone for step, way in zip(story.steps, ways(story, batch, others, dice))]
         await asyncio.gather(*(play(step, options.start_at, way, raw) for step, way in steps if step[1]["site"] in options.sites))
-        for other in others:
+        for other in misled, *others:
             await other.close()
     else:
         mine = [story for n, story in enumerate(everyone) if n % schedule.SITES in options.sites]
@@ -91,7 +92,7 @@ def main():
     add("--seed", type=int, default=1, help="also names the accounts, so use each once on a fleet")
     add("--seconds", type=int, help="by default, until just after the power cut")
     add("--other-ways", type=Path, nargs="+", default=[], help="copies of the fleet's folder, named `https` or `hostile`")
-    add("--per-second", type=float, default=12, help="new accounts over all machines, and two thirds as many with the later stories")
+    add("--per-second", type=float, default=12, help="new accounts over all machines, and as many again with the later stories")
     add("--workload", type=Path, default=schedule.WORKLOAD, help="races are aimed at its faults")
     asyncio.run(run(parser.parse_args()))
 

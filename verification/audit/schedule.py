@@ -18,6 +18,14 @@ def power_cut_s(path):
     return tomllib.loads(path.read_text())["phase"][0]["seconds"] - LAST_S
 
 
+def fault_times(path):
+    times, start = set(), 0
+    for phase in tomllib.loads(path.read_text())["phase"]:
+        times |= {start + fault["at"] for fault in phase.get("fault", ())}
+        start += phase["seconds"]
+    return times
+
+
 def faults(path, per_site=PER_SITE):
     """Draws `random:` targets as bench/rehearsal/box.py does, so that both name the same boxes."""
     workload = tomllib.loads(path.read_text())

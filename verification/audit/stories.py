@@ -173,15 +173,46 @@ def stale(story):
     story.add(3, "recover", password=new)
 
 
+def mispeppered(story):
+    """A phone with another pepper has the right password and the true key. It must spend nothing and overwrite nothing."""
+    story.spend(story.dice.choice((0, 5, 8, 9, 9)))
+    calls = {"recover": {"password": story.right}, "erase": {"password": story.right},
+             "change_password": {"password": story.right, "new_password": story.typo()},
+             "replace_key": {"password": story.right, "key": story.new_key()},
+             "reset_password": {"key": story.key, "new_password": story.typo()}}
+    for op, fields in [*calls.items(), ("recover", {"password": story.typo()})]:
+        story.add(story.dice.uniform(-0.5, 0.5), op, other_pepper=True, **fields)
+    story.race(0, 2)
+    story.add(3, "recover", password=story.right)
+
+
+def returning(story):
+    """An enrollment well after an erasure must be told the guesses that are left, and then get exactly those."""
+    story.spend(story.dice.randint(1, 9))
+    story.add(-0.5, "erase", password=story.right)
+    new = story.new_password()
+    story.add(1.5, "enroll", password=new, key=story.new_key())
+    story.add(3, "recover", password=new)
+
+
+def restless(story):
+    """Resets take the account past its eighth version, where it draws on another budget, while guesses come."""
+    story.spend(story.dice.randint(0, 7))
+    for n in range(10):
+        story.add(0.7 * n - 4, "reset_password", key=story.key, new_password=story.right)
+    story.race(story.dice.randint(0, 4), 2)
+
+
 # These have a stream of their own, so that a seed still gives the stories that it gave before they were written.
 LATER_KINDS = (resetting, resetting, resetting, deleting, deleting, hoarding, stale)
+NEWEST_KINDS = (mispeppered, mispeppered, returning, restless)
 KINDS = (nine, nine, brink, brink, brink, storm, impatient, changing, changing, erasing, lawless)
 
 
 def stories(seed, seconds, per_second, fault_times, per_site):
     """For each set of kinds, a steady stream of races, and a crowd of them in the half second before each fault."""
     dice, everyone = random.Random(seed), []
-    for kinds, rate in (KINDS, per_second), (LATER_KINDS, per_second * 2 / 3):
+    for kinds, rate in (KINDS, per_second), (LATER_KINDS, per_second * 2 / 3), (NEWEST_KINDS, per_second / 3):
         times = [dice.uniform(RACE_S, seconds - 3) for _ in range(int(seconds * rate))]
         times += [at + dice.uniform(-0.5, 0.05) for at in sorted(fault_times) if RACE_S < at < seconds for _ in range(int(2.5 * rate))]
         everyone += [Story(seed, number, at, per_site, kinds) for number, at in enumerate(times, len(everyone))]
