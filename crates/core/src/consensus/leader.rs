@@ -61,10 +61,10 @@ impl Leader {
             node.doubt_the_silent();
         }
         self.heard.bear_with_silence(cx, node);
-        let committed = node.raw.raft.raft_log.committed;
+        let log = &node.raw.raft.raft_log;
         self.pacing.tick(
             cx,
-            committed,
+            (log.committed, log.last_index()),
             node.raw
                 .raft
                 .mut_prs()
