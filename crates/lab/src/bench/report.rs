@@ -1,4 +1,4 @@
-//! `report.json`: the figures of a run, from its merged timing. `docs/benchmarking.md` explains each.
+//! `report.json`: the figures of a run, from its merged timing. `docs/benchmarking.md` explains them.
 
 use std::collections::BTreeMap;
 use std::fmt;
