@@ -76,6 +76,7 @@ Every entry follows, by subject.
 - [The client's failover](client-failover.md), when it spoke to boxes
 - [The client's timers](client-timers.md): racing datagrams against HTTPS
 - [Getting away from a slow gateway or a dead site](hedges.md): acknowledgements, one hedge, and probes while typing
+- [Leaving a slow leader](a-slow-leader.md): a try takes the quickest lane
 - [The first contact](first-contact.md): racing addresses, and no wait for DNS
 - [Stretching while the person types](typing.md)
 - [What clears a client's doubt](client-doubt.md)
