@@ -167,8 +167,8 @@ pub(crate) const APPENDS_IN_FLIGHT: usize = 512;
 pub(crate) const APPENDS_IN_TURN: usize = 24;
 /// So many followers catch up at once, or their backlogs would fill the links.
 pub(crate) const LAGGARDS_IN_TURN: usize = 3;
-/// A follower lags if it is this far behind the leader, and takes turns if it is this far behind
-/// the commit, which a majority never is.
+/// A follower lags if it is this far behind. That is counted from the commit, so that a majority
+/// never lags.
 pub(crate) const LAG_ENTRIES: u64 = 256;
 /// What a lagging follower has not acknowledged by now is lost. Raft would write off one append
 /// with each heartbeat, and send nothing until they had fallen below the new bound: 25 s for a

@@ -61,10 +61,10 @@ impl Leader {
             node.doubt_the_silent();
         }
         self.heard.bear_with_silence(cx, node);
-        let log = &node.raw.raft.raft_log;
+        let committed = node.raw.raft.raft_log.committed;
         self.pacing.tick(
             cx,
-            (log.committed, log.last_index()),
+            committed,
             node.raw
                 .raft
                 .mut_prs()

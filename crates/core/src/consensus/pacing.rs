@@ -26,12 +26,12 @@ impl Pacing {
     pub fn tick<'a>(
         &mut self,
         cx: &Context,
-        (committed, last): (u64, u64),
+        committed: u64,
         followers: impl Iterator<Item = (&'a u64, &'a mut Progress)>,
     ) {
         let (before, mut queue) = (std::mem::take(&mut self.0), Vec::new());
         for (&id, follower) in followers {
-            if follower.matched + LAG_ENTRIES >= last {
+            if follower.matched + LAG_ENTRIES >= committed {
                 follower.ins.set_cap(APPENDS_IN_FLIGHT);
             } else if follower.state != ProgressState::Replicate {
                 follower.ins.set_cap(1);
@@ -50,9 +50,11 @@ impl Pacing {
         }
         queue.sort_unstable_by_key(|(id, follower)| Reverse((follower.matched, *id)));
         for (turn, (_, follower)) in queue.into_iter().enumerate() {
-            // After a reopening the whole journal has yet to commit, and that takes a majority.
-            let goes = turn < LAGGARDS_IN_TURN || follower.matched + LAG_ENTRIES >= committed;
-            follower.ins.set_cap(if goes { APPENDS_IN_TURN } else { 1 });
+            follower.ins.set_cap(if turn < LAGGARDS_IN_TURN {
+                APPENDS_IN_TURN
+            } else {
+                1
+            });
         }
     }
 }

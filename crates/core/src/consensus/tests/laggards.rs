@@ -46,25 +46,6 @@ fn many_followers_catch_up_without_flooding_the_leaders_links() {
     assert!((1..6).all(|seat| fleet.behind(seat) < 10));
 }
 
-/// As after a reopening, when the leader's whole journal has yet to commit.
-#[test]
-fn a_majority_that_lacks_a_long_uncommitted_log_does_not_get_it_all_at_once() {
-    let mut fleet = Fleet::new(Shape {
-        entries_a_batch: 1,
-        entry_bytes: 20_000,
-        ..SMALL
-    });
-    let (before, batch) = (fleet.log(0).ledger.through(), fleet.batch());
-    let raw = &mut fleet.members[0].log.consensus.node.raw;
-    (0..400).for_each(|_| raw.propose(Vec::new(), batch.to_vec()).unwrap());
-    deafen(&mut fleet, 5, 1..BOXES);
-    let owed = 400 * batch.len() * usize::from(BOXES - 1);
-    let seen = fleet.run(2 * SECOND);
-    assert!(seen.most_bytes_in_a_step < owed / 2, "{seen:?}");
-    assert!(fleet.log(0).consensus.leads() && fleet.log(0).ledger.through() > before + 400);
-    assert!((1..BOXES).all(|seat| fleet.behind(seat) < 10));
-}
-
 #[test]
 fn a_follower_that_is_far_behind_counts_its_log_as_lost() {
     let mut fleet = Fleet::new(SMALL);
