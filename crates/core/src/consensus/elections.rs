@@ -61,10 +61,12 @@ impl Candidates {
         };
         let mut field: Vec<_> = succession.iter().copied().filter(could_stand).collect();
         // The sort is stable, so the succession decides between equals, and for those who have said nothing.
-        let end = |seat: Seat| {
-            self.end_of(cx, seat, 2 * CANDIDACY_TICKS)
-                .filter(|_| seat != me)
-                .unwrap_or(mine)
+        // But after a reopening those lack the named copy, and will never stand.
+        let is_in_era = mine.term > first_term(node.era);
+        let silent = if is_in_era { mine } else { Position::GENESIS };
+        let end = |seat: Seat| match self.end_of(cx, seat, 2 * CANDIDACY_TICKS) {
+            _ if seat == me => mine,
+            told => told.unwrap_or(silent),
         };
         field[1..].sort_by_key(|seat| Reverse(end(*seat)));
         field.iter().take_while(|seat| **seat != me).count()

@@ -1,4 +1,4 @@
-//! Two rules about retired chips, whose breach takes more coincidences than the simulator finds.
+//! Rules about retired chips and reopenings, whose breach takes more coincidences than the simulator finds.
 
 use raft::eraftpb::{ConfState, Message, MessageType};
 
@@ -200,4 +200,21 @@ fn after_a_leaders_entries(term: u64) -> (u64, bool) {
 fn a_forks_copy_that_starts_within_the_named_one_takes_no_entry_and_no_seat() {
     assert_eq!(after_a_leaders_entries(2), (10, true));
     assert_eq!(after_a_leaders_entries(1), (5, false));
+}
+
+/// On 45 machines such a box was 35th in the succession, and the vault stayed closed for five seconds more.
+#[test]
+fn the_only_box_with_the_named_copy_does_not_wait_for_the_turns_of_the_others() {
+    let mut cx = context(45);
+    let last = *seats::succession(&cx.charter, 0).last().unwrap();
+    cx.me = incarnation(last, 0, 0);
+    cx.linked = (0..45).filter(|seat| *seat != last).collect();
+    let opening = opening(&cx, (0..45).map(|seat| incarnation(seat, 0, 0)).collect());
+    let base = Checkpoint {
+        at: opening.signed.order.copies[0],
+        tip: Tip::genesis(),
+    };
+    let (mut log, entries) = (Consensus::new(&cx, 0, 1), Vec::new());
+    log.open(&mut cx, LogCopy { base, entries }, &opening, true);
+    assert_eq!(log.offer_to_stand(&mut cx, &Joiners::default()), 1);
 }
