@@ -6,7 +6,8 @@
 use std::array;
 use std::cmp::Ordering::{Equal, Greater, Less};
 use std::sync::Mutex;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::thread;
 
 use blake2::{Blake2b256, Blake2b512, Digest};
 use memmap2::MmapMut;
@@ -35,12 +36,15 @@ pub struct Pace<'a> {
     pub helpers: Option<&'a ThreadPool>,
     /// Every thread asks this often. One `false` stops the stretch.
     pub may_go_on: &'a (dyn Fn() -> bool + Sync),
+    /// Whether the person is waiting. Then speed comes before the battery.
+    pub is_awaited: &'a (dyn Fn() -> bool + Sync),
 }
 
 impl Pace<'_> {
     pub const ALONE: Self = Self {
         helpers: None,
         may_go_on: &|| true,
+        is_awaited: &|| false,
     };
 }
 
@@ -72,7 +76,11 @@ impl Memory {
     /// This touches every page, too.
     pub fn wipe(&mut self, helpers: Option<&ThreadPool>) {
         let parts = self.blocks().chunks_mut(16 * 1024);
-        share_out(parts, helpers, |blocks| {
+        let pace = Pace {
+            helpers,
+            ..Pace::ALONE
+        };
+        share_out(parts, pace, |blocks| {
             blocks.as_flattened_mut().fill(0);
             optimization_barrier(blocks);
         });
@@ -115,7 +123,7 @@ pub fn hash(
             };
             share_out(
                 segments.chunks_mut(length).enumerate(),
-                pace.helpers,
+                pace,
                 |(lane, segment)| {
                     if !step.fill(lane, segment, pace) {
                         is_stopped.store(true, Ordering::Relaxed);
@@ -151,15 +159,20 @@ pub fn wiping_stack<T>(work: impl FnOnce() -> T) -> T {
 }
 
 /// The caller works too. Each thread takes the next part when it is free, since a phone's cores differ in speed.
-fn share_out<T>(
-    parts: impl Iterator<Item = T> + Send,
-    helpers: Option<&ThreadPool>,
-    work: impl Fn(T) + Sync,
-) {
+fn share_out<T>(parts: impl Iterator<Item = T> + Send, pace: Pace, work: impl Fn(T) + Sync) {
     let parts = Mutex::new(parts);
     let next = || parts.lock().expect("no holder panics").next();
-    let take_part = || wiping_stack(|| std::iter::from_fn(next).for_each(&work));
-    let Some(helpers) = helpers else {
+    let at_work = AtomicUsize::new(0);
+    let take_part = || {
+        at_work.fetch_add(1, Ordering::Relaxed);
+        wiping_stack(|| std::iter::from_fn(next).for_each(&work));
+        at_work.fetch_sub(1, Ordering::Relaxed);
+        // A thread that sleeps is often woken on a core that another of ours has, and that slice takes twice as long.
+        while at_work.load(Ordering::Relaxed) > 0 && (pace.is_awaited)() {
+            thread::yield_now();
+        }
+    };
+    let Some(helpers) = pace.helpers else {
         return take_part();
     };
     helpers.in_place_scope(|scope| {
@@ -364,8 +377,6 @@ fn mix(words: &mut [u64; 16], [a, b, c, d]: [usize; 4]) {
 
 #[cfg(test)]
 pub mod tests {
-    use std::sync::atomic::AtomicUsize;
-
     use argon2::{Algorithm, Argon2, Params, Version};
     use rand::rngs::StdRng;
     use rand::{RngExt, SeedableRng};
@@ -469,6 +480,7 @@ pub mod tests {
             let pace = Pace {
                 helpers: Some(&helpers),
                 may_go_on: &may_go_on,
+                is_awaited: &|| true,
             };
             assert!(hash(b"plum", &[0; 32], cost, &mut memory, pace).is_none());
             assert!(asked.into_inner() <= no_at + checks_in_a_slice);

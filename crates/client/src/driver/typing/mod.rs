@@ -326,9 +326,10 @@ impl Shared {
     }
 
     fn run(&self, job: &Job, memory: &mut Memory, helpers: Option<&ThreadPool>) {
+        let is_awaited = || self.is_awaited.load(Ordering::Relaxed);
         let may_go_on = || {
             // Until the tap, packets and the screen come first. A packet that waited for a core would show the keys.
-            if !self.is_awaited.load(Ordering::Relaxed) {
+            if !is_awaited() {
                 thread::yield_now();
             }
             self.is_wanted.load(Ordering::Relaxed)
@@ -336,6 +337,7 @@ impl Shared {
         let pace = Pace {
             helpers,
             may_go_on: &may_go_on,
+            is_awaited: &is_awaited,
         };
         wiping_stack(|| {
             if let Some(result) = &job.run(memory, pace) {
