@@ -5,8 +5,8 @@
 
 use std::array;
 use std::cmp::Ordering::{Equal, Greater, Less};
-use std::sync::Mutex;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex};
 use std::thread;
 
 use blake2::{Blake2b256, Blake2b512, Digest};
@@ -162,13 +162,14 @@ pub fn wiping_stack<T>(work: impl FnOnce() -> T) -> T {
 fn share_out<T>(parts: impl Iterator<Item = T> + Send, pace: Pace, work: impl Fn(T) + Sync) {
     let parts = Mutex::new(parts);
     let next = || parts.lock().expect("no holder panics").next();
-    let at_work = AtomicUsize::new(0);
+    // Each thread holds a copy while it works, and lets go of it even if it panics.
+    let at_work = Arc::new(());
     let take_part = || {
-        at_work.fetch_add(1, Ordering::Relaxed);
+        let working = at_work.clone();
         wiping_stack(|| std::iter::from_fn(next).for_each(&work));
-        at_work.fetch_sub(1, Ordering::Relaxed);
+        drop(working);
         // A thread that sleeps is often woken on a core that another of ours has, and that slice takes twice as long.
-        while at_work.load(Ordering::Relaxed) > 0 && (pace.is_awaited)() {
+        while Arc::strong_count(&at_work) > 1 && (pace.is_awaited)() {
             thread::yield_now();
         }
     };
@@ -377,6 +378,8 @@ fn mix(words: &mut [u64; 16], [a, b, c, d]: [usize; 4]) {
 
 #[cfg(test)]
 pub mod tests {
+    use std::sync::atomic::AtomicUsize;
+
     use argon2::{Algorithm, Argon2, Params, Version};
     use rand::rngs::StdRng;
     use rand::{RngExt, SeedableRng};
@@ -456,6 +459,7 @@ pub mod tests {
                 .unwrap();
             let pace = Pace {
                 helpers: pools[random.random_range(0..pools.len())].as_ref(),
+                is_awaited: &|| cost.passes % 2 == 0,
                 ..Pace::ALONE
             };
             let output = hash(&password, &salt, cost, &mut memory, pace).unwrap();
