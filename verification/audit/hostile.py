@@ -6,7 +6,10 @@ arguments are a fleet's folder and the audit's. SIGUSR1 makes it replay every `f
 """
 
 import asyncio
+import itertools
 import json
+import multiprocessing
+import os
 import random
 import shutil
 import signal
@@ -22,6 +25,7 @@ from clients import HINTS, RAW_PATIENCE_S, append, box_addresses, connect, reply
 # What is done to a call, and how often.
 DEEDS = {"deliver": 10, "drop the call": 1, "drop the reply": 2, "duplicate": 3, "delay": 2, "refuse, and deliver later": 2,
          "deliver, and refuse": 2, "swap the reply": 1, "damage the reply": 1, "damage the call": 1, "splice a ticket": 1, "replay": 3}
+PROCESSES = 5
 OPEN, TICKET_END, ANSWER_BYTES = 1, 321, 432
 # A call's bytes beside its padded message, by its first byte.
 OVERHEAD = {1: 1 + 1120 + 16, 2: TICKET_END + 16 + 16}
@@ -42,9 +46,8 @@ def damaged(data):
 
 
 class Gateway:
-    def __init__(self, boxes, wire):
-        self.boxes, self.wire, self.socket = boxes, wire, socket.socket(type=socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
-        self.socket.bind(("127.0.0.1", 0))
+    def __init__(self, boxes, wire, datagrams):
+        self.boxes, self.wire, self.socket = boxes, wire, datagrams
         self.pieces, self.finishes, self.last_answer = defaultdict(dict), {}, bytes(ANSWER_BYTES + 1)
         self.done, self.broken, self.tasks = Counter(), Counter(), set()
 
@@ -147,19 +150,15 @@ class Gateway:
             self.spawn(self.deliver(call, random.uniform(0.01, 10)))
 
 
-async def run(folder, out):
+async def run(folder, out, listener, datagrams):
     loop, ended = asyncio.get_running_loop(), asyncio.Event()
-    with (out / "wire").open("wb") as wire:
-        gateway, tls = Gateway(box_addresses(folder), wire), ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
+    with (out / "wire").open("ab") as wire:
+        gateway, tls = Gateway(box_addresses(folder), wire, datagrams), ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
         tls.load_cert_chain(folder / "gateways/0/certificate.pem", folder / "gateways/0/key.pem")
-        https = await asyncio.start_server(gateway.serve_https, "127.0.0.1", 0, ssl=tls, backlog=4096)
-        loop.add_reader(gateway.socket, gateway.read_datagrams)
-        address = {"url": f"https://127.0.0.1:{https.sockets[0].getsockname()[1]}",
-                   "datagrams": f"127.0.0.1:{gateway.socket.getsockname()[1]}"}
-        copy_folder(folder, out / "hostile", lambda _: address)
+        await asyncio.start_server(gateway.serve_https, sock=listener, ssl=tls, backlog=4096)
+        loop.add_reader(datagrams, gateway.read_datagrams)
         loop.add_signal_handler(signal.SIGUSR1, gateway.replay_all)
         loop.add_signal_handler(signal.SIGTERM, ended.set)
-        print("ready", flush=True)
         await ended.wait()
         for task in gateway.tasks:
             task.cancel()
@@ -170,5 +169,25 @@ async def run(folder, out):
                     "promise": "8", "held": not gateway.broken.total(), "saw": gateway.broken})
 
 
+def main(folder, out):
+    """Five processes share the work. A single one falls behind on a busy machine, and the phones' retries then keep it there."""
+    addresses, processes = [], []
+    for _ in range(PROCESSES):
+        listener = socket.create_server(("127.0.0.1", 0))
+        datagrams = socket.socket(type=socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
+        datagrams.bind(("127.0.0.1", 0))
+        addresses.append({"url": f"https://127.0.0.1:{listener.getsockname()[1]}", "datagrams": f"127.0.0.1:{datagrams.getsockname()[1]}"})
+        processes.append(multiprocessing.get_context("fork").Process(target=lambda: asyncio.run(run(folder, out, listener, datagrams))))
+        processes[-1].start()
+    turns = itertools.count()
+    copy_folder(folder, out / "hostile", lambda _: addresses[next(turns) % PROCESSES])
+    for which in signal.SIGUSR1, signal.SIGTERM:
+        signal.signal(which, lambda number, _: [os.kill(process.pid, number) for process in processes])
+    print("ready", flush=True)
+    for process in processes:
+        process.join()
+    sys.exit(any(process.exitcode for process in processes))
+
+
 if __name__ == "__main__":
-    asyncio.run(run(*map(Path, sys.argv[1:])))
+    main(*map(Path, sys.argv[1:]))

@@ -89,8 +89,9 @@ class Fleet:
         append(self.record, {"probe": what, "promise": promise, "held": held, "saw": saw})
 
     def stop(self):
-        for child in self.children.values():
-            child.kill()
+        for name, child in self.children.items():
+            # The hostile gateway must pass the signal on to its own processes.
+            child.terminate() if name == "hostile" else child.kill()
             child.wait()
         self.up.terminate()
         self.up.wait()

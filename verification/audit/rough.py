@@ -89,7 +89,7 @@ def audit(options):
         await_end(gateway, "the hostile gateway")
         search_for_secrets(fleet, options.seed)
     finally:
-        gateway.kill()
+        gateway.terminate()
         fleet.stop()
 
 
