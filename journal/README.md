@@ -126,6 +126,7 @@ Every entry follows, by subject.
 - [A trial by a newcomer](trial-by-a-newcomer.md), in five settings, and what tripped it
 - [What custodians and operators lacked](tools-for-operators.md): a release of the tool, a gateway that says what is wrong, and real waits
 - [The audit's client, for sealed calls](audit-of-sealed-calls.md), and what its first run found
+- [The audit of peppers, hedges and budgets](third-audit.md), and the finding that it left open
 - [Sealed calls, reviewed](sealed-calls-reviewed.md): what an attacker with every gateway could and could not do
 - [The layout of the code](layout.md): folders with no circle, plain words, and the constants in one place
 - [A first reading](a-first-reading.md): the rule and one recovery, traced from the repository alone
