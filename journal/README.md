@@ -61,6 +61,7 @@ Every entry follows, by subject.
 - [Floods at a gateway](gateway-floods.md): a million passes, each used seldom
 - [HTTPS in a crowd](https-in-a-crowd.md): fewer packets, turning phones away before the handshake, and leaving a silent gateway
 - [Sealed calls on 45 machines](tuning-on-45-machines.md): the beat, few boxes or many, and one datagram or two
+- [Their runs](runs-of-sealed-calls.md), beside the first version
 - [CPU for each try](cpu-per-try.md): what helped, what did not, and the miss
 - [A quarter less CPU for a try](a-quarter-less-cpu.md): cheaper cryptography with the same bytes, and what aws-lc does not gain
 - [Sending each entry once to a site](relays.md)

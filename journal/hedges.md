@@ -11,7 +11,7 @@ gateway of its five does. So a call must get away quickly, and for one gateway i
 
 - A gateway acknowledges a datagram at once. After 1.25 round trips and 30 ms of silence, and at least 100 ms, the phone sends the call to a neighbour and to
   another site, and takes the first answer. It does so once for a call. Later, or with no round trip measured, it sends probes instead.
-- While the person types, `stand_by` probes the current gateway once a second. Only if the reply is late does it probe a neighbour and another site, and move to the first that replies.
+- While the person types, `stand_by` probes the current gateway, at first once a second and now twice. Only if the reply is late does it probe a neighbour and another site, and move to the first that replies.
 
 ## A model
 
@@ -42,7 +42,21 @@ The columns are a7be798, 8ccd1c4 and 87581f2. Probes change nothing for a cold t
 One run of the old code and one of the new, side by side, at 600 tries a second with 5 boxes and 25 gateways. The machine's load average was over 100 and the generator
 fell seconds behind, so **they say nothing about waits.** No answer was wrong. In calm, a try cost boxes 1,608 µs before and 1,627 after, and gateways 1,145 and 1,262.
 At that rate much of it is the cost of idling, so the gateways' true rise is more than that 10%. Charges for each wrong guess were 1.09 and 1.13, counting holds
-that were not yet tallied. The budgets of 25% and 1.05 have still to be confirmed on quiet machines.
+that were not yet tallied.
+
+## On 45 machines
+
+At peak, with prepared phones on a real good link. One run each, on the same machines; [docs/performance.md](../docs/performance.md#slow-and-dead-machines) has a later one.
+
+| p99 in the worst 10 s, ms | calm | a slow gateway | the site paused | killed | gateway µs a try, in calm |
+|---|---|---|---|---|---|
+| `608d172` | 227 | 522 | 825 | 830 | 175 |
+| hedges, and a probe each second for 30 s | 219 | 332 | 443 | 450 | 189 |
+| `2d663af`: two probes a second for 15 s, and the race below mended | 214 | 228 | 424 | 424 | 209 |
+
+The model had promised 218 for the slow gateway, and the first real run gave 332. The gateway's late reply raced its neighbour's, and when it came first the phone stayed.
+We mended that and doubled the probes in one step, so we cannot say which did more. Their price is a fifth of the gateways' CPU.
+An independent audit, on one machine, counted 0.998 to 1.010 charges for each wrong try.
 
 ## The budgets
 

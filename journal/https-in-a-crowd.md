@@ -24,7 +24,8 @@ several, and both versions failed calls in some. Each cell is µs a try, prepare
 | 880; 4 | 868, 1,077 | 766, 862 | 662, 817 | |
 | 1,800; 4, the newer two on a slower machine, and the third under `perf` | 664, 804 | | 649, 621 | 650, 671 |
 
-**So a try costs about 0.79 of what it did, and the aim of two thirds is missed.** The gateway accepts half as many connections. Loopback shows little of
+**So on one machine a try costs about 0.79 of what it did.** On 45, where each packet also crosses a tunnel and the old gateways were overfull, it cost 0.53 to 0.61,
+and [p99 fell from over 3 s](../docs/performance.md#slow-and-dead-machines) to 246 ms prepared and 760 cold. The gateway accepts half as many connections. Loopback shows little of
 the saving in packets (12% of all segments, the boxes' included), since the emulated link delays the phone's program and not its kernel.
 What is left is mostly glibc's `malloc` (13 to 17%), switching threads, TCP and the key exchange. Another allocator is the next thing to try. One was
 [turned down](memory-after-faults.md) for its memory, and our one attempt to time it here was lost in the noise.
@@ -46,6 +47,10 @@ shows a gateway that is crowded by its own phones.** In virtual time a phone tha
 
 **A wrong guess.** From another site a good link is 150 ms away, which the client took for a poor link, where it shakes hands twice. So a crowd would have
 doubled as it moved. The client now judges its link by the nearest gateway that it has measured.
+
+**A flood on 45 machines is the miss.** With 45% of 300,000 hostile calls a second in one site, each of its gateways took 73,000 datagrams a second. The gateway used 1.3 cores and the
+machine's tunnel and its other work 1.7, so the gateway's threads spent longer waiting for a core than running. The site's phones had a p99 of about 550 ms, and its boxes had a third
+or more of their cores idle. We did not try more gateways, or dropping suspects in the kernel.
 
 ## Leaving a slow or silent gateway
 

@@ -36,3 +36,22 @@ not trimmed, since by arithmetic each trim would stall a box with 600 million ac
 every five seconds. That takes `unsafe`, which no box runs.
 
 **Not solved.** Holes in the middle of a box's heaps stay resident until they are used again. They are bounded by the calls that a box may have under way.
+
+## On 45 machines again
+
+The same soak, with the same limits. Neither run broke a promise.
+
+| KiB | the largest box | its limit | the largest gateway | its limit | the reopening | calls that failed, none of them owed |
+|---|---|---|---|---|---|---|
+| about `1d98d14`, with a phone's link left on by mistake | 241,212, then **509,492** | 401,368 | 73,496, then 82,440 | 108,254 | 3.7 s | 0 |
+| about `b71f713` | 237,568, then 360,264 | 397,063 | 72,388, then 84,216 | 106,869 | **7.5 s** | **9,520** |
+@SOAK@
+
+**The first run failed.** One box rose by 290 MiB in the second after the reopening, in which it led a log and sent 350 MB. At that commit an older copy of a log
+opened only on a snapshot, so nearly every follower was sent the whole journal. That was [a bug of its own](abandoned-forks.md), and was mended in `6d7cadc`.
+
+**A wrong guess.** We first blamed the pacing, which gives a full window to all who keep up with the commit, and narrowed it in `b71f713`. In the second run the leaders sent under 10 MB, so it had
+nothing to do. In a unit test it also made the first commit after lost appends take 820 ms in place of 220. It was taken back.
+
+**The second run found something else.** Only two boxes had the named copy of log 2. They were 35th and 40th in its succession, and waited five seconds for the turns of boxes that could never stand.
+After a reopening, a box that has not said how long its log is now counts as last.

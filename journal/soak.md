@@ -65,7 +65,7 @@ traced it, and a slow leak could hide in the margin.
 
 ## On 45 machines: the check of memory fails
 
-One run at `f11f4ac`, at peak, on the machines of [docs/performance.md](../docs/performance.md#conditions): 30 calm seconds, 100 faults in 180, and 30 calm ones.
+One run at `f11f4ac`, at peak, on the machines of [the runs of sealed calls](runs-of-sealed-calls.md#conditions): 30 calm seconds, 100 faults in 180, and 30 calm ones.
 
 | | |
 |---|---|

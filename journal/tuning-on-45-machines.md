@@ -3,7 +3,7 @@
 **Problem.** Gateways, the common beat and the client's timers had each been chosen on one machine or in a model. Four trade-offs
 could be settled only on the real fleet: how many boxes take calls, how long a beat is, whether relays pay, and whether to send each datagram twice.
 
-Everything here ran on one set of virtual machines, which [docs/performance.md](../docs/performance.md#conditions) describes. Its hosts had other tenants. The same
+Everything here ran on one set of virtual machines, which [the runs of sealed calls](runs-of-sealed-calls.md#conditions) describes. Its hosts had other tenants. The same
 code gave a p99 at peak of 121 in a quiet minute and 146 in a busy one, so **differences under 20 ms between single runs mean little**. CPU is steadier.
 Waits are p99 in the worst 10 s, in ms, and CPU is in µs a try. No run broke a promise. The tables that the runs printed are in [runs/sealed-calls.txt](runs/sealed-calls.txt).
 
