@@ -64,6 +64,8 @@ The table is from seeds 0 to 199. `.ci/run` tries three of the bugs, if it has f
 | `reset-repeated` | applies a reset again under a new ticket | 11 | a change takes effect twice | 5 |
 | `deletion-without-fences` | acknowledges a deletion at once | 9 | a lane compares after `locked` | 3 |
 | `deletion-spares-an-empty-name` | says `locked` of a name that it leaves free | 4 | a lane compares after `locked` | 3 |
+| `closed-lane-compares-again` | keeps no fence in a lane that forgets a locked account | 1 of 300 | | 3 |
+| `closed-account-is-new` | takes a closed account for a new one | 32 of 300 | | 3 |
 | `one-key-for-all-tickets` | gives every ticket the same key | 200 | a repeated ticket key | 8 |
 | `finish-not-bound-to-ticket` | opens a `Finish` under any ticket | 80 | a spliced call is answered | 2 |
 | `y-from-the-request` | derives `y` from the token | 194 | a repeated `y` | 8 |
@@ -83,3 +85,13 @@ The table is from seeds 0 to 199. `.ci/run` tries three of the bugs, if it has f
 | `tpm-start-keeps-old-marks` | makes no advance for a start or a snapshot | 1 of 100 | a rollback could exceed its bound | 5 |
 | `under-load-backlogs-flood-the-links` | sends every backlog and late batch at once | 10 of 40 | someone waits 5 s | 5 |
 | `under-load-lost-appends-fill-the-window` | never writes off lost appends | 10 of 40 | someone waits 5 s | 5 |
+
+## Two failures of the whole suite, and their causes
+
+Both were in one run, at `5e5051c`, on a machine with three times as much work as cores.
+
+- A gateway's test asked the kernel for a free port and let it go, and another program took it first. The test now takes a port that the kernel never hands out. Its assertion is the same.
+- The test of 25 minutes on TPMs broke no promise, but its one seed never came near the bound, which it also demands. It has passed unchanged since a later change to reopenings gave that seed another course.
+  We did not find out why the bound was not approached. A change that moves the seed may fail it again.
+
+After the last change to a box, 1,000 seeds of five boxes passed, as did 200 with amendments, 60 on TPMs, 20 under load and 24 of 45 boxes.
