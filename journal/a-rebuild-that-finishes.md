@@ -42,4 +42,10 @@ three times too long, since it assumes that the last twenty seconds go on.
 [rebuild.toml](../workloads/rebuild.toml) ran once on loopback, with ten boxes, 30 million accounts, 3% of peak and a pace of 7 MB a second. The estimate stayed within 22% for 108 s, while
 another site died. The rebuilt boxes then made the majority. No call failed, and the checker found no violation in 358,000.
 
-**Not shown.** The rate and the p99 on separate machines at peak.
+## On 45 machines: it finishes, at two thirds of the target
+
+[docs/scale.md](../docs/scale.md#on-45-machines) has the run. Each box was whole after 288 s, which is 39 MB a second, and about 31 while the load lasted. The rebuilding boxes were out of CPU:
+their store threads took 2.8 of four cores, and 0.3 was idle. A ledger costs as much to fetch as to replay, and replay alone took 71 to 171 s on these machines. So more pace or more sources would not help.
+Sending the saved tables in place of the blocks would avoid that work, and is what we would try next.
+
+Two attempts before it measured nothing. In one the rehearsal founded the fleet before the ledgers had loaded, and in the other two machines were lost.

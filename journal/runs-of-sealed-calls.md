@@ -106,3 +106,23 @@ At nearly twice their limit, three boxes of one core each kept 89, 84 and 76% of
 
 To repeat them, give [tour.toml](../workloads/tour.toml), [link.toml](../workloads/link.toml) and [climb.toml](../workloads/climb.toml) to
 [the rehearsal](../bench/rehearsal/README.md). Our repeated runs kept only some of their phases. [The first version's own runs](first-version-runs.md) are in the journal.
+
+## 600 million
+
+One run of [scale.toml](../workloads/scale.toml) at `f11f4ac`, on the machines of these runs. The ledger held 600 million accounts,
+none of them mistyped. **80 million had records**, which is what the disks held, and the load was spread evenly over those from an empty page cache.
+The load was peak throughout. No call failed, and the checker, which saw every call on half of the accounts, found no violation in 54 million.
+
+| | seconds | p99, ms | in the worst 10 s | box µs a try |
+|---|---|---|---|---|
+| the same machines with 5 million accounts, three runs | 20 | 124 to 127 | 124 to 127 | 434 to 451 |
+| **600 million** | 300 | **132** | **144** | 507 |
+| a site's nine boxes are wiped, and stay away | 30 | 278 | 289 | 516 |
+| they rebuild | 120 | 275 | 304 | 626 |
+| another site is killed for 20 s, and restarts | 120 | 394 | 475 | 1,205 |
+| the rebuild goes on | 210 | 273 and 275 | 305 | 633 and 651 |
+
+A fifth of the people live in the wiped site, and cross to another twice for a try. That sets the p99 of 275. While it rebuilt, one other site had a window of 468 ms,
+which we did not trace. The boxes loaded their ledgers in 51 to 87 s.
+
+**That rebuild did not finish,** and never reached its records. [The causes have been mended](a-rebuild-that-finishes.md) since.
