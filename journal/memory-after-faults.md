@@ -39,13 +39,13 @@ every five seconds. That takes `unsafe`, which no box runs.
 
 ## On 45 machines again
 
-The same soak, with the same limits. Neither run broke a promise.
+The same soak, with the same limits. No run broke a promise.
 
 | KiB | the largest box | its limit | the largest gateway | its limit | the reopening | calls that failed, none of them owed |
 |---|---|---|---|---|---|---|
 | about `1d98d14`, with a phone's link left on by mistake | 241,212, then **509,492** | 401,368 | 73,496, then 82,440 | 108,254 | 3.7 s | 0 |
 | about `b71f713` | 237,568, then 360,264 | 397,063 | 72,388, then 84,216 | 106,869 | **7.5 s** | **9,520** |
-@SOAK@
+| `2c654fc` | 237,060, then 357,060 | 396,798 | 71,704, then 83,464 | 106,014 | 2.8 s | 0 |
 
 **The first run failed.** One box rose by 290 MiB in the second after the reopening, in which it led a log and sent 350 MB. At that commit an older copy of a log
 opened only on a snapshot, so nearly every follower was sent the whole journal. That was [a bug of its own](abandoned-forks.md), and was mended in `6d7cadc`.

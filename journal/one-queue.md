@@ -67,4 +67,5 @@ sixth to twelfth seconds afterwards. Each refused phone goes on trying for 10 s,
 A gateway sent a box 4,000 calls a second before it used the next, whatever the box's size. With 45 boxes of one core the median box was then 31% busy and the busiest 88%.
 A box now tells its load, and a gateway sends it 80 calls a second for each percent under 75. So calls still meet at few boxes, which saves CPU, and spread before a queue forms.
 Choosing the less loaded of two was not built: it spreads light traffic over all boxes, which had cost 27% more CPU.
-**This is tested in virtual time only.** `spread.toml` is there to measure it, and to take out each remaining part of the price, and has no quiet run yet.
+On 45 boxes of one core, [the most tries a second within 240 ms](../docs/performance.md#the-limit) went from under 40,000 to 66,000, with all of this round's changes together.
+`spread.toml` is there to take out each remaining part of the price, and has no quiet run yet.
