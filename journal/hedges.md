@@ -56,6 +56,7 @@ At peak, with prepared phones on a real good link. One run each, on the same mac
 
 The model had promised 218 for the slow gateway, and the first real run gave 332. The gateway's late reply raced its neighbour's, and when it came first the phone stayed.
 We mended that and doubled the probes in one step, so we cannot say which did more. Their price is a fifth of the gateways' CPU.
+A later run had 634 for the killed site. In both, p99 was about 665 ms for the tries that began in the second before the kill, and those are near 1% of the window.
 An independent audit, on one machine, counted 0.998 to 1.010 charges for each wrong try.
 
 ## The budgets
