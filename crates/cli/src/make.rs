@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::Result;
-use hushvault_core::charter::PublicKey;
+use hushvault_kernel::charter::PublicKey;
 use hushvault_ops::ceremony::{self, Custodian, KeyFile, KeyKind, OrderFile};
 use hushvault_ops::factory::Factory;
 use hushvault_ops::files;
@@ -67,10 +67,10 @@ pub struct Charter {
     #[arg(long, value_name = "KEYS", required = true, value_delimiter = ',', value_parser = issuer_key)]
     issuers: Vec<IssuerKey>,
     /// How many wrong guesses the whole fleet judges before the custodians must allow more.
-    #[arg(long, value_name = "GUESSES", default_value_t = hushvault_core::charter::Charter::ALLOWANCE)]
+    #[arg(long, value_name = "GUESSES", default_value_t = hushvault_kernel::charter::Charter::ALLOWANCE)]
     allowance: u64,
     /// How many accounts it deletes before they must allow more.
-    #[arg(long, value_name = "ACCOUNTS", default_value_t = hushvault_core::charter::Charter::DELETIONS)]
+    #[arg(long, value_name = "ACCOUNTS", default_value_t = hushvault_kernel::charter::Charter::DELETIONS)]
     deletions: u64,
     #[command(flatten)]
     cost: Cost,

@@ -7,9 +7,9 @@ use std::process::ExitCode;
 use anyhow::{Context, Result, ensure};
 use hushvault_client::Client;
 use hushvault_client::transport::System;
-use hushvault_core::amendment::Provision;
-use hushvault_core::charter::PublicKey;
-use hushvault_core::edition::Edition;
+use hushvault_kernel::amendment::Provision;
+use hushvault_kernel::charter::PublicKey;
+use hushvault_kernel::edition::Edition;
 use hushvault_ops::admin::{Admin, Admins};
 use hushvault_ops::ceremony::{KeyFile, OrderFile, Words, vouch_for};
 use hushvault_ops::files::{self, Held};
@@ -121,7 +121,7 @@ pub enum Proposal {
     Releases {
         /// Give it once for each. One that is approved now must stay.
         #[arg(long = "release", value_name = "VERSION:MEASUREMENT", required = true, value_parser = crate::tpm::release)]
-        releases: Vec<hushvault_core::releases::Release>,
+        releases: Vec<hushvault_kernel::releases::Release>,
         /// No release below it can ever be approved again. The default is the lowest that is listed.
         #[arg(long)]
         least_version: Option<u32>,

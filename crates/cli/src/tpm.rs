@@ -5,7 +5,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result};
 use hushvault_box::tpm::{DEVICE, TpmConfig};
-use hushvault_core::releases::{Approvals, Release, TpmTerms};
+use hushvault_kernel::releases::{Approvals, Release, TpmTerms};
 #[cfg(feature = "lab")]
 use hushvault_lab::tpm::Emulator;
 use hushvault_ops::admin::Admin;

@@ -2,7 +2,7 @@
 
 use hushvault_box::http;
 use hushvault_box::parsers::{self, AdminCall};
-use hushvault_core::order::SignedOrder;
+use hushvault_kernel::order::SignedOrder;
 use serde_json::json;
 
 use crate::fleet::{Fleet, KEYS, MEMBERSHIP};

@@ -8,7 +8,7 @@ use hpke::aead::AesGcm256;
 use hpke::kdf::HkdfSha256;
 use hpke::kem::XWing;
 use hpke::{Deserializable, Kem, OpModeS, Serializable};
-use hushvault_core::encode;
+use hushvault_kernel::encode;
 use hushvault_protocol::envelope::{Envelope, MAX_CALL, Ticket};
 use hushvault_protocol::link::{self, ToBox};
 use hushvault_protocol::reset::{ResetId, ResetSecret};

@@ -7,9 +7,9 @@ use std::time::Duration;
 
 use aws_lc_rs::aead::{AES_256_GCM_SIV, Aad, LessSafeKey, Nonce, UnboundKey};
 use hushvault_box::FileChip;
-use hushvault_core::calls::{Reading, Step};
-use hushvault_core::hardware::{Chip, Disk, Position};
-use hushvault_core::{Journal, LOGS, Ledger, Locator};
+use hushvault_kernel::calls::{Reading, Step};
+use hushvault_kernel::hardware::{Chip, Disk, Position};
+use hushvault_kernel::{Journal, LOGS, Ledger, Locator};
 use hushvault_ops::factory::Factory;
 use hushvault_protocol::wire::{Finish, Purpose};
 use tempfile::TempDir;
@@ -259,7 +259,7 @@ impl Target for Chips {
     fn seeds(&self) -> Vec<Vec<u8>> {
         let slot = |writes| tagged(13, [&[writes, 1][..], &[1; 11]].concat());
         let device = tagged(69, [1; 69]);
-        let membership = tagged(u8::MAX, hushvault_core::encode(&*MEMBERSHIP));
+        let membership = tagged(u8::MAX, hushvault_kernel::encode(&*MEMBERSHIP));
         vec![
             vec![RAW, 0, 0, 1],
             tagged(SEAL, [slot(1), slot(2), device, membership].concat()),

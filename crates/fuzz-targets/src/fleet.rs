@@ -5,13 +5,13 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use bytes::Bytes;
-use hushvault_core::amendment::Tenure;
-use hushvault_core::calls::{Call, Circumstances, Ending, Step};
-use hushvault_core::charter::{Charter, SeatHolder};
-use hushvault_core::hardware::{Chip, Disk, Position};
-use hushvault_core::keys::{Keys, Membership, Seed};
-use hushvault_core::order::{Order, Reopening, SignedOrder};
-use hushvault_core::{
+use hushvault_kernel::amendment::Tenure;
+use hushvault_kernel::calls::{Call, Circumstances, Ending, Step};
+use hushvault_kernel::charter::{Charter, SeatHolder};
+use hushvault_kernel::hardware::{Chip, Disk, Position};
+use hushvault_kernel::keys::{Keys, Membership, Seed};
+use hushvault_kernel::order::{Order, Reopening, SignedOrder};
+use hushvault_kernel::{
     Effect, Event, Journal, LOGS, Ledger, Locator, Outcome, Request, Seat, Start, Store, Tuning,
     Vault,
 };

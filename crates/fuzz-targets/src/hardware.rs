@@ -6,8 +6,8 @@ use std::io;
 use std::rc::Rc;
 
 use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
-use hushvault_core::charter::{PublicKey, Signature};
-use hushvault_core::hardware::{Chip, Disk, Marks, SealingKey};
+use hushvault_kernel::charter::{PublicKey, Signature};
+use hushvault_kernel::hardware::{Chip, Disk, Marks, SealingKey};
 
 /// A lying peer can name any offset, and this disk has no holes.
 const CAPACITY: u64 = 16 << 20;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use hushvault_box::parsers::{self, Hello};
-use hushvault_core::{Event, MAX_FRAME, encode};
+use hushvault_kernel::{Event, MAX_FRAME, encode};
 use tokio::runtime::{Builder, Runtime};
 
 use crate::fleet::{ENROLLED, ERA, Fleet, MEMBERSHIP, Reused, SEATS};

@@ -1,7 +1,7 @@
 //! What an operator can make of two savings of the tables. Nothing is sealed here: only a box saves tables.
 
-use hushvault_core::hardware::Disk;
-use hushvault_core::{LOGS, Ledger, SavedTables};
+use hushvault_kernel::hardware::Disk;
+use hushvault_kernel::{LOGS, Ledger, SavedTables};
 use hushvault_protocol::wire::{Finish, Purpose};
 
 use crate::fleet::{Fleet, KEYS};

@@ -19,7 +19,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use anyhow::{Context, Result, ensure};
 use hushvault_client::Client;
 use hushvault_client::pepper::PepperSecret;
-use hushvault_core::charter::Charter;
+use hushvault_kernel::charter::Charter;
 use hushvault_ops::factory::Factory;
 use hushvault_ops::pepper;
 use hushvault_protocol::fleet::{FleetFile, Stretching};

@@ -20,7 +20,7 @@ use anyhow::{Context, Result, ensure};
 use aws_lc_rs::digest::{Digest, SHA256, digest};
 use futures_util::future::try_join_all;
 use hushvault_box::tpm::{self, PCR, TpmConfig, TpmError};
-use hushvault_core::releases::{Approvals, Release, TpmTerms};
+use hushvault_kernel::releases::{Approvals, Release, TpmTerms};
 use hushvault_ops::admin::Admin;
 use hushvault_ops::attest::{attest, measure};
 use rayon::prelude::*;
@@ -335,7 +335,7 @@ pub async fn name_chips(folder: &Folder) -> Result<()> {
 pub async fn patiently_attest(
     admin: &Admin,
     terms: &TpmTerms,
-) -> Result<hushvault_core::charter::PublicKey> {
+) -> Result<hushvault_kernel::charter::PublicKey> {
     let deadline = Instant::now() + ATTEST_PATIENCE;
     loop {
         match attest(admin, terms).await {

@@ -7,11 +7,11 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use hushvault_box::admin::{Fleet, Question, Report};
-use hushvault_core::amendment::Amendment;
-use hushvault_core::charter::{Charter, PublicKey};
-use hushvault_core::keys::fleet_id;
-use hushvault_core::order::{Signed, SignedOrder};
-use hushvault_core::{Seat, Status};
+use hushvault_kernel::amendment::Amendment;
+use hushvault_kernel::charter::{Charter, PublicKey};
+use hushvault_kernel::keys::fleet_id;
+use hushvault_kernel::order::{Signed, SignedOrder};
+use hushvault_kernel::{Seat, Status};
 use hushvault_protocol::FleetId;
 use hushvault_protocol::signed_file::SignedFile;
 use serde::Serialize;

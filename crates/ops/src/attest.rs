@@ -6,8 +6,8 @@ use anyhow::{Context, Result};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use hushvault_box::tpm::evidence::{Claim, Evidence, endorsement_key, inspect};
 use hushvault_box::tpm::{TpmConfig, extended};
-use hushvault_core::charter::PublicKey;
-use hushvault_core::releases::{Measurement, TpmTerms};
+use hushvault_kernel::charter::PublicKey;
+use hushvault_kernel::releases::{Measurement, TpmTerms};
 
 use crate::admin::Admin;
 

@@ -4,8 +4,8 @@ use std::path::{Path, PathBuf};
 
 use hushvault_box::certificates::{Authority, SigningKey, forever};
 use hushvault_box::chip::{self, CHIP_NAME, ChipError, Device, FileChip};
-use hushvault_core::charter::PublicKey;
-use hushvault_core::hardware::SealingKey;
+use hushvault_kernel::charter::PublicKey;
+use hushvault_kernel::hardware::SealingKey;
 use zeroize::Zeroizing;
 
 #[derive(Debug, thiserror::Error)]

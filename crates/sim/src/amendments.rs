@@ -5,11 +5,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hushvault_core::amendment::{Amendment, InForce, Provision};
-use hushvault_core::budget::Budget;
-use hushvault_core::hardware::Chip;
-use hushvault_core::order::{Reopening, Signed};
-use hushvault_core::{Seat, Status};
+use hushvault_kernel::amendment::{Amendment, InForce, Provision};
+use hushvault_kernel::budget::Budget;
+use hushvault_kernel::hardware::Chip;
+use hushvault_kernel::order::{Reopening, Signed};
+use hushvault_kernel::{Seat, Status};
 
 use super::agenda::{millis, seconds};
 use super::faults::Fault;

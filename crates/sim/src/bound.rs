@@ -4,9 +4,9 @@
 
 use std::time::Duration;
 
-use hushvault_core::LOGS;
-use hushvault_core::hardware::Position;
-use hushvault_core::tuning::{LONGEST_ROLLBACK, MAX_EMPTY_ENTRIES};
+use hushvault_kernel::LOGS;
+use hushvault_kernel::hardware::Position;
+use hushvault_kernel::tuning::{LONGEST_ROLLBACK, MAX_EMPTY_ENTRIES};
 
 use super::agenda::millis;
 use super::watch::broken;

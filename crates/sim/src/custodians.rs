@@ -1,9 +1,9 @@
 //! The custodians: an honest ceremony, and the orders that careless or corrupt ones would sign.
 
-use hushvault_core::charter::PublicKey;
-use hushvault_core::hardware::Position;
-use hushvault_core::order::{Reopening, SignedOrder};
-use hushvault_core::{LOGS, Status};
+use hushvault_kernel::charter::PublicKey;
+use hushvault_kernel::hardware::Position;
+use hushvault_kernel::order::{Reopening, SignedOrder};
+use hushvault_kernel::{LOGS, Status};
 
 use super::agenda::{millis, seconds};
 use super::dice::Dice;

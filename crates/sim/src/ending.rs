@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use hushvault_core::hardware::Chip;
-use hushvault_core::{LOGS, Status};
+use hushvault_kernel::hardware::Chip;
+use hushvault_kernel::{LOGS, Status};
 
 use super::agenda::{millis, seconds};
 use super::clients::{Call, Guess, Manner, Op};

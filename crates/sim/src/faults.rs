@@ -3,7 +3,7 @@
 use std::fmt;
 use std::time::Duration;
 
-use hushvault_core::LOGS;
+use hushvault_kernel::LOGS;
 
 use super::agenda::{millis, seconds};
 use super::hardware::{Hardware, Image};

@@ -7,9 +7,9 @@ use std::rc::Rc;
 use std::sync::{Arc, Mutex};
 
 use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
-use hushvault_core::LOGS;
-use hushvault_core::charter::{PublicKey, Signature};
-use hushvault_core::hardware::{Advance, Chip, Disk, Marks, Position, SealingKey};
+use hushvault_kernel::LOGS;
+use hushvault_kernel::charter::{PublicKey, Signature};
+use hushvault_kernel::hardware::{Advance, Chip, Disk, Marks, Position, SealingKey};
 
 use super::dice::Dice;
 

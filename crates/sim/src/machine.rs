@@ -2,10 +2,10 @@
 
 use std::fmt::Write;
 
-use hushvault_core::amendment::Tenure;
-use hushvault_core::hardware::Chip;
-use hushvault_core::keys::Keys;
-use hushvault_core::{Journal, LOGS, Ledger, SavedTables, Seat, Start, Status, Store, Vault};
+use hushvault_kernel::amendment::Tenure;
+use hushvault_kernel::hardware::Chip;
+use hushvault_kernel::keys::Keys;
+use hushvault_kernel::{Journal, LOGS, Ledger, SavedTables, Seat, Start, Status, Store, Vault};
 
 use super::agenda::{millis, seconds};
 use super::hardware::Hardware;

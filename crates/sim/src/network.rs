@@ -4,8 +4,8 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use hushvault_core::amendment::Tenure;
-use hushvault_core::{MAX_FRAME, Seat};
+use hushvault_kernel::amendment::Tenure;
+use hushvault_kernel::{MAX_FRAME, Seat};
 
 use super::agenda::seconds;
 use super::machine::{Address, Machine};

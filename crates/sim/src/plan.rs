@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use hushvault_core::Tuning;
+use hushvault_kernel::Tuning;
 
 use super::Options;
 use super::agenda::{millis, seconds};

@@ -4,11 +4,11 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use hushvault_core::amendment::Amendment;
-use hushvault_core::calls::{Call, Circumstances, Reading, Requesting, Step};
-use hushvault_core::hardware::Disk;
-use hushvault_core::order::{Signed, SignedOrder};
-use hushvault_core::{
+use hushvault_kernel::amendment::Amendment;
+use hushvault_kernel::calls::{Call, Circumstances, Reading, Requesting, Step};
+use hushvault_kernel::hardware::Disk;
+use hushvault_kernel::order::{Signed, SignedOrder};
+use hushvault_kernel::{
     Effect, Event, Journal, JournalJob, Locator, Notice, Outcome, RequestId, Seat, Store, StoreJob,
     Vault,
 };

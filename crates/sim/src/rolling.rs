@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use hushvault_core::Event;
+use hushvault_kernel::Event;
 
 use super::agenda::{millis, seconds};
 use super::network::Weather;

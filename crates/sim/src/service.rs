@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use hushvault_client::pepper::{Pepper, PepperSecret};
-use hushvault_core::keys::Keys;
+use hushvault_kernel::keys::Keys;
 use hushvault_protocol::FleetId;
 use hushvault_protocol::envelope::{Recipient, SealedCall};
 use hushvault_protocol::pass::{Credentials, Pass, PassSecret};

@@ -7,7 +7,7 @@ use super::plan::Plot;
 use super::watch::broken;
 use super::world::{Checked, World};
 use hushvault_check::history::Got;
-use hushvault_core::LOGS;
+use hushvault_kernel::LOGS;
 
 /// No other client comes to this one.
 const ACCOUNT: usize = 99;

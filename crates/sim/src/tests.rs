@@ -83,7 +83,7 @@ fn on_tpms_no_rollback_could_undo_an_amendment_or_more_than_its_bound() {
 #[test]
 fn on_tpms_an_idle_fleet_comes_close_to_25_minutes_and_never_passes_them() {
     let mut world = World::new(5, Options { tpm: true, ..FIVE });
-    world.plan.tuning.rollback = hushvault_core::Tuning::default().rollback;
+    world.plan.tuning.rollback = hushvault_kernel::Tuning::default().rollback;
     let outcome = world.run();
     let outcome = outcome.and_then(|()| world.run_for(agenda::seconds(52 * 60)));
     let (totals, outcome) = world.into_totals(outcome);

@@ -5,10 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
 use std::time::Duration;
 
-use hushvault_core::calls::Ending;
-use hushvault_core::hardware::{Chip, Position};
-use hushvault_core::order::Incarnation;
-use hushvault_core::{LOGS, Seat, Status};
+use hushvault_kernel::calls::Ending;
+use hushvault_kernel::hardware::{Chip, Position};
+use hushvault_kernel::order::Incarnation;
+use hushvault_kernel::{LOGS, Seat, Status};
 use hushvault_protocol::GUESSES;
 use hushvault_protocol::exchange::Share;
 use hushvault_protocol::packet::Reply;

@@ -6,11 +6,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use hushvault_core::budget::{Budget, PerBudget};
-use hushvault_core::hardware::Position;
-use hushvault_core::keys::{Keys, TryId};
-use hushvault_core::replay::{Applied, Fork, Replay};
-use hushvault_core::{LOGS, Status};
+use hushvault_kernel::budget::{Budget, PerBudget};
+use hushvault_kernel::hardware::Position;
+use hushvault_kernel::keys::{Keys, TryId};
+use hushvault_kernel::replay::{Applied, Fork, Replay};
+use hushvault_kernel::{LOGS, Status};
 use hushvault_protocol::GUESSES;
 use hushvault_protocol::exchange::{Proof, Share};
 

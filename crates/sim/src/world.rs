@@ -4,9 +4,9 @@ use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hushvault_core::charter::{Charter, SeatHolder};
-use hushvault_core::keys::{Keys, Membership, Seed};
-use hushvault_core::releases::{Approvals, Measurement, Release, TpmTerms};
+use hushvault_kernel::charter::{Charter, SeatHolder};
+use hushvault_kernel::keys::{Keys, Membership, Seed};
+use hushvault_kernel::releases::{Approvals, Measurement, Release, TpmTerms};
 use hushvault_protocol::GUESSES;
 use hushvault_protocol::fleet::Stretching;
 use hushvault_protocol::token::Issuer;

@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use hushvault_box::FileChip;
 use hushvault_box::tpm::TpmChip;
-use hushvault_core::hardware::{Chip, SealingKey};
-use hushvault_core::keys::Membership;
+use hushvault_kernel::hardware::{Chip, SealingKey};
+use hushvault_kernel::keys::Membership;
 use hushvault_lab::ceremony::KeyKind;
 use hushvault_lab::folder::Folder;
 use hushvault_lab::tpm::{self, Emulator, Maker};

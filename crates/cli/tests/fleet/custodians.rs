@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::SystemTime;
 
 use hushvault_client::{Outcome, Password};
-use hushvault_core::charter::Charter;
+use hushvault_kernel::charter::Charter;
 use hushvault_lab::ceremony::{KeyKind, OrderFile};
 use hushvault_lab::files;
 use hushvault_lab::local::LocalBox;

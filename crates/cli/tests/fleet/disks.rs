@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 
-use hushvault_core::Locator;
+use hushvault_kernel::Locator;
 use hushvault_lab::local::{Image, LocalBox};
 use serde_json::json;
 

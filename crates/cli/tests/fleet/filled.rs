@@ -4,7 +4,7 @@ use std::fs;
 use std::os::unix::fs::FileExt;
 use std::process::Command;
 
-use hushvault_core::LOGS;
+use hushvault_kernel::LOGS;
 use hushvault_lab::local::{LocalBox, LocalFleet, Options};
 use serde_json::{Value, json};
 use tempfile::TempDir;

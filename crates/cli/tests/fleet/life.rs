@@ -1,8 +1,8 @@
 //! The rest of an account's life: typos that are refunded, a forgotten password, and deletion.
 
 use hushvault_client::{Outcome, Password};
-use hushvault_core::budget::Budget;
-use hushvault_core::charter::Charter;
+use hushvault_kernel::budget::Budget;
+use hushvault_kernel::charter::Charter;
 use serde_json::{Value, json};
 
 use crate::custodians::{FOUNDERS, assert_says, order, power_cut, statement};

@@ -2,8 +2,8 @@
 
 use std::fs;
 
-use hushvault_core::charter::{Charter, PublicKey};
-use hushvault_core::keys::fleet_id;
+use hushvault_kernel::charter::{Charter, PublicKey};
+use hushvault_kernel::keys::fleet_id;
 use hushvault_lab::folder::{Folder, Layout};
 use hushvault_ops::ceremony::KeyKind;
 use hushvault_protocol::AccountId;

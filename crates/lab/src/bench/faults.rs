@@ -329,7 +329,7 @@ impl<'a> Conductor<'a> {
             .flatten()
             .collect();
         let mut leaders = Vec::new();
-        for log in 0..hushvault_core::LOGS {
+        for log in 0..hushvault_kernel::LOGS {
             let views = statuses
                 .iter()
                 .filter_map(|status| Some((status.logs[log].term, status.logs[log].leader?)));

@@ -7,7 +7,7 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use hushvault_core::Status;
+use hushvault_kernel::Status;
 use rand::Rng;
 use rustix::process::Signal;
 use serde::{Deserialize, Serialize};

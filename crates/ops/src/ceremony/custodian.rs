@@ -1,8 +1,8 @@
 //! A custodian's signing key.
 
 use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
-use hushvault_core::charter::{PublicKey, Signature};
-use hushvault_core::order::{Order, Signed};
+use hushvault_kernel::charter::{PublicKey, Signature};
+use hushvault_kernel::order::{Order, Signed};
 use hushvault_protocol::secret_bytes;
 
 secret_bytes! {

@@ -2,11 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hushvault_core::amendment::InForce;
-use hushvault_core::charter::Charter;
-use hushvault_core::hardware::Position;
-use hushvault_core::order::Reopening;
-use hushvault_core::{LOGS, Seat, Status};
+use hushvault_kernel::amendment::InForce;
+use hushvault_kernel::charter::Charter;
+use hushvault_kernel::hardware::Position;
+use hushvault_kernel::order::Reopening;
+use hushvault_kernel::{LOGS, Seat, Status};
 use hushvault_protocol::FleetId;
 
 /// How far the fleet follows a minority that is ahead of it. Retired custodians can walk a chip up one era at a
@@ -214,10 +214,10 @@ fn sound_boxes<'a>(charter: &Charter, statuses: &'a [Status]) -> BTreeMap<Seat, 
 
 #[cfg(test)]
 mod tests {
-    use hushvault_core::LogStatus;
-    use hushvault_core::charter::{PublicKey, SeatHolder};
-    use hushvault_core::hardware::Marks;
-    use hushvault_core::order::{EraProof, Incarnation, Roster, RosterProof};
+    use hushvault_kernel::LogStatus;
+    use hushvault_kernel::charter::{PublicKey, SeatHolder};
+    use hushvault_kernel::hardware::Marks;
+    use hushvault_kernel::order::{EraProof, Incarnation, Roster, RosterProof};
     use hushvault_protocol::fleet::Stretching;
     use hushvault_protocol::token::Issuer;
 

@@ -5,9 +5,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use futures_util::future::join_all;
-use hushvault_core::charter::Charter;
-use hushvault_core::order::Reopening;
-use hushvault_core::{LOGS, Seat, Status};
+use hushvault_kernel::charter::Charter;
+use hushvault_kernel::order::Reopening;
+use hushvault_kernel::{LOGS, Seat, Status};
 
 use super::{
     Custodian, StaysClosed, draft, era_to_follow, failed_openers, has_seated_majority,

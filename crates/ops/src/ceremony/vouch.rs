@@ -4,7 +4,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use hushvault_box::admin::Report;
-use hushvault_core::amendment::Provision;
+use hushvault_kernel::amendment::Provision;
 use hushvault_protocol::FleetId;
 use hushvault_protocol::fleet::FleetFile;
 use hushvault_protocol::signed_file::SignedFile;

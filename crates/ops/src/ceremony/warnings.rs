@@ -1,9 +1,9 @@
 //! Terms that boxes would carry out, and that are more likely a slip than a choice.
 
-use hushvault_core::Status;
-use hushvault_core::amendment::{Amendment, Provision};
-use hushvault_core::budget::Budget;
-use hushvault_core::charter::Charter;
+use hushvault_kernel::Status;
+use hushvault_kernel::amendment::{Amendment, Provision};
+use hushvault_kernel::budget::Budget;
+use hushvault_kernel::charter::Charter;
 use hushvault_protocol::fleet::Stretching;
 
 /// A budget below this is spent in the first moments of real service.

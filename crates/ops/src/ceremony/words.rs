@@ -5,12 +5,12 @@ use std::fmt::{self, Display, Formatter};
 
 use aws_lc_rs::digest::{SHA256, digest};
 use hushvault_box::admin::Report;
-use hushvault_core::amendment::{Amendment, Provision};
-use hushvault_core::budget::Budget;
-use hushvault_core::charter::{Charter, PublicKey};
-use hushvault_core::edition::Edition;
-use hushvault_core::order::{Reopening, Signed};
-use hushvault_core::releases::{Approvals, TpmTerms};
+use hushvault_kernel::amendment::{Amendment, Provision};
+use hushvault_kernel::budget::Budget;
+use hushvault_kernel::charter::{Charter, PublicKey};
+use hushvault_kernel::edition::Edition;
+use hushvault_kernel::order::{Reopening, Signed};
+use hushvault_kernel::releases::{Approvals, TpmTerms};
 use hushvault_protocol::fleet::{Gateway, Stretching};
 use hushvault_protocol::token::Issuers;
 

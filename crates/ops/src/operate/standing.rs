@@ -5,8 +5,8 @@ use std::ops::RangeInclusive;
 
 use anyhow::{Context, Result, ensure};
 use futures_util::future::select_ok;
-use hushvault_core::Locator;
-use hushvault_core::{LOGS, Status};
+use hushvault_kernel::Locator;
+use hushvault_kernel::{LOGS, Status};
 use serde::Serialize;
 
 use crate::admin::{AdminError, Admins};

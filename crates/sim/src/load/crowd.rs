@@ -6,9 +6,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
-use hushvault_core::admission::{Queue, Rank};
-use hushvault_core::calls::Rehearsal;
-use hushvault_core::{Event, Outcome, RequestId};
+use hushvault_kernel::admission::{Queue, Rank};
+use hushvault_kernel::calls::Rehearsal;
+use hushvault_kernel::{Event, Outcome, RequestId};
 use hushvault_protocol::exchange::{Proof, Share};
 use hushvault_protocol::link::Room;
 

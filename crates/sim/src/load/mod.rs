@@ -13,7 +13,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use hushvault_check::history::Got;
-use hushvault_core::Tuning;
+use hushvault_kernel::Tuning;
 
 pub use self::crowd::{Crowd, Door};
 pub use self::processor::Processor;

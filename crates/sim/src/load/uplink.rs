@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use hushvault_core::{MAX_FRAME, Seat};
+use hushvault_kernel::{MAX_FRAME, Seat};
 
 use super::SCALE;
 use crate::machine::Address;

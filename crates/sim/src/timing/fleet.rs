@@ -7,12 +7,12 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use hushvault_core::amendment::Tenure;
-use hushvault_core::calls::{Call, Circumstances, Requesting, Step};
-use hushvault_core::charter::{Charter, SeatHolder};
-use hushvault_core::hardware::Disk;
-use hushvault_core::keys::{Keys, Membership, Seed};
-use hushvault_core::{
+use hushvault_kernel::amendment::Tenure;
+use hushvault_kernel::calls::{Call, Circumstances, Requesting, Step};
+use hushvault_kernel::charter::{Charter, SeatHolder};
+use hushvault_kernel::hardware::Disk;
+use hushvault_kernel::keys::{Keys, Membership, Seed};
+use hushvault_kernel::{
     Effect, Event, Journal, Ledger, Locator, Outcome, Seat, Start, Store, Tuning, Vault,
 };
 use hushvault_ops::ceremony::{self, Custodian};
@@ -214,7 +214,7 @@ impl Fleet {
         })
     }
 
-    fn request(&mut self, request: hushvault_core::Request) {
+    fn request(&mut self, request: hushvault_kernel::Request) {
         self.last_request_id += 1;
         let event = Event::Request {
             request_id: self.last_request_id,

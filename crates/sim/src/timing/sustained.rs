@@ -7,7 +7,7 @@ use std::hint::black_box;
 use std::ops::Range;
 use std::time::Instant;
 
-use hushvault_core::calls::{Call, Circumstances, Step};
+use hushvault_kernel::calls::{Call, Circumstances, Step};
 use hushvault_protocol::token::Issuers;
 use hushvault_protocol::wire::Aim;
 

@@ -1,6 +1,6 @@
 //! A rollback forks the logs. Whatever the abandoned fork left on the disks must then be worth nothing.
 
-use hushvault_core::charter::Charter;
+use hushvault_kernel::charter::Charter;
 
 use super::*;
 use crate::chips::Copied;

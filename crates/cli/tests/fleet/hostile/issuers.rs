@@ -5,7 +5,7 @@ use std::path::Path;
 use std::time::SystemTime;
 
 use hushvault_client::{Outcome, Password};
-use hushvault_core::charter::Charter;
+use hushvault_kernel::charter::Charter;
 use hushvault_protocol::exchange::{Proof, Share};
 use hushvault_protocol::token::Issuer;
 use hushvault_protocol::wire::{Aim, Answer, Finish, Purpose, Try};

@@ -19,8 +19,8 @@ mod strangers;
 mod tpm;
 mod wire;
 
-use hushvault_core::order::Reopening;
-use hushvault_core::{LOGS, Status};
+use hushvault_kernel::order::Reopening;
+use hushvault_kernel::{LOGS, Status};
 use hushvault_lab::admin::Admin;
 use hushvault_lab::ceremony::sign;
 use hushvault_lab::local::{Image, LocalBox};

@@ -1,6 +1,6 @@
 //! Orders that the custodians did not give.
 
-use hushvault_core::order::SignedOrder;
+use hushvault_kernel::order::SignedOrder;
 use hushvault_lab::ceremony::Custodian;
 use hushvault_protocol::FleetId;
 

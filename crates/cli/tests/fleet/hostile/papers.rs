@@ -5,8 +5,8 @@ use std::process::Output;
 
 use hushvault_box::admin::{Fleet, Report};
 use hushvault_box::certificates::Authority;
-use hushvault_core::charter::Charter;
-use hushvault_core::keys::{Keys, Membership, Seed};
+use hushvault_kernel::charter::Charter;
+use hushvault_kernel::keys::{Keys, Membership, Seed};
 use hushvault_protocol::signed_file::SignedFile;
 
 use super::*;

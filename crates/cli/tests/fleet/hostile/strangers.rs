@@ -122,7 +122,7 @@ async fn no_edit_of_a_config_or_the_charters_file_shrinks_the_quorum_or_lifts_th
     let mut order = reckless_order(&rig, &statuses(&admins[..2]).await);
     order
         .incarnations
-        .extend((2..5).map(|seat| hushvault_core::order::Incarnation([seat; 8])));
+        .extend((2..5).map(|seat| hushvault_kernel::order::Incarnation([seat; 8])));
     let signed = sign(order, &folder.ceremony().unwrap().custodians);
     let mut small = folder.charter().unwrap();
     small.seats.truncate(2);

@@ -8,7 +8,7 @@ use base64::Engine;
 use base64::engine::general_purpose::{STANDARD_NO_PAD, URL_SAFE_NO_PAD};
 use hushvault_box::Config;
 use hushvault_client::{BackupKey, Password};
-use hushvault_core::keys::Keys;
+use hushvault_kernel::keys::Keys;
 use hushvault_protocol::link::{self, GREETING, ToBox};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{ReadHalf, WriteHalf};

@@ -6,10 +6,10 @@ use std::path::PathBuf;
 
 use hushvault_box::tpm::evidence::{Answer, Claim, Evidence, Unproven};
 use hushvault_box::tpm::{TpmChip, TpmError, extended};
-use hushvault_core::hardware::{Chip, Marks, Position};
-use hushvault_core::keys::{Membership, Seed};
-use hushvault_core::releases::{Approvals, DatedApprovals, Measurement, Release};
-use hushvault_core::tuning::EARLY_EMPTY_ENTRIES;
+use hushvault_kernel::hardware::{Chip, Marks, Position};
+use hushvault_kernel::keys::{Membership, Seed};
+use hushvault_kernel::releases::{Approvals, DatedApprovals, Measurement, Release};
+use hushvault_kernel::tuning::EARLY_EMPTY_ENTRIES;
 use hushvault_lab::folder::{Folder, Layout};
 use hushvault_lab::local::Lease;
 use hushvault_lab::tpm::{Maker, Powered};

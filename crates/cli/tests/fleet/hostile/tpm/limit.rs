@@ -1,6 +1,6 @@
 //! Turning back a machine's files, its marks among them. `docs/tpm.md` states the bound that is shown here.
 
-use hushvault_core::tuning::MAX_EMPTY_ENTRIES;
+use hushvault_kernel::tuning::MAX_EMPTY_ENTRIES;
 
 use super::*;
 

@@ -1,0 +1,123 @@
+//! Shares the core's queue among the threads, and tells the gateways how busy this box is.
+
+use std::sync::atomic::{AtomicBool, AtomicU8, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
+
+use hushvault_kernel::admission::{Queue, Rank};
+use hushvault_kernel::calls::Call;
+use hushvault_protocol::link::Room;
+use hushvault_protocol::wire::Hint;
+use tokio::sync::{Notify, SetOnce, watch};
+use tokio::time::{Instant, sleep};
+
+use super::link::Delivery;
+use crate::handle::VaultHandle;
+use crate::metrics::Metrics;
+use crate::tuning::{CALLS_IN_A_BATCH, LOAD_SPAN, QUEUE_GLANCE};
+use crate::{lock, process};
+
+pub struct Waiting {
+    pub delivery: Delivery,
+    /// A call that has opened comes back to the queue if its caller ranks below its link.
+    pub opened: Option<Box<Call>>,
+}
+
+pub struct Admission {
+    queue: Mutex<Queue<Waiting>>,
+    epoch: Instant,
+    has_work: Notify,
+    pub room: watch::Sender<Room>,
+    pub load_percent: AtomicU8,
+    pub leaving: AtomicBool,
+    metrics: Arc<Metrics>,
+}
+
+impl Admission {
+    pub fn new(metrics: Arc<Metrics>) -> Self {
+        Self {
+            queue: Mutex::default(),
+            epoch: Instant::now(),
+            has_work: Notify::new(),
+            room: watch::Sender::new(Room::NoMajority),
+            load_percent: 0.into(),
+            leaving: false.into(),
+            metrics,
+        }
+    }
+
+    pub fn enter(&self, rank: Rank, delivery: Delivery, opened: Option<Box<Call>>) {
+        let waiting = Waiting { delivery, opened };
+        let mut queue = lock(&self.queue);
+        // Waking a thread for each call would cost more than the call. A thread with a full batch wakes the next.
+        let is_first = queue.has_none_of(rank);
+        match queue.push(self.epoch.elapsed(), rank, waiting) {
+            Some(refused) => self.refuse(refused),
+            None if is_first => self.has_work.notify_one(),
+            None => {}
+        }
+    }
+
+    pub async fn next_batch(&self) -> Vec<(Rank, Waiting)> {
+        loop {
+            let batch = {
+                let mut queue = lock(&self.queue);
+                let batch = std::iter::from_fn(|| queue.pop()).take(CALLS_IN_A_BATCH);
+                let batch = Vec::from_iter(batch);
+                self.tell_room(&queue);
+                batch
+            };
+            if batch.len() == CALLS_IN_A_BATCH {
+                self.has_work.notify_one();
+            }
+            if !batch.is_empty() {
+                return batch;
+            }
+            self.has_work.notified().await;
+        }
+    }
+
+    /// Passes the vault's pressure to the queue, and refuses the calls that have waited too long.
+    pub async fn watch_queue(&self, vault: &SetOnce<VaultHandle>) {
+        let vault = vault.wait().await;
+        loop {
+            sleep(QUEUE_GLANCE).await;
+            let mut queue = lock(&self.queue);
+            let now = self.epoch.elapsed();
+            // The threads may have left calls waiting for the logs.
+            if queue.pressure.backlog > 0.0 {
+                self.has_work.notify_one();
+            }
+            queue.pressure = vault.admission.pressure();
+            let wait = queue.wait(now).as_secs_f64();
+            self.metrics.queue_seconds.observe(wait);
+            std::iter::from_fn(|| queue.pop_overdue(now)).for_each(|call| self.refuse(call));
+            self.tell_room(&queue);
+        }
+    }
+
+    /// A queue shows only once a box is too busy. Its use of the cores lets gateways spread their calls before that.
+    pub async fn watch_load(&self, cores: usize) {
+        loop {
+            let began = Instant::now();
+            let used_before = process::cpu_time();
+            sleep(LOAD_SPAN).await;
+            let busy = (process::cpu_time() - used_before).div_duration_f32(began.elapsed());
+            let percent = 100.0 * busy / cores as f32;
+            self.load_percent.store(percent as u8, Relaxed);
+        }
+    }
+
+    fn tell_room(&self, queue: &Queue<Waiting>) {
+        let mut room = queue.room(self.epoch.elapsed());
+        if self.leaving.load(Relaxed) {
+            room = room.max(Room::Leaving);
+        }
+        self.room
+            .send_if_modified(|told| std::mem::replace(told, room) != room);
+    }
+
+    fn refuse(&self, (rank, waiting): (Rank, Waiting)) {
+        self.metrics.shed.of(rank.into()).inc();
+        waiting.delivery.end(Hint::Overload.into());
+    }
+}

@@ -1,0 +1,348 @@
+//! One link from a gateway, or from anyone who claims to be one.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use hushvault_kernel::admission::{Rank, Standing};
+use hushvault_kernel::calls::Ending;
+use hushvault_protocol::envelope::Envelope;
+use hushvault_protocol::link::{self, Blame, GREETING, Room, SILENCE_S, ToBox, ToGateway};
+use hushvault_protocol::wire::Hint;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::net::tcp::{ReadHalf, WriteHalf};
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+use super::Calls;
+use crate::connection_limit::Place;
+use crate::lock;
+use crate::tuning::{
+    IDLE_AT_ONCE, IDLE_CREDIT, IDLE_FRAME, MAX_UNDER_WAY_IN_ALL, MAX_UNSENT_BYTES, READ_BYTES,
+    STRANGERS_PAUSE,
+};
+
+struct Link {
+    calls: Arc<Calls>,
+    standing: Standing,
+    unsent: Mutex<Vec<u8>>,
+    posted: Notify,
+    written: Notify,
+    /// It has carried a call with nothing against it.
+    was_useful: Notify,
+}
+
+/// One call, from its arrival until it has been given its reply.
+pub struct Delivery {
+    link: Arc<Link>,
+    number: u64,
+    arrived: Instant,
+    bytes: Vec<u8>,
+    /// The gateway's word.
+    suspect: bool,
+    /// This box's word, for the reply.
+    blame: Blame,
+}
+
+pub async fn serve(calls: Arc<Calls>, mut tcp: TcpStream, place: Place) -> Option<()> {
+    let mut greeting = [0; GREETING.len()];
+    place
+        .wait(tcp.read_exact(&mut greeting))
+        .await?
+        .ok()
+        .filter(|_| greeting == *GREETING)?;
+    let (standing, unsent, posted, written, was_useful) = Default::default();
+    let link = Arc::new(Link {
+        calls,
+        standing,
+        unsent,
+        posted,
+        written,
+        was_useful,
+    });
+    let (reader, writer) = tcp.split();
+    let links = &link.calls.metrics.gateway_links;
+    links.inc();
+    let ended = tokio::select! {
+        biased;
+        ended = link.write(writer) => ended,
+        ended = link.read(reader) => ended,
+        ended = link.keep_place(&place) => ended,
+    };
+    links.dec();
+    ended
+}
+
+impl Link {
+    /// A full port turns out the link that has gone longest without a good call. Going by its last byte instead
+    /// would let a trickle of junk hold every place.
+    async fn keep_place(&self, place: &Place) -> Option<()> {
+        loop {
+            // No crowd of new connections can turn out a proven link, while there is a reservation for it.
+            if let Some(_reserved) = self.standing.is_proven().then(|| place.reserve()).flatten() {
+                while self.standing.is_proven() {
+                    sleep(Duration::from_secs(1)).await;
+                }
+            }
+            place.linger(self.was_useful.notified()).await?;
+        }
+    }
+
+    async fn read(self: &Arc<Self>, mut reader: ReadHalf<'_>) -> Option<()> {
+        let mut buffer = Vec::with_capacity(READ_BYTES);
+        let (mut paid_until, mut left_over) = (Instant::now(), false);
+        loop {
+            let more = async {
+                if paid_until > Instant::now() + IDLE_CREDIT {
+                    sleep_until(paid_until - IDLE_CREDIT).await;
+                }
+                while lock(&self.unsent).len() > MAX_UNSENT_BYTES {
+                    self.written.notified().await;
+                }
+                if left_over {
+                    return Some(0);
+                }
+                reader
+                    .read_buf(&mut buffer)
+                    .await
+                    .ok()
+                    .filter(|read| *read > 0)
+            };
+            timeout(Duration::from_secs(SILENCE_S), more).await.ok()??;
+            let mut unread = &buffer[..];
+            let idle = self.take_frames(&mut unread).ok()?;
+            paid_until = paid_until.max(Instant::now()) + IDLE_FRAME * idle;
+            left_over = idle == IDLE_AT_ONCE;
+            buffer.drain(..buffer.len() - unread.len());
+            if !self.standing.is_proven() {
+                sleep(STRANGERS_PAUSE).await;
+            }
+        }
+    }
+
+    /// Gives the number of pings, and of frames with no envelope.
+    fn take_frames(self: &Arc<Self>, unread: &mut &[u8]) -> Result<u32, link::BadFrame> {
+        let room = *self.calls.admission.room.borrow();
+        let mut idle = 0;
+        while idle < IDLE_AT_ONCE
+            && let Some(frame) = link::read(unread)?
+        {
+            match frame {
+                ToBox::Ping(ping) => {
+                    idle += 1;
+                    self.post(&ToGateway::State {
+                        ping: Some(ping),
+                        state: self.calls.state(room),
+                    });
+                }
+                ToBox::Call {
+                    number,
+                    suspect,
+                    call,
+                } => match self.welcome(room, call, suspect) {
+                    Ok(rank) => {
+                        let delivery = Delivery::new(self, number, call, suspect);
+                        self.calls.admission.enter(rank, delivery, None);
+                    }
+                    Err(hint) => {
+                        idle += u32::from(hint == Hint::Unreadable);
+                        self.reply(number, hint.into(), Blame::Nobody);
+                    }
+                },
+            }
+        }
+        Ok(idle)
+    }
+
+    /// Every call passes here before it costs any cryptography.
+    fn welcome(&self, room: Room, call: &[u8], suspect: bool) -> Result<Rank, Hint> {
+        let Some(envelope) = Envelope::of(call) else {
+            self.standing.carried(false);
+            return Err(Hint::Unreadable);
+        };
+        // A box that has yet to catch up may know only retired issuers, so it judges no token either way.
+        if room == Room::NoMajority || !self.calls.vault.initialized() {
+            return Err(Hint::NoMajority);
+        }
+        if self.calls.under_way.load(Relaxed) >= MAX_UNDER_WAY_IN_ALL {
+            return Err(Hint::Overload);
+        }
+        Ok(self.standing.rank(&envelope, suspect))
+    }
+
+    async fn write(&self, mut writer: WriteHalf<'_>) -> Option<()> {
+        let mut room = self.calls.admission.room.subscribe();
+        room.mark_changed();
+        loop {
+            tokio::select! {
+                Ok(()) = room.changed() => {
+                    self.post(&ToGateway::State { ping: None, state: self.calls.state(*room.borrow()) });
+                }
+                () = self.posted.notified() => {}
+            }
+            let frames = std::mem::take(&mut *lock(&self.unsent));
+            writer.write_all(&frames).await.ok()?;
+            self.written.notify_one();
+        }
+    }
+
+    fn reply(&self, number: u64, Ending { reply, name }: Ending, blame: Blame) {
+        self.calls.metrics.responses.of(name).inc();
+        self.post(&ToGateway::Reply {
+            number,
+            reply,
+            blame,
+        });
+    }
+
+    fn post(&self, frame: &ToGateway) {
+        link::write(frame, &mut lock(&self.unsent));
+        self.posted.notify_one();
+    }
+}
+
+impl Delivery {
+    fn new(link: &Arc<Link>, number: u64, bytes: &[u8], suspect: bool) -> Self {
+        link.calls.under_way.fetch_add(1, Relaxed);
+        Self {
+            link: link.clone(),
+            number,
+            arrived: Instant::now(),
+            bytes: bytes.into(),
+            suspect,
+            blame: Blame::Nobody,
+        }
+    }
+
+    pub fn take_bytes(&mut self) -> Vec<u8> {
+        std::mem::take(&mut self.bytes)
+    }
+
+    /// Credits or blames the link for a call of this rank. A gateway that gave warning is not blamed.
+    pub fn judge(&mut self, rank: Rank, blame: Blame) {
+        if !self.suspect {
+            let is_good = rank < Rank::Repeated;
+            self.link.standing.carried(is_good);
+            if is_good {
+                self.link.was_useful.notify_one();
+            }
+        }
+        self.blame = blame;
+    }
+
+    pub fn end(self, ending: Ending) {
+        let histograms = &self.link.calls.metrics.call_seconds;
+        let histogram = histograms.get_or_create_owned(&[("result", ending.name)]);
+        histogram.observe(self.arrived.elapsed().as_secs_f64());
+        self.link.reply(self.number, ending, self.blame);
+    }
+}
+
+impl Drop for Delivery {
+    fn drop(&mut self) {
+        self.link.calls.under_way.fetch_sub(1, Relaxed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::SocketAddr;
+
+    use hushvault_kernel::keys::Keys;
+    use hushvault_ops::factory::Factory;
+    use tokio::net::TcpListener;
+
+    use super::*;
+    use crate::connection_limit::ConnectionLimit;
+    use crate::fixtures::{TestChip, membership};
+    use crate::metrics::Metrics;
+
+    fn calls() -> Arc<Calls> {
+        let keys = Keys::new(&membership(&[&TestChip::new(&Factory::generate())]));
+        Arc::new(Calls::new(
+            keys.into(),
+            0,
+            "".into(),
+            Arc::default(),
+            Metrics::new(1, ".".as_ref()).into(),
+        ))
+    }
+
+    fn proven_link() -> Arc<Link> {
+        let (standing, unsent, posted, written, was_useful) = Default::default();
+        let link = Link {
+            calls: calls(),
+            standing,
+            unsent,
+            posted,
+            written,
+            was_useful,
+        };
+        (0..100).for_each(|_| link.standing.carried(true));
+        link.into()
+    }
+
+    async fn port_with_two_places<F: Future<Output: Send> + Send + 'static>(
+        serve: impl Fn(TcpStream, Place) -> F + Send + Sync + 'static,
+    ) -> SocketAddr {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap();
+        tokio::spawn(ConnectionLimit::run(
+            listener,
+            2,
+            Duration::from_secs(3600),
+            serve,
+        ));
+        address
+    }
+
+    async fn enter(address: SocketAddr) -> TcpStream {
+        let mut tcp = TcpStream::connect(address).await.unwrap();
+        tcp.write_all(GREETING).await.unwrap();
+        timeout(Duration::from_secs(20), tcp.read_u8())
+            .await
+            .expect("it was never let in")
+            .unwrap();
+        tcp
+    }
+
+    #[tokio::test]
+    async fn proven_links_cannot_hold_every_place() {
+        let address = port_with_two_places(|mut tcp, place| async move {
+            tcp.write_u8(0).await.unwrap();
+            proven_link().keep_place(&place).await
+        })
+        .await;
+        let _all_let_in = [
+            enter(address).await,
+            enter(address).await,
+            enter(address).await,
+        ];
+    }
+
+    #[tokio::test]
+    async fn links_that_never_stop_sending_junk_make_way_for_a_gateway() {
+        let calls = calls();
+        let address =
+            port_with_two_places(move |tcp, place| serve(calls.clone(), tcp, place)).await;
+        let mut junk = Vec::new();
+        link::write(
+            &ToBox::Call {
+                number: 0,
+                suspect: false,
+                call: &[0; 3000],
+            },
+            &mut junk,
+        );
+        for _ in 0..2 {
+            let (mut tcp, junk) = (TcpStream::connect(address).await.unwrap(), junk.clone());
+            tcp.write_all(&[&GREETING[..], &junk.repeat(20)].concat())
+                .await
+                .unwrap();
+            tcp.read_u8().await.unwrap();
+            tokio::spawn(async move { while tcp.write_all(&junk).await.is_ok() {} });
+        }
+        enter(address).await;
+    }
+}

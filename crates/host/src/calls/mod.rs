@@ -1,0 +1,226 @@
+//! Serves the sealed calls that gateways deliver. The core's `calls` decides; this gives it threads and a disk.
+
+mod admission;
+mod link;
+mod records;
+
+use std::io;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use futures_util::future::join_all;
+use hushvault_kernel::Outcome;
+use hushvault_kernel::admission::{Caller, Rank};
+use hushvault_kernel::calls::{Call, Circumstances, Ending, Step};
+use hushvault_kernel::keys::Keys;
+use hushvault_protocol::link::{Blame, Room, SILENCE_S, State};
+use hushvault_protocol::packet::Reply;
+use hushvault_protocol::wire::Hint;
+use tokio::runtime::{Builder, Runtime};
+use tokio::sync::SetOnce;
+use tokio::task::{JoinHandle, yield_now};
+use tokio::time::sleep;
+
+use self::admission::{Admission, Waiting};
+use self::link::Delivery;
+use self::records::Records;
+use crate::connection_limit::ConnectionLimit;
+use crate::handle::VaultHandle;
+use crate::metrics::Metrics;
+use crate::process;
+use crate::sockets::Port;
+use crate::tuning::{DISK_READERS, DRAIN_POLL, LAST_ARRIVALS, REOPEN_FILES};
+
+type Started = (Delivery, Caller, Rank, Step);
+
+pub struct Calls {
+    keys: Arc<Keys>,
+    seat: u8,
+    records: Records,
+    admission: Admission,
+    /// On all links together.
+    under_way: AtomicUsize,
+    vault: Arc<SetOnce<VaultHandle>>,
+    metrics: Arc<Metrics>,
+}
+
+impl Calls {
+    pub fn new(
+        keys: Arc<Keys>,
+        seat: u8,
+        disk: PathBuf,
+        vault: Arc<SetOnce<VaultHandle>>,
+        metrics: Arc<Metrics>,
+    ) -> Self {
+        let (records, admission) = (Records::new(disk), Admission::new(metrics.clone()));
+        Self {
+            keys,
+            seat,
+            records,
+            admission,
+            under_way: AtomicUsize::new(0),
+            vault,
+            metrics,
+        }
+    }
+
+    pub fn start(self, port: Port, workers: usize, links: usize) -> io::Result<Serving> {
+        let runtime = Builder::new_multi_thread()
+            .thread_name("calls")
+            .worker_threads(workers)
+            .max_blocking_threads(DISK_READERS)
+            .on_thread_start(process::lower_thread_priority)
+            .enable_all()
+            .build()?;
+        let listener = {
+            let _inside = runtime.enter();
+            port.listen()?
+        };
+        let calls = Arc::new(self);
+        let [upkeep, queue, load, serving] = [(); 4].map(|()| calls.clone());
+        runtime.spawn(async move {
+            loop {
+                sleep(REOPEN_FILES).await;
+                upkeep.records.close_files();
+            }
+        });
+        runtime.spawn(async move { queue.admission.watch_queue(&queue.vault).await });
+        runtime.spawn(async move { load.admission.watch_load(workers).await });
+        for _ in 0..workers {
+            runtime.spawn(calls.clone().work());
+        }
+        let accepting = runtime.spawn(ConnectionLimit::run(
+            listener,
+            links,
+            Duration::from_secs(SILENCE_S),
+            move |tcp, place| link::serve(serving.clone(), tcp, place),
+        ));
+        Ok(Serving {
+            _runtime: runtime,
+            accepting,
+            calls,
+        })
+    }
+
+    fn state(&self, room: Room) -> State {
+        State {
+            seat: self.seat,
+            site: self.keys.founding().charter.site_of(self.seat).unwrap_or(0),
+            room,
+            load_percent: self.admission.load_percent.load(Relaxed),
+        }
+    }
+
+    async fn work(self: Arc<Self>) {
+        let vault = self.vault.wait().await;
+        loop {
+            let batch = self.admission.next_batch().await;
+            let started = self.begin(vault, batch);
+            let calls = self.clone();
+            tokio::spawn(async move {
+                join_all(started.into_iter().map(|call| calls.complete(call))).await
+            });
+            // The calls that have begun come first, so that all the waiting is done in the queue, by rank.
+            yield_now().await;
+        }
+    }
+
+    /// Does the cryptography of the whole batch first, so that the vault's thread is woken once for all of it.
+    fn begin(&self, vault: &VaultHandle, batch: Vec<(Rank, Waiting)>) -> Vec<Started> {
+        let (in_force, mut news) = (vault.in_force(), Vec::new());
+        let issuers = &in_force.charter.issuers;
+        let circumstances = Circumstances {
+            now: vault.admission.clock.now(),
+            era: vault.admission.era(),
+            issuers,
+        };
+        let (now, recent) = (vault.admission.now(), &vault.admission.recent);
+        let mut started = Vec::with_capacity(batch.len());
+        for (
+            mut rank,
+            Waiting {
+                mut delivery,
+                opened,
+            },
+        ) in batch
+        {
+            let call = if let Some(call) = opened {
+                *call
+            } else {
+                let bytes = delivery.take_bytes();
+                let call = match Call::unseal(&self.keys, circumstances, &bytes, crate::random()) {
+                    Ok(call) => call,
+                    Err(ending) => {
+                        delivery.judge(Rank::Hostile, Blame::Sender);
+                        delivery.end(ending);
+                        continue;
+                    }
+                };
+                let (callers_rank, blame) = call.caller.arrive(now, recent, &mut news);
+                delivery.judge(callers_rank, blame);
+                if callers_rank > rank {
+                    self.admission
+                        .enter(callers_rank, delivery, Some(call.into()));
+                    continue;
+                }
+                rank = callers_rank;
+                call
+            };
+            self.metrics.admitted.of(rank.into()).inc();
+            started.push((delivery, call.caller, rank, call.start()));
+        }
+        vault.admission.report(news);
+        started
+    }
+
+    async fn complete(&self, (delivery, caller, rank, mut step): Started) {
+        let vault = self.vault.wait().await;
+        let ending = loop {
+            let began = Instant::now();
+            step = match step {
+                Step::End(ending) => break ending,
+                Step::Request(request, requesting) => match vault.request(request).await {
+                    Some(outcome) => {
+                        if matches!(outcome, Outcome::Right { .. }) {
+                            let seconds = began.elapsed().as_secs_f64();
+                            self.metrics.commit_seconds.observe(seconds);
+                        }
+                        requesting.answered(outcome)
+                    }
+                    None => break Ending::from(Hint::GaveUp),
+                },
+                Step::Read(at, reading) => {
+                    let record = self.records.read(&at).await;
+                    reading.read(record.as_ref().map_or(&[], |bytes| bytes))
+                }
+            };
+        };
+        if matches!(ending.reply, Reply::Hint(_)) {
+            caller.unserved(rank, &vault.admission.recent);
+        }
+        delivery.end(ending);
+    }
+}
+
+/// Calls are served for as long as this is kept.
+pub struct Serving {
+    _runtime: Runtime,
+    accepting: JoinHandle<()>,
+    calls: Arc<Calls>,
+}
+
+impl Serving {
+    /// Tells the gateways to send elsewhere, and waits until the calls that are here have been answered.
+    pub async fn drain(&self) {
+        self.accepting.abort();
+        self.calls.admission.leaving.store(true, Relaxed);
+        sleep(LAST_ARRIVALS).await;
+        while self.calls.under_way.load(Relaxed) > 0 {
+            sleep(DRAIN_POLL).await;
+        }
+        // The last answers have yet to be written.
+        sleep(DRAIN_POLL).await;
+    }
+}

@@ -1,0 +1,132 @@
+//! The config file. The operator writes it, so nothing that matters for safety comes from here.
+
+use std::io;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use hushvault_kernel::Tuning;
+use serde::{Deserialize, Serialize};
+
+use crate::tpm::TpmConfig;
+
+/// `docs/configuration.md` describes each field. A release for real hosts refuses those that only the lab needs.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    pub chip: PathBuf,
+    /// The folder for everything else that the box writes.
+    pub disk: PathBuf,
+    /// Every box's peer address as `host:port`, by seat, this box's included.
+    pub peers: Vec<String>,
+    #[cfg_attr(not(feature = "lab"), serde(skip))]
+    pub tick_ms: Option<u64>,
+    pub batch_ms: Option<u64>,
+    /// With `false`, a leader sends straight to every follower. That is for comparisons.
+    #[cfg_attr(not(feature = "lab"), serde(skip))]
+    pub relays: Option<bool>,
+    /// How fast this box fetches what it lacks, in MB a second. What it lends is limited in proportion.
+    pub rebuild_mb_s: Option<u64>,
+    /// Lets a small fleet's boxes save their tables.
+    #[cfg_attr(not(feature = "lab"), serde(skip))]
+    pub unsaved_bytes: Option<u64>,
+    /// Threads for calls. The default is one for each core.
+    pub workers: Option<usize>,
+    /// A one-way delay on frames to other sites, for rehearsals on one machine.
+    #[cfg_attr(not(feature = "lab"), serde(skip))]
+    pub site_delay_ms: Option<u64>,
+    pub listen: Listen,
+    /// Without it, `chip` is a stand-in file.
+    pub tpm: Option<TpmConfig>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Listen {
+    pub gateways: SocketAddr,
+    pub peers: SocketAddr,
+    pub admin: SocketAddr,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum ConfigError {
+    #[error("cannot read the config {0}: {1}")]
+    Unreadable(PathBuf, io::Error),
+    #[error("the config {0} is wrong (see docs/configuration.md): {1}")]
+    Wrong(PathBuf, String),
+}
+
+impl Config {
+    /// Relative paths in the file start from the file's own folder.
+    pub fn load(path: &Path) -> Result<Self, ConfigError> {
+        let text = std::fs::read_to_string(path)
+            .map_err(|error| ConfigError::Unreadable(path.into(), error))?;
+        let wrong = |why| ConfigError::Wrong(path.into(), why);
+        let mut config: Self = toml::from_str(&text).map_err(|error| wrong(error.to_string()))?;
+        let folder = path.parent().unwrap_or(Path::new(""));
+        for path in [&mut config.chip, &mut config.disk] {
+            *path = folder.join(&path);
+        }
+        for path in config
+            .tpm
+            .iter_mut()
+            .flat_map(|tpm| tpm.certificate.iter_mut().chain(&mut tpm.intermediates))
+        {
+            *path = folder.join(&path);
+        }
+        config.validate().map_err(wrong)?;
+        Ok(config)
+    }
+
+    pub fn to_toml(&self) -> Result<String, toml::ser::Error> {
+        toml::to_string(self)
+    }
+
+    pub(crate) fn tuning(&self) -> Tuning {
+        let usual = Tuning::default();
+        Tuning {
+            tick: self.tick_ms.map_or(usual.tick, Duration::from_millis),
+            batch: self.batch_ms.map_or(usual.batch, Duration::from_millis),
+            relays: self.relays.unwrap_or(usual.relays),
+            rebuild_bytes_per_s: self
+                .rebuild_mb_s
+                .map_or(usual.rebuild_bytes_per_s, |mb| mb * 1_000_000),
+            rollback: (self.tpm.as_ref().and_then(|tpm| tpm.rollback_ms))
+                .map_or(usual.rollback, Duration::from_millis),
+            unsaved_bytes: self.unsaved_bytes.unwrap_or(usual.unsaved_bytes),
+            ..usual
+        }
+    }
+
+    pub(crate) fn workers(&self) -> usize {
+        self.workers
+            .unwrap_or_else(|| std::thread::available_parallelism().map_or(1, usize::from))
+    }
+
+    fn validate(&self) -> Result<(), String> {
+        if !(1..=255).contains(&self.peers.len()) {
+            return Err("`peers` needs 1 to 255 addresses".into());
+        }
+        for peer in &self.peers {
+            let port = peer.rsplit_once(':').map_or("", |(_, port)| port);
+            if port.parse::<u16>().is_err() {
+                return Err(format!("the peer `{peer}` is not of the form host:port"));
+            }
+        }
+        if self.chip.starts_with(&self.disk) {
+            return Err("`chip` must lie outside `disk`, which may be wiped".into());
+        }
+        within("tick_ms", self.tick_ms, 1, 1000)?;
+        within("batch_ms", self.batch_ms, 0, 1000)?;
+        within("rebuild_mb_s", self.rebuild_mb_s, 5, 100_000)?;
+        within("workers", self.workers.map(|n| n as u64), 1, 256)?;
+        within("site_delay_ms", self.site_delay_ms, 0, 1000)
+    }
+}
+
+fn within(field: &str, value: Option<u64>, least: u64, most: u64) -> Result<(), String> {
+    if value.is_some_and(|value| value < least || value > most) {
+        return Err(format!("`{field}` must be from {least} to {most}"));
+    }
+    Ok(())
+}

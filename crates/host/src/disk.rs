@@ -1,0 +1,174 @@
+//! The core's `Disk`, on a folder of real files.
+
+use std::collections::HashMap;
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::{Path, PathBuf};
+
+use hushvault_kernel::hardware::Disk;
+use rustix::fs::{Mode, OFlags};
+use rustix::io::Errno;
+
+use crate::tuning::{MAX_OPEN_FILES, RESERVED_DISK_BYTES};
+
+/// One thread's view of the folder.
+pub struct FileDisk {
+    folder: PathBuf,
+    open: HashMap<String, OpenFile>,
+}
+
+struct OpenFile {
+    file: File,
+    unsynced: bool,
+    name_is_durable: bool,
+}
+
+impl FileDisk {
+    /// Creates the folder if it is missing.
+    pub fn open(folder: &Path) -> io::Result<Self> {
+        fs::create_dir_all(folder)?;
+        sync_folder(&folder.canonicalize()?)?;
+        Ok(Self {
+            folder: folder.into(),
+            open: HashMap::new(),
+        })
+    }
+
+    /// Another view of the same folder, for another thread.
+    pub fn view(&self) -> Self {
+        Self {
+            folder: self.folder.clone(),
+            open: HashMap::new(),
+        }
+    }
+
+    fn for_writing(&mut self, name: &str) -> io::Result<&mut OpenFile> {
+        if !self.open.contains_key(name) {
+            if self.open.len() >= MAX_OPEN_FILES {
+                self.open.retain(|_, open| open.unsynced);
+            }
+            let file = open_plain(&self.folder.join(name), OFlags::RDWR | OFlags::CREATE)?;
+            self.open.insert(
+                name.into(),
+                OpenFile {
+                    file,
+                    unsynced: false,
+                    name_is_durable: false,
+                },
+            );
+        }
+        self.open
+            .get_mut(name)
+            .ok_or_else(|| ErrorKind::NotFound.into())
+    }
+}
+
+impl Disk for FileDisk {
+    fn list(&self) -> io::Result<Vec<String>> {
+        let entries = fs::read_dir(&self.folder)?.collect::<io::Result<Vec<_>>>()?;
+        let files = entries.into_iter().filter(|entry| entry.path().is_file());
+        let mut names: Vec<_> = files
+            .filter_map(|entry| entry.file_name().into_string().ok())
+            .collect();
+        names.sort();
+        Ok(names)
+    }
+
+    fn read(&self, name: &str, offset: u64, len: usize) -> io::Result<Vec<u8>> {
+        match self.open.get(name) {
+            Some(open) => read_up_to(&open.file, offset, len),
+            None => unless_missing(open_plain(&self.folder.join(name), OFlags::RDONLY))?
+                .map_or(Ok(Vec::new()), |file| read_up_to(&file, offset, len)),
+        }
+    }
+
+    fn write(&mut self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        let open = self.for_writing(name)?;
+        open.unsynced = true;
+        open.file.write_all_at(bytes, offset)
+    }
+
+    fn sync(&mut self, name: &str) -> io::Result<()> {
+        let path = self.folder.join(name);
+        if !self.open.contains_key(name) && !path.try_exists()? {
+            return Ok(());
+        }
+        let open = self.for_writing(name)?;
+        open.file.sync_data()?;
+        open.check_still_at(&path)?;
+        if !open.name_is_durable {
+            sync_folder(&path)?;
+        }
+        (open.unsynced, open.name_is_durable) = (false, true);
+        Ok(())
+    }
+
+    fn remove(&mut self, name: &str) -> io::Result<()> {
+        self.open.remove(name);
+        unless_missing(fs::remove_file(self.folder.join(name))).map(drop)
+    }
+
+    fn is_nearly_full(&self) -> bool {
+        free_bytes(&self.folder).is_some_and(|free| free < RESERVED_DISK_BYTES)
+    }
+}
+
+pub fn free_bytes(folder: &Path) -> Option<u64> {
+    let disk = rustix::fs::statvfs(folder).ok()?;
+    Some(disk.f_bavail.saturating_mul(disk.f_frsize))
+}
+
+impl OpenFile {
+    /// Syncing a file that has lost its name succeeds, yet keeps nothing. We must not acknowledge on that.
+    fn check_still_at(&self, path: &Path) -> io::Result<()> {
+        let ours = self.file.metadata()?;
+        let named = unless_missing(fs::metadata(path))?.map(|named| (named.dev(), named.ino()));
+        if named != Some((ours.dev(), ours.ino())) {
+            let path = path.display();
+            return Err(io::Error::other(format!(
+                "{path} was removed or replaced while in use"
+            )));
+        }
+        Ok(())
+    }
+}
+
+/// The operator fills the folders. Through a link or a device, a box's own reads and writes would reach its TPM or
+/// its memory, and a pipe would hold it at a step of the operator's choice.
+pub(crate) fn open_plain(path: &Path, access: OFlags) -> io::Result<File> {
+    // That is how the tests fill a disk.
+    if cfg!(feature = "lab") && fs::read_link(path).is_ok_and(|to| to == Path::new("/dev/full")) {
+        return File::options().read(true).write(true).open(path);
+    }
+    let flags = access | OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::NOCTTY | OFlags::CLOEXEC;
+    match rustix::fs::open(path, flags, Mode::RUSR | Mode::WUSR).map(File::from) {
+        Ok(file) if file.metadata()?.is_file() => Ok(file),
+        Ok(_) | Err(Errno::LOOP) => Err(io::Error::other("it is a link, or no ordinary file")),
+        Err(error) => Err(error.into()),
+    }
+}
+
+/// For a chip's file or a certificate, which is small.
+pub(crate) fn read_plain(path: &Path) -> io::Result<Vec<u8>> {
+    read_up_to(&open_plain(path, OFlags::RDONLY)?, 0, 1 << 20)
+}
+
+fn read_up_to(file: &File, offset: u64, len: usize) -> io::Result<Vec<u8>> {
+    let there = file.metadata()?.len().saturating_sub(offset);
+    let mut bytes = vec![0; there.min(len as u64) as usize];
+    file.read_exact_at(&mut bytes, offset)?;
+    Ok(bytes)
+}
+
+/// Makes the name of the file or folder at `path` survive a power cut.
+pub(crate) fn sync_folder(path: &Path) -> io::Result<()> {
+    File::open(std::path::absolute(path)?.parent().unwrap_or(path))?.sync_all()
+}
+
+fn unless_missing<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        other => other.map(Some),
+    }
+}

@@ -1,0 +1,66 @@
+//! Chips and charters for tests.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use hushvault_kernel::charter::{Charter, PublicKey, SeatHolder};
+use hushvault_kernel::keys::{Membership, Seed};
+use hushvault_ops::factory::Factory;
+use hushvault_protocol::GUESSES;
+use hushvault_protocol::fleet::Stretching;
+use hushvault_protocol::token::Issuer;
+use tempfile::TempDir;
+
+use crate::chip::{ChipError, FileChip};
+
+pub struct TestChip {
+    pub path: PathBuf,
+    pub identity: PublicKey,
+    _folder: TempDir,
+}
+
+impl TestChip {
+    pub fn new(factory: &Factory) -> Self {
+        let folder = TempDir::new().unwrap();
+        let path = folder.path().join("chip");
+        Self {
+            identity: factory.make_chip(&path).unwrap(),
+            path,
+            _folder: folder,
+        }
+    }
+
+    pub fn hold(&self) -> Result<FileChip, ChipError> {
+        FileChip::hold(&self.path, Duration::ZERO)
+    }
+}
+
+/// A new fleet, in one site, that seats these chips.
+pub fn membership(chips: &[&TestChip]) -> Membership {
+    let charter = Charter {
+        seats: chips
+            .iter()
+            .map(|chip| SeatHolder {
+                site: 0,
+                chip: chip.identity,
+            })
+            .collect(),
+        custodians: vec![PublicKey([1; 32])],
+        threshold: 1,
+        issuers: (&Issuer::from_seed([9; 32])).into(),
+        guesses: GUESSES,
+        allowance: Charter::ALLOWANCE,
+        deletions: Charter::DELETIONS,
+        writes: Charter::WRITES,
+        stretching: Stretching::CHEAP,
+        pepper: None,
+        block_facts: Charter::BLOCK_FACTS,
+        test_fleet: false,
+        tpm: None,
+    };
+    Membership {
+        seed: Seed::new(crate::random()),
+        charter,
+        tenure: Default::default(),
+    }
+}

@@ -1,0 +1,276 @@
+//! What a box counts. Every label comes from a short list of our own, never from a request.
+
+use std::path::{Path, PathBuf};
+
+use hushvault_kernel::admission::Rank;
+use hushvault_kernel::budget::Budget;
+use hushvault_kernel::{LogStatus, Status};
+use hushvault_protocol::wire::Hint;
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::registry::{Metric, Registry};
+
+use crate::process::ProcessUsage;
+
+/// Finest around one trip between sites, which is what a try should take.
+const CALL_SECONDS: [f64; 10] = [0.005, 0.05, 0.1, 0.125, 0.15, 0.2, 0.3, 0.5, 1.0, 3.0];
+
+type Label = [(&'static str, &'static str); 1];
+
+/// Counters told apart by one label.
+pub struct Counters {
+    label: &'static str,
+    family: Family<Label, Counter>,
+}
+
+impl Counters {
+    pub fn of(&self, value: &'static str) -> Counter {
+        self.family.get_or_create(&[(self.label, value)]).clone()
+    }
+}
+
+pub struct Metrics {
+    registry: Registry,
+    disk: PathBuf,
+    pub responses: Counters,
+    pub call_seconds: Family<Label, Histogram>,
+    pub commit_seconds: Histogram,
+    pub admitted: Counters,
+    pub shed: Counters,
+    pub queue_seconds: Histogram,
+    pub gateway_links: Gauge,
+    pub notices: Counters,
+    pub peer_bytes: Counters,
+    pub dropped_frames: Counter,
+    pub failed_links: Counter,
+    pub links: Gauge,
+    pub tpm_writes: Counter,
+    pub journal_seconds: Histogram,
+}
+
+impl Metrics {
+    pub fn new(seats: usize, disk: &Path) -> Self {
+        let mut registry = Registry::with_prefix("hushvault");
+        let r = &mut registry;
+        add::<Gauge>(r, "seats", "How many boxes the fleet has").set(seats as i64);
+        let by = |r: &mut Registry, name, label, help| Counters {
+            label,
+            family: add(r, name, help),
+        };
+        let short = || Histogram::new(exponential_buckets(0.000_25, 2.0, 14));
+        let long: fn() -> Histogram = || Histogram::new(CALL_SECONDS);
+        let by_result = Family::new_with_constructor(long);
+        let metrics = Self {
+            disk: disk.into(),
+            call_seconds: keep(r, "call_seconds", "From a call to its reply", by_result),
+            commit_seconds: keep(r, "commit_seconds", "Time to commit a right try", long()),
+            responses: by(r, "responses", "result", "Answers and hints that calls got"),
+            admitted: by(r, "admitted", "rank", "Calls that were served"),
+            shed: by(r, "shed", "rank", "Calls turned away for lack of time"),
+            queue_seconds: keep(r, "queue_seconds", "Waits for a thread", short()),
+            gateway_links: add(
+                r,
+                "gateway_links",
+                "Links from gateways, or from strangers who greet like one",
+            ),
+            notices: by(r, "notices", "kind", "Events that the vault reported"),
+            peer_bytes: by(
+                r,
+                "peer_sent_bytes",
+                "site",
+                "Bytes sent to boxes in the same or another site",
+            ),
+            dropped_frames: add(
+                r,
+                "peer_dropped_frames",
+                "Frames dropped because a link's queue was full",
+            ),
+            failed_links: add(
+                r,
+                "peer_failed_handshakes",
+                "Connections to the peer port that were turned down",
+            ),
+            links: add(r, "peer_links", "Authenticated links to other boxes"),
+            tpm_writes: add(
+                r,
+                "tpm_writes",
+                "Writes to the TPM's non-volatile memory, which wears out",
+            ),
+            journal_seconds: keep(
+                r,
+                "journal_sync_seconds",
+                "Time to sync a batch and raise the marks",
+                short(),
+            ),
+            registry,
+        };
+        // A rate needs a series that began at zero, or an alert would miss the first burst.
+        metrics.shed.of(Rank::Opening.into());
+        metrics.responses.of(Hint::NoMajority.into());
+        metrics
+    }
+
+    /// `status` is `None` until the vault runs.
+    pub fn render(&self, status: Option<&Status>) -> String {
+        use prometheus_client::encoding::prometheus_text::encode;
+        let mut text = String::new();
+        encode(&mut text, &self.registry)
+            .and_then(|()| encode(&mut text, &process()))
+            .and_then(|()| encode(&mut text, &gauges(status, &self.disk)))
+            .expect("writing to memory cannot fail");
+        text
+    }
+}
+
+/// Under the names that Prometheus gives them for every program.
+fn process() -> Registry {
+    let mut registry = Registry::with_prefix("process");
+    if let Some(ProcessUsage {
+        cpu,
+        resident_bytes,
+        open_files,
+    }) = ProcessUsage::of(std::process::id())
+    {
+        add::<Counter<f64>>(&mut registry, "cpu_seconds", "User and system CPU time")
+            .inc_by(cpu.as_secs_f64());
+        add::<Gauge>(&mut registry, "resident_memory_bytes", "Resident memory")
+            .set(resident_bytes as i64);
+        add::<Gauge>(&mut registry, "open_fds", "Open files and sockets").set(open_files as i64);
+    }
+    registry
+}
+
+type Reading = fn(&LogStatus) -> i64;
+
+const FOR_EACH_LOG: [(&str, &str, Reading); 14] = [
+    ("log_leader", "The leader's seat, or -1", |log| {
+        log.leader.map_or(-1, i64::from)
+    }),
+    ("log_seated", "Whether this box has a vote", |log| {
+        log.seated.into()
+    }),
+    (
+        "log_swapping",
+        "Whether a change of seats is unfinished",
+        |log| log.swapping.into(),
+    ),
+    (
+        "log_term",
+        "The Raft term, whose upper half is the era",
+        |log| log.term as i64,
+    ),
+    ("log_committed", "The last committed index", |log| {
+        log.committed as i64
+    }),
+    ("log_applied", "The last applied index", |log| {
+        log.applied as i64
+    }),
+    (
+        "log_missing_records",
+        "Records still to be fetched",
+        |log| log.missing_records as i64,
+    ),
+    (
+        "log_missing_ledger_bytes",
+        "Ledger still to be fetched",
+        |log| log.missing_ledger_bytes as i64,
+    ),
+    ("log_ledger_bytes", "The length of the ledger file", |log| {
+        log.ledger_bytes as i64
+    }),
+    ("log_enrollments", "Enrollments since founding", |log| {
+        log.enrollments as i64
+    }),
+    ("log_wrong_guesses", "Wrong guesses since founding", |log| {
+        log.wrong_guesses as i64
+    }),
+    ("log_lockouts", "Accounts locked since founding", |log| {
+        log.lockouts as i64
+    }),
+    (
+        "log_refunds",
+        "Wrong guesses taken off the allowance as typos",
+        |log| log.refunds as i64,
+    ),
+    (
+        "log_charged_by_erasures",
+        "Wrong guesses that erasures charged again",
+        |log| log.charged_by_erasures as i64,
+    ),
+];
+
+fn gauges(status: Option<&Status>, disk: &Path) -> Registry {
+    let mut registry = Registry::with_prefix("hushvault");
+    let mut gauge = |name, help, value: i64| add::<Gauge>(&mut registry, name, help).set(value);
+    gauge(
+        "ready",
+        "Seated and in touch with a majority",
+        status.is_some_and(|status| status.ready).into(),
+    );
+    if let Some(free) = crate::disk::free_bytes(disk) {
+        gauge("disk_free_bytes", "Room left on the disk", free as i64);
+    }
+    let Some(status) = status else {
+        return registry;
+    };
+    gauge(
+        "halted",
+        "The disk or chip has failed",
+        status.halted.is_some().into(),
+    );
+    gauge("seat", "This box's seat", status.incarnation.seat().into());
+    gauge("era", "The era that this box is in", status.era.into());
+    let total = |figure: fn(&LogStatus) -> u64| status.total(figure).try_into().unwrap_or(i64::MAX);
+    let left = status
+        .rebuild_seconds_left()
+        .map_or(0, |seconds| seconds.try_into().unwrap_or(i64::MAX));
+    gauge(
+        "rebuild_seconds_left",
+        "How long a long catching up will still take, or 0",
+        left,
+    );
+    gauge(
+        "unsaved_ledger_bytes",
+        "Ledger that a restart would replay",
+        total(|log| log.unsaved_ledger_bytes),
+    );
+    gauge(
+        "amendments",
+        "Amendments to the charter",
+        status.in_force.serial().into(),
+    );
+    let release: Family<_, Gauge> = add(&mut registry, "release_info", "The release that runs");
+    let label = [("release", status.release.clone())];
+    release.get_or_create(&label).set(1);
+    let mut for_each_log = |name: &str, help, read: &dyn Fn(&LogStatus) -> i64| {
+        let family: Family<[(&str, usize); 1], Gauge> = add(&mut registry, name, help);
+        for (number, log) in status.logs.iter().enumerate() {
+            family.get_or_create(&[("log", number)]).set(read(log));
+        }
+    };
+    for (name, help, read) in FOR_EACH_LOG {
+        for_each_log(name, help, &read);
+    }
+    for budget in Budget::ALL {
+        let granted = |log: &LogStatus| log.granted[budget as usize] as i64;
+        let spent = |log: &LogStatus| log.spent[budget as usize] as i64;
+        for_each_log(
+            &format!("log_{budget}_granted"),
+            "This log's part",
+            &granted,
+        );
+        for_each_log(&format!("log_{budget}_spent"), "Spent of that part", &spent);
+    }
+    registry
+}
+
+fn add<M: Metric + Clone + Default>(registry: &mut Registry, name: &str, help: &str) -> M {
+    keep(registry, name, help, M::default())
+}
+
+fn keep<M: Metric + Clone>(registry: &mut Registry, name: &str, help: &str, metric: M) -> M {
+    registry.register(name, help, metric.clone());
+    metric
+}

@@ -1,0 +1,284 @@
+//! What two certified chips say before they trust each other. The dialer speaks first.
+//!
+//! This file holds the only path by which a fleet's secrets leave a box.
+
+use std::io;
+use std::sync::Arc;
+
+use hushvault_kernel::amendment::{InForce, Tenure};
+use hushvault_kernel::charter::PublicKey;
+use hushvault_kernel::keys::{Keys, Membership};
+use hushvault_kernel::releases::DatedApprovals;
+use hushvault_kernel::{Seat, encode};
+use serde::{Deserialize, Serialize};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use zeroize::Zeroizing;
+
+use super::tls::{Certified, ChipTls, Stream};
+use crate::any_chip::Offer;
+use crate::tpm::evidence::{Answer, Challenge, Claim, Evidence, Unproven};
+use crate::tpm::{TpmError, TpmHandle};
+
+/// Boxes link only if they agree on this. It covers the hello and every frame after it.
+const VERSION: u16 = 1;
+
+#[derive(Serialize, Deserialize)]
+pub enum Hello {
+    /// "I hold the fleet's secrets", with the link proof and the tenure that came with them.
+    Member([u8; 32], Tenure),
+    /// "I belong to no fleet yet."
+    Unfounded,
+    /// A member's answer to an unfounded chip that holds a seat.
+    Welcome(Membership),
+    /// "I belong to no fleet yet, and this shows that I am an approved release on a TPM."
+    Attested(Box<Evidence>),
+    Challenge(Challenge),
+    Answer(Answer),
+    /// It precedes the welcome of a TPM.
+    Approved(DatedApprovals),
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum LinkError {
+    #[error("{0}")]
+    Io(#[from] io::Error),
+    #[error(
+        "the peer speaks version {0} and this box version {VERSION}; run the same release on both"
+    )]
+    Version(u16),
+    #[error("the chip {0} holds no seat in this fleet")]
+    NoSeat(PublicKey),
+    #[error("that address belongs to seat {0}; correct `peers` in the config")]
+    OtherSeat(Seat),
+    #[error("the peer does not hold this fleet's secrets")]
+    OtherFleet,
+    #[error("the peer's hello is malformed or out of turn")]
+    Unexpected,
+    #[error("the peer offered a charter that is not valid or does not seat us both")]
+    BadOffer,
+    #[error(transparent)]
+    Unproven(#[from] Unproven),
+    #[error(transparent)]
+    Tpm(#[from] TpmError),
+}
+
+/// A box that belongs to a fleet, as its peers meet it.
+pub struct Member {
+    pub tls: ChipTls,
+    pub membership: Membership,
+    pub keys: Arc<Keys>,
+}
+
+impl Member {
+    pub fn seat(&self) -> Seat {
+        self.membership.tenure.seat
+    }
+
+    pub async fn dial(
+        &self,
+        address: &str,
+        seat: Seat,
+        in_force: &InForce,
+    ) -> Result<Stream, LinkError> {
+        let mut peer = self.tls.connect(address).await?;
+        let expect = |found| {
+            if found == seat {
+                Ok(())
+            } else {
+                Err(LinkError::OtherSeat(found))
+            }
+        };
+        in_force
+            .charter
+            .seat_of(&peer.chip)
+            .map_or(Ok(()), expect)?;
+        self.prove(&mut peer).await?;
+        let Hello::Member(proof, tenure) = hear(&mut peer.stream).await? else {
+            return Err(LinkError::Unexpected);
+        };
+        self.check(&peer, proof, tenure, in_force)?;
+        expect(tenure.seat).map(|()| peer.stream)
+    }
+
+    /// `None` means that the caller was unfounded and has been welcomed. It links once it has booted.
+    pub async fn answer(
+        &self,
+        tcp: TcpStream,
+        in_force: &InForce,
+    ) -> Result<Option<(Seat, Stream)>, LinkError> {
+        let mut peer = self.tls.accept(tcp).await?;
+        let hello = hear(&mut peer.stream).await;
+        if let Err(LinkError::Version(_)) = hello {
+            // The dialer is the one who reports a failed link, so it needs our version.
+            peer.stream.write_u16(VERSION).await?;
+            peer.stream.flush().await?;
+        }
+        match hello? {
+            Hello::Member(proof, tenure) if tenure.seat < self.seat() => {
+                self.check(&peer, proof, tenure, in_force)?;
+                self.prove(&mut peer).await?;
+                Ok(Some((tenure.seat, peer.stream)))
+            }
+            blank @ (Hello::Unfounded | Hello::Attested(_)) => {
+                // A genuine chip is not enough, or an operator could buy one and ask for the secrets. Nor is a
+                // signed amendment, which retired custodians could show to a box with an old disk: only a
+                // committed one is ever in force.
+                let seat = in_force
+                    .charter
+                    .seat_of(&peer.chip)
+                    .ok_or(LinkError::NoSeat(peer.chip))?;
+                match (blank, &in_force.charter.tpm) {
+                    (Hello::Unfounded, None) => {}
+                    (Hello::Attested(evidence), Some(terms)) => {
+                        self.examine(&mut peer, &evidence, &terms.makers, in_force)
+                            .await?;
+                    }
+                    _ => return Err(LinkError::Unexpected),
+                }
+                let membership = Membership {
+                    tenure: in_force.tenure(seat),
+                    ..self.membership.clone()
+                };
+                say(&mut peer, &Hello::Welcome(membership)).await?;
+                tracing::info!(
+                    seat,
+                    "gave the fleet's secrets to the chip that holds this seat"
+                );
+                Ok(None)
+            }
+            _ => Err(LinkError::Unexpected),
+        }
+    }
+
+    /// A seat is not enough in a fleet on TPMs: the key that custodians named might be an operator's.
+    async fn examine(
+        &self,
+        peer: &mut Certified,
+        evidence: &Evidence,
+        makers: &[String],
+        in_force: &InForce,
+    ) -> Result<(), LinkError> {
+        // The operator could pass on the evidence and the answers of a genuine chip that has no seat.
+        if evidence.identity != peer.chip {
+            return Err(Unproven::OtherChip.into());
+        }
+        // An old disk may have brought back a release that this box's own TPM knows to be retired.
+        let anchored = self
+            .tls
+            .tpm
+            .as_ref()
+            .and_then(|tpm| tpm.anchor())
+            .map(|anchor| anchor.approved());
+        let known = anchored.into_iter().chain(in_force.approvals());
+        let approved = known
+            .max_by_key(|approved| approved.serial)
+            .ok_or(LinkError::Unexpected)?;
+        let pending = evidence.check(makers, &approved.approvals)?;
+        say(peer, &Hello::Challenge(pending.challenge.clone())).await?;
+        let Hello::Answer(answer) = hear(&mut peer.stream).await? else {
+            return Err(LinkError::Unexpected);
+        };
+        pending.conclude(answer, Claim::Requesting(peer.channel))?;
+        Ok(say(peer, &Hello::Approved(approved)).await?)
+    }
+
+    async fn prove(&self, peer: &mut Certified) -> io::Result<()> {
+        let proof = self.keys.link_proof(&peer.channel, &self.tls.chip);
+        say(peer, &Hello::Member(proof.into(), self.membership.tenure)).await
+    }
+
+    fn check(
+        &self,
+        peer: &Certified,
+        proof: [u8; 32],
+        tenure: Tenure,
+        in_force: &InForce,
+    ) -> Result<(), LinkError> {
+        if !in_force.may_link_with(&peer.chip, tenure) {
+            return Err(LinkError::NoSeat(peer.chip));
+        }
+        if self.keys.link_proof(&peer.channel, &peer.chip) != proof {
+            return Err(LinkError::OtherFleet);
+        }
+        Ok(())
+    }
+}
+
+/// Asks the box at `address` for its fleet's secrets, as an unfounded box does.
+pub async fn ask_to_join(tls: &ChipTls, address: &str) -> Result<Offer, LinkError> {
+    let mut peer = tls.connect(address).await?;
+    let approved = match &tls.tpm {
+        None => say(&mut peer, &Hello::Unfounded).await.map(|()| None)?,
+        Some(tpm) => Some(attest(&mut peer, tpm).await?),
+    };
+    let Hello::Welcome(membership) = hear(&mut peer.stream).await? else {
+        return Err(LinkError::Unexpected);
+    };
+    let Membership {
+        charter, tenure, ..
+    } = &membership;
+    let seated = match charter.seat_of(&tls.chip) {
+        // Seat 0 founds. If it took an offer, a false chip in the charter could choose the fleet's seed.
+        Some(0) => false,
+        Some(seat) => {
+            *tenure
+                == Tenure {
+                    seat,
+                    generation: 0,
+                }
+                && charter.seat_of(&peer.chip).is_some()
+        }
+        // A new chip cannot tell a false fleet from the true one, but in a false one it would only be wasted.
+        None => tenure.generation > 0 && charter.site_of(tenure.seat).is_some(),
+    };
+    let sound = charter.validate().is_ok() && membership.check_mark().is_ok();
+    let our_kind = charter.tpm.is_some() == approved.is_some();
+    if sound && seated && our_kind {
+        Ok(Offer {
+            membership,
+            approved,
+        })
+    } else {
+        Err(LinkError::BadOffer)
+    }
+}
+
+async fn attest(peer: &mut Certified, tpm: &TpmHandle) -> Result<DatedApprovals, LinkError> {
+    say(
+        peer,
+        &Hello::Attested(tpm.evidence().ok_or(LinkError::Unexpected)?.clone().into()),
+    )
+    .await?;
+    let Hello::Challenge(challenge) = hear(&mut peer.stream).await? else {
+        return Err(LinkError::Unexpected);
+    };
+    let answer = tpm
+        .answer(challenge, Claim::Requesting(peer.channel))
+        .await?;
+    say(peer, &Hello::Answer(answer)).await?;
+    match hear(&mut peer.stream).await? {
+        Hello::Approved(it) if it.approvals.is_valid() && it.approvals.cover(tpm.measurement()) => {
+            Ok(it)
+        }
+        _ => Err(LinkError::BadOffer),
+    }
+}
+
+pub(super) async fn say(peer: &mut Certified, hello: &Hello) -> io::Result<()> {
+    let body = Zeroizing::new(encode(hello));
+    let len = u16::try_from(body.len()).map_err(io::Error::other)?;
+    let message = Zeroizing::new([&VERSION.to_be_bytes()[..], &len.to_be_bytes(), &body].concat());
+    peer.stream.write_all(&message).await?;
+    peer.stream.flush().await
+}
+
+pub async fn hear(stream: &mut (impl AsyncRead + Unpin)) -> Result<Hello, LinkError> {
+    let version = stream.read_u16().await?;
+    if version != VERSION {
+        return Err(LinkError::Version(version));
+    }
+    let mut body = Zeroizing::new(vec![0; stream.read_u16().await?.into()]);
+    stream.read_exact(&mut body).await?;
+    postcard::from_bytes(&body).map_err(|_| LinkError::Unexpected)
+}

@@ -1,0 +1,204 @@
+//! Links between boxes: one connection for each pair, dialed by the lower seat.
+//!
+//! All of this runs on the vault's thread, so a Raft message crosses no thread.
+
+mod addresses;
+mod congestion;
+pub mod hello;
+pub mod link;
+#[cfg(test)]
+mod tests;
+mod tls;
+
+use std::convert::Infallible;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use hushvault_kernel::{Event, Seat};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::time::{sleep, timeout};
+
+pub use addresses::Addresses;
+pub use hello::Member;
+pub use tls::ChipTls;
+
+use self::congestion::Congestion;
+use self::hello::LinkError;
+use crate::any_chip::Offer;
+use crate::connection_limit::{ConnectionLimit, Place};
+use crate::handle::{Input, VaultHandle};
+use crate::metrics::Metrics;
+use crate::outbox::Outbox;
+use crate::tuning::{FIRST_BACKOFF, HANDSHAKE_PATIENCE, HANDSHAKES, LONGEST_BACKOFF};
+
+pub struct Peers {
+    pub member: Member,
+    pub addresses: Addresses,
+    pub site_delay: Duration,
+    pub vault: VaultHandle,
+    pub metrics: Arc<Metrics>,
+}
+
+impl Peers {
+    pub fn start(self, listener: TcpListener) {
+        let peers = Arc::new(self);
+        let seats = peers.member.membership.charter.all_seats();
+        for seat in seats.filter(|seat| *seat > peers.member.seat()) {
+            tokio::spawn(peers.clone().keep_dialing(seat));
+        }
+        tokio::spawn(peers.clone().miss_callers());
+        let answer = move |tcp, place| peers.clone().answer(tcp, place);
+        tokio::spawn(ConnectionLimit::run(
+            listener,
+            HANDSHAKES,
+            HANDSHAKE_PATIENCE,
+            answer,
+        ));
+    }
+
+    async fn keep_dialing(self: Arc<Self>, seat: Seat) {
+        let (mut backoff, mut last_complaint) = (FIRST_BACKOFF, String::new());
+        loop {
+            let address = self.addresses.of(seat);
+            match promptly(self.member.dial(&address, seat, &self.vault.in_force())).await {
+                Ok(stream) => {
+                    self.carry(seat, stream).await;
+                    (backoff, last_complaint) = (FIRST_BACKOFF, String::new());
+                }
+                Err(error) if format!("{address} {error}") != last_complaint => {
+                    tracing::info!(seat, address, %error, "no link yet; still dialing");
+                    last_complaint = format!("{address} {error}");
+                }
+                Err(_) => {}
+            }
+            sleep(backoff).await;
+            backoff = LONGEST_BACKOFF.min(2 * backoff);
+        }
+    }
+
+    /// A dialer logs why it has no link. A box that nobody dials would otherwise go unseated without a word.
+    async fn miss_callers(self: Arc<Self>) -> Option<Infallible> {
+        let mut missed_before = Vec::new();
+        loop {
+            sleep(HANDSHAKE_PATIENCE).await;
+            let linked = self.vault.call(Input::Links).await?;
+            let seats: Vec<Seat> = (0..self.member.seat())
+                .filter(|seat| !linked.contains(seat))
+                .collect();
+            if !seats.is_empty() && seats != missed_before {
+                tracing::warn!(
+                    ?seats,
+                    "no link from these boxes, which should dial this one; if they are up, check this box's \
+                     address in their `peers`, and look for `no link yet` in their logs"
+                );
+            }
+            missed_before = seats;
+        }
+    }
+
+    async fn answer(self: Arc<Self>, tcp: TcpStream, place: Place) {
+        let outcome = place
+            .wait(self.member.answer(tcp, &self.vault.in_force()))
+            .await;
+        drop(place);
+        match outcome {
+            Some(Ok(Some((seat, stream)))) => self.carry(seat, stream).await,
+            Some(Ok(None)) => {}
+            // Only a chip that holds a seat gets this far.
+            Some(Err(LinkError::Unproven(error))) => {
+                self.metrics.failed_links.inc();
+                tracing::warn!(%error, "a chip with a seat asked for the secrets, and was given none");
+            }
+            // Anyone can cause these, so they are counted and not logged.
+            Some(Err(_)) | None => drop(self.metrics.failed_links.inc()),
+        }
+    }
+
+    /// Carries frames both ways until the link ends.
+    async fn carry(&self, seat: Seat, stream: tls::Stream) {
+        let charter = &self.member.membership.charter;
+        let same_site = charter.site_of(seat) == charter.site_of(self.member.seat());
+        let (delay, site) = if same_site {
+            (Duration::ZERO, "same")
+        } else {
+            (self.site_delay, "other")
+        };
+        let (outbox, queue) = Outbox::new(delay);
+        let mut congestion = if same_site {
+            None
+        } else {
+            Congestion::of(stream.get_ref().0.get_ref()).ok()
+        };
+        let sent = self.metrics.peer_bytes.of(site);
+        let wrote = move |bytes, took| {
+            sent.inc_by(bytes as u64);
+            congestion
+                .iter_mut()
+                .for_each(|congestion| congestion.wrote(bytes, took));
+        };
+        let (reader, writer) = tokio::io::split(stream);
+        tracing::info!(seat, "linked");
+        self.vault.tell(Input::LinkUp(seat, outbox)).await;
+        let Err(error) = tokio::select! {
+            ended = link::send(writer, queue, wrote) => ended,
+            ended = self.deliver(seat, reader) => ended,
+        };
+        tracing::info!(seat, %error, "link lost");
+        self.vault.tell(Input::LinkDown(seat)).await;
+    }
+
+    async fn deliver(
+        &self,
+        from: Seat,
+        mut reader: tokio::io::ReadHalf<tls::Stream>,
+    ) -> io::Result<Infallible> {
+        loop {
+            let frame = link::receive(&mut reader, |unix_s| {
+                self.vault.admission.clock.heard(from, unix_s)
+            })
+            .await?;
+            self.vault
+                .tell(Input::Event(Event::Frame { from, frame }))
+                .await;
+        }
+    }
+}
+
+/// Asks around until a member of a fleet that seats this chip hands over its secrets.
+pub async fn seek_fleet(tls: &ChipTls, listener: &TcpListener, addresses: &[String]) -> Offer {
+    let ask_around = async {
+        loop {
+            // Seat 0 founds the fleet, so it gets every other call. It may be gone, so the rest get a turn.
+            for address in addresses.iter().flat_map(|other| [&addresses[0], other]) {
+                match promptly(hello::ask_to_join(tls, address)).await {
+                    Ok(offer) => return offer,
+                    Err(LinkError::Io(_)) => {}
+                    Err(error) => tracing::warn!(address, %error, "cannot join this peer's fleet"),
+                }
+                sleep(FIRST_BACKOFF).await;
+            }
+        }
+    };
+    tokio::select! {
+        offer = ask_around => offer,
+        never = hang_up(listener) => match never {},
+    }
+}
+
+/// An unfounded box has nothing to offer, and should not keep callers waiting for it.
+async fn hang_up(listener: &TcpListener) -> Infallible {
+    loop {
+        if listener.accept().await.is_err() {
+            sleep(FIRST_BACKOFF).await;
+        }
+    }
+}
+
+async fn promptly<T>(
+    handshake: impl Future<Output = Result<T, LinkError>>,
+) -> Result<T, LinkError> {
+    timeout(HANDSHAKE_PATIENCE, handshake)
+        .await
+        .map_err(io::Error::from)?
+}

@@ -1,0 +1,299 @@
+//! Who gets a link, and who gets the fleet's secrets, over real TLS.
+
+use hushvault_kernel::amendment::{Amendment, InForce, Provision, Tenure};
+use hushvault_kernel::keys::Keys;
+use hushvault_kernel::keys::Membership;
+use hushvault_ops::factory::Factory;
+
+use super::hello::ask_to_join;
+use super::*;
+use crate::fixtures::{TestChip, membership};
+
+fn chips<const N: usize>() -> [TestChip; N] {
+    let factory = Factory::generate();
+    std::array::from_fn(|_| TestChip::new(&factory))
+}
+
+fn tls(chip: &TestChip) -> ChipTls {
+    ChipTls::new(chip.hold().unwrap().device()).unwrap()
+}
+
+fn member(chip: &TestChip, membership: &Membership) -> Member {
+    let seat = membership
+        .charter
+        .seat_of(&chip.identity)
+        .unwrap_or_default();
+    Member {
+        tls: tls(chip),
+        keys: Arc::new(Keys::new(membership)),
+        membership: Membership {
+            tenure: Tenure {
+                seat,
+                generation: 0,
+            },
+            ..membership.clone()
+        },
+    }
+}
+
+async fn dial(caller: Member, address: &str, seat: Seat) -> Result<(), LinkError> {
+    caller
+        .dial(address, seat, caller.keys.founding())
+        .await
+        .map(drop)
+}
+
+/// What the caller and the host each make of one call.
+async fn meet<T>(
+    host: Member,
+    call: impl AsyncFnOnce(&str) -> T,
+) -> (T, Result<Option<Seat>, LinkError>) {
+    meet_under(&host.keys.founding().clone(), host, call).await
+}
+
+async fn meet_under<T>(
+    in_force: &InForce,
+    host: Member,
+    call: impl AsyncFnOnce(&str) -> T,
+) -> (T, Result<Option<Seat>, LinkError>) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    let answer = async {
+        host.answer(listener.accept().await?.0, in_force)
+            .await
+            .map(|link| link.map(|(seat, _)| seat))
+    };
+    tokio::join!(call(&address), answer)
+}
+
+#[tokio::test]
+async fn two_members_link_and_the_seat_comes_from_the_chip() {
+    let [a, b, c] = chips();
+    let fleet = membership(&[&a, &b, &c]);
+    let met = meet(member(&c, &fleet), async |at| {
+        dial(member(&b, &fleet), at, 2).await
+    })
+    .await;
+    assert!(matches!(met, (Ok(_), Ok(Some(1)))));
+    let misled = meet(member(&c, &fleet), async |at| {
+        dial(member(&a, &fleet), at, 1).await
+    })
+    .await;
+    assert!(matches!(misled, (Err(LinkError::OtherSeat(2)), Err(_))));
+}
+
+#[tokio::test]
+async fn a_seated_chip_with_another_seed_gets_no_link() {
+    let [a, b] = chips();
+    let (ours, theirs) = (membership(&[&a, &b]), membership(&[&a, &b]));
+    let met = meet(member(&b, &ours), async |at| {
+        dial(member(&a, &theirs), at, 1).await
+    })
+    .await;
+    assert!(matches!(met, (Err(_), Err(LinkError::OtherFleet))));
+}
+
+#[tokio::test]
+async fn a_seated_chip_is_given_the_secrets() {
+    let [a, b] = chips();
+    let fleet = membership(&[&a, &b]);
+    let (given, _) = meet(member(&a, &fleet), async |at| {
+        ask_to_join(&tls(&b), at).await
+    })
+    .await;
+    assert_eq!(given.unwrap().membership.seed.expose(), fleet.seed.expose());
+}
+
+#[tokio::test]
+async fn a_genuine_chip_without_a_seat_is_given_nothing() {
+    let [a, operators] = chips();
+    let met = meet(member(&a, &membership(&[&a])), async |at| {
+        ask_to_join(&tls(&operators), at).await
+    })
+    .await;
+    assert!(matches!(
+        met,
+        (Err(LinkError::Io(_)), Err(LinkError::NoSeat(_)))
+    ));
+}
+
+#[tokio::test]
+async fn a_chip_from_another_factory_is_given_nothing_even_with_a_seat() {
+    let ([a], [forged]) = (chips(), chips());
+    // The forger trusts our factory, so only our own check can end the handshake.
+    let (genuine, own) = (a.hold().unwrap(), forged.hold().unwrap());
+    let device = crate::chip::Device {
+        format: own.device().format,
+        key: own.device().key.clone(),
+        certificate: own.device().certificate.clone(),
+        factory_root: genuine.device().factory_root.clone(),
+        sealing_key: own.device().sealing_key.clone(),
+    };
+    drop(genuine);
+    let host = member(&a, &membership(&[&a, &forged]));
+    let (given, answered) = meet(host, async |at| {
+        ask_to_join(&ChipTls::new(&device).unwrap(), at).await
+    })
+    .await;
+    assert!(given.is_err());
+    assert!(
+        answered
+            .unwrap_err()
+            .to_string()
+            .contains("invalid peer certificate")
+    );
+}
+
+#[tokio::test]
+async fn an_unfounded_box_takes_no_charter_that_is_invalid_or_leaves_out_the_sender() {
+    let [a, b] = chips();
+    let mut lenient = membership(&[&a, &b]);
+    lenient.charter.guesses = 11;
+    let mut known_to_all = membership(&[&a, &b]);
+    known_to_all.seed = hushvault_kernel::keys::Seed::public_for_tests();
+    for offer in [lenient, known_to_all, membership(&[&b])] {
+        let (given, _) = meet(member(&a, &offer), async |at| {
+            ask_to_join(&tls(&b), at).await
+        })
+        .await;
+        assert!(matches!(given, Err(LinkError::BadOffer)));
+    }
+}
+
+#[tokio::test]
+async fn a_peer_that_speaks_another_version_is_told_ours_and_gets_no_link() {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+    let [a, b] = chips();
+    let newer = async |at: &str| {
+        let mut stream = tls(&a).connect(at).await?.stream;
+        stream.write_u16(2).await?;
+        stream.flush().await?;
+        stream.read_u16().await
+    };
+    let met = meet(member(&b, &membership(&[&a, &b])), newer).await;
+    assert!(matches!(met, (Ok(1), Err(LinkError::Version(2)))));
+}
+
+#[tokio::test]
+async fn a_new_chip_gets_the_secrets_only_once_its_amendment_is_in_force_and_the_old_one_no_link() {
+    let [old, host, new] = chips();
+    let fleet = membership(&[&old, &host]);
+    let (keys, change) = (
+        Keys::new(&fleet),
+        Provision::NewChip {
+            seat: 0,
+            chip: new.identity,
+        },
+    );
+    let amended = keys
+        .founding()
+        .preview(&Amendment {
+            fleet: keys.fleet(),
+            serial: 1,
+            change,
+        })
+        .unwrap();
+    let join = async |at: &str| ask_to_join(&tls(&new), at).await;
+    assert!(matches!(
+        meet(member(&host, &fleet), join).await,
+        (Err(_), Err(LinkError::NoSeat(_)))
+    ));
+
+    let given = meet_under(&amended, member(&host, &fleet), join)
+        .await
+        .0
+        .unwrap()
+        .membership;
+    assert_eq!(
+        given.tenure,
+        Tenure {
+            seat: 0,
+            generation: 1
+        }
+    );
+    for in_force in [keys.founding(), &amended] {
+        let caller = Member {
+            membership: given.clone(),
+            ..member(&new, &fleet)
+        };
+        let met = meet_under(in_force, member(&host, &fleet), async |at| {
+            dial(caller, at, 1).await
+        })
+        .await;
+        assert!(matches!(met, (Ok(()), Ok(Some(0)))));
+    }
+    let met = meet_under(&amended, member(&host, &fleet), async |at| {
+        dial(member(&old, &fleet), at, 1).await
+    })
+    .await;
+    assert!(matches!(met, (Err(_), Err(LinkError::NoSeat(_)))));
+}
+
+#[tokio::test]
+async fn the_founders_chip_takes_no_seed_from_a_peer() {
+    let [founder, false_chip] = chips();
+    let offer = membership(&[&founder, &false_chip]);
+    let (given, _) = meet(member(&false_chip, &offer), async |at| {
+        ask_to_join(&tls(&founder), at).await
+    })
+    .await;
+    assert!(matches!(given, Err(LinkError::BadOffer)));
+}
+
+#[tokio::test]
+async fn a_fleet_on_tpms_gives_nothing_to_a_seated_key_with_no_evidence_or_anothers() {
+    use hushvault_kernel::charter::Signature;
+    use hushvault_kernel::releases::{Approvals, Measurement, Release, TpmTerms};
+
+    use crate::tpm::evidence::{AttestationKey, Evidence, Quote, Unproven};
+
+    let [host, operators, genuine] = chips();
+    let (mut fleet, measurement) = (membership(&[&host, &operators]), Measurement([1; 32]));
+    let approvals = Approvals {
+        least_version: 1,
+        releases: vec![Release {
+            version: 1,
+            measurement,
+        }],
+    };
+    fleet.charter.tpm = Some(TpmTerms {
+        makers: Vec::new(),
+        approvals,
+    });
+    let met = meet(member(&host, &fleet), async |at| {
+        ask_to_join(&tls(&operators), at).await
+    })
+    .await;
+    assert!(matches!(
+        met,
+        (Err(LinkError::Io(_)), Err(LinkError::Unexpected))
+    ));
+
+    for (identity, why) in [
+        (genuine.identity, Unproven::OtherChip),
+        (operators.identity, Unproven::Quote),
+    ] {
+        let quote = Quote {
+            key: AttestationKey([0; 64]),
+            attest: Vec::new(),
+            signature: Signature([0; 64]),
+        };
+        let evidence = Evidence {
+            identity,
+            witness: identity,
+            measurement,
+            certificates: Vec::new(),
+            quote,
+        };
+        let (heard, answered) = meet(member(&host, &fleet), async |at| {
+            let mut peer = tls(&operators).connect(at).await?;
+            hello::say(&mut peer, &hello::Hello::Attested(evidence.clone().into())).await?;
+            hello::hear(&mut peer.stream).await
+        })
+        .await;
+        assert!(
+            heard.is_err() && matches!(answered, Err(LinkError::Unproven(found)) if found == why)
+        );
+    }
+}

@@ -1,0 +1,169 @@
+//! What a chip asks of its TPM, and how it reaches it.
+
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
+
+use hushvault_kernel::releases::{Approvals, Measurement};
+use serde::{Deserialize, Serialize};
+use zeroize::Zeroizing;
+
+use super::evidence::{Challenge, Opened, Quote};
+use super::{Root, TpmError};
+use crate::lock;
+
+/// The firmware itself extends this register with the program that it boots, so no other program can arrive at
+/// the same value. A register that only the operating system extends could be forged by another system.
+pub const PCR: u8 = 4;
+
+/// That register of the SHA-256 bank, as a `TPML_PCR_SELECTION`.
+pub(super) const SELECTION: [u8; 10] = [0, 0, 0, 1, 0, 0x0b, 3, 1 << PCR, 0, 0];
+
+/// Room for the new releases before the old are removed.
+pub(super) const SLOTS: u8 = 2 * Approvals::MAX_RELEASES as u8;
+
+/// `docs/configuration.md` describes each field.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TpmConfig {
+    /// Whoever names the connection is on the bus, and reads the root. So only the lab's build lets a config do so.
+    #[serde(default = "device")]
+    #[cfg_attr(not(feature = "lab"), serde(skip))]
+    pub connection: String,
+    /// Another certificate for the endorsement key, in PEM, to show in place of the one in the TPM.
+    pub certificate: Option<PathBuf>,
+    /// The maker's certificates between its root and this TPM's own, in PEM.
+    pub intermediates: Option<PathBuf>,
+    /// Further advances, this far apart, so that tests can cut the power in one.
+    #[cfg_attr(not(feature = "lab"), serde(skip))]
+    pub advance_ms: Option<u64>,
+    /// Shortens what a rollback can undo of the logs that this box leads, so that tests can reach the bound.
+    #[cfg_attr(not(feature = "lab"), serde(skip))]
+    pub rollback_ms: Option<u64>,
+}
+
+/// The kernel's way to the host's TPM.
+pub const DEVICE: &str = "/dev/tpmrm0";
+
+fn device() -> String {
+    format!("device:{DEVICE}")
+}
+
+/// A place in the TPM's memory that holds the root for one release.
+pub(super) struct Slot {
+    pub number: u8,
+    pub policy: Vec<u8>,
+    pub written: bool,
+}
+
+impl Slot {
+    pub fn is_for(&self, release: Measurement) -> bool {
+        self.policy == policy(release)
+    }
+}
+
+pub(super) trait Tpm: Send {
+    fn is_locked_out(&mut self) -> Result<bool, TpmError>;
+    fn measurement(&mut self) -> Result<Measurement, TpmError>;
+    /// Extends the register, so that until the next boot nobody can unseal the root or quote the release.
+    fn cap(&mut self, running: Measurement) -> Result<(), TpmError>;
+    /// Only this release can compute it, only on this TPM, and only until the TPM is cleared.
+    fn secret_of_release(
+        &mut self,
+        running: Measurement,
+        salt: u64,
+    ) -> Result<Zeroizing<[u8; 32]>, TpmError>;
+
+    /// Makes the counter if it is missing. A new one starts above every counter that this TPM ever had.
+    fn counter(&mut self) -> Result<u64, TpmError>;
+    /// Returns the new count.
+    fn increment(&mut self) -> Result<u64, TpmError>;
+
+    fn slots(&mut self) -> Result<Vec<Slot>, TpmError>;
+    fn seal(&mut self, slot: u8, release: Measurement, root: &Root) -> Result<(), TpmError>;
+    fn unseal(&mut self, slot: u8, running: Measurement) -> Result<Root, TpmError>;
+    fn remove(&mut self, slot: u8) -> Result<(), TpmError>;
+
+    /// `None` unless that copy exists, was written, and was made with this key.
+    fn read_promises(&mut self, copy: u8, key: &[u8; 32]) -> Result<Option<Vec<u8>>, TpmError>;
+    /// With `anew`, it first replaces whatever is in that copy's place.
+    fn write_promises(
+        &mut self,
+        copy: u8,
+        key: &[u8; 32],
+        bytes: &[u8],
+        anew: bool,
+    ) -> Result<(), TpmError>;
+
+    /// Derives the endorsement key afresh, and returns its modulus. From then on, only that key's holder can
+    /// read what we send or answer it. Call it before anything that is secret.
+    fn endorse(&mut self) -> Result<Vec<u8>, TpmError>;
+    fn endorsement_certificate(&mut self) -> Result<Vec<u8>, TpmError>;
+    fn quote(&mut self, about: &[u8; 32]) -> Result<Quote, TpmError>;
+    fn activate(&mut self, challenge: &Challenge) -> Result<Opened, TpmError>;
+}
+
+/// Lets one thread at a time talk to the TPM, on a connection that is opened once.
+pub(super) struct Bus {
+    pub config: TpmConfig,
+    tpm: Mutex<Box<dyn Tpm>>,
+    writes: Arc<AtomicU64>,
+}
+
+impl Bus {
+    #[cfg(feature = "tpm")]
+    pub fn open(config: &TpmConfig) -> Result<Self, TpmError> {
+        let writes = Arc::new(AtomicU64::new(0));
+        let tpm = super::esapi::Esapi::connect(&config.connection, writes.clone())?;
+        Ok(Self {
+            config: config.clone(),
+            tpm: Mutex::new(Box::new(tpm)),
+            writes,
+        })
+    }
+
+    #[cfg(not(feature = "tpm"))]
+    pub fn open(_: &TpmConfig) -> Result<Self, TpmError> {
+        Err(TpmError::NotBuilt)
+    }
+
+    pub fn with<T>(
+        &self,
+        work: impl FnOnce(&mut dyn Tpm) -> Result<T, TpmError>,
+    ) -> Result<T, TpmError> {
+        work(&mut **lock(&self.tpm))
+    }
+
+    /// For work that strangers can ask for, which must not queue without bound.
+    pub fn try_with<T>(
+        &self,
+        work: impl FnOnce(&mut dyn Tpm) -> Result<T, TpmError>,
+    ) -> Result<T, TpmError> {
+        let busy = |_| TpmError::Failed("it is busy; try again".into());
+        work(&mut **self.tpm.try_lock().map_err(busy)?)
+    }
+
+    pub fn writes(&self) -> u64 {
+        self.writes.load(Relaxed)
+    }
+}
+
+pub(super) fn sha256(parts: &[&[u8]]) -> [u8; 32] {
+    let digest = aws_lc_rs::digest::digest(&aws_lc_rs::digest::SHA256, &parts.concat());
+    digest.as_ref().try_into().expect("SHA-256 gives 32 bytes")
+}
+
+/// What a register holds after it is extended with the digest of `event`. It starts as zeros.
+pub fn extended(register: Measurement, event: &[u8]) -> Measurement {
+    Measurement(sha256(&[&register.0, &sha256(&[event])]))
+}
+
+/// The digest of a policy that has one step, `TPM2_PolicyPCR` (TPM 2.0 Library, part 3, section 23.7).
+pub(super) fn policy(release: Measurement) -> [u8; 32] {
+    sha256(&[
+        &[0; 32],
+        &0x17f_u32.to_be_bytes(),
+        &SELECTION,
+        &sha256(&[&release.0]),
+    ])
+}

@@ -1,0 +1,519 @@
+//! The TPM's commands, through the TSS's Enhanced System API. The owner's and the endorsement hierarchy's
+//! passwords must be empty, and nothing relies on them: the operator can remove whatever we put in the TPM.
+
+use std::collections::HashMap;
+use std::mem::ManuallyDrop;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use hushvault_kernel::charter::Signature;
+use hushvault_kernel::releases::Measurement;
+use tss_esapi::abstraction::{AsymmetricAlgorithmSelection, ek};
+use tss_esapi::attributes::{
+    NvIndexAttributes, NvIndexAttributesBuilder, ObjectAttributesBuilder, SessionAttributesBuilder,
+};
+use tss_esapi::constants::{
+    CapabilityType, NvIndexType, PropertyTag, SessionType, Tss2ResponseCodeKind,
+};
+use tss_esapi::handles::{
+    AuthHandle, KeyHandle, NvIndexHandle, ObjectHandle, PcrHandle, SessionHandle,
+};
+use tss_esapi::interface_types::algorithm::{HashingAlgorithm::Sha256, PublicAlgorithm};
+use tss_esapi::interface_types::ecc::EccCurve;
+use tss_esapi::interface_types::key_bits::RsaKeyBits;
+use tss_esapi::interface_types::resource_handles::{Hierarchy, NvAuth, Provision};
+use tss_esapi::interface_types::session_handles::AuthSession;
+use tss_esapi::structures::{
+    self, Auth, CapabilityData, DigestValues, KeyedHashScheme, NvPublic, PcrSelectionList, PcrSlot,
+    Public, PublicKeyedHashParameters, SignatureScheme, SymmetricDefinition,
+};
+use tss_esapi::traits::{Marshall, UnMarshall};
+use tss_esapi::{Context, Error};
+use zeroize::Zeroizing;
+
+use super::bus::{PCR, SLOTS, Slot, Tpm, extended, policy, sha256};
+use super::evidence::{ATTESTATION_KEY, AttestationKey, Challenge, Opened, Quote};
+use super::{Root, TpmError};
+
+/// Our places in the TPM's non-volatile memory, in the range that is the owner's.
+const COUNTER: u32 = 0x0148_5600;
+const FIRST_PROMISES: u32 = COUNTER + 1;
+const FIRST_SLOT: u32 = COUNTER + 0x10;
+const PROMISES_BYTES: usize = 192;
+const RSA: AsymmetricAlgorithmSelection = AsymmetricAlgorithmSelection::Rsa(RsaKeyBits::Rsa2048);
+const ECC: AsymmetricAlgorithmSelection = AsymmetricAlgorithmSelection::Ecc(EccCurve::NistP256);
+/// The bit `inLockout` of `TPMA_PERMANENT`.
+const IN_LOCKOUT: u32 = 1 << 9;
+const CAP: &[u8] = b"hushvault: a box has started";
+const PASSWORD: Option<AuthSession> = Some(AuthSession::Password);
+
+type Result<T> = std::result::Result<T, TpmError>;
+
+impl From<Error> for TpmError {
+    fn from(error: Error) -> Self {
+        Self::Failed(error.to_string())
+    }
+}
+
+pub(super) struct Esapi {
+    /// A TPM is opened once for each boot, and never closed.
+    context: ManuallyDrop<Context>,
+    writes: Arc<AtomicU64>,
+    private: Option<AuthSession>,
+    indices: HashMap<u32, NvIndexHandle>,
+    /// A blank chip keeps both keys loaded. Making one can take a real TPM far longer than a peer would wait.
+    endorsement: Option<KeyHandle>,
+    attestation: Option<KeyHandle>,
+}
+
+impl Esapi {
+    pub fn connect(connection: &str, writes: Arc<AtomicU64>) -> Result<Self> {
+        // With `TSS2_LOG` the TSS prints the root, and `OPENSSL_CONF` chooses the code that encrypts it.
+        for (name, _) in std::env::vars_os() {
+            let name = name.to_string_lossy();
+            if name.starts_with("TSS2_") || name.starts_with("OPENSSL_") {
+                return Err(TpmError::Variable(name.into()));
+            }
+        }
+        let context = connection.parse().and_then(Context::new);
+        let context = context.map_err(|_| TpmError::Missing(connection.into()))?;
+        Ok(Self {
+            context: ManuallyDrop::new(context),
+            writes,
+            private: None,
+            indices: HashMap::new(),
+            endorsement: None,
+            attestation: None,
+        })
+    }
+
+    fn under(&mut self, first: Option<AuthSession>, second: Option<AuthSession>) -> &mut Context {
+        self.context.set_sessions((first, second, None));
+        &mut self.context
+    }
+
+    fn plainly(&mut self) -> &mut Context {
+        self.under(None, None)
+    }
+
+    /// The one session of this boot encrypts the command and authenticates the answer. Only the TPM that it
+    /// began with has its key, so one that is swapped in later learns no secret, and can fake no count.
+    fn privately(&mut self) -> Result<&mut Context> {
+        let private = self.private()?;
+        Ok(self.under(private, None))
+    }
+
+    /// Every command that wears the TPM goes through here.
+    fn writing(&mut self) -> Result<&mut Context> {
+        self.writes.fetch_add(1, Relaxed);
+        self.privately()
+    }
+
+    fn start(&mut self, kind: SessionType, salt: Option<KeyHandle>) -> Result<AuthSession> {
+        let cipher = SymmetricDefinition::AES_128_CFB;
+        self.plainly()
+            .start_auth_session(salt, None, None, kind, cipher, Sha256)?
+            .ok_or_else(garbled)
+    }
+
+    fn begin_private(&mut self, salt: KeyHandle) -> Result<()> {
+        let session = self.start(SessionType::Hmac, Some(salt))?;
+        let both = SessionAttributesBuilder::new()
+            .with_decrypt(true)
+            .with_encrypt(true);
+        let (attributes, mask) = both.with_continue_session(true).build();
+        self.private = Some(session);
+        Ok(self
+            .context
+            .tr_sess_set_attributes(session, attributes, mask)?)
+    }
+
+    /// A blank chip's session began in `endorse`. A member's TPM proves itself by unsealing the root in it.
+    fn private(&mut self) -> Result<Option<AuthSession>> {
+        if self.private.is_none() {
+            let template = ek::create_ek_public_from_default_template_2(ECC, None)?;
+            let salt = self.primary(Hierarchy::Null, template)?.0;
+            self.begin_private(salt)?;
+            self.flush(salt)?;
+        }
+        Ok(self.private)
+    }
+
+    /// Runs one command as the running release, with its answer encrypted.
+    fn as_release<T>(
+        &mut self,
+        running: Measurement,
+        command: impl FnOnce(&mut Context) -> tss_esapi::Result<T>,
+    ) -> Result<T> {
+        let (private, session) = (self.private()?, self.start(SessionType::Policy, None)?);
+        self.plainly().policy_pcr(
+            session.try_into()?,
+            digest(sha256(&[&running.0]))?,
+            register()?,
+        )?;
+        let answer = command(self.under(Some(session), private))?;
+        self.flush(SessionHandle::from(session)).map(|()| answer)
+    }
+
+    fn primary(&mut self, hierarchy: Hierarchy, template: Public) -> Result<(KeyHandle, Public)> {
+        let made = self
+            .under(PASSWORD, None)
+            .create_primary(hierarchy, template, None, None, None, None)?;
+        Ok((made.key_handle, made.out_public))
+    }
+
+    fn flush(&mut self, handle: impl Into<ObjectHandle>) -> Result<()> {
+        Ok(self.plainly().flush_context(handle.into())?)
+    }
+
+    /// Those of `count` handles from `first` that exist.
+    fn existing(&mut self, first: u32, count: u32) -> Result<Vec<u32>> {
+        let (CapabilityData::Handles(found), _) =
+            self.plainly()
+                .get_capability(CapabilityType::Handles, first, count)?
+        else {
+            return Err(garbled());
+        };
+        Ok(found
+            .iter()
+            .map(|handle| u32::from(*handle))
+            .filter(|handle| *handle < first + count)
+            .collect())
+    }
+
+    /// The TSS would make a new handle each time, and keep them all.
+    fn handle(&mut self, number: u32) -> Result<NvIndexHandle> {
+        if !self.indices.contains_key(&number) {
+            let index = self.plainly().tr_from_tpm_public(number.try_into()?)?;
+            self.indices.insert(number, index.into());
+        }
+        Ok(self.indices[&number])
+    }
+
+    fn describe(&mut self, number: u32) -> Result<(NvIndexHandle, NvPublic)> {
+        let index = self.handle(number)?;
+        Ok((index, self.plainly().nv_read_public(index)?.0))
+    }
+
+    fn define(
+        &mut self,
+        number: u32,
+        attributes: NvIndexAttributes,
+        size: usize,
+        policy: &[u8],
+        key: Option<Auth>,
+    ) -> Result<NvIndexHandle> {
+        let public = NvPublic::builder()
+            .with_nv_index(number.try_into()?)
+            .with_index_name_algorithm(Sha256)
+            .with_index_attributes(attributes)
+            .with_index_auth_policy(policy.try_into()?)
+            .with_data_area_size(size);
+        let index = self
+            .writing()?
+            .nv_define_space(Provision::Owner, key, public.build()?)?;
+        self.indices.insert(number, index);
+        Ok(index)
+    }
+
+    fn undefine(&mut self, number: u32) -> Result<()> {
+        let index = self.handle(number)?;
+        self.indices.remove(&number);
+        Ok(self.writing()?.nv_undefine_space(Provision::Owner, index)?)
+    }
+
+    /// The index with whether it has a value. An ordinary index in its place could be set to any count.
+    fn counter_index(&mut self) -> Result<(NvIndexHandle, bool)> {
+        let ours = |written| {
+            let owners = attributes().with_owner_read(true).with_owner_write(true);
+            owners
+                .with_nv_index_type(NvIndexType::Counter)
+                .with_written(written)
+                .build()
+        };
+        if self.existing(COUNTER, 1)?.is_empty() {
+            return Ok((self.define(COUNTER, ours(false)?, 8, &[], None)?, false));
+        }
+        let (index, public) = self.describe(COUNTER)?;
+        let written = public.attributes().written();
+        if public.attributes() == ours(written)? {
+            Ok((index, written))
+        } else {
+            Err(TpmError::Disturbed("counter"))
+        }
+    }
+
+    fn count(&mut self, index: NvIndexHandle, increment: bool) -> Result<u64> {
+        if increment {
+            self.writing()?.nv_increment(NvAuth::Owner, index)?;
+        }
+        let count = self.privately()?.nv_read(NvAuth::Owner, index, 8, 0)?;
+        exactly(&count).map(u64::from_be_bytes)
+    }
+}
+
+impl Tpm for Esapi {
+    fn is_locked_out(&mut self) -> Result<bool> {
+        Ok(self
+            .plainly()
+            .get_tpm_property(PropertyTag::Permanent)?
+            .ok_or_else(garbled)?
+            & IN_LOCKOUT
+            != 0)
+    }
+
+    fn measurement(&mut self) -> Result<Measurement> {
+        let (_, _, values) = self.plainly().pcr_read(register()?)?;
+        exactly(values.value().first().ok_or_else(garbled)?).map(Measurement)
+    }
+
+    fn cap(&mut self, running: Measurement) -> Result<()> {
+        let mut event = DigestValues::new();
+        event.set(Sha256, digest(sha256(&[CAP]))?);
+        self.under(PASSWORD, None)
+            .pcr_extend(PcrHandle::try_from(u32::from(PCR))?, event)?;
+        // Of two boxes that started at once, at most one sees this.
+        if self.measurement()? == extended(running, CAP) {
+            Ok(())
+        } else {
+            Err(TpmError::Disturbed("register"))
+        }
+    }
+
+    /// A primary key follows from the owner's seed and its whole template. This one's policy is the only way to use it.
+    fn secret_of_release(
+        &mut self,
+        running: Measurement,
+        salt: u64,
+    ) -> Result<Zeroizing<[u8; 32]>> {
+        let fixed = ObjectAttributesBuilder::new()
+            .with_fixed_tpm(true)
+            .with_fixed_parent(true)
+            .with_no_da(true);
+        let signing = fixed
+            .with_sensitive_data_origin(true)
+            .with_admin_with_policy(true)
+            .with_sign_encrypt(true);
+        let template = Public::builder()
+            .with_public_algorithm(PublicAlgorithm::KeyedHash)
+            .with_name_hashing_algorithm(Sha256)
+            .with_object_attributes(signing.build()?)
+            .with_auth_policy(digest(policy(running))?)
+            .with_keyed_hash_parameters(PublicKeyedHashParameters::new(
+                KeyedHashScheme::HMAC_SHA_256,
+            ))
+            .with_keyed_hash_unique_identifier(Default::default());
+        let key = self.primary(Hierarchy::Owner, template.build()?)?.0;
+        let salt = salt.to_be_bytes().to_vec();
+        let secret = self.as_release(running, |tpm| {
+            tpm.hmac(key.into(), salt.try_into()?, Sha256)
+        })?;
+        self.flush(key)?;
+        exactly(&secret).map(Zeroizing::new)
+    }
+
+    fn counter(&mut self) -> Result<u64> {
+        let (index, written) = self.counter_index()?;
+        self.count(index, !written)
+    }
+
+    fn increment(&mut self) -> Result<u64> {
+        let index = self.handle(COUNTER)?;
+        self.count(index, true)
+    }
+
+    fn slots(&mut self) -> Result<Vec<Slot>> {
+        let numbers = self.existing(FIRST_SLOT, SLOTS.into())?;
+        let describe = |number: u32| {
+            let public = self.describe(number)?.1;
+            Ok(Slot {
+                number: (number - FIRST_SLOT) as u8,
+                policy: public.authorization_policy().to_vec(),
+                written: public.attributes().written(),
+            })
+        };
+        numbers.into_iter().map(describe).collect()
+    }
+
+    fn seal(&mut self, slot: u8, release: Measurement, root: &Root) -> Result<()> {
+        let by_policy_alone = attributes()
+            .with_policy_read(true)
+            .with_owner_write(true)
+            .with_write_all(true);
+        let index = self.define(
+            FIRST_SLOT + u32::from(slot),
+            by_policy_alone.build()?,
+            32,
+            &policy(release),
+            None,
+        )?;
+        let root = root.expose()[..].try_into()?;
+        Ok(self.writing()?.nv_write(NvAuth::Owner, index, root, 0)?)
+    }
+
+    fn unseal(&mut self, slot: u8, running: Measurement) -> Result<Root> {
+        let index = self.handle(FIRST_SLOT + u32::from(slot))?;
+        exactly(&self.as_release(running, |tpm| {
+            tpm.nv_read(NvAuth::NvIndex(index), index, 32, 0)
+        })?)
+        .map(Root::new)
+    }
+
+    fn remove(&mut self, slot: u8) -> Result<()> {
+        self.undefine(FIRST_SLOT + u32::from(slot))
+    }
+
+    fn read_promises(&mut self, copy: u8, key: &[u8; 32]) -> Result<Option<Vec<u8>>> {
+        let Some(number) = self.existing(FIRST_PROMISES + u32::from(copy), 1)?.pop() else {
+            return Ok(None);
+        };
+        let index = self.handle(number)?;
+        self.context
+            .tr_set_auth(index.into(), key[..].try_into()?)?;
+        match self
+            .privately()?
+            .nv_read(NvAuth::NvIndex(index), index, PROMISES_BYTES as u16, 0)
+        {
+            Ok(bytes) => Ok(Some(bytes.to_vec())),
+            Err(Error::Tss2Error(code))
+                if matches!(
+                    code.kind(),
+                    Some(Tss2ResponseCodeKind::BadAuth | Tss2ResponseCodeKind::NvUninitialized)
+                ) =>
+            {
+                Ok(None)
+            }
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    fn write_promises(&mut self, copy: u8, key: &[u8; 32], bytes: &[u8], anew: bool) -> Result<()> {
+        let (number, key) = (FIRST_PROMISES + u32::from(copy), Auth::try_from(&key[..])?);
+        let index = if anew {
+            self.existing(number, 1)?
+                .into_iter()
+                .try_for_each(|number| self.undefine(number))?;
+            let by_key_alone = attributes()
+                .with_auth_read(true)
+                .with_auth_write(true)
+                .with_write_all(true);
+            self.define(
+                number,
+                by_key_alone.build()?,
+                PROMISES_BYTES,
+                &[],
+                Some(key.clone()),
+            )?
+        } else {
+            self.handle(number)?
+        };
+        let mut padded = bytes.to_vec();
+        padded.resize(PROMISES_BYTES.max(bytes.len()), 0);
+        self.context.tr_set_auth(index.into(), key)?;
+        Ok(self
+            .writing()?
+            .nv_write(NvAuth::NvIndex(index), index, padded.try_into()?, 0)?)
+    }
+
+    fn endorse(&mut self) -> Result<Vec<u8>> {
+        // Never the copy at the usual persistent handle, which the TPM's owner can fill with a key of their own.
+        let template = ek::create_ek_public_from_default_template_2(RSA, None)?;
+        let (key, public) = self.primary(Hierarchy::Endorsement, template)?;
+        self.endorsement = Some(key);
+        self.begin_private(key)?;
+        // Anything can repeat a genuine TPM's public key. Only its holder can answer in this session.
+        self.privately()?.get_random(1)?;
+        match public {
+            // Zero stands for 65537. With an exponent of 1, anyone could read the session's salt.
+            Public::Rsa {
+                parameters, unique, ..
+            } if parameters.exponent().value() == 0 => Ok(unique.to_vec()),
+            _ => Err(garbled()),
+        }
+    }
+
+    fn endorsement_certificate(&mut self) -> Result<Vec<u8>> {
+        let mut der = ek::retrieve_ek_pubcert(self.plainly(), RSA)?;
+        // Some makers pad the index.
+        if let [0x30, 0x82, high, low, ..] = der[..] {
+            der.truncate(4 + usize::from(u16::from_be_bytes([high, low])));
+        }
+        Ok(der)
+    }
+
+    fn quote(&mut self, about: &[u8; 32]) -> Result<Quote> {
+        let template = Public::unmarshall(&[&ATTESTATION_KEY[..], &[0; 4]].concat())?;
+        let (key, public) = self.primary(Hierarchy::Endorsement, template)?;
+        self.attestation = Some(key);
+        let about = about[..].try_into()?;
+        let (attest, signature) =
+            self.under(PASSWORD, None)
+                .quote(key, about, SignatureScheme::Null, register()?)?;
+        let (Public::Ecc { unique, .. }, structures::Signature::EcDsa(signature)) =
+            (public, signature)
+        else {
+            return Err(garbled());
+        };
+        Ok(Quote {
+            key: AttestationKey(pair(unique.x(), unique.y())?),
+            attest: attest.marshall()?,
+            signature: Signature(pair(signature.signature_r(), signature.signature_s())?),
+        })
+    }
+
+    fn activate(&mut self, Challenge { credential, secret }: &Challenge) -> Result<Opened> {
+        let (credential, secret) = (credential[..].try_into()?, secret[..].try_into()?);
+        let (key, endorsement) = self
+            .attestation
+            .zip(self.endorsement)
+            .ok_or(TpmError::NotBlank)?;
+        let session = self.start(SessionType::Policy, None)?;
+        let (nonce, command, reference) = Default::default();
+        self.under(PASSWORD, None).policy_secret(
+            session.try_into()?,
+            AuthHandle::Endorsement,
+            nonce,
+            command,
+            reference,
+            None,
+        )?;
+        let answer = self.under(PASSWORD, Some(session)).activate_credential(
+            key,
+            endorsement,
+            credential,
+            secret,
+        );
+        // Even after a false challenge, or strangers could fill the TPM with sessions.
+        self.flush(SessionHandle::from(session))?;
+        exactly(&answer?).map(Opened)
+    }
+}
+
+/// Nothing of ours counts towards a lockout, because a TPM takes each power cut for a failed guess at whatever does.
+fn attributes() -> NvIndexAttributesBuilder {
+    NvIndexAttributesBuilder::new().with_no_da(true)
+}
+
+fn register() -> Result<PcrSelectionList> {
+    Ok(PcrSelectionList::builder()
+        .with_selection(Sha256, &[PcrSlot::try_from(1_u32 << PCR)?])
+        .build()?)
+}
+
+fn digest(bytes: [u8; 32]) -> Result<structures::Digest> {
+    Ok(bytes[..].try_into()?)
+}
+
+fn exactly<const N: usize>(bytes: &[u8]) -> Result<[u8; N]> {
+    bytes.try_into().map_err(|_| garbled())
+}
+
+/// Two numbers of 256 bits. A TPM may leave out their leading zeros.
+fn pair(first: &[u8], second: &[u8]) -> Result<[u8; 64]> {
+    let zeros = |number: &[u8]| vec![0; 32_usize.saturating_sub(number.len())];
+    exactly(&[&zeros(first), first, &zeros(second), second].concat())
+}
+
+fn garbled() -> TpmError {
+    TpmError::Failed("its answer is not of the kind that was asked for".into())
+}

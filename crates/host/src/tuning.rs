@@ -1,0 +1,157 @@
+//! Every timeout, bound and size of the box's body that is a matter of choice. None of them matters for safety.
+//!
+//! The core's are in `hushvault_kernel::tuning`. The relations between them are asserted at the end.
+
+use std::time::Duration;
+
+use hushvault_kernel::tuning::{LINK_QUEUE_BYTES, LONGEST_WAIT_WHEN_LEAVING, MAX_WAITING};
+use hushvault_protocol::link::{MAX_UNDER_WAY, SILENCE_S};
+
+// Starting and stopping.
+
+/// How long a box waits for a predecessor that is stopping to let go of the chip.
+pub const CHIP_PATIENCE: Duration = Duration::from_secs(5);
+/// Ports close a moment after the chip is free, when a predecessor is still dying.
+pub const PORT_PATIENCE: Duration = Duration::from_secs(2);
+/// How long a graceful stop may take. It leaves a busy machine a second of the five that operators
+/// are promised.
+pub const STOP_PATIENCE: Duration = Duration::from_secs(4);
+/// How long calls may go on arriving after the gateways have been told that this box is leaving.
+pub const LAST_ARRIVALS: Duration = Duration::from_millis(200);
+/// How often a stopping box looks whether its calls are answered.
+pub const DRAIN_POLL: Duration = Duration::from_millis(10);
+
+// Files, threads and ports.
+
+/// File descriptors kept for the disk and the runtimes.
+pub const OWN_FILES: usize = 160;
+/// Past this many open files, those with nothing to sync are closed.
+pub const MAX_OPEN_FILES: usize = 32;
+/// Saved tables leave so much of the disk free.
+pub const RESERVED_DISK_BYTES: u64 = 1 << 30;
+/// Threads for reading records that are not in the page cache.
+pub const DISK_READERS: usize = 32;
+/// Calls open the record files anew this often, in case one has been replaced.
+pub const REOPEN_FILES: Duration = Duration::from_secs(1);
+/// How many inputs, and how many requests, may wait for the vault. Past that their senders wait.
+pub const VAULT_QUEUE: usize = 1024;
+/// Connections that wait to be accepted. The kernel cuts this to `net.core.somaxconn`.
+pub const LISTEN_BACKLOG: i32 = 65_535;
+/// How long to wait for a place or a file descriptor before looking again.
+pub const ACCEPT_PAUSE: Duration = Duration::from_millis(10);
+/// At once. The port is for a few tools and a monitor.
+pub const ADMIN_CONNECTIONS: usize = 64;
+/// How long one of them may keep the box waiting.
+pub const ADMIN_PATIENCE: Duration = Duration::from_secs(10);
+/// Room for a charter of 255 seats.
+pub const MAX_ADMIN_REQUEST_BYTES: usize = 64 << 10;
+/// Each came in one request, so a report stays within the 4 MiB that the tools read.
+pub const AMENDMENTS_IN_A_REPORT: usize = 50;
+/// Pings come late and tell whole seconds, so a clock that is nearly right is better than what
+/// they say.
+pub const CLOCK_TOLERANCE: Duration = Duration::from_secs(10);
+/// How often a box looks for new approvals to give its TPM, and counts the TPM's writes.
+pub const TPM_GLANCE: Duration = Duration::from_millis(100);
+
+// Links from gateways.
+
+/// Links from gateways, and from strangers. This bounds their memory where the limit on open files
+/// does not.
+pub const MAX_LINKS: usize = 2048;
+/// A box whose limit on open files leaves fewer does not start.
+pub const MIN_LINKS: usize = 64;
+/// Calls that one thread takes together: about a millisecond's work. A longer batch is spread over
+/// threads.
+pub const CALLS_IN_A_BATCH: usize = 8;
+/// Calls on all links together. It bounds the memory that they can hold.
+pub const MAX_UNDER_WAY_IN_ALL: usize = 2 * MAX_UNDER_WAY;
+/// One read takes up to this much, which is dozens of calls.
+pub const READ_BYTES: usize = 32 << 10;
+/// While this much waits to be written, nothing is read, so a sender that never reads piles
+/// nothing up.
+pub const MAX_UNSENT_BYTES: usize = 64 << 10;
+/// How long a link that is not proven is left unread after each read. Even refusals cost time, and
+/// to close the link would only bring its sender back with another.
+pub const STRANGERS_PAUSE: Duration = Duration::from_millis(5);
+/// What a ping, or a frame that holds no envelope, costs its link in time unread. Neither enters the
+/// queue, and thousands fit in one read. A gateway sends no such scraps, and a ping at most every
+/// few milliseconds.
+pub const IDLE_FRAME: Duration = Duration::from_millis(2);
+/// So much of that time is forgiven, so that a gateway's link never waits.
+pub const IDLE_CREDIT: Duration = Duration::from_millis(500);
+/// The rest of a read waits until so many are paid for. Otherwise each new link would bring
+/// thousands for free.
+pub const IDLE_AT_ONCE: u32 = 32;
+/// How often the queue hears of the vault's backlog, and refuses those who have waited too long.
+pub const QUEUE_GLANCE: Duration = Duration::from_millis(20);
+/// The time over which a box measures the load that it tells gateways. It spans many beats.
+pub const LOAD_SPAN: Duration = Duration::from_millis(100);
+
+// Links to peers.
+
+/// How many callers may be in the middle of a handshake.
+pub const HANDSHAKES: usize = 128;
+/// A handshake is a few wide-area round trips, so this allows for a lost packet or two.
+pub const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(3);
+/// Shorter than TCP's own backoff, so that a healed network is used at once.
+pub const CONNECT_PATIENCE: Duration = Duration::from_secs(1);
+/// Before a failed link is dialled again. It doubles.
+pub const FIRST_BACKOFF: Duration = Duration::from_millis(50);
+/// It stays short, so that a box that is back is linked at once.
+pub const LONGEST_BACKOFF: Duration = Duration::from_millis(400);
+/// How often the config is read again for the peers' addresses.
+pub const CONFIG_GLANCE: Duration = Duration::from_secs(1);
+/// Between pings, which keep an idle link up and tell the time.
+pub const PING_AFTER: Duration = Duration::from_secs(1);
+/// A link ends after this long a silence. TCP would retry a dead path for minutes, and ever more
+/// slowly.
+pub const PEER_SILENCE: Duration = Duration::from_secs(3);
+/// Frames are gathered into one write until it is this large.
+pub const WRITE_BYTES: usize = 64 << 10;
+/// rustls alone would make a system call for every 4 KiB.
+pub const TLS_READ_BYTES: usize = 32 << 10;
+/// The runtime's timers fire up to 2 ms late, and by this much on average.
+pub const TIMER_LATENESS: Duration = Duration::from_millis(1);
+/// With no more than this left to the kernel, a link that backs up shows in the time that a write
+/// takes.
+pub const KERNEL_UNSENT_BYTES: u32 = 16 << 10;
+/// A write that takes this long shows that CUBIC is not keeping up, and moves a busy link to BBR.
+pub const SLOW_WRITE: Duration = Duration::from_millis(30);
+/// The first spell on BBR. A single burst, such as a follower's catching up, is over before BBR's
+/// first pause.
+pub const FIRST_SPELL: Duration = Duration::from_secs(8);
+/// Even a path that stays lossy gives CUBIC another try this often.
+pub const LONGEST_SPELL: Duration = Duration::from_secs(600);
+/// If CUBIC fails again within this time, the next spell of BBR is twice as long.
+pub const RELAPSE: Duration = Duration::from_secs(30);
+/// A link is busy if it carried this much in its last `BUSY_SPAN`. Even a lossy path gives CUBIC
+/// twice that.
+pub const BUSY_BYTES: usize = 128 << 10;
+/// Several wide-area round trips.
+pub const BUSY_SPAN: Duration = Duration::from_millis(500);
+
+const _: () = {
+    // A stopping box ends the last request that came, and writes its answer, whatever `tick_ms` is.
+    let draining = ms(LAST_ARRIVALS) + ms(LONGEST_WAIT_WHEN_LEAVING) + 2 * ms(DRAIN_POLL);
+    assert!(draining < ms(STOP_PATIENCE) && ms(STOP_PATIENCE) + 1000 <= 5000);
+    // A successor that starts at once outwaits that stop.
+    assert!(ms(STOP_PATIENCE) < ms(CHIP_PATIENCE));
+
+    // One late ping does not end a link, nor make a right clock look wrong. Pings tell whole seconds.
+    assert!(2 * ms(PING_AFTER) < ms(PEER_SILENCE) && ms(PEER_SILENCE) + 1000 < ms(CLOCK_TOLERANCE));
+    assert!(ms(FIRST_BACKOFF) <= ms(LONGEST_BACKOFF) && ms(FIRST_SPELL) <= ms(LONGEST_SPELL));
+    assert!((KERNEL_UNSENT_BYTES as usize) < WRITE_BYTES && WRITE_BYTES < LINK_QUEUE_BYTES);
+
+    // One read of pings is forgiven, and no pause is taken for the link's own silence.
+    let idle_read = ms(IDLE_FRAME) * IDLE_AT_ONCE as u128;
+    assert!(
+        idle_read <= ms(IDLE_CREDIT) && idle_read + ms(STRANGERS_PAUSE) < SILENCE_S as u128 * 1000
+    );
+    // Junk that waits cannot take the places of calls that would come before it.
+    assert!(2 * MAX_WAITING <= MAX_UNDER_WAY_IN_ALL);
+    assert!(MIN_LINKS <= MAX_LINKS && MAX_OPEN_FILES < OWN_FILES);
+};
+
+const fn ms(time: Duration) -> u128 {
+    time.as_millis()
+}

@@ -1,0 +1,128 @@
+//! A benchmark, not a test: what one try at peak's mixture costs every box's vault thread.
+//!
+//! `cargo test --release -p hushvault-kernel --lib cost -- --ignored --nocapture`
+
+use std::time::{Duration, Instant};
+
+use hushvault_protocol::exchange::Proof;
+use hushvault_protocol::fleet::Stretching;
+use hushvault_protocol::wire::NewRecord;
+
+use super::fleet::{Fleet, Member, Shape};
+use crate::admission::{Recent, Usage};
+use crate::base::encode;
+use crate::context::{Context, Effect};
+use crate::frames::Batch;
+use crate::keys::{AccountHash, TryId};
+use crate::ledger::command::{Attempt, Command, Enrollment, Tally};
+use crate::ledger::record::{NO_VERSION, Record};
+use crate::ledger::rule::WrongTry;
+
+/// With two wrong tries in each 15, the last round meets a table of two million accounts.
+const ROUNDS: u64 = 15;
+const ENTRIES: u64 = 2000;
+const TRIES: u64 = 500;
+const ALONE: Shape = Shape {
+    boxes: 1,
+    site_boxes: 1,
+    step_ms: 20,
+    delay_ms: 0,
+    farther_ms: 0,
+    link_speed: None,
+    batch_ms: 20,
+    entries_a_batch: 0,
+    entry_bytes: 0,
+};
+
+fn random<const N: usize>(number: u64) -> [u8; N] {
+    let mut bytes = [0; N];
+    blake3::Hasher::new()
+        .update(&number.to_le_bytes())
+        .finalize_xof()
+        .fill(&mut bytes);
+    bytes
+}
+
+fn entry(cx: &Context, first: u64) -> Vec<u8> {
+    let (mut commands, mut usages) = (Vec::new(), Vec::new());
+    for number in first..first + TRIES {
+        let account = (0..)
+            .map(|salt: u64| AccountHash(random(number | salt << 40)))
+            .find(|one| one.home() == 0);
+        let (account, id, wrong) = (account.unwrap(), TryId(random(number)), number % 15 < 2);
+        let proofs = [false, wrong].map(|differs| Proof::new([differs.into(); _]));
+        commands.push(Command::Attempt(Attempt::new(
+            account, 1, id, &proofs[0], &proofs[1],
+        )));
+        commands.extend(wrong.then_some(Command::Tally(Tally {
+            account,
+            wrong: WrongTry { id, lane: 0 },
+        })));
+        if number % 15 == 2 {
+            let mut new: NewRecord = postcard::from_bytes(&[1; 200]).unwrap();
+            new.cost = Stretching::CHEAP;
+            let record = Record {
+                enrollment_id: postcard::from_bytes(&[1; 16]).unwrap(),
+                body: new,
+            };
+            let record = record.seal_proposed(&cx.keys, account).into();
+            commands.push(Command::Enroll(Enrollment {
+                account,
+                version: NO_VERSION,
+                record,
+            }));
+        }
+        usages.extend([0, 1].map(|call| Usage {
+            name: random(number),
+            call,
+        }));
+    }
+    encode(&Batch {
+        origin: cx.me,
+        number: 0,
+        seen: cx.seen,
+        commands,
+        usages,
+    })
+}
+
+#[test]
+#[ignore = "a benchmark"]
+fn cost_of_applying_a_try() {
+    let (mut fleet, recent) = (Fleet::new(ALONE), Recent::default());
+    let Member { cx, log } = &mut fleet.members[0];
+    for round in 0..ROUNDS {
+        let (mut applying, mut noting) = (Duration::ZERO, Duration::ZERO);
+        let entries: Vec<_> = (0..ENTRIES)
+            .map(|at| entry(cx, (round * ENTRIES + at) * TRIES))
+            .collect();
+        let bytes = entries[0].len() as u64 / TRIES;
+        for entry in entries {
+            let started = Instant::now();
+            log.consensus.node.raw.propose(Vec::new(), entry).unwrap();
+            log.poll(cx, true, &mut Vec::new());
+            let edits = log.consensus.take_edits(&mut Vec::new());
+            log.synced(cx, edits);
+            log.poll(cx, true, &mut Vec::new());
+            let applied = Instant::now();
+            for effect in cx.effects.drain(..) {
+                if let Effect::Usage(usages) = effect {
+                    recent.note_all(cx.now, &usages);
+                }
+            }
+            (applying, noting) = (applying + (applied - started), noting + applied.elapsed());
+        }
+        log.consensus
+            .node
+            .raw
+            .mut_store()
+            .trim(log.ledger.through(), 0);
+        let each = |time: Duration| time.as_nanos() as u64 / (ENTRIES * TRIES);
+        println!(
+            "round {round}: {bytes} bytes, {} ns to apply, {} ns of usages",
+            each(applying),
+            each(noting)
+        );
+    }
+    assert_eq!(log.ledger.totals.enrollments, ROUNDS * ENTRIES * TRIES / 15);
+}

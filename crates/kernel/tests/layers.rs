@@ -1,0 +1,213 @@
+//! No circle of imports, among the core's folders or among the box's modules. It reads the source as text.
+//!
+//! Test code is exempt: a test of `consensus` may drive it through a `Replica`.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
+use std::path::Path;
+
+/// A file's path below `src`, and its code.
+type Source = (String, String);
+/// For each module at the top of a crate, the others that it names.
+type Uses = BTreeMap<String, BTreeSet<String>>;
+
+#[test]
+fn each_folder_of_the_core_uses_only_those_that_lib_rs_lists_above_it() {
+    let rows = include_str!("../src/lib.rs")
+        .lines()
+        .filter_map(|line| line.strip_prefix("//! | `"));
+    let order: Vec<_> = rows.map(word).collect();
+    for (module, used) in uses(&sources("src")) {
+        let place = order.iter().position(|it| *it == module);
+        let above =
+            &order[..place.unwrap_or_else(|| panic!("add `{module}` to the table in lib.rs"))];
+        for other in used {
+            assert!(
+                above.contains(&&*other),
+                "`{module}` uses `{other}`, which is not a module above it"
+            );
+        }
+    }
+}
+
+#[test]
+fn the_modules_of_the_box_form_no_circle() {
+    let mut uses = uses(&sources("../host/src"));
+    // Two helpers in lib.rs, which use nothing.
+    uses.extend(["lock", "random"].map(|helper| (helper.into(), BTreeSet::new())));
+    assert_eq!(
+        tangled(uses),
+        Uses::new(),
+        "these are in a circle, lead to one, or import through lib.rs"
+    );
+}
+
+/// A method needs no import, so one that a higher folder added to a lower one's type could hide a circle.
+#[test]
+fn a_type_gets_methods_only_in_its_own_folder() {
+    for sources in [sources("src"), sources("../host/src")] {
+        assert_eq!(methods_from_outside(&sources), [""; 0]);
+    }
+}
+
+#[test]
+fn only_consensus_names_the_raft_crate() {
+    for (path, code) in sources("src") {
+        assert!(
+            module(&path) == "consensus" || !code.contains("raft::"),
+            "{path}"
+        );
+    }
+}
+
+#[test]
+fn a_circle_is_found_however_it_is_written() {
+    let with = |path: &str, code: &str| {
+        [
+            ("high.rs", "use crate::low::Low;"),
+            ("low/mod.rs", "struct Low;"),
+            (path, code),
+        ]
+        .map(|(path, code)| (path.to_owned(), code.to_owned()))
+    };
+    assert!(tangled(uses(&with("low/inner.rs", "use super::Low;"))).is_empty());
+    for (path, code) in [
+        ("low/inner.rs", "use crate::high::High;"),
+        ("low/inner.rs", "use crate::{low, high::High};"),
+        ("low/inner.rs", "fn f() { crate::high::f() }"),
+        ("low/inner.rs", "use crate::ExportedByLib;"),
+        ("low/inner.rs", "use super::super::high;"),
+        ("low/mod.rs", "use super::high;"),
+    ] {
+        assert!(
+            tangled(uses(&with(path, code))).contains_key("low"),
+            "{code}"
+        );
+    }
+    assert_eq!(
+        methods_from_outside(&with("high.rs", "impl Low {")),
+        ["high.rs: impl Low {"]
+    );
+}
+
+fn sources(folder: &str) -> Vec<Source> {
+    let root = Path::new(env!("CARGO_MANIFEST_DIR")).join(folder);
+    let (mut unread, mut sources) = (vec![root.clone()], Vec::new());
+    while let Some(path) = unread.pop() {
+        let name = path.file_stem().unwrap().to_str().unwrap();
+        if ["tests", "fixtures", "lib", "main"].contains(&name) {
+            continue;
+        }
+        if path.is_dir() {
+            unread.extend(
+                fs::read_dir(path)
+                    .unwrap()
+                    .map(|entry| entry.unwrap().path()),
+            );
+            continue;
+        }
+        let text = fs::read_to_string(&path).unwrap();
+        let lines = text
+            .split("#[cfg(test)]\nmod tests {")
+            .next()
+            .unwrap()
+            .lines();
+        let code: Vec<_> = lines
+            .filter(|line| !line.trim_start().starts_with("//"))
+            .collect();
+        sources.push((
+            path.strip_prefix(&root).unwrap().to_str().unwrap().into(),
+            code.join("\n"),
+        ));
+    }
+    assert!(sources.len() > 20, "{folder} is not where the source is");
+    sources
+}
+
+fn uses(sources: &[Source]) -> Uses {
+    let mut uses = Uses::new();
+    for (path, code) in sources {
+        let depth = path.trim_end_matches("/mod.rs").split('/').count();
+        let code = code.replace(&"super::".repeat(depth), "crate::");
+        let names = code
+            .split("crate::")
+            .skip(1)
+            .flat_map(|rest| match rest.strip_prefix('{') {
+                Some(list) => list
+                    .split(';')
+                    .next()
+                    .unwrap()
+                    .split(',')
+                    .map(word)
+                    .collect(),
+                None => vec![word(rest)],
+            });
+        let others = names.filter(|name| !name.is_empty() && *name != module(path));
+        uses.entry(module(path).into())
+            .or_default()
+            .extend(others.map(String::from));
+    }
+    uses
+}
+
+/// What is left once every module that uses nothing, or only such modules, is taken away.
+fn tangled(mut uses: Uses) -> Uses {
+    while let Some(free) = uses
+        .iter()
+        .find(|(_, used)| used.is_empty())
+        .map(|(name, _)| name.clone())
+    {
+        uses.remove(&free);
+        uses.values_mut().for_each(|used| _ = used.remove(&free));
+    }
+    uses
+}
+
+fn methods_from_outside(sources: &[Source]) -> Vec<String> {
+    let mut found = Vec::new();
+    for (path, code) in sources {
+        for line in code
+            .lines()
+            .filter(|line| line.starts_with("impl") && !line.contains(" for "))
+        {
+            let name = word(
+                line.split_once("> ")
+                    .map_or(&line["impl".len()..], |(_, rest)| rest),
+            );
+            let name = if name.is_empty() {
+                word(&line["impl".len()..])
+            } else {
+                name
+            };
+            let mut own = sources
+                .iter()
+                .filter(|(other, _)| module(other) == module(path));
+            if !own.any(|(_, code)| defines(code, name)) {
+                found.push(format!("{path}: {line}"));
+            }
+        }
+    }
+    found
+}
+
+/// A line such as `Seed, 32` defines a type by one of the protocol's macros.
+fn defines(code: &str, name: &str) -> bool {
+    let by_keyword = |keyword| code.split(keyword).skip(1).any(|rest| word(rest) == name);
+    let by_macro = |line: &str| {
+        line.trim()
+            .split_once(", ")
+            .is_some_and(|(it, size)| it == name && size.parse::<u16>().is_ok())
+    };
+    ["struct ", "enum ", "type "].into_iter().any(by_keyword) || code.lines().any(by_macro)
+}
+
+fn module(path: &str) -> &str {
+    word(path)
+}
+
+fn word(text: &str) -> &str {
+    text.trim_start()
+        .split(|letter: char| !letter.is_alphanumeric() && letter != '_')
+        .next()
+        .unwrap()
+}
