@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Context, Result};
-use hushvault_box::tpm::{DEVICE, TpmConfig};
+use hushvault_chip::tpm::{DEVICE, TpmConfig};
 use hushvault_kernel::releases::{Approvals, Release, TpmTerms};
 #[cfg(feature = "lab")]
 use hushvault_lab::tpm::Emulator;

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, ExitCode};
 
 use anyhow::{Context, Result, bail, ensure};
-use hushvault_box::tpm::TpmError;
+use hushvault_chip::ChipError;
 use hushvault_lab::local::{self, LocalFleet};
 use hushvault_lab::page::Page;
 use tokio::signal::unix::{SignalKind, signal};
@@ -50,7 +50,7 @@ impl Shape {
     pub fn options(&self, dir: &Path) -> Result<local::Options> {
         let tpms = self.chip == "tpm";
         // Failing later would leave a folder laid out, whose shape the next `up` would keep.
-        ensure!(!tpms || cfg!(feature = "tpm"), TpmError::NotBuilt);
+        ensure!(!tpms || cfg!(feature = "tpm"), ChipError::NotBuilt);
         Ok(local::Options {
             sites: self.sites,
             boxes_per_site: self.boxes_per_site,

@@ -6,7 +6,7 @@ use std::fs;
 use std::time::Duration;
 
 use aws_lc_rs::aead::{AES_256_GCM_SIV, Aad, LessSafeKey, Nonce, UnboundKey};
-use hushvault_box::FileChip;
+use hushvault_chip::HeldChip;
 use hushvault_kernel::calls::{Reading, Step};
 use hushvault_kernel::hardware::{Chip, Disk, Position};
 use hushvault_kernel::{Journal, LOGS, Ledger, Locator};
@@ -219,9 +219,9 @@ impl Default for Chips {
         let folder = TempDir::new().unwrap();
         let path = folder.path().join("chip");
         Factory::generate().make_chip(&path).unwrap();
-        FileChip::hold(&path, Duration::ZERO)
+        HeldChip::stand_in(&path, Duration::ZERO)
             .unwrap()
-            .join(MEMBERSHIP.clone())
+            .join(MEMBERSHIP.clone(), None)
             .unwrap();
         Self {
             sound: fs::read(path).unwrap(),
@@ -249,7 +249,7 @@ fn with_checksums(clear: &[u8]) -> Vec<u8> {
         if number <= 2 {
             file.resize(number * SLOT, 0);
         }
-        let checksum = blake3::derive_key("hushvault 1 chip file", body);
+        let checksum = *blake3::keyed_hash(b"hushvault 1 chip file's checksum", body).as_bytes();
         file.extend([&(body.len() as u32).to_le_bytes()[..], &checksum, body].concat());
     }
     file
@@ -257,7 +257,7 @@ fn with_checksums(clear: &[u8]) -> Vec<u8> {
 
 impl Target for Chips {
     fn seeds(&self) -> Vec<Vec<u8>> {
-        let slot = |writes| tagged(13, [&[writes, 1][..], &[1; 11]].concat());
+        let slot = |writes| tagged(14, [&[writes, 1, 0][..], &[1; 11]].concat());
         let device = tagged(69, [1; 69]);
         let membership = tagged(u8::MAX, hushvault_kernel::encode(&*MEMBERSHIP));
         vec![
@@ -280,7 +280,7 @@ impl Target for Chips {
             },
         )
         .unwrap();
-        let Ok(chip) = FileChip::hold(&path, Duration::ZERO) else {
+        let Ok(chip) = HeldChip::stand_in(&path, Duration::ZERO) else {
             return false;
         };
         assert!(

@@ -1,10 +1,11 @@
 //! What another box can send, once its chip has passed TLS.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use bytes::Bytes;
-use hushvault_box::parsers::{self, Hello};
 use hushvault_kernel::{Event, MAX_FRAME, encode};
+use hushvault_platform::parsers;
 use tokio::runtime::{Builder, Runtime};
 
 use crate::fleet::{ENROLLED, ERA, Fleet, MEMBERSHIP, Reused, SEATS};
@@ -23,20 +24,18 @@ pub struct Hellos(Timers);
 
 impl Target for Hellos {
     fn seeds(&self) -> Vec<Vec<u8>> {
+        // A member's hello, a blank chip's, and a welcome.
         let hellos = [
-            Hello::Member([1; 32], MEMBERSHIP.tenure),
-            Hello::Unfounded,
-            Hello::Welcome(MEMBERSHIP.clone()),
+            encode(&(0_u8, [1_u8; 32], MEMBERSHIP.tenure)),
+            encode(&1_u8),
+            encode(&(2_u8, &*MEMBERSHIP)),
         ];
         let framed = |body: Vec<u8>| [&[0, 1], &(body.len() as u16).to_be_bytes(), &*body].concat();
-        hellos.iter().map(encode).map(framed).collect()
+        hellos.map(framed).into()
     }
 
-    fn run(&mut self, mut input: &[u8]) -> bool {
-        match self.0.0.block_on(parsers::hello(&mut input)) {
-            Ok(Hello::Welcome(membership)) => membership.charter.validate().is_ok(),
-            other => other.is_ok(),
-        }
+    fn run(&mut self, input: &[u8]) -> bool {
+        self.0.0.block_on(parsers::hello(input))
     }
 }
 
@@ -51,7 +50,11 @@ impl Target for Links {
 
     fn run(&mut self, mut input: &[u8]) -> bool {
         let mut valid = false;
-        while let Ok(frame) = self.0.0.block_on(parsers::frame(&mut input, drop)) {
+        while let Ok(frame) =
+            self.0
+                .0
+                .block_on(parsers::frame(&mut input, Duration::from_secs(3), drop))
+        {
             assert!((1..=MAX_FRAME).contains(&frame.len()));
             valid = true;
         }

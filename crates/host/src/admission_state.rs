@@ -1,12 +1,11 @@
 //! What the vault's thread and admission tell each other. No client can make the vault wait here.
 
 use std::sync::Mutex;
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
-use hushvault_kernel::Vault;
-use hushvault_kernel::admission::{Pressure, Recent, Usage};
-use hushvault_kernel::tuning::MAX_USAGES;
+use hushvault_platform::kernel::Vault;
+use hushvault_platform::kernel::admission::{Pressure, Recent, Usage};
+use hushvault_platform::kernel::tuning::MAX_USAGES;
 use tokio::time::Instant;
 
 use crate::clock::FleetClock;
@@ -17,7 +16,6 @@ pub struct AdmissionState {
     epoch: Instant,
     pub clock: FleetClock,
     pub recent: Recent,
-    era: AtomicU32,
     notes: Mutex<Notes>,
 }
 
@@ -29,12 +27,11 @@ struct Notes {
 
 impl AdmissionState {
     pub fn new() -> Self {
-        let (recent, era, notes) = Default::default();
+        let (recent, notes) = Default::default();
         Self {
             epoch: Instant::now(),
             clock: FleetClock::new(),
             recent,
-            era,
             notes,
         }
     }
@@ -54,13 +51,8 @@ impl AdmissionState {
         lock(&self.notes).pressure
     }
 
-    pub fn era(&self) -> u32 {
-        self.era.load(Relaxed)
-    }
-
     /// For the vault's thread, which comes by so often that it can skip a turn.
     pub fn exchange(&self, vault: &mut Vault) {
-        self.era.store(vault.era(), Relaxed);
         if let Ok(mut notes) = self.notes.try_lock() {
             vault.spread(notes.usages.drain(..));
             notes.pressure = vault.pressure();

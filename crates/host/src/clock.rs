@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Mutex;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
-use hushvault_kernel::Seat;
+use hushvault_platform::kernel::Seat;
 
 use crate::lock;
 use crate::tuning::CLOCK_TOLERANCE;

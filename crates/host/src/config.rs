@@ -5,10 +5,9 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use hushvault_kernel::Tuning;
+use hushvault_platform::TpmConfig;
+use hushvault_platform::kernel::Tuning;
 use serde::{Deserialize, Serialize};
-
-use crate::tpm::TpmConfig;
 
 /// `docs/configuration.md` describes each field. A release for real hosts refuses those that only the lab needs.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

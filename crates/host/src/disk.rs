@@ -6,9 +6,9 @@ use std::io::{self, ErrorKind};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
-use hushvault_kernel::hardware::Disk;
-use rustix::fs::{Mode, OFlags};
-use rustix::io::Errno;
+use hushvault_platform::kernel::hardware::Disk;
+use hushvault_platform::sync_folder;
+use rustix::fs::OFlags;
 
 use crate::tuning::{MAX_OPEN_FILES, RESERVED_DISK_BYTES};
 
@@ -134,24 +134,12 @@ impl OpenFile {
     }
 }
 
-/// The operator fills the folders. Through a link or a device, a box's own reads and writes would reach its TPM or
-/// its memory, and a pipe would hold it at a step of the operator's choice.
 pub(crate) fn open_plain(path: &Path, access: OFlags) -> io::Result<File> {
     // That is how the tests fill a disk.
     if cfg!(feature = "lab") && fs::read_link(path).is_ok_and(|to| to == Path::new("/dev/full")) {
         return File::options().read(true).write(true).open(path);
     }
-    let flags = access | OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::NOCTTY | OFlags::CLOEXEC;
-    match rustix::fs::open(path, flags, Mode::RUSR | Mode::WUSR).map(File::from) {
-        Ok(file) if file.metadata()?.is_file() => Ok(file),
-        Ok(_) | Err(Errno::LOOP) => Err(io::Error::other("it is a link, or no ordinary file")),
-        Err(error) => Err(error.into()),
-    }
-}
-
-/// For a chip's file or a certificate, which is small.
-pub(crate) fn read_plain(path: &Path) -> io::Result<Vec<u8>> {
-    read_up_to(&open_plain(path, OFlags::RDONLY)?, 0, 1 << 20)
+    hushvault_platform::open_plain(path, access)
 }
 
 fn read_up_to(file: &File, offset: u64, len: usize) -> io::Result<Vec<u8>> {
@@ -159,11 +147,6 @@ fn read_up_to(file: &File, offset: u64, len: usize) -> io::Result<Vec<u8>> {
     let mut bytes = vec![0; there.min(len as u64) as usize];
     file.read_exact_at(&mut bytes, offset)?;
     Ok(bytes)
-}
-
-/// Makes the name of the file or folder at `path` survive a power cut.
-pub(crate) fn sync_folder(path: &Path) -> io::Result<()> {
-    File::open(std::path::absolute(path)?.parent().unwrap_or(path))?.sync_all()
 }
 
 fn unless_missing<T>(result: io::Result<T>) -> io::Result<Option<T>> {

@@ -3,8 +3,10 @@
 //! A box takes whatever it cannot read for damage, and overwrites it. So it must know beforehand whether
 //! another release wrote the disk.
 
-use hushvault_kernel::hardware::Disk;
-use hushvault_protocol::format::{Format, UnknownFormat};
+use std::io;
+
+use hushvault_platform::kernel::hardware::Disk;
+use hushvault_protocol::format::Format;
 
 type OurFormat = Format<1>;
 
@@ -12,9 +14,11 @@ const FILE: &str = "version";
 const MAX_LINE: usize = 128;
 
 /// Refuses a disk that is marked with another format. A missing or damaged marker is written anew.
-pub fn claim(disk: &mut impl Disk) -> Result<(), UnknownFormat> {
-    if let Some(found) = parse(&disk.read(FILE, 0, MAX_LINE).unwrap_or_default()) {
-        return OurFormat::try_from(found).map(drop);
+pub fn claim(disk: &mut impl Disk) -> io::Result<()> {
+    if let Some(found) = parse(&disk.read(FILE, 0, MAX_LINE)?) {
+        return OurFormat::try_from(found)
+            .map(drop)
+            .map_err(io::Error::other);
     }
     let line = marker(OurFormat::default().into());
     // A disk that fails here fails the journal too, which halts the box and leaves it up to say why.

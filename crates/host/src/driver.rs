@@ -6,23 +6,21 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hushvault_kernel::admission::Usage;
-use hushvault_kernel::amendment::InForce;
-use hushvault_kernel::{
-    Effect, Event, Journal, JournalJob, LOGS, Notice, Outcome, RequestId, Seat, Store, StoreJob,
-    Vault,
+use hushvault_platform::kernel::admission::Usage;
+use hushvault_platform::kernel::{
+    Effect, Event, JournalJob, Notice, Outcome, RequestId, Seat, Store, StoreJob, Vault,
 };
-use tokio::sync::{mpsc, oneshot, watch};
+use hushvault_platform::{Member, Started};
+use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 
 use crate::admission_state::AdmissionState;
 use crate::alarm::Alarm;
-use crate::any_chip::AnyChip;
 use crate::disk::FileDisk;
 use crate::handle::{Input, Requested, VaultHandle};
 use crate::metrics::Metrics;
 use crate::outbox::Outbox;
-use crate::tuning::{AMENDMENTS_IN_A_REPORT, VAULT_QUEUE};
+use crate::tuning::VAULT_QUEUE;
 
 pub struct Driver {
     vault: Vault,
@@ -38,32 +36,34 @@ pub struct Driver {
     /// Noted after the other effects, and all together.
     seen: Vec<Usage>,
     leaving: Option<oneshot::Sender<()>>,
-    in_force: watch::Sender<Arc<InForce>>,
+    member: Arc<Member>,
     metrics: Arc<Metrics>,
 }
 
 impl Driver {
     /// `vault` must have been made just now, at time zero.
     pub fn new(
-        vault: Vault,
-        mut journal: Journal<FileDisk, AnyChip>,
-        stores: [Store<FileDisk>; LOGS],
+        Started {
+            vault,
+            mut journal,
+            stores,
+        }: Started<FileDisk>,
+        member: Arc<Member>,
         metrics: Arc<Metrics>,
     ) -> io::Result<(Self, VaultHandle)> {
         let (input_sender, inputs) = mpsc::channel(VAULT_QUEUE);
         let (request_sender, requests) = mpsc::channel(VAULT_QUEUE);
-        let in_force = watch::Sender::new(Arc::new(vault.in_force().clone()));
         let admission = Arc::new(AdmissionState::new());
         let handle = VaultHandle::new(
             input_sender,
             request_sender,
             admission.clone(),
-            in_force.subscribe(),
+            member.clone(),
         );
         let seconds = metrics.journal_seconds.clone();
         let journal = handle.worker("journal", move |job| {
             let started = Instant::now();
-            let done = journal.run(job);
+            let done = journal(job);
             seconds.observe(started.elapsed().as_secs_f64());
             Event::Journal(done)
         })?;
@@ -84,7 +84,7 @@ impl Driver {
                 last_request_id: 0,
                 seen: Vec::new(),
                 leaving: None,
-                in_force,
+                member,
                 metrics,
             },
             handle,
@@ -124,14 +124,7 @@ impl Driver {
             if let Some(reply) = self.leaving.take_if(|_| self.vault.has_handed_over()) {
                 reply.send(()).ok();
             }
-            if self.vault.in_force().serial() > self.in_force.borrow().serial() {
-                tracing::info!(
-                    serial = self.vault.in_force().serial(),
-                    "the charter is amended"
-                );
-                self.in_force
-                    .send_replace(Arc::new(self.vault.in_force().clone()));
-            }
+            self.member.follow(&self.vault);
             let wake_at = self.vault.wake_at();
             is_due = wake_at <= now;
             if !is_due && set_for.replace(wake_at) != Some(wake_at) {
@@ -161,13 +154,7 @@ impl Driver {
                 self.vault.handle(now, Event::Leave);
             }
             Input::Links(reply) => drop(reply.send(self.links.keys().copied().collect())),
-            Input::Status(reply) => drop(reply.send(self.vault.status(now))),
-            Input::Amendments(after, reply) => {
-                let page = self.vault.amendments(after).take(AMENDMENTS_IN_A_REPORT);
-                reply.send(page.cloned().collect()).ok();
-            }
-            Input::Amendment(signed, reply) => drop(reply.send(self.vault.amend(*signed))),
-            Input::Order(order, reply) => drop(reply.send(self.vault.submit(*order))),
+            Input::Visit(visit) => visit(&self.member, &mut self.vault, now),
         }
     }
 

@@ -4,17 +4,14 @@ use std::io;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
-use crate::chip::ChipError;
-use crate::tpm::TpmError;
+use hushvault_platform::{ChipError, PlatformError};
 
 #[derive(Debug, thiserror::Error)]
 pub enum BoxError {
     #[error(transparent)]
     Chip(#[from] ChipError),
     #[error(transparent)]
-    Tpm(#[from] TpmError),
-    #[error("the chip's certificate is not usable: {0}")]
-    Certificate(#[from] rustls::Error),
+    Platform(#[from] PlatformError),
     #[error(
         "the config lists {peers} peers, but the fleet has {seats} seats; list one address for each seat"
     )]

@@ -2,11 +2,11 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
-use hushvault_kernel::amendment::{Amendment, InForce};
-use hushvault_kernel::order::{OrderError, Signed, SignedOrder};
-use hushvault_kernel::{Event, Outcome, Request, Seat, Status};
-use tokio::sync::{mpsc, oneshot, watch};
+use hushvault_platform::Member;
+use hushvault_platform::kernel::{Event, Outcome, Request, Seat, Vault};
+use tokio::sync::{mpsc, oneshot};
 
 use crate::admission_state::AdmissionState;
 use crate::outbox::Outbox;
@@ -21,17 +21,13 @@ pub enum Input {
     LinkUp(Seat, Outbox),
     LinkDown(Seat),
     Links(oneshot::Sender<Vec<Seat>>),
-    Status(oneshot::Sender<Status>),
-    /// The first few after this serial.
-    Amendments(u32, oneshot::Sender<Vec<Signed<Amendment>>>),
     /// Answered once this box leads no log.
     Leave(oneshot::Sender<()>),
-    Order(Box<SignedOrder>, oneshot::Sender<Result<(), OrderError>>),
-    Amendment(
-        Box<Signed<Amendment>>,
-        oneshot::Sender<Result<(), OrderError>>,
-    ),
+    Visit(Visit),
 }
+
+/// Runs on the vault's thread, and is given the vault's time.
+type Visit = Box<dyn FnOnce(&Member, &mut Vault, Duration) + Send>;
 
 pub type Requested = (Request, oneshot::Sender<Outcome>);
 
@@ -42,7 +38,7 @@ pub struct VaultHandle {
     /// A queue of its own, so that no number of clients can keep a peer's frame waiting.
     requests: mpsc::Sender<Requested>,
     pub admission: Arc<AdmissionState>,
-    in_force: watch::Receiver<Arc<InForce>>,
+    pub member: Arc<Member>,
 }
 
 impl VaultHandle {
@@ -50,19 +46,26 @@ impl VaultHandle {
         inputs: mpsc::Sender<Input>,
         requests: mpsc::Sender<Requested>,
         admission: Arc<AdmissionState>,
-        in_force: watch::Receiver<Arc<InForce>>,
+        member: Arc<Member>,
     ) -> Self {
         Self {
             inputs,
             requests,
             admission,
-            in_force,
+            member,
         }
     }
 
-    /// As of the last amendment that this box knows to be committed.
-    pub fn in_force(&self) -> Arc<InForce> {
-        self.in_force.borrow().clone()
+    pub async fn with<T: Send + 'static>(
+        &self,
+        visit: impl FnOnce(&Member, &mut Vault, Duration) -> T + Send + 'static,
+    ) -> Option<T> {
+        self.call(|reply| {
+            Input::Visit(Box::new(|member, vault, now| {
+                reply.send(visit(member, vault, now)).ok();
+            }))
+        })
+        .await
     }
 
     pub async fn tell(&self, input: Input) -> Option<()> {

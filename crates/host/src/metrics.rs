@@ -2,9 +2,9 @@
 
 use std::path::{Path, PathBuf};
 
-use hushvault_kernel::admission::Rank;
-use hushvault_kernel::budget::Budget;
-use hushvault_kernel::{LogStatus, Status};
+use hushvault_platform::kernel::admission::Rank;
+use hushvault_platform::kernel::budget::Budget;
+use hushvault_platform::kernel::{LogStatus, Status};
 use hushvault_protocol::wire::Hint;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;

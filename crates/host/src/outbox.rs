@@ -4,11 +4,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use hushvault_kernel::tuning::{LINK_QUEUE_BYTES, MAX_FRAME};
+use hushvault_platform::kernel::tuning::{LINK_QUEUE_BYTES, MAX_FRAME};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep_until, timeout_at};
 
-use crate::tuning::TIMER_LATENESS;
+use crate::clock;
+use crate::tuning::{PING_AFTER, TIMER_LATENESS, WRITE_BYTES};
 
 /// The vault's end of a link's queue. Dropping it ends the link.
 pub struct Outbox {
@@ -17,11 +18,16 @@ pub struct Outbox {
     delay: Duration,
 }
 
-pub struct Queue(pub mpsc::UnboundedReceiver<Queued>);
+/// The link's end.
+pub struct Queue {
+    queue: mpsc::UnboundedReceiver<Queued>,
+    next: Option<Queued>,
+    ping_due: Instant,
+}
 
-pub struct Queued {
-    pub due: Instant,
-    pub frame: Bytes,
+struct Queued {
+    due: Instant,
+    frame: Bytes,
     _room: OwnedSemaphorePermit,
 }
 
@@ -38,7 +44,11 @@ impl Outbox {
                 room: Arc::new(Semaphore::new(LINK_QUEUE_BYTES)),
                 delay,
             },
-            Queue(receiver),
+            Queue {
+                queue: receiver,
+                next: None,
+                ping_due: Instant::now(),
+            },
         )
     }
 
@@ -65,5 +75,79 @@ impl Outbox {
 
     pub fn is_closed(&self) -> bool {
         self.queue.is_closed()
+    }
+}
+
+impl Queue {
+    /// Waits for the next write: the time if a ping is due, and frames. `None` once a newer link has replaced this.
+    pub async fn next_write(&mut self, frames: &mut Vec<Bytes>) -> Option<Option<u32>> {
+        if self.next.is_none()
+            && let Ok(queued) = timeout_at(self.ping_due, self.queue.recv()).await
+        {
+            self.next = Some(queued?);
+        }
+        if let Some(first) = self
+            .next
+            .as_ref()
+            .filter(|first| first.due > Instant::now())
+        {
+            sleep_until(first.due).await;
+        }
+        let (now, mut bytes) = (Instant::now(), 0);
+        while let Some(queued) = self
+            .next
+            .take_if(|queued| queued.due <= now && bytes < WRITE_BYTES)
+        {
+            bytes += queued.frame.len();
+            frames.push(queued.frame);
+            self.next = self.queue.try_recv().ok();
+        }
+        // A busy link pings too, so that the peer keeps hearing the time.
+        Some((now >= self.ping_due).then(|| {
+            self.ping_due = now + PING_AFTER;
+            clock::unix_s()
+        }))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn frames_leave_in_order_and_after_the_delay() {
+        let (outbox, mut queue) = Outbox::new(Duration::from_millis(40));
+        let frames = [Bytes::from("a"), vec![7; MAX_FRAME].into(), "b".into()];
+        let (posted, mut left) = (Instant::now(), Vec::new());
+        frames
+            .iter()
+            .for_each(|frame| outbox.post(posted, frame.clone()).unwrap());
+        while left.len() < frames.len() {
+            queue.next_write(&mut left).await.unwrap();
+            assert!((39..=41).contains(&posted.elapsed().as_millis()));
+        }
+        assert!(left == frames);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_idle_link_pings_until_it_is_replaced() {
+        let (outbox, mut queue) = Outbox::new(Duration::ZERO);
+        let began = Instant::now();
+        for pings in 0..10 {
+            assert!(queue.next_write(&mut Vec::new()).await.unwrap().is_some());
+            assert_eq!(began.elapsed(), pings * PING_AFTER);
+        }
+        drop(outbox);
+        assert!(queue.next_write(&mut Vec::new()).await.is_none());
+    }
+
+    #[test]
+    fn a_peer_that_does_not_read_loses_frames_past_the_bound() {
+        let (outbox, _queue) = Outbox::new(Duration::ZERO);
+        let frame = Bytes::from(vec![0; 1 << 20]);
+        let taken = (0..100)
+            .filter(|_| outbox.post(Instant::now(), frame.clone()).is_ok())
+            .count();
+        assert_eq!(taken, LINK_QUEUE_BYTES / frame.len() - 1);
     }
 }

@@ -1,31 +1,8 @@
 //! What a box asks of the operating system for its process.
 
-use std::io;
 use std::time::Duration;
 
-use rustix::process::{
-    DumpableBehavior, Resource, Rlimit, getrlimit, set_dumpable_behavior, setrlimit,
-};
-
-/// Call before any secret is read.
-pub fn harden() -> io::Result<()> {
-    // No core file, and no debugger or /proc/PID/mem for other processes of the same user.
-    set_dumpable_behavior(DumpableBehavior::NotDumpable)?;
-    setrlimit(
-        Resource::Core,
-        Rlimit {
-            current: Some(0),
-            maximum: Some(0),
-        },
-    )?;
-    // A box that has lost a thread must not look alive. The fleet is built to survive a dead one.
-    let report = std::panic::take_hook();
-    std::panic::set_hook(Box::new(move |panic| {
-        report(panic);
-        std::process::abort();
-    }));
-    Ok(())
-}
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 /// Raises the limit on open files as far as is allowed, and returns it.
 pub fn raise_file_limit() -> usize {

@@ -1,10 +1,12 @@
 //! Every timeout, bound and size of the box's body that is a matter of choice. None of them matters for safety.
 //!
-//! The core's are in `hushvault_kernel::tuning`. The relations between them are asserted at the end.
+//! The kernel's are in `hushvault_platform::kernel::tuning`. The relations between them are asserted at the end.
 
 use std::time::Duration;
 
-use hushvault_kernel::tuning::{LINK_QUEUE_BYTES, LONGEST_WAIT_WHEN_LEAVING, MAX_WAITING};
+use hushvault_platform::kernel::tuning::{
+    LINK_QUEUE_BYTES, LONGEST_WAIT_WHEN_LEAVING, MAX_WAITING,
+};
 use hushvault_protocol::link::{MAX_UNDER_WAY, SILENCE_S};
 
 // Starting and stopping.
@@ -45,8 +47,6 @@ pub const ADMIN_CONNECTIONS: usize = 64;
 pub const ADMIN_PATIENCE: Duration = Duration::from_secs(10);
 /// Room for a charter of 255 seats.
 pub const MAX_ADMIN_REQUEST_BYTES: usize = 64 << 10;
-/// Each came in one request, so a report stays within the 4 MiB that the tools read.
-pub const AMENDMENTS_IN_A_REPORT: usize = 50;
 /// Pings come late and tell whole seconds, so a clock that is nearly right is better than what
 /// they say.
 pub const CLOCK_TOLERANCE: Duration = Duration::from_secs(10);
@@ -108,8 +108,6 @@ pub const PING_AFTER: Duration = Duration::from_secs(1);
 pub const PEER_SILENCE: Duration = Duration::from_secs(3);
 /// Frames are gathered into one write until it is this large.
 pub const WRITE_BYTES: usize = 64 << 10;
-/// rustls alone would make a system call for every 4 KiB.
-pub const TLS_READ_BYTES: usize = 32 << 10;
 /// The runtime's timers fire up to 2 ms late, and by this much on average.
 pub const TIMER_LATENESS: Duration = Duration::from_millis(1);
 /// With no more than this left to the kernel, a link that backs up shows in the time that a write

@@ -3,7 +3,7 @@
 use std::fs;
 
 use hushvault_box::FileDisk;
-use hushvault_kernel::hardware::Disk;
+use hushvault_platform::kernel::hardware::Disk;
 use tempfile::TempDir;
 
 fn disk() -> (TempDir, FileDisk) {

@@ -14,12 +14,28 @@ fn built_alone_it_has_no_other_crate_of_ours_and_no_feature_for_tests() {
     for line in tree.lines().filter(|line| line.starts_with("hushvault")) {
         let name = line.split(' ').next().unwrap();
         assert!(
-            ["hushvault-box", "hushvault-kernel", "hushvault-protocol"].contains(&name),
+            ["box", "chip", "kernel", "link", "platform", "protocol"]
+                .map(|it| format!("hushvault-{it}"))
+                .contains(&name.into()),
             "{line}"
         );
         assert!(line.contains(" []"), "{line}");
     }
     assert!(tree.contains("hushvault-kernel"));
+}
+
+/// The host can name only what its own dependencies export, and these two export the keys.
+#[test]
+fn the_host_depends_on_neither_the_kernel_nor_the_chip() {
+    let arguments = "tree --offline -p hushvault-box --all-features -e normal --depth 1";
+    let mut tree = Command::new(env!("CARGO"));
+    let output = tree.args(arguments.split(' ')).output().unwrap();
+    let tree = String::from_utf8_lossy(&output.stdout);
+    assert!(tree.contains("hushvault-platform"), "{output:?}");
+    assert!(
+        !tree.contains("hushvault-kernel") && !tree.contains("hushvault-chip"),
+        "{tree}"
+    );
 }
 
 /// Built with the whole workspace, the core has the lab's features on. Nothing in a box calls that code, so the
@@ -39,12 +55,7 @@ fn built_with_the_workspace_it_links_no_code_for_filling_or_replaying() {
         .lines()
         .filter(|symbol| symbol.contains("hushvault_"))
     {
-        for banned in [
-            "::fill::Fill",
-            "::commit::replay::",
-            "join_test_fleet",
-            "FileChip::create",
-        ] {
+        for banned in ["::fill::Fill", "::commit::replay::"] {
             assert!(!symbol.contains(banned), "{symbol}");
         }
     }

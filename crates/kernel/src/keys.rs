@@ -232,9 +232,9 @@ fn derive(purpose: &str, seed: &Seed) -> Zeroizing<[u8; 32]> {
 }
 
 /// AES-256-GCM-SIV. No rollback can make it unsafe: a repeated nonce reveals only a repeated message.
-pub(crate) struct Sealer(LessSafeKey);
+pub struct Sealer(LessSafeKey);
 
-pub(crate) const TAG: usize = 16;
+pub const TAG: usize = 16;
 
 impl Sealer {
     pub fn new(key: &[u8; 32]) -> Self {

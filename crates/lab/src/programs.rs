@@ -60,7 +60,7 @@ fn build(mut cargo: Command, program: &Path) -> Result<()> {
         "--profile",
         if folder == "debug" { "dev" } else { folder },
     ]);
-    cargo.args(hushvault_box::tpm::BUILT.then_some("--features=tpm"));
+    cargo.args(hushvault_chip::tpm::BUILT.then_some("--features=tpm"));
     let output = cargo
         .arg("--target-dir")
         .arg(target)

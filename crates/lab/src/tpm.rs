@@ -19,7 +19,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use aws_lc_rs::digest::{Digest, SHA256, digest};
 use futures_util::future::try_join_all;
-use hushvault_box::tpm::{self, PCR, TpmConfig, TpmError};
+use hushvault_chip::ChipError;
+use hushvault_chip::tpm::{self, PCR, TpmConfig};
 use hushvault_kernel::releases::{Approvals, Release, TpmTerms};
 use hushvault_ops::admin::Admin;
 use hushvault_ops::attest::{attest, measure};
@@ -278,7 +279,7 @@ pub fn boot_command(hushvault: &Path, folder: &Folder, number: usize) -> Vec<Pat
 
 /// Takes the stand-in chips out of a fleet that is laid out, puts TPMs in, and approves `program` as version 1.
 pub fn equip(folder: &Folder, program: &Path) -> Result<()> {
-    ensure!(tpm::BUILT, TpmError::NotBuilt);
+    ensure!(tpm::BUILT, ChipError::NotBuilt);
     let (mut charter, release) = (folder.charter()?, folder.path().join(PROGRAM));
     ensure!(
         !charter.test_fleet,

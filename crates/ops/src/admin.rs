@@ -6,12 +6,12 @@ use std::io;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use hushvault_box::admin::{Fleet, Question, Report};
 use hushvault_kernel::amendment::Amendment;
 use hushvault_kernel::charter::{Charter, PublicKey};
 use hushvault_kernel::keys::fleet_id;
 use hushvault_kernel::order::{Signed, SignedOrder};
 use hushvault_kernel::{Seat, Status};
+use hushvault_platform::{Fleet, Question, Report};
 use hushvault_protocol::FleetId;
 use hushvault_protocol::signed_file::SignedFile;
 use serde::Serialize;

@@ -4,8 +4,8 @@ use std::path::Path;
 
 use anyhow::{Context, Result};
 use base64::prelude::{BASE64_STANDARD, Engine};
-use hushvault_box::tpm::evidence::{Claim, Evidence, endorsement_key, inspect};
-use hushvault_box::tpm::{TpmConfig, extended};
+use hushvault_chip::tpm::evidence::{Claim, Evidence, endorsement_key, inspect};
+use hushvault_chip::tpm::{TpmConfig, extended};
 use hushvault_kernel::charter::PublicKey;
 use hushvault_kernel::releases::{Measurement, TpmTerms};
 

@@ -2,10 +2,11 @@
 
 use std::path::{Path, PathBuf};
 
-use hushvault_box::certificates::{Authority, SigningKey, forever};
-use hushvault_box::chip::{self, CHIP_NAME, ChipError, Device, FileChip};
+use hushvault_chip::certificates::SigningKey;
+use hushvault_chip::files::{CHECKSUM, create_private, pack, unpack};
+use hushvault_chip::marks::{BLOCK, MarksCopy};
+use hushvault_chip::{ChipError, Device};
 use hushvault_kernel::charter::PublicKey;
-use hushvault_kernel::hardware::SealingKey;
 use zeroize::Zeroizing;
 
 #[derive(Debug, thiserror::Error)]
@@ -26,7 +27,7 @@ impl Factory {
 
     /// Never overwrites a file.
     pub fn save(&self, path: &Path) -> Result<(), ChipError> {
-        chip::create_private(path, &chip::pack(&self.0))
+        create_private(path, &pack(CHECKSUM, &self.0))
             .map_err(|error| ChipError::Io(path.into(), error))
     }
 
@@ -35,22 +36,17 @@ impl Factory {
             std::fs::read(path).map_err(|error| FactoryError::Unreadable(path.into(), error))?,
         );
         let (key, _) =
-            chip::unpack(&bytes).ok_or_else(|| FactoryError::NotAFactory(path.into()))?;
+            unpack(CHECKSUM, &bytes).ok_or_else(|| FactoryError::NotAFactory(path.into()))?;
         Ok(Self(key))
     }
 
     /// Makes a chip that belongs to no fleet yet, and returns its identity. Never overwrites a file.
     pub fn make_chip(&self, path: &Path) -> Result<PublicKey, ChipError> {
-        let authority = Authority::new(self.0.clone(), "Hushvault chip factory");
-        let key = SigningKey::generate();
-        let device = Device {
-            format: Default::default(),
-            certificate: authority.certify(&key, CHIP_NAME, forever()).to_vec(),
-            factory_root: authority.certificate().der().to_vec(),
-            sealing_key: SealingKey::new(rand::random()),
-            key,
-        };
-        FileChip::create(path, &device)?;
+        let device = Device::new(SigningKey::generate(), &self.0);
+        let mut marks = pack(CHECKSUM, &MarksCopy::default());
+        marks.resize(2 * BLOCK, 0);
+        let bytes = Zeroizing::new([&marks[..], &pack(CHECKSUM, &device)].concat());
+        create_private(path, &bytes).map_err(|error| ChipError::Io(path.into(), error))?;
         Ok(device.key.public())
     }
 }

@@ -5,8 +5,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
 
-use hushvault_box::FileChip;
-use hushvault_box::tpm::TpmChip;
+use hushvault_chip::HeldChip;
 use hushvault_kernel::hardware::{Chip, SealingKey};
 use hushvault_kernel::keys::Membership;
 use hushvault_lab::ceremony::KeyKind;
@@ -100,7 +99,7 @@ pub fn new_tpm(folder: &Folder, number: usize, maker: &str) {
 /// The secrets of a dead box. On a TPM, the test lies to it that the box's own release has booted.
 pub fn break_open(folder: &Folder, number: usize) -> (Membership, SealingKey) {
     if !tpm::is_on_tpms(folder) {
-        let chip = FileChip::hold(&folder.chip(number), Duration::ZERO).unwrap();
+        let chip = HeldChip::stand_in(&folder.chip(number), Duration::ZERO).unwrap();
         return (chip.membership().unwrap().clone(), chip.sealing_key());
     }
     let (emulator, release) = (
@@ -108,7 +107,7 @@ pub fn break_open(folder: &Folder, number: usize) -> (Membership, SealingKey) {
         fs::read(tpm::installed(folder, number)).unwrap(),
     );
     let _power = emulator.power_on(PROGRAM.as_ref(), &release).unwrap();
-    let chip = TpmChip::open(
+    let chip = HeldChip::on_tpm(
         &folder.chip(number),
         &emulator.config(emulator.port().unwrap()),
     )

@@ -3,7 +3,7 @@
 use std::fs;
 use std::pin::pin;
 
-use hushvault_box::certificates::SigningKey;
+use hushvault_chip::certificates::SigningKey;
 use hushvault_client::{
     BackupKey, Client, FleetFile, Gateway, Options, Outcome, Password, Stretching,
 };

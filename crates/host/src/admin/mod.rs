@@ -5,9 +5,9 @@
 //! | `GET /ready` | | 200 while the box is seated and in touch with a majority, else 503 |
 //! | `GET /metrics` | | Prometheus text |
 //! | `GET /status` | | the core's `Status`; 503 while the box is unfounded or loading |
-//! | `POST /report` | a [`Question`] | a signed [`Report`], which a host cannot alter; for a statement, 503 unless the box is ready |
-//! | `POST /found` | a signed `Charter` | a signed [`Fleet`] if the box now belongs to a fleet with that charter, else 400 or 409 |
-//! | `GET /fleet` | | a signed [`Fleet`]; 503 while the box is unfounded |
+//! | `POST /report` | a `Question` | a signed `Report`, which a host cannot alter; for a statement, 503 unless the box is ready |
+//! | `POST /found` | a signed `Charter` | a signed `Fleet` if the box now belongs to a fleet with that charter, else 400 or 409 |
+//! | `GET /fleet` | | a signed `Fleet`; 503 while the box is unfounded |
 //! | `GET /fleet-file` | | the `SignedFile` that the latest such amendment ordered; 409 if none has |
 //! | `POST /order` | a `SignedOrder` | 200 if the vault took it, 400 if not, 503 while unfounded or loading |
 //! | `POST /amendment` | a signed `Amendment` | as for an order |
@@ -16,9 +16,4 @@
 //!
 //! Bodies are JSON. Every answer other than a 200 is one line of plain text that says why.
 
-mod fleet;
-mod report;
 pub(crate) mod server;
-
-pub use fleet::Fleet;
-pub use report::{Question, Report};

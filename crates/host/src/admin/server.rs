@@ -1,27 +1,22 @@
 //! Answers the admin API's calls.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use hushvault_kernel::Status;
-use hushvault_kernel::amendment::Amendment;
-use hushvault_kernel::charter::{Charter, PublicKey};
-use hushvault_kernel::keys::Keys;
-use hushvault_kernel::order::{OrderError, Signed, SignedOrder};
-use hushvault_protocol::signed_file::{Document, SignedFile};
+use hushvault_platform::kernel::amendment::{Amendment, Provision};
+use hushvault_platform::kernel::charter::Charter;
+use hushvault_platform::kernel::order::{OrderError, Signed, SignedOrder};
+use hushvault_platform::kernel::{Status, Vault};
+use hushvault_platform::{Challenge, ChipError, Member, Offer, Platform, Question};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{SetOnce, oneshot};
-use tokio::task::JoinSet;
+use tokio::sync::SetOnce;
 
-use super::{Fleet, Question, Report};
-use crate::certificates::Authority;
 use crate::connection_limit::{ConnectionLimit, Place};
-use crate::handle::{Input, VaultHandle};
+use crate::handle::VaultHandle;
 use crate::http::{BadRequest, Connection, Request};
 use crate::metrics::Metrics;
-use crate::tpm::evidence::{Challenge, Claim, Evidence};
-use crate::tpm::{self, TpmError, TpmHandle};
 use crate::tuning::{ADMIN_CONNECTIONS, ADMIN_PATIENCE, MAX_ADMIN_REQUEST_BYTES};
 
 const TEXT: &str = "text/plain; charset=utf-8";
@@ -31,15 +26,13 @@ const UNAVAILABLE: &str = "503 Service Unavailable";
 
 /// What the admin API can see of a box. The cells fill in order as the box comes up.
 pub struct Admin {
-    pub chip: PublicKey,
-    pub tpm: Option<Arc<TpmHandle>>,
+    pub platform: Platform,
     /// How many peers the config lists.
     pub peers: usize,
     pub metrics: Arc<Metrics>,
-    /// The charter that this box has been asked to found a fleet on.
-    pub founding: SetOnce<Charter>,
-    pub keys: SetOnce<Arc<Keys>>,
-    pub fleet: SetOnce<SignedFile<Fleet>>,
+    /// The fleet that this box has been asked to found.
+    pub founding: SetOnce<Offer>,
+    pub member: SetOnce<Arc<Member>>,
     pub vault: Arc<SetOnce<VaultHandle>>,
 }
 
@@ -62,6 +55,15 @@ type Page = (&'static str, String);
 
 /// An HTTP status and the reason for it.
 pub struct Problem(&'static str, String);
+
+impl From<ChipError> for Problem {
+    fn from(error: ChipError) -> Self {
+        match error {
+            ChipError::NotBlank => Self(CONFLICT, error.to_string()),
+            _ => Self(UNAVAILABLE, error.to_string()),
+        }
+    }
+}
 
 impl Admin {
     pub async fn run(self: Arc<Self>, listener: TcpListener) {
@@ -98,85 +100,53 @@ impl Admin {
             Call::Status => Ok(json(&self.status().await?)),
             Call::Report(question) => self.report(question).await,
             Call::Found(signed) => self.found(signed).await,
-            Call::Fleet => self.fleet.get().map(json).ok_or_else(|| self.not_running()),
+            Call::Fleet => {
+                let member = self.member.get().ok_or_else(|| self.not_running())?;
+                Ok(json(member.fleet()))
+            }
             Call::FleetFile => {
-                // Nothing in it is the caller's, and so the founders' file, whose addresses nobody ordered, is never signed.
-                // A box that lags signs an older file, which the fleet has ordered too, and which phones have got past.
-                let Some((serial, edition)) = self.status().await?.in_force.edition else {
-                    let why = "the custodians have ordered no fleet file";
-                    return Err(Problem(CONFLICT, why.into()));
-                };
-                let keys = self.keys.wait().await;
-                let founders = Fleet::of(keys).file(Vec::new());
-                Ok(signed_by_root(keys, &edition.replacing(founders, serial)))
+                let file = self
+                    .with(|member, vault, _| member.fleet_file(vault))
+                    .await?;
+                let why = "the custodians have ordered no fleet file";
+                Ok(json(&file.ok_or_else(|| Problem(CONFLICT, why.into()))?))
             }
-            Call::Order(order) => self.submit(|reply| Input::Order(order, reply)).await,
-            Call::Amendment(signed) => {
-                tpm::can_amend(self.tpm.as_deref(), &signed.order)
-                    .map_err(|why| Problem(BAD_REQUEST, why))?;
-                self.submit(|reply| Input::Amendment(signed, reply)).await
-            }
-            Call::Evidence => Ok(json(self.witness()?.1)),
-            Call::Challenge(challenge) => {
-                let (tpm, _, claim) = self.witness()?;
-                let answer = tpm.answer(challenge, claim).await;
-                Ok(json(&answer.map_err(|error| {
-                    Problem(UNAVAILABLE, error.to_string())
-                })?))
-            }
+            Call::Order(order) => taken(self.with(|_, vault, _| vault.submit(*order)).await?),
+            Call::Amendment(signed) => self.amend(signed).await,
+            Call::Evidence => Ok(json(self.platform.evidence()?)),
+            Call::Challenge(challenge) => Ok(json(&self.platform.answer(challenge).await?)),
         }
     }
 
     async fn report(&self, question: Question) -> Result<Page, Problem> {
         if question.statement {
             readiness(&self.status().await?)?;
-            self.catch_up().await?;
         }
-        let status = self.status().await?;
-        let after = question.after.unwrap_or(u32::MAX);
-        let amendments = self.vault()?.call(|reply| Input::Amendments(after, reply));
-        let keys = self.keys.wait().await;
-        let report = Report {
-            question,
-            fleet: Fleet::of(keys),
-            status,
-            amendments: amendments.await.ok_or_else(|| self.not_running())?,
-        };
-        Ok(signed_by_root(keys, &report))
-    }
-
-    /// Readiness goes by this box's clock. With its links delayed, a ready box could be made to sign for the past.
-    async fn catch_up(&self) -> Result<(), Problem> {
         let vault = self.vault()?;
-        let passes = hushvault_kernel::Request::barriers().map(|barrier| {
+        // Each barrier has a task, so that all five are under way together.
+        let request = |barrier| {
             let vault = vault.clone();
-            async move {
-                vault
-                    .request(barrier)
-                    .await
-                    .is_some_and(|outcome| outcome.passed_barrier())
-            }
-        });
-        if JoinSet::from_iter(passes).join_all().await.contains(&false) {
-            return Err(Problem(
-                UNAVAILABLE,
-                "no majority confirms that this box is up to date".into(),
-            ));
-        }
-        Ok(())
+            let task = tokio::spawn(async move { vault.request(barrier).await });
+            async { task.await.ok()? }
+        };
+        let why = "no majority confirms that this box is up to date";
+        let asked = question.catch_up(request).await;
+        let asked = asked.ok_or_else(|| Problem(UNAVAILABLE, why.into()))?;
+        let report = self.with(|member, vault, now| member.report(vault, asked, now));
+        Ok(json(&report.await?))
     }
 
-    async fn submit(
-        &self,
-        order: impl FnOnce(oneshot::Sender<Result<(), OrderError>>) -> Input,
-    ) -> Result<Page, Problem> {
-        let taken = self
-            .vault()?
-            .call(order)
-            .await
-            .ok_or_else(|| self.not_running())?;
-        taken.map_err(|error| Problem(BAD_REQUEST, error.to_string()))?;
-        Ok((TEXT, "taken; /status shows what comes of it\n".into()))
+    /// An amendment must come through a box whose release it keeps. So some box is known to run what is left.
+    async fn amend(&self, signed: Box<Signed<Amendment>>) -> Result<Page, Problem> {
+        if let Provision::Releases(approvals) = &signed.order.change
+            && let Some(release) = self.platform.measurement()
+            && !approvals.cover(release)
+        {
+            let why =
+                "the amendment retires the release that this box runs; upgrade the boxes first";
+            return Err(Problem(BAD_REQUEST, why.into()));
+        }
+        taken(self.with(|_, vault, _| vault.amend(*signed)).await?)
     }
 
     async fn found(&self, signed: Signed<Charter>) -> Result<Page, Problem> {
@@ -184,58 +154,37 @@ impl Admin {
         charter
             .validate()
             .map_err(|error| Problem(BAD_REQUEST, error.to_string()))?;
-        if !self.fleet.initialized() {
-            // One founder for each charter, or two calls would make two fleets that share their chips.
-            if charter.seat_of(&self.chip) != Some(0) {
-                return Err(Problem(
-                    BAD_REQUEST,
-                    "only the box in seat 0 of a charter founds its fleet".into(),
-                ));
-            }
-            if charter.seats.len() != self.peers {
-                let why = format!(
-                    "the charter has {} seats, but the config {} peers",
-                    charter.seats.len(),
-                    self.peers
-                );
+        if !self.member.initialized() {
+            let (seats, peers) = (charter.seats.len(), self.peers);
+            if seats != peers {
+                let why = format!("the charter has {seats} seats, but the config {peers} peers");
                 return Err(Problem(BAD_REQUEST, why));
             }
-            signed
-                .check_heirs(&[], charter)
-                .map_err(|error| Problem(BAD_REQUEST, error.to_string()))?;
-            tpm::can_found(self.tpm.as_deref(), charter)
-                .map_err(|why| Problem(BAD_REQUEST, why))?;
-            self.founding.set(charter.clone()).ok();
+            let offer = self.platform.found(&signed);
+            self.founding
+                .set(offer.map_err(|why| Problem(BAD_REQUEST, why))?)
+                .ok();
         }
-        if self.keys.wait().await.founding().charter != *charter {
+        let member = self.member.wait().await;
+        if member.founding().charter != *charter {
             return Err(Problem(
                 CONFLICT,
                 "this box belongs to a fleet with another charter, for good".into(),
             ));
         }
-        Ok(json(self.fleet.wait().await))
-    }
-
-    /// A chip that booted blank, and what it can truly claim now.
-    fn witness(&self) -> Result<(&TpmHandle, &Evidence, Claim), Problem> {
-        let claim = match self.keys.get() {
-            None => Some(Claim::Blank),
-            // Seat 0 takes no offer, so a box that belongs to the charter that it was asked to found made the seed.
-            Some(keys) => (self.founding.get() == Some(&keys.founding().charter))
-                .then_some(Claim::Founded(keys.fleet())),
-        };
-        let witness = self
-            .tpm
-            .as_deref()
-            .and_then(|tpm| Some((tpm, tpm.evidence()?, claim?)));
-        witness.ok_or_else(|| Problem(CONFLICT, TpmError::NotBlank.to_string()))
+        Ok(json(member.fleet()))
     }
 
     async fn status(&self) -> Result<Status, Problem> {
-        self.vault()?
-            .call(Input::Status)
-            .await
-            .ok_or_else(|| self.not_running())
+        self.with(|_, vault, now| vault.status(now)).await
+    }
+
+    async fn with<T: Send + 'static>(
+        &self,
+        visit: impl FnOnce(&Member, &mut Vault, Duration) -> T + Send + 'static,
+    ) -> Result<T, Problem> {
+        let done = self.vault()?.with(visit).await;
+        done.ok_or_else(|| self.not_running())
     }
 
     fn vault(&self) -> Result<&VaultHandle, Problem> {
@@ -243,7 +192,7 @@ impl Admin {
     }
 
     fn not_running(&self) -> Problem {
-        let why = match self.fleet.get() {
+        let why = match self.member.get() {
             Some(_) => "loading: this box is still reading its disk",
             None => "unfounded: this box belongs to no fleet yet",
         };
@@ -288,9 +237,9 @@ fn readiness(status: &Status) -> Result<Page, Problem> {
     }
 }
 
-fn signed_by_root(keys: &Keys, document: &impl Document) -> Page {
-    let root = Authority::of_fleet(keys);
-    json(&SignedFile::new(document, |digest| root.sign(digest).0))
+fn taken(outcome: Result<(), OrderError>) -> Result<Page, Problem> {
+    outcome.map_err(|error| Problem(BAD_REQUEST, error.to_string()))?;
+    Ok((TEXT, "taken; /status shows what comes of it\n".into()))
 }
 
 fn json(value: &impl Serialize) -> Page {

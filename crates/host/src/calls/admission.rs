@@ -3,8 +3,8 @@
 use std::sync::atomic::{AtomicBool, AtomicU8, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 
-use hushvault_kernel::admission::{Queue, Rank};
-use hushvault_kernel::calls::Call;
+use hushvault_platform::kernel::admission::{Queue, Rank};
+use hushvault_platform::kernel::calls::Call;
 use hushvault_protocol::link::Room;
 use hushvault_protocol::wire::Hint;
 use tokio::sync::{Notify, SetOnce, watch};

@@ -4,8 +4,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use hushvault_kernel::admission::{Rank, Standing};
-use hushvault_kernel::calls::Ending;
+use hushvault_platform::kernel::admission::{Rank, Standing};
+use hushvault_platform::kernel::calls::Ending;
 use hushvault_protocol::envelope::Envelope;
 use hushvault_protocol::link::{self, Blame, GREETING, Room, SILENCE_S, ToBox, ToGateway};
 use hushvault_protocol::wire::Hint;
@@ -249,19 +249,15 @@ impl Drop for Delivery {
 mod tests {
     use std::net::SocketAddr;
 
-    use hushvault_kernel::keys::Keys;
-    use hushvault_ops::factory::Factory;
     use tokio::net::TcpListener;
 
     use super::*;
     use crate::connection_limit::ConnectionLimit;
-    use crate::fixtures::{TestChip, membership};
     use crate::metrics::Metrics;
 
     fn calls() -> Arc<Calls> {
-        let keys = Keys::new(&membership(&[&TestChip::new(&Factory::generate())]));
         Arc::new(Calls::new(
-            keys.into(),
+            0,
             0,
             "".into(),
             Arc::default(),

@@ -11,10 +11,9 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
-use hushvault_kernel::Outcome;
-use hushvault_kernel::admission::{Caller, Rank};
-use hushvault_kernel::calls::{Call, Circumstances, Ending, Step};
-use hushvault_kernel::keys::Keys;
+use hushvault_platform::kernel::Outcome;
+use hushvault_platform::kernel::admission::{Caller, Rank};
+use hushvault_platform::kernel::calls::{Ending, Step};
 use hushvault_protocol::link::{Blame, Room, SILENCE_S, State};
 use hushvault_protocol::packet::Reply;
 use hushvault_protocol::wire::Hint;
@@ -36,8 +35,8 @@ use crate::tuning::{DISK_READERS, DRAIN_POLL, LAST_ARRIVALS, REOPEN_FILES};
 type Started = (Delivery, Caller, Rank, Step);
 
 pub struct Calls {
-    keys: Arc<Keys>,
     seat: u8,
+    site: u8,
     records: Records,
     admission: Admission,
     /// On all links together.
@@ -48,16 +47,16 @@ pub struct Calls {
 
 impl Calls {
     pub fn new(
-        keys: Arc<Keys>,
         seat: u8,
+        site: u8,
         disk: PathBuf,
         vault: Arc<SetOnce<VaultHandle>>,
         metrics: Arc<Metrics>,
     ) -> Self {
         let (records, admission) = (Records::new(disk), Admission::new(metrics.clone()));
         Self {
-            keys,
             seat,
+            site,
             records,
             admission,
             under_way: AtomicUsize::new(0),
@@ -107,7 +106,7 @@ impl Calls {
     fn state(&self, room: Room) -> State {
         State {
             seat: self.seat,
-            site: self.keys.founding().charter.site_of(self.seat).unwrap_or(0),
+            site: self.site,
             room,
             load_percent: self.admission.load_percent.load(Relaxed),
         }
@@ -129,13 +128,7 @@ impl Calls {
 
     /// Does the cryptography of the whole batch first, so that the vault's thread is woken once for all of it.
     fn begin(&self, vault: &VaultHandle, batch: Vec<(Rank, Waiting)>) -> Vec<Started> {
-        let (in_force, mut news) = (vault.in_force(), Vec::new());
-        let issuers = &in_force.charter.issuers;
-        let circumstances = Circumstances {
-            now: vault.admission.clock.now(),
-            era: vault.admission.era(),
-            issuers,
-        };
+        let (time_of_day, mut news) = (vault.admission.clock.now(), Vec::new());
         let (now, recent) = (vault.admission.now(), &vault.admission.recent);
         let mut started = Vec::with_capacity(batch.len());
         for (
@@ -150,7 +143,7 @@ impl Calls {
                 *call
             } else {
                 let bytes = delivery.take_bytes();
-                let call = match Call::unseal(&self.keys, circumstances, &bytes, crate::random()) {
+                let call = match vault.member.unseal(time_of_day, &bytes) {
                     Ok(call) => call,
                     Err(ending) => {
                         delivery.judge(Rank::Hostile, Blame::Sender);

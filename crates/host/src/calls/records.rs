@@ -7,7 +7,7 @@ use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 
-use hushvault_kernel::Locator;
+use hushvault_platform::kernel::Locator;
 use rustix::fs::OFlags;
 use rustix::io::{ReadWriteFlags, preadv2};
 

@@ -4,7 +4,7 @@
 use std::io;
 use std::path::PathBuf;
 
-use hushvault_kernel::Seat;
+use hushvault_platform::kernel::Seat;
 use tokio::sync::watch;
 
 use crate::config::Config;

@@ -4,36 +4,31 @@
 
 mod addresses;
 mod congestion;
-pub mod hello;
-pub mod link;
-#[cfg(test)]
-mod tests;
-mod tls;
 
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hushvault_kernel::{Event, Seat};
+use hushvault_platform::kernel::{Event, Seat};
+use hushvault_platform::{Link, LinkError, Member, Offer, Platform, Receiver, Sender};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 pub use addresses::Addresses;
-pub use hello::Member;
-pub use tls::ChipTls;
 
 use self::congestion::Congestion;
-use self::hello::LinkError;
-use crate::any_chip::Offer;
 use crate::connection_limit::{ConnectionLimit, Place};
 use crate::handle::{Input, VaultHandle};
 use crate::metrics::Metrics;
-use crate::outbox::Outbox;
-use crate::tuning::{FIRST_BACKOFF, HANDSHAKE_PATIENCE, HANDSHAKES, LONGEST_BACKOFF};
+use crate::outbox::{Outbox, Queue};
+use crate::sockets;
+use crate::tuning::{
+    CONNECT_PATIENCE, FIRST_BACKOFF, HANDSHAKE_PATIENCE, HANDSHAKES, LONGEST_BACKOFF, PEER_SILENCE,
+};
 
 pub struct Peers {
-    pub member: Member,
+    pub member: Arc<Member>,
     pub addresses: Addresses,
     pub site_delay: Duration,
     pub vault: VaultHandle,
@@ -43,7 +38,7 @@ pub struct Peers {
 impl Peers {
     pub fn start(self, listener: TcpListener) {
         let peers = Arc::new(self);
-        let seats = peers.member.membership.charter.all_seats();
+        let seats = peers.member.founding().charter.all_seats();
         for seat in seats.filter(|seat| *seat > peers.member.seat()) {
             tokio::spawn(peers.clone().keep_dialing(seat));
         }
@@ -61,9 +56,9 @@ impl Peers {
         let (mut backoff, mut last_complaint) = (FIRST_BACKOFF, String::new());
         loop {
             let address = self.addresses.of(seat);
-            match promptly(self.member.dial(&address, seat, &self.vault.in_force())).await {
-                Ok(stream) => {
-                    self.carry(seat, stream).await;
+            match call(&address, |tcp| self.member.dial(tcp, seat)).await {
+                Ok(link) => {
+                    self.carry(link).await;
                     (backoff, last_complaint) = (FIRST_BACKOFF, String::new());
                 }
                 Err(error) if format!("{address} {error}") != last_complaint => {
@@ -98,12 +93,10 @@ impl Peers {
     }
 
     async fn answer(self: Arc<Self>, tcp: TcpStream, place: Place) {
-        let outcome = place
-            .wait(self.member.answer(tcp, &self.vault.in_force()))
-            .await;
+        let outcome = place.wait(self.member.answer(tcp)).await;
         drop(place);
         match outcome {
-            Some(Ok(Some((seat, stream)))) => self.carry(seat, stream).await,
+            Some(Ok(Some(link))) => self.carry(link).await,
             Some(Ok(None)) => {}
             // Only a chip that holds a seat gets this far.
             Some(Err(LinkError::Unproven(error))) => {
@@ -116,8 +109,9 @@ impl Peers {
     }
 
     /// Carries frames both ways until the link ends.
-    async fn carry(&self, seat: Seat, stream: tls::Stream) {
-        let charter = &self.member.membership.charter;
+    async fn carry(&self, link: Link) {
+        let seat = link.seat();
+        let charter = &self.member.founding().charter;
         let same_site = charter.site_of(seat) == charter.site_of(self.member.seat());
         let (delay, site) = if same_site {
             (Duration::ZERO, "same")
@@ -128,7 +122,7 @@ impl Peers {
         let mut congestion = if same_site {
             None
         } else {
-            Congestion::of(stream.get_ref().0.get_ref()).ok()
+            Congestion::of(link.socket()).ok()
         };
         let sent = self.metrics.peer_bytes.of(site);
         let wrote = move |bytes, took| {
@@ -137,27 +131,22 @@ impl Peers {
                 .iter_mut()
                 .for_each(|congestion| congestion.wrote(bytes, took));
         };
-        let (reader, writer) = tokio::io::split(stream);
+        let (sender, receiver) = link.split();
         tracing::info!(seat, "linked");
         self.vault.tell(Input::LinkUp(seat, outbox)).await;
         let Err(error) = tokio::select! {
-            ended = link::send(writer, queue, wrote) => ended,
-            ended = self.deliver(seat, reader) => ended,
+            ended = send(sender, queue, wrote) => ended,
+            ended = self.deliver(seat, receiver) => ended,
         };
         tracing::info!(seat, %error, "link lost");
         self.vault.tell(Input::LinkDown(seat)).await;
     }
 
-    async fn deliver(
-        &self,
-        from: Seat,
-        mut reader: tokio::io::ReadHalf<tls::Stream>,
-    ) -> io::Result<Infallible> {
+    async fn deliver(&self, from: Seat, mut receiver: Receiver) -> io::Result<Infallible> {
         loop {
-            let frame = link::receive(&mut reader, |unix_s| {
-                self.vault.admission.clock.heard(from, unix_s)
-            })
-            .await?;
+            let pinged = |unix_s| self.vault.admission.clock.heard(from, unix_s);
+            let frame;
+            (receiver, frame) = receiver.receive(PEER_SILENCE, pinged).await?;
             self.vault
                 .tell(Input::Event(Event::Frame { from, frame }))
                 .await;
@@ -165,13 +154,34 @@ impl Peers {
     }
 }
 
+/// Writes what is posted until the link fails or is replaced, and reports each write's bytes and time.
+async fn send(
+    mut sender: Sender,
+    mut queue: Queue,
+    mut wrote: impl FnMut(usize, Duration),
+) -> io::Result<Infallible> {
+    let mut frames = Vec::new();
+    while let Some(ping) = queue.next_write(&mut frames).await {
+        let began = Instant::now();
+        let bytes;
+        (sender, bytes) = sender.send(ping, &frames).await?;
+        wrote(bytes, began.elapsed());
+        frames.clear();
+    }
+    Err(io::Error::other("a newer link replaced it"))
+}
+
 /// Asks around until a member of a fleet that seats this chip hands over its secrets.
-pub async fn seek_fleet(tls: &ChipTls, listener: &TcpListener, addresses: &[String]) -> Offer {
+pub async fn seek_fleet(
+    platform: &Platform,
+    listener: &TcpListener,
+    addresses: &[String],
+) -> Offer {
     let ask_around = async {
         loop {
             // Seat 0 founds the fleet, so it gets every other call. It may be gone, so the rest get a turn.
             for address in addresses.iter().flat_map(|other| [&addresses[0], other]) {
-                match promptly(hello::ask_to_join(tls, address)).await {
+                match call(address, |tcp| platform.ask_to_join(tcp)).await {
                     Ok(offer) => return offer,
                     Err(LinkError::Io(_)) => {}
                     Err(error) => tracing::warn!(address, %error, "cannot join this peer's fleet"),
@@ -195,9 +205,14 @@ async fn hang_up(listener: &TcpListener) -> Infallible {
     }
 }
 
-async fn promptly<T>(
-    handshake: impl Future<Output = Result<T, LinkError>>,
+async fn call<T, F: Future<Output = Result<T, LinkError>>>(
+    address: &str,
+    greet: impl FnOnce(TcpStream) -> F,
 ) -> Result<T, LinkError> {
+    let handshake = async {
+        let tcp = timeout(CONNECT_PATIENCE, sockets::connect(address)).await;
+        greet(tcp.map_err(io::Error::from)??).await
+    };
     timeout(HANDSHAKE_PATIENCE, handshake)
         .await
         .map_err(io::Error::from)?

@@ -6,7 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use hushvault_box::{FileChip, FileDisk};
+use hushvault_box::FileDisk;
+use hushvault_chip::HeldChip;
 use hushvault_client::pepper::{self, PepperSecret};
 use hushvault_kernel::Journal;
 use hushvault_kernel::amendment::Tenure;
@@ -203,8 +204,8 @@ fn enrollment(keys: &Keys, secret: Option<&PepperSecret>, person: &Person) -> En
 
 /// Makes the folder's fleet a test fleet. Its keys come from the public seed, never from a chip: an operator
 /// could put a live fleet's chip in this folder, and have its secrets copied into chips of their own.
-fn found(folder: &Folder) -> Result<(Membership, Vec<FileChip>)> {
-    let hold = |number| FileChip::hold(&folder.chip(number), Duration::ZERO);
+fn found(folder: &Folder) -> Result<(Membership, Vec<HeldChip>)> {
+    let hold = |number| HeldChip::stand_in(&folder.chip(number), Duration::ZERO);
     let mut chips = (0..folder.layout()?.boxes.len())
         .map(hold)
         .collect::<Result<Vec<_>, _>>()?;
@@ -216,24 +217,22 @@ fn found(folder: &Folder) -> Result<(Membership, Vec<FileChip>)> {
         test_fleet: true,
         ..folder.charter()?
     };
+    let membership = |seat| Membership {
+        seed: Seed::public_for_tests(),
+        charter: charter.clone(),
+        tenure: Tenure {
+            seat,
+            generation: 0,
+        },
+    };
     for (chip, seat) in chips.iter_mut().zip(0..=u8::MAX) {
-        chip.join_test_fleet(
-            &charter,
-            Tenure {
-                seat,
-                generation: 0,
-            },
-        )?;
+        let has_joined = |old: &Membership| old.charter == charter;
+        if !chip.membership().is_some_and(has_joined) {
+            chip.join(membership(seat), None)?;
+        }
     }
     folder.write_charter(charter.clone())?;
-    Ok((
-        Membership {
-            seed: Seed::public_for_tests(),
-            charter,
-            tenure: Tenure::default(),
-        },
-        chips,
-    ))
+    Ok((membership(0), chips))
 }
 
 fn empty_disk(folder: &Folder, number: usize) -> Result<FileDisk> {

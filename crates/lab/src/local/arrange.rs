@@ -4,7 +4,8 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use hushvault_box::{Config, FileChip};
+use hushvault_box::Config;
+use hushvault_chip::HeldChip;
 use hushvault_protocol::fleet::Stretching;
 
 use super::host::Hosts;
@@ -91,7 +92,7 @@ impl Arrangement {
             // A box that was started by hand may still run, and must not have its ports moved under it.
             let is_free = |number| match tpm::is_on_tpms(folder) {
                 true => Emulator::of_box(folder, number).switched_off().map(drop),
-                false => Ok(FileChip::hold(&folder.chip(number), DYING).map(drop)?),
+                false => Ok(HeldChip::stand_in(&folder.chip(number), DYING).map(drop)?),
             };
             (0..layout.boxes.len()).try_for_each(is_free)?;
         }

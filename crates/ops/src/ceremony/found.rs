@@ -4,10 +4,10 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use futures_util::TryFutureExt;
-use hushvault_box::admin::Fleet;
-use hushvault_box::tpm::evidence::Claim;
+use hushvault_chip::tpm::evidence::Claim;
 use hushvault_kernel::charter::{Charter, PublicKey, SeatHolder};
 use hushvault_kernel::order::Signed;
+use hushvault_platform::Fleet;
 use hushvault_protocol::fleet::{FleetFile, Gateway, Stretching};
 use hushvault_protocol::pepper::PepperFingerprint;
 use hushvault_protocol::signed_file::SignedFile;

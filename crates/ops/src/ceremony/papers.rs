@@ -5,11 +5,11 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::join_all;
-use hushvault_box::admin::Report;
 use hushvault_kernel::amendment::{Amendment, InForce, Provision};
 use hushvault_kernel::charter::{Charter, PublicKey, Signature};
 use hushvault_kernel::order::{Order, Signed, SignedOrder};
 use hushvault_kernel::{Seat, Status};
+use hushvault_platform::Report;
 use hushvault_protocol::FleetId;
 use hushvault_protocol::format::Format;
 use hushvault_protocol::signed_file::SignedFile;

@@ -3,8 +3,8 @@
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
-use hushvault_box::admin::Report;
 use hushvault_kernel::amendment::Provision;
+use hushvault_platform::Report;
 use hushvault_protocol::FleetId;
 use hushvault_protocol::fleet::FleetFile;
 use hushvault_protocol::signed_file::SignedFile;

@@ -4,13 +4,13 @@
 use std::fmt::{self, Display, Formatter};
 
 use aws_lc_rs::digest::{SHA256, digest};
-use hushvault_box::admin::Report;
 use hushvault_kernel::amendment::{Amendment, Provision};
 use hushvault_kernel::budget::Budget;
 use hushvault_kernel::charter::{Charter, PublicKey};
 use hushvault_kernel::edition::Edition;
 use hushvault_kernel::order::{Reopening, Signed};
 use hushvault_kernel::releases::{Approvals, TpmTerms};
+use hushvault_platform::Report;
 use hushvault_protocol::fleet::{Gateway, Stretching};
 use hushvault_protocol::token::Issuers;
 

@@ -4,11 +4,11 @@ use std::fs;
 use std::os::unix::fs::symlink;
 use std::process::Output;
 
-use hushvault_box::admin::Report;
 use hushvault_kernel::amendment::{Amendment, Provision};
 use hushvault_kernel::order::SignedOrder;
 use hushvault_lab::ceremony::{Ceremony, Custodian, OrderFile, Paper};
 use hushvault_lab::files;
+use hushvault_platform::Report;
 use hushvault_protocol::signed_file::SignedFile;
 
 use super::*;

@@ -3,7 +3,8 @@
 use std::fs;
 use std::time::Duration;
 
-use hushvault_box::{Config, FileChip};
+use hushvault_box::Config;
+use hushvault_chip::HeldChip;
 use hushvault_lab::folder::Folder;
 use hushvault_protocol::fleet::Stretching;
 use tempfile::tempdir;
@@ -30,7 +31,7 @@ async fn fill_copies_no_secret_out_of_a_chip_that_has_joined_but_never_served() 
         async || !last.is_alive(),
     )
     .await;
-    let joined = FileChip::hold(&folder.chip(4), Duration::ZERO).unwrap();
+    let joined = HeldChip::stand_in(&folder.chip(4), Duration::ZERO).unwrap();
     let seed = *joined.membership().unwrap().seed.expose();
     drop(joined);
 

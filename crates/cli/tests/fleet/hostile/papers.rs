@@ -3,10 +3,10 @@
 use std::fs;
 use std::process::Output;
 
-use hushvault_box::admin::{Fleet, Report};
-use hushvault_box::certificates::Authority;
+use hushvault_chip::certificates::SigningKey;
 use hushvault_kernel::charter::Charter;
 use hushvault_kernel::keys::{Keys, Membership, Seed};
+use hushvault_platform::{Fleet, Report};
 use hushvault_protocol::signed_file::SignedFile;
 
 use super::*;
@@ -37,7 +37,7 @@ async fn a_statement_under_the_operators_own_root_cannot_show_the_true_id() {
     });
     statement.fleet = Fleet::of(&own);
     let false_file = json!(statement.fleet.file(file.sites));
-    let root = Authority::of_fleet(&own);
+    let root = SigningKey::new(*own.root_seed());
     let forged = SignedFile::new(&statement, |digest| root.sign(digest).0);
     hushvault_lab::files::publish(&path, &forged).unwrap();
     assert_fails(&verify(&rig, false_file.to_string()), "believe nothing");

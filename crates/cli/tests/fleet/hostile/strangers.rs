@@ -4,7 +4,8 @@ use std::fs;
 use std::path::Path;
 use std::time::Duration;
 
-use hushvault_box::{Config, FileChip};
+use hushvault_box::Config;
+use hushvault_chip::HeldChip;
 use hushvault_client::{Client, Credentials, Obstacle, Outcome, Password};
 use hushvault_lab::folder::{Folder, Layout};
 use hushvault_lab::local::{LocalFleet, Options};
@@ -23,7 +24,7 @@ fn start_box(config: &Config, home: &Path) -> Started {
 }
 
 fn has_the_secrets(chip: &Path) -> bool {
-    FileChip::hold(chip, Duration::ZERO)
+    HeldChip::stand_in(chip, Duration::ZERO)
         .unwrap()
         .membership()
         .is_some()

@@ -3,9 +3,11 @@
 mod host;
 
 use std::path::PathBuf;
+use std::sync::Arc;
 
-use hushvault_box::tpm::evidence::{Answer, Claim, Evidence, Unproven};
-use hushvault_box::tpm::{TpmChip, TpmError, extended};
+use hushvault_chip::tpm::evidence::{Answer, Claim, Evidence, Unproven};
+use hushvault_chip::tpm::{TpmHandle, extended};
+use hushvault_chip::{ChipError, HeldChip};
 use hushvault_kernel::hardware::{Chip, Marks, Position};
 use hushvault_kernel::keys::{Membership, Seed};
 use hushvault_kernel::releases::{Approvals, DatedApprovals, Measurement, Release};
@@ -39,6 +41,16 @@ fn marks(era: u32, index: u64) -> Marks {
     Marks {
         era,
         logs: [Position { term: 1, index }; LOGS],
+    }
+}
+
+trait OnTpm {
+    fn handle(&self) -> &Arc<TpmHandle>;
+}
+
+impl OnTpm for HeldChip {
+    fn handle(&self) -> &Arc<TpmHandle> {
+        self.tpm().unwrap()
     }
 }
 
@@ -99,23 +111,23 @@ impl Workbench {
         );
     }
 
-    fn open(&self) -> Result<TpmChip, TpmError> {
-        TpmChip::open(&self.file("chip"), &self.emulator.config(self.tap.port))
+    fn open(&self) -> Result<HeldChip, ChipError> {
+        HeldChip::on_tpm(&self.file("chip"), &self.emulator.config(self.tap.port))
     }
 
-    fn boot(&mut self, release: u8) -> Result<TpmChip, TpmError> {
+    fn boot(&mut self, release: u8) -> Result<HeldChip, ChipError> {
         self.power_on(release);
         self.open()
     }
 
-    fn member(&mut self, releases: &[u8]) -> TpmChip {
+    fn member(&mut self, releases: &[u8]) -> HeldChip {
         let mut chip = self.boot(releases[0]).unwrap();
-        chip.join(self.membership.clone(), approved(0, releases))
+        chip.join(self.membership.clone(), Some(approved(0, releases)))
             .unwrap();
         chip
     }
 
-    fn evidence(&mut self, release: u8) -> (TpmChip, Evidence) {
+    fn evidence(&mut self, release: u8) -> (HeldChip, Evidence) {
         let chip = self.boot(release).unwrap();
         let evidence = chip.handle().evidence().unwrap().clone();
         (chip, evidence)
@@ -125,18 +137,13 @@ impl Workbench {
     fn live(&mut self, done: &mut usize) -> anyhow::Result<()> {
         let mut step = |()| *done += 1;
         let mut chip = self.boot(1)?;
-        step(chip.join(self.membership.clone(), approved(0, &[1]))?);
+        step(chip.join(self.membership.clone(), Some(approved(0, &[1])))?);
         step(chip.raise(marks(1, 5))?);
-        step(chip.handle().anchor().unwrap().advance()?);
+        step(chip.handle().anchor().advance()?);
         step(chip.raise(marks(1, 9))?);
-        step(
-            chip.handle()
-                .anchor()
-                .unwrap()
-                .approve(approved(1, &[1, 2]))?,
-        );
+        step(chip.handle().anchor().approve(approved(1, &[1, 2]))?);
         let chip = self.boot(2)?;
-        step(chip.handle().anchor().unwrap().approve(approved(2, &[2]))?);
+        step(chip.handle().anchor().approve(approved(2, &[2]))?);
         Ok(())
     }
 }
@@ -167,7 +174,7 @@ fn a_power_cut_before_or_after_any_command_loses_nothing() {
                 .boot(if done >= 5 { 2 } else { 1 })
                 .unwrap_or_else(|it| panic!("cut {cut}: {it}"));
             if done == 0 && chip.membership().is_none() {
-                chip.join(bench.membership.clone(), approved(0, &[1]))
+                chip.join(bench.membership.clone(), Some(approved(0, &[1])))
                     .unwrap();
             }
             assert_eq!(chip.membership().unwrap().seed.expose(), &SEED, "cut {cut}");
@@ -182,7 +189,7 @@ fn a_power_cut_before_or_after_any_command_loses_nothing() {
                 chip.marks().era >= least.era && chip.marks().logs[4].index >= least.logs[4].index;
             assert!(kept && !chip.has_lost_marks(), "cut {cut}");
             // Whatever amendment the chip has taken in, it has by now carried out.
-            let serial = chip.handle().anchor().unwrap().approved().serial;
+            let serial = chip.handle().anchor().approved().serial;
             assert!(serial as usize >= done.saturating_sub(4), "cut {cut}");
             assert_eq!(
                 [bench.boot(1).is_ok(), bench.boot(2).is_ok()],
@@ -211,7 +218,7 @@ fn only_an_approved_release_gets_the_root_and_only_before_its_box_has_started() 
         "the box has capped the register"
     );
     assert!(
-        matches!(bench.open(), Err(TpmError::NotApproved(_))),
+        matches!(bench.open(), Err(ChipError::NotApproved(_))),
         "a second box gets nothing"
     );
     drop(chip);
@@ -246,7 +253,6 @@ fn only_an_approved_release_gets_the_root_and_only_before_its_box_has_started() 
         .unwrap()
         .handle()
         .anchor()
-        .unwrap()
         .approve(approved(1, &[2]))
         .unwrap();
     old.iter()
@@ -256,12 +262,11 @@ fn only_an_approved_release_gets_the_root_and_only_before_its_box_has_started() 
         .unwrap()
         .handle()
         .anchor()
-        .unwrap()
         .approve(approved(0, &[1, 2]))
         .unwrap();
     bench.power_on(1);
     assert!(!gives_its_root(&bench.emulator));
-    assert!(matches!(bench.open(), Err(TpmError::NotApproved(_))));
+    assert!(matches!(bench.open(), Err(ChipError::NotApproved(_))));
 }
 
 #[test]
@@ -271,7 +276,7 @@ fn marks_can_be_put_back_as_far_as_the_last_advance_and_the_era_not_at_all() {
     let mut chip = bench.member(&[1]);
     chip.raise(marks(1, 5)).unwrap();
     let before = fs::read(&path).unwrap();
-    chip.handle().anchor().unwrap().advance().unwrap();
+    chip.handle().anchor().advance().unwrap();
     chip.raise(marks(1, 6)).unwrap();
     let since = fs::read(&path).unwrap();
     chip.raise(marks(2, 7)).unwrap();
@@ -300,7 +305,7 @@ fn a_copy_that_was_written_for_an_advance_that_never_came_is_worthless_before_a_
     chip.raise(marks(1, 5)).unwrap();
     let messages = bench.tap.traffic().messages;
     bench.tap.traffic().cut_after = Some(messages);
-    chip.handle().anchor().unwrap().advance().unwrap_err();
+    chip.handle().anchor().advance().unwrap_err();
     let ahead = fs::read(&path).unwrap();
     bench.tap.traffic().cut_after = None;
 
@@ -352,7 +357,10 @@ fn the_tpms_owner_can_spoil_a_chip_but_never_turn_it_back() {
             "nvdefine 0x1485600 -s 8 -a ownerread|ownerwrite|no_da",
         ],
     );
-    assert!(matches!(bench.boot(1), Err(TpmError::Disturbed("counter"))));
+    assert!(matches!(
+        bench.boot(1),
+        Err(ChipError::Disturbed("counter"))
+    ));
 
     as_owner(
         &mut bench,
@@ -362,7 +370,7 @@ fn the_tpms_owner_can_spoil_a_chip_but_never_turn_it_back() {
             "nvundefine 0x1485602",
         ],
     );
-    assert!(matches!(bench.boot(1), Err(TpmError::Cleared(_))));
+    assert!(matches!(bench.boot(1), Err(ChipError::Cleared(_))));
 
     // With everything removed it is blank again, but it is not the chip that has the seat.
     as_owner(&mut bench, &["nvundefine 0x1485610"]);
@@ -450,7 +458,7 @@ async fn evidence_is_worthless_once_the_chip_has_joined_a_fleet_of_the_operators
     let mut bench = Workbench::new();
     let (mut chip, recorded) = bench.evidence(1);
     // That fleet approves release 9, which gives the identity's key away.
-    chip.join(bench.membership.clone(), approved(0, &[1, 9]))
+    chip.join(bench.membership.clone(), Some(approved(0, &[1, 9])))
         .unwrap();
     let pending = recorded
         .check(&[bench.maker.clone()], &approved(0, &[1]).approvals)
@@ -458,7 +466,7 @@ async fn evidence_is_worthless_once_the_chip_has_joined_a_fleet_of_the_operators
     let (challenge, claim) = (|| pending.challenge.clone(), Claim::Requesting([1; 32]));
     assert!(matches!(
         chip.handle().answer(challenge(), claim).await,
-        Err(TpmError::NotBlank)
+        Err(ChipError::NotBlank)
     ));
     let thief = bench.boot(9).unwrap();
     assert!(
@@ -527,8 +535,8 @@ async fn a_maker_vouches_for_a_tpm_on_a_workbench_and_an_inspector_only_for_thos
         bench.power_on(1);
         let mut config = bench.emulator.config(bench.tap.port);
         config.certificate = Some(certificate.clone());
-        let chip = match TpmChip::open(&bench.file("chip"), &config) {
-            Err(TpmError::OtherKey) if !is_inspected => continue,
+        let chip = match HeldChip::on_tpm(&bench.file("chip"), &config) {
+            Err(ChipError::OtherKey) if !is_inspected => continue,
             opened => opened.unwrap(),
         };
         let pending = chip
@@ -596,7 +604,7 @@ fn ten_years_take_fewer_than_500_000_writes() {
     );
     let (mut chip, start) = (bench.boot(1).unwrap(), writes(&bench));
     let handle = chip.handle().clone();
-    let anchor = handle.anchor().unwrap();
+    let anchor = handle.anchor();
     let advance = anchor.advance().map(|()| writes(&bench)).unwrap();
     let reopening = chip.raise(marks(1, 1)).map(|()| writes(&bench)).unwrap();
     anchor.approve(approved(1, &[1, 2])).unwrap();

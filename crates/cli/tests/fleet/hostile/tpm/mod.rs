@@ -30,14 +30,14 @@ async fn assert_stops_saying(one: &LocalBox, words: &str) {
     );
 }
 
-fn edit_config(rig: &Rig, number: usize, edit: impl FnOnce(&mut hushvault_box::tpm::TpmConfig)) {
+fn edit_config(rig: &Rig, number: usize, edit: impl FnOnce(&mut hushvault_chip::tpm::TpmConfig)) {
     let mut config = Config::load(&rig.folder().config(number)).unwrap();
     edit(config.tpm.as_mut().unwrap());
     fs::write(rig.folder().config(number), config.to_toml().unwrap()).unwrap();
 }
 
 /// Restarts one box on an edited config.
-fn reconfigure(rig: &Rig, number: usize, edit: impl FnOnce(&mut hushvault_box::tpm::TpmConfig)) {
+fn reconfigure(rig: &Rig, number: usize, edit: impl FnOnce(&mut hushvault_chip::tpm::TpmConfig)) {
     edit_config(rig, number, edit);
     rig.boxes()[number].restart().unwrap();
 }

@@ -50,7 +50,7 @@ fn a_tpm_that_is_swapped_in_after_the_quote_gets_no_root() {
     let mut chip = bench.boot(1).unwrap();
     operators.power_on(1);
     bench.divert_to(&operators);
-    let joined = chip.join(bench.membership.clone(), approved(0, &[1]));
+    let joined = chip.join(bench.membership.clone(), Some(approved(0, &[1])));
     assert!(!gives_its_root(&operators.emulator));
     assert!(joined.is_err());
 }
@@ -69,7 +69,7 @@ fn a_tpm_that_is_swapped_in_while_a_member_runs_gets_no_root_and_takes_no_advanc
         operators.power_on(2);
         bench.divert_to(&operators);
         let handle = chip.handle().clone();
-        let anchor = handle.anchor().unwrap();
+        let anchor = handle.anchor();
         let is_believed = match attack {
             "advance" => anchor.advance().is_ok(),
             "era" => chip.raise(marks(1, 1)).is_ok(),
@@ -95,7 +95,7 @@ fn a_chip_shows_no_certificate_but_that_of_the_tpm_which_will_get_its_root() {
     operators.power_on(1);
     let mut config = operators.emulator.config(operators.tap.port);
     config.certificate = Some(pem);
-    let refusal = TpmChip::open(&operators.file("chip"), &config).err();
+    let refusal = HeldChip::on_tpm(&operators.file("chip"), &config).err();
     assert_says(&refusal.unwrap().to_string(), "another endorsement key");
 }
 

@@ -1,13 +1,17 @@
 //! What two certified chips say before they trust each other. The dialer speaks first.
 //!
-//! This file holds the only path by which a fleet's secrets leave a box.
+//! This file holds the only path by which a fleet's secrets leave a box, and the two by which they reach one.
 
 use std::io;
 use std::sync::Arc;
 
+use hushvault_chip::tpm::TpmHandle;
+use hushvault_chip::tpm::evidence::{Answer, Challenge, Claim, Evidence, Unproven};
+use hushvault_chip::{ChipError, random};
 use hushvault_kernel::amendment::{InForce, Tenure};
-use hushvault_kernel::charter::PublicKey;
-use hushvault_kernel::keys::{Keys, Membership};
+use hushvault_kernel::charter::{Charter, PublicKey};
+use hushvault_kernel::keys::{Keys, Membership, Seed};
+use hushvault_kernel::order::Signed;
 use hushvault_kernel::releases::DatedApprovals;
 use hushvault_kernel::{Seat, encode};
 use serde::{Deserialize, Serialize};
@@ -15,10 +19,8 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use zeroize::Zeroizing;
 
-use super::tls::{Certified, ChipTls, Stream};
-use crate::any_chip::Offer;
-use crate::tpm::evidence::{Answer, Challenge, Claim, Evidence, Unproven};
-use crate::tpm::{TpmError, TpmHandle};
+use crate::tls::{Certified, ChipTls};
+use crate::{Link, Offer};
 
 /// Boxes link only if they agree on this. It covers the hello and every frame after it.
 const VERSION: u16 = 1;
@@ -60,28 +62,28 @@ pub enum LinkError {
     #[error(transparent)]
     Unproven(#[from] Unproven),
     #[error(transparent)]
-    Tpm(#[from] TpmError),
+    Chip(#[from] ChipError),
 }
 
 /// A box that belongs to a fleet, as its peers meet it.
-pub struct Member {
+pub struct Credentials {
     pub tls: ChipTls,
     pub membership: Membership,
     pub keys: Arc<Keys>,
 }
 
-impl Member {
+impl Credentials {
     pub fn seat(&self) -> Seat {
         self.membership.tenure.seat
     }
 
     pub async fn dial(
         &self,
-        address: &str,
+        tcp: TcpStream,
         seat: Seat,
         in_force: &InForce,
-    ) -> Result<Stream, LinkError> {
-        let mut peer = self.tls.connect(address).await?;
+    ) -> Result<Link, LinkError> {
+        let mut peer = self.tls.connect(tcp).await?;
         let expect = |found| {
             if found == seat {
                 Ok(())
@@ -98,7 +100,7 @@ impl Member {
             return Err(LinkError::Unexpected);
         };
         self.check(&peer, proof, tenure, in_force)?;
-        expect(tenure.seat).map(|()| peer.stream)
+        expect(tenure.seat).map(|()| self.link(seat, peer))
     }
 
     /// `None` means that the caller was unfounded and has been welcomed. It links once it has booted.
@@ -106,7 +108,7 @@ impl Member {
         &self,
         tcp: TcpStream,
         in_force: &InForce,
-    ) -> Result<Option<(Seat, Stream)>, LinkError> {
+    ) -> Result<Option<Link>, LinkError> {
         let mut peer = self.tls.accept(tcp).await?;
         let hello = hear(&mut peer.stream).await;
         if let Err(LinkError::Version(_)) = hello {
@@ -118,7 +120,7 @@ impl Member {
             Hello::Member(proof, tenure) if tenure.seat < self.seat() => {
                 self.check(&peer, proof, tenure, in_force)?;
                 self.prove(&mut peer).await?;
-                Ok(Some((tenure.seat, peer.stream)))
+                Ok(Some(self.link(tenure.seat, peer)))
             }
             blank @ (Hello::Unfounded | Hello::Attested(_)) => {
                 // A genuine chip is not enough, or an operator could buy one and ask for the secrets. Nor is a
@@ -164,12 +166,7 @@ impl Member {
             return Err(Unproven::OtherChip.into());
         }
         // An old disk may have brought back a release that this box's own TPM knows to be retired.
-        let anchored = self
-            .tls
-            .tpm
-            .as_ref()
-            .and_then(|tpm| tpm.anchor())
-            .map(|anchor| anchor.approved());
+        let anchored = self.tls.tpm.as_ref().map(|tpm| tpm.anchor().approved());
         let known = anchored.into_iter().chain(in_force.approvals());
         let approved = known
             .max_by_key(|approved| approved.serial)
@@ -181,6 +178,13 @@ impl Member {
         };
         pending.conclude(answer, Claim::Requesting(peer.channel))?;
         Ok(say(peer, &Hello::Approved(approved)).await?)
+    }
+
+    fn link(&self, seat: Seat, peer: Certified) -> Link {
+        Link {
+            seat,
+            stream: peer.stream,
+        }
     }
 
     async fn prove(&self, peer: &mut Certified) -> io::Result<()> {
@@ -205,9 +209,52 @@ impl Member {
     }
 }
 
-/// Asks the box at `address` for its fleet's secrets, as an unfounded box does.
-pub async fn ask_to_join(tls: &ChipTls, address: &str) -> Result<Offer, LinkError> {
-    let mut peer = tls.connect(address).await?;
+/// A founder chooses the charter, but never a secret seed.
+pub fn found(tls: &ChipTls, signed: &Signed<Charter>) -> Result<Offer, String> {
+    let charter = &signed.order;
+    charter.validate().map_err(|error| error.to_string())?;
+    // One founder for each charter, or two calls would make two fleets that share their chips.
+    if charter.seat_of(&tls.chip) != Some(0) {
+        return Err("only the box in seat 0 of a charter founds its fleet".into());
+    }
+    signed
+        .check_heirs(&[], charter)
+        .map_err(|error| error.to_string())?;
+    // The kind of chip is the founders' choice, for all seats.
+    let approved = match (&tls.tpm, &charter.tpm) {
+        (None, None) => None,
+        (Some(tpm), Some(terms)) if terms.approvals.cover(tpm.measurement) => {
+            Some(DatedApprovals {
+                serial: 0,
+                approvals: terms.approvals.clone(),
+            })
+        }
+        (Some(tpm), Some(_)) => {
+            let release = tpm.measurement;
+            return Err(format!(
+                "the charter does not approve this release, {release}"
+            ));
+        }
+        _ => return Err(ChipError::OtherKind.to_string()),
+    };
+    let seed = match charter.test_fleet {
+        true => Seed::public_for_tests(),
+        false => Seed::new(random()),
+    };
+    Ok(Offer {
+        membership: Membership {
+            seed,
+            charter: charter.clone(),
+            tenure: Tenure::default(),
+        },
+        approved,
+        is_founders: true,
+    })
+}
+
+/// Asks the box at the other end for its fleet's secrets, as an unfounded box does.
+pub async fn ask_to_join(tls: &ChipTls, tcp: TcpStream) -> Result<Offer, LinkError> {
+    let mut peer = tls.connect(tcp).await?;
     let approved = match &tls.tpm {
         None => say(&mut peer, &Hello::Unfounded).await.map(|()| None)?,
         Some(tpm) => Some(attest(&mut peer, tpm).await?),
@@ -238,6 +285,7 @@ pub async fn ask_to_join(tls: &ChipTls, address: &str) -> Result<Offer, LinkErro
         Ok(Offer {
             membership,
             approved,
+            is_founders: false,
         })
     } else {
         Err(LinkError::BadOffer)
@@ -258,14 +306,14 @@ async fn attest(peer: &mut Certified, tpm: &TpmHandle) -> Result<DatedApprovals,
         .await?;
     say(peer, &Hello::Answer(answer)).await?;
     match hear(&mut peer.stream).await? {
-        Hello::Approved(it) if it.approvals.is_valid() && it.approvals.cover(tpm.measurement()) => {
+        Hello::Approved(it) if it.approvals.is_valid() && it.approvals.cover(tpm.measurement) => {
             Ok(it)
         }
         _ => Err(LinkError::BadOffer),
     }
 }
 
-pub(super) async fn say(peer: &mut Certified, hello: &Hello) -> io::Result<()> {
+pub async fn say(peer: &mut Certified, hello: &Hello) -> io::Result<()> {
     let body = Zeroizing::new(encode(hello));
     let len = u16::try_from(body.len()).map_err(io::Error::other)?;
     let message = Zeroizing::new([&VERSION.to_be_bytes()[..], &len.to_be_bytes(), &body].concat());
@@ -281,4 +329,12 @@ pub async fn hear(stream: &mut (impl AsyncRead + Unpin)) -> Result<Hello, LinkEr
     let mut body = Zeroizing::new(vec![0; stream.read_u16().await?.into()]);
     stream.read_exact(&mut body).await?;
     postcard::from_bytes(&body).map_err(|_| LinkError::Unexpected)
+}
+
+/// Whether the bytes are a hello, and any charter in it is valid.
+pub async fn is_sound(mut bytes: &[u8]) -> bool {
+    match hear(&mut bytes).await {
+        Ok(Hello::Welcome(membership)) => membership.charter.validate().is_ok(),
+        other => other.is_ok(),
+    }
 }

@@ -8,8 +8,9 @@ use hushvault_kernel::releases::{Approvals, Measurement};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
+use super::Root;
 use super::evidence::{Challenge, Opened, Quote};
-use super::{Root, TpmError};
+use crate::error::{ChipError, Result};
 use crate::lock;
 
 /// The firmware itself extends this register with the program that it boots, so no other program can arrive at
@@ -27,7 +28,7 @@ pub(super) const SLOTS: u8 = 2 * Approvals::MAX_RELEASES as u8;
 #[serde(deny_unknown_fields)]
 pub struct TpmConfig {
     /// Whoever names the connection is on the bus, and reads the root. So only the lab's build lets a config do so.
-    #[serde(default = "device")]
+    #[serde(default = "the_hosts_own")]
     #[cfg_attr(not(feature = "lab"), serde(skip))]
     pub connection: String,
     /// Another certificate for the endorsement key, in PEM, to show in place of the one in the TPM.
@@ -42,104 +43,88 @@ pub struct TpmConfig {
     pub rollback_ms: Option<u64>,
 }
 
-/// The kernel's way to the host's TPM.
+/// The operating system's way to the host's TPM.
 pub const DEVICE: &str = "/dev/tpmrm0";
 
-fn device() -> String {
+/// The connection to `DEVICE`.
+pub fn the_hosts_own() -> String {
     format!("device:{DEVICE}")
 }
 
 /// A place in the TPM's memory that holds the root for one release.
-pub(super) struct Slot {
+pub(super) struct RootSlot {
     pub number: u8,
     pub policy: Vec<u8>,
     pub written: bool,
 }
 
-impl Slot {
+impl RootSlot {
     pub fn is_for(&self, release: Measurement) -> bool {
         self.policy == policy(release)
     }
 }
 
 pub(super) trait Tpm: Send {
-    fn is_locked_out(&mut self) -> Result<bool, TpmError>;
-    fn measurement(&mut self) -> Result<Measurement, TpmError>;
+    fn is_locked_out(&mut self) -> Result<bool>;
+    fn measurement(&mut self) -> Result<Measurement>;
     /// Extends the register, so that until the next boot nobody can unseal the root or quote the release.
-    fn cap(&mut self, running: Measurement) -> Result<(), TpmError>;
+    fn cap(&mut self, running: Measurement) -> Result<()>;
     /// Only this release can compute it, only on this TPM, and only until the TPM is cleared.
-    fn secret_of_release(
-        &mut self,
-        running: Measurement,
-        salt: u64,
-    ) -> Result<Zeroizing<[u8; 32]>, TpmError>;
+    fn secret_of_release(&mut self, running: Measurement, salt: u64)
+    -> Result<Zeroizing<[u8; 32]>>;
 
     /// Makes the counter if it is missing. A new one starts above every counter that this TPM ever had.
-    fn counter(&mut self) -> Result<u64, TpmError>;
+    fn counter(&mut self) -> Result<u64>;
     /// Returns the new count.
-    fn increment(&mut self) -> Result<u64, TpmError>;
+    fn increment(&mut self) -> Result<u64>;
 
-    fn slots(&mut self) -> Result<Vec<Slot>, TpmError>;
-    fn seal(&mut self, slot: u8, release: Measurement, root: &Root) -> Result<(), TpmError>;
-    fn unseal(&mut self, slot: u8, running: Measurement) -> Result<Root, TpmError>;
-    fn remove(&mut self, slot: u8) -> Result<(), TpmError>;
+    fn slots(&mut self) -> Result<Vec<RootSlot>>;
+    fn seal(&mut self, slot: u8, release: Measurement, root: &Root) -> Result<()>;
+    fn unseal(&mut self, slot: u8, running: Measurement) -> Result<Root>;
+    fn remove(&mut self, slot: u8) -> Result<()>;
 
     /// `None` unless that copy exists, was written, and was made with this key.
-    fn read_promises(&mut self, copy: u8, key: &[u8; 32]) -> Result<Option<Vec<u8>>, TpmError>;
+    fn read_promises(&mut self, copy: u8, key: &[u8; 32]) -> Result<Option<Vec<u8>>>;
     /// With `anew`, it first replaces whatever is in that copy's place.
-    fn write_promises(
-        &mut self,
-        copy: u8,
-        key: &[u8; 32],
-        bytes: &[u8],
-        anew: bool,
-    ) -> Result<(), TpmError>;
+    fn write_promises(&mut self, copy: u8, key: &[u8; 32], bytes: &[u8], anew: bool) -> Result<()>;
 
     /// Derives the endorsement key afresh, and returns its modulus. From then on, only that key's holder can
     /// read what we send or answer it. Call it before anything that is secret.
-    fn endorse(&mut self) -> Result<Vec<u8>, TpmError>;
-    fn endorsement_certificate(&mut self) -> Result<Vec<u8>, TpmError>;
-    fn quote(&mut self, about: &[u8; 32]) -> Result<Quote, TpmError>;
-    fn activate(&mut self, challenge: &Challenge) -> Result<Opened, TpmError>;
+    fn endorse(&mut self) -> Result<Vec<u8>>;
+    fn endorsement_certificate(&mut self) -> Result<Vec<u8>>;
+    fn quote(&mut self, about: &[u8; 32]) -> Result<Quote>;
+    fn activate(&mut self, challenge: &Challenge) -> Result<Opened>;
 }
 
 /// Lets one thread at a time talk to the TPM, on a connection that is opened once.
 pub(super) struct Bus {
-    pub config: TpmConfig,
     tpm: Mutex<Box<dyn Tpm>>,
     writes: Arc<AtomicU64>,
 }
 
 impl Bus {
     #[cfg(feature = "tpm")]
-    pub fn open(config: &TpmConfig) -> Result<Self, TpmError> {
+    pub fn open(config: &TpmConfig) -> Result<Self> {
         let writes = Arc::new(AtomicU64::new(0));
         let tpm = super::esapi::Esapi::connect(&config.connection, writes.clone())?;
         Ok(Self {
-            config: config.clone(),
             tpm: Mutex::new(Box::new(tpm)),
             writes,
         })
     }
 
     #[cfg(not(feature = "tpm"))]
-    pub fn open(_: &TpmConfig) -> Result<Self, TpmError> {
-        Err(TpmError::NotBuilt)
+    pub fn open(_: &TpmConfig) -> Result<Self> {
+        Err(ChipError::NotBuilt)
     }
 
-    pub fn with<T>(
-        &self,
-        work: impl FnOnce(&mut dyn Tpm) -> Result<T, TpmError>,
-    ) -> Result<T, TpmError> {
+    pub fn with<T>(&self, work: impl FnOnce(&mut dyn Tpm) -> Result<T>) -> Result<T> {
         work(&mut **lock(&self.tpm))
     }
 
     /// For work that strangers can ask for, which must not queue without bound.
-    pub fn try_with<T>(
-        &self,
-        work: impl FnOnce(&mut dyn Tpm) -> Result<T, TpmError>,
-    ) -> Result<T, TpmError> {
-        let busy = |_| TpmError::Failed("it is busy; try again".into());
+    pub fn try_with<T>(&self, work: impl FnOnce(&mut dyn Tpm) -> Result<T>) -> Result<T> {
+        let busy = |_| ChipError::Failed("it is busy; try again".into());
         work(&mut **self.tpm.try_lock().map_err(busy)?)
     }
 

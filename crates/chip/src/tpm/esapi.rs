@@ -31,9 +31,10 @@ use tss_esapi::traits::{Marshall, UnMarshall};
 use tss_esapi::{Context, Error};
 use zeroize::Zeroizing;
 
-use super::bus::{PCR, SLOTS, Slot, Tpm, extended, policy, sha256};
+use super::Root;
+use super::bus::{PCR, RootSlot, SLOTS, Tpm, extended, policy, sha256};
 use super::evidence::{ATTESTATION_KEY, AttestationKey, Challenge, Opened, Quote};
-use super::{Root, TpmError};
+use crate::error::{ChipError, Result};
 
 /// Our places in the TPM's non-volatile memory, in the range that is the owner's.
 const COUNTER: u32 = 0x0148_5600;
@@ -47,9 +48,7 @@ const IN_LOCKOUT: u32 = 1 << 9;
 const CAP: &[u8] = b"hushvault: a box has started";
 const PASSWORD: Option<AuthSession> = Some(AuthSession::Password);
 
-type Result<T> = std::result::Result<T, TpmError>;
-
-impl From<Error> for TpmError {
+impl From<Error> for ChipError {
     fn from(error: Error) -> Self {
         Self::Failed(error.to_string())
     }
@@ -72,11 +71,11 @@ impl Esapi {
         for (name, _) in std::env::vars_os() {
             let name = name.to_string_lossy();
             if name.starts_with("TSS2_") || name.starts_with("OPENSSL_") {
-                return Err(TpmError::Variable(name.into()));
+                return Err(ChipError::Variable(name.into()));
             }
         }
         let context = connection.parse().and_then(Context::new);
-        let context = context.map_err(|_| TpmError::Missing(connection.into()))?;
+        let context = context.map_err(|_| ChipError::Missing(connection.into()))?;
         Ok(Self {
             context: ManuallyDrop::new(context),
             writes,
@@ -239,7 +238,7 @@ impl Esapi {
         if public.attributes() == ours(written)? {
             Ok((index, written))
         } else {
-            Err(TpmError::Disturbed("counter"))
+            Err(ChipError::Disturbed("counter"))
         }
     }
 
@@ -276,7 +275,7 @@ impl Tpm for Esapi {
         if self.measurement()? == extended(running, CAP) {
             Ok(())
         } else {
-            Err(TpmError::Disturbed("register"))
+            Err(ChipError::Disturbed("register"))
         }
     }
 
@@ -322,11 +321,11 @@ impl Tpm for Esapi {
         self.count(index, true)
     }
 
-    fn slots(&mut self) -> Result<Vec<Slot>> {
+    fn slots(&mut self) -> Result<Vec<RootSlot>> {
         let numbers = self.existing(FIRST_SLOT, SLOTS.into())?;
         let describe = |number: u32| {
             let public = self.describe(number)?.1;
-            Ok(Slot {
+            Ok(RootSlot {
                 number: (number - FIRST_SLOT) as u8,
                 policy: public.authorization_policy().to_vec(),
                 written: public.attributes().written(),
@@ -466,7 +465,7 @@ impl Tpm for Esapi {
         let (key, endorsement) = self
             .attestation
             .zip(self.endorsement)
-            .ok_or(TpmError::NotBlank)?;
+            .ok_or(ChipError::NotBlank)?;
         let session = self.start(SessionType::Policy, None)?;
         let (nonce, command, reference) = Default::default();
         self.under(PASSWORD, None).policy_secret(
@@ -514,6 +513,6 @@ fn pair(first: &[u8], second: &[u8]) -> Result<[u8; 64]> {
     exactly(&[&zeros(first), first, &zeros(second), second].concat())
 }
 
-fn garbled() -> TpmError {
-    TpmError::Failed("its answer is not of the kind that was asked for".into())
+fn garbled() -> ChipError {
+    ChipError::Failed("its answer is not of the kind that was asked for".into())
 }

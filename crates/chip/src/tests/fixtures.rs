@@ -1,4 +1,4 @@
-//! Chips and charters for tests.
+//! Chips and charters for tests, here and in `hushvault-platform`.
 
 use std::path::PathBuf;
 use std::time::Duration;
@@ -11,7 +11,7 @@ use hushvault_protocol::fleet::Stretching;
 use hushvault_protocol::token::Issuer;
 use tempfile::TempDir;
 
-use crate::chip::{ChipError, FileChip};
+use super::{ChipError, HeldChip, random};
 
 pub struct TestChip {
     pub path: PathBuf,
@@ -30,8 +30,8 @@ impl TestChip {
         }
     }
 
-    pub fn hold(&self) -> Result<FileChip, ChipError> {
-        FileChip::hold(&self.path, Duration::ZERO)
+    pub fn hold(&self) -> Result<HeldChip, ChipError> {
+        HeldChip::stand_in(&self.path, Duration::ZERO)
     }
 }
 
@@ -59,7 +59,7 @@ pub fn membership(chips: &[&TestChip]) -> Membership {
         tpm: None,
     };
     Membership {
-        seed: Seed::new(crate::random()),
+        seed: Seed::new(random()),
         charter,
         tenure: Default::default(),
     }

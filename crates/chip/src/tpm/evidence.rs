@@ -29,9 +29,9 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, UnixTime};
 use serde::{Deserialize, Serialize};
 
-use super::bus::{Bus, SELECTION, Tpm, sha256};
-use super::{TpmConfig, TpmError};
-use crate::disk::read_plain;
+use super::bus::{Bus, SELECTION, Tpm, TpmConfig, sha256};
+use crate::error::{ChipError, Result};
+use crate::files::read_plain;
 
 /// The `TPMT_PUBLIC` of an attestation key, up to its point: ECC, named by SHA-256; fixedTPM, fixedParent,
 /// sensitiveDataOrigin, userWithAuth, noDA, restricted and sign; no policy; ECDSA with SHA-256 on P-256.
@@ -153,23 +153,6 @@ impl Pending {
 }
 
 impl Evidence {
-    pub(super) fn gather(
-        tpm: &mut dyn Tpm,
-        identity: PublicKey,
-        witness: PublicKey,
-        measurement: Measurement,
-        certificates: Vec<Vec<u8>>,
-    ) -> Result<Self, TpmError> {
-        let quote = tpm.quote(&subject(&identity, &witness))?;
-        Ok(Self {
-            identity,
-            witness,
-            measurement,
-            certificates,
-            quote,
-        })
-    }
-
     /// `makers` are root certificates in PEM.
     pub fn check(&self, makers: &[String], approvals: &Approvals) -> Result<Pending, Unproven> {
         if !approvals.cover(self.measurement) {
@@ -207,12 +190,12 @@ impl Evidence {
 }
 
 /// For inspectors: the certificates for the key that this TPM has just proved to hold. It writes nothing.
-pub fn inspect(config: &TpmConfig) -> Result<Vec<Vec<u8>>, TpmError> {
+pub fn inspect(config: &TpmConfig) -> Result<Vec<Vec<u8>>> {
     Bus::open(config)?.with(|tpm| endorsement(tpm, config))
 }
 
 /// Ties all that follows to the TPM's endorsement key, and returns the certificates for that key.
-pub(super) fn endorsement(tpm: &mut dyn Tpm, config: &TpmConfig) -> Result<Vec<Vec<u8>>, TpmError> {
+pub(super) fn endorsement(tpm: &mut dyn Tpm, config: &TpmConfig) -> Result<Vec<Vec<u8>>> {
     let modulus = tpm.endorse()?;
     // A maker vouches for every TPM that it sold, even one on a workbench, which quotes whatever it is told. So a
     // charter may name instead those who inspect hosts, and their certificate is not in the TPM.
@@ -221,14 +204,14 @@ pub(super) fn endorsement(tpm: &mut dyn Tpm, config: &TpmConfig) -> Result<Vec<V
         certificates.push(tpm.endorsement_certificate()?);
     }
     for path in config.certificate.iter().chain(&config.intermediates) {
-        let failed = |error| TpmError::Io(path.clone(), error);
+        let failed = ChipError::at(path);
         for certificate in CertificateDer::pem_slice_iter(&read_plain(path).map_err(failed)?) {
             let certificate = certificate.map_err(|error| failed(io::Error::other(error)))?;
             certificates.push(certificate.to_vec());
         }
     }
     // Otherwise one TPM could pass the verifier's challenge, and another get the root.
-    first_is_for(&certificates, &modulus).ok_or(TpmError::OtherKey)?;
+    first_is_for(&certificates, &modulus).ok_or(ChipError::OtherKey)?;
     Ok(certificates)
 }
 
@@ -265,7 +248,7 @@ pub fn endorsement_key(
     Ok(leaf.subject_public_key_info().to_vec())
 }
 
-fn subject(identity: &PublicKey, witness: &PublicKey) -> [u8; 32] {
+pub(super) fn subject(identity: &PublicKey, witness: &PublicKey) -> [u8; 32] {
     blake3::derive_key(
         "hushvault 1 quoted identity",
         &[identity.0, witness.0].concat(),

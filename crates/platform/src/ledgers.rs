@@ -3,12 +3,11 @@
 use std::thread;
 use std::time::Instant;
 
+use hushvault_kernel::hardware::Disk;
 use hushvault_kernel::keys::Keys;
 use hushvault_kernel::{LOGS, Ledger, SavedTables};
 
-use crate::disk::FileDisk;
-
-pub fn load(disk: &FileDisk, keys: &Keys) -> [Ledger; LOGS] {
+pub fn load(disk: &(impl Disk + Sync), keys: &Keys) -> [Ledger; LOGS] {
     let started = Instant::now();
     let ledgers = restore(disk, keys).unwrap_or_else(|| Ledger::for_each_log(keys));
     let ledgers = side_by_side(ledgers, |ledger| ledger.load(disk, keys));
@@ -19,7 +18,7 @@ pub fn load(disk: &FileDisk, keys: &Keys) -> [Ledger; LOGS] {
     ledgers
 }
 
-fn restore(disk: &FileDisk, keys: &Keys) -> Option<[Ledger; LOGS]> {
+fn restore(disk: &(impl Disk + Sync), keys: &Keys) -> Option<[Ledger; LOGS]> {
     let saved = SavedTables::find(disk)?;
     let restored = side_by_side(Ledger::for_each_log(keys), |empty| {
         saved.restore(empty, disk, keys)

@@ -3,20 +3,20 @@
 use std::io;
 use std::sync::Arc;
 
+use hushvault_chip::Device;
+use hushvault_chip::certificates::{CHIP_NAME, ed25519_key};
+use hushvault_chip::tpm::TpmHandle;
 use hushvault_kernel::charter::PublicKey;
 use rustls::crypto::{CryptoProvider, aws_lc_rs};
 use rustls::pki_types::{CertificateDer, ServerName};
-use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
+use rustls::server::{NoServerSessionStorage, ParsedCertificate, WebPkiClientVerifier};
 use rustls::{ClientConfig, ConnectionCommon, RootCertStore, ServerConfig};
 use tokio::io::BufReader;
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
-use crate::certificates::{ed25519_key, forbid_resumption};
-use crate::chip::{CHIP_NAME, Device};
-use crate::sockets;
-use crate::tpm::TpmHandle;
-use crate::tuning::{CONNECT_PATIENCE, TLS_READ_BYTES};
+/// rustls alone would make a system call for every 4 KiB.
+const READ_BYTES: usize = 32 << 10;
 
 pub type Stream = TlsStream<BufReader<TcpStream>>;
 
@@ -28,6 +28,7 @@ pub struct Certified {
     pub channel: [u8; 32],
 }
 
+#[derive(Clone)]
 pub struct ChipTls {
     pub chip: PublicKey,
     pub tpm: Option<Arc<TpmHandle>>,
@@ -36,7 +37,7 @@ pub struct ChipTls {
 }
 
 impl ChipTls {
-    pub fn new(device: &Device) -> Result<Self, rustls::Error> {
+    pub fn new(device: &Device, tpm: Option<&Arc<TpmHandle>>) -> Result<Self, rustls::Error> {
         // The fleet's seed crosses these connections, so a recording must stay useless for good.
         let kx_groups = vec![aws_lc_rs::kx_group::X25519MLKEM768];
         let provider = Arc::new(CryptoProvider {
@@ -55,7 +56,10 @@ impl ChipTls {
             .with_protocol_versions(&[&rustls::version::TLS13])?
             .with_client_cert_verifier(verifier)
             .with_single_cert(chain.clone(), device.key.pkcs8().clone_key().into())?;
-        forbid_resumption(&mut server);
+        // Every connection shows a certificate and makes fresh keys. With no tickets there is no 0-RTT to replay.
+        server.session_storage = Arc::new(NoServerSessionStorage {});
+        server.send_tls13_tickets = 0;
+        server.max_early_data_size = 0;
         let mut client = ClientConfig::builder_with_provider(provider)
             .with_protocol_versions(&[&rustls::version::TLS13])?
             .with_root_certificates(factory)
@@ -63,23 +67,16 @@ impl ChipTls {
         client.resumption = rustls::client::Resumption::disabled();
         Ok(Self {
             chip: device.key.public(),
-            tpm: None,
+            tpm: tpm.cloned(),
             connector: Arc::new(client).into(),
             acceptor: Arc::new(server).into(),
         })
     }
 
-    pub fn with_tpm(self, tpm: Option<Arc<TpmHandle>>) -> Self {
-        Self { tpm, ..self }
-    }
-
-    pub async fn connect(&self, address: &str) -> io::Result<Certified> {
-        let tcp = tokio::time::timeout(CONNECT_PATIENCE, sockets::connect(address)).await??;
+    pub async fn connect(&self, tcp: TcpStream) -> io::Result<Certified> {
         let name = ServerName::try_from(CHIP_NAME).map_err(io::Error::other)?;
-        let stream = self
-            .connector
-            .connect(name, BufReader::with_capacity(TLS_READ_BYTES, tcp))
-            .await?;
+        let tcp = BufReader::with_capacity(READ_BYTES, tcp);
+        let stream = self.connector.connect(name, tcp).await?;
         let (chip, channel) = identify(stream.get_ref().1).map_err(io::Error::other)?;
         Ok(Certified {
             stream: stream.into(),
@@ -89,10 +86,8 @@ impl ChipTls {
     }
 
     pub async fn accept(&self, tcp: TcpStream) -> io::Result<Certified> {
-        let stream = self
-            .acceptor
-            .accept(BufReader::with_capacity(TLS_READ_BYTES, tcp))
-            .await?;
+        let tcp = BufReader::with_capacity(READ_BYTES, tcp);
+        let stream = self.acceptor.accept(tcp).await?;
         let (chip, channel) = identify(stream.get_ref().1).map_err(io::Error::other)?;
         Ok(Certified {
             stream: stream.into(),

@@ -6,13 +6,16 @@ use std::sync::{Arc, Mutex};
 use hushvault_kernel::LOGS;
 use hushvault_kernel::hardware::{Marks, Position};
 use hushvault_kernel::releases::{DatedApprovals, Measurement};
+use rustix::fs::OFlags;
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
+use super::Root;
 use super::bus::{Bus, SLOTS, Tpm};
-use super::marks::MarksFile;
-use super::{Root, TpmError};
+use crate::error::{ChipError, Result};
+use crate::files::{open_plain, sync_folder};
 use crate::lock;
+use crate::marks::MarksFile;
 
 /// A power cut may destroy the very place in a TPM that is being written, so the promises are kept twice.
 const COPIES: [u8; 2] = [0, 1];
@@ -43,12 +46,12 @@ impl Anchor {
         root: Root,
         running: Measurement,
         approved: DatedApprovals,
-    ) -> Result<Self, TpmError> {
+    ) -> Result<Self> {
         bus.with(|tpm| {
             tpm.slots()?
                 .iter()
                 .try_for_each(|slot| tpm.remove(slot.number))?;
-            MarksFile::open(chip, &root, tpm.counter()?)?.update(|copy| copy.lost = false)?;
+            open_marks(chip, &root, tpm.counter()?)?.update(|copy| copy.lost = false)?;
             let promises = hushvault_kernel::encode(&Promises { era: 0, approved });
             COPIES
                 .iter()
@@ -65,13 +68,13 @@ impl Anchor {
         chip: &Path,
         root: Root,
         running: Measurement,
-    ) -> Result<Self, TpmError> {
+    ) -> Result<Self> {
         let (promises, count) = bus.with(|tpm| {
-            let promises =
-                mended_promises(tpm, &key(&root))?.ok_or_else(|| TpmError::Cleared(chip.into()))?;
+            let promises = mended_promises(tpm, &key(&root))?
+                .ok_or_else(|| ChipError::Cleared(chip.into()))?;
             Ok((promises, tpm.counter()?))
         })?;
-        let marks = MarksFile::open(chip, &root, count)?.into();
+        let marks = open_marks(chip, &root, count)?.into();
         let anchor = Self {
             bus,
             root,
@@ -92,7 +95,7 @@ impl Anchor {
         let era = lock(&self.promises).era;
         Marks {
             era,
-            logs: lock(&self.marks).current().logs,
+            logs: lock(&self.marks).current().marks.logs,
         }
     }
 
@@ -105,18 +108,16 @@ impl Anchor {
     }
 
     /// It calls the TPM only for a new era.
-    pub fn raise(&self, marks: Marks) -> Result<(), TpmError> {
+    pub fn raise(&self, marks: Marks) -> Result<()> {
         if marks.era > lock(&self.promises).era {
             self.bus
                 .with(|tpm| self.promise(tpm, |promises| promises.era = marks.era))?;
         }
-        lock(&self.marks).update(|copy| {
-            copy.logs = std::array::from_fn(|log| copy.logs[log].max(marks.logs[log]))
-        })
+        lock(&self.marks).raise(marks)
     }
 
     /// After this, no copy of the marks from before the call is believed.
-    pub fn advance(&self) -> Result<(), TpmError> {
+    pub fn advance(&self) -> Result<()> {
         self.bus.with(|tpm| {
             let count = lock(&self.marks).current().count;
             self.advance_to(tpm, count + 1)
@@ -125,10 +126,11 @@ impl Anchor {
 
     /// Lost marks count again once they have passed `committed`, which must cover all that the box's earlier
     /// incarnations helped to commit.
-    pub fn regain_marks(&self, committed: [Position; LOGS]) -> Result<bool, TpmError> {
+    pub fn regain_marks(&self, committed: [Position; LOGS]) -> Result<bool> {
         let mut marks = lock(&self.marks);
         let passed = marks
             .current()
+            .marks
             .logs
             .iter()
             .zip(committed)
@@ -140,7 +142,7 @@ impl Anchor {
     }
 
     /// Follows an amendment, unless the chip knows a later one. It fails if that retires the running release.
-    pub fn approve(&self, approved: DatedApprovals) -> Result<(), TpmError> {
+    pub fn approve(&self, approved: DatedApprovals) -> Result<()> {
         self.bus.with(|tpm| {
             if approved.serial > self.approved().serial {
                 self.promise(tpm, |promises| promises.approved = approved)?;
@@ -149,19 +151,15 @@ impl Anchor {
         })
     }
 
-    fn advance_to(&self, tpm: &mut dyn Tpm, count: u64) -> Result<(), TpmError> {
+    fn advance_to(&self, tpm: &mut dyn Tpm, count: u64) -> Result<()> {
         lock(&self.marks).update(|copy| copy.count = count)?;
         if tpm.increment()? != count {
-            return Err(TpmError::Disturbed("counter"));
+            return Err(ChipError::Disturbed("counter"));
         }
         Ok(())
     }
 
-    fn promise(
-        &self,
-        tpm: &mut dyn Tpm,
-        change: impl FnOnce(&mut Promises),
-    ) -> Result<(), TpmError> {
+    fn promise(&self, tpm: &mut dyn Tpm, change: impl FnOnce(&mut Promises)) -> Result<()> {
         let mut promises = lock(&self.promises).clone();
         change(&mut promises);
         let bytes = hushvault_kernel::encode(&promises);
@@ -175,7 +173,7 @@ impl Anchor {
     /// Leaves the root in one slot for each approved release, and nowhere else. A retired release then has nothing
     /// to present to the TPM: no sealed blob or signed policy ever left it. New slots come first, so that a power
     /// cut leaves some release that can finish the work.
-    fn fit_slots(&self, tpm: &mut dyn Tpm) -> Result<(), TpmError> {
+    fn fit_slots(&self, tpm: &mut dyn Tpm) -> Result<()> {
         let approvals = self.approved().approvals;
         let (mut slots, unwritten): (Vec<_>, Vec<_>) =
             tpm.slots()?.into_iter().partition(|slot| slot.written);
@@ -186,7 +184,7 @@ impl Anchor {
         for release in approvals.releases.iter().map(|release| release.measurement) {
             if !slots.iter().any(|slot| slot.is_for(release)) {
                 tpm.seal(
-                    free.next().ok_or(TpmError::Disturbed("slots"))?,
+                    free.next().ok_or(ChipError::Disturbed("slots"))?,
                     release,
                     &self.root,
                 )?;
@@ -204,9 +202,16 @@ impl Anchor {
         if approvals.cover(self.running) {
             Ok(())
         } else {
-            Err(TpmError::Retired(self.running))
+            Err(ChipError::Retired(self.running))
         }
     }
+}
+
+fn open_marks(chip: &Path, root: &Root, count: u64) -> Result<MarksFile> {
+    let path = chip.with_added_extension("marks");
+    let file = open_plain(&path, OFlags::RDWR | OFlags::CREATE).map_err(ChipError::at(&path))?;
+    sync_folder(&path).map_err(ChipError::at(&path))?;
+    MarksFile::new(&path, file, &root.derive("hushvault 1 tpm marks"), count)
 }
 
 fn key(root: &Root) -> Zeroizing<[u8; 32]> {
@@ -214,7 +219,7 @@ fn key(root: &Root) -> Zeroizing<[u8; 32]> {
 }
 
 /// The later of the two copies. The other is brought up to it, or the operator could remove the later one.
-fn mended_promises(tpm: &mut dyn Tpm, key: &[u8; 32]) -> Result<Option<Promises>, TpmError> {
+fn mended_promises(tpm: &mut dyn Tpm, key: &[u8; 32]) -> Result<Option<Promises>> {
     let mut found = Vec::new();
     for copy in COPIES {
         found.push(

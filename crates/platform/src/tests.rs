@@ -5,9 +5,21 @@ use hushvault_kernel::keys::Keys;
 use hushvault_kernel::keys::Membership;
 use hushvault_ops::factory::Factory;
 
-use super::hello::ask_to_join;
+use tokio::net::TcpListener;
+
+use self::fixtures::{TestChip, membership};
 use super::*;
-use crate::fixtures::{TestChip, membership};
+
+#[path = "../../chip/src/tests/fixtures.rs"]
+mod fixtures;
+
+async fn tcp(address: &str) -> TcpStream {
+    TcpStream::connect(address).await.unwrap()
+}
+
+async fn ask_to_join(tls: &ChipTls, address: &str) -> Result<Offer, LinkError> {
+    hello::ask_to_join(tls, tcp(address).await).await
+}
 
 fn chips<const N: usize>() -> [TestChip; N] {
     let factory = Factory::generate();
@@ -15,15 +27,15 @@ fn chips<const N: usize>() -> [TestChip; N] {
 }
 
 fn tls(chip: &TestChip) -> ChipTls {
-    ChipTls::new(chip.hold().unwrap().device()).unwrap()
+    ChipTls::new(&chip.hold().unwrap().device, None).unwrap()
 }
 
-fn member(chip: &TestChip, membership: &Membership) -> Member {
+fn member(chip: &TestChip, membership: &Membership) -> Credentials {
     let seat = membership
         .charter
         .seat_of(&chip.identity)
         .unwrap_or_default();
-    Member {
+    Credentials {
         tls: tls(chip),
         keys: Arc::new(Keys::new(membership)),
         membership: Membership {
@@ -36,16 +48,16 @@ fn member(chip: &TestChip, membership: &Membership) -> Member {
     }
 }
 
-async fn dial(caller: Member, address: &str, seat: Seat) -> Result<(), LinkError> {
+async fn dial(caller: Credentials, address: &str, seat: Seat) -> Result<(), LinkError> {
     caller
-        .dial(address, seat, caller.keys.founding())
+        .dial(tcp(address).await, seat, caller.keys.founding())
         .await
         .map(drop)
 }
 
 /// What the caller and the host each make of one call.
 async fn meet<T>(
-    host: Member,
+    host: Credentials,
     call: impl AsyncFnOnce(&str) -> T,
 ) -> (T, Result<Option<Seat>, LinkError>) {
     meet_under(&host.keys.founding().clone(), host, call).await
@@ -53,7 +65,7 @@ async fn meet<T>(
 
 async fn meet_under<T>(
     in_force: &InForce,
-    host: Member,
+    host: Credentials,
     call: impl AsyncFnOnce(&str) -> T,
 ) -> (T, Result<Option<Seat>, LinkError>) {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
@@ -61,7 +73,7 @@ async fn meet_under<T>(
     let answer = async {
         host.answer(listener.accept().await?.0, in_force)
             .await
-            .map(|link| link.map(|(seat, _)| seat))
+            .map(|link| link.map(|link| link.seat))
     };
     tokio::join!(call(&address), answer)
 }
@@ -122,17 +134,17 @@ async fn a_chip_from_another_factory_is_given_nothing_even_with_a_seat() {
     let ([a], [forged]) = (chips(), chips());
     // The forger trusts our factory, so only our own check can end the handshake.
     let (genuine, own) = (a.hold().unwrap(), forged.hold().unwrap());
-    let device = crate::chip::Device {
-        format: own.device().format,
-        key: own.device().key.clone(),
-        certificate: own.device().certificate.clone(),
-        factory_root: genuine.device().factory_root.clone(),
-        sealing_key: own.device().sealing_key.clone(),
+    let device = hushvault_chip::Device {
+        format: own.device.format,
+        key: own.device.key.clone(),
+        certificate: own.device.certificate.clone(),
+        factory_root: genuine.device.factory_root.clone(),
+        sealing_key: own.device.sealing_key.clone(),
     };
     drop(genuine);
     let host = member(&a, &membership(&[&a, &forged]));
     let (given, answered) = meet(host, async |at| {
-        ask_to_join(&ChipTls::new(&device).unwrap(), at).await
+        ask_to_join(&ChipTls::new(&device, None).unwrap(), at).await
     })
     .await;
     assert!(given.is_err());
@@ -166,7 +178,7 @@ async fn a_peer_that_speaks_another_version_is_told_ours_and_gets_no_link() {
 
     let [a, b] = chips();
     let newer = async |at: &str| {
-        let mut stream = tls(&a).connect(at).await?.stream;
+        let mut stream = tls(&a).connect(tcp(at).await).await?.stream;
         stream.write_u16(2).await?;
         stream.flush().await?;
         stream.read_u16().await
@@ -213,7 +225,7 @@ async fn a_new_chip_gets_the_secrets_only_once_its_amendment_is_in_force_and_the
         }
     );
     for in_force in [keys.founding(), &amended] {
-        let caller = Member {
+        let caller = Credentials {
             membership: given.clone(),
             ..member(&new, &fleet)
         };
@@ -246,7 +258,7 @@ async fn a_fleet_on_tpms_gives_nothing_to_a_seated_key_with_no_evidence_or_anoth
     use hushvault_kernel::charter::Signature;
     use hushvault_kernel::releases::{Approvals, Measurement, Release, TpmTerms};
 
-    use crate::tpm::evidence::{AttestationKey, Evidence, Quote, Unproven};
+    use hushvault_chip::tpm::evidence::{AttestationKey, Evidence, Quote, Unproven};
 
     let [host, operators, genuine] = chips();
     let (mut fleet, measurement) = (membership(&[&host, &operators]), Measurement([1; 32]));
@@ -287,7 +299,7 @@ async fn a_fleet_on_tpms_gives_nothing_to_a_seated_key_with_no_evidence_or_anoth
             quote,
         };
         let (heard, answered) = meet(member(&host, &fleet), async |at| {
-            let mut peer = tls(&operators).connect(at).await?;
+            let mut peer = tls(&operators).connect(tcp(at).await).await?;
             hello::say(&mut peer, &hello::Hello::Attested(evidence.clone().into())).await?;
             hello::hear(&mut peer.stream).await
         })

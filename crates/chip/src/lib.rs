@@ -1,0 +1,157 @@
+//! A box's chip: a TPM (`tpm`), or a file that stands in for one (`stand_in`).
+//!
+//! Whoever holds a chip through this crate has its secrets. So a box's host does not depend on it, and only
+//! `hushvault-platform` does. The tools use it to make chips and to check evidence, and the tests to attack them.
+
+pub mod certificates;
+mod error;
+pub mod files;
+pub mod marks;
+mod stand_in;
+#[cfg(test)]
+mod tests;
+pub mod tpm;
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+use hushvault_kernel::charter::Signature;
+use hushvault_kernel::hardware::{Advance, Chip, Marks, SealingKey};
+use hushvault_kernel::keys::Membership;
+use hushvault_kernel::releases::DatedApprovals;
+use hushvault_protocol::format::Format;
+use serde::{Deserialize, Serialize};
+
+use self::certificates::{SigningKey, certify};
+pub use self::error::ChipError;
+use self::error::Result;
+use self::stand_in::StandIn;
+use self::tpm::TpmHandle;
+
+/// Covers the whole file. Every later format must keep it where it is, at the start of the device.
+type OurFormat = Format<1>;
+
+/// What a chip has before it joins a fleet.
+#[derive(Serialize, Deserialize)]
+pub struct Device {
+    pub format: OurFormat,
+    pub key: SigningKey,
+    pub certificate: Vec<u8>,
+    pub factory_root: Vec<u8>,
+    pub sealing_key: SealingKey,
+}
+
+impl Device {
+    pub fn new(key: SigningKey, factory: &SigningKey) -> Self {
+        let (certificate, factory_root) = certify(&key, factory);
+        Self {
+            format: Format,
+            key,
+            certificate,
+            factory_root,
+            sealing_key: SealingKey::new(random()),
+        }
+    }
+}
+
+/// A chip that no other process can have while this lives. It comes from `stand_in` or `on_tpm`.
+pub struct HeldChip {
+    pub device: Device,
+    path: PathBuf,
+    membership: Option<Membership>,
+    kind: Kind,
+}
+
+#[allow(clippy::large_enum_variant, reason = "a process has one")]
+enum Kind {
+    StandIn(StandIn),
+    Tpm(Arc<TpmHandle>),
+}
+
+impl HeldChip {
+    /// No command may pass the seed on: see journal/no-way-out-of-a-chip.md.
+    pub fn membership(&self) -> Option<&Membership> {
+        self.membership.as_ref()
+    }
+
+    pub fn tpm(&self) -> Option<&Arc<TpmHandle>> {
+        match &self.kind {
+            Kind::StandIn(_) => None,
+            Kind::Tpm(tpm) => Some(tpm),
+        }
+    }
+
+    /// A TPM needs approvals that cover this release, and a stand-in takes none. A power cut leaves the chip blank
+    /// or a member.
+    pub fn join(&mut self, membership: Membership, approved: Option<DatedApprovals>) -> Result<()> {
+        let path = &self.path;
+        if self.membership.is_some() {
+            return Err(ChipError::AlreadyMember(path.clone()));
+        }
+        check_mark(path, &membership)?;
+        match (&mut self.kind, approved) {
+            (Kind::StandIn(file), None) => file.join(&membership)?,
+            (Kind::Tpm(tpm), Some(approved)) => {
+                tpm.join(path, &self.device, &membership, approved)?
+            }
+            _ => return Err(ChipError::OtherKind),
+        }
+        self.membership = Some(membership);
+        Ok(())
+    }
+}
+
+impl Chip for HeldChip {
+    fn sealing_key(&self) -> SealingKey {
+        self.device.sealing_key.clone()
+    }
+
+    fn sign(&self, message: &[u8]) -> Signature {
+        self.device.key.sign(message)
+    }
+
+    fn marks(&self) -> Marks {
+        match &self.kind {
+            Kind::StandIn(file) => file.marks.current().marks,
+            Kind::Tpm(tpm) => tpm.anchor().marks(),
+        }
+    }
+
+    fn has_lost_marks(&self) -> bool {
+        self.tpm().is_some_and(|tpm| tpm.anchor().has_lost_marks())
+    }
+
+    fn raise(&mut self, marks: Marks) -> io::Result<()> {
+        let raised = match &mut self.kind {
+            Kind::StandIn(file) => file.marks.raise(marks),
+            Kind::Tpm(tpm) => tpm.anchor().raise(marks),
+        };
+        raised.map_err(io::Error::other)
+    }
+
+    fn begin_advance(&self) -> Advance {
+        let Some(tpm) = self.tpm().cloned() else {
+            return Box::new(|| Ok(()));
+        };
+        let thread = std::thread::spawn(move || tpm.anchor().advance().map_err(io::Error::other));
+        Box::new(|| thread.join().expect("an advance does not panic"))
+    }
+}
+
+fn check_mark(path: &Path, membership: &Membership) -> Result<()> {
+    let checked = membership.check_mark();
+    checked.map_err(|error| ChipError::FalseMark(path.into(), error))
+}
+
+/// The one source of a box's entropy.
+pub fn random<const N: usize>() -> [u8; N] {
+    let mut bytes = [0; N];
+    aws_lc_rs::rand::fill(&mut bytes).expect("a box cannot run without the system's randomness");
+    bytes
+}
+
+/// A panic ends a box's whole process, so nobody lives to see a poisoned lock.
+pub fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}

@@ -1,0 +1,151 @@
+//! The stand-in. The TPM's tests need the lab's emulator, and are in `crates/cli/tests/fleet/hostile/tpm`.
+
+pub mod fixtures;
+
+use std::fs;
+use std::time::Duration;
+
+use hushvault_kernel::hardware::Position;
+use hushvault_kernel::keys::Seed;
+use hushvault_ops::factory::Factory;
+
+use self::fixtures::{TestChip, membership};
+use super::*;
+use crate::files::{CHECKSUM, pack};
+use crate::marks::BLOCK;
+
+fn marks(era: u32, index: u64) -> Marks {
+    Marks {
+        era,
+        logs: std::array::from_fn(|_| Position { term: 1, index }),
+    }
+}
+
+#[test]
+fn marks_survive_a_restart_and_never_go_down() {
+    let chip = TestChip::new(&Factory::generate());
+    chip.hold().unwrap().raise(marks(2, 9)).unwrap();
+    chip.hold().unwrap().raise(marks(3, 4)).unwrap();
+    assert_eq!(chip.hold().unwrap().marks(), marks(3, 9));
+}
+
+#[test]
+fn a_write_torn_at_any_byte_leaves_the_old_marks_or_the_new() {
+    let chip = TestChip::new(&Factory::generate());
+    for era in 1..=3 {
+        let (old, before) = (chip.hold().unwrap().marks(), fs::read(&chip.path).unwrap());
+        let new = marks(era, era.into());
+        chip.hold().unwrap().raise(new).unwrap();
+        let after = fs::read(&chip.path).unwrap();
+        for tear in (0..after.len()).filter(|at| before[*at] != after[*at]) {
+            fs::write(&chip.path, [&after[..tear], &before[tear..]].concat()).unwrap();
+            assert!([old, new].contains(&chip.hold().unwrap().marks()));
+        }
+        fs::write(&chip.path, after).unwrap();
+    }
+}
+
+#[test]
+fn one_process_at_a_time_holds_a_chip() {
+    let chip = TestChip::new(&Factory::generate());
+    let holder = chip.hold().unwrap();
+    assert!(matches!(chip.hold(), Err(ChipError::Held(_))));
+    assert_eq!(holder.device.key.public(), chip.identity);
+    let path = chip.path.clone();
+    let successor =
+        std::thread::spawn(move || HeldChip::stand_in(&path, Duration::from_secs(60)).is_ok());
+    std::thread::sleep(Duration::from_millis(50));
+    drop(holder);
+    assert!(successor.join().unwrap());
+}
+
+#[test]
+fn a_chip_joins_one_fleet_for_good_and_is_never_made_anew() {
+    let chip = TestChip::new(&Factory::generate());
+    let first = membership(&[&chip]);
+    chip.hold().unwrap().join(first.clone(), None).unwrap();
+    assert!(matches!(
+        chip.hold().unwrap().join(membership(&[&chip]), None),
+        Err(ChipError::AlreadyMember(_))
+    ));
+    assert!(Factory::generate().make_chip(&chip.path).is_err());
+    assert_eq!(
+        chip.hold().unwrap().membership().unwrap().seed.expose(),
+        first.seed.expose()
+    );
+}
+
+#[test]
+fn a_charter_whose_mark_and_seed_disagree_is_neither_joined_nor_loaded() {
+    let chip = TestChip::new(&Factory::generate());
+    let mut marked = membership(&[&chip]);
+    marked.charter.test_fleet = true;
+    let unmarked = Membership {
+        seed: Seed::public_for_tests(),
+        ..membership(&[&chip])
+    };
+    let blank = fs::read(&chip.path).unwrap();
+    for membership in [marked, unmarked] {
+        let mut held = chip.hold().unwrap();
+        assert!(matches!(
+            held.join(membership.clone(), None),
+            Err(ChipError::FalseMark(..))
+        ));
+        let Kind::StandIn(file) = &mut held.kind else {
+            unreachable!()
+        };
+        file.join(&membership).unwrap();
+        drop(held);
+        assert!(matches!(chip.hold(), Err(ChipError::FalseMark(..))));
+        fs::write(&chip.path, &blank).unwrap();
+    }
+}
+
+#[test]
+fn a_power_cut_while_joining_leaves_the_chip_free_to_join() {
+    let chip = TestChip::new(&Factory::generate());
+    let half = pack(CHECKSUM, &membership(&[&chip]))[..50].to_vec();
+    fs::write(&chip.path, [fs::read(&chip.path).unwrap(), half].concat()).unwrap();
+    chip.hold()
+        .unwrap()
+        .join(membership(&[&chip]), None)
+        .unwrap();
+    assert!(chip.hold().unwrap().membership().is_some());
+}
+
+#[test]
+fn a_chip_in_a_later_format_is_not_called_damaged() {
+    let chip = TestChip::new(&Factory::generate());
+    fs::write(
+        &chip.path,
+        [&[0; 2 * BLOCK][..], &pack(CHECKSUM, &(2u16, "new things"))].concat(),
+    )
+    .unwrap();
+    assert!(matches!(chip.hold(), Err(ChipError::Format(..))));
+}
+
+#[test]
+fn a_damaged_chip_is_an_error_and_never_a_blank_one() {
+    let chip = TestChip::new(&Factory::generate());
+    chip.hold()
+        .unwrap()
+        .join(membership(&[&chip]), None)
+        .unwrap();
+    let sound = fs::read(&chip.path).unwrap();
+    let flipped = |places: &[usize]| {
+        let mut bytes = sound.clone();
+        places.iter().for_each(|at| bytes[*at] ^= 1);
+        bytes
+    };
+    let last = sound.len() - 1;
+    for bytes in [
+        flipped(&[9, BLOCK + 9]),
+        flipped(&[2 * BLOCK + 50]),
+        flipped(&[last]),
+        sound[..last].into(),
+        vec![],
+    ] {
+        fs::write(&chip.path, bytes).unwrap();
+        assert!(matches!(chip.hold(), Err(ChipError::Damaged(_))));
+    }
+}

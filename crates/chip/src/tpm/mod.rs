@@ -1,0 +1,238 @@
+//! A chip made of a TPM 2.0 and two files. `docs/tpm.md` says what it protects, and what it does not.
+//!
+//! | where | what | start reading at |
+//! |---|---|---|
+//! | the TPM | the *root*, a key that only an approved release can read; the era; the approvals; a counter | `anchor` |
+//! | the file `chip` | the device's keys and the membership, encrypted under the root | here |
+//! | the file `chip.marks` | the marks, authenticated under the root and tied to the counter | `../marks.rs` |
+//!
+//! A chip that has joined no fleet keeps nothing, because an operator could have planted whatever it found. It
+//! derives its identity anew at each boot, proves that to others (`evidence`), and makes its root as it joins.
+
+mod anchor;
+mod bus;
+#[cfg(feature = "tpm")]
+mod esapi;
+pub mod evidence;
+
+use std::path::Path;
+use std::sync::{Arc, OnceLock};
+use std::{fs, io};
+
+use hushvault_kernel::charter::PublicKey;
+use hushvault_kernel::encode;
+use hushvault_kernel::keys::{Membership, Sealer, TAG};
+use hushvault_kernel::releases::{DatedApprovals, Measurement};
+use hushvault_protocol::secret_bytes;
+use serde::{Deserialize, Serialize};
+use zeroize::Zeroizing;
+
+pub use self::anchor::Anchor;
+use self::bus::{Bus, Tpm};
+pub use self::bus::{DEVICE, PCR, TpmConfig, extended, the_hosts_own};
+use self::evidence::{Answer, Challenge, Claim, Evidence};
+use crate::certificates::SigningKey;
+use crate::error::{ChipError, Result};
+use crate::files::{CHECKSUM, create_private, pack, read_plain, unpack};
+use crate::{Device, HeldChip, Kind, OurFormat};
+
+/// Whether this build can reach a TPM.
+pub const BUILT: bool = cfg!(feature = "tpm");
+
+secret_bytes! {
+    /// Made in the boot in which a chip joins its fleet. Everything that the chip keeps depends on it.
+    Root, 32
+}
+
+impl Root {
+    fn derive(&self, purpose: &str) -> Zeroizing<[u8; 32]> {
+        Zeroizing::new(blake3::derive_key(purpose, self.expose()))
+    }
+
+    fn sealer(&self) -> Sealer {
+        Sealer::new(&self.derive("hushvault 1 tpm chip file"))
+    }
+}
+
+/// A root seals one file, once, so the nonce can be fixed.
+const NONCE: [u8; 12] = [0; 12];
+
+/// The file `chip`.
+#[derive(Serialize, Deserialize)]
+struct Stored {
+    format: OurFormat,
+    /// Tells a join that a power cut interrupted from a TPM that has lost its chip.
+    identity: PublicKey,
+    sealed: Vec<u8>,
+}
+
+/// The parts of a chip that the box's other threads use, while the journal's thread has the chip itself.
+pub struct TpmHandle {
+    bus: Arc<Bus>,
+    /// Of the running release.
+    pub measurement: Measurement,
+    /// With the witness's key, if the chip was blank as this boot began.
+    evidence: Option<(Evidence, SigningKey)>,
+    anchor: OnceLock<Anchor>,
+}
+
+impl HeldChip {
+    /// This works once for each boot of the machine, so two boxes can never share a chip.
+    pub fn on_tpm(path: &Path, config: &TpmConfig) -> Result<Self> {
+        let bus = Arc::new(Bus::open(config)?);
+        let measurement = bus.with(|tpm| tpm.measurement())?;
+        let found = bus.with(|tpm| look(tpm, path, config, measurement));
+        bus.with(|tpm| tpm.cap(measurement))?;
+        let mut handle = TpmHandle {
+            bus: bus.clone(),
+            measurement,
+            evidence: None,
+            anchor: OnceLock::new(),
+        };
+        let (device, membership) = match found? {
+            Found::Blank(evidence, key, witness) => {
+                handle.evidence = Some((*evidence, witness));
+                // TLS between boxes wants a certificate from a common root. No factory vouches for these keys, so
+                // that root's key is public, and the certificate proves nothing. The charter names the key, and
+                // `evidence` vouches for it.
+                (Device::new(key, &SigningKey::new([0; 32])), None)
+            }
+            Found::Member(root) => {
+                let opened = Stored::read(path)?.and_then(|stored| stored.open(&root));
+                let (device, membership) =
+                    opened.ok_or_else(|| ChipError::Unopened(path.into()))?;
+                handle.anchor = Anchor::resume(bus, path, root, measurement)?.into();
+                (device, Some(membership))
+            }
+        };
+        Ok(Self {
+            device,
+            path: path.into(),
+            membership,
+            kind: Kind::Tpm(handle.into()),
+        })
+    }
+}
+
+impl TpmHandle {
+    pub(crate) fn join(
+        &self,
+        path: &Path,
+        device: &Device,
+        membership: &Membership,
+        approved: DatedApprovals,
+    ) -> Result<()> {
+        let root = Root::new(crate::random());
+        let stored = Stored::seal(&root, device, membership);
+        // Only an unfinished join can have left one.
+        fs::remove_file(path).ok();
+        create_private(path, &pack(CHECKSUM, &stored)).map_err(ChipError::at(path))?;
+        let begun = Anchor::begin(self.bus.clone(), path, root, self.measurement, approved)?;
+        self.anchor.set(begun).ok();
+        Ok(())
+    }
+
+    /// The chip must have joined a fleet.
+    pub fn anchor(&self) -> &Anchor {
+        self.anchor.get().expect("only a member has an anchor")
+    }
+
+    /// Only a chip that booted blank has any.
+    pub fn evidence(&self) -> Option<&Evidence> {
+        self.evidence.as_ref().map(|(evidence, _)| evidence)
+    }
+
+    /// The caller answers for the truth of a `Claim::Founded`.
+    pub async fn answer(&self, challenge: Challenge, claim: Claim) -> Result<Answer> {
+        let is_true = matches!(claim, Claim::Founded(_)) || self.anchor.get().is_none();
+        let (_, witness) = self
+            .evidence
+            .as_ref()
+            .filter(|_| is_true)
+            .ok_or(ChipError::NotBlank)?;
+        let bus = self.bus.clone();
+        let opened =
+            tokio::task::spawn_blocking(move || bus.try_with(|tpm| tpm.activate(&challenge)));
+        let opened = opened
+            .await
+            .map_err(|error| ChipError::Failed(error.to_string()))??;
+        Ok(Answer {
+            opened,
+            signature: witness.sign(&claim.digest(&opened)),
+        })
+    }
+
+    /// How often this process has written the TPM's non-volatile memory, which wears out.
+    pub fn writes(&self) -> u64 {
+        self.bus.writes()
+    }
+}
+
+enum Found {
+    /// With the identity's key, and the witness's.
+    Blank(Box<Evidence>, SigningKey, SigningKey),
+    Member(Root),
+}
+
+/// All that needs the release's measurement to be in the TPM's register.
+fn look(tpm: &mut dyn Tpm, path: &Path, config: &TpmConfig, running: Measurement) -> Result<Found> {
+    if tpm.is_locked_out()? {
+        return Err(ChipError::LockedOut);
+    }
+    let slots: Vec<_> = tpm
+        .slots()?
+        .into_iter()
+        .filter(|slot| slot.written)
+        .collect();
+    if !slots.is_empty() {
+        let ours = slots
+            .iter()
+            .find(|slot| slot.is_for(running))
+            .ok_or(ChipError::NotApproved(running))?;
+        return Ok(Found::Member(tpm.unseal(ours.number, running)?));
+    }
+    let certificates = evidence::endorsement(tpm, config)?;
+    // Joining advances the counter, which never goes back. So an operator who wipes a member's slots gets a new
+    // identity with no seat, and not the old one with blank marks.
+    let count = tpm.counter()?;
+    let key = SigningKey::new(*tpm.secret_of_release(running, count)?);
+    let identity = key.public();
+    if Stored::read(path)?.is_some_and(|stored| stored.identity != identity) {
+        return Err(ChipError::Cleared(path.into()));
+    }
+    let witness = SigningKey::generate();
+    let evidence = Evidence {
+        identity,
+        witness: witness.public(),
+        measurement: running,
+        certificates,
+        quote: tpm.quote(&evidence::subject(&identity, &witness.public()))?,
+    };
+    Ok(Found::Blank(evidence.into(), key, witness))
+}
+
+impl Stored {
+    /// `None` if the file is missing or damaged.
+    fn read(path: &Path) -> Result<Option<Self>> {
+        match read_plain(path) {
+            Ok(bytes) => Ok(unpack(CHECKSUM, &bytes).map(|(stored, _)| stored)),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            Err(error) => Err(ChipError::Io(path.into(), error)),
+        }
+    }
+
+    fn seal(root: &Root, device: &Device, membership: &Membership) -> Self {
+        let mut sealed = encode(&(device, membership, [0_u8; TAG]));
+        root.sealer().seal(NONCE, &[], &mut sealed);
+        Self {
+            format: OurFormat::default(),
+            identity: device.key.public(),
+            sealed,
+        }
+    }
+
+    fn open(self, root: &Root) -> Option<(Device, Membership)> {
+        let mut sealed = Zeroizing::new(self.sealed);
+        postcard::from_bytes(root.sealer().open(NONCE, &[], &mut sealed)?).ok()
+    }
+}

@@ -1,0 +1,348 @@
+//! All that a box's host may ask of the chip, the keys and the kernel.
+//!
+//! The host is not trusted. It brings sockets, a disk and threads, and decides when things happen. It depends on
+//! neither `hushvault-kernel` nor `hushvault-chip`, so it can name only what this file exports. Nothing here yields
+//! a key or a plain frame, signs bytes of the caller's choice, or takes the caller's entropy or its word on what
+//! is in force.
+//!
+//! A [`Platform`] gets an [`Offer`] by founding a fleet or by asking a peer, and joins on it. It is then a
+//! [`Member`], which starts the vault, makes links, unseals calls and signs documents.
+
+mod documents;
+mod hello;
+mod ledgers;
+mod link;
+mod process;
+#[cfg(test)]
+mod tests;
+mod tls;
+
+use std::path::Path;
+use std::sync::{Arc, Mutex, OnceLock};
+use std::time::{Duration, SystemTime};
+
+pub use hushvault_chip::files::{open_plain, sync_folder};
+use hushvault_chip::tpm::evidence::Claim;
+pub use hushvault_chip::tpm::evidence::{Answer, Challenge, Evidence};
+pub use hushvault_chip::{ChipError, lock, tpm::TpmConfig};
+use hushvault_chip::{HeldChip, random};
+use hushvault_kernel::amendment::InForce;
+use hushvault_kernel::calls::{Call, Circumstances, Ending};
+use hushvault_kernel::charter::{Charter, PublicKey};
+use hushvault_kernel::hardware::{Chip, Disk, Position};
+use hushvault_kernel::keys::{Keys, Membership};
+use hushvault_kernel::order::Signed;
+use hushvault_kernel::releases::{DatedApprovals, Measurement};
+use hushvault_kernel::{Journal, JournalDone, JournalJob, LOGS, Seat, Start, Store, Tuning, Vault};
+use hushvault_protocol::signed_file::SignedFile;
+use tokio::net::TcpStream;
+
+pub use self::documents::{Asked, Fleet, Question, Report};
+use self::hello::Credentials;
+pub use self::hello::LinkError;
+pub use self::link::{Link, Receiver, Sender};
+use self::tls::ChipTls;
+
+/// The kernel without its `keys`. All that is dangerous in the rest takes a `&Keys`.
+pub mod kernel {
+    pub use hushvault_kernel::{
+        Effect, Event, JournalDone, JournalJob, LOGS, Locator, LogStatus, MAX_FRAME, Notice,
+        Outcome, Request, RequestId, Seat, Status, Store, StoreJob, Tuning, Vault, admission,
+        amendment, budget, calls, charter, hardware, order, tuning,
+    };
+}
+
+/// What first touches a peer's bytes, so that it can be fuzzed. They read only what the caller already has.
+pub mod parsers {
+    pub use crate::hello::is_sound as hello;
+    pub use crate::link::receive as frame;
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum PlatformError {
+    #[error(transparent)]
+    Chip(#[from] ChipError),
+    #[error("the chip's certificate is not usable: {0}")]
+    Certificate(#[from] rustls::Error),
+    #[error("the operating system would not keep this process's memory private: {0}")]
+    Unhardened(#[from] std::io::Error),
+    #[error("a process takes one chip, which joins one fleet and starts one vault")]
+    Twice,
+}
+
+/// This process's chip.
+pub struct Platform {
+    tls: ChipTls,
+    /// Until it joins. A join that fails does not give it back.
+    blank: Mutex<Option<HeldChip>>,
+    member: OnceLock<Arc<Member>>,
+}
+
+/// What a blank chip joins on. A fleet on TPMs has approvals, and no other does.
+pub struct Offer {
+    membership: Membership,
+    approved: Option<DatedApprovals>,
+    /// This process made the seed.
+    is_founders: bool,
+}
+
+impl Platform {
+    /// Hardens the process, and takes the TPM's chip, or else the stand-in at `path`.
+    pub fn take(
+        path: &Path,
+        tpm: Option<&TpmConfig>,
+        patience: Duration,
+    ) -> Result<Self, PlatformError> {
+        let chip = process::take_chip(path, tpm, patience)?;
+        let platform = Self {
+            tls: ChipTls::new(&chip.device, chip.tpm())?,
+            blank: Mutex::default(),
+            member: OnceLock::new(),
+        };
+        match chip.membership().cloned() {
+            Some(membership) => drop(platform.become_member(chip, membership, false)),
+            None => *lock(&platform.blank) = Some(chip),
+        }
+        Ok(platform)
+    }
+
+    pub fn identity(&self) -> PublicKey {
+        self.tls.chip
+    }
+
+    /// Of the running release, if a TPM has measured it.
+    pub fn measurement(&self) -> Option<Measurement> {
+        self.tls.tpm.as_ref().map(|tpm| tpm.measurement)
+    }
+
+    /// How often this process has written the TPM's non-volatile memory, which wears out.
+    pub fn tpm_writes(&self) -> u64 {
+        self.tls.tpm.as_ref().map_or(0, |tpm| tpm.writes())
+    }
+
+    pub fn member(&self) -> Option<&Arc<Member>> {
+        self.member.get()
+    }
+
+    /// Makes a new fleet's seed, or says why this chip may not.
+    pub fn found(&self, charter: &Signed<Charter>) -> Result<Offer, String> {
+        hello::found(&self.tls, charter)
+    }
+
+    /// Asks the box at the other end for its fleet's secrets.
+    pub async fn ask_to_join(&self, tcp: TcpStream) -> Result<Offer, LinkError> {
+        lock(&self.blank).as_ref().ok_or(ChipError::NotBlank)?;
+        hello::ask_to_join(&self.tls, tcp).await
+    }
+
+    /// For good.
+    pub fn join(&self, offer: &Offer) -> Result<Arc<Member>, PlatformError> {
+        let mut chip = lock(&self.blank).take().ok_or(PlatformError::Twice)?;
+        chip.join(offer.membership.clone(), offer.approved.clone())?;
+        Ok(self.become_member(chip, offer.membership.clone(), offer.is_founders))
+    }
+
+    /// For custodians, from a TPM chip that is blank, or founded its fleet in this boot.
+    pub fn evidence(&self) -> Result<&Evidence, ChipError> {
+        let evidence = self.claim().and(self.tls.tpm.as_ref());
+        evidence
+            .and_then(|tpm| tpm.evidence())
+            .ok_or(ChipError::NotBlank)
+    }
+
+    /// Completes that evidence, and says which of the two the chip is.
+    pub async fn answer(&self, challenge: Challenge) -> Result<Answer, ChipError> {
+        let (claim, tpm) = self
+            .claim()
+            .zip(self.tls.tpm.as_ref())
+            .ok_or(ChipError::NotBlank)?;
+        tpm.answer(challenge, claim).await
+    }
+
+    /// What the chip can truly claim now.
+    fn claim(&self) -> Option<Claim> {
+        match self.member() {
+            Some(member) => member
+                .is_founder
+                .then(|| Claim::Founded(member.keys().fleet())),
+            None => lock(&self.blank).is_some().then_some(Claim::Blank),
+        }
+    }
+
+    fn become_member(
+        &self,
+        chip: HeldChip,
+        membership: Membership,
+        is_founder: bool,
+    ) -> Arc<Member> {
+        let keys = Arc::new(Keys::new(&membership));
+        let member = Member {
+            fleet: SignedFile::new(&Fleet::of(&keys), |digest| chip.sign(digest).0),
+            chip: Mutex::new(Some(chip)),
+            is_founder,
+            known: Mutex::new((keys.founding().clone().into(), 0)),
+            seated_at: OnceLock::new(),
+            credentials: Credentials {
+                tls: self.tls.clone(),
+                membership,
+                keys,
+            },
+        };
+        self.member.get_or_init(|| member.into()).clone()
+    }
+}
+
+/// A chip that belongs to a fleet. A process has one, so every `Vault` that a host can show it is its own.
+pub struct Member {
+    credentials: Credentials,
+    fleet: SignedFile<Fleet>,
+    /// Until the journal takes it.
+    chip: Mutex<Option<HeldChip>>,
+    is_founder: bool,
+    /// What is in force, and the era, as the vault last told them.
+    known: Mutex<(Arc<InForce>, u32)>,
+    /// What the logs had committed when this incarnation was first seen to be ready.
+    seated_at: OnceLock<[Position; LOGS]>,
+}
+
+/// For the host to run. The journal and the stores block on the disk, so each wants a thread.
+pub struct Started<D> {
+    pub vault: Vault,
+    pub journal: Box<dyn FnMut(JournalJob) -> JournalDone + Send>,
+    pub stores: [Store<D>; LOGS],
+}
+
+impl Member {
+    pub fn seat(&self) -> Seat {
+        self.credentials.seat()
+    }
+
+    pub fn founding(&self) -> &InForce {
+        self.keys().founding()
+    }
+
+    /// Reads the ledgers and makes the vault, once. Each call of `disk` gives a view of the same folder.
+    pub fn start<D: Disk + Send + Sync + 'static>(
+        &self,
+        disk: impl Fn() -> D,
+        tuning: Tuning,
+    ) -> Result<Started<D>, PlatformError> {
+        let chip = lock(&self.chip).take().ok_or(PlatformError::Twice)?;
+        let keys = self.keys();
+        let ledgers = ledgers::load(&disk(), keys);
+        let (mut journal, found) = Journal::open(disk(), chip, keys, random());
+        let start = Start {
+            keys: keys.clone(),
+            tenure: self.credentials.membership.tenure,
+            entropy: random(),
+            tuning: process::permitted(tuning),
+            found,
+            ledgers,
+        };
+        let vault = Vault::new(start, Duration::ZERO);
+        self.follow(&vault);
+        Ok(Started {
+            vault,
+            journal: Box::new(move |job| journal.run(job)),
+            stores: std::array::from_fn(|_| Store::new(disk(), keys.clone())),
+        })
+    }
+
+    /// Call after each poll. A host that does not leaves links and calls out of date, as an old disk would.
+    pub fn follow(&self, vault: &Vault) {
+        let (in_force, era) = &mut *lock(&self.known);
+        *era = vault.era();
+        let serial = vault.in_force().serial();
+        if serial > in_force.serial() {
+            tracing::info!(serial, "the charter is amended");
+            *in_force = vault.in_force().clone().into();
+        }
+    }
+
+    /// Call often. It returns the TPM's work, which blocks, and fails if the box must stop: the TPM has failed, or
+    /// this release is retired.
+    pub fn tend_tpm(
+        &self,
+        vault: &Vault,
+        now: Duration,
+    ) -> impl FnOnce() -> Result<(), ChipError> + Send + use<> {
+        let tpm = self.credentials.tls.tpm.clone();
+        // A box is ready only after a commit has seated this incarnation, and so unseated the earlier ones. Whatever
+        // they helped to commit comes before that.
+        if self.has_lost_marks()
+            && let status = vault.status(now)
+            && status.ready
+        {
+            let committed = status.logs.map(|log| Position {
+                term: log.term,
+                index: log.committed,
+            });
+            self.seated_at.set(committed).ok();
+        }
+        let (approved, seated_at) = (vault.in_force().approvals(), self.seated_at.get().copied());
+        move || {
+            tpm.map_or(Ok(()), |tpm| {
+                process::tend(tpm.anchor(), approved, seated_at)
+            })
+        }
+    }
+
+    /// Its chip then counts in no reopening.
+    pub fn has_lost_marks(&self) -> bool {
+        let tpm = self.credentials.tls.tpm.as_ref();
+        tpm.is_some_and(|tpm| tpm.anchor().has_lost_marks())
+    }
+
+    /// Only for tests. The journal begins the advances that bound a rollback, and more of them do no harm to that.
+    pub fn advance_tpm(&self) -> Result<(), ChipError> {
+        let tpm = self.credentials.tls.tpm.as_ref();
+        tpm.map_or(Ok(()), |tpm| tpm.anchor().advance())
+    }
+
+    /// Links with the box in `seat`, which this box has called.
+    pub async fn dial(&self, tcp: TcpStream, seat: Seat) -> Result<Link, LinkError> {
+        let (in_force, _) = self.known();
+        self.credentials.dial(tcp, seat, &in_force).await
+    }
+
+    /// `None` means that the caller was a blank chip with a seat, and has been given the secrets.
+    pub async fn answer(&self, tcp: TcpStream) -> Result<Option<Link>, LinkError> {
+        let (in_force, _) = self.known();
+        self.credentials.answer(tcp, &in_force).await
+    }
+
+    /// The time of day is the host's word, since an attacker has every clock. No count depends on it.
+    pub fn unseal(&self, now: SystemTime, call: &[u8]) -> Result<Call, Ending> {
+        let (in_force, era) = self.known();
+        let issuers = &in_force.charter.issuers;
+        Call::unseal(
+            self.keys(),
+            Circumstances { now, era, issuers },
+            call,
+            random(),
+        )
+    }
+
+    /// Signed by the chip.
+    pub fn fleet(&self) -> &SignedFile<Fleet> {
+        &self.fleet
+    }
+
+    /// Signed by the root, if the custodians have ordered one.
+    pub fn fleet_file(&self, vault: &Vault) -> Option<SignedFile> {
+        documents::fleet_file(self.keys(), vault)
+    }
+
+    /// Signed by the root.
+    pub fn report(&self, vault: &Vault, asked: Asked, now: Duration) -> SignedFile<Report> {
+        documents::report(self.keys(), vault, asked, now)
+    }
+
+    fn keys(&self) -> &Arc<Keys> {
+        &self.credentials.keys
+    }
+
+    fn known(&self) -> (Arc<InForce>, u32) {
+        lock(&self.known).clone()
+    }
+}

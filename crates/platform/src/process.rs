@@ -1,0 +1,97 @@
+//! What the process does for its chip, and what it refuses to take from its host.
+
+use std::io;
+use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::time::Duration;
+
+use hushvault_chip::tpm::{Anchor, BUILT, DEVICE, TpmConfig, the_hosts_own};
+use hushvault_chip::{ChipError, HeldChip};
+use hushvault_kernel::hardware::Position;
+use hushvault_kernel::releases::DatedApprovals;
+use hushvault_kernel::{LOGS, Tuning};
+use rustix::process::{DumpableBehavior, Resource, Rlimit, set_dumpable_behavior, setrlimit};
+
+use crate::PlatformError;
+
+const LAB: bool = cfg!(feature = "lab");
+
+pub fn take_chip(
+    path: &Path,
+    tpm: Option<&TpmConfig>,
+    patience: Duration,
+) -> Result<HeldChip, PlatformError> {
+    // With a second chip, a host could found a fleet of its own. It would pass off that fleet's vault as the true
+    // one, and read or make the true one's frames through that fleet's links.
+    static TAKEN: AtomicBool = AtomicBool::new(false);
+    if TAKEN.swap(true, SeqCst) {
+        return Err(PlatformError::Twice);
+    }
+    harden()?;
+    Ok(match tpm.cloned() {
+        // On a stand-in, an approved release would serve the operator's own fleet while its TPM still unseals.
+        None if BUILT && !LAB && Path::new(DEVICE).exists() => Err(ChipError::Unused),
+        None => HeldChip::stand_in(path, patience),
+        Some(mut config) => {
+            // Whoever names the connection is on the bus, and reads the root.
+            if !LAB {
+                config.connection = the_hosts_own();
+            }
+            HeldChip::on_tpm(path, &config)
+        }
+    }?)
+}
+
+/// Call before any secret is read.
+fn harden() -> io::Result<()> {
+    // No core file, and no debugger or /proc/PID/mem for other processes of the same user.
+    set_dumpable_behavior(DumpableBehavior::NotDumpable)?;
+    setrlimit(
+        Resource::Core,
+        Rlimit {
+            current: Some(0),
+            maximum: Some(0),
+        },
+    )?;
+    // A box that has lost a thread must not look alive. The fleet is built to survive a dead one.
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        std::process::abort();
+    }));
+    Ok(())
+}
+
+/// The bound on a rollback is counted in ticks. So a host sets only what it trades for speed.
+pub fn permitted(wanted: Tuning) -> Tuning {
+    if LAB {
+        return wanted;
+    }
+    Tuning {
+        batch: wanted.batch,
+        rebuild_bytes_per_s: wanted.rebuild_bytes_per_s,
+        ..Tuning::default()
+    }
+}
+
+/// Brings the TPM up to the approvals in force, and gives the chip its marks back once they have passed `seated_at`.
+pub fn tend(
+    anchor: &Anchor,
+    approved: Option<DatedApprovals>,
+    seated_at: Option<[Position; LOGS]>,
+) -> Result<(), ChipError> {
+    if let Some(next) = approved.filter(|next| next.serial > anchor.approved().serial) {
+        let serial = next.serial;
+        anchor.approve(next)?;
+        tracing::info!(
+            serial,
+            "the TPM now unseals for the releases of this amendment, and no others"
+        );
+    }
+    if let Some(committed) = seated_at.filter(|_| anchor.has_lost_marks())
+        && anchor.regain_marks(committed)?
+    {
+        tracing::info!("the chip has its marks again");
+    }
+    Ok(())
+}
