@@ -7,7 +7,8 @@ use std::time::{Duration, Instant};
 
 use hushvault_client::transport::{Connection, Datagrams, Pending, Route, System, Transport};
 use hushvault_client::{Client, Field, Options, Outcome, Password};
-use hushvault_protocol::packet::{Packet, Reply};
+use hushvault_edge::packet::{Packet, ReplyExt};
+use hushvault_protocol::wire::Reply;
 use serde::Deserialize;
 use tokio::time::{sleep, sleep_until};
 

@@ -4,13 +4,14 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::Result;
+use hushvault_edge::token::Issuer;
 use hushvault_kernel::charter::PublicKey;
 use hushvault_ops::ceremony::{self, Custodian, KeyFile, KeyKind, OrderFile};
 use hushvault_ops::factory::Factory;
 use hushvault_ops::files;
 use hushvault_ops::issuer::{jwk, pem};
 use hushvault_protocol::fleet::Stretching;
-use hushvault_protocol::token::{Issuer, IssuerKey};
+use hushvault_protocol::token::IssuerKey;
 
 use crate::orders::Warnings;
 

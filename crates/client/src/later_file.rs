@@ -1,6 +1,7 @@
 //! Which signed fleet file may replace the one in use.
 
-use hushvault_protocol::signed_file::{SignedFile, Unfit};
+use hushvault_edge::signed_file::{SignedFileExt, Unfit};
+use hushvault_protocol::signed_file::SignedFile;
 
 use crate::{FleetFile, Stretching};
 

@@ -33,10 +33,10 @@ mod password;
 pub mod pepper;
 mod strength;
 
+pub use hushvault_edge::pass::Credentials;
+pub use hushvault_edge::password::{BackupKey, Stretched};
 pub use hushvault_protocol::AccountId;
 pub use hushvault_protocol::fleet::{FleetFile, Gateway, Stretching};
-pub use hushvault_protocol::pass::Credentials;
-pub use hushvault_protocol::password::{BackupKey, Stretched};
 
 #[cfg(feature = "driver")]
 pub use driver::{Account, Client, Typing, Watch, transport};

@@ -4,8 +4,8 @@
 
 use std::fmt;
 
+use hushvault_edge::password::Stretched;
 use hushvault_protocol::fleet::{BadStretching, Stretching};
-use hushvault_protocol::password::Stretched;
 use hushvault_protocol::{AccountId, FleetId};
 use sha2::{Digest, Sha256};
 use subtle::ConstantTimeEq;

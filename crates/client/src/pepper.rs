@@ -4,7 +4,8 @@
 //! Every step is frozen by `docs/vectors.json`: a change would make right passwords wrong.
 
 use hmac::{Hmac, KeyInit, Mac};
-pub use hushvault_protocol::pepper::{Pepper, PepperCheck, PepperFingerprint};
+pub use hushvault_edge::password::Pepper;
+pub use hushvault_protocol::pepper::{PepperCheck, PepperFingerprint};
 use hushvault_protocol::{AccountId, FleetId, secret_bytes};
 use sha2::Sha256;
 

@@ -3,7 +3,8 @@
 
 use hushvault_client::pepper::{PepperSecret, check};
 use hushvault_client::{AccountId, Password, Stretching};
-use hushvault_protocol::exchange::{Binding, BoxExchange, Try};
+use hushvault_edge::exchange::Try;
+use hushvault_protocol::exchange::{Binding, BoxExchange};
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 

@@ -8,9 +8,10 @@ use hpke::aead::AesGcm256;
 use hpke::kdf::HkdfSha256;
 use hpke::kem::XWing;
 use hpke::{Deserializable, Kem, OpModeS, Serializable};
+use hushvault_edge::envelope::TicketExt;
 use hushvault_kernel::encode;
+use hushvault_link::{self as link, ToBox};
 use hushvault_protocol::envelope::{Envelope, MAX_CALL, Ticket};
-use hushvault_protocol::link::{self, ToBox};
 use hushvault_protocol::reset::{ResetId, ResetSecret};
 use hushvault_protocol::wire::{Aim, Finish, Purpose, Reset, Try};
 

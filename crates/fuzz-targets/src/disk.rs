@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use aws_lc_rs::aead::{AES_256_GCM_SIV, Aad, LessSafeKey, Nonce, UnboundKey};
 use hushvault_box::FileChip;
+use hushvault_edge::envelope::TicketExt;
 use hushvault_kernel::calls::{Reading, Step};
 use hushvault_kernel::hardware::{Chip, Disk, Position};
 use hushvault_kernel::{Journal, LOGS, Ledger, Locator};

@@ -5,6 +5,8 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use bytes::Bytes;
+use hushvault_edge::envelope::{SealedCall, TicketExt};
+use hushvault_edge::token::Issuer;
 use hushvault_kernel::amendment::Tenure;
 use hushvault_kernel::calls::{Call, Circumstances, Ending, Step};
 use hushvault_kernel::charter::{Charter, SeatHolder};
@@ -16,11 +18,9 @@ use hushvault_kernel::{
     Vault,
 };
 use hushvault_protocol::GUESSES;
-use hushvault_protocol::envelope::{SealedCall, Ticket};
+use hushvault_protocol::envelope::Ticket;
 use hushvault_protocol::fleet::Stretching;
-use hushvault_protocol::packet::Reply;
-use hushvault_protocol::token::Issuer;
-use hushvault_protocol::wire::{self, Purpose};
+use hushvault_protocol::wire::{self, Purpose, Reply};
 
 use crate::hardware::{Files, NumberedChip};
 use crate::phone::{self, ISSUER_SEED, time_of_day};

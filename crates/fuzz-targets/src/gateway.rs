@@ -3,14 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
+use hushvault_edge::packet::{CallId, Packer, ReplyExt};
+use hushvault_edge::pass::{Pass, PassSecret};
 use hushvault_gateway::passes::Passes;
 use hushvault_gateway::policy::tuning::GIVE_UP;
 use hushvault_gateway::policy::{Caller, Policy, Source, WayBack};
+use hushvault_link::{self as link, Blame, Room, State, ToGateway};
 use hushvault_protocol::envelope::SealedAnswer;
-use hushvault_protocol::link::{self, Blame, Room, State, ToGateway};
-use hushvault_protocol::packet::{CallId, Packer, Reply};
-use hushvault_protocol::pass::{Pass, PassSecret};
-use hushvault_protocol::wire::Hint;
+use hushvault_protocol::wire::{Hint, Reply};
 
 use crate::Target;
 

@@ -2,11 +2,13 @@
 
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use hushvault_protocol::envelope::{Recipient, SealedCall};
-use hushvault_protocol::exchange::{self, Binding, Proof};
+use hushvault_edge::envelope::{Recipient, SealedCall};
+use hushvault_edge::exchange;
+use hushvault_edge::password::{BackupKey, NewRecordExt, Stretched};
+use hushvault_edge::token::Issuer;
+use hushvault_protocol::exchange::{Binding, Proof};
 use hushvault_protocol::fleet::Stretching;
-use hushvault_protocol::password::{BackupKey, Stretched};
-use hushvault_protocol::token::{Issuer, MAX_LIFETIME};
+use hushvault_protocol::token::MAX_LIFETIME;
 use hushvault_protocol::wire::{Aim, Enroll, Finish, NewRecord, Open, Purpose, Try};
 use hushvault_protocol::{AccountId, EnrollmentId};
 use rand::SeedableRng;

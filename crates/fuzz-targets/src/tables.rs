@@ -1,5 +1,6 @@
 //! What an operator can make of two savings of the tables. Nothing is sealed here: only a box saves tables.
 
+use hushvault_edge::envelope::TicketExt;
 use hushvault_kernel::hardware::Disk;
 use hushvault_kernel::{LOGS, Ledger, SavedTables};
 use hushvault_protocol::wire::{Finish, Purpose};

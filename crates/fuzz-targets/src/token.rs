@@ -3,7 +3,7 @@
 use aws_lc_rs::signature::Ed25519KeyPair;
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD as BASE64;
-use hushvault_protocol::token::Issuer;
+use hushvault_edge::token::Issuer;
 use serde_json::json;
 
 use crate::fleet::{KEYS, MEMBERSHIP};

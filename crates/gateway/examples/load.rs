@@ -11,11 +11,12 @@ use std::thread::{scope, sleep, spawn};
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::{Context, Result};
+use hushvault_edge::packet::{CallId, Packer, ReplyExt};
+use hushvault_edge::pass::{Pass, PassSecret};
 use hushvault_gateway::{Config, Listen};
+use hushvault_link::{self as link, GREETING, Room, State, ToBox, ToGateway};
 use hushvault_protocol::envelope::SealedAnswer;
-use hushvault_protocol::link::{self, GREETING, Room, State, ToBox, ToGateway};
-use hushvault_protocol::packet::{CallId, Packer, Reply};
-use hushvault_protocol::pass::{Pass, PassSecret};
+use hushvault_protocol::wire::Reply;
 use quinn_udp::{Transmit, UdpSocketState};
 
 const SECONDS: u32 = 8;

@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hushvault_protocol::link::Room;
+use hushvault_link::Room;
 use hushvault_protocol::wire::Hint;
 use hyper::StatusCode;
 use hyper::server::conn::http1;

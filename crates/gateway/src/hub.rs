@@ -4,6 +4,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Instant, SystemTime};
 
+use hushvault_edge::packet::ReplyExt;
 use tokio::sync::oneshot;
 
 use crate::datagrams::{Ports, ReturnPath};

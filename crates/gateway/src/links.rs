@@ -5,8 +5,8 @@ use std::io::{self, ErrorKind, Read, Write};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
+use hushvault_link::{self as link, ToGateway};
 use hushvault_protocol::envelope::MAX_CALL;
-use hushvault_protocol::link::{self, ToGateway};
 use mio::net::TcpStream;
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};

@@ -1,8 +1,8 @@
 //! The first look at a packet: its shape, its pass and its MAC. It needs no state, so any thread can take it.
 
+use hushvault_edge::packet::{CallId, Label, MAX_DATAGRAM, Packet};
+use hushvault_edge::pass::PassSecret;
 use hushvault_protocol::envelope::SealedAnswer;
-use hushvault_protocol::packet::{CallId, Label, MAX_DATAGRAM, Packet};
-use hushvault_protocol::pass::PassSecret;
 use hushvault_protocol::token::MAX_LIFETIME;
 
 /// The length of a reply that carries an answer: version, call id, kind, answer.
@@ -81,8 +81,8 @@ impl Passes {
 
 #[cfg(test)]
 mod tests {
-    use hushvault_protocol::packet::Packer;
-    use hushvault_protocol::pass::Pass;
+    use hushvault_edge::packet::Packer;
+    use hushvault_edge::pass::Pass;
 
     use super::*;
 

@@ -3,12 +3,12 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
+use hushvault_edge::token::Issuer;
 use hushvault_kernel::charter::{Charter, PublicKey, SeatHolder};
 use hushvault_kernel::keys::{Membership, Seed};
 use hushvault_ops::factory::Factory;
 use hushvault_protocol::GUESSES;
 use hushvault_protocol::fleet::Stretching;
-use hushvault_protocol::token::Issuer;
 use tempfile::TempDir;
 
 use crate::chip::{ChipError, FileChip};

@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use hushvault_kernel::tuning::{LINK_QUEUE_BYTES, LONGEST_WAIT_WHEN_LEAVING, MAX_WAITING};
-use hushvault_protocol::link::{MAX_UNDER_WAY, SILENCE_S};
+use hushvault_link::{MAX_UNDER_WAY, SILENCE_S};
 
 // Starting and stopping.
 

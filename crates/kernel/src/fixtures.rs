@@ -5,8 +5,8 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use hushvault_edge::token::Issuer;
 use hushvault_protocol::fleet::Stretching;
-use hushvault_protocol::token::Issuer;
 
 use crate::base::hardware::{Disk, Position};
 use crate::base::tuning::Tuning;

@@ -19,12 +19,12 @@ use std::time::{Duration, UNIX_EPOCH};
 use anyhow::{Context, Result, ensure};
 use hushvault_client::Client;
 use hushvault_client::pepper::PepperSecret;
+use hushvault_edge::pass::{Credentials, Pass, PassSecret};
+use hushvault_edge::token::Issuer;
 use hushvault_kernel::charter::Charter;
 use hushvault_ops::factory::Factory;
 use hushvault_ops::pepper;
 use hushvault_protocol::fleet::{FleetFile, Stretching};
-use hushvault_protocol::pass::{Credentials, Pass, PassSecret};
-use hushvault_protocol::token::Issuer;
 use hushvault_protocol::{AccountId, FleetId};
 
 pub use self::layout::{Layout, Member, Place};

@@ -4,7 +4,7 @@ use anyhow::Result;
 use aws_lc_rs::signature::Ed25519KeyPair;
 use base64::Engine;
 use base64::engine::general_purpose::{STANDARD, URL_SAFE_NO_PAD};
-use hushvault_protocol::token::{Issuer, IssuerSeed};
+use hushvault_edge::token::{Issuer, IssuerSeed};
 use zeroize::Zeroizing;
 
 /// PKCS #8 (RFC 8410), whose 48 bytes fill exactly one line.

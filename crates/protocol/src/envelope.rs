@@ -8,27 +8,27 @@
 //!
 //! A gateway may replay anything, so every key here is derived from a fresh salt, as in RFC 9458. None is
 //! derived from a password: a failure to open would be a verdict that nobody counted.
+//!
+//! The phone's side is in `hushvault-edge`. It takes every label and the padding from here.
 
 use hpke::aead::AesGcm256;
 use hpke::kdf::HkdfSha256;
-use hpke::kem::XWing;
-use hpke::{Deserializable, Kem, OpModeR, OpModeS, Serializable};
-use rand_core::CryptoRng;
+use hpke::{Deserializable, HpkeError, Kem, OpModeR, Serializable};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 use crate::bytes::encoded_size;
 use crate::kem::{self, ExpandedXWing};
-use crate::symmetric::{Root, TAG};
+use crate::symmetric::{Key, Root, TAG};
 use crate::wire::{Answer, Finish, Open};
 use crate::{FleetId, public_bytes, secret_bytes};
 
 /// The most bytes in a call: an `open` with the longest name and a token of 1,500 bytes fits.
 pub const MAX_CALL: usize = 3200;
 
-const OPEN: u8 = 1;
-const FINISH: u8 = 2;
+pub const OPEN: u8 = 1;
+pub const FINISH: u8 = 2;
 const SALT: usize = 16;
 const TICKET: usize = 320;
 const ANSWER: usize = 432;
@@ -73,6 +73,13 @@ pub struct Ticket {
 pub struct AnswerKey(Zeroizing<[u8; 32]>);
 
 impl AnswerKey {
+    /// For an `open`, from the exporter of its HPKE context.
+    pub fn exported(export: impl FnOnce(&[u8], &mut [u8]) -> Result<(), HpkeError>) -> Self {
+        let mut key = Zeroizing::new([0; 32]);
+        export(ANSWERS, &mut *key).expect("HPKE exports 32 bytes");
+        Self(key)
+    }
+
     pub fn seal(&self, answer: &Answer, salt: Salt) -> SealedAnswer {
         SealedAnswer(seal_padded(&*self.0, salt, b"hushvault v2 answer", answer))
     }
@@ -82,72 +89,11 @@ impl AnswerKey {
     }
 }
 
-/// A call as the phone has sealed it. Send the same bytes in every retry.
-#[derive(Clone)]
-pub struct SealedCall {
-    pub bytes: Vec<u8>,
-    pub answers: AnswerKey,
-}
-
-/// The fleet's key, checked and ready to seal to.
-#[derive(Clone)]
-pub struct Recipient {
-    fleet: FleetId,
-    key: <XWing as Kem>::PublicKey,
-}
-
-#[derive(Debug, PartialEq, Eq, thiserror::Error)]
-#[error("the fleet file's key is not an X-Wing public key; get the file again")]
-pub struct BadFleetKey;
-
-impl Recipient {
-    pub fn new(fleet: FleetId, key: &FleetKey) -> Result<Self, BadFleetKey> {
-        Ok(Self {
-            fleet,
-            key: Deserializable::from_bytes(&key.0).map_err(|_| BadFleetKey)?,
-        })
-    }
-
-    pub fn seal(&self, open: &Open, random: &mut impl CryptoRng) -> SealedCall {
-        let (encapsulated, mut context) =
-            hpke::setup_sender_with_rng::<AesGcm256, HkdfSha256, XWing>(
-                &OpModeS::Base,
-                &self.key,
-                &open_info(&self.fleet),
-                random,
-            )
-            .expect("X-Wing encapsulates to any key that decodes");
-        let sealed = context
-            .seal(&padded(open), &[])
-            .expect("this is the context's first message");
-        let mut answers = AnswerKey(Zeroizing::default());
-        context
-            .export(ANSWERS, &mut *answers.0)
-            .expect("HPKE exports 32 bytes");
-        SealedCall {
-            bytes: [&[OPEN], &encapsulated.to_bytes()[..], &sealed].concat(),
-            answers,
-        }
-    }
-}
-
-impl Ticket {
-    pub fn seal(&self, finish: &Finish, salt: Salt) -> SealedCall {
-        let root = Root::salted(&salt, self.key.expose());
-        let mut bytes = [
-            &[FINISH],
-            &self.sealed.0[..],
-            &salt,
-            &padded(finish),
-            &[0; TAG],
-        ]
-        .concat();
-        root.key(FINISHES)
-            .seal_in_place(&self.sealed.0, &mut bytes[1 + TICKET + SALT..]);
-        SealedCall {
-            bytes,
-            answers: AnswerKey(root.expand(ANSWERS)),
-        }
+impl TicketKey {
+    /// The keys of one `finish`: for the call, and for its answers.
+    pub fn for_call(&self, salt: &Salt) -> (Key, AnswerKey) {
+        let root = Root::salted(salt, &self.0);
+        (root.key(FINISHES), AnswerKey(root.expand(ANSWERS)))
     }
 }
 
@@ -155,7 +101,8 @@ const FINISHES: &[u8] = b"hushvault v2 finish";
 const ANSWERS: &[u8] = b"hushvault v2 answers";
 const TICKETS: &[u8] = b"hushvault v2 ticket";
 
-fn open_info(fleet: &FleetId) -> Vec<u8> {
+/// HPKE's `info`.
+pub fn open_info(fleet: &FleetId) -> Vec<u8> {
     [b"hushvault v2 open", &fleet.0[..]].concat()
 }
 
@@ -242,11 +189,9 @@ impl Unsealer {
         )
         .ok()?;
         let plain = Zeroizing::new(context.open(envelope.sealed, &[]).ok()?);
-        let mut answers = AnswerKey(Zeroizing::default());
-        context.export(ANSWERS, &mut *answers.0).ok()?;
         Some(Unsealed {
             message: unpadded(&plain),
-            answers,
+            answers: AnswerKey::exported(|label, key| context.export(label, key)),
         })
     }
 
@@ -270,17 +215,9 @@ impl Unsealer {
     ) -> Option<(T, Unsealed<Finish>)> {
         let (key, contents): (TicketKey, T) =
             open_padded(&*self.tickets, envelope.ticket, TICKETS)?;
-        let root = Root::salted(envelope.salt, key.expose());
-        let plain = root
-            .key(FINISHES)
-            .open_copy(envelope.ticket, envelope.sealed)?;
-        Some((
-            contents,
-            Unsealed {
-                message: unpadded(&plain),
-                answers: AnswerKey(root.expand(ANSWERS)),
-            },
-        ))
+        let (key, answers) = key.for_call(envelope.salt);
+        let message = unpadded(&key.open_copy(envelope.ticket, envelope.sealed)?);
+        Some((contents, Unsealed { message, answers }))
     }
 }
 
@@ -310,7 +247,8 @@ fn open_padded<T: DeserializeOwned>(secret: &[u8], sealed: &[u8], label: &[u8]) 
     )
 }
 
-fn padded(value: &impl Serialize) -> Zeroizing<Vec<u8>> {
+/// The plain text of a call.
+pub fn padded(value: &impl Serialize) -> Zeroizing<Vec<u8>> {
     let mut plain = Zeroizing::new(vec![0; encoded_size(value).next_multiple_of(PADDING)]);
     postcard::to_slice(value, &mut plain).expect("the buffer was made to fit");
     plain

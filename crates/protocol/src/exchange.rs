@@ -1,6 +1,7 @@
 //! The password exchange: SPAKE2+ (RFC 9383) on ristretto255, with the client's proof first.
 //!
 //! The box's side never compares anything. It hands out the proof that it expects, and the log does the rest.
+//! The masks and the transcript are public for the phone's side, which is in `hushvault-edge`.
 
 use std::sync::LazyLock;
 
@@ -8,10 +9,8 @@ use curve25519_dalek::ristretto::{CompressedRistretto, RistrettoBasepointTable};
 use curve25519_dalek::{RistrettoPoint, Scalar};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256, Sha512};
-use subtle::ConstantTimeEq;
 use zeroize::Zeroizing;
 
-use crate::password::Stretched;
 use crate::symmetric::{Key, Root, mac};
 use crate::{AccountId, FleetId, public_bytes, secret_bytes};
 
@@ -44,10 +43,6 @@ secret_bytes! {
 #[error("not a valid ristretto255 encoding, or the identity")]
 pub struct BadPoint;
 
-#[derive(Debug, PartialEq, Eq, thiserror::Error)]
-#[error("the box could not prove that it holds this account's record")]
-pub struct BadReply;
-
 impl Share {
     /// RFC 9383 refuses the identity as a share. The share is public, so that tells its sender nothing.
     fn point(&self) -> Result<RistrettoPoint, BadPoint> {
@@ -59,13 +54,6 @@ impl Share {
 }
 
 impl Verifier {
-    pub(crate) fn of(w0: &Scalar, w1: &Scalar) -> Self {
-        let mut verifier = Self([0; 64]);
-        verifier.0[..32].copy_from_slice(w0.as_bytes());
-        verifier.0[32..].copy_from_slice(RistrettoPoint::mul_base(w1).compress().as_bytes());
-        verifier
-    }
-
     /// Checks both encodings. Enrollment refuses a verifier that fails.
     pub fn validate(&self) -> Result<(), BadPoint> {
         let canonical = Scalar::from_canonical_bytes(*self.half(0)).is_some();
@@ -140,7 +128,7 @@ impl BoxExchange {
         let half_y = Zeroizing::new(Scalar::from_bytes_mod_order(self.y.0).div_by_2());
         // A client that sends w0′·M makes this the identity exactly when its guess is right. Refusing the
         // identity, as other implementations do, would be a verdict that nobody counted.
-        let unmasked = Zeroizing::new(client_share.point()? - &M.table * &*w0);
+        let unmasked = Zeroizing::new(M.remove(client_share, &w0)?);
         // Enrollment validated L. Should it fail to decode all the same, nobody knows the logarithm of N.
         let l = Zeroizing::new(self.verifier.l().unwrap_or_else(|| N.table.basepoint()));
         let transcript = Transcript {
@@ -164,81 +152,14 @@ impl BoxReply {
     }
 }
 
-/// One typed password. Every retry sends its one share, and that is how the fleet knows them for one guess:
-/// nobody can finish an exchange from the same share with two passwords.
-pub struct Try {
-    password: Stretched,
-    x: Zeroizing<Scalar>,
-    share: Share,
-}
-
-impl Try {
-    pub fn new(password: Stretched, entropy: &[u8; 64]) -> Self {
-        let x = Zeroizing::new(Scalar::from_bytes_mod_order_wide(entropy));
-        Self {
-            share: M.share(&x, &password.w0),
-            password,
-            x,
-        }
-    }
-
-    pub fn share(&self) -> Share {
-        self.share
-    }
-
-    pub fn password(&self) -> &Stretched {
-        &self.password
-    }
-
-    /// Answers a box's share with the client's proof.
-    ///
-    /// Whoever chose `box_share` can test one password against the proof, and nobody would count it. So answer
-    /// only a share that came sealed from the fleet, and only a few for each try.
-    pub fn prove(
-        &self,
-        binding: &Binding,
-        box_share: &Share,
-    ) -> Result<(ClientExchange, Proof), BadPoint> {
-        let unmasked = Zeroizing::new(box_share.point()? - &N.table * &self.password.w0);
-        let transcript = Transcript {
-            binding,
-            client_share: &self.share,
-            box_share,
-            halves: Zeroizing::new(
-                [&*self.x, &self.password.w1].map(|it| *unmasked * it.div_by_2()),
-            ),
-            w0: &self.password.w0,
-        };
-        let (proof, agreed) = transcript.conclude();
-        Ok((ClientExchange(agreed), proof))
-    }
-}
-
-/// The client's side, after it has made its proof.
-pub struct ClientExchange(Agreed);
-
-impl ClientExchange {
-    /// Checks the box's proof, then opens its parcel.
-    pub fn open(self, box_proof: &Proof, parcel: &Parcel) -> Result<WrappedKey, BadReply> {
-        if !bool::from(self.0.box_proof.0.ct_eq(&box_proof.0)) {
-            return Err(BadReply);
-        }
-        self.0
-            .key
-            .open(parcel.expose())
-            .map(WrappedKey)
-            .ok_or(BadReply)
-    }
-}
-
 /// One of the two points that hide a share. They come from hashing, so nobody knows their logarithms.
-struct Mask {
+pub struct Mask {
     encoding: [u8; 32],
     table: RistrettoBasepointTable,
 }
 
-static M: LazyLock<Mask> = LazyLock::new(|| Mask::from_label(b"M SPAKE2 ristretto255"));
-static N: LazyLock<Mask> = LazyLock::new(|| Mask::from_label(b"N SPAKE2 ristretto255"));
+pub static M: LazyLock<Mask> = LazyLock::new(|| Mask::from_label(b"M SPAKE2 ristretto255"));
+pub static N: LazyLock<Mask> = LazyLock::new(|| Mask::from_label(b"N SPAKE2 ristretto255"));
 
 impl Mask {
     fn from_label(label: &[u8]) -> Self {
@@ -249,41 +170,42 @@ impl Mask {
         }
     }
 
-    fn share(&self, ephemeral: &Scalar, w0: &Scalar) -> Share {
+    pub fn share(&self, ephemeral: &Scalar, w0: &Scalar) -> Share {
         let share = RistrettoPoint::mul_base(ephemeral) + &self.table * w0;
         Share(share.compress().0)
+    }
+
+    /// Takes the mask off the other side's share. The result may be the identity.
+    pub fn remove(&self, share: &Share, w0: &Scalar) -> Result<RistrettoPoint, BadPoint> {
+        Ok(share.point()? - &self.table * w0)
     }
 }
 
 /// RFC 9383's `TT`.
-struct Transcript<'a> {
-    binding: &'a Binding,
-    client_share: &'a Share,
-    box_share: &'a Share,
+pub struct Transcript<'a> {
+    pub binding: &'a Binding,
+    pub client_share: &'a Share,
+    pub box_share: &'a Share,
     /// Half of `Z` and half of `V`. Encoding two doubles takes one inversion, where two points take two square roots.
-    halves: Zeroizing<[RistrettoPoint; 2]>,
-    w0: &'a Scalar,
+    pub halves: Zeroizing<[RistrettoPoint; 2]>,
+    pub w0: &'a Scalar,
 }
 
 /// What both sides hold after the client's proof, if they used the same password.
-struct Agreed {
-    box_proof: Proof,
-    key: Key,
+pub struct Agreed {
+    pub box_proof: Proof,
+    pub key: Key,
 }
 
 impl Transcript<'_> {
     /// The key schedule of RFC 9383, section 3.4. The first result is the client's proof.
-    fn conclude(self) -> (Proof, Agreed) {
+    pub fn conclude(self) -> (Proof, Agreed) {
         let root = Root::extract(&*self.hash());
         let keys = root.expand::<64>(b"ConfirmationKeys");
-        let box_proof = confirm(&keys[32..], self.client_share);
-        (
-            confirm(&keys[..32], self.box_share),
-            Agreed {
-                box_proof,
-                key: root.key(b"SharedKey"),
-            },
-        )
+        let client_proof = Proof(mac(&keys[..32], &[&self.box_share.0]));
+        let box_proof = Proof(mac(&keys[32..], &[&self.client_share.0]));
+        let key = root.key(b"SharedKey");
+        (client_proof, Agreed { box_proof, key })
     }
 
     fn hash(&self) -> Zeroizing<[u8; 32]> {
@@ -308,8 +230,4 @@ impl Transcript<'_> {
         }
         Zeroizing::new(hash.finalize().into())
     }
-}
-
-fn confirm(key: &[u8], peer: &Share) -> Proof {
-    Proof(mac(key, &[&peer.0]))
 }

@@ -13,8 +13,8 @@ use shake::{ExtendableOutput, Shake256};
 use subtle::{Choice, ConstantTimeEq};
 use zeroize::Zeroizing;
 
-const ML_KEM_CIPHERTEXT: usize = 1088;
-pub const CIPHERTEXT: usize = ML_KEM_CIPHERTEXT + 32;
+/// ML-KEM-768's, then X25519's.
+pub const CIPHERTEXT: usize = 1088 + 32;
 
 pub struct ExpandedXWing;
 

@@ -1,8 +1,9 @@
-//! What phone, gateway and box share. It has no I/O and no C, so that phones and browsers can link it.
+//! What a box needs of the protocol: the messages, its side of the envelopes and of the exchange, checking a token,
+//! and the form of what it signs. It has no I/O and no C, so that phones can link it too.
 //!
 //! ```text
-//!  phone ──── `packet`, by HTTPS or datagrams ────► gateway ──── `link` ────► any box
-//!        └──────────────── a call from `wire`, in an `envelope` ────────────┘
+//!  phone ──── `hushvault-edge` ────► gateway ──── `hushvault-link` ────► any box
+//!        └──────────────── a call from `wire`, in an `envelope` ───────┘
 //! ```
 //!
 //! `docs/protocol.md` is the specification.
@@ -15,14 +16,10 @@ pub mod exchange;
 pub mod fleet;
 pub mod format;
 mod kem;
-pub mod link;
-pub mod packet;
-pub mod pass;
-pub mod password;
 pub mod pepper;
 pub mod reset;
 pub mod signed_file;
-mod symmetric;
+pub mod symmetric;
 pub mod token;
 pub mod wire;
 

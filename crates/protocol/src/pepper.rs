@@ -1,13 +1,8 @@
 //! The pepper: a secret from the account service, without which not even a box can test a password.
 //!
-//! No box or gateway ever sees one. The client library derives and applies it.
+//! No box or gateway ever sees one, only these two things that are derived from it.
 
-use crate::{public_bytes, secret_bytes};
-
-secret_bytes! {
-    /// One account's, for life.
-    Pepper, 32
-}
+use crate::public_bytes;
 
 public_bytes! {
     /// What a record keeps of its pepper, so that a phone with another one spends no guess.

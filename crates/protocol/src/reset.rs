@@ -5,9 +5,6 @@
 use sha2::{Digest, Sha256};
 use subtle::ConstantTimeEq;
 
-use crate::exchange::Binding;
-use crate::password::BackupKey;
-use crate::symmetric::Root;
 use crate::{public_bytes, secret_bytes};
 
 public_bytes! {
@@ -26,16 +23,6 @@ secret_bytes! {
 }
 
 impl ResetSecret {
-    pub fn of(key: &BackupKey, Binding { fleet, account }: &Binding) -> Self {
-        let label = [
-            b"hushvault v2 reset",
-            &fleet.0[..],
-            account.as_str().as_bytes(),
-        ]
-        .concat();
-        Self(*Root::extract(key.expose()).expand(&label))
-    }
-
     pub fn check(&self) -> ResetCheck {
         let hash = Sha256::new()
             .chain_update(b"hushvault v2 reset check")

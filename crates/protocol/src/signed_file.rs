@@ -1,19 +1,13 @@
 //! The one form in which a box signs a document, so that anyone may carry it: a later `fleet.json` for phones, and
-//! reports for operators.
+//! reports for operators. Those who read one check it with `hushvault-edge`.
 
 use std::marker::PhantomData;
 
-use ed25519_dalek::VerifyingKey;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
 use crate::fleet::FleetFile;
-
-/// Where a gateway serves the fleet file.
-pub const PATH: &str = "/v2/fleet";
-/// The most bytes of a signed file.
-pub const MAX_LEN: usize = 64 << 10;
 
 /// What a box can sign.
 pub trait Document: Serialize + DeserializeOwned {
@@ -35,14 +29,6 @@ pub struct SignedFile<T = FleetFile> {
     kind: PhantomData<T>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum Unfit {
-    #[error("it is not a signed fleet file that this release can read")]
-    Unreadable,
-    #[error("this fleet's root did not sign it; distrust whoever served it")]
-    Forged,
-}
-
 impl<T: Document> SignedFile<T> {
     /// `sign` signs a digest with Ed25519.
     pub fn new(file: &T, sign: impl FnOnce(&[u8; 32]) -> [u8; 64]) -> Self {
@@ -54,30 +40,12 @@ impl<T: Document> SignedFile<T> {
         }
     }
 
-    /// The document, if this Ed25519 key signed it.
-    pub fn signed_by(&self, key: &[u8; 32]) -> Result<T, Unfit> {
-        VerifyingKey::from_bytes(key)
-            .and_then(|key| key.verify_strict(&Self::digest(&self.file), &self.signature.into()))
-            .map_err(|_| Unfit::Forged)?;
-        self.unverified()
-    }
-
-    /// Only to learn which key to check it with.
-    pub fn unverified(&self) -> Result<T, Unfit> {
-        serde_json::from_str(&self.file).map_err(|_| Unfit::Unreadable)
+    /// The text, its digest and the signature, none of them checked.
+    pub fn parts(&self) -> (&str, [u8; 32], &[u8; 64]) {
+        (&self.file, Self::digest(&self.file), &self.signature)
     }
 
     fn digest(file: &str) -> [u8; 32] {
         Sha256::digest([T::PURPOSE, file].concat()).into()
-    }
-}
-
-impl SignedFile {
-    /// Checks only the shape.
-    pub fn parse(bytes: &[u8]) -> Result<Self, Unfit> {
-        if bytes.len() > MAX_LEN {
-            return Err(Unfit::Unreadable);
-        }
-        serde_json::from_slice(bytes).map_err(|_| Unfit::Unreadable)
     }
 }

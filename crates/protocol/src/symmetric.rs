@@ -56,14 +56,6 @@ impl Key {
         sealed
     }
 
-    pub fn open<const PLAIN: usize, const SEALED: usize>(
-        &self,
-        sealed: &[u8; SEALED],
-    ) -> Option<[u8; PLAIN]> {
-        const { assert!(SEALED == PLAIN + TAG) };
-        self.open_copy(&[], sealed)?.as_slice().try_into().ok()
-    }
-
     /// Encrypts all but the last `TAG` bytes, and puts the tag in those.
     pub fn seal_in_place(&self, associated: &[u8], buffer: &mut [u8]) {
         let (text, room) = buffer.split_at_mut(buffer.len() - TAG);

@@ -9,12 +9,11 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD as BASE64;
 use curve25519_dalek::constants::EIGHT_TORSION;
-use ed25519_dalek::{Signature, Signer, SigningKey, Verifier, VerifyingKey};
+use ed25519_dalek::{Signature, Verifier, VerifyingKey};
 use serde::de::{DeserializeOwned, IgnoredAny};
 use serde::{Deserialize, Serialize};
-use serde_json::json;
 
-use crate::{AccountId, FleetId, public_bytes, secret_bytes};
+use crate::{AccountId, FleetId, public_bytes};
 
 const MAX_ISSUERS: usize = 8;
 /// Bounds how long a stolen token can spend its owner's guesses, and how long two issuers need overlap.
@@ -23,11 +22,6 @@ pub const MAX_LIFETIME: Duration = Duration::from_secs(24 * 3600);
 /// The encodings of the points of small order.
 static SMALL_ORDER: LazyLock<[[u8; 32]; 8]> =
     LazyLock::new(|| EIGHT_TORSION.map(|point| point.compress().0));
-
-secret_bytes! {
-    /// The private key of RFC 8032, from which an issuer's key pair follows.
-    IssuerSeed, 32
-}
 
 public_bytes! {
     /// An issuer's Ed25519 public key.
@@ -77,79 +71,6 @@ pub enum Denial {
     LongLived,
 }
 
-/// The account service's signing key. In a file it is its seed, as a JSON string of 64 hex digits.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-#[serde(from = "IssuerSeed", into = "IssuerSeed")]
-pub struct Issuer(SigningKey);
-
-impl Issuer {
-    pub fn generate() -> Self {
-        Self::from_seed(rand::random())
-    }
-
-    pub fn from_seed(seed: [u8; 32]) -> Self {
-        IssuerSeed::new(seed).into()
-    }
-
-    pub fn public_key(&self) -> IssuerKey {
-        IssuerKey(self.0.verifying_key().to_bytes())
-    }
-
-    /// No two tokens are equal.
-    pub fn mint(
-        &self,
-        fleet: &FleetId,
-        account: &AccountId,
-        now: SystemTime,
-        lifetime: Duration,
-    ) -> String {
-        self.mint_with_id(
-            fleet,
-            account,
-            since_epoch(now).saturating_add(lifetime),
-            rand::random(),
-        )
-    }
-
-    /// The same arguments give the same token. `expiry` counts from the Unix epoch.
-    pub fn mint_with_id(
-        &self,
-        fleet: &FleetId,
-        account: &AccountId,
-        expiry: Duration,
-        id: [u8; 12],
-    ) -> String {
-        let header = json!({"alg": "EdDSA", "kid": kid(&self.0.verifying_key())});
-        let claims = json!({
-            "sub": account.as_str(),
-            "aud": hex::encode(fleet.0),
-            "exp": expiry.as_secs(),
-            "jti": BASE64.encode(id),
-        });
-        let signed = format!(
-            "{}.{}",
-            BASE64.encode(header.to_string()),
-            BASE64.encode(claims.to_string())
-        );
-        format!(
-            "{signed}.{}",
-            BASE64.encode(self.0.sign(signed.as_bytes()).to_bytes())
-        )
-    }
-}
-
-impl From<IssuerSeed> for Issuer {
-    fn from(seed: IssuerSeed) -> Self {
-        Self(SigningKey::from_bytes(seed.expose()))
-    }
-}
-
-impl From<Issuer> for IssuerSeed {
-    fn from(issuer: Issuer) -> Self {
-        Self::new(issuer.0.to_bytes())
-    }
-}
-
 /// The issuers whose tokens a fleet accepts. Several let an old key and its successor overlap.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "Vec<IssuerKey>", into = "Vec<IssuerKey>")]
@@ -190,12 +111,6 @@ impl TryFrom<Vec<IssuerKey>> for Issuers {
 impl From<Issuers> for Vec<IssuerKey> {
     fn from(issuers: Issuers) -> Self {
         issuers.keys().collect()
-    }
-}
-
-impl From<&Issuer> for Issuers {
-    fn from(only: &Issuer) -> Self {
-        Self(vec![only.0.verifying_key()])
     }
 }
 
@@ -246,7 +161,7 @@ impl Issuers {
 }
 
 /// A token names its issuer by the first 16 hex digits of the public key.
-fn kid(key: &VerifyingKey) -> String {
+pub fn kid(key: &VerifyingKey) -> String {
     hex::encode(name_of(key).0)
 }
 
@@ -308,7 +223,8 @@ struct Claims {
 
 impl Claims {
     fn check(&self, fleet: &FleetId, now: SystemTime) -> Result<(), Denial> {
-        let now = since_epoch(now).as_secs_f64();
+        let now = now.duration_since(UNIX_EPOCH).unwrap_or_default();
+        let now = now.as_secs_f64();
         if !self.aud.includes(fleet) {
             Err(Denial::OtherFleet)
         } else if now >= self.exp {
@@ -347,8 +263,4 @@ impl Audience {
 fn decode_json<T: DeserializeOwned>(part: &str) -> Result<T, Denial> {
     let json = BASE64.decode(part).map_err(|_| Denial::Malformed)?;
     serde_json::from_slice(&json).map_err(|_| Denial::Malformed)
-}
-
-fn since_epoch(time: SystemTime) -> Duration {
-    time.duration_since(UNIX_EPOCH).unwrap_or_default()
 }

@@ -5,10 +5,9 @@
 use serde::{Deserialize, Serialize};
 use strum::IntoStaticStr;
 
-use crate::envelope::Ticket;
-use crate::exchange::{Binding, Parcel, Proof, Share, Verifier, WrappedKey};
+use crate::envelope::{SealedAnswer, Ticket};
+use crate::exchange::{Parcel, Proof, Share, Verifier, WrappedKey};
 use crate::fleet::Stretching;
-use crate::password::{BackupKey, Stretched};
 use crate::pepper::PepperCheck;
 use crate::reset::{ResetCheck, ResetId, ResetSecret};
 use crate::token::Denial;
@@ -94,25 +93,6 @@ pub struct NewRecord {
     pub pepper_check: Option<PepperCheck>,
 }
 
-impl NewRecord {
-    pub fn new(
-        binding: &Binding,
-        password: &Stretched,
-        cost: Stretching,
-        pepper_check: Option<PepperCheck>,
-        key: &BackupKey,
-    ) -> Self {
-        let reset_check = ResetSecret::of(key, binding).check();
-        Self {
-            verifier: password.verifier(),
-            wrapped_key: password.wrap(key),
-            cost,
-            reset_check,
-            pepper_check,
-        }
-    }
-}
-
 /// What a box seals to the caller. The names double as metric labels.
 #[derive(Clone, Debug, Serialize, Deserialize, IntoStaticStr)]
 #[strum(serialize_all = "snake_case")]
@@ -181,6 +161,13 @@ pub enum Objection {
         "a record needs a pepper check if the fleet has a pepper, and only then; update the app"
     )]
     PepperCheck,
+}
+
+/// What comes back for a call.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reply {
+    Answer(Box<SealedAnswer>),
+    Hint(Hint),
 }
 
 /// What a box or a gateway says in the clear. Anyone on the path can forge it, so it may steer a retry and

@@ -11,12 +11,12 @@ use std::time::Duration;
 use hushvault_check::history::Got;
 use hushvault_client::machine::{ConnectionId, Effect, Event, Fleet, GatewayId, Request, Session};
 use hushvault_client::{BackupKey, FleetFile, Gateway, Options, Outcome, Stretching};
+use hushvault_edge::envelope::SealedCall;
+use hushvault_edge::packet::{CallId, Packet, ReplyExt};
 use hushvault_kernel::calls::look_inside;
 use hushvault_kernel::keys::Keys;
-use hushvault_protocol::envelope::SealedCall;
-use hushvault_protocol::packet::{CallId, Packet, Reply};
 use hushvault_protocol::token::IssuerKey;
-use hushvault_protocol::wire::{Aim, Finish, Hint, Try};
+use hushvault_protocol::wire::{Aim, Finish, Hint, Reply, Try};
 use rand::rngs::StdRng;
 
 use super::agenda::{millis, seconds};

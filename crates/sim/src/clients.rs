@@ -4,10 +4,11 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
+use hushvault_edge::exchange::Try;
+use hushvault_edge::password::Stretched;
 use hushvault_protocol::Version;
-use hushvault_protocol::exchange::{Share, Try};
-use hushvault_protocol::packet::Reply;
-use hushvault_protocol::password::Stretched;
+use hushvault_protocol::exchange::Share;
+use hushvault_protocol::wire::Reply;
 use hushvault_protocol::{AccountId, EnrollmentId};
 
 use super::agenda::{millis, seconds};

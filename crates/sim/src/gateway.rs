@@ -7,8 +7,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use hushvault_protocol::envelope::{Salt, SealedTicket};
-use hushvault_protocol::packet::Reply;
-use hushvault_protocol::wire::Hint;
+use hushvault_protocol::wire::{Hint, Reply};
 
 use super::agenda::{millis, seconds};
 use super::clients::ClientEvent;

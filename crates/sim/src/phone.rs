@@ -4,15 +4,19 @@ use std::rc::Rc;
 
 use hushvault_check::history::Got;
 use hushvault_client::pepper;
+use hushvault_edge::envelope::{SealedCall, TicketExt};
+use hushvault_edge::exchange;
+use hushvault_edge::exchange::ClientExchange;
+use hushvault_edge::password::{BackupKey, NewRecordExt};
 use hushvault_protocol::Version;
-use hushvault_protocol::envelope::{SealedCall, Ticket};
-use hushvault_protocol::exchange::{self, Binding, ClientExchange, Proof, Share};
+use hushvault_protocol::envelope::Ticket;
+use hushvault_protocol::exchange::{Binding, Proof, Share};
 use hushvault_protocol::fleet::Stretching;
-use hushvault_protocol::packet::Reply;
-use hushvault_protocol::password::BackupKey;
-use hushvault_protocol::reset::{ResetId, ResetSecret};
+use hushvault_protocol::reset::ResetId;
 use hushvault_protocol::token::IssuerKey;
-use hushvault_protocol::wire::{Aim, Answer, Enroll, Finish, NewRecord, Purpose, Reset, Try};
+use hushvault_protocol::wire::{
+    Aim, Answer, Enroll, Finish, NewRecord, Purpose, Reply, Reset, Try,
+};
 
 use super::agenda::millis;
 use super::changers::Deed;
@@ -160,7 +164,7 @@ impl World {
             ..
         } = *call;
         if let Op::Reset(new) = op {
-            let secret = ResetSecret::of(&BackupKey::new(key), &self.binding(index));
+            let secret = BackupKey::new(key).reset_secret(&self.binding(index));
             let reset = Reset {
                 id: ResetId(enrollment_id.0),
                 secret,

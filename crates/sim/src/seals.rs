@@ -6,9 +6,10 @@ use std::collections::BTreeSet;
 
 use curve25519_dalek::RistrettoPoint;
 use curve25519_dalek::ristretto::CompressedRistretto;
+use hushvault_edge::exchange::Try;
+use hushvault_edge::password::Stretched;
 use hushvault_protocol::envelope::SealedAnswer;
-use hushvault_protocol::exchange::{BoxExchange, Share, Try};
-use hushvault_protocol::password::Stretched;
+use hushvault_protocol::exchange::{BoxExchange, Share};
 use hushvault_protocol::wire::Answer;
 
 use super::changers::PASSWORDS;

@@ -5,11 +5,12 @@ use std::rc::Rc;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use hushvault_client::pepper::{Pepper, PepperSecret};
+use hushvault_edge::envelope::{Recipient, SealedCall};
+use hushvault_edge::pass::{Credentials, Pass, PassSecret};
+use hushvault_edge::token::Issuer;
 use hushvault_kernel::keys::Keys;
 use hushvault_protocol::FleetId;
-use hushvault_protocol::envelope::{Recipient, SealedCall};
-use hushvault_protocol::pass::{Credentials, Pass, PassSecret};
-use hushvault_protocol::token::{Issuer, IssuerKey, Issuers, MAX_LIFETIME};
+use hushvault_protocol::token::{IssuerKey, Issuers, MAX_LIFETIME};
 use hushvault_protocol::wire::{Open, Purpose};
 
 use super::agenda::seconds;

@@ -11,9 +11,8 @@ use hushvault_kernel::order::Incarnation;
 use hushvault_kernel::{LOGS, Seat, Status};
 use hushvault_protocol::GUESSES;
 use hushvault_protocol::exchange::Share;
-use hushvault_protocol::packet::Reply;
 use hushvault_protocol::token::Issuers;
-use hushvault_protocol::wire::{Answer, Hint, Objection};
+use hushvault_protocol::wire::{Answer, Hint, Objection, Reply};
 
 use super::agenda::millis;
 use super::changers::{Deed, FIRST_ACCOUNT};

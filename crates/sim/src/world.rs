@@ -4,12 +4,12 @@ use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
+use hushvault_edge::token::Issuer;
 use hushvault_kernel::charter::{Charter, SeatHolder};
 use hushvault_kernel::keys::{Keys, Membership, Seed};
 use hushvault_kernel::releases::{Approvals, Measurement, Release, TpmTerms};
 use hushvault_protocol::GUESSES;
 use hushvault_protocol::fleet::Stretching;
-use hushvault_protocol::token::Issuer;
 
 use super::Options;
 use super::agenda::{Agenda, millis, seconds};

@@ -4,13 +4,13 @@ use std::fs;
 use std::time::{Duration, SystemTime};
 
 use hushvault_client::{Client, Password};
+use hushvault_edge::envelope::TicketExt;
+use hushvault_edge::token::Issuer;
 use hushvault_lab::local::{self, LocalFleet, Server};
+use hushvault_link::ToGateway;
 use hushvault_protocol::FleetId;
 use hushvault_protocol::exchange::{Proof, Share};
-use hushvault_protocol::link::ToGateway;
-use hushvault_protocol::packet::Reply;
-use hushvault_protocol::token::Issuer;
-use hushvault_protocol::wire::{Aim, Answer, Finish, Hint, Objection, Purpose, Try};
+use hushvault_protocol::wire::{Aim, Answer, Finish, Hint, Objection, Purpose, Reply, Try};
 use serde_json::{Value, json};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpStream, UdpSocket};

@@ -4,11 +4,10 @@ use std::collections::hash_map::{Entry, HashMap};
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use hushvault_protocol::envelope::{Recipient, SealedCall};
+use hushvault_edge::envelope::{Recipient, SealedCall};
+use hushvault_link::{self as link, GREETING, ToBox, ToGateway};
 use hushvault_protocol::fleet::{FleetFile, Gateway};
-use hushvault_protocol::link::{self, GREETING, ToBox, ToGateway};
-use hushvault_protocol::packet::Reply;
-use hushvault_protocol::wire::{Answer, Open, Purpose};
+use hushvault_protocol::wire::{Answer, Open, Purpose, Reply};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpStream, UdpSocket};
 use tokio::time::timeout;

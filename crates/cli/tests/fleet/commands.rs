@@ -4,10 +4,10 @@ use std::fs;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
+use hushvault_edge::packet::Packet;
 use hushvault_lab::files;
 use hushvault_lab::local::LocalBox;
 use hushvault_protocol::envelope::Envelope;
-use hushvault_protocol::packet::Packet;
 use serde_json::{Value, json};
 
 use crate::by_hand::relay;

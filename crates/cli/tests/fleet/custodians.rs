@@ -7,11 +7,11 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::SystemTime;
 
 use hushvault_client::{Outcome, Password};
+use hushvault_edge::token::Issuer;
 use hushvault_kernel::charter::Charter;
 use hushvault_lab::ceremony::{KeyKind, OrderFile};
 use hushvault_lab::files;
 use hushvault_lab::local::LocalBox;
-use hushvault_protocol::token::Issuer;
 use serde_json::json;
 
 use crate::chips::{Copied, start_on_a_new_chip};

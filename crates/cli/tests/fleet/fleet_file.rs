@@ -7,11 +7,12 @@ use hushvault_box::certificates::SigningKey;
 use hushvault_client::{
     BackupKey, Client, FleetFile, Gateway, Options, Outcome, Password, Stretching,
 };
+use hushvault_edge::signed_file;
 use hushvault_lab::files;
 use hushvault_lab::folder::Member;
 use hushvault_lab::local::{Lease, Server};
 use hushvault_protocol::fleet::RootKey;
-use hushvault_protocol::signed_file::{self, SignedFile};
+use hushvault_protocol::signed_file::SignedFile;
 use serde_json::json;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -336,7 +337,7 @@ async fn the_fleet_signs_only_what_its_custodians_ordered_and_a_statement_vouche
         ..shipped(&rig)
     };
     model.key.0[1200] ^= 1;
-    let signed = SignedFile::parse(&issue(&rig, model).await).unwrap();
+    let signed = signed_file::parse(&issue(&rig, model).await).unwrap();
     let genuine = json!(FleetFile {
         serial: 1,
         ..shipped(&rig)

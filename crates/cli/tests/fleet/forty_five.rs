@@ -1,7 +1,7 @@
 //! The promises at full size: 45 boxes in 5 sites, 80 ms apart.
 
 use hushvault_lab::local::{LocalBox, wait_until_ready};
-use hushvault_protocol::link::{Room, State, ToGateway};
+use hushvault_link::{Room, State, ToGateway};
 use serde_json::json;
 
 use crate::by_hand::Link;

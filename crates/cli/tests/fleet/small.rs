@@ -2,9 +2,8 @@
 
 use hushvault_client::{BackupKey, Outcome, Password};
 use hushvault_lab::local::LocalBox;
-use hushvault_protocol::link::{Room, State, ToGateway};
-use hushvault_protocol::packet::Reply;
-use hushvault_protocol::wire::{Hint, Purpose};
+use hushvault_link::{Room, State, ToGateway};
+use hushvault_protocol::wire::{Hint, Purpose, Reply};
 use serde_json::{Value, json};
 
 use crate::by_hand::{Link, opening};

@@ -10,8 +10,8 @@ use std::task::Poll;
 
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full, Limited};
-use hushvault_protocol::packet::{self, MAX_DATAGRAM};
-use hushvault_protocol::signed_file;
+use hushvault_edge::packet::{self, MAX_DATAGRAM};
+use hushvault_edge::signed_file;
 use hyper::client::conn::http1;
 use hyper::header::{CONTENT_LENGTH, CONTENT_TYPE, HOST};
 use hyper::{Request, StatusCode, Uri};

@@ -11,7 +11,8 @@ use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
-use hushvault_protocol::packet::Reply;
+use hushvault_edge::packet::ReplyExt;
+use hushvault_protocol::wire::Reply;
 use tokio::time::{Instant, Sleep, sleep};
 
 use super::Client;

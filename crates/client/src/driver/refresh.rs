@@ -3,7 +3,7 @@
 use std::sync::{Arc, PoisonError};
 use std::time::Duration;
 
-use hushvault_protocol::signed_file::SignedFile;
+use hushvault_edge::signed_file;
 use rand::seq::SliceRandom;
 
 use super::http::Line;
@@ -103,7 +103,7 @@ impl Client {
 }
 
 fn verify(signed: &[u8], in_use: &FleetFile) -> Result<FleetFile, NotTaken> {
-    later_file::verify(&SignedFile::parse(signed)?, in_use)
+    later_file::verify(&signed_file::parse(signed)?, in_use)
 }
 
 /// So no one gateway can keep a phone on an old file for long, and none gets all the requests.

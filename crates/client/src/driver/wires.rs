@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Context, Poll};
 
-use hushvault_protocol::packet::{MAX_DATAGRAM, Reply};
+use hushvault_edge::packet::{MAX_DATAGRAM, ReplyExt};
+use hushvault_protocol::wire::Reply;
 
 use super::http::{Line, failure};
 use super::race::{Dialer, Listed, Socket};

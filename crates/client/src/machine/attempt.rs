@@ -1,8 +1,9 @@
 //! One attempt: what stays the same in every `Finish` that it sends, so that the fleet acts on it once.
 
+use hushvault_edge::envelope::SealedCall;
+use hushvault_edge::exchange::{ClientExchange, Try};
 use hushvault_protocol::Version;
-use hushvault_protocol::envelope::SealedCall;
-use hushvault_protocol::exchange::{Binding, ClientExchange, Share, Try};
+use hushvault_protocol::exchange::{Binding, Share};
 use hushvault_protocol::wire::{self, Aim, Enroll, Finish, Reset};
 
 use crate::Stretching;

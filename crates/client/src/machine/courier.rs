@@ -6,9 +6,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use hushvault_protocol::envelope::{Envelope, SealedCall};
-use hushvault_protocol::packet::{CallId, Packer, Reply};
-use hushvault_protocol::wire::{Answer, Hint};
+use hushvault_edge::envelope::SealedCall;
+use hushvault_edge::packet::{CallId, Packer, ReplyExt};
+use hushvault_protocol::envelope::Envelope;
+use hushvault_protocol::wire::{Answer, Hint, Reply};
 
 use super::datagrams::Datagrams;
 use super::https::Https;

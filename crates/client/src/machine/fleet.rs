@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
+use hushvault_edge::envelope::{BadFleetKey, Recipient};
 use hushvault_protocol::FleetId;
-use hushvault_protocol::envelope::{BadFleetKey, Recipient};
 use hushvault_protocol::fleet::BadStretching;
 
 use crate::later_file::NotTaken;

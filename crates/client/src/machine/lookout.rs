@@ -5,8 +5,8 @@
 
 use std::time::Duration;
 
-use hushvault_protocol::packet::{CallId, Packer, Reply};
-use hushvault_protocol::wire::Hint;
+use hushvault_edge::packet::{CallId, Packer, ReplyExt};
+use hushvault_protocol::wire::{Hint, Reply};
 
 use super::timing::{PROBE_FOR, PROBE_INTERVAL, hedge_delay};
 use super::tour::Tour;

@@ -1,7 +1,9 @@
 //! What the app has asked for, from its passwords to the attempt that carries it out.
 
-use hushvault_protocol::exchange::{Binding, Try};
-use hushvault_protocol::reset::{ResetId, ResetSecret};
+use hushvault_edge::exchange::Try;
+use hushvault_edge::password::NewRecordExt;
+use hushvault_protocol::exchange::Binding;
+use hushvault_protocol::reset::ResetId;
 use hushvault_protocol::wire::{Aim, Enroll, NewRecord, Purpose, Reset};
 use hushvault_protocol::{EnrollmentId, Version};
 use sha2::{Digest, Sha256};
@@ -236,7 +238,7 @@ impl Operation {
                 record: record(Field::New),
             }),
             Goal::ResetPassword | Goal::Repair => {
-                let secret = ResetSecret::of(key(), binding);
+                let secret = key().reset_secret(binding);
                 Deed::Reset(Reset {
                     id: ResetId(turn.bytes()),
                     secret,

@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use hushvault_client::transport::{Connection, Datagrams, Pending, Post, Route, Transport, Way};
 use hushvault_client::{Client, Options, Password};
-use hushvault_protocol::packet::{CallId, Packet, Reply};
-use hushvault_protocol::wire::Hint;
+use hushvault_edge::packet::{CallId, Packet, ReplyExt};
+use hushvault_protocol::wire::{Hint, Reply};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::time::{Instant, sleep};
 

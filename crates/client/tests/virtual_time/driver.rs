@@ -8,7 +8,7 @@ use hushvault_client::transport::{Connection, Datagrams, Pending, Post, Route, T
 use hushvault_client::{
     Account, BadFleet, Client, FleetFile, Obstacle, Options, Outcome, Password,
 };
-use hushvault_protocol::packet::Packet;
+use hushvault_edge::packet::{Packet, ReplyExt};
 use rustls::ServerConfig;
 use rustls::pki_types::PrivatePkcs8KeyDer;
 use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};

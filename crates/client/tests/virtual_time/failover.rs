@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 
 use hushvault_client::{Options, Outcome};
-use hushvault_protocol::packet::Packet;
+use hushvault_edge::packet::Packet;
 use hushvault_protocol::wire::Hint;
 
 use crate::requests::{enroll, key_of};

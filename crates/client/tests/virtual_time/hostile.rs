@@ -3,8 +3,7 @@
 use hushvault_client::machine::Request;
 use hushvault_client::{BackupKey, Obstacle, Outcome, Stretching};
 use hushvault_protocol::envelope::SealedAnswer;
-use hushvault_protocol::packet::Reply;
-use hushvault_protocol::wire::{Answer, Hint, Objection};
+use hushvault_protocol::wire::{Answer, Hint, Objection, Reply};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};

@@ -5,11 +5,13 @@ use std::time::Duration;
 
 use hushvault_client::pepper::{Pepper, check};
 use hushvault_client::{AccountId, BackupKey, Password, Stretching};
+use hushvault_edge::password::NewRecordExt;
 use hushvault_protocol::envelope::{Envelope, TicketKey, Unsealer};
 use hushvault_protocol::exchange::{Binding, BoxExchange, Proof, Share};
-use hushvault_protocol::packet::Reply;
 use hushvault_protocol::token::Denial;
-use hushvault_protocol::wire::{Aim, Answer, Finish, Hint, NewRecord, Objection, Purpose, Try};
+use hushvault_protocol::wire::{
+    Aim, Answer, Finish, Hint, NewRecord, Objection, Purpose, Reply, Try,
+};
 use hushvault_protocol::{EnrollmentId, FleetId, GUESSES, Version};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};

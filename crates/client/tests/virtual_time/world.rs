@@ -13,11 +13,11 @@ use hushvault_client::pepper::PepperFingerprint;
 use hushvault_client::{
     Credentials, FleetFile, Gateway, Obstacle, Options, Outcome, Password, Secret, Stretching,
 };
+use hushvault_edge::packet::{CallId, MAX_DATAGRAM, Packet, ReplyExt};
+use hushvault_edge::pass::{Pass, PassSecret};
+use hushvault_edge::token::Issuer;
 use hushvault_protocol::format::Format;
-use hushvault_protocol::packet::{CallId, MAX_DATAGRAM, Packet, Reply};
-use hushvault_protocol::pass::{Pass, PassSecret};
-use hushvault_protocol::token::Issuer;
-use hushvault_protocol::wire::Hint;
+use hushvault_protocol::wire::{Hint, Reply};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 

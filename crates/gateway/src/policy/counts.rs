@@ -1,6 +1,6 @@
 //! What the policy counts, for `/metrics`.
 
-use hushvault_protocol::link::Room;
+use hushvault_link::Room;
 use prometheus_client::metrics::histogram::Histogram;
 use strum::{EnumCount, EnumIter, IntoEnumIterator, IntoStaticStr};
 

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use hushvault_protocol::link::{self, MAX_UNDER_WAY, Room, State, ToBox};
+use hushvault_link::{self as link, MAX_UNDER_WAY, Room, State, ToBox};
 
 use super::tuning::*;
 

@@ -17,10 +17,10 @@ use std::collections::HashMap;
 use std::net::SocketAddr;
 use std::time::Instant;
 
+use hushvault_edge::packet::{CallId, Label, MAX_PIECES, Packet};
+use hushvault_link::{Blame, Room, ToBox};
 use hushvault_protocol::envelope::{Envelope, SealedAnswer};
-use hushvault_protocol::link::{Blame, Room, ToBox};
-use hushvault_protocol::packet::{CallId, Label, MAX_PIECES, Packet, Reply};
-use hushvault_protocol::wire::Hint;
+use hushvault_protocol::wire::{Hint, Reply};
 use prometheus_client::metrics::histogram::Histogram;
 use tinyvec::ArrayVec;
 

@@ -4,9 +4,9 @@
 
 use std::time::{Duration, Instant};
 
-use hushvault_protocol::link::{Blame, Room, ToGateway};
-use hushvault_protocol::packet::{CallId, Label, Reply};
-use hushvault_protocol::wire::Hint;
+use hushvault_edge::packet::{CallId, Label};
+use hushvault_link::{Blame, Room, ToGateway};
+use hushvault_protocol::wire::{Hint, Reply};
 
 use super::health::Health;
 use super::tables::shrink;

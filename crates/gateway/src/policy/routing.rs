@@ -2,7 +2,7 @@
 
 use std::time::Instant;
 
-use hushvault_protocol::link::Room;
+use hushvault_link::Room;
 use hushvault_protocol::wire::Hint;
 
 use super::health::Health;

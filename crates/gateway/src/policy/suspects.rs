@@ -7,9 +7,9 @@
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::time::Instant;
 
-use hushvault_protocol::link::{Blame, Room};
-use hushvault_protocol::packet::Label;
-use hushvault_protocol::pass::Pass;
+use hushvault_edge::packet::Label;
+use hushvault_edge::pass::Pass;
+use hushvault_link::{Blame, Room};
 
 use super::Source;
 use super::budget::Budget;

@@ -98,7 +98,7 @@ pub const REFUSAL_KEPT: Duration = ms(10_000);
 pub const REFUSALS_TOLD_PER_S: f64 = 1000.0;
 
 const _: () = {
-    assert!(IDLE_PING.as_secs() < hushvault_protocol::link::SILENCE_S);
+    assert!(IDLE_PING.as_secs() < hushvault_link::SILENCE_S);
     // By the time a box counts as silent, its silent neighbours must cost more than a site 80 ms away.
     assert!(
         2 * (SILENCE.as_millis()

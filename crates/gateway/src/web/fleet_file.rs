@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use hushvault_protocol::signed_file::SignedFile;
+use hushvault_edge::signed_file;
 
 use crate::reload::Reloaded;
 
@@ -16,7 +16,7 @@ impl FleetFile {
         let parse = |[bytes]: &[Vec<u8>; 1]| {
             // The likely slip is to copy the plain `fleet.json` here.
             if !bytes.is_empty() {
-                SignedFile::parse(bytes)?;
+                signed_file::parse(bytes)?;
             }
             Ok(Bytes::copy_from_slice(bytes))
         };

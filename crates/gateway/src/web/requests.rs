@@ -9,9 +9,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use http_body_util::{BodyExt, Either, Full, Limited};
+use hushvault_edge::packet::{MAX_PACKET, PATH};
+use hushvault_edge::signed_file;
 use hushvault_protocol::envelope::Envelope;
-use hushvault_protocol::packet::{MAX_PACKET, PATH};
-use hushvault_protocol::signed_file;
 use hyper::body::{Body, Frame, Incoming};
 use hyper::header::{self, HeaderValue};
 use hyper::{Method, Request, StatusCode};

@@ -10,8 +10,8 @@ use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use hushvault_protocol::packet::{MAX_PACKET, PATH, Reply};
-use hushvault_protocol::wire::Hint;
+use hushvault_edge::packet::{MAX_PACKET, PATH};
+use hushvault_protocol::wire::{Hint, Reply};
 use hyper::{Request, Response};
 use rig::*;
 use rustix::process::{Pid, Signal, kill_process};

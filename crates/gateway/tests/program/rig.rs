@@ -9,11 +9,12 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full};
+use hushvault_edge::packet::{CallId, PATH, Packer, ReplyExt};
+use hushvault_edge::pass::{Pass, PassSecret};
 use hushvault_gateway::{Config, Listen, Tls};
+use hushvault_link::{self as link, GREETING, Room, State, ToBox, ToGateway};
 use hushvault_protocol::envelope::SealedAnswer;
-use hushvault_protocol::link::{self, GREETING, Room, State, ToBox, ToGateway};
-use hushvault_protocol::packet::{CallId, PATH, Packer, Reply};
-use hushvault_protocol::pass::{Pass, PassSecret};
+use hushvault_protocol::wire::Reply;
 use hyper::{Request, Response};
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use rustls::pki_types::CertificateDer;

@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 
 use hushvault_kernel::admission::{Queue, Rank};
 use hushvault_kernel::calls::Call;
-use hushvault_protocol::link::Room;
+use hushvault_link::Room;
 use hushvault_protocol::wire::Hint;
 use tokio::sync::{Notify, SetOnce, watch};
 use tokio::time::{Instant, sleep};

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use hushvault_kernel::admission::{Rank, Standing};
 use hushvault_kernel::calls::Ending;
+use hushvault_link::{self as link, Blame, GREETING, Room, SILENCE_S, ToBox, ToGateway};
 use hushvault_protocol::envelope::Envelope;
-use hushvault_protocol::link::{self, Blame, GREETING, Room, SILENCE_S, ToBox, ToGateway};
 use hushvault_protocol::wire::Hint;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use hushvault_protocol::link::Blame;
+use hushvault_link::Blame;
 use hushvault_protocol::token::Fingerprint;
 
 use super::recent::{MOST_COPIES, Name};

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use hushvault_protocol::link::Room;
+use hushvault_link::Room;
 use strum::{EnumCount, IntoStaticStr, VariantArray};
 
 use crate::base::tuning::{FULL_WAIT, HOSTILE_PER_SECOND, LONGEST_WAIT, MAX_WAITING};

@@ -18,9 +18,8 @@ use std::time::SystemTime;
 
 use hushvault_protocol::EnrollmentId;
 use hushvault_protocol::envelope::{AnswerKey, Envelope, Unsealed};
-use hushvault_protocol::packet::Reply;
 use hushvault_protocol::token::{Denial, Issuers};
-use hushvault_protocol::wire::{Answer, Finish, Hint, Objection, Open, Purpose};
+use hushvault_protocol::wire::{Answer, Finish, Hint, Objection, Open, Purpose, Reply};
 use zeroize::Zeroizing;
 
 use self::finish::Unjudged;

@@ -2,14 +2,16 @@
 
 use std::time::{Duration, UNIX_EPOCH};
 
-use hushvault_protocol::envelope::{self, MAX_CALL, Recipient, SealedCall};
-use hushvault_protocol::exchange::{self, Binding, Share};
+use hushvault_edge::envelope::{Recipient, SealedCall, TicketExt};
+use hushvault_edge::exchange;
+use hushvault_edge::pass::MAX_TOKEN;
+use hushvault_edge::password::{BackupKey, NewRecordExt, Stretched};
+use hushvault_edge::token::Issuer;
+use hushvault_protocol::envelope::{self, MAX_CALL};
+use hushvault_protocol::exchange::{Binding, Share, Verifier};
 use hushvault_protocol::fleet::Stretching;
-use hushvault_protocol::pass::MAX_TOKEN;
-use hushvault_protocol::password::{BackupKey, Stretched};
 use hushvault_protocol::pepper::PepperCheck;
 use hushvault_protocol::reset::{ResetId, ResetSecret};
-use hushvault_protocol::token::Issuer;
 use hushvault_protocol::wire::{Aim, Enroll, NewRecord, Reset, Try};
 use hushvault_protocol::{AccountId, EnrollmentId, MAX_VERSION, Version};
 
@@ -487,7 +489,7 @@ fn a_bad_share_or_record_is_invalid_and_never_reaches_the_vault() {
         ),
         (
             change(NewRecord {
-                verifier: exchange::Verifier::new([255; 64]),
+                verifier: Verifier::new([255; 64]),
                 ..scene.record(3)
             }),
             Objection::Verifier,

@@ -275,7 +275,7 @@ impl InForce {
 #[cfg(test)]
 mod tests {
     use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
-    use hushvault_protocol::token::Issuer;
+    use hushvault_edge::token::Issuer;
 
     use super::*;
     use crate::base::Signature;

@@ -3,12 +3,15 @@
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, bail};
+use hushvault_edge::envelope::{Recipient, TicketExt};
+use hushvault_edge::exchange::Try;
+use hushvault_edge::token::Issuer;
 use hushvault_protocol::FleetId;
-use hushvault_protocol::envelope::{Envelope, Recipient, Ticket, TicketKey, Unsealer};
-use hushvault_protocol::exchange::{Binding, BoxExchange, Share, Try};
+use hushvault_protocol::envelope::{Envelope, Ticket, TicketKey, Unsealer};
+use hushvault_protocol::exchange::{Binding, BoxExchange, Share};
 use hushvault_protocol::fleet::Stretching;
 use hushvault_protocol::pepper::PepperCheck;
-use hushvault_protocol::token::{Issuer, Issuers};
+use hushvault_protocol::token::Issuers;
 use hushvault_protocol::wire::{self, Aim, Answer, Finish, Open, Purpose};
 
 use super::people::{People, Person, Typed};

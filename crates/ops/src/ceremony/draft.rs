@@ -214,12 +214,12 @@ fn sound_boxes<'a>(charter: &Charter, statuses: &'a [Status]) -> BTreeMap<Seat, 
 
 #[cfg(test)]
 mod tests {
+    use hushvault_edge::token::Issuer;
     use hushvault_kernel::LogStatus;
     use hushvault_kernel::charter::{PublicKey, SeatHolder};
     use hushvault_kernel::hardware::Marks;
     use hushvault_kernel::order::{EraProof, Incarnation, Roster, RosterProof};
     use hushvault_protocol::fleet::Stretching;
-    use hushvault_protocol::token::Issuer;
 
     use super::*;
 

@@ -9,8 +9,8 @@ use std::time::Duration;
 use hushvault_kernel::admission::{Queue, Rank};
 use hushvault_kernel::calls::Rehearsal;
 use hushvault_kernel::{Event, Outcome, RequestId};
+use hushvault_link::Room;
 use hushvault_protocol::exchange::{Proof, Share};
-use hushvault_protocol::link::Room;
 
 use super::SCALE;
 use crate::agenda::{millis, seconds};

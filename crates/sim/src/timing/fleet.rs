@@ -7,6 +7,8 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
+use hushvault_edge::envelope::SealedCall;
+use hushvault_edge::token::Issuer;
 use hushvault_kernel::amendment::Tenure;
 use hushvault_kernel::calls::{Call, Circumstances, Requesting, Step};
 use hushvault_kernel::charter::{Charter, SeatHolder};
@@ -17,11 +19,8 @@ use hushvault_kernel::{
 };
 use hushvault_ops::ceremony::{self, Custodian};
 use hushvault_protocol::GUESSES;
-use hushvault_protocol::envelope::SealedCall;
 use hushvault_protocol::fleet::Stretching;
-use hushvault_protocol::packet::Reply;
-use hushvault_protocol::token::Issuer;
-use hushvault_protocol::wire::Answer;
+use hushvault_protocol::wire::{Answer, Reply};
 
 use super::stopwatch::{Stage, Stopwatch};
 use crate::agenda::{millis, seconds};

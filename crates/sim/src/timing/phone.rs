@@ -2,10 +2,12 @@
 
 use std::time::Duration;
 
-use hushvault_protocol::envelope::{Recipient, SealedCall, Ticket};
-use hushvault_protocol::exchange::{self, Binding, Share};
+use hushvault_edge::envelope::{Recipient, SealedCall, TicketExt};
+use hushvault_edge::exchange;
+use hushvault_edge::password::{BackupKey, NewRecordExt, Stretched};
+use hushvault_protocol::envelope::Ticket;
+use hushvault_protocol::exchange::{Binding, Share};
 use hushvault_protocol::fleet::Stretching;
-use hushvault_protocol::password::{BackupKey, Stretched};
 use hushvault_protocol::wire::{Aim, Answer, Enroll, Finish, NewRecord, Open, Purpose, Try};
 use hushvault_protocol::{AccountId, EnrollmentId};
 

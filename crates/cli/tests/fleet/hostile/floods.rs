@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use hushvault_protocol::link::{self, ToBox, ToGateway};
+use hushvault_link::{self as link, ToBox, ToGateway};
 use tokio::io::AsyncWriteExt;
 
 use super::*;

@@ -5,9 +5,10 @@ use std::path::Path;
 use std::time::SystemTime;
 
 use hushvault_client::{Outcome, Password};
+use hushvault_edge::envelope::TicketExt;
+use hushvault_edge::token::Issuer;
 use hushvault_kernel::charter::Charter;
 use hushvault_protocol::exchange::{Proof, Share};
-use hushvault_protocol::token::Issuer;
 use hushvault_protocol::wire::{Aim, Answer, Finish, Purpose, Try};
 
 use crate::by_hand::{Link, opening};

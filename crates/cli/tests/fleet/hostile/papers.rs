@@ -5,6 +5,7 @@ use std::process::Output;
 
 use hushvault_box::admin::{Fleet, Report};
 use hushvault_box::certificates::Authority;
+use hushvault_edge::signed_file::SignedFileExt;
 use hushvault_kernel::charter::Charter;
 use hushvault_kernel::keys::{Keys, Membership, Seed};
 use hushvault_protocol::signed_file::SignedFile;

@@ -9,7 +9,7 @@ use base64::engine::general_purpose::{STANDARD_NO_PAD, URL_SAFE_NO_PAD};
 use hushvault_box::Config;
 use hushvault_client::{BackupKey, Password};
 use hushvault_kernel::keys::Keys;
-use hushvault_protocol::link::{self, GREETING, ToBox};
+use hushvault_link::{self as link, GREETING, ToBox};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::net::{TcpListener, TcpStream};

@@ -4,8 +4,9 @@
 //! it, and no more. But a gateway can also give one call to several boxes, at any time. So only an answer that
 //! every box would give from now on clears the doubt.
 
-use hushvault_protocol::envelope::{SealedCall, Ticket};
-use hushvault_protocol::exchange::ClientExchange;
+use hushvault_edge::envelope::SealedCall;
+use hushvault_edge::exchange::ClientExchange;
+use hushvault_protocol::envelope::Ticket;
 use hushvault_protocol::wire::{Aim, Answer, MAX_EARLIER, Objection, Purpose};
 
 use super::{Asked, Ending, Held, State};

@@ -8,8 +8,10 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use hushvault_edge::envelope::TicketExt;
+use hushvault_edge::exchange::ClientExchange;
 use hushvault_protocol::envelope::Ticket;
-use hushvault_protocol::exchange::{Binding, ClientExchange, Share};
+use hushvault_protocol::exchange::{Binding, Share};
 use hushvault_protocol::token::{Denial, check_claims};
 use hushvault_protocol::wire::{Open, Purpose};
 use hushvault_protocol::{AccountId, BadAccountId, GUESSES, Version};

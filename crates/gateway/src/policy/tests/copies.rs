@@ -1,3 +1,5 @@
+use hushvault_edge::packet::ReplyExt;
+
 use super::*;
 
 #[test]

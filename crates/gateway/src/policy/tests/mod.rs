@@ -8,9 +8,9 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
-use hushvault_protocol::link::{self, GREETING, State, ToGateway};
-use hushvault_protocol::packet::Packer;
-use hushvault_protocol::pass::{Pass, PassSecret};
+use hushvault_edge::packet::Packer;
+use hushvault_edge::pass::{Pass, PassSecret};
+use hushvault_link::{self as link, GREETING, State, ToGateway};
 
 use super::*;
 use crate::passes::Passes;

@@ -7,11 +7,13 @@ use std::sync::{Arc, OnceLock};
 
 use curve25519_dalek::RistrettoPoint;
 use curve25519_dalek::constants::RISTRETTO_BASEPOINT_POINT;
-use hushvault_protocol::envelope::{SealedCall, Ticket};
-use hushvault_protocol::exchange::{Binding, Proof, Share, Try};
-use hushvault_protocol::packet::{CallId, Packer, Reply};
-use hushvault_protocol::pass::Credentials;
-use hushvault_protocol::wire::{self, Aim, Finish, Open, Purpose};
+use hushvault_edge::envelope::{SealedCall, TicketExt};
+use hushvault_edge::exchange::Try;
+use hushvault_edge::packet::{CallId, Packer};
+use hushvault_edge::pass::Credentials;
+use hushvault_protocol::envelope::Ticket;
+use hushvault_protocol::exchange::{Binding, Proof, Share};
+use hushvault_protocol::wire::{self, Aim, Finish, Open, Purpose, Reply};
 
 use super::Hostile;
 use super::lines::Line;

@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use hushvault_client::FleetFile;
-use hushvault_protocol::packet::{PATH, Reply};
+use hushvault_edge::packet::{PATH, ReplyExt};
+use hushvault_protocol::wire::Reply;
 use rustls::client::Resumption;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, ServerName};

@@ -8,9 +8,10 @@ use std::sync::{Arc, Mutex};
 
 use anyhow::Result;
 use hushvault_client::FleetFile;
-use hushvault_protocol::link::{self, ToBox};
-use hushvault_protocol::packet::{CallId, Packer, Reply};
-use hushvault_protocol::pass::{Pass, PassSecret};
+use hushvault_edge::packet::{CallId, Packer};
+use hushvault_edge::pass::{Pass, PassSecret};
+use hushvault_link::{self as link, ToBox};
+use hushvault_protocol::wire::Reply;
 use rand::seq::IteratorRandom;
 use tokio_rustls::TlsConnector;
 

@@ -12,7 +12,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::Result;
-use hushvault_protocol::envelope::Recipient;
+use hushvault_edge::envelope::Recipient;
 use rand::RngExt;
 use rand::distr::weighted::WeightedIndex;
 use tokio::runtime::Handle;

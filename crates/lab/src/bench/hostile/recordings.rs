@@ -4,8 +4,8 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
-use hushvault_protocol::envelope::SealedCall;
-use hushvault_protocol::pass::Credentials;
+use hushvault_edge::envelope::SealedCall;
+use hushvault_edge::pass::Credentials;
 
 use super::lines::End;
 

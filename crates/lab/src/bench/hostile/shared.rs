@@ -4,9 +4,9 @@ use std::collections::HashMap;
 use std::io;
 use std::sync::{Arc, Mutex};
 
-use hushvault_protocol::link::{self, ToBox, ToGateway};
-use hushvault_protocol::packet::{CallId, MAX_DATAGRAM, Reply};
-use hushvault_protocol::wire::Hint;
+use hushvault_edge::packet::{CallId, MAX_DATAGRAM, ReplyExt};
+use hushvault_link::{self as link, ToBox, ToGateway};
+use hushvault_protocol::wire::{Hint, Reply};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, Interest};
 use tokio::net::UdpSocket;
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};

@@ -3,11 +3,10 @@
 //! The link is neither secret nor authenticated. All that matters on it is sealed, and a box judges a link
 //! by what it has carried.
 
+use hushvault_protocol::bytes::encoded_size;
+use hushvault_protocol::envelope::MAX_CALL;
+use hushvault_protocol::wire::Reply;
 use serde::{Deserialize, Serialize, Serializer};
-
-use crate::bytes::encoded_size;
-use crate::envelope::MAX_CALL;
-use crate::packet::Reply;
 
 /// A gateway's first bytes.
 pub const GREETING: &[u8; 16] = b"hushvault link 2";

@@ -1,9 +1,10 @@
 //! What a gateway sees: packets, passes and the frames of a link.
 
+use hushvault_edge::packet::{CallId, MAX_DATAGRAM, Packer, Packet, ReplyExt};
+use hushvault_edge::pass::{Credentials, Pass, PassSecret};
+use hushvault_link::{self as link, BadFrame, ToBox};
 use hushvault_protocol::envelope::{MAX_CALL, SealedAnswer};
-use hushvault_protocol::link::{self, BadFrame, ToBox};
-use hushvault_protocol::packet::{CallId, MAX_DATAGRAM, Packer, Packet, Reply};
-use hushvault_protocol::pass::{Credentials, Pass, PassSecret};
+use hushvault_protocol::wire::Reply;
 
 fn credentials(id: u8) -> Credentials {
     PassSecret::new([1; 32]).credentials(Pass::new(1000, [id; 12]), "a.b.c".into())

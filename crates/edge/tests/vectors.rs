@@ -5,15 +5,15 @@
 use std::convert::Infallible;
 use std::time::{Duration, UNIX_EPOCH};
 
-use hushvault_protocol::envelope::{Envelope, Recipient, Ticket, Unsealer};
+use hushvault_edge::envelope::{Recipient, TicketExt};
+use hushvault_edge::packet::{Packer, ReplyExt};
+use hushvault_edge::pass::{Credentials, Pass, PassSecret};
+use hushvault_edge::password::{NewRecordExt, Stretched};
+use hushvault_protocol::envelope::{Envelope, Ticket, Unsealer};
 use hushvault_protocol::exchange::Binding;
-use hushvault_protocol::packet::{Packer, Reply};
-use hushvault_protocol::pass::{Credentials, Pass, PassSecret};
-use hushvault_protocol::password::Stretched;
-use hushvault_protocol::reset::ResetSecret;
 use hushvault_protocol::token::Issuers;
 use hushvault_protocol::wire::{
-    Aim, Answer, Enroll, Finish, Hint, NewRecord, Open, Purpose, Reset, Try,
+    Aim, Answer, Enroll, Finish, Hint, NewRecord, Open, Purpose, Reply, Reset, Try,
 };
 use rand_core::{TryCryptoRng, TryRng};
 use serde::Serialize;
@@ -191,7 +191,7 @@ fn every_message_and_the_reset_secret_are_as_published() {
             &key,
         )
     };
-    let secret = ResetSecret::of(&key, &binding(first));
+    let secret = key.reset_secret(&binding(first));
     assert_eq!(
         json!([secret, secret.check()]),
         json!([sealed["reset_secret"], sealed["reset_check"]])

@@ -2,9 +2,10 @@
 
 use curve25519_dalek::ristretto::CompressedRistretto;
 use curve25519_dalek::{RistrettoPoint, Scalar};
+use hushvault_edge::exchange::Try;
+use hushvault_edge::password::{BackupKey, Stretched};
 use hushvault_protocol::exchange::*;
 use hushvault_protocol::fleet::{BadStretching, Stretching};
-use hushvault_protocol::password::{BackupKey, Stretched};
 use hushvault_protocol::{AccountId, FleetId};
 use pakery_spake2plus::{Spake2PlusCiphersuite, Spake2PlusError};
 use sha2::{Digest, Sha256, Sha512};

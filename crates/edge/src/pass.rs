@@ -8,12 +8,12 @@ use std::str::FromStr;
 
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD as BASE64;
+use hushvault_protocol::symmetric::mac;
+use hushvault_protocol::token::Denial;
+use hushvault_protocol::{public_bytes, secret_bytes};
 use zeroize::Zeroizing;
 
-use crate::pepper::Pepper;
-use crate::symmetric::mac;
-use crate::token::Denial;
-use crate::{public_bytes, secret_bytes};
+use crate::password::Pepper;
 
 /// The longest token that fits into a call.
 pub const MAX_TOKEN: usize = 1500;

@@ -5,15 +5,14 @@
 //! reply    2 ‖ call id ‖ (0 ‖ sealed answer | 1 ‖ hint)
 //! ```
 
-use serde::{Deserialize, Serialize};
+use hushvault_protocol::envelope::{MAX_CALL, SealedAnswer};
+use hushvault_protocol::format::Format;
+use hushvault_protocol::public_bytes;
+use hushvault_protocol::symmetric::mac;
+use hushvault_protocol::wire::Reply;
 use subtle::ConstantTimeEq;
 
-use crate::envelope::{MAX_CALL, SealedAnswer};
-use crate::format::Format;
 use crate::pass::{Credentials, Pass, PassKey};
-use crate::public_bytes;
-use crate::symmetric::mac;
-use crate::wire::Hint;
 
 /// Where a gateway takes a `POST` of one packet, and answers 200 with one reply.
 pub const PATH: &str = "/v2/call";
@@ -125,21 +124,20 @@ impl<'a> Packet<'a> {
     }
 }
 
-/// What comes back for a call.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Reply {
-    Answer(Box<SealedAnswer>),
-    Hint(Hint),
+/// A reply as it travels to the phone.
+pub trait ReplyExt: Sized {
+    fn encode(&self, id: CallId) -> Vec<u8>;
+    fn decode(bytes: &[u8]) -> Option<(CallId, Self)>;
 }
 
-impl Reply {
-    pub fn encode(&self, id: CallId) -> Vec<u8> {
+impl ReplyExt for Reply {
+    fn encode(&self, id: CallId) -> Vec<u8> {
         let buffer = Vec::with_capacity(size_of::<SealedAnswer>() + 16);
         postcard::to_extend(&(Format::<2>, id, self), buffer)
             .expect("our own types always serialize")
     }
 
-    pub fn decode(bytes: &[u8]) -> Option<(CallId, Self)> {
+    fn decode(bytes: &[u8]) -> Option<(CallId, Self)> {
         match postcard::take_from_bytes(bytes).ok()? {
             ((Format::<2>, id, reply), []) => Some((id, reply)),
             _ => None,

@@ -1,0 +1,79 @@
+//! The phone's side of the password exchange. The box's side and the transcript are in `hushvault-protocol`.
+
+use curve25519_dalek::Scalar;
+use hushvault_protocol::exchange::{
+    Agreed, BadPoint, Binding, M, N, Parcel, Proof, Share, Transcript, WrappedKey,
+};
+use subtle::ConstantTimeEq;
+use zeroize::Zeroizing;
+
+use crate::password::{Stretched, unseal};
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the box could not prove that it holds this account's record")]
+pub struct BadReply;
+
+/// One typed password. Every retry sends its one share, and that is how the fleet knows them for one guess:
+/// nobody can finish an exchange from the same share with two passwords.
+pub struct Try {
+    password: Stretched,
+    x: Zeroizing<Scalar>,
+    share: Share,
+}
+
+impl Try {
+    pub fn new(password: Stretched, entropy: &[u8; 64]) -> Self {
+        let x = Zeroizing::new(Scalar::from_bytes_mod_order_wide(entropy));
+        Self {
+            share: M.share(&x, &password.w0),
+            password,
+            x,
+        }
+    }
+
+    pub fn share(&self) -> Share {
+        self.share
+    }
+
+    pub fn password(&self) -> &Stretched {
+        &self.password
+    }
+
+    /// Answers a box's share with the client's proof.
+    ///
+    /// Whoever chose `box_share` can test one password against the proof, and nobody would count it. So answer
+    /// only a share that came sealed from the fleet, and only a few for each try.
+    pub fn prove(
+        &self,
+        binding: &Binding,
+        box_share: &Share,
+    ) -> Result<(ClientExchange, Proof), BadPoint> {
+        let unmasked = Zeroizing::new(N.remove(box_share, &self.password.w0)?);
+        let transcript = Transcript {
+            binding,
+            client_share: &self.share,
+            box_share,
+            halves: Zeroizing::new(
+                [&*self.x, &self.password.w1].map(|it| *unmasked * it.div_by_2()),
+            ),
+            w0: &self.password.w0,
+        };
+        let (proof, agreed) = transcript.conclude();
+        Ok((ClientExchange(agreed), proof))
+    }
+}
+
+/// The client's side, after it has made its proof.
+pub struct ClientExchange(Agreed);
+
+impl ClientExchange {
+    /// Checks the box's proof, then opens its parcel.
+    pub fn open(self, box_proof: &Proof, parcel: &Parcel) -> Result<WrappedKey, BadReply> {
+        if !bool::from(self.0.box_proof.expose().ct_eq(box_proof.expose())) {
+            return Err(BadReply);
+        }
+        unseal(&self.0.key, parcel.expose())
+            .map(WrappedKey::new)
+            .ok_or(BadReply)
+    }
+}

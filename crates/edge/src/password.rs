@@ -1,0 +1,121 @@
+//! From a stretched password to the secrets that enroll and recover. The client library does the stretching.
+//!
+//! Every step is frozen by `docs/vectors.json`: a change would make right passwords wrong.
+
+use std::fmt;
+
+use curve25519_dalek::{RistrettoPoint, Scalar};
+use hushvault_protocol::exchange::{Binding, Verifier, WrappedKey};
+use hushvault_protocol::fleet::Stretching;
+use hushvault_protocol::pepper::PepperCheck;
+use hushvault_protocol::reset::ResetSecret;
+use hushvault_protocol::secret_bytes;
+use hushvault_protocol::symmetric::{Key, Root};
+use hushvault_protocol::wire::NewRecord;
+use zeroize::{ZeroizeOnDrop, Zeroizing};
+
+secret_bytes! {
+    /// One account's secret from the account service, for life. The client library mixes it into the password.
+    Pepper, 32
+}
+
+secret_bytes! {
+    /// The key of a person's chat backup. No box ever sees it.
+    BackupKey, 32
+}
+
+impl BackupKey {
+    /// What shows a box that the phone still holds this key.
+    pub fn reset_secret(&self, Binding { fleet, account }: &Binding) -> ResetSecret {
+        let label = [
+            b"hushvault v2 reset",
+            &fleet.0[..],
+            account.as_str().as_bytes(),
+        ]
+        .concat();
+        ResetSecret::new(*Root::extract(&self.0).expand(&label))
+    }
+}
+
+/// A stretched password: as good as the password itself, for one account of one fleet.
+#[derive(Clone, ZeroizeOnDrop)]
+pub struct Stretched {
+    pub(crate) w0: Scalar,
+    pub(crate) w1: Scalar,
+    #[zeroize(skip)] // It zeroizes itself.
+    wrap_key: Key,
+}
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the stored key was not wrapped under this password")]
+pub struct BadWrappedKey;
+
+impl Stretched {
+    /// Takes the output of Argon2id, with the pepper mixed in if the fleet has one.
+    pub fn from_output(output: &[u8; 32]) -> Self {
+        let root = Root::extract(output);
+        let scalar = |label| Scalar::from_bytes_mod_order_wide(&root.expand(label));
+        Self {
+            w0: scalar(b"hushvault v1 w0"),
+            w1: scalar(b"hushvault v1 w1"),
+            wrap_key: root.key(b"hushvault v1 wrap"),
+        }
+    }
+
+    pub fn verifier(&self) -> Verifier {
+        let mut bytes = Zeroizing::new([0; 64]);
+        bytes[..32].copy_from_slice(self.w0.as_bytes());
+        bytes[32..].copy_from_slice(RistrettoPoint::mul_base(&self.w1).compress().as_bytes());
+        Verifier::new(*bytes)
+    }
+
+    pub fn wrap(&self, key: &BackupKey) -> WrappedKey {
+        WrappedKey::new(self.wrap_key.seal(key.expose()))
+    }
+
+    pub fn unwrap(&self, wrapped: &WrappedKey) -> Result<BackupKey, BadWrappedKey> {
+        unseal(&self.wrap_key, wrapped.expose())
+            .map(BackupKey)
+            .ok_or(BadWrappedKey)
+    }
+}
+
+impl fmt::Debug for Stretched {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("Stretched(..)")
+    }
+}
+
+/// Makes what the vault will keep.
+pub trait NewRecordExt {
+    fn new(
+        binding: &Binding,
+        password: &Stretched,
+        cost: Stretching,
+        pepper_check: Option<PepperCheck>,
+        key: &BackupKey,
+    ) -> Self;
+}
+
+impl NewRecordExt for NewRecord {
+    fn new(
+        binding: &Binding,
+        password: &Stretched,
+        cost: Stretching,
+        pepper_check: Option<PepperCheck>,
+        key: &BackupKey,
+    ) -> Self {
+        Self {
+            verifier: password.verifier(),
+            wrapped_key: password.wrap(key),
+            cost,
+            reset_check: key.reset_secret(binding).check(),
+            pepper_check,
+        }
+    }
+}
+
+/// Undoes [`Key::seal`].
+pub(crate) fn unseal<const PLAIN: usize>(key: &Key, sealed: &[u8]) -> Option<[u8; PLAIN]> {
+    key.open_copy(&[], sealed)?.as_slice().try_into().ok()
+}
