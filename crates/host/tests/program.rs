@@ -14,7 +14,13 @@ fn built_alone_it_has_no_other_crate_of_ours_and_no_feature_for_tests() {
     for line in tree.lines().filter(|line| line.starts_with("hushvault")) {
         let name = line.split(' ').next().unwrap();
         assert!(
-            ["hushvault-box", "hushvault-kernel", "hushvault-protocol"].contains(&name),
+            [
+                "hushvault-box",
+                "hushvault-kernel",
+                "hushvault-link",
+                "hushvault-protocol"
+            ]
+            .contains(&name),
             "{line}"
         );
         assert!(line.contains(" []"), "{line}");
