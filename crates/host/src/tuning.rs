@@ -4,10 +4,10 @@
 
 use std::time::Duration;
 
+use hushvault_link::{MAX_UNDER_WAY, SILENCE_S};
 use hushvault_platform::kernel::tuning::{
     LINK_QUEUE_BYTES, LONGEST_WAIT_WHEN_LEAVING, MAX_WAITING,
 };
-use hushvault_protocol::link::{MAX_UNDER_WAY, SILENCE_S};
 
 // Starting and stopping.
 

@@ -11,12 +11,11 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
+use hushvault_link::{Blame, Room, SILENCE_S, State};
 use hushvault_platform::kernel::Outcome;
 use hushvault_platform::kernel::admission::{Caller, Rank};
 use hushvault_platform::kernel::calls::{Ending, Step};
-use hushvault_protocol::link::{Blame, Room, SILENCE_S, State};
-use hushvault_protocol::packet::Reply;
-use hushvault_protocol::wire::Hint;
+use hushvault_protocol::wire::{Hint, Reply};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::SetOnce;
 use tokio::task::{JoinHandle, yield_now};

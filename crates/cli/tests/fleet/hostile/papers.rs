@@ -4,6 +4,7 @@ use std::fs;
 use std::process::Output;
 
 use hushvault_chip::certificates::SigningKey;
+use hushvault_edge::signed_file::SignedFileExt;
 use hushvault_kernel::charter::Charter;
 use hushvault_kernel::keys::{Keys, Membership, Seed};
 use hushvault_platform::{Fleet, Report};
