@@ -1,11 +1,11 @@
 //! Ed25519 keys, and the certificates by which a factory vouches for a chip's.
 
-use aws_lc_rs::signature::Ed25519KeyPair;
+use ed25519_dalek::Signer;
 use hushvault_kernel::charter::{PublicKey, Signature};
 use hushvault_protocol::secret_bytes;
 use rcgen::{
-    BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa,
-    Issuer, KeyPair, KeyUsagePurpose, PKCS_ED25519,
+    BasicConstraints, CertificateParams, DistinguishedName, DnType, IsCa, Issuer, KeyPair,
+    PKCS_ED25519,
 };
 use rustls::pki_types::PrivatePkcs8KeyDer;
 use zeroize::Zeroizing;
@@ -38,13 +38,8 @@ impl SigningKey {
     }
 
     pub fn sign(&self, message: &[u8]) -> Signature {
-        let pair = Ed25519KeyPair::from_seed_unchecked(self.expose()).expect(SOUND);
-        Signature(
-            pair.sign(message)
-                .as_ref()
-                .try_into()
-                .expect("an Ed25519 signature has 64 bytes"),
-        )
+        let key = ed25519_dalek::SigningKey::from_bytes(self.expose());
+        Signature(key.sign(message).to_bytes())
     }
 
     pub fn pkcs8(&self) -> Zeroizing<PrivatePkcs8KeyDer<'static>> {
@@ -63,16 +58,9 @@ impl SigningKey {
 pub(crate) fn certify(chip: &SigningKey, factory: &SigningKey) -> (Vec<u8>, Vec<u8>) {
     let mut root = named("Hushvault chip factory");
     root.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
-    root.key_usages = vec![KeyUsagePurpose::KeyCertSign];
 
     let mut leaf = named(CHIP_NAME);
     leaf.subject_alt_names = vec![rcgen::SanType::DnsName(CHIP_NAME.try_into().expect(SOUND))];
-    leaf.key_usages = vec![KeyUsagePurpose::DigitalSignature];
-    leaf.extended_key_usages = vec![
-        ExtendedKeyUsagePurpose::ServerAuth,
-        ExtendedKeyUsagePurpose::ClientAuth,
-    ];
-    leaf.use_authority_key_identifier_extension = true;
 
     let factory = factory.pair();
     let leaf = leaf.signed_by(&*chip.pair(), &Issuer::from_params(&root, &*factory));

@@ -23,6 +23,12 @@ pub enum ChipError {
     AlreadyMember(PathBuf),
     #[error("cannot use the chip {0}: {1}")]
     FalseMark(PathBuf, FalseMark),
+    #[error("the chip's certificate is not usable: {0}")]
+    Certificate(#[from] rustls::Error),
+    #[error("the operating system would not keep this process's memory private: {0}")]
+    Unhardened(io::Error),
+    #[error("a process takes one chip, which joins one fleet and starts one vault")]
+    Twice,
     #[error("the charter is for another kind of chip than this box has")]
     OtherKind,
     #[error("this program was built without TPM support; build it with `--features tpm`")]

@@ -92,9 +92,7 @@ impl HeldChip {
         check_mark(path, &membership)?;
         match (&mut self.kind, approved) {
             (Kind::StandIn(file), None) => file.join(&membership)?,
-            (Kind::Tpm(tpm), Some(approved)) => {
-                tpm.join(path, &self.device, &membership, approved)?
-            }
+            (Kind::Tpm(tpm), Some(approved)) => tpm.join(&self.device, &membership, approved)?,
             _ => return Err(ChipError::OtherKind),
         }
         self.membership = Some(membership);

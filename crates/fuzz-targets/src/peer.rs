@@ -1,7 +1,6 @@
 //! What another box can send, once its chip has passed TLS.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use bytes::Bytes;
 use hushvault_kernel::{Event, MAX_FRAME, encode};
@@ -28,7 +27,7 @@ impl Target for Hellos {
         let hellos = [
             encode(&(0_u8, [1_u8; 32], MEMBERSHIP.tenure)),
             encode(&1_u8),
-            encode(&(2_u8, &*MEMBERSHIP)),
+            encode(&(2_u8, &*MEMBERSHIP, None::<()>)),
         ];
         let framed = |body: Vec<u8>| [&[0, 1], &(body.len() as u16).to_be_bytes(), &*body].concat();
         hellos.map(framed).into()
@@ -50,11 +49,7 @@ impl Target for Links {
 
     fn run(&mut self, mut input: &[u8]) -> bool {
         let mut valid = false;
-        while let Ok(frame) =
-            self.0
-                .0
-                .block_on(parsers::frame(&mut input, Duration::from_secs(3), drop))
-        {
+        while let Ok(frame) = self.0.0.block_on(parsers::frame(&mut input, drop)) {
             assert!((1..=MAX_FRAME).contains(&frame.len()));
             valid = true;
         }

@@ -24,8 +24,7 @@ use crate::metrics::Metrics;
 use crate::peers::{self, Addresses, Peers};
 use crate::sockets::Port;
 use crate::tuning::{
-    ADMIN_CONNECTIONS, CHIP_PATIENCE, HANDSHAKES, MAX_LINKS, MIN_LINKS, OWN_FILES, PORT_PATIENCE,
-    STOP_PATIENCE,
+    ADMIN_CONNECTIONS, HANDSHAKES, MAX_LINKS, MIN_LINKS, OWN_FILES, PORT_PATIENCE, STOP_PATIENCE,
 };
 use crate::{disk_format, process, tpm};
 
@@ -76,7 +75,7 @@ struct Booting {
 impl Booting {
     fn new(config: Config) -> Result<(Self, Port), BoxError> {
         let admin = Admin {
-            platform: Platform::take(&config.chip, config.tpm.as_ref(), CHIP_PATIENCE)?,
+            platform: Platform::take(&config.chip, config.tpm.as_ref())?,
             peers: config.peers.len(),
             metrics: Arc::new(Metrics::new(config.peers.len(), &config.disk)),
             founding: SetOnce::new(),
@@ -149,12 +148,12 @@ impl Booting {
             tokio::join!(calls.drain(), vault.call(Input::Leave));
         };
         let advance_ms = config.tpm.as_ref().and_then(|tpm| tpm.advance_ms);
-        let tend = tpm::tend(&admin.platform, &vault, &admin.metrics.tpm_writes);
+        let tend = tpm::tend(&vault, &admin.metrics.tpm_writes);
         runtime.block_on(async {
             tokio::select! {
                 Err(error) = driver.run() => Err(error.into()),
                 () = leave => Ok(()),
-                Err(error) = tend, if config.tpm.is_some() => Err(error.into()),
+                Err(error) = tend => Err(error.into()),
                 Err(error) = tpm::advance(&member, advance_ms) => Err(error.into()),
             }
         })

@@ -4,14 +4,12 @@ use std::io;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
-use hushvault_platform::{ChipError, PlatformError};
+use hushvault_platform::ChipError;
 
 #[derive(Debug, thiserror::Error)]
 pub enum BoxError {
     #[error(transparent)]
     Chip(#[from] ChipError),
-    #[error(transparent)]
-    Platform(#[from] PlatformError),
     #[error(
         "the config lists {peers} peers, but the fleet has {seats} seats; list one address for each seat"
     )]

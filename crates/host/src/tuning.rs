@@ -8,11 +8,10 @@ use hushvault_link::{MAX_UNDER_WAY, SILENCE_S};
 use hushvault_platform::kernel::tuning::{
     LINK_QUEUE_BYTES, LONGEST_WAIT_WHEN_LEAVING, MAX_WAITING,
 };
+use hushvault_platform::{CHIP_PATIENCE, PEER_SILENCE};
 
 // Starting and stopping.
 
-/// How long a box waits for a predecessor that is stopping to let go of the chip.
-pub const CHIP_PATIENCE: Duration = Duration::from_secs(5);
 /// Ports close a moment after the chip is free, when a predecessor is still dying.
 pub const PORT_PATIENCE: Duration = Duration::from_secs(2);
 /// How long a graceful stop may take. It leaves a busy machine a second of the five that operators
@@ -103,9 +102,6 @@ pub const LONGEST_BACKOFF: Duration = Duration::from_millis(400);
 pub const CONFIG_GLANCE: Duration = Duration::from_secs(1);
 /// Between pings, which keep an idle link up and tell the time.
 pub const PING_AFTER: Duration = Duration::from_secs(1);
-/// A link ends after this long a silence. TCP would retry a dead path for minutes, and ever more
-/// slowly.
-pub const PEER_SILENCE: Duration = Duration::from_secs(3);
 /// Frames are gathered into one write until it is this large.
 pub const WRITE_BYTES: usize = 64 << 10;
 /// The runtime's timers fire up to 2 ms late, and by this much on average.

@@ -31,14 +31,12 @@ pub enum Hello {
     Member([u8; 32], Tenure),
     /// "I belong to no fleet yet."
     Unfounded,
-    /// A member's answer to an unfounded chip that holds a seat.
-    Welcome(Membership),
+    /// A member's answer to an unfounded chip that holds a seat. A TPM gets the approvals too.
+    Welcome(Membership, Option<DatedApprovals>),
     /// "I belong to no fleet yet, and this shows that I am an approved release on a TPM."
     Attested(Box<Evidence>),
     Challenge(Challenge),
     Answer(Answer),
-    /// It precedes the welcome of a TPM.
-    Approved(DatedApprovals),
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -85,22 +83,17 @@ impl Credentials {
     ) -> Result<Link, LinkError> {
         let mut peer = self.tls.connect(tcp).await?;
         let expect = |found| {
-            if found == seat {
-                Ok(())
-            } else {
-                Err(LinkError::OtherSeat(found))
-            }
+            (found == seat)
+                .then_some(())
+                .ok_or(LinkError::OtherSeat(found))
         };
-        in_force
-            .charter
-            .seat_of(&peer.chip)
-            .map_or(Ok(()), expect)?;
+        expect(in_force.charter.seat_of(&peer.chip).unwrap_or(seat))?;
         self.prove(&mut peer).await?;
         let Hello::Member(proof, tenure) = hear(&mut peer.stream).await? else {
             return Err(LinkError::Unexpected);
         };
         self.check(&peer, proof, tenure, in_force)?;
-        expect(tenure.seat).map(|()| self.link(seat, peer))
+        expect(tenure.seat).map(|()| Link(seat, peer.stream))
     }
 
     /// `None` means that the caller was unfounded and has been welcomed. It links once it has booted.
@@ -120,7 +113,7 @@ impl Credentials {
             Hello::Member(proof, tenure) if tenure.seat < self.seat() => {
                 self.check(&peer, proof, tenure, in_force)?;
                 self.prove(&mut peer).await?;
-                Ok(Some(self.link(tenure.seat, peer)))
+                Ok(Some(Link(tenure.seat, peer.stream)))
             }
             blank @ (Hello::Unfounded | Hello::Attested(_)) => {
                 // A genuine chip is not enough, or an operator could buy one and ask for the secrets. Nor is a
@@ -130,19 +123,19 @@ impl Credentials {
                     .charter
                     .seat_of(&peer.chip)
                     .ok_or(LinkError::NoSeat(peer.chip))?;
-                match (blank, &in_force.charter.tpm) {
-                    (Hello::Unfounded, None) => {}
-                    (Hello::Attested(evidence), Some(terms)) => {
+                let approved = match (blank, &in_force.charter.tpm) {
+                    (Hello::Unfounded, None) => None,
+                    (Hello::Attested(evidence), Some(terms)) => Some(
                         self.examine(&mut peer, &evidence, &terms.makers, in_force)
-                            .await?;
-                    }
+                            .await?,
+                    ),
                     _ => return Err(LinkError::Unexpected),
-                }
+                };
                 let membership = Membership {
                     tenure: in_force.tenure(seat),
                     ..self.membership.clone()
                 };
-                say(&mut peer, &Hello::Welcome(membership)).await?;
+                say(&mut peer, &Hello::Welcome(membership, approved)).await?;
                 tracing::info!(
                     seat,
                     "gave the fleet's secrets to the chip that holds this seat"
@@ -160,7 +153,7 @@ impl Credentials {
         evidence: &Evidence,
         makers: &[String],
         in_force: &InForce,
-    ) -> Result<(), LinkError> {
+    ) -> Result<DatedApprovals, LinkError> {
         // The operator could pass on the evidence and the answers of a genuine chip that has no seat.
         if evidence.identity != peer.chip {
             return Err(Unproven::OtherChip.into());
@@ -177,14 +170,7 @@ impl Credentials {
             return Err(LinkError::Unexpected);
         };
         pending.conclude(answer, Claim::Requesting(peer.channel))?;
-        Ok(say(peer, &Hello::Approved(approved)).await?)
-    }
-
-    fn link(&self, seat: Seat, peer: Certified) -> Link {
-        Link {
-            seat,
-            stream: peer.stream,
-        }
+        Ok(approved)
     }
 
     async fn prove(&self, peer: &mut Certified) -> io::Result<()> {
@@ -223,14 +209,14 @@ pub fn found(tls: &ChipTls, signed: &Signed<Charter>) -> Result<Offer, String> {
     // The kind of chip is the founders' choice, for all seats.
     let approved = match (&tls.tpm, &charter.tpm) {
         (None, None) => None,
-        (Some(tpm), Some(terms)) if terms.approvals.cover(tpm.measurement) => {
+        (Some(tpm), Some(terms)) if terms.approvals.cover(tpm.measurement()) => {
             Some(DatedApprovals {
                 serial: 0,
                 approvals: terms.approvals.clone(),
             })
         }
         (Some(tpm), Some(_)) => {
-            let release = tpm.measurement;
+            let release = tpm.measurement();
             return Err(format!(
                 "the charter does not approve this release, {release}"
             ));
@@ -248,69 +234,53 @@ pub fn found(tls: &ChipTls, signed: &Signed<Charter>) -> Result<Offer, String> {
             tenure: Tenure::default(),
         },
         approved,
-        is_founders: true,
     })
 }
 
 /// Asks the box at the other end for its fleet's secrets, as an unfounded box does.
 pub async fn ask_to_join(tls: &ChipTls, tcp: TcpStream) -> Result<Offer, LinkError> {
     let mut peer = tls.connect(tcp).await?;
-    let approved = match &tls.tpm {
-        None => say(&mut peer, &Hello::Unfounded).await.map(|()| None)?,
-        Some(tpm) => Some(attest(&mut peer, tpm).await?),
-    };
-    let Hello::Welcome(membership) = hear(&mut peer.stream).await? else {
+    match &tls.tpm {
+        None => say(&mut peer, &Hello::Unfounded).await?,
+        Some(tpm) => attest(&mut peer, tpm).await?,
+    }
+    let Hello::Welcome(membership, approved) = hear(&mut peer.stream).await? else {
         return Err(LinkError::Unexpected);
     };
-    let Membership {
-        charter, tenure, ..
-    } = &membership;
+    let charter = &membership.charter;
+    let Tenure { seat, generation } = membership.tenure;
     let seated = match charter.seat_of(&tls.chip) {
         // Seat 0 founds. If it took an offer, a false chip in the charter could choose the fleet's seed.
         Some(0) => false,
-        Some(seat) => {
-            *tenure
-                == Tenure {
-                    seat,
-                    generation: 0,
-                }
-                && charter.seat_of(&peer.chip).is_some()
-        }
+        Some(ours) => seat == ours && generation == 0 && charter.seat_of(&peer.chip).is_some(),
         // A new chip cannot tell a false fleet from the true one, but in a false one it would only be wasted.
-        None => tenure.generation > 0 && charter.site_of(tenure.seat).is_some(),
+        None => generation > 0 && charter.site_of(seat).is_some(),
     };
     let sound = charter.validate().is_ok() && membership.check_mark().is_ok();
-    let our_kind = charter.tpm.is_some() == approved.is_some();
-    if sound && seated && our_kind {
-        Ok(Offer {
-            membership,
-            approved,
-            is_founders: false,
-        })
-    } else {
-        Err(LinkError::BadOffer)
+    let our_kind = match (&tls.tpm, &charter.tpm, &approved) {
+        (None, None, None) => true,
+        (Some(tpm), Some(_), Some(DatedApprovals { approvals, .. })) => {
+            approvals.is_valid() && approvals.cover(tpm.measurement())
+        }
+        _ => false,
+    };
+    if !(sound && seated && our_kind) {
+        return Err(LinkError::BadOffer);
     }
+    Ok(Offer {
+        membership,
+        approved,
+    })
 }
 
-async fn attest(peer: &mut Certified, tpm: &TpmHandle) -> Result<DatedApprovals, LinkError> {
-    say(
-        peer,
-        &Hello::Attested(tpm.evidence().ok_or(LinkError::Unexpected)?.clone().into()),
-    )
-    .await?;
+async fn attest(peer: &mut Certified, tpm: &TpmHandle) -> Result<(), LinkError> {
+    let evidence = tpm.evidence().ok_or(ChipError::NotBlank)?;
+    say(peer, &Hello::Attested(evidence.clone().into())).await?;
     let Hello::Challenge(challenge) = hear(&mut peer.stream).await? else {
         return Err(LinkError::Unexpected);
     };
-    let answer = tpm
-        .answer(challenge, Claim::Requesting(peer.channel))
-        .await?;
-    say(peer, &Hello::Answer(answer)).await?;
-    match hear(&mut peer.stream).await? {
-        Hello::Approved(it) if it.approvals.is_valid() && it.approvals.cover(tpm.measurement) => {
-            Ok(it)
-        }
-        _ => Err(LinkError::BadOffer),
-    }
+    let answer = tpm.answer(challenge, Claim::Requesting(peer.channel));
+    Ok(say(peer, &Hello::Answer(answer.await?)).await?)
 }
 
 pub async fn say(peer: &mut Certified, hello: &Hello) -> io::Result<()> {
@@ -334,7 +304,7 @@ pub async fn hear(stream: &mut (impl AsyncRead + Unpin)) -> Result<Hello, LinkEr
 /// Whether the bytes are a hello, and any charter in it is valid.
 pub async fn is_sound(mut bytes: &[u8]) -> bool {
     match hear(&mut bytes).await {
-        Ok(Hello::Welcome(membership)) => membership.charter.validate().is_ok(),
+        Ok(Hello::Welcome(membership, _)) => membership.charter.validate().is_ok(),
         other => other.is_ok(),
     }
 }

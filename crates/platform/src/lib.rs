@@ -22,11 +22,12 @@ use std::sync::{Arc, Mutex, OnceLock};
 use std::time::{Duration, SystemTime};
 
 pub use hushvault_chip::files::{open_plain, sync_folder};
+use hushvault_chip::tpm::TpmHandle;
 use hushvault_chip::tpm::evidence::Claim;
 pub use hushvault_chip::tpm::evidence::{Answer, Challenge, Evidence};
 pub use hushvault_chip::{ChipError, lock, tpm::TpmConfig};
 use hushvault_chip::{HeldChip, random};
-use hushvault_kernel::amendment::InForce;
+use hushvault_kernel::amendment::{InForce, Tenure};
 use hushvault_kernel::calls::{Call, Circumstances, Ending};
 use hushvault_kernel::charter::{Charter, PublicKey};
 use hushvault_kernel::hardware::{Chip, Disk, Position};
@@ -40,7 +41,8 @@ use tokio::net::TcpStream;
 pub use self::documents::{Asked, Fleet, Question, Report};
 use self::hello::Credentials;
 pub use self::hello::LinkError;
-pub use self::link::{Link, Receiver, Sender};
+pub use self::link::{Link, PEER_SILENCE, Receiver, Sender};
+pub use self::process::CHIP_PATIENCE;
 use self::tls::ChipTls;
 
 /// The kernel without its `keys`. All that is dangerous in the rest takes a `&Keys`.
@@ -58,18 +60,6 @@ pub mod parsers {
     pub use crate::link::receive as frame;
 }
 
-#[derive(Debug, thiserror::Error)]
-pub enum PlatformError {
-    #[error(transparent)]
-    Chip(#[from] ChipError),
-    #[error("the chip's certificate is not usable: {0}")]
-    Certificate(#[from] rustls::Error),
-    #[error("the operating system would not keep this process's memory private: {0}")]
-    Unhardened(#[from] std::io::Error),
-    #[error("a process takes one chip, which joins one fleet and starts one vault")]
-    Twice,
-}
-
 /// This process's chip.
 pub struct Platform {
     tls: ChipTls,
@@ -82,25 +72,19 @@ pub struct Platform {
 pub struct Offer {
     membership: Membership,
     approved: Option<DatedApprovals>,
-    /// This process made the seed.
-    is_founders: bool,
 }
 
 impl Platform {
     /// Hardens the process, and takes the TPM's chip, or else the stand-in at `path`.
-    pub fn take(
-        path: &Path,
-        tpm: Option<&TpmConfig>,
-        patience: Duration,
-    ) -> Result<Self, PlatformError> {
-        let chip = process::take_chip(path, tpm, patience)?;
+    pub fn take(path: &Path, tpm: Option<&TpmConfig>) -> Result<Self, ChipError> {
+        let chip = process::take_chip(path, tpm)?;
         let platform = Self {
             tls: ChipTls::new(&chip.device, chip.tpm())?,
             blank: Mutex::default(),
             member: OnceLock::new(),
         };
         match chip.membership().cloned() {
-            Some(membership) => drop(platform.become_member(chip, membership, false)),
+            Some(membership) => drop(platform.become_member(chip, membership)),
             None => *lock(&platform.blank) = Some(chip),
         }
         Ok(platform)
@@ -112,12 +96,7 @@ impl Platform {
 
     /// Of the running release, if a TPM has measured it.
     pub fn measurement(&self) -> Option<Measurement> {
-        self.tls.tpm.as_ref().map(|tpm| tpm.measurement)
-    }
-
-    /// How often this process has written the TPM's non-volatile memory, which wears out.
-    pub fn tpm_writes(&self) -> u64 {
-        self.tls.tpm.as_ref().map_or(0, |tpm| tpm.writes())
+        self.tls.tpm.as_ref().map(|tpm| tpm.measurement())
     }
 
     pub fn member(&self) -> Option<&Arc<Member>> {
@@ -136,50 +115,44 @@ impl Platform {
     }
 
     /// For good.
-    pub fn join(&self, offer: &Offer) -> Result<Arc<Member>, PlatformError> {
-        let mut chip = lock(&self.blank).take().ok_or(PlatformError::Twice)?;
+    pub fn join(&self, offer: &Offer) -> Result<Arc<Member>, ChipError> {
+        let mut chip = lock(&self.blank).take().ok_or(ChipError::Twice)?;
         chip.join(offer.membership.clone(), offer.approved.clone())?;
-        Ok(self.become_member(chip, offer.membership.clone(), offer.is_founders))
+        Ok(self.become_member(chip, offer.membership.clone()))
     }
 
     /// For custodians, from a TPM chip that is blank, or founded its fleet in this boot.
     pub fn evidence(&self) -> Result<&Evidence, ChipError> {
-        let evidence = self.claim().and(self.tls.tpm.as_ref());
-        evidence
-            .and_then(|tpm| tpm.evidence())
-            .ok_or(ChipError::NotBlank)
+        self.witness()?.0.evidence().ok_or(ChipError::NotBlank)
     }
 
     /// Completes that evidence, and says which of the two the chip is.
     pub async fn answer(&self, challenge: Challenge) -> Result<Answer, ChipError> {
-        let (claim, tpm) = self
-            .claim()
-            .zip(self.tls.tpm.as_ref())
-            .ok_or(ChipError::NotBlank)?;
+        let (tpm, claim) = self.witness()?;
         tpm.answer(challenge, claim).await
+    }
+
+    fn witness(&self) -> Result<(&TpmHandle, Claim), ChipError> {
+        let tpm = self.tls.tpm.as_deref();
+        tpm.zip(self.claim()).ok_or(ChipError::NotBlank)
     }
 
     /// What the chip can truly claim now.
     fn claim(&self) -> Option<Claim> {
-        match self.member() {
-            Some(member) => member
-                .is_founder
-                .then(|| Claim::Founded(member.keys().fleet())),
-            None => lock(&self.blank).is_some().then_some(Claim::Blank),
-        }
+        let Some(member) = self.member() else {
+            return lock(&self.blank).is_some().then_some(Claim::Blank);
+        };
+        // No peer can offer the founder's tenure, and only a chip that booted blank has evidence. So this
+        // process made the seed.
+        let is_founder = member.credentials.membership.tenure == Tenure::default();
+        is_founder.then(|| Claim::Founded(member.keys().fleet()))
     }
 
-    fn become_member(
-        &self,
-        chip: HeldChip,
-        membership: Membership,
-        is_founder: bool,
-    ) -> Arc<Member> {
+    fn become_member(&self, chip: HeldChip, membership: Membership) -> Arc<Member> {
         let keys = Arc::new(Keys::new(&membership));
         let member = Member {
             fleet: SignedFile::new(&Fleet::of(&keys), |digest| chip.sign(digest).0),
             chip: Mutex::new(Some(chip)),
-            is_founder,
             known: Mutex::new((keys.founding().clone().into(), 0)),
             seated_at: OnceLock::new(),
             credentials: Credentials {
@@ -198,7 +171,6 @@ pub struct Member {
     fleet: SignedFile<Fleet>,
     /// Until the journal takes it.
     chip: Mutex<Option<HeldChip>>,
-    is_founder: bool,
     /// What is in force, and the era, as the vault last told them.
     known: Mutex<(Arc<InForce>, u32)>,
     /// What the logs had committed when this incarnation was first seen to be ready.
@@ -211,6 +183,8 @@ pub struct Started<D> {
     pub journal: Box<dyn FnMut(JournalJob) -> JournalDone + Send>,
     pub stores: [Store<D>; LOGS],
 }
+
+pub type TpmWork = Box<dyn FnOnce() -> Result<u64, ChipError> + Send>;
 
 impl Member {
     pub fn seat(&self) -> Seat {
@@ -226,8 +200,13 @@ impl Member {
         &self,
         disk: impl Fn() -> D,
         tuning: Tuning,
-    ) -> Result<Started<D>, PlatformError> {
-        let chip = lock(&self.chip).take().ok_or(PlatformError::Twice)?;
+    ) -> Result<Started<D>, ChipError> {
+        let chip = lock(&self.chip).take().ok_or(ChipError::Twice)?;
+        if chip.has_lost_marks() {
+            tracing::warn!(
+                "the chip's marks are old or missing: it counts in no reopening until it has served again"
+            );
+        }
         let keys = self.keys();
         let ledgers = ledgers::load(&disk(), keys);
         let (mut journal, found) = Journal::open(disk(), chip, keys, random());
@@ -259,17 +238,13 @@ impl Member {
         }
     }
 
-    /// Call often. It returns the TPM's work, which blocks, and fails if the box must stop: the TPM has failed, or
-    /// this release is retired.
-    pub fn tend_tpm(
-        &self,
-        vault: &Vault,
-        now: Duration,
-    ) -> impl FnOnce() -> Result<(), ChipError> + Send + use<> {
-        let tpm = self.credentials.tls.tpm.clone();
+    /// Call often. It returns the TPM's work, which blocks. That tells how often this process has written the TPM,
+    /// or why the box must stop: the TPM has failed, or this release is retired.
+    pub fn tend_tpm(&self, vault: &Vault, now: Duration) -> Option<TpmWork> {
+        let tpm = self.credentials.tls.tpm.clone()?;
         // A box is ready only after a commit has seated this incarnation, and so unseated the earlier ones. Whatever
         // they helped to commit comes before that.
-        if self.has_lost_marks()
+        if tpm.anchor().has_lost_marks()
             && let status = vault.status(now)
             && status.ready
         {
@@ -280,17 +255,7 @@ impl Member {
             self.seated_at.set(committed).ok();
         }
         let (approved, seated_at) = (vault.in_force().approvals(), self.seated_at.get().copied());
-        move || {
-            tpm.map_or(Ok(()), |tpm| {
-                process::tend(tpm.anchor(), approved, seated_at)
-            })
-        }
-    }
-
-    /// Its chip then counts in no reopening.
-    pub fn has_lost_marks(&self) -> bool {
-        let tpm = self.credentials.tls.tpm.as_ref();
-        tpm.is_some_and(|tpm| tpm.anchor().has_lost_marks())
+        Some(Box::new(move || process::tend(&tpm, approved, seated_at)))
     }
 
     /// Only for tests. The journal begins the advances that bound a rollback, and more of them do no harm to that.

@@ -11,75 +11,54 @@ use tokio::time::timeout;
 
 use crate::tls::Stream;
 
-/// A sender keeps this much of its buffer between writes.
-const KEPT_BYTES: usize = 128 << 10;
+/// A link ends after this long a silence. TCP would retry a dead path for minutes, and ever more slowly.
+pub const PEER_SILENCE: Duration = Duration::from_secs(3);
 
-/// To a box that has shown that it holds a seat and the fleet's secrets.
-pub struct Link {
-    pub(crate) seat: Seat,
-    pub(crate) stream: Stream,
-}
+/// To a box that has shown that it holds this seat and the fleet's secrets.
+pub struct Link(pub(crate) Seat, pub(crate) Stream);
 
-pub struct Sender {
-    stream: WriteHalf<Stream>,
-    buffer: Vec<u8>,
-}
+pub struct Sender(WriteHalf<Stream>);
 
-pub struct Receiver {
-    stream: ReadHalf<Stream>,
-}
+pub struct Receiver(ReadHalf<Stream>);
 
 impl Link {
     pub fn seat(&self) -> Seat {
-        self.seat
+        self.0
     }
 
     /// Below TLS, for its options.
     pub fn socket(&self) -> &TcpStream {
-        self.stream.get_ref().0.get_ref()
+        self.1.get_ref().0.get_ref()
     }
 
     pub fn split(self) -> (Sender, Receiver) {
-        let (reader, writer) = tokio::io::split(self.stream);
-        let sender = Sender {
-            stream: writer,
-            buffer: Vec::new(),
-        };
-        (sender, Receiver { stream: reader })
+        let (reader, writer) = tokio::io::split(self.1);
+        (Sender(writer), Receiver(reader))
     }
 }
 
 impl Sender {
-    /// One write, of a ping if there is a time for one, and of the frames. It returns how many bytes that was.
+    /// One write, of a ping if there is a time for one, and of the frames.
     ///
     /// It takes the sender along. A host that gave up a write halfway could otherwise have the next one complete
     /// its frame.
-    pub async fn send(mut self, ping: Option<u32>, frames: &[Bytes]) -> io::Result<(Self, usize)> {
+    pub async fn send(mut self, ping: Option<u32>, frames: &[Bytes]) -> io::Result<Self> {
+        let size: usize = frames.iter().map(|frame| 4 + frame.len()).sum();
+        let mut buffer = Vec::with_capacity(8 + size);
         if let Some(unix_s) = ping {
-            self.buffer
-                .extend([0, unix_s].map(u32::to_be_bytes).as_flattened());
+            buffer.extend([0, unix_s].map(u32::to_be_bytes).as_flattened());
         }
-        frames
-            .iter()
-            .for_each(|frame| append(&mut self.buffer, frame));
-        self.stream.write_all(&self.buffer).await?;
-        self.stream.flush().await?;
-        let written = self.buffer.len();
-        self.buffer.clear();
-        self.buffer.shrink_to(KEPT_BYTES);
-        Ok((self, written))
+        frames.iter().for_each(|frame| append(&mut buffer, frame));
+        self.0.write_all(&buffer).await?;
+        self.0.flush().await.map(|()| self)
     }
 }
 
 impl Receiver {
     /// It takes the receiver along. A host that gave up a read halfway could otherwise have the rest of a frame
     /// read as lengths and pings, and so learn its bytes.
-    pub async fn receive(
-        mut self,
-        silence: Duration,
-        pinged: impl Fn(u32),
-    ) -> io::Result<(Self, Bytes)> {
-        let frame = receive(&mut self.stream, silence, pinged).await?;
+    pub async fn receive(mut self, pinged: impl Fn(u32)) -> io::Result<(Self, Bytes)> {
+        let frame = receive(&mut self.0, pinged).await?;
         Ok((self, frame))
     }
 }
@@ -92,12 +71,11 @@ fn append(buffer: &mut Vec<u8>, frame: &[u8]) {
 /// Reads the next frame that is not a ping, and reports the time in each ping before it.
 pub async fn receive(
     stream: &mut (impl AsyncRead + Unpin),
-    silence: Duration,
     pinged: impl Fn(u32),
 ) -> io::Result<Bytes> {
     let len = loop {
-        match read_u32(stream, silence).await? {
-            0 => pinged(read_u32(stream, silence).await?),
+        match read_u32(stream).await? {
+            0 => pinged(read_u32(stream).await?),
             len => break len as usize,
         }
     };
@@ -106,25 +84,21 @@ pub async fn receive(
     }
     // Each frame has memory of its own. A slice of a shared buffer, kept in a log, would pin all of it.
     let mut frame = vec![0; len];
-    fill(stream, silence, &mut frame).await?;
+    fill(stream, &mut frame).await?;
     Ok(frame.into())
 }
 
-async fn read_u32(stream: &mut (impl AsyncRead + Unpin), silence: Duration) -> io::Result<u32> {
+async fn read_u32(stream: &mut (impl AsyncRead + Unpin)) -> io::Result<u32> {
     let mut bytes = [0; 4];
-    fill(stream, silence, &mut bytes)
+    fill(stream, &mut bytes)
         .await
         .map(|()| u32::from_be_bytes(bytes))
 }
 
 /// A large frame on a slow path may take any time, so long as bytes keep coming.
-async fn fill(
-    stream: &mut (impl AsyncRead + Unpin),
-    silence: Duration,
-    mut buffer: &mut [u8],
-) -> io::Result<()> {
+async fn fill(stream: &mut (impl AsyncRead + Unpin), mut buffer: &mut [u8]) -> io::Result<()> {
     while !buffer.is_empty() {
-        let read = timeout(silence, stream.read_buf(&mut buffer)).await;
+        let read = timeout(PEER_SILENCE, stream.read_buf(&mut buffer)).await;
         if read.map_err(|_| io::Error::other("the peer fell silent"))?? == 0 {
             return Err(ErrorKind::UnexpectedEof.into());
         }
@@ -136,25 +110,23 @@ async fn fill(
 mod tests {
     use super::*;
 
-    const SILENCE: Duration = Duration::from_secs(3);
-
     #[tokio::test(start_paused = true)]
     async fn pings_keep_an_idle_link_up_and_silence_ends_it() {
         let (mut near, mut far) = tokio::io::duplex(1000);
         let pings = tokio::spawn(async move {
             while near.write_all(&[0, 0, 0, 0, 0, 0, 0, 7]).await.is_ok() {
-                tokio::time::sleep(SILENCE / 3).await;
+                tokio::time::sleep(PEER_SILENCE / 3).await;
             }
         });
         let pinged = |unix_s| assert_eq!(unix_s, 7);
         assert!(
-            timeout(10 * SILENCE, receive(&mut far, SILENCE, pinged))
+            timeout(10 * PEER_SILENCE, receive(&mut far, pinged))
                 .await
                 .is_err()
         );
         pings.abort();
         let (_near, mut silent) = tokio::io::duplex(1);
-        let heard = timeout(2 * SILENCE, receive(&mut silent, SILENCE, drop)).await;
+        let heard = timeout(2 * PEER_SILENCE, receive(&mut silent, drop)).await;
         assert!(heard.unwrap().is_err());
     }
 
@@ -162,6 +134,6 @@ mod tests {
     async fn too_large_a_frame_ends_the_link() {
         let mut bytes = Vec::new();
         append(&mut bytes, &vec![0; MAX_FRAME + 1]);
-        assert!(receive(&mut &bytes[..], SILENCE, drop).await.is_err());
+        assert!(receive(&mut &bytes[..], drop).await.is_err());
     }
 }

@@ -5,33 +5,30 @@ use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
-use hushvault_chip::tpm::{Anchor, BUILT, DEVICE, TpmConfig, the_hosts_own};
+use hushvault_chip::tpm::{BUILT, DEVICE, TpmConfig, TpmHandle, the_hosts_own};
 use hushvault_chip::{ChipError, HeldChip};
 use hushvault_kernel::hardware::Position;
 use hushvault_kernel::releases::DatedApprovals;
 use hushvault_kernel::{LOGS, Tuning};
 use rustix::process::{DumpableBehavior, Resource, Rlimit, set_dumpable_behavior, setrlimit};
 
-use crate::PlatformError;
-
 const LAB: bool = cfg!(feature = "lab");
 
-pub fn take_chip(
-    path: &Path,
-    tpm: Option<&TpmConfig>,
-    patience: Duration,
-) -> Result<HeldChip, PlatformError> {
+/// How long a box waits for a predecessor that is stopping to let go of a stand-in.
+pub const CHIP_PATIENCE: Duration = Duration::from_secs(5);
+
+pub fn take_chip(path: &Path, tpm: Option<&TpmConfig>) -> Result<HeldChip, ChipError> {
     // With a second chip, a host could found a fleet of its own. It would pass off that fleet's vault as the true
     // one, and read or make the true one's frames through that fleet's links.
     static TAKEN: AtomicBool = AtomicBool::new(false);
     if TAKEN.swap(true, SeqCst) {
-        return Err(PlatformError::Twice);
+        return Err(ChipError::Twice);
     }
-    harden()?;
-    Ok(match tpm.cloned() {
+    harden().map_err(ChipError::Unhardened)?;
+    match tpm.cloned() {
         // On a stand-in, an approved release would serve the operator's own fleet while its TPM still unseals.
         None if BUILT && !LAB && Path::new(DEVICE).exists() => Err(ChipError::Unused),
-        None => HeldChip::stand_in(path, patience),
+        None => HeldChip::stand_in(path, CHIP_PATIENCE),
         Some(mut config) => {
             // Whoever names the connection is on the bus, and reads the root.
             if !LAB {
@@ -39,7 +36,7 @@ pub fn take_chip(
             }
             HeldChip::on_tpm(path, &config)
         }
-    }?)
+    }
 }
 
 /// Call before any secret is read.
@@ -76,10 +73,11 @@ pub fn permitted(wanted: Tuning) -> Tuning {
 
 /// Brings the TPM up to the approvals in force, and gives the chip its marks back once they have passed `seated_at`.
 pub fn tend(
-    anchor: &Anchor,
+    tpm: &TpmHandle,
     approved: Option<DatedApprovals>,
     seated_at: Option<[Position; LOGS]>,
-) -> Result<(), ChipError> {
+) -> Result<u64, ChipError> {
+    let anchor = tpm.anchor();
     if let Some(next) = approved.filter(|next| next.serial > anchor.approved().serial) {
         let serial = next.serial;
         anchor.approve(next)?;
@@ -93,5 +91,5 @@ pub fn tend(
     {
         tracing::info!("the chip has its marks again");
     }
-    Ok(())
+    Ok(tpm.writes())
 }

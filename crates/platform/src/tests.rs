@@ -73,7 +73,7 @@ async fn meet_under<T>(
     let answer = async {
         host.answer(listener.accept().await?.0, in_force)
             .await
-            .map(|link| link.map(|link| link.seat))
+            .map(|link| link.map(|link| link.seat()))
     };
     tokio::join!(call(&address), answer)
 }

@@ -10,7 +10,7 @@ use hushvault_kernel::charter::PublicKey;
 use rustls::crypto::{CryptoProvider, aws_lc_rs};
 use rustls::pki_types::{CertificateDer, ServerName};
 use rustls::server::{NoServerSessionStorage, ParsedCertificate, WebPkiClientVerifier};
-use rustls::{ClientConfig, ConnectionCommon, RootCertStore, ServerConfig};
+use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use tokio::io::BufReader;
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
@@ -76,35 +76,29 @@ impl ChipTls {
     pub async fn connect(&self, tcp: TcpStream) -> io::Result<Certified> {
         let name = ServerName::try_from(CHIP_NAME).map_err(io::Error::other)?;
         let tcp = BufReader::with_capacity(READ_BYTES, tcp);
-        let stream = self.connector.connect(name, tcp).await?;
-        let (chip, channel) = identify(stream.get_ref().1).map_err(io::Error::other)?;
-        Ok(Certified {
-            stream: stream.into(),
-            chip,
-            channel,
-        })
+        identify(self.connector.connect(name, tcp).await?.into()).map_err(io::Error::other)
     }
 
     pub async fn accept(&self, tcp: TcpStream) -> io::Result<Certified> {
         let tcp = BufReader::with_capacity(READ_BYTES, tcp);
-        let stream = self.acceptor.accept(tcp).await?;
-        let (chip, channel) = identify(stream.get_ref().1).map_err(io::Error::other)?;
-        Ok(Certified {
-            stream: stream.into(),
-            chip,
-            channel,
-        })
+        identify(self.acceptor.accept(tcp).await?.into()).map_err(io::Error::other)
     }
 }
 
-fn identify<Side>(
-    session: &ConnectionCommon<Side>,
-) -> Result<(PublicKey, [u8; 32]), rustls::Error> {
-    let leaf = session
-        .peer_certificates()
-        .and_then(<[_]>::first)
+fn identify(stream: Stream) -> Result<Certified, rustls::Error> {
+    const LABEL: &[u8] = b"EXPORTER-hushvault-link";
+    let channel = match &stream {
+        Stream::Client(it) => it.get_ref().1.export_keying_material([0; 32], LABEL, None),
+        Stream::Server(it) => it.get_ref().1.export_keying_material([0; 32], LABEL, None),
+    };
+    let chain = stream.get_ref().1.peer_certificates().unwrap_or_default();
+    let leaf = chain
+        .first()
         .ok_or(rustls::Error::NoCertificatesPresented)?;
     let chip = ed25519_key(&ParsedCertificate::try_from(leaf)?.subject_public_key_info());
-    let channel = session.export_keying_material([0; 32], b"EXPORTER-hushvault-link", None)?;
-    Ok((chip.ok_or(rustls::CertificateError::BadEncoding)?, channel))
+    Ok(Certified {
+        chip: chip.ok_or(rustls::CertificateError::BadEncoding)?,
+        channel: channel?,
+        stream,
+    })
 }

@@ -5,13 +5,13 @@ use std::sync::{Arc, Mutex};
 
 use hushvault_kernel::LOGS;
 use hushvault_kernel::hardware::{Marks, Position};
-use hushvault_kernel::releases::{DatedApprovals, Measurement};
+use hushvault_kernel::releases::DatedApprovals;
 use rustix::fs::OFlags;
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
-use super::Root;
-use super::bus::{Bus, SLOTS, Tpm};
+use super::bus::{SLOTS, Tpm};
+use super::{Bus, Root};
 use crate::error::{ChipError, Result};
 use crate::files::{open_plain, sync_folder};
 use crate::lock;
@@ -32,7 +32,6 @@ struct Promises {
 pub struct Anchor {
     bus: Arc<Bus>,
     root: Root,
-    running: Measurement,
     /// Changed only by the thread that has the bus. Neither lock is held while the TPM works.
     promises: Mutex<Promises>,
     marks: Mutex<MarksFile>,
@@ -40,54 +39,38 @@ pub struct Anchor {
 
 impl Anchor {
     /// Makes the TPM a member's. Sealing the root is the one step that does so.
-    pub(super) fn begin(
-        bus: Arc<Bus>,
-        chip: &Path,
-        root: Root,
-        running: Measurement,
-        approved: DatedApprovals,
-    ) -> Result<Self> {
-        bus.with(|tpm| {
-            tpm.slots()?
-                .iter()
-                .try_for_each(|slot| tpm.remove(slot.number))?;
-            open_marks(chip, &root, tpm.counter()?)?.update(|copy| copy.lost = false)?;
-            let promises = hushvault_kernel::encode(&Promises { era: 0, approved });
-            COPIES
-                .iter()
-                .try_for_each(|copy| tpm.write_promises(*copy, &key(&root), &promises, true))?;
-            // No other release gets the root until the counter has moved. In a fleet of the operator's own, it
-            // could read this chip's identity key, and the wiped chip would then show up with that identity again.
-            tpm.seal(0, running, &root)
-        })?;
-        Self::resume(bus, chip, root, running)
+    pub(super) fn begin(bus: Arc<Bus>, root: Root, approved: DatedApprovals) -> Result<Self> {
+        let mut tpm = lock(&bus.tpm);
+        for slot in tpm.slots()? {
+            tpm.remove(slot.number)?;
+        }
+        open_marks(&bus.path, &root, tpm.counter()?)?.update(|copy| copy.lost = false)?;
+        let promises = hushvault_kernel::encode(&Promises { era: 0, approved });
+        for copy in COPIES {
+            tpm.write_promises(copy, &key(&root), &promises, true)?;
+        }
+        // No other release gets the root until the counter has moved. In a fleet of the operator's own, it
+        // could read this chip's identity key, and the wiped chip would then show up with that identity again.
+        tpm.seal(0, bus.running, &root)?;
+        drop(tpm);
+        Self::resume(bus, root)
     }
 
-    pub(super) fn resume(
-        bus: Arc<Bus>,
-        chip: &Path,
-        root: Root,
-        running: Measurement,
-    ) -> Result<Self> {
-        let (promises, count) = bus.with(|tpm| {
-            let promises = mended_promises(tpm, &key(&root))?
-                .ok_or_else(|| ChipError::Cleared(chip.into()))?;
-            Ok((promises, tpm.counter()?))
-        })?;
-        let marks = open_marks(chip, &root, count)?.into();
+    pub(super) fn resume(bus: Arc<Bus>, root: Root) -> Result<Self> {
+        let tpm = &mut **lock(&bus.tpm);
+        let promises = mended_promises(tpm, &key(&root))?;
+        let promises = promises.ok_or_else(|| ChipError::Cleared(bus.path.clone()))?;
+        let count = tpm.counter()?;
         let anchor = Self {
-            bus,
-            root,
-            running,
+            bus: bus.clone(),
             promises: promises.into(),
-            marks,
+            marks: open_marks(&bus.path, &root, count)?.into(),
+            root,
         };
-        anchor.bus.with(|tpm| {
-            // An earlier run may have left a copy with the next count, which the operator kept. It would outlast
-            // this run's first advance.
-            anchor.advance_to(tpm, count + 1)?;
-            anchor.fit_slots(tpm)
-        })?;
+        // An earlier run may have left a copy with the next count, which the operator kept. It would outlast
+        // this run's first advance.
+        anchor.advance_to(tpm, count + 1)?;
+        anchor.fit_slots(tpm)?;
         Ok(anchor)
     }
 
@@ -110,31 +93,24 @@ impl Anchor {
     /// It calls the TPM only for a new era.
     pub fn raise(&self, marks: Marks) -> Result<()> {
         if marks.era > lock(&self.promises).era {
-            self.bus
-                .with(|tpm| self.promise(tpm, |promises| promises.era = marks.era))?;
+            let tpm = &mut **lock(&self.bus.tpm);
+            self.promise(tpm, |promises| promises.era = marks.era)?;
         }
         lock(&self.marks).raise(marks)
     }
 
     /// After this, no copy of the marks from before the call is believed.
     pub fn advance(&self) -> Result<()> {
-        self.bus.with(|tpm| {
-            let count = lock(&self.marks).current().count;
-            self.advance_to(tpm, count + 1)
-        })
+        let tpm = &mut **lock(&self.bus.tpm);
+        let count = lock(&self.marks).current().count;
+        self.advance_to(tpm, count + 1)
     }
 
     /// Lost marks count again once they have passed `committed`, which must cover all that the box's earlier
     /// incarnations helped to commit.
     pub fn regain_marks(&self, committed: [Position; LOGS]) -> Result<bool> {
         let mut marks = lock(&self.marks);
-        let passed = marks
-            .current()
-            .marks
-            .logs
-            .iter()
-            .zip(committed)
-            .all(|(mark, committed)| *mark >= committed);
+        let passed = (0..LOGS).all(|log| marks.current().marks.logs[log] >= committed[log]);
         if passed {
             marks.update(|copy| copy.lost = false)?;
         }
@@ -143,12 +119,11 @@ impl Anchor {
 
     /// Follows an amendment, unless the chip knows a later one. It fails if that retires the running release.
     pub fn approve(&self, approved: DatedApprovals) -> Result<()> {
-        self.bus.with(|tpm| {
-            if approved.serial > self.approved().serial {
-                self.promise(tpm, |promises| promises.approved = approved)?;
-            }
-            self.fit_slots(tpm)
-        })
+        let tpm = &mut **lock(&self.bus.tpm);
+        if approved.serial > self.approved().serial {
+            self.promise(tpm, |promises| promises.approved = approved)?;
+        }
+        self.fit_slots(tpm)
     }
 
     fn advance_to(&self, tpm: &mut dyn Tpm, count: u64) -> Result<()> {
@@ -181,28 +156,21 @@ impl Anchor {
             .iter()
             .try_for_each(|slot| tpm.remove(slot.number))?;
         let mut free = (0..SLOTS).filter(|number| slots.iter().all(|slot| slot.number != *number));
-        for release in approvals.releases.iter().map(|release| release.measurement) {
+        let releases = Vec::from_iter(approvals.releases.iter().map(|it| it.measurement));
+        for &release in &releases {
             if !slots.iter().any(|slot| slot.is_for(release)) {
-                tpm.seal(
-                    free.next().ok_or(ChipError::Disturbed("slots"))?,
-                    release,
-                    &self.root,
-                )?;
+                let slot = free.next().ok_or(ChipError::Disturbed("slots"))?;
+                tpm.seal(slot, release, &self.root)?;
             }
         }
-        slots.retain(|slot| {
-            !approvals
-                .releases
-                .iter()
-                .any(|release| slot.is_for(release.measurement))
-        });
+        slots.retain(|slot| !releases.iter().any(|release| slot.is_for(*release)));
         // Ours goes last, or a power cut could leave another retired release's behind.
-        slots.sort_by_key(|slot| slot.is_for(self.running));
+        slots.sort_by_key(|slot| slot.is_for(self.bus.running));
         slots.iter().try_for_each(|slot| tpm.remove(slot.number))?;
-        if approvals.cover(self.running) {
+        if approvals.cover(self.bus.running) {
             Ok(())
         } else {
-            Err(ChipError::Retired(self.running))
+            Err(ChipError::Retired(self.bus.running))
         }
     }
 }
@@ -222,24 +190,17 @@ fn key(root: &Root) -> Zeroizing<[u8; 32]> {
 fn mended_promises(tpm: &mut dyn Tpm, key: &[u8; 32]) -> Result<Option<Promises>> {
     let mut found = Vec::new();
     for copy in COPIES {
-        found.push(
-            tpm.read_promises(copy, key)?
-                .and_then(|bytes| postcard::from_bytes::<Promises>(&bytes).ok()),
-        );
+        let bytes = tpm.read_promises(copy, key)?;
+        found.push(bytes.and_then(|bytes| postcard::from_bytes::<Promises>(&bytes).ok()));
     }
-    let Some(latest) = found
-        .iter()
-        .flatten()
-        .max_by_key(|one| (one.era, one.approved.serial))
-    else {
+    let date = |one: &&Promises| (one.era, one.approved.serial);
+    let Some(latest) = found.iter().flatten().max_by_key(date) else {
         return Ok(None);
     };
-    for (copy, old) in COPIES
-        .into_iter()
-        .zip(&found)
-        .filter(|(_, old)| old.as_ref() != Some(latest))
-    {
-        tpm.write_promises(copy, key, &hushvault_kernel::encode(latest), old.is_none())?;
+    for (copy, old) in COPIES.into_iter().zip(&found) {
+        if old.as_ref() != Some(latest) {
+            tpm.write_promises(copy, key, &hushvault_kernel::encode(latest), old.is_none())?;
+        }
     }
     Ok(Some(latest.clone()))
 }

@@ -1,8 +1,6 @@
 //! What a chip asks of its TPM, and how it reaches it.
 
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, Mutex};
 
 use hushvault_kernel::releases::{Approvals, Measurement};
 use serde::{Deserialize, Serialize};
@@ -10,8 +8,7 @@ use zeroize::Zeroizing;
 
 use super::Root;
 use super::evidence::{Challenge, Opened, Quote};
-use crate::error::{ChipError, Result};
-use crate::lock;
+use crate::error::Result;
 
 /// The firmware itself extends this register with the program that it boots, so no other program can arrive at
 /// the same value. A register that only the operating system extends could be forged by another system.
@@ -65,6 +62,8 @@ impl RootSlot {
 }
 
 pub(super) trait Tpm: Send {
+    /// How often this process has written the non-volatile memory, which wears out.
+    fn writes(&self) -> u64;
     fn is_locked_out(&mut self) -> Result<bool>;
     fn measurement(&mut self) -> Result<Measurement>;
     /// Extends the register, so that until the next boot nobody can unseal the root or quote the release.
@@ -96,41 +95,9 @@ pub(super) trait Tpm: Send {
     fn activate(&mut self, challenge: &Challenge) -> Result<Opened>;
 }
 
-/// Lets one thread at a time talk to the TPM, on a connection that is opened once.
-pub(super) struct Bus {
-    tpm: Mutex<Box<dyn Tpm>>,
-    writes: Arc<AtomicU64>,
-}
-
-impl Bus {
-    #[cfg(feature = "tpm")]
-    pub fn open(config: &TpmConfig) -> Result<Self> {
-        let writes = Arc::new(AtomicU64::new(0));
-        let tpm = super::esapi::Esapi::connect(&config.connection, writes.clone())?;
-        Ok(Self {
-            tpm: Mutex::new(Box::new(tpm)),
-            writes,
-        })
-    }
-
-    #[cfg(not(feature = "tpm"))]
-    pub fn open(_: &TpmConfig) -> Result<Self> {
-        Err(ChipError::NotBuilt)
-    }
-
-    pub fn with<T>(&self, work: impl FnOnce(&mut dyn Tpm) -> Result<T>) -> Result<T> {
-        work(&mut **lock(&self.tpm))
-    }
-
-    /// For work that strangers can ask for, which must not queue without bound.
-    pub fn try_with<T>(&self, work: impl FnOnce(&mut dyn Tpm) -> Result<T>) -> Result<T> {
-        let busy = |_| ChipError::Failed("it is busy; try again".into());
-        work(&mut **self.tpm.try_lock().map_err(busy)?)
-    }
-
-    pub fn writes(&self) -> u64 {
-        self.writes.load(Relaxed)
-    }
+#[cfg(not(feature = "tpm"))]
+pub(super) fn connect(_: &str) -> Result<Box<dyn Tpm>> {
+    Err(crate::ChipError::NotBuilt)
 }
 
 pub(super) fn sha256(parts: &[&[u8]]) -> [u8; 32] {

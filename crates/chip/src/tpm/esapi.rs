@@ -3,8 +3,6 @@
 
 use std::collections::HashMap;
 use std::mem::ManuallyDrop;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use hushvault_kernel::charter::Signature;
 use hushvault_kernel::releases::Measurement;
@@ -54,10 +52,10 @@ impl From<Error> for ChipError {
     }
 }
 
-pub(super) struct Esapi {
+struct Esapi {
     /// A TPM is opened once for each boot, and never closed.
     context: ManuallyDrop<Context>,
-    writes: Arc<AtomicU64>,
+    writes: u64,
     private: Option<AuthSession>,
     indices: HashMap<u32, NvIndexHandle>,
     /// A blank chip keeps both keys loaded. Making one can take a real TPM far longer than a peer would wait.
@@ -65,27 +63,27 @@ pub(super) struct Esapi {
     attestation: Option<KeyHandle>,
 }
 
-impl Esapi {
-    pub fn connect(connection: &str, writes: Arc<AtomicU64>) -> Result<Self> {
-        // With `TSS2_LOG` the TSS prints the root, and `OPENSSL_CONF` chooses the code that encrypts it.
-        for (name, _) in std::env::vars_os() {
-            let name = name.to_string_lossy();
-            if name.starts_with("TSS2_") || name.starts_with("OPENSSL_") {
-                return Err(ChipError::Variable(name.into()));
-            }
+pub(super) fn connect(connection: &str) -> Result<Box<dyn Tpm>> {
+    // With `TSS2_LOG` the TSS prints the root, and `OPENSSL_CONF` chooses the code that encrypts it.
+    for (name, _) in std::env::vars_os() {
+        let name = name.to_string_lossy();
+        if name.starts_with("TSS2_") || name.starts_with("OPENSSL_") {
+            return Err(ChipError::Variable(name.into()));
         }
-        let context = connection.parse().and_then(Context::new);
-        let context = context.map_err(|_| ChipError::Missing(connection.into()))?;
-        Ok(Self {
-            context: ManuallyDrop::new(context),
-            writes,
-            private: None,
-            indices: HashMap::new(),
-            endorsement: None,
-            attestation: None,
-        })
     }
+    let context = connection.parse().and_then(Context::new);
+    let context = context.map_err(|_| ChipError::Missing(connection.into()))?;
+    Ok(Box::new(Esapi {
+        context: ManuallyDrop::new(context),
+        writes: 0,
+        private: None,
+        indices: HashMap::new(),
+        endorsement: None,
+        attestation: None,
+    }))
+}
 
+impl Esapi {
     fn under(&mut self, first: Option<AuthSession>, second: Option<AuthSession>) -> &mut Context {
         self.context.set_sessions((first, second, None));
         &mut self.context
@@ -104,7 +102,7 @@ impl Esapi {
 
     /// Every command that wears the TPM goes through here.
     fn writing(&mut self) -> Result<&mut Context> {
-        self.writes.fetch_add(1, Relaxed);
+        self.writes += 1;
         self.privately()
     }
 
@@ -252,13 +250,13 @@ impl Esapi {
 }
 
 impl Tpm for Esapi {
+    fn writes(&self) -> u64 {
+        self.writes
+    }
+
     fn is_locked_out(&mut self) -> Result<bool> {
-        Ok(self
-            .plainly()
-            .get_tpm_property(PropertyTag::Permanent)?
-            .ok_or_else(garbled)?
-            & IN_LOCKOUT
-            != 0)
+        let flags = self.plainly().get_tpm_property(PropertyTag::Permanent)?;
+        Ok(flags.ok_or_else(garbled)? & IN_LOCKOUT != 0)
     }
 
     fn measurement(&mut self) -> Result<Measurement> {

@@ -29,7 +29,7 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, UnixTime};
 use serde::{Deserialize, Serialize};
 
-use super::bus::{Bus, SELECTION, Tpm, TpmConfig, sha256};
+use super::bus::{SELECTION, Tpm, TpmConfig, sha256};
 use crate::error::{ChipError, Result};
 use crate::files::read_plain;
 
@@ -191,7 +191,7 @@ impl Evidence {
 
 /// For inspectors: the certificates for the key that this TPM has just proved to hold. It writes nothing.
 pub fn inspect(config: &TpmConfig) -> Result<Vec<Vec<u8>>> {
-    Bus::open(config)?.with(|tpm| endorsement(tpm, config))
+    endorsement(&mut *super::connect(&config.connection)?, config)
 }
 
 /// Ties all that follows to the TPM's endorsement key, and returns the certificates for that key.

@@ -15,8 +15,8 @@ mod bus;
 mod esapi;
 pub mod evidence;
 
-use std::path::Path;
-use std::sync::{Arc, OnceLock};
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::{fs, io};
 
 use hushvault_kernel::charter::PublicKey;
@@ -25,16 +25,21 @@ use hushvault_kernel::keys::{Membership, Sealer, TAG};
 use hushvault_kernel::releases::{DatedApprovals, Measurement};
 use hushvault_protocol::secret_bytes;
 use serde::{Deserialize, Serialize};
+use tokio::task::spawn_blocking;
 use zeroize::Zeroizing;
 
 pub use self::anchor::Anchor;
-use self::bus::{Bus, Tpm};
+use self::bus::Tpm;
+#[cfg(not(feature = "tpm"))]
+use self::bus::connect;
 pub use self::bus::{DEVICE, PCR, TpmConfig, extended, the_hosts_own};
+#[cfg(feature = "tpm")]
+use self::esapi::connect;
 use self::evidence::{Answer, Challenge, Claim, Evidence};
 use crate::certificates::SigningKey;
 use crate::error::{ChipError, Result};
 use crate::files::{CHECKSUM, create_private, pack, read_plain, unpack};
-use crate::{Device, HeldChip, Kind, OurFormat};
+use crate::{Device, HeldChip, Kind, OurFormat, lock};
 
 /// Whether this build can reach a TPM.
 pub const BUILT: bool = cfg!(feature = "tpm");
@@ -66,11 +71,18 @@ struct Stored {
     sealed: Vec<u8>,
 }
 
+/// One boot's connection to the TPM, which one thread at a time may use.
+struct Bus {
+    tpm: Mutex<Box<dyn Tpm>>,
+    /// The release that has booted.
+    running: Measurement,
+    /// Of the file `chip`.
+    path: PathBuf,
+}
+
 /// The parts of a chip that the box's other threads use, while the journal's thread has the chip itself.
 pub struct TpmHandle {
     bus: Arc<Bus>,
-    /// Of the running release.
-    pub measurement: Measurement,
     /// With the witness's key, if the chip was blank as this boot began.
     evidence: Option<(Evidence, SigningKey)>,
     anchor: OnceLock<Anchor>,
@@ -79,13 +91,17 @@ pub struct TpmHandle {
 impl HeldChip {
     /// This works once for each boot of the machine, so two boxes can never share a chip.
     pub fn on_tpm(path: &Path, config: &TpmConfig) -> Result<Self> {
-        let bus = Arc::new(Bus::open(config)?);
-        let measurement = bus.with(|tpm| tpm.measurement())?;
-        let found = bus.with(|tpm| look(tpm, path, config, measurement));
-        bus.with(|tpm| tpm.cap(measurement))?;
+        let mut tpm = connect(&config.connection)?;
+        let running = tpm.measurement()?;
+        let found = look(&mut *tpm, path, config, running);
+        tpm.cap(running)?;
+        let bus = Arc::new(Bus {
+            tpm: tpm.into(),
+            running,
+            path: path.into(),
+        });
         let mut handle = TpmHandle {
             bus: bus.clone(),
-            measurement,
             evidence: None,
             anchor: OnceLock::new(),
         };
@@ -101,7 +117,7 @@ impl HeldChip {
                 let opened = Stored::read(path)?.and_then(|stored| stored.open(&root));
                 let (device, membership) =
                     opened.ok_or_else(|| ChipError::Unopened(path.into()))?;
-                handle.anchor = Anchor::resume(bus, path, root, measurement)?.into();
+                handle.anchor = Anchor::resume(bus, root)?.into();
                 (device, Some(membership))
             }
         };
@@ -117,19 +133,24 @@ impl HeldChip {
 impl TpmHandle {
     pub(crate) fn join(
         &self,
-        path: &Path,
         device: &Device,
         membership: &Membership,
         approved: DatedApprovals,
     ) -> Result<()> {
+        let path = &self.bus.path;
         let root = Root::new(crate::random());
         let stored = Stored::seal(&root, device, membership);
         // Only an unfinished join can have left one.
         fs::remove_file(path).ok();
         create_private(path, &pack(CHECKSUM, &stored)).map_err(ChipError::at(path))?;
-        let begun = Anchor::begin(self.bus.clone(), path, root, self.measurement, approved)?;
+        let begun = Anchor::begin(self.bus.clone(), root, approved)?;
         self.anchor.set(begun).ok();
         Ok(())
+    }
+
+    /// Of the running release.
+    pub fn measurement(&self) -> Measurement {
+        self.bus.running
     }
 
     /// The chip must have joined a fleet.
@@ -151,11 +172,10 @@ impl TpmHandle {
             .filter(|_| is_true)
             .ok_or(ChipError::NotBlank)?;
         let bus = self.bus.clone();
-        let opened =
-            tokio::task::spawn_blocking(move || bus.try_with(|tpm| tpm.activate(&challenge)));
-        let opened = opened
-            .await
-            .map_err(|error| ChipError::Failed(error.to_string()))??;
+        // Strangers can ask for this, so it must not queue without bound.
+        let busy = || ChipError::Failed("it is busy; try again".into());
+        let activate = move || bus.tpm.try_lock().map_err(|_| busy())?.activate(&challenge);
+        let opened = spawn_blocking(activate).await.map_err(|_| busy())??;
         Ok(Answer {
             opened,
             signature: witness.sign(&claim.digest(&opened)),
@@ -164,7 +184,7 @@ impl TpmHandle {
 
     /// How often this process has written the TPM's non-volatile memory, which wears out.
     pub fn writes(&self) -> u64 {
-        self.bus.writes()
+        lock(&self.bus.tpm).writes()
     }
 }
 
@@ -179,16 +199,11 @@ fn look(tpm: &mut dyn Tpm, path: &Path, config: &TpmConfig, running: Measurement
     if tpm.is_locked_out()? {
         return Err(ChipError::LockedOut);
     }
-    let slots: Vec<_> = tpm
-        .slots()?
-        .into_iter()
-        .filter(|slot| slot.written)
-        .collect();
+    let mut slots = tpm.slots()?;
+    slots.retain(|slot| slot.written);
     if !slots.is_empty() {
-        let ours = slots
-            .iter()
-            .find(|slot| slot.is_for(running))
-            .ok_or(ChipError::NotApproved(running))?;
+        let ours = slots.iter().find(|slot| slot.is_for(running));
+        let ours = ours.ok_or(ChipError::NotApproved(running))?;
         return Ok(Found::Member(tpm.unseal(ours.number, running)?));
     }
     let certificates = evidence::endorsement(tpm, config)?;

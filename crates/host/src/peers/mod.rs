@@ -24,7 +24,7 @@ use crate::metrics::Metrics;
 use crate::outbox::{Outbox, Queue};
 use crate::sockets;
 use crate::tuning::{
-    CONNECT_PATIENCE, FIRST_BACKOFF, HANDSHAKE_PATIENCE, HANDSHAKES, LONGEST_BACKOFF, PEER_SILENCE,
+    CONNECT_PATIENCE, FIRST_BACKOFF, HANDSHAKE_PATIENCE, HANDSHAKES, LONGEST_BACKOFF,
 };
 
 pub struct Peers {
@@ -146,7 +146,7 @@ impl Peers {
         loop {
             let pinged = |unix_s| self.vault.admission.clock.heard(from, unix_s);
             let frame;
-            (receiver, frame) = receiver.receive(PEER_SILENCE, pinged).await?;
+            (receiver, frame) = receiver.receive(pinged).await?;
             self.vault
                 .tell(Input::Event(Event::Frame { from, frame }))
                 .await;
@@ -163,10 +163,9 @@ async fn send(
     let mut frames = Vec::new();
     while let Some(ping) = queue.next_write(&mut frames).await {
         let began = Instant::now();
-        let bytes;
-        (sender, bytes) = sender.send(ping, &frames).await?;
-        wrote(bytes, began.elapsed());
-        frames.clear();
+        sender = sender.send(ping, &frames).await?;
+        let bytes: usize = frames.drain(..).map(|frame| 4 + frame.len()).sum();
+        wrote(bytes + ping.map_or(0, |_| 8), began.elapsed());
     }
     Err(io::Error::other("a newer link replaced it"))
 }
