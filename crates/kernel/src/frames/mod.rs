@@ -92,7 +92,22 @@ pub(crate) struct Records {
 
 impl Frame {
     pub fn encode(&self) -> Bytes {
-        crate::base::encode(self).into()
+        let mut bytes = crate::base::encode(self);
+        // Room for the byte that will mark the frames which hosts exchange among themselves.
+        if let Self::AskPhase { .. }
+        | Self::Phase { .. }
+        | Self::Log(
+            _,
+            LogFrame::GetBlocks { .. }
+            | LogFrame::Blocks { .. }
+            | LogFrame::GetRecords { .. }
+            | LogFrame::Records(_)
+            | LogFrame::Leaderless(_),
+        ) = self
+        {
+            bytes.push(0);
+        }
+        bytes.into()
     }
 
     pub fn decode(bytes: &[u8]) -> Option<Self> {
