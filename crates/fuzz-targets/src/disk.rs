@@ -176,7 +176,7 @@ impl Default for Records {
 }
 
 impl Records {
-    fn open(&mut self) -> (Locator, Reading) {
+    fn open(&mut self) -> (Locator, Box<Reading>) {
         let Step::Request(request, requesting) = first_step(&self.open) else {
             panic!("the box did not look")
         };
@@ -196,7 +196,7 @@ impl Target for Records {
 
     fn run(&mut self, input: &[u8]) -> bool {
         let (locator, reading) = self.open();
-        let believed = matches!(reading.read(input), Step::End(_));
+        let believed = matches!(reading.read(input), Ok(Step::End(_)));
         assert_eq!(
             believed,
             input == self.fleet.record(&locator),

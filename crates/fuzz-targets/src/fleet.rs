@@ -1,10 +1,13 @@
 //! Three real vaults on one thread, with no delay between them. Every such fleet is the same.
 
+use std::cell::Cell;
 use std::collections::VecDeque;
+use std::rc::Rc;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use bytes::Bytes;
+use hushvault_box::policy::{self, Effect, Engine, Policy};
 use hushvault_kernel::amendment::Tenure;
 use hushvault_kernel::calls::{Call, Circumstances, Ending, Step};
 use hushvault_kernel::charter::{Charter, SeatHolder};
@@ -12,7 +15,7 @@ use hushvault_kernel::hardware::{Chip, Disk, Position};
 use hushvault_kernel::keys::{Keys, Membership, Seed};
 use hushvault_kernel::order::{Order, Reopening, SignedOrder};
 use hushvault_kernel::{
-    Effect, Event, Journal, LOGS, Ledger, Locator, Outcome, Request, Seat, Start, Store, Tuning,
+    Event, Journal, LOGS, Ledger, Locator, Outcome, Request, Sealed, Seat, Start, Store, Tuning,
     Vault,
 };
 use hushvault_protocol::GUESSES;
@@ -64,14 +67,14 @@ pub static MEMBERSHIP: LazyLock<Membership> = LazyLock::new(|| {
 pub static KEYS: LazyLock<Arc<Keys>> = LazyLock::new(|| Keys::new(&MEMBERSHIP).into());
 
 struct Machine {
-    vault: Vault,
+    engine: Engine,
     journal: Journal<Files, NumberedChip>,
     store: Store<Files>,
     disk: Files,
 }
 
 impl Machine {
-    fn new(seat: Seat) -> Self {
+    fn new(seat: Seat, now: Rc<Cell<Duration>>) -> Self {
         let (disk, entropy) = (Files::default(), [seat; 32]);
         let (journal, found) = Journal::open(disk.clone(), NumberedChip::new(seat), &KEYS, entropy);
         let ledgers = Ledger::for_each_log(&KEYS).map(|ledger| ledger.load(&disk, &KEYS));
@@ -83,13 +86,14 @@ impl Machine {
                 generation: 0,
             },
             entropy,
+            clock: Box::new(move || now.get()),
             tuning: Tuning::default(),
             found,
             ledgers,
         };
         let store = Store::new(disk.clone(), KEYS.clone());
         Self {
-            vault: Vault::new(start, Duration::ZERO),
+            engine: Engine::new(Vault::new(start, Policy::default())),
             journal,
             store,
             disk,
@@ -99,9 +103,11 @@ impl Machine {
 
 pub struct Fleet {
     machines: Vec<Machine>,
-    now: Duration,
-    events: VecDeque<(Seat, Event)>,
+    now: Rc<Cell<Duration>>,
+    events: VecDeque<(Seat, policy::Event)>,
+    last_request_id: u64,
     answer: Option<Outcome>,
+    fetched: Option<Result<Box<Sealed>, wire::Hint>>,
     pub order: SignedOrder,
     /// Each frame so far, from and to.
     pub sent: Vec<(Seat, Seat, Bytes)>,
@@ -111,10 +117,11 @@ pub struct Fleet {
 impl Default for Fleet {
     /// Two boxes open the vault and serve. The third joins late, so that every kind of frame is sent.
     fn default() -> Self {
-        let machines: Vec<_> = (0..SEATS).map(Machine::new).collect();
+        let now: Rc<Cell<_>> = Rc::default();
+        let machines = Vec::from_iter((0..SEATS).map(|seat| Machine::new(seat, now.clone())));
         let incarnations = machines[..2]
             .iter()
-            .map(|one| one.vault.status(Duration::ZERO).incarnation);
+            .map(|one| one.engine.vault.status().incarnation);
         let order = signed(Reopening {
             roster: None,
             successions: Vec::new(),
@@ -124,12 +131,14 @@ impl Default for Fleet {
             incarnations: incarnations.collect(),
             copies: [Position::GENESIS; LOGS],
         });
-        let (now, events, sent) = Default::default();
+        let (events, sent) = Default::default();
         let mut fleet = Self {
             machines,
             now,
             events,
+            last_request_id: 0,
             answer: None,
+            fetched: None,
             order,
             sent,
             bad_frames: 0,
@@ -137,7 +146,7 @@ impl Default for Fleet {
         fleet.link(0, 1);
         fleet.machines[..2]
             .iter_mut()
-            .for_each(|one| one.vault.submit(fleet.order.clone()).unwrap());
+            .for_each(|one| one.engine.vault.submit(fleet.order.clone()).unwrap());
         fleet.tick_until_ready(0);
         (0..ENROLLED).for_each(|number| fleet.enroll(number));
         (0..2).for_each(|seat| fleet.link(seat, 2));
@@ -156,10 +165,7 @@ impl Fleet {
     fn tick_until_ready(&mut self, seat: Seat) {
         let ready = (0..MAX_TICKS).any(|_| {
             self.tick();
-            self.machines[usize::from(seat)]
-                .vault
-                .status(self.now)
-                .ready
+            self.machines[usize::from(seat)].engine.vault.status().ready
         });
         assert!(ready, "box {seat} was never seated");
     }
@@ -183,13 +189,13 @@ impl Fleet {
     }
 
     pub fn tick(&mut self) {
-        self.now += Tuning::default().tick;
+        self.now.update(|now| now + Tuning::default().tick);
         (0..SEATS).for_each(|seat| self.poll(seat));
         self.settle();
     }
 
     pub fn deliver(&mut self, to: Seat, event: Event) {
-        self.events.push_front((to, event));
+        self.events.push_front((to, policy::Event::Vault(event)));
         self.settle();
     }
 
@@ -198,33 +204,31 @@ impl Fleet {
             let Some((seat, event)) = self.events.pop_front() else {
                 return;
             };
-            self.machines[usize::from(seat)]
-                .vault
-                .handle(self.now, event);
+            self.machines[usize::from(seat)].engine.handle(event);
             self.poll(seat);
         }
     }
 
     fn poll(&mut self, seat: Seat) {
         let machine = &mut self.machines[usize::from(seat)];
-        for effect in machine.vault.poll(self.now) {
+        for effect in machine.engine.poll() {
             match effect {
-                Effect::Send { to, frame } => {
-                    self.sent.push((seat, to, frame.clone()));
-                    self.events
-                        .push_back((to, Event::Frame { from: seat, frame }));
+                Effect::Send(to, frame) => {
+                    self.sent.push((seat, to, frame.expose(&KEYS).clone()));
+                    let event = policy::Event::Vault(Event::Frame(seat, frame));
+                    self.events.push_back((to, event));
                 }
-                Effect::Outcome { outcome, .. } => self.answer = Some(outcome),
-                Effect::Journal(job) => self
-                    .events
-                    .push_back((seat, Event::Journal(machine.journal.run(job)))),
-                Effect::Store(job) => self
-                    .events
-                    .push_back((seat, Event::Store(machine.store.run(job)))),
+                Effect::Outcome(_, outcome) => self.answer = Some(outcome),
+                Effect::Fetched(_, found) => self.fetched = Some(found),
+                Effect::Journal(job) => {
+                    let done = Event::Journal(machine.journal.run(job));
+                    self.events.push_back((seat, policy::Event::Vault(done)));
+                }
+                Effect::Store(job) => self.events.push_back((seat, job.run(&mut machine.store))),
                 Effect::Notice(notice) => {
                     self.bad_frames += usize::from(notice.kind() == "bad_frame")
                 }
-                Effect::Usage(_) => {}
+                Effect::Usages(_) => {}
             }
         }
     }
@@ -243,21 +247,32 @@ impl Fleet {
             step = match step {
                 Step::End(ending) => return ending,
                 Step::Request(request, requesting) => requesting.answered(self.request(request)),
-                Step::Read(locator, reading) => reading.read(&self.record(&locator)),
+                Step::Read(at, reading) => match reading.read(&self.record(&at)) {
+                    Ok(step) => step,
+                    Err(reading) => match self.fetch(at).map(|it| reading.read(&it.0)) {
+                        Ok(Ok(step)) => step,
+                        _ => return wire::Hint::GaveUp.into(),
+                    },
+                },
             };
         }
     }
 
     pub fn request(&mut self, request: Request) -> Outcome {
-        self.deliver(
-            0,
-            Event::Request {
-                request_id: 0,
-                request,
-            },
-        );
+        self.last_request_id += 1;
+        self.deliver(0, Event::Request(self.last_request_id, request));
+        self.tick_until(|fleet| fleet.answer.take())
+    }
+
+    fn fetch(&mut self, at: Locator) -> Result<Box<Sealed>, wire::Hint> {
+        self.events.push_front((0, policy::Event::Fetch(0, at)));
+        self.settle();
+        self.tick_until(|fleet| fleet.fetched.take())
+    }
+
+    fn tick_until<T>(&mut self, answered: impl Fn(&mut Self) -> Option<T>) -> T {
         for _ in 0..MAX_TICKS {
-            match self.answer.take() {
+            match answered(self) {
                 Some(answer) => return answer,
                 None => self.tick(),
             }

@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use hushvault_box::parsers::{self, Hello};
-use hushvault_kernel::{Event, MAX_FRAME, encode};
+use hushvault_kernel::{Event, MAX_FRAME, Seat, Wire, encode};
 use tokio::runtime::{Builder, Runtime};
 
-use crate::fleet::{ENROLLED, ERA, Fleet, MEMBERSHIP, Reused, SEATS};
+use crate::fleet::{ENROLLED, ERA, Fleet, KEYS, MEMBERSHIP, Reused, SEATS};
 use crate::{Target, tagged};
 
 struct Timers(Runtime);
@@ -63,6 +63,10 @@ impl Target for Links {
 #[derive(Default)]
 pub struct Frames(Reused);
 
+fn received(from: Seat, frame: Bytes) -> Event {
+    Event::Frame(from, Wire::received(&KEYS, frame))
+}
+
 const LIFETIME: usize = 300;
 const INPUTS_A_TICK: usize = 8;
 
@@ -93,18 +97,12 @@ impl Target for Frames {
         }
         let age = self.0.inputs % LIFETIME;
         // A box that hears of a later era ignores all Raft frames after it, so that waits until near the end.
-        if let ([0, _, 0, era, ..], true) = (&mut frame[..], age < LIFETIME * 9 / 10) {
+        if let ([1, _, 0, era, ..], true) = (&mut frame[..], age < LIFETIME * 9 / 10) {
             *era = ERA as u8;
         }
         let fleet = self.0.for_one_of(LIFETIME);
         let bad_frames = fleet.bad_frames;
-        fleet.deliver(
-            to,
-            Event::Frame {
-                from,
-                frame: frame.into(),
-            },
-        );
+        fleet.deliver(to, received(from, frame.into()));
         if age.is_multiple_of(INPUTS_A_TICK) {
             fleet.tick();
         }
@@ -126,7 +124,7 @@ mod tests {
         }
         (ENROLLED..2 * ENROLLED).for_each(|number| fleet.enroll(number));
         for (from, to, frame) in std::mem::take(&mut fleet.sent) {
-            fleet.deliver(to, Event::Frame { from, frame });
+            fleet.deliver(to, received(from, frame));
         }
         assert_eq!(fleet.bad_frames, 0);
     }
@@ -150,13 +148,7 @@ mod tests {
         for (from, to, frame) in proposals {
             let mut frame = frame.to_vec();
             frame[3] -= 1;
-            fleet.deliver(
-                to,
-                Event::Frame {
-                    from,
-                    frame: frame.into(),
-                },
-            );
+            fleet.deliver(to, received(from, frame.into()));
         }
         (ENROLLED..3 * ENROLLED).for_each(|number| fleet.enroll(number));
     }

@@ -4,8 +4,9 @@ use std::sync::Mutex;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
-use hushvault_kernel::Vault;
-use hushvault_kernel::admission::{Pressure, Recent, Usage};
+use crate::policy::Engine;
+use crate::policy::admission::{Pressure, Recent};
+use hushvault_kernel::Usage;
 use hushvault_kernel::tuning::MAX_USAGES;
 use tokio::time::Instant;
 
@@ -13,7 +14,6 @@ use crate::clock::FleetClock;
 use crate::lock;
 
 pub struct AdmissionState {
-    /// When the vault's clock read zero.
     epoch: Instant,
     pub clock: FleetClock,
     pub recent: Recent,
@@ -59,11 +59,11 @@ impl AdmissionState {
     }
 
     /// For the vault's thread, which comes by so often that it can skip a turn.
-    pub fn exchange(&self, vault: &mut Vault) {
-        self.era.store(vault.era(), Relaxed);
+    pub fn exchange(&self, engine: &mut Engine) {
+        self.era.store(engine.vault.era(), Relaxed);
         if let Ok(mut notes) = self.notes.try_lock() {
-            vault.spread(notes.usages.drain(..));
-            notes.pressure = vault.pressure();
+            engine.spread(notes.usages.drain(..));
+            notes.pressure = engine.pressure();
         }
     }
 }

@@ -27,6 +27,7 @@ use crate::error::BoxError;
 use crate::handle::Input;
 use crate::metrics::Metrics;
 use crate::peers::{self, Addresses, ChipTls, Member, Peers};
+use crate::policy::{Engine, Policy};
 use crate::sockets::Port;
 use crate::tuning::{
     ADMIN_CONNECTIONS, CHIP_PATIENCE, HANDSHAKES, MAX_LINKS, MIN_LINKS, OWN_FILES, PORT_PATIENCE,
@@ -151,16 +152,18 @@ impl Booting {
             let ledgers = ledgers::load(&disk, keys);
             let (journal, found) = Journal::open(disk.view(), chip, keys, random());
             let (tenure, tuning) = (membership.tenure, config.tuning());
+            let epoch = std::time::Instant::now();
             let start = Start {
                 keys: keys.clone(),
                 tenure,
                 entropy: random(),
+                clock: Box::new(move || epoch.elapsed()),
                 tuning,
                 found,
                 ledgers,
             };
             Driver::new(
-                Vault::new(start, Duration::ZERO),
+                Engine::new(Vault::new(start, Policy::default())),
                 journal,
                 std::array::from_fn(|_| Store::new(disk.view(), keys.clone())),
                 metrics.clone(),

@@ -4,14 +4,9 @@ use std::collections::HashMap;
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
 
-use hushvault_kernel::admission::Usage;
 use hushvault_kernel::amendment::InForce;
-use hushvault_kernel::{
-    Effect, Event, Journal, JournalJob, LOGS, Notice, Outcome, RequestId, Seat, Store, StoreJob,
-    Vault,
-};
+use hushvault_kernel::{Event, Journal, JournalJob, LOGS, Outcome, RequestId, Seat, Store, Usage};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::Instant;
 
@@ -19,21 +14,23 @@ use crate::admission_state::AdmissionState;
 use crate::alarm::Alarm;
 use crate::any_chip::AnyChip;
 use crate::disk::FileDisk;
-use crate::handle::{Input, Requested, VaultHandle};
+use crate::handle::{Fetched, Input, Requested, VaultHandle};
 use crate::metrics::Metrics;
 use crate::outbox::Outbox;
+use crate::policy::{self, Effect, Engine, Job, Notice};
 use crate::tuning::{AMENDMENTS_IN_A_REPORT, VAULT_QUEUE};
 
 pub struct Driver {
-    vault: Vault,
+    engine: Engine,
     admission: Arc<AdmissionState>,
     inputs: mpsc::Receiver<Input>,
     requests: mpsc::Receiver<Requested>,
     journal: mpsc::UnboundedSender<JournalJob>,
     /// By log, so that a rebuild opens records on five cores, and one log's sync holds up no other.
-    stores: Vec<mpsc::UnboundedSender<StoreJob>>,
+    stores: Vec<mpsc::UnboundedSender<Job>>,
     links: HashMap<Seat, Outbox>,
     waiting: HashMap<RequestId, oneshot::Sender<Outcome>>,
+    fetching: HashMap<RequestId, oneshot::Sender<Fetched>>,
     last_request_id: RequestId,
     /// Noted after the other effects, and all together.
     seen: Vec<Usage>,
@@ -43,16 +40,15 @@ pub struct Driver {
 }
 
 impl Driver {
-    /// `vault` must have been made just now, at time zero.
     pub fn new(
-        vault: Vault,
+        engine: Engine,
         mut journal: Journal<FileDisk, AnyChip>,
         stores: [Store<FileDisk>; LOGS],
         metrics: Arc<Metrics>,
     ) -> io::Result<(Self, VaultHandle)> {
         let (input_sender, inputs) = mpsc::channel(VAULT_QUEUE);
         let (request_sender, requests) = mpsc::channel(VAULT_QUEUE);
-        let in_force = watch::Sender::new(Arc::new(vault.in_force().clone()));
+        let in_force = watch::Sender::new(Arc::new(engine.vault.in_force().clone()));
         let admission = Arc::new(AdmissionState::new());
         let handle = VaultHandle::new(
             input_sender,
@@ -65,15 +61,15 @@ impl Driver {
             let started = Instant::now();
             let done = journal.run(job);
             seconds.observe(started.elapsed().as_secs_f64());
-            Event::Journal(done)
+            policy::Event::Vault(Event::Journal(done))
         })?;
         let start =
-            |mut store: Store<_>| handle.worker("store", move |job| Event::Store(store.run(job)));
+            |mut store: Store<_>| handle.worker("store", move |job: Job| job.run(&mut store));
         let stores = stores.into_iter().map(start).collect::<io::Result<_>>()?;
-        let (links, waiting) = (HashMap::new(), HashMap::new());
+        let (links, waiting, fetching) = Default::default();
         Ok((
             Self {
-                vault,
+                engine,
                 admission,
                 inputs,
                 requests,
@@ -81,6 +77,7 @@ impl Driver {
                 stores,
                 links,
                 waiting,
+                fetching,
                 last_request_id: 0,
                 seen: Vec::new(),
                 leaving: None,
@@ -107,85 +104,93 @@ impl Driver {
             }
             inputs.extend(std::iter::from_fn(|| self.inputs.try_recv().ok()).take(VAULT_QUEUE));
             requests.extend(std::iter::from_fn(|| self.requests.try_recv().ok()).take(VAULT_QUEUE));
-            let now = self.admission.now();
-            inputs.drain(..).for_each(|input| self.take(now, input));
-            requests
-                .drain(..)
-                .for_each(|request| self.take_request(now, request));
-            self.admission.exchange(&mut self.vault);
-            let effects = self.vault.poll(now);
+            inputs.drain(..).for_each(|input| self.take(input));
+            requests.drain(..).for_each(|it| self.take_request(it));
+            self.admission.exchange(&mut self.engine);
+            let effects = self.engine.poll();
             let polled = Instant::now();
             effects
                 .into_iter()
                 .for_each(|effect| self.carry_out(polled, effect));
             self.admission
                 .recent
-                .note_all(now, &std::mem::take(&mut self.seen));
-            if let Some(reply) = self.leaving.take_if(|_| self.vault.has_handed_over()) {
+                .note_all(self.admission.now(), &std::mem::take(&mut self.seen));
+            if let Some(reply) = self
+                .leaving
+                .take_if(|_| self.engine.vault.has_handed_over())
+            {
                 reply.send(()).ok();
             }
-            if self.vault.in_force().serial() > self.in_force.borrow().serial() {
+            if self.engine.vault.in_force().serial() > self.in_force.borrow().serial() {
                 tracing::info!(
-                    serial = self.vault.in_force().serial(),
+                    serial = self.engine.vault.in_force().serial(),
                     "the charter is amended"
                 );
                 self.in_force
-                    .send_replace(Arc::new(self.vault.in_force().clone()));
+                    .send_replace(Arc::new(self.engine.vault.in_force().clone()));
             }
-            let wake_at = self.vault.wake_at();
-            is_due = wake_at <= now;
+            let wake_at = self.engine.wake_at();
+            let wait = wake_at.saturating_sub(self.engine.vault.now());
+            is_due = wait.is_zero();
             if !is_due && set_for.replace(wake_at) != Some(wake_at) {
-                alarm.set(wake_at.saturating_sub(self.admission.now()))?;
+                alarm.set(wait)?;
             }
         }
     }
 
-    fn take(&mut self, now: Duration, input: Input) {
+    fn take(&mut self, input: Input) {
         match input {
-            Input::Event(event) => self.vault.handle(now, event),
+            Input::Event(event) => self.engine.handle(event),
             Input::LinkUp(seat, outbox) => {
                 // Dropping an older link's outbox ends that link.
                 self.links.insert(seat, outbox);
                 self.metrics.links.set(self.links.len() as i64);
-                self.vault.handle(now, Event::Linked(seat));
+                self.engine.vault.handle(Event::Linked(seat));
             }
             Input::LinkDown(seat) if self.links.get(&seat).is_some_and(Outbox::is_closed) => {
                 self.links.remove(&seat);
                 self.metrics.links.set(self.links.len() as i64);
-                self.vault.handle(now, Event::Unlinked(seat));
+                self.engine.vault.handle(Event::Unlinked(seat));
             }
             // The end of a link that a newer one has replaced.
             Input::LinkDown(_) => {}
             Input::Leave(reply) => {
                 self.leaving = Some(reply);
-                self.vault.handle(now, Event::Leave);
+                self.engine.vault.handle(Event::Leave);
             }
             Input::Links(reply) => drop(reply.send(self.links.keys().copied().collect())),
-            Input::Status(reply) => drop(reply.send(self.vault.status(now))),
+            Input::Status(reply) => drop(reply.send(self.engine.vault.status())),
             Input::Amendments(after, reply) => {
-                let page = self.vault.amendments(after).take(AMENDMENTS_IN_A_REPORT);
+                let page = self
+                    .engine
+                    .vault
+                    .amendments(after)
+                    .take(AMENDMENTS_IN_A_REPORT);
                 reply.send(page.cloned().collect()).ok();
             }
-            Input::Amendment(signed, reply) => drop(reply.send(self.vault.amend(*signed))),
-            Input::Order(order, reply) => drop(reply.send(self.vault.submit(*order))),
+            Input::Amendment(signed, reply) => drop(reply.send(self.engine.vault.amend(*signed))),
+            Input::Order(order, reply) => drop(reply.send(self.engine.vault.submit(*order))),
         }
     }
 
-    fn take_request(&mut self, now: Duration, (request, reply): Requested) {
+    fn take_request(&mut self, requested: Requested) {
         self.last_request_id += 1;
-        self.waiting.insert(self.last_request_id, reply);
-        self.vault.handle(
-            now,
-            Event::Request {
-                request_id: self.last_request_id,
-                request,
-            },
-        );
+        let id = self.last_request_id;
+        self.engine.handle(match requested {
+            Requested::Outcome(request, reply) => {
+                self.waiting.insert(id, reply);
+                policy::Event::Vault(Event::Request(id, request))
+            }
+            Requested::Record(locator, reply) => {
+                self.fetching.insert(id, reply);
+                policy::Event::Fetch(id, locator)
+            }
+        });
     }
 
     fn carry_out(&mut self, now: Instant, effect: Effect) {
         match effect {
-            Effect::Send { to, frame } => {
+            Effect::Send(to, frame) => {
                 if self
                     .links
                     .get(&to)
@@ -194,14 +199,12 @@ impl Driver {
                     self.metrics.dropped_frames.inc();
                 }
             }
-            Effect::Outcome {
-                request_id,
-                outcome,
-            } => drop(self.waiting.remove(&request_id).map(|to| to.send(outcome))),
+            Effect::Outcome(id, it) => drop(self.waiting.remove(&id).map(|to| to.send(it))),
+            Effect::Fetched(id, it) => drop(self.fetching.remove(&id).map(|to| to.send(it))),
             Effect::Journal(job) => drop(self.journal.send(job)),
             Effect::Store(job) => drop(self.stores[job.log()].send(job)),
             Effect::Notice(notice) => self.report(&notice),
-            Effect::Usage(usages) => self.seen.extend(usages),
+            Effect::Usages(usages) => self.seen.extend(usages),
         }
     }
 

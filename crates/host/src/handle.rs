@@ -5,11 +5,13 @@ use std::sync::Arc;
 
 use hushvault_kernel::amendment::{Amendment, InForce};
 use hushvault_kernel::order::{OrderError, Signed, SignedOrder};
-use hushvault_kernel::{Event, Outcome, Request, Seat, Status};
+use hushvault_kernel::{Locator, Outcome, Request, Sealed, Seat, Status};
+use hushvault_protocol::wire::Hint;
 use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::admission_state::AdmissionState;
 use crate::outbox::Outbox;
+use crate::policy::Event;
 
 /// All that reaches the vault, requests aside.
 #[allow(
@@ -33,7 +35,14 @@ pub enum Input {
     ),
 }
 
-pub type Requested = (Request, oneshot::Sender<Outcome>);
+pub type Fetched = Result<Box<Sealed>, Hint>;
+
+/// What a call asks of the vault's thread.
+#[allow(clippy::large_enum_variant, reason = "nearly all are requests")]
+pub enum Requested {
+    Outcome(Request, oneshot::Sender<Outcome>),
+    Record(Locator, oneshot::Sender<Fetched>),
+}
 
 /// `None` from any of its methods means that the box is stopping.
 #[derive(Clone)]
@@ -69,9 +78,12 @@ impl VaultHandle {
         self.inputs.send(input).await.ok()
     }
 
-    pub async fn request(&self, request: Request) -> Option<Outcome> {
+    pub async fn request<T>(
+        &self,
+        asks: impl FnOnce(oneshot::Sender<T>) -> Requested,
+    ) -> Option<T> {
         let (reply, answer) = oneshot::channel();
-        self.requests.send((request, reply)).await.ok()?;
+        self.requests.send(asks(reply)).await.ok()?;
         answer.await.ok()
     }
 

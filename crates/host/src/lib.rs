@@ -31,6 +31,7 @@ mod ledgers;
 mod metrics;
 mod outbox;
 mod peers;
+pub mod policy;
 mod process;
 mod sockets;
 pub mod tpm;
@@ -41,6 +42,7 @@ pub use chip::{ChipError, FileChip};
 pub use config::{Config, ConfigError, Listen};
 pub use disk::FileDisk;
 pub use error::BoxError;
+use hushvault_kernel as kernel;
 pub use process::ProcessUsage;
 
 /// What first touches the bytes from each port, so that it can be fuzzed without a socket.

@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-use hushvault_kernel::admission::Rank;
+use crate::policy::admission::Rank;
 use hushvault_kernel::budget::Budget;
 use hushvault_kernel::{LogStatus, Status};
 use hushvault_protocol::wire::Hint;

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
-use hushvault_kernel::tuning::{LINK_QUEUE_BYTES, MAX_FRAME};
+use crate::policy::tuning::{LINK_QUEUE_BYTES, MAX_FRAME};
+use hushvault_kernel::Wire;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::time::Instant;
 
@@ -21,7 +21,7 @@ pub struct Queue(pub mpsc::UnboundedReceiver<Queued>);
 
 pub struct Queued {
     pub due: Instant,
-    pub frame: Bytes,
+    pub frame: Wire,
     _room: OwnedSemaphorePermit,
 }
 
@@ -43,11 +43,11 @@ impl Outbox {
     }
 
     /// Never waits: a slow peer loses frames, and slows nobody else.
-    pub fn post(&self, now: Instant, frame: Bytes) -> Result<(), NoRoom> {
-        if frame.is_empty() || frame.len() > MAX_FRAME {
+    pub fn post(&self, now: Instant, frame: Wire) -> Result<(), NoRoom> {
+        if frame.size() > MAX_FRAME {
             return Err(NoRoom);
         }
-        let size = frame.len() + size_of::<Queued>();
+        let size = frame.size() + size_of::<Queued>();
         let room = self
             .room
             .clone()

@@ -4,8 +4,10 @@
 
 use std::time::Duration;
 
-use hushvault_kernel::tuning::{LINK_QUEUE_BYTES, LONGEST_WAIT_WHEN_LEAVING, MAX_WAITING};
+use hushvault_kernel::tuning::LONGEST_WAIT_WHEN_LEAVING;
 use hushvault_protocol::link::{MAX_UNDER_WAY, SILENCE_S};
+
+use crate::policy::tuning::{LINK_QUEUE_BYTES, MAX_WAITING};
 
 // Starting and stopping.
 

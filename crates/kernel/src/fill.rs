@@ -62,7 +62,7 @@ impl<D: Disk> Fill<D> {
         }
         for store in &mut self.stores {
             for task in [Task::Put(puts.clone()), Task::Flush(pieces.clone())] {
-                store.run(StoreJob { log, task }).result?;
+                store.run(StoreJob(log, task)).1?;
             }
         }
         Ok(())

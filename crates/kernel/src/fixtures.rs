@@ -5,58 +5,52 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hushvault_protocol::fleet::Stretching;
-use hushvault_protocol::token::Issuer;
-
+pub(crate) use crate as kernel;
 use crate::base::hardware::{Disk, Position};
-use crate::base::tuning::Tuning;
-use crate::base::{LOGS, PublicKey, Seat};
+use crate::base::{LOGS, Seat};
 use crate::charter::amendment::Tenure;
 use crate::charter::order::{Incarnation, Reopening, SignedOrder};
-use crate::charter::{Charter, SeatHolder};
 use crate::context::Context;
 use crate::keys::{Keys, Membership, Seed};
+use crate::ledger::Ledger;
+use crate::replica::Replica;
+
+/// The host's real policy, since the tests of Raft under load need its relays and its pacing. As a dependency it
+/// would bring a second copy of this crate.
+#[allow(dead_code, unused_imports)]
+#[path = "../../host/src/policy/mod.rs"]
+pub(crate) mod policy;
+
+pub type TestContext = Context<policy::Policy>;
 
 pub fn incarnation(seat: Seat, generation: u8, start: u8) -> Incarnation {
     Incarnation::new(Tenure { seat, generation }, &[start; 32])
 }
 
 /// The box in seat 0, linked to all the others. Each has a site of its own.
-pub fn context(boxes: u8) -> Context {
-    let charter = Charter {
-        seats: (0..boxes)
-            .map(|site| SeatHolder {
-                site,
-                chip: PublicKey([site; 32]),
-            })
-            .collect(),
-        custodians: vec![PublicKey([99; 32])],
-        threshold: 1,
-        issuers: (&Issuer::from_seed([9; 32])).into(),
-        guesses: 10,
-        allowance: Charter::ALLOWANCE,
-        deletions: Charter::DELETIONS,
-        writes: Charter::WRITES,
-        stretching: Stretching::CHEAP,
-        pepper: None,
-        block_facts: 1,
-        test_fleet: false,
-        tpm: None,
-    };
+pub fn context(boxes: u8) -> TestContext {
+    let situation = policy::fixtures::situation(boxes);
+    let charter = situation.charter;
     let membership = Membership {
         seed: Seed::new([0; 32]),
         charter,
         tenure: Tenure::default(),
     };
     let keys = Arc::new(Keys::new(&membership));
-    let mut cx = Context::new(
-        Duration::ZERO,
-        incarnation(0, 0, 0),
-        Tuning::default(),
-        keys,
-    );
-    cx.linked.extend(1..boxes);
+    let (now, host) = (Duration::ZERO, policy::Policy::default());
+    let mut cx = Context::new(now, situation.me, situation.tuning, keys, host);
+    cx.linked = situation.linked;
+    renew_policy(&mut cx);
     cx
+}
+
+/// For a test that has changed the situation.
+pub fn renew_policy(cx: &mut TestContext) {
+    cx.host = policy::Policy::default();
+    for ledger in Ledger::for_each_log(&cx.keys) {
+        let mut log = Replica::new(cx, 0, ledger);
+        cx.host.take_on(&cx.situation, &log.files(&cx.keys));
+    }
 }
 
 /// An order for era 1 that names nobody, and that nobody has signed.

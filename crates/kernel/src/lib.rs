@@ -25,7 +25,6 @@
 //! | `calls` | sealed calls, and their cryptography |
 //! | `vault` | events in, effects out |
 
-pub mod admission;
 pub mod calls;
 pub mod charter;
 #[cfg(feature = "fill")]
@@ -54,12 +53,20 @@ pub use base::{LOGS, RequestId, Seat, encode, hardware, tuning};
 pub use charter::{amendment, budget, edition, order, releases};
 #[cfg(feature = "replay")]
 pub use consensus::replay;
-pub use context::{Effect, Outcome};
+pub use consensus::succession;
+pub use context::{Outcome, Receipt, Situation, host};
 pub use disk::journal::{Found, Journal, JournalDone, JournalJob};
 pub use disk::store::{Store, StoreDone, StoreJob};
-pub use ledger::Ledger;
-pub use ledger::record::Locator;
+#[cfg(test)]
+use fixtures::{kernel, policy};
+pub use frames::{Parcel, Usage, Wire};
+pub use ledger::blocks::{CHUNK, LEDGER_FILES, Tip};
+pub use ledger::chain::{Head, frames as chained_frames};
+pub use ledger::command::Attempt;
+pub use ledger::record::{Locator, NO_VERSION, RECORD_FILES, Sealed, Slot};
 pub use ledger::saved::{Restored, SavedTables};
+pub use ledger::{Ledger, Put};
 pub use operator::{LogStatus, Notice, RefusedCopy, Status};
-pub use requests::Request;
+pub use requests::{Operation, Request, Trying};
+pub use storage::Files;
 pub use vault::{Event, Start, Vault};

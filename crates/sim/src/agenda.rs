@@ -1,11 +1,21 @@
 //! Virtual time: what is due, and when.
 
+use std::cell::Cell;
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
+use std::rc::Rc;
 use std::time::Duration;
 
+pub type Clock = Rc<Cell<Duration>>;
+
+/// For a vault, whose own clock is `offset` ahead.
+pub fn reader(clock: &Clock, offset: Duration) -> Box<dyn Fn() -> Duration> {
+    let clock = clock.clone();
+    Box::new(move || clock.get() + offset)
+}
+
 pub struct Agenda<T> {
-    now: Duration,
+    now: Clock,
     /// Microsecond due, order of scheduling, and place in `items`.
     due: BinaryHeap<Reverse<(u64, u64, usize)>>,
     items: Vec<Option<T>>,
@@ -16,7 +26,7 @@ pub struct Agenda<T> {
 impl<T> Agenda<T> {
     pub fn new() -> Self {
         Self {
-            now: Duration::ZERO,
+            now: Clock::default(),
             due: BinaryHeap::new(),
             items: Vec::new(),
             free: Vec::new(),
@@ -25,7 +35,11 @@ impl<T> Agenda<T> {
     }
 
     pub fn now(&self) -> Duration {
-        self.now
+        self.now.get()
+    }
+
+    pub fn clock(&self) -> &Clock {
+        &self.now
     }
 
     pub fn after(&mut self, delay: Duration, item: T) {
@@ -36,7 +50,7 @@ impl<T> Agenda<T> {
         self.items[place] = Some(item);
         self.scheduled += 1;
         self.due.push(Reverse((
-            (self.now + delay).as_micros() as u64,
+            (self.now() + delay).as_micros() as u64,
             self.scheduled,
             place,
         )));
@@ -49,11 +63,11 @@ impl<T> Agenda<T> {
             .peek()
             .map(|Reverse((due, ..))| Duration::from_micros(*due));
         let Some(due) = due.filter(|due| *due <= limit) else {
-            self.now = self.now.max(limit);
+            self.now.set(self.now().max(limit));
             return None;
         };
         let Reverse((.., place)) = self.due.pop()?;
-        self.now = due;
+        self.now.set(due);
         self.free.push(place);
         self.items[place].take()
     }

@@ -280,7 +280,11 @@ impl World {
     /// Every box must carry out the same amendments, and only genuine ones.
     pub fn check_amendments(&mut self, index: usize, status: &Status) -> Checked {
         let process = self.machines[index].process.iter();
-        let theirs = Vec::from_iter(process.flat_map(|it| it.vault.amendments(0)).cloned());
+        let theirs = Vec::from_iter(
+            process
+                .flat_map(|it| it.engine.vault.amendments(0))
+                .cloned(),
+        );
         let seen = &self.amendments.carried_out;
         if theirs.len() != status.in_force.serial() as usize {
             return Err("has lost count of its amendments".into());

@@ -140,7 +140,7 @@ impl World {
             .iter_mut()
             .filter_map(|machine| machine.process.as_mut())
         {
-            process.vault.submit(signed.clone()).ok();
+            process.engine.vault.submit(signed.clone()).ok();
         }
     }
 

@@ -2,12 +2,13 @@
 
 use std::fmt::Write;
 
+use hushvault_box::policy::{Engine, Policy};
 use hushvault_kernel::amendment::Tenure;
 use hushvault_kernel::hardware::Chip;
 use hushvault_kernel::keys::Keys;
 use hushvault_kernel::{Journal, LOGS, Ledger, SavedTables, Seat, Start, Status, Store, Vault};
 
-use super::agenda::{millis, seconds};
+use super::agenda::{millis, reader, seconds};
 use super::hardware::Hardware;
 use super::process::{Input, Process};
 use super::world::{Checked, Happening, World};
@@ -103,7 +104,7 @@ impl World {
 
     pub fn status(&self, machine: usize) -> Option<Status> {
         let process = self.machines[machine].process.as_ref()?;
-        Some(process.vault.status(self.now() + process.clock_offset))
+        Some(process.engine.vault.status())
     }
 
     pub fn steady_seats(&self) -> usize {
@@ -115,7 +116,6 @@ impl World {
 
     /// Does nothing to a machine that is running or retired.
     pub fn start(&mut self, index: usize) -> Checked {
-        let now = self.now();
         let machine = &mut self.machines[index];
         if machine.process.is_some() || machine.retired {
             return Ok(());
@@ -133,22 +133,24 @@ impl World {
             SavedTables::save_all(ledgers.each_ref(), &mut hardware.clone(), &self.keys)
                 .expect("it was mended");
         }
+        let entropy = self.dice.bytes();
+        let clock_offset = self.dice.up_to(seconds(1000));
         let start = Start {
             keys: self.keys.clone(),
             tenure: Tenure {
                 seat: machine.seat,
                 generation: machine.generation,
             },
-            entropy: self.dice.bytes(),
+            entropy,
+            clock: reader(self.agenda.clock(), clock_offset),
             tuning: self.plan.tuning,
             found,
             ledgers: load_ledgers(&hardware, &self.keys),
         };
-        let clock_offset = self.dice.up_to(seconds(1000));
-        let vault = Vault::new(start, now + clock_offset);
+        let engine = Engine::new(Vault::new(start, Policy::default()));
         let store = Store::new(hardware, self.keys.clone());
         machine.process = Some(Process::new(
-            vault,
+            engine,
             journal,
             store,
             clock_offset,

@@ -3,9 +3,8 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use bytes::Bytes;
 use hushvault_kernel::amendment::Tenure;
-use hushvault_kernel::{MAX_FRAME, Seat};
+use hushvault_kernel::{MAX_FRAME, Seat, Wire};
 
 use super::agenda::seconds;
 use super::machine::{Address, Machine};
@@ -61,21 +60,21 @@ impl Network {
 }
 
 impl World {
-    pub fn send(&mut self, sender: usize, to: Seat, frame: Bytes) {
+    pub fn send(&mut self, sender: usize, to: Seat, frame: Wire) {
         assert!(
-            frame.len() <= MAX_FRAME,
+            frame.size() <= MAX_FRAME,
             "box {sender} sent a frame of {} bytes",
-            frame.len()
+            frame.size()
         );
         self.watch
             .probe
-            .observe(self.agenda.now(), [sender, to.into(), frame.len()]);
-        self.wiretap.overhear(&frame);
+            .observe(self.agenda.now(), [sender, to.into(), frame.size()]);
+        self.wiretap.overhear(frame.expose(&self.keys));
         if let Some(address) = self.address(sender).filter(|_| self.plan.load) {
             let now = self.now();
             self.process(sender)
                 .processor
-                .spend_on_frame(now, frame.len());
+                .spend_on_frame(now, frame.size());
             if self.charter.site_of(self.machines[sender].seat) != self.charter.site_of(to) {
                 return self.queue_frame(address, to, frame);
             }
@@ -84,7 +83,7 @@ impl World {
     }
 
     /// The frame leaves its sender after `wait`.
-    pub fn carry(&mut self, sender: usize, to: Seat, frame: Bytes, wait: Duration) {
+    pub fn carry(&mut self, sender: usize, to: Seat, frame: Wire, wait: Duration) {
         let machine = &self.machines[sender];
         let link = machine
             .process
@@ -162,6 +161,7 @@ impl World {
                 .is_some_and(|process| {
                     process.links[usize::from(seat)] == Some(peer)
                         || process
+                            .engine
                             .vault
                             .in_force()
                             .may_link_with(&hardware.public_key(), Tenure { seat, generation })

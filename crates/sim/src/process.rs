@@ -3,15 +3,12 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use bytes::Bytes;
+use hushvault_box::policy::{self, Effect, Engine, Job};
 use hushvault_kernel::amendment::Amendment;
 use hushvault_kernel::calls::{Call, Circumstances, Reading, Requesting, Step};
 use hushvault_kernel::hardware::Disk;
 use hushvault_kernel::order::{Signed, SignedOrder};
-use hushvault_kernel::{
-    Effect, Event, Journal, JournalJob, Locator, Notice, Outcome, RequestId, Seat, Store, StoreJob,
-    Vault,
-};
+use hushvault_kernel::{Event, Journal, JournalJob, Locator, Notice, RequestId, Seat, Store, Wire};
 use hushvault_protocol::wire::Hint;
 
 use super::agenda::millis;
@@ -30,13 +27,13 @@ const ANSWER_TICKS: u32 = 152;
 const RUNNING: &str = "only a running box is given work";
 
 pub struct Process {
-    pub vault: Vault,
+    pub engine: Engine,
     journal: Journal<Hardware, Hardware>,
     store: Store<Hardware>,
     journal_job: Option<JournalJob>,
-    store_jobs: VecDeque<StoreJob>,
+    store_jobs: VecDeque<Job>,
     /// The delivery behind each open request, and when it was asked.
-    requests: BTreeMap<RequestId, (usize, Requesting, Duration)>,
+    requests: BTreeMap<RequestId, (usize, Waiting, Duration)>,
     last_request_id: RequestId,
     wake_at: Option<Duration>,
     /// While it is paused: all that waits for it.
@@ -56,6 +53,11 @@ pub struct Process {
     pub door: Door,
 }
 
+enum Waiting {
+    Outcome(Requesting),
+    Record(Box<Reading>),
+}
+
 pub enum Input {
     Wake,
     Poll,
@@ -65,7 +67,7 @@ pub enum Input {
     Try(u64),
     Linked(Seat),
     Unlinked(Seat),
-    Frame(Seat, Bytes),
+    Frame(Seat, Wire),
     RunJournalJob,
     RunStoreJob,
     /// This delivery from a gateway.
@@ -77,14 +79,14 @@ pub enum Input {
 
 impl Process {
     pub fn new(
-        vault: Vault,
+        engine: Engine,
         journal: Journal<Hardware, Hardware>,
         store: Store<Hardware>,
         clock_offset: Duration,
         seats: usize,
     ) -> Self {
         Self {
-            vault,
+            engine,
             journal,
             store,
             journal_job: None,
@@ -119,7 +121,7 @@ impl Process {
         }
         if let Some(job) = store_job {
             hardware.fail_after(dice.below(8));
-            self.store.run(job);
+            job.run(&mut self.store);
         }
         any
     }
@@ -179,23 +181,23 @@ impl World {
             Input::Unlinked(seat) => self.hand(index, Event::Unlinked(seat)),
             Input::Frame(from, frame) => {
                 if load {
-                    process.processor.spend_on_frame(now, frame.len());
+                    process.processor.spend_on_frame(now, frame.size());
                 }
-                self.hand(index, Event::Frame { from, frame })
+                self.hand(index, Event::Frame(from, frame))
             }
             Input::RunJournalJob => self.run_journal_job(index),
             Input::RunStoreJob => self.run_store_job(address),
             Input::Call(delivery) => self.take_call(address, delivery)?,
             Input::Read(delivery, locator, reading) => {
-                self.read(address, delivery, &locator, *reading)?
+                self.read(address, delivery, locator, reading)?
             }
             Input::Amendment(signed) => {
-                let outcome = process.vault.amend(*signed);
+                let outcome = process.engine.vault.amend(*signed);
                 self.trace(format_args!("box {index} takes an amendment: {outcome:?}"));
                 self.reach(Moment::Order, index);
             }
             Input::Order(order) => {
-                let outcome = process.vault.submit(*order);
+                let outcome = process.engine.vault.submit(*order);
                 self.trace(format_args!("box {index} takes an order: {outcome:?}"));
                 self.reach(Moment::Order, index);
             }
@@ -208,9 +210,7 @@ impl World {
     }
 
     pub fn hand(&mut self, index: usize, event: Event) {
-        let now = self.now();
-        let process = self.process(index);
-        process.vault.handle(now + process.clock_offset, event);
+        (self.process(index).engine).handle(policy::Event::Vault(event));
     }
 
     fn poll(&mut self, address: Address) -> Checked {
@@ -220,7 +220,7 @@ impl World {
             self.plan.tuning.tick * ANSWER_TICKS,
         );
         let process = self.process(index);
-        let effects = process.vault.poll(now + process.clock_offset);
+        let effects = process.engine.poll();
         effects
             .into_iter()
             .try_for_each(|effect| self.carry_out(address, effect))?;
@@ -233,7 +233,7 @@ impl World {
             return Err(format!("box {index} left a request unanswered"));
         }
         let wanted = process
-            .vault
+            .engine
             .wake_at()
             .saturating_sub(now + process.clock_offset);
         let delay = Duration::from_micros(wanted.as_micros() as u64 + 1);
@@ -248,15 +248,22 @@ impl World {
     fn carry_out(&mut self, address: Address, effect: Effect) -> Checked {
         let index = address.machine;
         match effect {
-            Effect::Send { to, frame } => self.send(index, to, frame),
-            Effect::Outcome {
-                request_id,
-                ref outcome,
-            } if self.answer_crowd(index, request_id, outcome) => {}
-            Effect::Outcome {
-                request_id,
-                outcome,
-            } => return self.answer(address, request_id, outcome),
+            Effect::Send(to, frame) => self.send(index, to, frame),
+            Effect::Outcome(id, ref outcome) if self.answer_crowd(index, id, outcome) => {}
+            Effect::Outcome(id, outcome) => {
+                let (delivery, Waiting::Outcome(requesting)) = self.answered(index, id)? else {
+                    return Err(format!("box {index} answered a fetch with an outcome"));
+                };
+                return self.take_step(address, delivery, requesting.answered(outcome));
+            }
+            Effect::Fetched(id, found) => {
+                let (delivery, Waiting::Record(reading)) = self.answered(index, id)? else {
+                    return Err(format!("box {index} answered a request with a record"));
+                };
+                let step = found.and_then(|it| reading.read(&it.0).map_err(|_| Hint::GaveUp));
+                let step = step.unwrap_or_else(|hint| Step::End(hint.into()));
+                return self.take_step(address, delivery, step);
+            }
             Effect::Journal(job) => {
                 if self.process(index).journal_job.replace(job).is_some() {
                     return Err(format!("box {index} has two journal jobs under way"));
@@ -273,11 +280,11 @@ impl World {
                 self.reach(Moment::StoreJob, index);
             }
             // The simulated network damages no frame, so either the sender or the check is wrong.
-            Effect::Notice(notice @ Notice::BadFrame(_)) => {
+            Effect::Notice(notice @ policy::Notice::Vault(Notice::BadFrame(_))) => {
                 return Err(format!("box {index}: {notice}"));
             }
             // Nobody here floods, so admission needs no memory of tokens.
-            Effect::Usage(_) => {}
+            Effect::Usages(_) => {}
             Effect::Notice(notice) => {
                 self.trace(format_args!("box {index}: {notice}"));
                 count(&mut self.totals.notices, notice.kind());
@@ -315,11 +322,11 @@ impl World {
         let Some(job) = process.store_jobs.pop_front() else {
             return;
         };
-        let done = process.store.run(job);
+        let done = job.run(&mut process.store);
         if !process.store_jobs.is_empty() {
             self.after_disk(address, Input::RunStoreJob);
         }
-        self.hand(address.machine, Event::Store(done));
+        self.process(address.machine).engine.handle(done);
     }
 
     fn take_call(&mut self, address: Address, delivery: usize) -> Checked {
@@ -328,16 +335,16 @@ impl World {
         let Delivery { envelope, altered } = &self.gateway.deliveries[delivery];
         let envelope = &self.clients.envelopes[*envelope];
         let finishes = envelope.version.is_some();
-        let Process { vault, .. } = self.machines[address.machine]
+        let Process { engine, .. } = self.machines[address.machine]
             .process
             .as_ref()
             .expect(RUNNING);
         // A real box turns calls away while it does not serve, but it takes a moment to notice.
-        let step = if vault.pressure().serving || self.dice.chance(0.2) {
-            let issuers = &vault.in_force().charter.issuers;
+        let step = if engine.pressure().serving || self.dice.chance(0.2) {
+            let issuers = &engine.vault.in_force().charter.issuers;
             let circumstances = Circumstances {
                 now: self.time_of_day(address.machine),
-                era: vault.era(),
+                era: engine.vault.era(),
                 issuers,
             };
             Call::unseal(
@@ -356,54 +363,62 @@ impl World {
         self.take_step(address, delivery, step)
     }
 
-    fn answer(&mut self, address: Address, request_id: RequestId, outcome: Outcome) -> Checked {
-        let index = address.machine;
-        let open = self.process(index).requests.remove(&request_id);
-        let (delivery, requesting, _) =
+    /// The delivery whose request this was, and what it waited for.
+    fn answered(&mut self, index: usize, id: RequestId) -> Checked<(usize, Waiting)> {
+        let open = self.process(index).requests.remove(&id);
+        let (delivery, waiting, _) =
             open.ok_or_else(|| format!("box {index} answered a request twice"))?;
         self.reach(Moment::Answer, index);
-        self.take_step(address, delivery, requesting.answered(outcome))
+        Ok((delivery, waiting))
     }
 
     fn read(
         &mut self,
         address: Address,
         delivery: usize,
-        locator: &Locator,
-        reading: Reading,
+        at: Locator,
+        reading: Box<Reading>,
     ) -> Checked {
         let disk = &self.machines[address.machine].hardware;
-        let bytes = disk
-            .read(locator.file(), locator.offset(), Locator::LEN)
-            .unwrap_or_default();
-        self.take_step(address, delivery, reading.read(&bytes))
+        let bytes = disk.read(at.file(), at.offset(), Locator::LEN);
+        match reading.read(&bytes.unwrap_or_default()) {
+            Ok(step) => return self.take_step(address, delivery, step),
+            Err(reading) => self.ask(address, delivery, Waiting::Record(reading), |id| {
+                policy::Event::Fetch(id, at)
+            }),
+        }
+        Ok(())
+    }
+
+    fn ask(
+        &mut self,
+        address: Address,
+        delivery: usize,
+        waiting: Waiting,
+        event: impl FnOnce(RequestId) -> policy::Event,
+    ) {
+        let now = self.now();
+        let process = self.process(address.machine);
+        let id = process.next_request_id();
+        process.requests.insert(id, (delivery, waiting, now));
+        process.engine.handle(event(id));
+        self.agenda
+            .after(Duration::ZERO, Happening::Input(address, Input::Poll));
     }
 
     fn take_step(&mut self, address: Address, delivery: usize, step: Step) -> Checked {
-        let now = self.now();
         match step {
             Step::End(ending) => {
                 self.watch_reply(address.machine, delivery, &ending)?;
                 self.reply(delivery, ending.reply)?;
             }
             Step::Request(request, requesting) => {
-                let process = self.process(address.machine);
-                let request_id = process.next_request_id();
-                process
-                    .requests
-                    .insert(request_id, (delivery, requesting, now));
-                self.hand(
-                    address.machine,
-                    Event::Request {
-                        request_id,
-                        request,
-                    },
-                );
-                self.agenda
-                    .after(Duration::ZERO, Happening::Input(address, Input::Poll));
+                self.ask(address, delivery, Waiting::Outcome(requesting), |id| {
+                    policy::Event::Vault(Event::Request(id, request))
+                })
             }
             Step::Read(locator, reading) => {
-                self.after_disk(address, Input::Read(delivery, locator, reading.into()))
+                self.after_disk(address, Input::Read(delivery, locator, reading))
             }
         }
         Ok(())

@@ -51,7 +51,7 @@ impl World {
             let mut processes = leavers
                 .iter()
                 .flat_map(|&index| &world.machines[index].process);
-            processes.all(|process| process.vault.has_handed_over())
+            processes.all(|process| process.engine.vault.has_handed_over())
         };
         let in_time = self.run_until(STOP_PATIENCE, done)?;
         let leads = |&index: &usize| {

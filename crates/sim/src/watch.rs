@@ -230,7 +230,7 @@ impl World {
         let issuers = self.machines[machine]
             .process
             .iter()
-            .map(|one| &one.vault.in_force().charter.issuers);
+            .map(|one| &one.engine.vault.in_force().charter.issuers);
         let known_issuer = issuers
             .flat_map(Issuers::keys)
             .any(|key| Some(key) == issuer);

@@ -17,7 +17,7 @@ use tokio::task::JoinSet;
 use super::{Fleet, Question, Report};
 use crate::certificates::Authority;
 use crate::connection_limit::{ConnectionLimit, Place};
-use crate::handle::{Input, VaultHandle};
+use crate::handle::{Input, Requested, VaultHandle};
 use crate::http::{BadRequest, Connection, Request};
 use crate::metrics::Metrics;
 use crate::tpm::evidence::{Challenge, Claim, Evidence};
@@ -148,13 +148,13 @@ impl Admin {
     /// Readiness goes by this box's clock. With its links delayed, a ready box could be made to sign for the past.
     async fn catch_up(&self) -> Result<(), Problem> {
         let vault = self.vault()?;
-        let passes = hushvault_kernel::Request::barriers().map(|barrier| {
+        let passes = hushvault_kernel::Request::barriers().map(|(barrier, receipt)| {
             let vault = vault.clone();
             async move {
                 vault
-                    .request(barrier)
+                    .request(|reply| Requested::Outcome(barrier, reply))
                     .await
-                    .is_some_and(|outcome| outcome.passed_barrier())
+                    .is_some_and(|outcome| receipt.passed_barrier(outcome))
             }
         });
         if JoinSet::from_iter(passes).join_all().await.contains(&false) {

@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicBool, AtomicU8, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 
-use hushvault_kernel::admission::{Queue, Rank};
+use crate::policy::admission::{Queue, Rank};
 use hushvault_kernel::calls::Call;
 use hushvault_protocol::link::Room;
 use hushvault_protocol::wire::Hint;

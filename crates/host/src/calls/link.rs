@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use hushvault_kernel::admission::{Rank, Standing};
+use crate::policy::admission::{Rank, Standing};
 use hushvault_kernel::calls::Ending;
 use hushvault_protocol::envelope::Envelope;
 use hushvault_protocol::link::{self, Blame, GREETING, Room, SILENCE_S, ToBox, ToGateway};

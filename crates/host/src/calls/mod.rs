@@ -10,10 +10,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
+use crate::policy::admission::{Caller, Rank};
 use futures_util::future::join_all;
-use hushvault_kernel::Outcome;
-use hushvault_kernel::admission::{Caller, Rank};
-use hushvault_kernel::calls::{Call, Circumstances, Ending, Step};
+use hushvault_kernel::Locator;
+use hushvault_kernel::calls::{Call, Circumstances, Ending, Reading, Step};
 use hushvault_kernel::keys::Keys;
 use hushvault_protocol::link::{Blame, Room, SILENCE_S, State};
 use hushvault_protocol::packet::Reply;
@@ -27,7 +27,7 @@ use self::admission::{Admission, Waiting};
 use self::link::Delivery;
 use self::records::Records;
 use crate::connection_limit::ConnectionLimit;
-use crate::handle::VaultHandle;
+use crate::handle::{Requested, VaultHandle};
 use crate::metrics::Metrics;
 use crate::process;
 use crate::sockets::Port;
@@ -158,7 +158,7 @@ impl Calls {
                         continue;
                     }
                 };
-                let (callers_rank, blame) = call.caller.arrive(now, recent, &mut news);
+                let (callers_rank, blame) = Caller::new(call.caller).arrive(now, recent, &mut news);
                 delivery.judge(callers_rank, blame);
                 if callers_rank > rank {
                     self.admission
@@ -169,7 +169,7 @@ impl Calls {
                 call
             };
             self.metrics.admitted.of(rank.into()).inc();
-            started.push((delivery, call.caller, rank, call.start()));
+            started.push((delivery, Caller::new(call.caller), rank, call.start()));
         }
         vault.admission.report(news);
         started
@@ -178,29 +178,47 @@ impl Calls {
     async fn complete(&self, (delivery, caller, rank, mut step): Started) {
         let vault = self.vault.wait().await;
         let ending = loop {
-            let began = Instant::now();
             step = match step {
                 Step::End(ending) => break ending,
-                Step::Request(request, requesting) => match vault.request(request).await {
-                    Some(outcome) => {
-                        if matches!(outcome, Outcome::Right { .. }) {
-                            let seconds = began.elapsed().as_secs_f64();
-                            self.metrics.commit_seconds.observe(seconds);
-                        }
-                        requesting.answered(outcome)
+                Step::Request(request, requesting) => {
+                    let began = Instant::now();
+                    let outcome = vault.request(|reply| Requested::Outcome(request, reply));
+                    let Some(outcome) = outcome.await else {
+                        break Ending::from(Hint::GaveUp);
+                    };
+                    if outcome.is_right() {
+                        let seconds = began.elapsed().as_secs_f64();
+                        self.metrics.commit_seconds.observe(seconds);
                     }
-                    None => break Ending::from(Hint::GaveUp),
-                },
-                Step::Read(at, reading) => {
-                    let record = self.records.read(&at).await;
-                    reading.read(record.as_ref().map_or(&[], |bytes| bytes))
+                    requesting.answered(outcome)
                 }
+                Step::Read(at, reading) => match self.read(vault, at, reading).await {
+                    Ok(step) => step,
+                    Err(hint) => break hint.into(),
+                },
             };
         };
         if matches!(ending.reply, Reply::Hint(_)) {
             caller.unserved(rank, &vault.admission.recent);
         }
         delivery.end(ending);
+    }
+
+    /// From this box's disk, or else from a peer's.
+    async fn read(
+        &self,
+        vault: &VaultHandle,
+        at: Locator,
+        reading: Box<Reading>,
+    ) -> Result<Step, Hint> {
+        let own = self.records.read(&at).await;
+        let reading = match reading.read(own.as_ref().map_or(&[], |bytes| bytes)) {
+            Ok(step) => return Ok(step),
+            Err(reading) => reading,
+        };
+        let fetched = vault.request(|reply| Requested::Record(at, reply)).await;
+        let sealed = fetched.ok_or(Hint::GaveUp)??;
+        reading.read(&sealed.0).map_err(|_| Hint::GaveUp)
     }
 }
 

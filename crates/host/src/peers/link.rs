@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use hushvault_kernel::MAX_FRAME;
+use hushvault_kernel::keys::Keys;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
@@ -16,6 +17,7 @@ use crate::tuning::{PEER_SILENCE, PING_AFTER, WRITE_BYTES};
 /// Writes what is posted until the link fails or is replaced, and reports each write's bytes and time.
 pub async fn send(
     mut stream: impl AsyncWrite + Unpin,
+    keys: &Keys,
     queue: Queue,
     mut wrote: impl FnMut(usize, Duration),
 ) -> io::Result<Infallible> {
@@ -42,7 +44,7 @@ pub async fn send(
         while let Some(queued) =
             next.take_if(|queued| queued.due <= now && buffer.len() < WRITE_BYTES)
         {
-            append(&mut buffer, &queued.frame);
+            append(&mut buffer, queued.frame.expose(keys));
             next = queue.try_recv().ok();
         }
         stream.write_all(&buffer).await?;
@@ -98,15 +100,22 @@ async fn fill(stream: &mut (impl AsyncRead + Unpin), mut buffer: &mut [u8]) -> i
 
 #[cfg(test)]
 mod tests {
-    use hushvault_kernel::tuning::LINK_QUEUE_BYTES;
+    use hushvault_kernel::Wire;
 
     use super::*;
+    use crate::fixtures::membership;
     use crate::outbox::Outbox;
+    use crate::policy::tuning::LINK_QUEUE_BYTES;
+
+    fn wire(bytes: &Bytes) -> Wire {
+        Wire::received(&Keys::new(&membership(&[])), bytes.clone())
+    }
 
     fn link(delay: Duration) -> (Outbox, tokio::io::DuplexStream) {
         let (near, far) = tokio::io::duplex(1000);
         let (outbox, queue) = Outbox::new(delay);
-        tokio::spawn(send(near, queue, |_, _| {}));
+        let keys = Keys::new(&membership(&[]));
+        tokio::spawn(async move { send(near, &keys, queue, |_, _| {}).await });
         (outbox, far)
     }
 
@@ -117,7 +126,7 @@ mod tests {
         let posted = Instant::now();
         frames
             .iter()
-            .for_each(|frame| outbox.post(posted, frame.clone()).unwrap());
+            .for_each(|frame| outbox.post(posted, wire(frame)).unwrap());
         for frame in frames {
             assert!(receive(&mut far, drop).await.unwrap() == frame);
             assert!((39..=41).contains(&posted.elapsed().as_millis()));
@@ -146,7 +155,7 @@ mod tests {
         let (outbox, _queue) = Outbox::new(Duration::ZERO);
         let frame = Bytes::from(vec![0; 1 << 20]);
         let taken = (0..100)
-            .filter(|_| outbox.post(Instant::now(), frame.clone()).is_ok())
+            .filter(|_| outbox.post(Instant::now(), wire(&frame)).is_ok())
             .count();
         assert_eq!(taken, LINK_QUEUE_BYTES / frame.len() - 1);
     }

@@ -15,7 +15,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hushvault_kernel::{Event, Seat};
+use hushvault_kernel::{Event, Seat, Wire};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{sleep, timeout};
 
@@ -30,6 +30,7 @@ use crate::connection_limit::{ConnectionLimit, Place};
 use crate::handle::{Input, VaultHandle};
 use crate::metrics::Metrics;
 use crate::outbox::Outbox;
+use crate::policy;
 use crate::tuning::{FIRST_BACKOFF, HANDSHAKE_PATIENCE, HANDSHAKES, LONGEST_BACKOFF};
 
 pub struct Peers {
@@ -141,7 +142,7 @@ impl Peers {
         tracing::info!(seat, "linked");
         self.vault.tell(Input::LinkUp(seat, outbox)).await;
         let Err(error) = tokio::select! {
-            ended = link::send(writer, queue, wrote) => ended,
+            ended = link::send(writer, &self.member.keys, queue, wrote) => ended,
             ended = self.deliver(seat, reader) => ended,
         };
         tracing::info!(seat, %error, "link lost");
@@ -158,8 +159,9 @@ impl Peers {
                 self.vault.admission.clock.heard(from, unix_s)
             })
             .await?;
+            let frame = Event::Frame(from, Wire::received(&self.member.keys, frame));
             self.vault
-                .tell(Input::Event(Event::Frame { from, frame }))
+                .tell(Input::Event(policy::Event::Vault(frame)))
                 .await;
         }
     }

@@ -19,18 +19,17 @@ use std::time::SystemTime;
 use hushvault_protocol::EnrollmentId;
 use hushvault_protocol::envelope::{AnswerKey, Envelope, Unsealed};
 use hushvault_protocol::packet::Reply;
-use hushvault_protocol::token::{Denial, Issuers};
+use hushvault_protocol::token::{Denial, Fingerprint, Issuers};
 use hushvault_protocol::wire::{Answer, Finish, Hint, Objection, Open, Purpose};
 use zeroize::Zeroizing;
 
 use self::finish::Unjudged;
 #[cfg(feature = "replay")]
-pub use self::inside::{Rehearsal, look_inside};
+pub use self::inside::look_inside;
 use self::ticket::Ticket;
-use crate::admission::Caller;
-use crate::context::Outcome;
+use crate::context::{Decision, Outcome, Receipt};
 use crate::keys::{AccountHash, Keys};
-use crate::ledger::record::{Locator, Record, Sealed};
+use crate::ledger::record::{Locator, Sealed};
 use crate::requests::{Operation, Request};
 
 /// What a call is checked against. None of it matters for the count, so it may be slightly out of date.
@@ -62,8 +61,8 @@ pub enum Step {
     End(Ending),
     /// Give this to the vault, and its answer to [`Requesting::answered`].
     Request(Request, Requesting),
-    /// Read `Locator::LEN` bytes there, and give whatever comes, even nothing, to [`Reading::read`].
-    Read(Locator, Reading),
+    /// Read `Locator::LEN` bytes there, from this disk or a peer's, and give them to [`Reading::read`].
+    Read(Locator, Box<Reading>),
 }
 
 /// A call that has opened, and has a valid token or a ticket. Admission decides whether it goes on.
@@ -71,6 +70,17 @@ pub struct Call {
     pub caller: Caller,
     line: Line,
     content: Content,
+}
+
+/// All that admission may know of a call.
+#[derive(Clone, Copy)]
+pub struct Caller {
+    pub token: Fingerprint,
+    /// A byte of a keyed hash of the call's bytes.
+    pub call: u8,
+    pub finishing: bool,
+    /// Its ticket has expired.
+    pub expired: bool,
 }
 
 enum Content {
@@ -165,9 +175,12 @@ fn check_token(keys: &Keys, circumstances: Circumstances, open: &Open) -> Result
 impl Content {
     fn caller(&self, keys: &Keys, now: SystemTime, bytes: &[u8]) -> Caller {
         let (Self::Open(ticket, _) | Self::Finish { ticket, .. }) = self;
-        let finishing = matches!(self, Self::Finish { .. });
-        let call = keys.call_name(bytes);
-        Caller::new(ticket.token, call, finishing, ticket.has_expired(now))
+        Caller {
+            token: ticket.token,
+            call: keys.call_name(bytes),
+            finishing: matches!(self, Self::Finish { .. }),
+            expired: ticket.has_expired(now),
+        }
     }
 }
 
@@ -194,28 +207,13 @@ impl Line {
     }
 
     fn request(self, account: AccountHash, operation: Operation, waiting: Waiting) -> Step {
-        Step::Request(
-            Request { account, operation },
-            Requesting(Box::new((self, waiting))),
-        )
-    }
-
-    /// Passes on what the vault has decided.
-    fn relay(self, outcome: Outcome) -> Step {
-        match outcome {
-            Outcome::Answer(answer) => self.answer(answer),
-            Outcome::Hint(hint) => Step::End(hint.into()),
-            // Each of these is for a kind of call that did not ask.
-            Outcome::Located(_)
-            | Outcome::Taken(..)
-            | Outcome::Fetched(_)
-            | Outcome::Right { .. } => Step::End(Hint::GaveUp.into()),
-        }
+        let (request, receipt) = Request::new(account, operation);
+        Step::Request(request, Requesting(receipt, Box::new((self, waiting))))
     }
 }
 
 /// A call that waits for the vault.
-pub struct Requesting(Box<(Line, Waiting)>);
+pub struct Requesting(Receipt, Box<(Line, Waiting)>);
 
 enum Waiting {
     /// For an answer that it only has to pass on.
@@ -225,8 +223,6 @@ enum Waiting {
     Locator(Ticket),
     /// For an answer, or else for where the record is that was there first.
     Enrollment(EnrollmentId),
-    /// For a record that this box's own disk did not have.
-    Record(Locator, Reader),
 }
 
 /// Why a call needs a record.
@@ -237,30 +233,27 @@ enum Reader {
 
 impl Requesting {
     pub fn answered(self, outcome: Outcome) -> Step {
-        let (line, waiting) = *self.0;
-        match (waiting, outcome) {
+        let (line, waiting) = *self.1;
+        match (waiting, self.0.redeem(outcome)) {
             (
                 Waiting::Verdict(unjudged),
-                Outcome::Right {
+                Decision::Right {
                     matched,
                     guesses_left,
                 },
             ) => line.answer(unjudged.release(matched, guesses_left)),
-            (Waiting::Enrollment(id), Outcome::Taken(at, guesses_left)) => {
+            (Waiting::Enrollment(id), Decision::Taken(at, guesses_left)) => {
                 let reader = Reader::Enrollment { id, guesses_left };
-                Step::Read(at, Reading { line, at, reader })
+                Step::Read(at, Box::new(Reading { line, at, reader }))
             }
-            (Waiting::Locator(ticket), Outcome::Located(at)) => {
+            (Waiting::Locator(ticket), Decision::Located(at)) => {
                 let reader = Reader::Open(ticket);
-                Step::Read(at, Reading { line, at, reader })
+                Step::Read(at, Box::new(Reading { line, at, reader }))
             }
-            (Waiting::Record(at, reader), Outcome::Fetched(sealed)) => {
-                match sealed.and_then(|sealed| at.open(&line.keys, &sealed)) {
-                    Some(record) => reader.has(line, at, record),
-                    None => Step::End(Hint::GaveUp.into()),
-                }
-            }
-            (_, outcome) => line.relay(outcome),
+            (_, Decision::Answer(answer)) => line.answer(answer),
+            (_, Decision::Hint(hint)) => Step::End(hint.into()),
+            // Each of the others is for a kind of call that did not ask.
+            _ => Step::End(Hint::GaveUp.into()),
         }
     }
 }
@@ -273,28 +266,18 @@ pub struct Reading {
 }
 
 impl Reading {
-    pub fn read(self, bytes: &[u8]) -> Step {
-        let Self { line, at, reader } = self;
-        match at.open(&line.keys, &Sealed::from_slice(bytes)) {
-            Some(record) => reader.has(line, at, record),
-            None => line.request(
-                at.account,
-                Operation::Fetch(at),
-                Waiting::Record(at, reader),
-            ),
-        }
-    }
-}
-
-impl Reader {
-    fn has(self, line: Line, at: Locator, record: Record) -> Step {
-        match self {
-            Self::Open(ticket) => open::exchange(line, ticket, at.version, record),
+    /// The call comes back if the bytes are not that record.
+    pub fn read(self: Box<Self>, bytes: &[u8]) -> Result<Step, Box<Self>> {
+        let Some(record) = self.at.open(&self.line.keys, &Sealed::from_slice(bytes)) else {
+            return Err(self);
+        };
+        Ok(match self.reader {
+            Reader::Open(ticket) => open::exchange(self.line, ticket, self.at.version, record),
             // Comparing verifiers instead of ids would be a guess that nobody counts.
-            Self::Enrollment { id, guesses_left } if id == record.enrollment_id => {
-                line.answer(Answer::Enrolled { guesses_left })
+            Reader::Enrollment { id, guesses_left } if id == record.enrollment_id => {
+                self.line.answer(Answer::Enrolled { guesses_left })
             }
-            Self::Enrollment { .. } => line.answer(Answer::Exists),
-        }
+            Reader::Enrollment { .. } => self.line.answer(Answer::Exists),
+        })
     }
 }

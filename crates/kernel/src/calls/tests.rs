@@ -14,8 +14,9 @@ use hushvault_protocol::wire::{Aim, Enroll, NewRecord, Reset, Try};
 use hushvault_protocol::{AccountId, EnrollmentId, MAX_VERSION, Version};
 
 use super::*;
-use crate::admission::{Rank, Recent};
 use crate::fixtures::context;
+use crate::ledger::record::Record;
+use crate::policy::admission::{self, Rank, Recent};
 use crate::requests::{Read, Trying};
 
 const RIGHT: u8 = 1;
@@ -157,14 +158,19 @@ impl Scene {
             version,
             first_term: 1,
         };
-        let Step::Read(_, reading) = requesting.answered(Outcome::Located(at)) else {
+        let Step::Read(_, reading) =
+            requesting.answered(request.receipt.decide(Decision::Located(at)))
+        else {
             panic!()
         };
         let record = Record {
             enrollment_id: EnrollmentId([1; 16]),
             body: self.record(number),
         };
-        match answer(call, reading.read(&at.seal(&self.keys, &record).0)) {
+        match answer(
+            call,
+            reading.read(&at.seal(&self.keys, &record).0).ok().unwrap(),
+        ) {
             Answer::Exchange {
                 ticket,
                 share,
@@ -260,10 +266,10 @@ fn no_bit_of_a_call_can_be_changed() {
 fn an_answer_opens_only_for_its_own_call_even_under_the_same_ticket() {
     let (scene, open) = (Scene::new(), Scene::new().opened());
     let [first, second] = [WRONG, RIGHT].map(|number| scene.finishing(&open, &typed(number)));
-    let Step::Request(_, requesting) = scene.deliver(&first.bytes) else {
+    let Step::Request(request, requesting) = scene.deliver(&first.bytes) else {
         panic!()
     };
-    let wrong = Outcome::Answer(Answer::Wrong { guesses_left: 9 });
+    let wrong = (request.receipt).decide(Decision::Answer(Answer::Wrong { guesses_left: 9 }));
     let Step::End(Ending {
         reply: Reply::Answer(sealed),
         ..
@@ -361,7 +367,7 @@ fn an_expired_ticket_comes_after_current_ones_and_after_those_that_a_reopening_e
             issuers: &scene.keys.founding().charter.issuers,
         };
         let call = Call::unseal(&scene.keys, circumstances, &finish.bytes, rand::random());
-        let caller = call.ok().unwrap().caller;
+        let caller = admission::Caller::new(call.ok().unwrap().caller);
         caller
             .arrive(Duration::ZERO, &Recent::default(), &mut Vec::new())
             .0

@@ -161,7 +161,7 @@ mod tests {
         let forged = Signature(std::array::from_fn(|at| u8::from(at == 0)));
         assert!(PublicKey(one).signed(b"any order", &forged));
 
-        let mut charter = crate::fixtures::context(3).charter;
+        let mut charter = crate::fixtures::context(3).situation.charter;
         assert_eq!(charter.validate(), Ok(()));
         for key in [one, [0; 32]] {
             charter.custodians = vec![PublicKey(key)];

@@ -1,77 +1,16 @@
 //! Who stands for election when. Candidates take turns, so that 45 voters do not split their votes.
 //!
-//! The first in the succession stands at once, and nearly always wins. But with 23 boxes left only one with the
-//! longest log can, and its turn might be 3 s away. So boxes tell each other how long their logs are, and the
-//! other turns go by that. Raft does not rely on any of this.
-
-use std::cmp::Reverse;
-use std::collections::BTreeMap;
-use std::time::Duration;
+//! The host chooses the turns. Raft does not rely on them.
 
 use raft::StateRole;
 
 use super::node::Node;
 use super::seats::{Joiners, holder};
 use crate::base::hardware::{Position, first_term};
-use crate::base::tuning::{CANDIDACY_TICKS, ELECTION_TICKS, JOIN_MEMORY_TICKS, RANK_TICKS};
+use crate::base::tuning::{ELECTION_TICKS, JOIN_MEMORY_TICKS, RANK_TICKS};
 use crate::base::{Seat, encode};
 use crate::context::Context;
-
-/// Where each box without a leader last said that its log ends, and when. This box is among them.
-#[derive(Default)]
-pub(super) struct Candidates(BTreeMap<Seat, (Position, Duration)>);
-
-impl Candidates {
-    pub fn heard(&mut self, cx: &Context, from: Seat, end: Position) {
-        self.0.insert(from, (end, cx.now));
-    }
-
-    /// Whether this box should now tell the others that its log ends there.
-    pub fn should_tell(&mut self, cx: &Context, end: Position) -> bool {
-        let due = self.end_of(cx, cx.me.seat(), CANDIDACY_TICKS) != Some(end);
-        if due {
-            self.heard(cx, cx.me.seat(), end);
-        }
-        due
-    }
-
-    fn end_of(&self, cx: &Context, seat: Seat, ticks: u32) -> Option<Position> {
-        self.0
-            .get(&seat)
-            .filter(|(_, at)| cx.within(ticks, *at))
-            .map(|(end, _)| *end)
-    }
-
-    /// How many boxes should stand before this one.
-    pub fn rank(
-        &self,
-        cx: &Context,
-        node: &Node,
-        succession: &[Seat],
-        joiners: &Joiners,
-        lost: Option<Seat>,
-    ) -> usize {
-        let (me, mine) = (cx.me.seat(), node.memory().last());
-        let could_stand = |seat: &Seat| {
-            let voter = holder(&node.memory().seats.voters, *seat);
-            let restarted = joiners
-                .recent(cx, *seat, JOIN_MEMORY_TICKS)
-                .is_some_and(|join| Some(join.incarnation) != voter);
-            *seat == me || (cx.linked.contains(seat) && !restarted && Some(*seat) != lost)
-        };
-        let mut field: Vec<_> = succession.iter().copied().filter(could_stand).collect();
-        // The sort is stable, so the succession decides between equals, and for those who have said nothing.
-        // But after a reopening those lack the named copy, and will never stand.
-        let is_in_era = mine.term > first_term(node.era);
-        let silent = if is_in_era { mine } else { Position::GENESIS };
-        let end = |seat: Seat| match self.end_of(cx, seat, 2 * CANDIDACY_TICKS) {
-            _ if seat == me => mine,
-            told => told.unwrap_or(silent),
-        };
-        field[1..].sort_by_key(|seat| Reverse(end(*seat)));
-        field.iter().take_while(|seat| **seat != me).count()
-    }
-}
+use crate::context::host::Candidacy;
 
 impl Node {
     /// Whether the leader is silent and this node may stand. In a new era most voters are behind and vote
@@ -80,6 +19,33 @@ impl Node {
     pub fn is_overdue(&self) -> bool {
         let has_copy = self.opened || self.memory().last().term > first_term(self.era);
         has_copy && !self.is_restoring() && self.raw.raft.election_elapsed >= ELECTION_TICKS
+    }
+
+    /// How many boxes should stand before this one. The leader that it has `lost` will not.
+    pub fn rank(
+        &self,
+        cx: &mut Context,
+        succession: &[Seat],
+        joiners: &Joiners,
+        lost: Option<Seat>,
+    ) -> usize {
+        let could_stand = |seat: &Seat| {
+            let voter = holder(&self.memory().seats.voters, *seat);
+            let restarted = joiners
+                .recent(cx, *seat, JOIN_MEMORY_TICKS)
+                .is_some_and(|join| Some(join.incarnation) != voter);
+            *seat == cx.me.seat() || (cx.linked.contains(seat) && !restarted && Some(*seat) != lost)
+        };
+        let end = self.memory().last();
+        // After a reopening, boxes that say nothing lack the named copy, and will never stand.
+        let is_in_era = end.term > first_term(self.era);
+        let candidacy = Candidacy {
+            log: self.log,
+            end,
+            presumed_end: if is_in_era { end } else { Position::GENESIS },
+            field: succession.iter().copied().filter(could_stand).collect(),
+        };
+        cx.host.rank(&cx.situation, candidacy).min(succession.len())
     }
 
     /// Candidates stand one after another, by rank. A node without a rank does not stand.

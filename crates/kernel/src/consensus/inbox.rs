@@ -50,7 +50,7 @@ impl Inbox {
         if self.cuts_at(cx) > cx.now {
             return;
         }
-        self.next_entry = cx.next_beat(Duration::ZERO);
+        self.next_entry = cx.host.next_beat(cx, Duration::ZERO);
         self.regulars = std::mem::take(&mut self.arrived);
         let has_room = |node: &Node| {
             node.raw.raft.uncommitted_size() < MAX_UNCOMMITTED_BYTES && !node.is_choked()

@@ -7,10 +7,9 @@ use raft::ProgressState;
 
 use super::inbox::Inbox;
 use super::node::Node;
-use super::pacing::{Pacing, is_presumed};
-use super::seats::{Joiners, succession};
+use super::seats::Joiners;
 use super::touch::{Heard, Touch};
-use crate::base::{LOGS, Seat};
+use crate::base::Seat;
 use crate::charter::amendment::InForce;
 use crate::charter::order::Incarnation;
 use crate::context::Context;
@@ -25,9 +24,6 @@ pub(super) struct Leader {
     pub heard: Heard,
     pub last_handover: Duration,
     pub snapshots_sent: BTreeMap<u64, Duration>,
-    pacing: Pacing,
-    /// The box that each log would most like as its leader.
-    pub favourites: [Seat; LOGS],
 }
 
 impl Leader {
@@ -42,8 +38,6 @@ impl Leader {
             heard: Heard::new(cx.now),
             last_handover: cx.now,
             snapshots_sent: BTreeMap::new(),
-            pacing: Pacing::default(),
-            favourites: std::array::from_fn(|log| succession(&cx.charter, log)[0]),
         }
     }
 
@@ -61,19 +55,7 @@ impl Leader {
             node.doubt_the_silent();
         }
         self.heard.bear_with_silence(cx, node);
-        let committed = node.raw.raft.raft_log.committed;
-        self.pacing.tick(
-            cx,
-            committed,
-            node.raw
-                .raft
-                .mut_prs()
-                .iter_mut()
-                .filter(|(_, at)| !is_presumed(at)),
-        );
-        if cx.tuning.relays {
-            self.choose_routes(cx, node, joiners);
-        }
+        self.take_pace(cx, node, joiners);
         if node.raw.raft.lead_transferee.is_none() && !self.hand_over(cx, node, joiners, succession)
         {
             self.seat_newcomers(cx, node, joiners, in_force);

@@ -6,14 +6,13 @@
 //! | `node` | nothing is acknowledged before it is synced; how a log begins from a copy |
 //! | `opening` | when the custodians' order has a majority |
 //! | `seats` | a new incarnation takes its box's seat by joint consensus |
-//! | `elections` | who may stand in a new era; the order of candidates is only for speed |
+//! | `elections` | who may stand in a new era |
 //! | `message`, `memory_log` | what Raft is given to read |
 //!
 //! | only for speed | |
 //! |---|---|
 //! | `touch` | whether a leader or a follower is there |
 //! | `inbox` | when a leader cuts an entry |
-//! | `routes` | which followers it reaches through their site's relay |
 //! | `leader`, `pacing`, `handover` | a leader's other duties, but for `keep_time`, which bounds a rollback on TPMs |
 
 mod commit;
@@ -26,7 +25,6 @@ mod message;
 mod node;
 pub(crate) mod opening;
 mod pacing;
-mod routes;
 mod seats;
 #[cfg(test)]
 mod tests;
@@ -41,12 +39,12 @@ pub(crate) use self::commit::CommittedEntry;
 pub(crate) use self::commit::Majority;
 #[cfg(feature = "replay")]
 pub use self::commit::replay;
-use self::elections::Candidates;
 use self::leader::Leader;
 use self::memory_log::MemoryLog;
 use self::node::Node;
 use self::opening::Opening;
 pub(crate) use self::seats::Joiners;
+pub use self::seats::succession;
 pub(crate) use self::touch::Touch;
 use crate::base::Seat;
 use crate::base::hardware::{Position, first_term};
@@ -84,7 +82,6 @@ pub(crate) struct View {
 pub(crate) struct Consensus {
     log: usize,
     succession: Vec<Seat>,
-    candidates: Candidates,
     node: Node,
     leader: Option<Leader>,
     /// The last leader that was known to have a majority, and when.
@@ -98,7 +95,6 @@ impl Consensus {
         Self {
             log,
             succession: seats::succession(&cx.charter, log),
-            candidates: Candidates::default(),
             node: Node::new(cx, log, era, MemoryLog::default()),
             leader: None,
             contact: None,
@@ -159,11 +155,6 @@ impl Consensus {
         self.node.learn_commit(at);
     }
 
-    /// That box misses its leader, and its log ends there.
-    pub fn hear_of_candidate(&mut self, cx: &Context, from: Seat, end: Position) {
-        self.candidates.heard(cx, from, end);
-    }
-
     /// Takes a batch for the next entry. A box that does not lead drops it.
     pub fn propose(&mut self, cx: &Context, from: Seat, batch: Bytes) {
         if let Some(leader) = &mut self.leader {
@@ -182,11 +173,9 @@ impl Consensus {
 /// snapshot promises a ledger that reaches it.
 impl Consensus {
     pub fn tick(&mut self, cx: &mut Context, joiners: &Joiners) {
-        let rank = self
-            .node
-            .is_overdue()
-            .then(|| self.offer_to_stand(cx, joiners));
-        self.node.tick(rank);
+        let lost = self.contact.map(|(leader, _)| leader);
+        let rank = || self.node.rank(cx, &self.succession, joiners, lost);
+        self.node.tick(self.node.is_overdue().then(rank));
     }
 
     /// The rest of a tick, once its first part has been carried out.
@@ -278,19 +267,6 @@ impl Consensus {
                     .and_then(|leader| leader.inbox.wake_at(cx)),
             )
             .min()
-    }
-
-    /// Returns this box's rank among the candidates.
-    fn offer_to_stand(&mut self, cx: &mut Context, joiners: &Joiners) -> usize {
-        let (end, lost) = (
-            self.node.memory().last(),
-            self.contact.map(|(leader, _)| leader),
-        );
-        if self.candidates.should_tell(cx, end) {
-            cx.broadcast(&Frame::Log(self.log as u8, LogFrame::Leaderless(end)));
-        }
-        self.candidates
-            .rank(cx, &self.node, &self.succession, joiners, lost)
     }
 }
 

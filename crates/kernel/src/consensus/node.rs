@@ -4,12 +4,11 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use raft::eraftpb::{self, ConfState, EntryType, HardState, Message, MessageType};
-use raft::{Progress, RawNode, StateRole};
+use raft::{Progress, ProgressState, RawNode, StateRole};
 
 use super::handover::Handover;
 use super::memory_log::MemoryLog;
 use super::message::frame_of;
-use super::routes::{Relayed, Routes};
 use super::seats::SeatChange;
 use crate::base::Seat;
 use crate::base::hardware::{Position, first_term};
@@ -20,8 +19,9 @@ use crate::base::tuning::{
 use crate::charter::order::{Incarnation, OrderId};
 use crate::consensus::opening::Opening;
 use crate::context::Context;
+use crate::context::host::Effect;
 use crate::disk::journal::{Edit, LogCopy};
-use crate::frames::{Checkpoint, Entry, Frame, Kind, LogFrame, Parcel, Payload, RaftFrame};
+use crate::frames::{Checkpoint, Entry, Kind, Parcel, Payload, RaftFrame};
 use crate::ledger::blocks::Tip;
 use crate::operator::Notice;
 
@@ -34,7 +34,7 @@ struct Held {
 }
 
 pub(super) struct Node {
-    log: usize,
+    pub log: usize,
     pub era: u32,
     /// The order that opened the log. A node is silent until it has opened or has been told.
     order: OrderId,
@@ -43,7 +43,6 @@ pub(super) struct Node {
     pub opened: bool,
     /// At its last tick as leader, it had lately heard from a majority.
     pub backed: bool,
-    pub routes: Routes,
     /// The relay that brought the last append, if one did. Acknowledgements go back the same way.
     pub fed_by: Option<Seat>,
     /// The newest checkpoint that the store has made durable. A segment starts from it.
@@ -90,7 +89,6 @@ impl Node {
             raw,
             opened: false,
             backed: false,
-            routes: Routes::default(),
             fed_by: None,
             saved: None,
             restoring: None,
@@ -311,46 +309,27 @@ impl Node {
         }
     }
 
-    fn send(&mut self, cx: &mut Context, mut messages: Vec<Message>, tip: &Tip) {
-        let (log, me) = (self.log as u8, cx.me.seat());
-        let relayed = self.routes.gather(cx, self.raw.raft.prs(), &mut messages);
-        let frame =
-            |message: Message| frame_of(self.era, self.order, self.backs(message.to), message, tip);
-        for Relayed {
-            relay,
-            mut message,
-            to,
-        } in relayed
-        {
-            message.commit_term = self.raw.raft.raft_log.term(message.commit).unwrap_or(0);
-            match frame(message) {
-                Some(frame) if relay == cx.me => cx.relay.hold_append(cx.now, log, &frame, &to),
-                Some(frame) => cx.send(relay.seat(), &Frame::Relay { log, frame, to }),
-                None => {}
-            }
-        }
-        for message in messages {
-            let relay = self
-                .fed_by
-                .filter(|relay| is_ack(&message) && (*relay == me || cx.linked.contains(relay)));
-            let Some(frame) = frame(message) else {
-                continue;
-            };
-            match relay.map(|relay| if relay == me { frame.to.seat() } else { relay }) {
-                Some(next) => cx
-                    .relay
-                    .hold_acknowledgement(cx.now, next, Parcel { log, frame }),
-                None => cx.send(frame.to.seat(), &Frame::Log(log, LogFrame::Raft(frame))),
-            }
-        }
+    fn send(&self, cx: &mut Context, messages: Vec<Message>, tip: &Tip) {
+        let raft = &self.raw.raft;
+        let parcel = |message: Message| {
+            let follower = raft.prs().get(message.to);
+            let backed = follower.is_some_and(|it| self.backs(it));
+            Some(Parcel {
+                log: self.log as u8,
+                commit_term: raft.raft_log.term(message.commit).unwrap_or(0),
+                streams: follower.is_some_and(|it| it.state == ProgressState::Replicate),
+                frame: frame_of(self.era, self.order, backed, message, tip)?,
+            })
+        };
+        let parcels = messages.into_iter().filter_map(parcel).collect();
+        let fed_by = self.fed_by;
+        cx.tell(Effect::Route { parcels, fed_by });
     }
 
     /// Whether this node leads with a majority, and the follower is close enough behind to serve clients.
-    fn backs(&self, follower: u64) -> bool {
-        let raft = &self.raw.raft;
-        let close =
-            |progress: &Progress| progress.next_idx + BEHIND_ENTRIES > raft.raft_log.committed;
-        self.backed && self.leads() && raft.prs().get(follower).is_some_and(close)
+    fn backs(&self, follower: &Progress) -> bool {
+        let is_close = follower.next_idx + BEHIND_ENTRIES > self.raw.raft.raft_log.committed;
+        self.backed && self.leads() && is_close
     }
 
     /// Only seat changes are applied here. The ledger follows the commit index by itself.

@@ -49,10 +49,7 @@ impl Opening {
 
     pub fn announce(&self, cx: &mut Context) {
         if let Some(signature) = self.own {
-            cx.broadcast(&Frame::Accepted {
-                order: self.id,
-                signature,
-            });
+            cx.broadcast(&Frame::Accepted(self.id, signature));
         }
     }
 

@@ -1,65 +1,45 @@
-//! How fast a leader sends to followers that are new to it, have missed something, or have fallen far behind.
-//!
-//! All at once, those that are far behind would fill its links, and cost it the followers that it still has. Shared out evenly, the
-//! same bytes would hardly outrun the log, and the next fault may need one of them. So they take turns.
-
-use std::cmp::Reverse;
-use std::collections::BTreeMap;
-use std::time::Duration;
+//! How a leader sends to followers that are new to it, or have missed something. The host sets the pace for the rest.
 
 use raft::{Progress, ProgressState, SnapshotStatus};
 
 use super::leader::Leader;
 use super::node::Node;
-use crate::base::tuning::{
-    APPENDS_IN_FLIGHT, APPENDS_IN_TURN, GAP_TICKS, LAG_ENTRIES, LAGGARDS_IN_TURN, SNAPSHOT_TICKS,
-    STALL_TICKS,
-};
+use super::seats::Joiners;
+use crate::base::tuning::{GAP_TICKS, SETTLE_TICKS, SNAPSHOT_TICKS};
+use crate::charter::order::Incarnation;
 use crate::context::Context;
+use crate::context::host::{Follower, Lead, Pace};
 use crate::frames::{Kind, RaftFrame};
 
-/// For each lagging follower, how far it has got and since when.
-#[derive(Default)]
-pub(super) struct Pacing(BTreeMap<u64, (u64, Duration)>);
-
-impl Pacing {
-    pub fn tick<'a>(
-        &mut self,
-        cx: &Context,
-        committed: u64,
-        followers: impl Iterator<Item = (&'a u64, &'a mut Progress)>,
-    ) {
-        let (before, mut queue) = (std::mem::take(&mut self.0), Vec::new());
-        for (&id, follower) in followers {
-            if follower.matched + LAG_ENTRIES >= committed {
-                follower.ins.set_cap(APPENDS_IN_FLIGHT);
-            } else if follower.state != ProgressState::Replicate {
-                follower.ins.set_cap(1);
-            } else {
-                let unmoved = before
-                    .get(&id)
-                    .filter(|(matched, _)| *matched == follower.matched);
-                let since = unmoved.map_or(cx.now, |(_, since)| *since);
-                if cx.within(STALL_TICKS, since) {
-                    self.0.insert(id, (follower.matched, since));
-                    queue.push((id, follower));
-                } else {
-                    follower.become_probe();
-                }
+impl Leader {
+    pub fn take_pace(&self, cx: &mut Context, node: &mut Node, joiners: &Joiners) {
+        let raft = &mut node.raw.raft;
+        let follower = |(&id, progress): (&u64, &Progress)| {
+            let who = Incarnation::of_raft_id(id);
+            Follower {
+                who,
+                matched: progress.matched,
+                streams: progress.state == ProgressState::Replicate,
+                is_close: self.heard.is_close(cx, id),
+                is_settled: joiners.recent(cx, who.seat(), SETTLE_TICKS).is_none(),
+            }
+        };
+        let lead = Lead {
+            log: self.log,
+            committed: raft.raft_log.committed,
+            followers: raft.prs().iter().map(follower).collect(),
+        };
+        for (who, pace) in cx.host.pace(&cx.situation, lead) {
+            match (raft.mut_prs().get_mut(who.raft_id()), pace) {
+                (Some(it), Pace::Window(appends)) => it.ins.set_cap(appends),
+                (Some(it), _) if it.state != ProgressState::Replicate => {}
+                (Some(it), Pace::Probe) => it.become_probe(),
+                (Some(it), Pace::Resend) => it.become_replicate(),
+                (None, _) => {}
             }
         }
-        queue.sort_unstable_by_key(|(id, follower)| Reverse((follower.matched, *id)));
-        for (turn, (_, follower)) in queue.into_iter().enumerate() {
-            follower.ins.set_cap(if turn < LAGGARDS_IN_TURN {
-                APPENDS_IN_TURN
-            } else {
-                1
-            });
-        }
     }
-}
 
-impl Leader {
     /// Raft sends a follower nothing more until it hears what became of its snapshot.
     pub fn retry_snapshots(&mut self, cx: &Context, node: &mut Node) {
         let waiting = node
@@ -131,14 +111,9 @@ impl Node {
     }
 }
 
-/// It is streamed to, though it has yet to acknowledge anything to this leader.
-pub(super) fn is_presumed(follower: &Progress) -> bool {
-    follower.state == ProgressState::Replicate && follower.matched == 0
-}
-
-/// Left to itself, Raft would start a presumed follower again from the very beginning.
+/// Left to itself, Raft would start again from the very beginning a follower that it streams to on presumption.
 fn doubt(follower: &mut Progress, next_index: u64) {
-    if is_presumed(follower) {
+    if follower.state == ProgressState::Replicate && follower.matched == 0 {
         follower.become_probe();
         follower.next_idx = next_index;
     }

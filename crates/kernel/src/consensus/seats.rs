@@ -163,7 +163,7 @@ fn sites(charter: &Charter) -> usize {
 
 /// The order in which boxes would rather lead a log. It starts at the log's home and takes the sites in
 /// turn, so that a dead site delays an election by one step at most. Within a site, each log starts elsewhere.
-pub(super) fn succession(charter: &Charter, log: usize) -> Vec<Seat> {
+pub fn succession(charter: &Charter, log: usize) -> Vec<Seat> {
     let mut seats: Vec<Seat> = charter.all_seats().collect();
     seats.sort_by_cached_key(|&seat| {
         let site = charter.seats[usize::from(seat)].site;

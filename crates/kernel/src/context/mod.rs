@@ -1,84 +1,48 @@
-//! What the parts of the vault above this folder share: the time, the links to peers, and the list of effects.
-//!
-//! `beat` and `relay` time and bundle what all five logs send. Neither matters for safety.
+//! What the parts of the vault above this folder share: the time, the links to peers, the keys and the host.
 
-mod beat;
-mod effects;
-mod relay;
+pub mod host;
+mod outcome;
 
 use std::collections::BTreeSet;
+use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
 use std::time::Duration;
 
-use self::beat::Beat;
-pub use self::effects::{Effect, Outcome};
-pub(crate) use self::relay::Relay;
-use crate::admission::Usage;
+use self::host::{Effect, Host};
+pub(crate) use self::outcome::Decision;
+pub use self::outcome::{Outcome, Receipt};
 use crate::base::hardware::Position;
-use crate::base::tuning::{BUSY_STORE_JOBS, LONGEST_WAIT_WHEN_LEAVING, Tuning};
-use crate::base::{LOGS, RequestId, Seat};
+use crate::base::tuning::{LONGEST_WAIT_WHEN_LEAVING, Tuning};
+use crate::base::{LOGS, Seat};
 use crate::charter::Charter;
 use crate::charter::order::Incarnation;
-use crate::disk::store::{StoreJob, Task};
 use crate::frames::Frame;
 use crate::keys::Keys;
 use crate::operator::Notice;
 
-/// What clients would lose if this box were slow. It decides how much the box lends to one that rebuilds.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Duty {
-    /// It does not serve, perhaps because it is rebuilding too.
-    Nothing,
-    Votes,
-    /// It leads a log, or is taking calls.
-    Clients,
-}
-
-pub(crate) struct Context {
+/// The part that holds no secret. The host may read it.
+pub struct Situation {
     pub now: Duration,
     pub me: Incarnation,
     pub tuning: Tuning,
-    pub keys: Arc<Keys>,
     /// As at founding, for the seats' sites. Chips and custodians are in each ledger's `InForce`.
     pub charter: Charter,
     pub linked: BTreeSet<Seat>,
-    pub beat: Beat,
-    pub relay: Relay,
     /// This box is about to stop, or to save its tables.
     pub leaving: bool,
-    pub duty: Duty,
+}
+
+pub(crate) struct Context<H: ?Sized = dyn Host> {
+    pub situation: Situation,
+    pub keys: Arc<Keys>,
     /// How far this box has applied each log.
     pub seen: [Position; LOGS],
     /// For each log, the furthest entry that a committed batch says its box had applied.
     pub seen_elsewhere: [Position; LOGS],
-    /// Store jobs that are not yet done.
-    pub store_backlog: usize,
-    /// They ride on the next batch, to whichever log.
-    pub usages: Vec<Usage>,
-    pub effects: Vec<Effect>,
+    pub host: H,
 }
 
-impl Context {
-    pub fn new(now: Duration, me: Incarnation, tuning: Tuning, keys: Arc<Keys>) -> Self {
-        Self {
-            now,
-            me,
-            tuning,
-            charter: keys.founding().charter.clone(),
-            beat: Beat::default(),
-            relay: Relay::new(&keys.founding().charter, me.seat(), tuning.batch),
-            keys,
-            linked: BTreeSet::new(),
-            leaving: false,
-            duty: Duty::Nothing,
-            seen: Default::default(),
-            seen_elsewhere: Default::default(),
-            store_backlog: 0,
-            usages: Vec::new(),
-            effects: Vec::new(),
-        }
-    }
-
+impl Situation {
     pub fn ticks(&self, count: u32) -> Duration {
         self.tuning.tick * count
     }
@@ -98,43 +62,60 @@ impl Context {
     pub fn is_in_this_site(&self, seat: Seat) -> bool {
         self.charter.site_of(seat) == self.charter.site_of(self.me.seat())
     }
+}
+
+impl<H> Context<H> {
+    pub fn new(now: Duration, me: Incarnation, tuning: Tuning, keys: Arc<Keys>, host: H) -> Self {
+        Self {
+            situation: Situation {
+                now,
+                me,
+                tuning,
+                charter: keys.founding().charter.clone(),
+                linked: BTreeSet::new(),
+                leaving: false,
+            },
+            keys,
+            seen: Default::default(),
+            seen_elsewhere: Default::default(),
+            host,
+        }
+    }
+}
+
+impl<H: Host + ?Sized> Context<H> {
+    pub fn tell(&mut self, effect: Effect) {
+        self.host.carry_out(&self.situation, effect);
+    }
 
     pub fn send(&mut self, to: Seat, frame: &Frame) {
-        if self.linked.contains(&to) {
-            self.effects.push(Effect::Send {
-                to,
-                frame: frame.encode(),
-            });
-        }
+        let frame = frame.encode();
+        self.tell(Effect::Send { to, frame });
     }
 
     pub fn broadcast(&mut self, frame: &Frame) {
         let frame = frame.encode();
-        self.effects
-            .extend(self.linked.iter().map(|&to| Effect::Send {
-                to,
-                frame: frame.clone(),
-            }));
-    }
-
-    pub fn answer(&mut self, request_id: RequestId, outcome: Outcome) {
-        self.effects.push(Effect::Outcome {
-            request_id,
-            outcome,
-        });
-    }
-
-    pub fn store(&mut self, log: usize, task: Task) {
-        self.store_backlog += 1;
-        self.effects.push(Effect::Store(StoreJob { log, task }));
-    }
-
-    /// Work that can wait does so while this is true.
-    pub fn store_is_busy(&self) -> bool {
-        self.store_backlog > BUSY_STORE_JOBS
+        for (&to, frame) in self.situation.linked.iter().zip(std::iter::repeat(frame)) {
+            let effect = Effect::Send { to, frame };
+            self.host.carry_out(&self.situation, effect);
+        }
     }
 
     pub fn notice(&mut self, notice: Notice) {
-        self.effects.push(Effect::Notice(notice));
+        self.tell(Effect::Notice(notice));
+    }
+}
+
+impl<H: ?Sized> Deref for Context<H> {
+    type Target = Situation;
+
+    fn deref(&self) -> &Situation {
+        &self.situation
+    }
+}
+
+impl<H: ?Sized> DerefMut for Context<H> {
+    fn deref_mut(&mut self) -> &mut Situation {
+        &mut self.situation
     }
 }

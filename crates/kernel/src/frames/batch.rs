@@ -3,7 +3,6 @@
 use serde::{Deserialize, Serialize};
 
 use super::Entry;
-use crate::admission::Usage;
 use crate::base::LOGS;
 use crate::base::hardware::Position;
 use crate::charter::order::Incarnation;
@@ -22,6 +21,13 @@ pub(crate) struct Batch<C = Command> {
     pub commands: Vec<C>,
     /// For every box's admission. No ledger sees these.
     pub usages: Vec<Usage>,
+}
+
+/// What one box's admission tells the others: that a token has made a call. Both are a few bytes of a hash.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Usage {
+    pub name: [u8; 5],
+    pub call: u8,
 }
 
 impl Batch {

@@ -2,49 +2,32 @@
 
 mod batch;
 mod raft_frame;
+mod wire;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::batch::Batch;
+pub use self::batch::Usage;
 pub(crate) use self::raft_frame::{Kind, RaftFrame, Snapshot};
+pub use self::wire::{Parcel, Wire};
 use crate::base::hardware::Position;
 use crate::base::{LOGS, Signature};
 use crate::charter::order::{Incarnation, OrderId};
 use crate::ledger::blocks::Tip;
-use crate::ledger::record::Locator;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Frame {
+    /// What follows is from one host to another, and no vault reads it. It comes first, so its tag is 0.
+    Host,
     Log(u8, LogFrame),
-    /// From a leader, for these incarnations in the receiver's site.
-    Relay {
-        log: u8,
-        frame: RaftFrame,
-        to: Vec<Incarnation>,
-    },
+    /// An append of this log, for these incarnations in the receiver's site.
+    Relay(u8, RaftFrame, Vec<Incarnation>),
+    /// Appends from a relay, or acknowledgements on their way through one.
+    Bundle(Vec<(u8, RaftFrame)>),
     Join(Join),
     /// The sender's chip has accepted this order.
-    Accepted {
-        order: OrderId,
-        signature: Signature,
-    },
-    /// Appends from a relay, or acknowledgements on their way through one.
-    Bundle(Vec<Parcel>),
-    /// Asks how long ago the receiver's last beat was. `asked_us` is by the asker's clock, and comes back to it.
-    AskPhase {
-        asked_us: u64,
-    },
-    Phase {
-        asked_us: u64,
-        phase_us: u64,
-    },
-}
-
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Parcel {
-    pub log: u8,
-    pub frame: RaftFrame,
+    Accepted(OrderId, Signature),
 }
 
 /// An incarnation asks to become a learner, and then for its box's seat.
@@ -63,62 +46,15 @@ pub(crate) enum LogFrame {
     Committed(Position),
     /// An encoded batch, for the leader.
     Propose(Bytes),
-    GetBlocks {
-        offset: u64,
-    },
-    /// Straight from the sender's disk, so the receiver verifies them.
-    Blocks {
-        offset: u64,
-        bytes: Bytes,
-    },
-    GetRecords {
-        request: u64,
-        through: u64,
-        wanted: Vec<Locator>,
-    },
-    Records(Records),
-    /// The sender misses its leader, and its log ends here.
-    Leaderless(Position),
-}
-
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Records {
-    pub request: u64,
-    /// Each after its slot's number. They are straight from the sender's disk, so the receiver verifies them.
-    pub found: Bytes,
-    /// Erased or replaced by a committed command that the receiver has not reached yet.
-    pub superseded: Vec<Locator>,
 }
 
 impl Frame {
-    pub fn encode(&self) -> Bytes {
-        let mut bytes = crate::base::encode(self);
-        // Room for the byte that will mark the frames which hosts exchange among themselves.
-        if let Self::AskPhase { .. }
-        | Self::Phase { .. }
-        | Self::Log(
-            _,
-            LogFrame::GetBlocks { .. }
-            | LogFrame::Blocks { .. }
-            | LogFrame::GetRecords { .. }
-            | LogFrame::Records(_)
-            | LogFrame::Leaderless(_),
-        ) = self
-        {
-            bytes.push(0);
-        }
-        bytes.into()
-    }
-
     pub fn decode(bytes: &[u8]) -> Option<Self> {
+        let is_no_log = |log: u8| usize::from(log) >= LOGS;
         match postcard::from_bytes(bytes).ok()? {
-            Self::Log(log, _) | Self::Relay { log, .. } if usize::from(log) >= LOGS => None,
-            Self::Relay { to, .. } if to.len() > 512 => None,
-            Self::Bundle(parcels)
-                if parcels.iter().any(|parcel| usize::from(parcel.log) >= LOGS) =>
-            {
-                None
-            }
+            Self::Log(log, _) | Self::Relay(log, ..) if is_no_log(log) => None,
+            Self::Relay(.., to) if to.len() > 512 => None,
+            Self::Bundle(parcels) if parcels.iter().any(|(log, _)| is_no_log(*log)) => None,
             frame => Some(frame),
         }
     }

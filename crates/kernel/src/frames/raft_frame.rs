@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{Checkpoint, Entry, Payload};
+use super::{Checkpoint, Entry};
 use crate::base::hardware::Position;
 use crate::charter::order::{Incarnation, OrderId};
 
@@ -77,22 +77,6 @@ impl RaftFrame {
         }
     }
 
-    pub fn readdressed(&self, to: Incarnation) -> Self {
-        Self { to, ..self.clone() }
-    }
-
-    /// At least the length of its encoding, if it is an append or an acknowledgement.
-    pub fn weight(&self) -> usize {
-        let Kind::Append(entries) = &self.kind else {
-            return 2 * size_of::<Self>();
-        };
-        let weight = |Entry {
-                          payload: Payload::Batches(bytes) | Payload::Seats(bytes),
-                          ..
-                      }: &Entry| { size_of::<Entry>() + bytes.len() };
-        2 * size_of::<Self>() + entries.iter().map(weight).sum::<usize>()
-    }
-
     /// Takes the leader's commit out of an append that reaches it, if the append names that entry's term.
     pub fn take_commit(&mut self) -> Option<Position> {
         let Kind::Append(entries) = &self.kind else {
@@ -132,6 +116,7 @@ impl RaftFrame {
 
 #[cfg(test)]
 mod tests {
+    use super::super::Payload;
     use super::*;
     use crate::ledger::blocks::Tip;
 

@@ -15,15 +15,14 @@ use crate::base::hardware::{Disk, Position};
 use crate::base::{LOGS, encode};
 use crate::keys::Keys;
 
-pub(crate) const LEDGER_FILES: [&str; LOGS] =
-    ["ledger-0", "ledger-1", "ledger-2", "ledger-3", "ledger-4"];
+pub const LEDGER_FILES: [&str; LOGS] = ["ledger-0", "ledger-1", "ledger-2", "ledger-3", "ledger-4"];
 
 /// How much of a ledger file is read or sent at once. It is more than any block.
-pub(crate) const CHUNK: usize = 2 << 20;
+pub const CHUNK: usize = 2 << 20;
 
 /// Names a whole ledger: its blocks, and the facts that are not yet in one.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Tip {
+pub struct Tip {
     pub head: Head,
     pub(super) tail: Vec<Fact>,
     /// The last entry that it reflects.

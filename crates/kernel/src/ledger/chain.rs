@@ -12,7 +12,7 @@ use crate::keys::{Sealer, TAG};
 
 /// The end of a chain.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Head {
+pub struct Head {
     pub offset: u64,
     /// The last frame's tag. An empty chain may have a salt here.
     pub tag: [u8; TAG],
@@ -20,7 +20,7 @@ pub(crate) struct Head {
 
 impl Head {
     /// Returns the next frame.
-    pub fn seal(&mut self, key: &Sealer, log: u8, value: &impl Serialize) -> Vec<u8> {
+    pub(crate) fn seal(&mut self, key: &Sealer, log: u8, value: &impl Serialize) -> Vec<u8> {
         // Sealing overwrites the plain text in place.
         let mut sealed = encode(value);
         sealed.extend([0; TAG]);
@@ -30,7 +30,7 @@ impl Head {
     }
 
     /// Moves on only if `sealed` is the next frame, less its length.
-    pub fn open<'a, T: Deserialize<'a>>(
+    pub(crate) fn open<'a, T: Deserialize<'a>>(
         &mut self,
         key: &Sealer,
         log: u8,
@@ -43,14 +43,14 @@ impl Head {
     }
 
     /// What this file has for the next frame. Its length comes from the disk, so it must not decide what is allocated.
-    pub fn read(&self, disk: &impl Disk, file: &str) -> Option<Vec<u8>> {
+    pub(crate) fn read(&self, disk: &impl Disk, file: &str) -> Option<Vec<u8>> {
         let len = u32::from_le_bytes(*disk.read(file, self.offset, 4).ok()?.first_chunk()?);
         let len = MAX_STORED_FRAME_BYTES.min(len as usize);
         disk.read(file, self.offset + 4, len).ok()
     }
 
     /// Whether the frame that ends here is in this file.
-    pub fn is_on(&self, disk: &impl Disk, file: &str) -> bool {
+    pub(crate) fn is_on(&self, disk: &impl Disk, file: &str) -> bool {
         let Some(tag_at) = self.offset.checked_sub(TAG as u64) else {
             return true;
         };
@@ -73,7 +73,7 @@ impl Head {
 }
 
 /// The whole frames that `bytes` seem to begin with, less their lengths.
-pub(crate) fn frames(mut bytes: &[u8]) -> impl Iterator<Item = &[u8]> {
+pub fn frames(mut bytes: &[u8]) -> impl Iterator<Item = &[u8]> {
     std::iter::from_fn(move || {
         let (len, rest) = bytes.split_first_chunk()?;
         let (sealed, rest) = rest.split_at_checked(u32::from_le_bytes(*len) as usize)?;

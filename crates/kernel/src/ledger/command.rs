@@ -63,7 +63,7 @@ impl Refund {
 }
 
 #[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct Enrollment {
+pub struct Enrollment {
     pub account: AccountHash,
     /// The erasure that the client knows of, if any.
     pub version: Version,
@@ -77,7 +77,7 @@ pub(crate) struct Deletion(pub AccountHash);
 
 /// It takes the right password or the backup key to make one.
 #[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct Change {
+pub struct Change {
     pub account: AccountHash,
     pub from: Version,
     pub by: TryId,
@@ -86,7 +86,7 @@ pub(crate) struct Change {
 }
 
 #[derive(Clone, Serialize, Deserialize)]
-pub(crate) enum Successor {
+pub enum Successor {
     /// Sealed under no version. It keeps the old record's enrollment id.
     Record(Box<Sealed>),
     Nothing {
@@ -128,7 +128,7 @@ impl Change {
 
 /// One version of an account. It names the change that a `Fence` or a `Settle` is for.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub(crate) struct Milestone {
+pub struct Milestone {
     pub account: AccountHash,
     pub version: Version,
 }
@@ -140,7 +140,7 @@ secret_bytes! {
 
 /// One comparison, not yet made. The proofs are private, and only a committed attempt can compare them.
 #[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct Attempt {
+pub struct Attempt {
     pub account: AccountHash,
     /// Of the record that the expected proof comes from.
     pub version: Version,

@@ -91,7 +91,7 @@ pub(crate) enum SlotChange {
 }
 
 /// Bytes for the record file.
-pub(crate) type Put = (Slot, Sealed);
+pub type Put = (Slot, Sealed);
 
 /// One log's accounts.
 pub struct Ledger {
@@ -147,6 +147,7 @@ impl Ledger {
 
     /// Hands the ledger to another thread, for long work. The copy that stays has no accounts, and must rule on nothing.
     pub(crate) fn lend(&mut self) -> Box<Self> {
+        assert!(!self.is_lent, "an empty copy would come back as the ledger");
         let stays = Self {
             is_lent: true,
             accounts: Accounts::default(),
@@ -162,7 +163,7 @@ impl Ledger {
         Box::new(std::mem::replace(self, stays))
     }
 
-    pub(crate) fn is_lent(&self) -> bool {
+    pub fn is_lent(&self) -> bool {
         self.is_lent
     }
 
@@ -304,7 +305,7 @@ impl Ledger {
     }
 
     /// What belongs in a slot. A free slot has `NO_VERSION`.
-    pub(crate) fn locator(&self, slot: Slot) -> Option<Locator> {
+    pub fn locator(&self, slot: Slot) -> Option<Locator> {
         assert!(
             !self.is_lent,
             "a lent ledger would say that no slot is filled"
@@ -320,16 +321,16 @@ impl Ledger {
     }
 
     /// Whether the record is still the one in its slot.
-    pub(crate) fn holds(&self, locator: &Locator) -> bool {
+    pub fn holds(&self, locator: &Locator) -> bool {
         self.locator(locator.slot) == Some(*locator)
     }
 
-    pub(crate) fn slots(&self) -> Slot {
+    pub fn slots(&self) -> Slot {
         self.accounts.slots()
     }
 
     /// The log index up to which every command is reflected here.
-    pub(crate) fn through(&self) -> u64 {
+    pub fn through(&self) -> u64 {
         self.tip.through.index
     }
 
@@ -350,11 +351,11 @@ impl Ledger {
         self.tip.horizon = std::array::from_fn(|log| self.tip.horizon[log].max(seen[log]));
     }
 
-    pub(crate) fn head(&self) -> Head {
+    pub fn head(&self) -> Head {
         self.tip.head
     }
 
-    pub(crate) fn tip(&self) -> &Tip {
+    pub fn tip(&self) -> &Tip {
         &self.tip
     }
 }

@@ -5,14 +5,13 @@ use hushvault_protocol::{EnrollmentId, Version, public_bytes};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
-use crate::base::tuning::RECORD_BYTES;
 use crate::base::{LOGS, encode};
 use crate::keys::{AccountHash, Keys, TAG};
 
-pub(crate) type Slot = u32;
+pub type Slot = u32;
 
 /// The version of a free slot.
-pub(crate) const NO_VERSION: Version = 0;
+pub const NO_VERSION: Version = 0;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Record {
@@ -62,15 +61,15 @@ impl Record {
 /// Where a record lies on the disk, and what the ledger says must be there.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Locator {
-    pub(crate) log: u8,
-    pub(crate) slot: Slot,
+    pub log: u8,
+    pub slot: Slot,
     pub(crate) account: AccountHash,
-    pub(crate) version: Version,
+    pub version: Version,
     /// Of the era in which the record was written. A fork that a rollback abandoned may have used the same version.
     pub(crate) first_term: u64,
 }
 
-pub(crate) const RECORD_FILES: [&str; LOGS] = [
+pub const RECORD_FILES: [&str; LOGS] = [
     "records-0",
     "records-1",
     "records-2",
@@ -103,4 +102,4 @@ pub(crate) fn slot_offset(slot: Slot) -> u64 {
     u64::from(slot) * Locator::LEN as u64
 }
 
-const _: () = assert!(Locator::LEN == RECORD_BYTES && size_of::<Sealed>() == Locator::LEN);
+const _: () = assert!(size_of::<Sealed>() == Locator::LEN);

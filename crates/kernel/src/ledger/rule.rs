@@ -35,7 +35,7 @@ pub(crate) struct WrongTry {
 ///
 /// Only [`Ledger::pardon`] makes one. It is decoded only from the log, which only boxes write.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Pardon(TryId, u8);
+pub struct Pardon(TryId, u8);
 
 /// Why the home log gives no pardon for a try that a lane holds.
 #[derive(Debug, PartialEq)]

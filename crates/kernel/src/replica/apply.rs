@@ -3,7 +3,8 @@
 use super::{Replica, Rulings};
 use crate::base::Seat;
 use crate::consensus::CommittedEntry;
-use crate::context::{Context, Effect};
+use crate::context::Context;
+use crate::context::host::Effect;
 use crate::frames::Batch;
 use crate::operator::Notice;
 
@@ -54,7 +55,7 @@ impl Replica {
                 usages,
             } in batches
             {
-                let (ledger, puts) = (&mut self.ledger, self.storage.puts());
+                let (ledger, puts) = (&mut self.ledger, &mut self.storage.records);
                 ledger.widen_horizon(seen.map(|at| at.index));
                 cx.seen_elsewhere =
                     std::array::from_fn(|log| cx.seen_elsewhere[log].max(seen[log]));
@@ -67,12 +68,13 @@ impl Replica {
                     rulings.for_each(drop);
                 }
                 if !usages.is_empty() {
-                    cx.effects.push(Effect::Usage(usages));
+                    cx.tell(Effect::Usages(usages));
                 }
                 origins.push(origin.seat());
             }
             let block = self.ledger.end_entry(&cx.keys, cx.charter.block_facts);
-            self.storage.applied(weight, block);
+            self.storage.blocks.extend(block);
+            self.storage.unflushed += weight;
         }
         cx.seen[self.log] = self.ledger.tip().through;
         origins

@@ -10,18 +10,19 @@ pub(crate) use self::orders::Reopened;
 use self::proposer::Proposer;
 pub(crate) use self::proposer::Rulings;
 use crate::base::hardware::Position;
-use crate::base::{RequestId, Seat};
+use crate::base::{LOGS, Seat};
 use crate::charter::budget::Budget;
 use crate::consensus::{Consensus, Joiners, Touch};
 use crate::context::Context;
-use crate::disk::store;
+use crate::context::host::Effect;
+use crate::disk::store::Done;
 use crate::frames::{Batch, Frame, Kind, LogFrame, RaftFrame};
+use crate::keys::Keys;
 use crate::ledger::Ledger;
 use crate::ledger::blocks::Tip;
-use crate::ledger::record::Locator;
 use crate::ledger::saved::SavedTables;
 use crate::operator::{LogStatus, Notice, RefusedCopy};
-use crate::storage::Storage;
+use crate::storage::{Files, Storage};
 
 /// A new start for the node. It waits until the store durably holds the ledger and records that it
 /// stands on, or the node would acknowledge enrollments that it does not have.
@@ -39,6 +40,8 @@ impl PendingRestore {
     }
 }
 
+pub(crate) type Logs = [Replica; LOGS];
+
 pub(crate) struct Replica {
     log: usize,
     pub consensus: Consensus,
@@ -55,7 +58,8 @@ pub(crate) struct Replica {
 }
 
 impl Replica {
-    pub fn new(cx: &mut Context, log: usize, era: u32, ledger: Ledger) -> Self {
+    pub fn new(cx: &mut Context, era: u32, ledger: Ledger) -> Self {
+        let log = usize::from(ledger.log);
         if ledger.found_damage {
             cx.notice(Notice::DamagedLedger(log));
         }
@@ -68,7 +72,7 @@ impl Replica {
             next_charter_commands: Default::default(),
             proposer: Proposer::default(),
             proposer_term: 0,
-            storage: Storage::new(cx, log, &ledger),
+            storage: Storage::new(&ledger),
             ledger,
         }
     }
@@ -84,9 +88,14 @@ impl Replica {
             .get_or_insert(PendingRestore::Copy(reopened.into()));
     }
 
-    pub fn fetch_record(&mut self, cx: &mut Context, request_id: RequestId, locator: Locator) {
-        self.storage
-            .fetch_for(cx, &self.ledger, request_id, locator);
+    pub fn files<'a>(&'a mut self, keys: &'a Keys) -> Files<'a> {
+        Files {
+            storage: &mut self.storage,
+            ledger: &mut self.ledger,
+            keys,
+            goal: self.pending.as_ref().map(PendingRestore::tip),
+            applied: self.consensus.view().applied,
+        }
     }
 
     pub fn receive(&mut self, cx: &mut Context, from: Seat, frame: LogFrame) {
@@ -101,8 +110,6 @@ impl Replica {
             }
             LogFrame::Propose(batch) => self.consensus.propose(cx, from, batch),
             LogFrame::Committed(at) => self.consensus.hear_of_commit(at),
-            LogFrame::Leaderless(end) => self.consensus.hear_of_candidate(cx, from, end),
-            other => self.storage.receive(cx, &self.ledger, from, other),
         }
     }
 
@@ -123,21 +130,32 @@ impl Replica {
             .get_or_insert(PendingRestore::Snapshot(frame.into(), tip));
     }
 
-    pub fn store_done(&mut self, cx: &mut Context, done: store::Done) {
-        if let Some(flushed) = self.storage.done(cx, &mut self.ledger, done)
-            && self.agrees()
-        {
-            self.consensus.checkpoint(flushed);
+    pub fn store_done(&mut self, cx: &mut Context, done: Done) {
+        match done {
+            Done::Nothing | Done::Saved(..) => {}
+            Done::Flushed => {
+                if let Some(flushed) = self.storage.flushed().filter(|_| self.agrees()) {
+                    self.consensus.checkpoint(flushed);
+                }
+            }
+            Done::Absorbed(lent, valid, records) => {
+                self.ledger = *lent;
+                self.storage.lacks_records |= !records.is_empty();
+                let any_opened = !valid.bytes.is_empty();
+                self.storage.blocks.extend(any_opened.then_some(valid));
+                cx.tell(Effect::Absorbed(self.log, any_opened.then_some(records)));
+            }
         }
     }
 
-    pub fn can_save(&self) -> bool {
-        self.is_usable() && self.pending.is_none() && self.storage.can_save()
+    pub fn can_save(&self, cx: &Context) -> bool {
+        let is_free = self.pending.is_none() && !cx.host.repairs(self.log).needs_ledger;
+        self.is_usable() && is_free && self.storage.can_flush()
     }
 
     pub fn save(&mut self, cx: &mut Context, tables: SavedTables) {
-        let applied = self.consensus.view().applied;
-        self.storage.save(cx, &mut self.ledger, applied, tables);
+        let jobs = self.files(&cx.keys).save(tables);
+        jobs.into_iter().for_each(|job| cx.tell(Effect::Store(job)));
     }
 
     pub fn synced(&mut self, cx: &mut Context, edits: u64) {
@@ -151,9 +169,9 @@ impl Replica {
             .tick_as_leader(cx, joiners, self.ledger.in_force());
         self.send_batches(cx);
         let view = self.consensus.view();
-        let goal = self.pending.as_ref().map(PendingRestore::tip);
         let is_current = view.is_current && self.is_usable();
-        self.storage.tick(cx, &self.ledger, goal, is_current);
+        let files = self.files(&cx.keys);
+        cx.host.tick_files(&cx.situation, files, is_current);
         self.consensus.end_tick(cx);
         self.objection.take_if(|_| view.has_this_era);
     }
@@ -178,9 +196,7 @@ impl Replica {
         }
         self.consensus.cut_entries(cx, is_open);
         self.advance(cx, ruled);
-        let goal = self.pending.as_ref().map(PendingRestore::tip);
-        self.storage
-            .poll(cx, &mut self.ledger, goal, self.consensus.view().applied);
+        cx.host.poll_files(&cx.situation, self.files(&cx.keys));
         self.consensus.end_poll();
     }
 
@@ -210,26 +226,26 @@ impl Replica {
             .min()
     }
 
-    pub fn give_up(&mut self, cx: &mut Context, serving: bool) {
-        self.proposer.tick(cx, serving);
-        self.storage.give_up(cx, serving);
-    }
-
     /// A new chip is seated only once it would also count in a reopening.
     pub fn is_seated(&self, cx: &Context) -> bool {
         self.consensus.is_seated() && self.agrees() && self.ledger.in_force().counts(cx.me.tenure())
     }
 
     /// It has caught up, records included, and may be given its seat.
-    pub fn is_fit(&self) -> bool {
-        self.consensus.view().is_current && self.agrees() && self.storage.is_whole()
+    pub fn is_fit(&self, cx: &Context) -> bool {
+        let repairs = cx.host.repairs(self.log);
+        let is_whole = repairs.missing == 0 && !repairs.is_searching;
+        self.consensus.view().is_current && self.agrees() && is_whole
     }
 
     pub fn status(&self, cx: &Context, now: Duration, copy: Position) -> LogStatus {
         let (view, totals) = (self.consensus.view(), self.ledger.totals);
+        let (repairs, tip) = (cx.host.repairs(self.log), self.ledger.tip());
+        let goal = self.pending.as_ref().map_or(tip, PendingRestore::tip);
+        let missing_ledger_bytes = goal.head.offset.saturating_sub(tip.head.offset);
         // If damage took the only blocks that this copy stands on, the next order must name another copy.
-        let baseless = matches!(&self.pending, Some(pending @ PendingRestore::Copy(_))
-            if pending.tip().head.offset > self.ledger.head().offset);
+        let is_copy = matches!(self.pending, Some(PendingRestore::Copy(_)));
+        let baseless = is_copy && missing_ledger_bytes > 0;
         LogStatus {
             seated: self.is_seated(cx),
             swapping: view.swapping,
@@ -240,13 +256,11 @@ impl Replica {
             committed: view.committed,
             applied: view.applied.index,
             copy: if baseless { Position::GENESIS } else { copy },
-            missing_records: self
-                .storage
-                .missing_records(&self.ledger, self.pending.as_ref().map(PendingRestore::tip)),
-            missing_ledger_bytes: self.storage.missing_bytes(&self.ledger),
+            missing_records: goal.records.saturating_sub(tip.records) + repairs.missing,
+            missing_ledger_bytes,
             ledger_bytes: self.ledger.head().offset,
             unsaved_ledger_bytes: self.ledger.unsaved_bytes(),
-            rebuild_seconds_left: self.storage.seconds_left(),
+            rebuild_seconds_left: repairs.seconds_left,
             enrollments: totals.enrollments,
             wrong_guesses: totals.wrong_guesses,
             lockouts: totals.lockouts,

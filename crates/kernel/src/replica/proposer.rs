@@ -9,13 +9,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use crate::admission::Usage;
 use crate::base::tuning::{
     LATE_TICKS, MAX_BATCH_COMMANDS, MAX_ENROLLMENTS, PATIENCE_TICKS, RESEND_TICKS,
 };
 use crate::base::{RequestId, encode};
 use crate::context::Context;
-use crate::frames::Batch;
+use crate::frames::{Batch, Usage};
 use crate::ledger::command::Command;
 use crate::ledger::rulings::Ruling;
 
@@ -134,12 +133,12 @@ impl Proposer {
     pub fn close_if_due(&mut self, cx: &mut Context) -> bool {
         let due = self.wake_at().is_some_and(|at| at <= cx.now);
         if due {
-            let usages = std::mem::take(&mut cx.usages);
+            let usages = cx.host.take_usages();
             self.close(cx, usages);
         }
         if self.closes <= cx.now {
             // Just in time for the next entry of a leader in this site.
-            self.closes = cx.next_beat(cx.tuning.batch / 10);
+            self.closes = cx.host.next_beat(cx, cx.tuning.batch / 10);
         }
         due
     }
@@ -218,13 +217,13 @@ mod tests {
 
     fn send_one(proposer: &mut Proposer, cx: &mut Context) {
         proposer.barrier(None);
-        cx.now += cx.tuning.tick;
+        cx.situation.now += cx.tuning.tick;
         proposer.close_if_due(cx);
         assert_eq!(proposer.unsent(cx, 1).len(), 1);
     }
 
     fn sent_again(proposer: &mut Proposer, cx: &mut Context, term: u64) -> Vec<u64> {
-        cx.now += cx.ticks(RESEND_TICKS + 1);
+        cx.situation.now += cx.ticks(RESEND_TICKS + 1);
         let number = |batch: Bytes| postcard::from_bytes::<Batch>(&batch).unwrap().number;
         proposer.unsent(cx, term).into_iter().map(number).collect()
     }
@@ -258,12 +257,12 @@ mod tests {
             time.as_millis() / cx.tuning.tick.as_millis()
         };
         (0..3).for_each(|_| send_one(&mut proposer, &mut cx));
-        cx.now += cx.ticks(5);
+        cx.situation.now += cx.ticks(5);
         assert_eq!(ticks(&proposer, &cx), 7);
         proposer.committed(cx.now, 3, Vec::new());
-        cx.now += cx.ticks(RESEND_TICKS);
+        cx.situation.now += cx.ticks(RESEND_TICKS);
         assert_eq!(ticks(&proposer, &cx), 5, "the first two are lost");
-        cx.now += cx.ticks(1);
+        cx.situation.now += cx.ticks(1);
         assert_eq!(ticks(&proposer, &cx), 1);
     }
 
@@ -284,7 +283,7 @@ mod tests {
         );
         proposer.close_if_due(&mut cx);
         let late = [LATE_TICKS, 1, PATIENCE_TICKS].map(|ticks| {
-            cx.now += cx.ticks(ticks);
+            cx.situation.now += cx.ticks(ticks);
             proposer.tick(&cx, true);
             proposer.late_attempts
         });
@@ -304,7 +303,7 @@ mod tests {
                 assert!(!proposer.is_full_of_enrollments());
                 proposer.commit(&cx, None, Command::Enroll(enrollment.clone()));
             }
-            cx.now += cx.tuning.tick;
+            cx.situation.now += cx.tuning.tick;
             proposer.close_if_due(&mut cx);
             assert!(proposer.is_full_of_enrollments());
             if commits {

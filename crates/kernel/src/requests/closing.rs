@@ -5,14 +5,13 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use crate::base::LOGS;
 use crate::base::tuning::MAX_UNCLOSED;
 use crate::context::Context;
 use crate::keys::AccountHash;
 use crate::ledger::CLOSED;
 use crate::ledger::command::{Command, Milestone};
 use crate::ledger::rulings::NoRecord;
-use crate::replica::Replica;
+use crate::replica::Logs;
 
 #[derive(Default)]
 pub(crate) struct Closing {
@@ -23,7 +22,7 @@ pub(crate) struct Closing {
 }
 
 impl Closing {
-    pub fn tick(&mut self, cx: &Context, logs: &mut [Replica; LOGS]) {
+    pub fn tick(&mut self, cx: &Context, logs: &mut Logs) {
         self.served += cx.tuning.tick;
         let locked = logs
             .iter_mut()

@@ -2,7 +2,7 @@
 
 use hushvault_protocol::wire::{Answer, Hint};
 
-use super::{Next, Outcome, Scene};
+use super::{Decision, Next, Scene};
 use crate::ledger::command::{Command, Enrollment};
 use crate::ledger::rulings::{Enrolling, Ruling};
 
@@ -11,7 +11,7 @@ pub(super) fn begin(enrollment: &Enrollment, scene: &mut Scene) -> Next {
         .proposer
         .is_full_of_enrollments()
     {
-        return Next::Reply(Outcome::Hint(Hint::Overload));
+        return Next::Reply(Decision::Hint(Hint::Overload));
     }
     scene.propose_at_home(Command::Enroll(enrollment.clone()))
 }
@@ -24,10 +24,10 @@ pub(super) fn ruled(enrollment: &Enrollment, scene: &mut Scene, ruling: Ruling) 
     match enrolling {
         Enrolling::Enrolled(guesses_left) => Answer::Enrolled { guesses_left }.into(),
         // Only the record says whether that was this same enrollment.
-        Enrolling::Taken(first, guesses_left) => Next::Decide(Outcome::Taken(first, guesses_left)),
+        Enrolling::Taken(first, guesses_left) => Next::Decide(Decision::Taken(first, guesses_left)),
         Enrolling::Vacant(version) => Answer::Vacant { version }.into(),
         Enrolling::Barred(why) => why.into(),
         Enrolling::Full => Answer::AllowanceSpent.into(),
-        Enrolling::Unreadable => Next::Reply(Outcome::Hint(Hint::GaveUp)),
+        Enrolling::Unreadable => Next::Reply(Decision::Hint(Hint::GaveUp)),
     }
 }

@@ -15,7 +15,7 @@ use crate::context::Context;
 use crate::keys::{AccountHash, TryId};
 use crate::ledger::command::{Attempt, Command, Matched, Milestone, Refund, Tally};
 use crate::ledger::rule::{Hold, Pardon, WrongTry};
-use crate::replica::Replica;
+use crate::replica::{Logs, Replica};
 
 /// Sends an attempt to the quickest lane that may compare it, and returns the log to wait for.
 ///
@@ -23,7 +23,7 @@ use crate::replica::Replica;
 /// wrong, the wait is for a barrier behind those tallies, and then the request looks again.
 pub(crate) fn place(
     cx: &Context,
-    logs: &mut [Replica; LOGS],
+    logs: &mut Logs,
     request_id: RequestId,
     attempt: &Attempt,
 ) -> usize {
@@ -54,7 +54,7 @@ pub(crate) fn place(
 }
 
 /// The nearest lane is the quickest by a wide-area round trip, unless its leader is slow. Among equals, home comes first.
-fn quickest_first(cx: &Context, logs: &mut [Replica; LOGS], home: usize) -> [usize; LOGS] {
+fn quickest_first(cx: &Context, logs: &mut Logs, home: usize) -> [usize; LOGS] {
     let reach = logs.each_ref().map(|lane| lane.consensus.reach(cx));
     let times: [Duration; LOGS] = std::array::from_fn(|lane| match reach[lane] {
         Reach::Lost => Duration::MAX,
@@ -75,7 +75,7 @@ fn quickest_first(cx: &Context, logs: &mut [Replica; LOGS], home: usize) -> [usi
 }
 
 /// Whether `place` would find the attempt a lane that has a leader.
-pub(crate) fn can_move(cx: &Context, logs: &[Replica; LOGS], attempt: &Attempt) -> bool {
+pub(crate) fn can_move(cx: &Context, logs: &Logs, attempt: &Attempt) -> bool {
     let open = |lane: usize| {
         logs[lane].consensus.reach(cx) != Reach::Lost && is_free(logs, lane, attempt.account)
     };
@@ -86,7 +86,7 @@ pub(crate) fn can_move(cx: &Context, logs: &[Replica; LOGS], attempt: &Attempt) 
 /// lost with its box only leaves a typo charged.
 pub(crate) fn refund(
     cx: &Context,
-    logs: &mut [Replica; LOGS],
+    logs: &mut Logs,
     right: &Attempt,
     matched: &Matched,
     earlier: &[TryId],
@@ -108,7 +108,7 @@ pub(crate) fn refund(
 /// earlier one, and a pardon needs a tally.
 pub(crate) fn settle(
     cx: &Context,
-    logs: &mut [Replica; LOGS],
+    logs: &mut Logs,
     request_id: RequestId,
     change: Milestone,
 ) -> usize {
@@ -140,7 +140,7 @@ pub(crate) fn settle(
 
 /// Whether no lane needs to compare it: it is known to be wrong, or its record is outdated.
 pub(crate) fn is_judged(
-    logs: &[Replica; LOGS],
+    logs: &Logs,
     attempt @ &Attempt {
         account,
         version,
@@ -154,36 +154,26 @@ pub(crate) fn is_judged(
         })
 }
 
-fn is_free(logs: &[Replica; LOGS], lane: usize, account: AccountHash) -> bool {
+fn is_free(logs: &Logs, lane: usize, account: AccountHash) -> bool {
     !logs[lane].ledger.is_spent(Budget::Allowance) && pardon(logs, lane, account).is_ok()
 }
 
 /// What an attempt must show in this lane. A lane that holds nothing needs no pardon.
-fn pardon(
-    logs: &[Replica; LOGS],
-    lane: usize,
-    account: AccountHash,
-) -> Result<Option<Pardon>, Hold> {
+fn pardon(logs: &Logs, lane: usize, account: AccountHash) -> Result<Option<Pardon>, Hold> {
     let held = logs[lane].ledger.held(account);
     held.map(|held| logs[account.home()].ledger.pardon(account, lane, held))
         .transpose()
 }
 
 /// Whether every lane in which the account has a guess left has spent its allowance.
-pub(crate) fn is_out_of_allowance(logs: &[Replica; LOGS], account: AccountHash) -> bool {
+pub(crate) fn is_out_of_allowance(logs: &Logs, account: AccountHash) -> bool {
     let spent = |lane: usize| logs[lane].ledger.is_spent(Budget::Allowance);
     let blocked = |lane: usize| pardon(logs, lane, account) == Err(Hold::Final);
     (0..LOGS).any(spent) && (0..LOGS).all(|lane| spent(lane) || blocked(lane))
 }
 
 /// Proposes the tally of a held try, and says whether it needed one.
-fn tally(
-    cx: &Context,
-    logs: &mut [Replica; LOGS],
-    lane: usize,
-    account: AccountHash,
-    id: TryId,
-) -> bool {
+fn tally(cx: &Context, logs: &mut Logs, lane: usize, account: AccountHash, id: TryId) -> bool {
     let home = &mut logs[account.home()];
     let untallied = home.ledger.pardon(account, lane, id) == Err(Hold::Untallied);
     if untallied {
@@ -209,7 +199,7 @@ fn tally(
 pub(crate) struct Orphans([VecDeque<VecDeque<(AccountHash, TryId)>>; LOGS]);
 
 impl Orphans {
-    pub fn tick(&mut self, cx: &Context, logs: &mut [Replica; LOGS]) {
+    pub fn tick(&mut self, cx: &Context, logs: &mut Logs) {
         for (lane, by_tick) in self.0.iter_mut().enumerate() {
             by_tick.push_back(std::mem::take(&mut logs[lane].ledger.newly_held));
             if by_tick.len() > ORPHAN_TICKS

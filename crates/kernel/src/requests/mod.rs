@@ -29,45 +29,56 @@ use hushvault_protocol::wire::{self, Hint};
 pub(crate) use self::closing::Closing;
 pub(crate) use self::lanes::Orphans;
 use self::lanes::settle;
-pub(crate) use self::reading::Read;
+pub use self::reading::Read;
 pub(crate) use self::resetting::Resetting;
-pub(crate) use self::trying::Trying;
+pub use self::trying::Trying;
 use crate::base::tuning::PATIENCE_TICKS;
 use crate::base::{LOGS, RequestId};
 use crate::consensus::Reach;
-use crate::context::{Context, Outcome};
+use crate::context::host::Effect;
+use crate::context::{Context, Decision, Receipt};
 use crate::keys::AccountHash;
 use crate::ledger::Ledger;
 use crate::ledger::command::{Enrollment, Matched, Milestone};
-use crate::ledger::record::Locator;
 use crate::ledger::rulings::{Known, NoRecord, Ruling};
-use crate::replica::{Replica, Rulings};
+use crate::replica::{Logs, Rulings};
 
 /// From a call to the vault.
 pub struct Request {
     pub(crate) account: AccountHash,
     pub(crate) operation: Operation,
+    pub(crate) receipt: Receipt,
 }
 
 impl Request {
+    /// A host cannot call this, since it can neither name nor decode an `Operation`.
+    pub fn new(account: AccountHash, operation: Operation) -> (Self, Receipt) {
+        let receipt = Receipt::default();
+        let request = Self {
+            account,
+            operation,
+            receipt: receipt.clone(),
+        };
+        (request, receipt)
+    }
+
     /// One for each log: the status of an account that nobody has.
-    pub fn barriers() -> [Self; LOGS] {
-        let operation = || Operation::Read(Read::Status);
-        std::array::from_fn(|log| Self {
-            account: AccountHash::unused(log),
-            operation: operation(),
-        })
+    pub fn barriers() -> [(Self, Receipt); LOGS] {
+        let barrier = |log| Self::new(AccountHash::unused(log), Operation::Read(Read::Status));
+        std::array::from_fn(barrier)
+    }
+
+    pub(crate) fn end(self, cx: &mut Context, request_id: RequestId, decision: Decision) {
+        cx.tell(Effect::Outcome(request_id, self.receipt.decide(decision)));
     }
 }
 
-pub(crate) enum Operation {
+pub enum Operation {
     Read(Read),
     Enroll(Enrollment),
     Try(Trying),
     Reset(Resetting),
     Delete,
-    /// The slot on this disk did not open.
-    Fetch(Locator),
 }
 
 /// What a request does next.
@@ -79,14 +90,14 @@ enum Next {
     /// The change to this version is under way. Help to finish it, and then look again.
     Settle(Version),
     /// Answer, once every lane has heard of all the tallies that the answer may show.
-    Decide(Outcome),
+    Decide(Decision),
     /// Answer now. This is only for what shows nothing of the count.
-    Reply(Outcome),
+    Reply(Decision),
 }
 
 impl From<wire::Answer> for Next {
     fn from(answer: wire::Answer) -> Self {
-        Self::Decide(Outcome::Answer(answer))
+        Self::Decide(Decision::Answer(answer))
     }
 }
 
@@ -114,12 +125,21 @@ impl From<Known> for Next {
 /// One request's view of the box.
 struct Scene<'a> {
     cx: &'a mut Context,
-    logs: &'a mut [Replica; LOGS],
+    logs: &'a mut Logs,
     request_id: RequestId,
     account: AccountHash,
 }
 
-impl Scene<'_> {
+impl<'a> Scene<'a> {
+    fn new(cx: &'a mut Context, logs: &'a mut Logs, request_id: RequestId, of: &Request) -> Self {
+        Self {
+            cx,
+            logs,
+            request_id,
+            account: of.account,
+        }
+    }
+
     fn home(&self) -> &Ledger {
         &self.logs[self.account.home()].ledger
     }
@@ -160,7 +180,7 @@ struct Open {
 enum Stage {
     Awaiting(usize),
     CatchingUp(Matched),
-    Decided(Outcome),
+    Decided(Decision),
 }
 
 /// For each home log, requests by the index of that log which they wait for.
@@ -177,23 +197,13 @@ impl Requests {
     pub fn request(
         &mut self,
         cx: &mut Context,
-        logs: &mut [Replica; LOGS],
+        logs: &mut Logs,
         request_id: RequestId,
         request: Request,
     ) {
-        let (since, scene) = (
-            cx.now,
-            &mut Scene {
-                cx,
-                logs,
-                request_id,
-                account: request.account,
-            },
-        );
+        let since = cx.now;
+        let scene = &mut Scene::new(cx, logs, request_id, &request);
         let next = match &request.operation {
-            Operation::Fetch(at) => {
-                return scene.logs[request.account.home()].fetch_record(scene.cx, request_id, *at);
-            }
             Operation::Read(read) => read.begin(scene),
             Operation::Enroll(enrollment) => enrolling::begin(enrollment, scene),
             Operation::Try(trying) => trying.begin(scene),
@@ -204,7 +214,7 @@ impl Requests {
     }
 
     /// Moves on every request that the logs have let through.
-    pub fn poll(&mut self, cx: &mut Context, logs: &mut [Replica; LOGS], ruled: [Rulings; LOGS]) {
+    pub fn poll(&mut self, cx: &mut Context, logs: &mut Logs, ruled: [Rulings; LOGS]) {
         for (log, rulings) in ruled.into_iter().enumerate() {
             for (request_id, ruling) in rulings {
                 self.ruled(cx, logs, log, request_id, ruling);
@@ -221,12 +231,7 @@ impl Requests {
                 }) = self.open.remove(&request_id)
                     && let Operation::Try(trying) = &request.operation
                 {
-                    let scene = &mut Scene {
-                        cx,
-                        logs,
-                        request_id,
-                        account: request.account,
-                    };
+                    let scene = &mut Scene::new(cx, logs, request_id, &request);
                     let next = trying.caught_up(scene, matched);
                     self.go_on(scene, request, since, next);
                 }
@@ -237,12 +242,10 @@ impl Requests {
                 .min()
                 .unwrap_or(u64::MAX);
             while let Some(request_id) = pop_through(&mut self.decided[home], passed) {
-                if let Some(Open {
-                    stage: Stage::Decided(outcome),
-                    ..
-                }) = self.open.remove(&request_id)
+                if let Some(Open { request, stage, .. }) = self.open.remove(&request_id)
+                    && let Stage::Decided(decision) = stage
                 {
-                    cx.answer(request_id, outcome);
+                    request.end(cx, request_id, decision);
                 }
             }
         }
@@ -251,7 +254,7 @@ impl Requests {
     fn ruled(
         &mut self,
         cx: &mut Context,
-        logs: &mut [Replica; LOGS],
+        logs: &mut Logs,
         log: usize,
         request_id: RequestId,
         ruling: Ruling,
@@ -266,19 +269,13 @@ impl Requests {
         else {
             return;
         };
-        let scene = &mut Scene {
-            cx,
-            logs,
-            request_id,
-            account: request.account,
-        };
+        let scene = &mut Scene::new(cx, logs, request_id, &request);
         let next = match &request.operation {
             Operation::Read(read) => read.passed_barrier(scene),
             Operation::Enroll(enrollment) => enrolling::ruled(enrollment, scene, ruling),
             Operation::Try(trying) => trying.ruled(scene, log, ruling),
             Operation::Reset(resetting) => resetting.ruled(scene),
             Operation::Delete => deleting::ruled(scene),
-            Operation::Fetch(_) => unreachable!("a fetch waits in the store, never here"),
         };
         self.go_on(scene, request, since, next);
     }
@@ -299,24 +296,21 @@ impl Requests {
                     .insert((scene.logs[lane].ledger.horizon()[home], request_id));
                 Stage::CatchingUp(matched)
             }
-            Next::Decide(outcome) => {
+            Next::Decide(decision) => {
                 self.decided[home].insert((scene.home().last_tally(account), request_id));
-                Stage::Decided(outcome)
+                Stage::Decided(decision)
             }
-            Next::Reply(outcome) => return scene.cx.answer(request_id, outcome),
+            Next::Reply(decision) => return request.end(scene.cx, request_id, decision),
         };
-        let earlier = self.open.insert(
-            request_id,
-            Open {
-                request,
-                since,
-                stage,
-            },
-        );
-        assert!(earlier.is_none(), "a request's id is never reused");
+        let open = Open {
+            request,
+            since,
+            stage,
+        };
+        self.open.insert(request_id, open);
     }
 
-    pub fn tick(&mut self, cx: &mut Context, logs: &mut [Replica; LOGS]) {
+    pub fn tick(&mut self, cx: &mut Context, logs: &mut Logs) {
         self.give_up(cx, Hint::GaveUp, |cx, open| {
             cx.is_out_of_patience(PATIENCE_TICKS, open.since)
         });
@@ -328,12 +322,7 @@ impl Requests {
         {
             if let (Stage::Awaiting(lane), Operation::Try(trying)) = (stage, &request.operation)
                 && lost[*lane]
-                && let Some(other) = trying.move_on(&mut Scene {
-                    cx,
-                    logs,
-                    request_id,
-                    account: request.account,
-                })
+                && let Some(other) = trying.move_on(&mut Scene::new(cx, logs, request_id, request))
             {
                 *lane = other;
             }
@@ -359,12 +348,9 @@ impl Requests {
 
     /// A command that has left this box may still commit. A hint promises nothing else.
     fn give_up(&mut self, cx: &mut Context, why: Hint, over: impl Fn(&Context, &Open) -> bool) {
-        for (request_id, _) in self
-            .open
-            .extract_if(.., |_, open| over(cx, open))
-            .collect::<Vec<_>>()
-        {
-            cx.answer(request_id, Outcome::Hint(why));
+        let ended = self.open.extract_if(.., |_, open| over(cx, open));
+        for (request_id, Open { request, .. }) in ended.collect::<Vec<_>>() {
+            request.end(cx, request_id, Decision::Hint(why));
         }
     }
 }

@@ -3,10 +3,10 @@
 use hushvault_protocol::wire::Answer;
 
 use super::lanes::is_out_of_allowance;
-use super::{Next, Outcome, Scene};
+use super::{Decision, Next, Scene};
 use crate::keys::TryId;
 
-pub(crate) enum Read {
+pub enum Read {
     /// Where the record is, to open an exchange.
     Locate,
     Status,
@@ -20,9 +20,9 @@ impl Read {
         if let (Self::Locate, Ok(record)) = (self, scene.home().locate(scene.account)) {
             let spent = is_out_of_allowance(scene.logs, scene.account);
             return Next::Reply(if spent {
-                Outcome::Answer(Answer::AllowanceSpent)
+                Decision::Answer(Answer::AllowanceSpent)
             } else {
-                Outcome::Located(record)
+                Decision::Located(record)
             });
         }
         scene.barrier_at_home()
@@ -33,7 +33,7 @@ impl Read {
         match self {
             Self::Locate => home
                 .locate(account)
-                .map_or_else(Next::from, |at| Next::Reply(Outcome::Located(at))),
+                .map_or_else(Next::from, |at| Next::Reply(Decision::Located(at))),
             Self::Status => home
                 .standing(account)
                 .map_or_else(Next::from, |guesses_left| {

@@ -6,7 +6,7 @@ use super::{Next, Scene};
 use crate::keys::TryId;
 use crate::ledger::command::{Change, Command, Milestone};
 
-pub(crate) struct Resetting {
+pub struct Resetting {
     /// The record that its ticket was for.
     pub of: Milestone,
     pub id: TryId,

@@ -8,13 +8,14 @@ use hushvault_protocol::wire::{Answer, Hint, Objection};
 use super::{Operation, Read, Request, Requests, Resetting, Trying};
 use crate::base::tuning::{LONGEST_WAIT_WHEN_LEAVING, OUTCOME_TICKS, PATIENCE_TICKS};
 use crate::base::{LOGS, RequestId};
-use crate::context::{Context, Effect, Outcome};
-use crate::fixtures::context;
+use crate::context::{Decision, Receipt};
+use crate::fixtures::{TestContext, context};
 use crate::frames::Batch;
 use crate::keys::{AccountHash, TryId};
 use crate::ledger::command::{Attempt, Command, Enrollment, Milestone};
 use crate::ledger::record::Record;
 use crate::ledger::{CLOSED, Committed, Ledger};
+use crate::policy::Effect;
 use crate::replica::{Replica, Rulings};
 
 const HOME: usize = 0;
@@ -36,22 +37,24 @@ fn trying(number: u8) -> Operation {
 }
 
 struct Bench {
-    cx: Context,
+    cx: TestContext,
     logs: [Replica; LOGS],
     requests: Requests,
     last_id: RequestId,
+    last_receipt: Receipt,
 }
 
 impl Bench {
     fn empty() -> Self {
-        let (mut cx, mut numbers) = (context(1), 0..);
+        let mut cx = context(1);
         let ledgers = Ledger::for_each_log(&cx.keys);
-        let logs = ledgers.map(|ledger| Replica::new(&mut cx, numbers.next().unwrap(), 1, ledger));
+        let logs = ledgers.map(|ledger| Replica::new(&mut cx, 1, ledger));
         Self {
             cx,
             logs,
             requests: Requests::default(),
             last_id: 0,
+            last_receipt: Receipt::default(),
         }
     }
 
@@ -73,25 +76,23 @@ impl Bench {
     }
 
     /// This and the next two return the outcome of the last request, if it has just come.
-    fn request(&mut self, operation: Operation) -> Option<Outcome> {
+    fn request(&mut self, operation: Operation) -> Option<Decision> {
         self.last_id += 1;
-        let request = Request {
-            account: account(),
-            operation,
-        };
+        let request;
+        (request, self.last_receipt) = Request::new(account(), operation);
         self.requests
             .request(&mut self.cx, &mut self.logs, self.last_id, request);
         self.outcome()
     }
 
-    fn tick(&mut self) -> Option<Outcome> {
-        self.cx.now += self.cx.tuning.tick;
+    fn tick(&mut self) -> Option<Decision> {
+        self.cx.situation.now += self.cx.tuning.tick;
         self.requests.tick(&mut self.cx, &mut self.logs);
         self.outcome()
     }
 
     /// Commits and applies all that has been proposed in one log.
-    fn commit(&mut self, log: usize) -> Option<Outcome> {
+    fn commit(&mut self, log: usize) -> Option<Decision> {
         let (
             cx,
             Replica {
@@ -99,7 +100,7 @@ impl Bench {
             },
         ) = (&mut self.cx, &mut self.logs[log]);
         let mut ruled: [Rulings; LOGS] = Default::default();
-        cx.now += cx.tuning.batch;
+        cx.situation.now += cx.tuning.batch;
         proposer.close_if_due(cx);
         for bytes in proposer.unsent(cx, 1) {
             let batch: Batch = postcard::from_bytes(&bytes).unwrap();
@@ -115,17 +116,15 @@ impl Bench {
         self.outcome()
     }
 
-    fn outcome(&mut self) -> Option<Outcome> {
-        let mut outcomes = self.cx.effects.drain(..).filter_map(|effect| match effect {
-            Effect::Outcome {
-                request_id,
-                outcome,
-            } => Some((request_id, outcome)),
+    fn outcome(&mut self) -> Option<Decision> {
+        let effects = self.cx.host.take_effects().into_iter();
+        let mut outcomes = effects.filter_map(|effect| match effect {
+            Effect::Outcome(id, outcome) => Some((id, outcome)),
             _ => None,
         });
         let (id, outcome) = outcomes.next()?;
         assert!(id == self.last_id && outcomes.next().is_none());
-        Some(outcome)
+        Some(self.last_receipt.clone().redeem(outcome))
     }
 }
 
@@ -136,7 +135,7 @@ fn a_right_try_needs_one_commit_and_hears_nothing_before_it() {
     assert!((1..LOGS).all(|other| bench.commit(other).is_none()));
     assert!(matches!(
         bench.commit(HOME),
-        Some(Outcome::Right {
+        Some(Decision::Right {
             guesses_left: 10,
             ..
         })
@@ -152,7 +151,7 @@ fn a_wrong_try_is_answered_only_once_it_is_tallied_and_every_lane_has_heard_of_t
     assert!((1..LOGS - 1).all(|lane| bench.commit(lane).is_none()));
     assert!(matches!(
         bench.commit(LOGS - 1),
-        Some(Outcome::Answer(Answer::Wrong { guesses_left: 9 }))
+        Some(Decision::Answer(Answer::Wrong { guesses_left: 9 }))
     ));
 }
 
@@ -164,7 +163,7 @@ fn a_right_try_reads_the_count_only_once_this_box_has_reached_its_lanes_horizon(
     bench.request(trying(RIGHT));
     assert!(bench.commit(HOME).is_none());
     bench.logs[HOME].proposer.barrier(None);
-    assert!(matches!(bench.commit(HOME), Some(Outcome::Right { .. })));
+    assert!(matches!(bench.commit(HOME), Some(Decision::Right { .. })));
 }
 
 #[test]
@@ -174,12 +173,12 @@ fn only_a_barrier_lets_a_box_say_that_there_is_no_account_but_a_record_is_found_
         assert!(bench.request(Operation::Read(read)).is_none());
         assert!(matches!(
             bench.commit(HOME),
-            Some(Outcome::Answer(Answer::NoAccount))
+            Some(Decision::Answer(Answer::NoAccount))
         ));
     }
     assert!(matches!(
         Bench::enrolled().request(Operation::Read(Read::Locate)),
-        Some(Outcome::Located(_))
+        Some(Decision::Located(_))
     ));
 }
 
@@ -189,10 +188,10 @@ fn a_second_enrollment_is_sent_to_look_at_the_first() {
     assert!(bench.request(bench.enrolling()).is_none());
     assert!(matches!(
         bench.commit(HOME),
-        Some(Outcome::Answer(Answer::Enrolled { guesses_left: 10 }))
+        Some(Decision::Answer(Answer::Enrolled { guesses_left: 10 }))
     ));
     bench.request(bench.enrolling());
-    assert!(matches!(bench.commit(HOME), Some(Outcome::Taken(_, 10))));
+    assert!(matches!(bench.commit(HOME), Some(Decision::Taken(_, 10))));
 }
 
 #[test]
@@ -215,7 +214,7 @@ fn a_reset_with_another_key_is_refused_only_after_a_barrier() {
     );
     assert!(matches!(
         bench.commit(HOME),
-        Some(Outcome::Answer(Answer::Invalid(Objection::OtherKey)))
+        Some(Decision::Answer(Answer::Invalid(Objection::OtherKey)))
     ));
 }
 
@@ -231,7 +230,7 @@ fn a_deletion_is_answered_only_once_every_lane_is_fenced() {
                 .all(|log| bench.commit(log).is_none())
         );
         let outcome = rounds().find_map(|log| bench.commit(log));
-        assert!(matches!(outcome, Some(Outcome::Answer(Answer::Locked))));
+        assert!(matches!(outcome, Some(Decision::Answer(Answer::Locked))));
     }
 }
 
@@ -249,7 +248,7 @@ fn the_limit_a_fence_that_outlives_its_cause_leaves_every_try_unanswered() {
             let committed = (0..LOGS).find_map(|log| bench.commit(log));
             committed.or_else(|| bench.tick())
         });
-        assert!(matches!(outcome, Some(Outcome::Hint(Hint::GaveUp))));
+        assert!(matches!(outcome, Some(Decision::Hint(Hint::GaveUp))));
         assert_eq!(bench.logs[HOME].ledger.standing(account).ok(), Some(10));
     }
 }
@@ -260,14 +259,14 @@ fn a_request_that_is_given_up_or_dismissed_gets_no_second_outcome_when_it_commit
     bench.request(trying(RIGHT));
     assert!((0..PATIENCE_TICKS).all(|_| bench.tick().is_none()));
     let outcome = (PATIENCE_TICKS..OUTCOME_TICKS).find_map(|_| bench.tick());
-    assert!(matches!(outcome, Some(Outcome::Hint(Hint::GaveUp))));
+    assert!(matches!(outcome, Some(Decision::Hint(Hint::GaveUp))));
     assert!(bench.commit(HOME).is_none());
 
     bench.request(trying(RIGHT));
     bench.requests.dismiss(&mut bench.cx);
     assert!(matches!(
         bench.outcome(),
-        Some(Outcome::Hint(Hint::NoMajority))
+        Some(Decision::Hint(Hint::NoMajority))
     ));
     assert!(bench.commit(HOME).is_none());
 }

@@ -3,12 +3,12 @@
 use hushvault_protocol::wire::Answer;
 
 use super::lanes::{can_move, is_judged, is_out_of_allowance, place, refund};
-use super::{Next, Outcome, Scene};
+use super::{Decision, Next, Scene};
 use crate::keys::TryId;
 use crate::ledger::command::{Attempt, Change, Command, Matched, Successor};
 use crate::ledger::rulings::{Known, Ruling};
 
-pub(crate) struct Trying {
+pub struct Trying {
     pub attempt: Attempt,
     /// What to put in the record's place. A recovery has none.
     pub successor: Option<Successor>,
@@ -27,7 +27,7 @@ impl Trying {
         if (no_room || is_out_of_allowance(scene.logs, scene.account))
             && !is_judged(scene.logs, &self.attempt)
         {
-            return Next::Reply(Outcome::Answer(Answer::AllowanceSpent));
+            return Next::Reply(Decision::Answer(Answer::AllowanceSpent));
         }
         Next::Await(place(scene.cx, scene.logs, scene.request_id, &self.attempt))
     }
@@ -59,7 +59,7 @@ impl Trying {
     /// The password was right, and the home ledger now shows every tally that anybody had heard of by then.
     pub(super) fn caught_up(&self, scene: &Scene, matched: Matched) -> Next {
         let right = |guesses_left| {
-            Next::Decide(Outcome::Right {
+            Next::Decide(Decision::Right {
                 matched,
                 guesses_left,
             })

@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::Vault;
 use crate::base::LOGS;
 use crate::consensus::opening::Opening;
-use crate::context::Effect;
+use crate::context::host::{Effect, Host};
 use crate::disk::journal::{Done, Found, Job, JournalDone, JournalJob};
 use crate::operator::Notice;
 use crate::replica::Reopened;
@@ -38,7 +38,7 @@ impl Journaling {
     }
 }
 
-impl Vault {
+impl<H: Host> Vault<H> {
     /// A relay's round brings one bundle, and so one sync. The spacing is for a box that is sent to directly.
     pub(super) fn sync_at(&self) -> Option<Duration> {
         let free = self.halted.is_none() && self.journal.underway.is_none();
@@ -96,7 +96,7 @@ impl Vault {
             }
         };
         self.journal.underway = Some(underway);
-        self.cx.effects.push(Effect::Journal(JournalJob(job)));
+        self.cx.tell(Effect::Journal(JournalJob(job)));
     }
 
     pub(super) fn end_journal_job(&mut self, JournalDone { result, found }: JournalDone) {

@@ -9,29 +9,27 @@ mod tests;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use hushvault_protocol::wire::Hint;
 
 use self::journaling::Journaling;
 use self::saving::Saving;
-use crate::admission::{Pressure, Usage};
-use crate::base::tuning::{
-    ANNOUNCE_TICKS, CALLS_TICKS, FLEET_BACKLOG_ATTEMPTS, MAX_USAGES, Tuning, USAGES_FOR_A_BATCH,
-};
+use crate::base::tuning::{ANNOUNCE_TICKS, Tuning};
 use crate::base::{LOGS, RequestId, Seat};
 use crate::charter::amendment::Tenure;
 use crate::charter::order::{Incarnation, OrderError, Roster, SignedOrder};
 use crate::consensus::opening::Opening;
 use crate::consensus::{Joiners, Reach, Touch};
-use crate::context::{Context, Duty, Effect, Outcome};
+use crate::context::host::{Effect, Host};
+use crate::context::{Context, Decision, Situation};
 use crate::disk::journal::{Found, JournalDone};
 use crate::disk::store::{Done, StoreDone};
-use crate::frames::{Frame, Join, LogFrame, Parcel};
+use crate::frames::{Frame, Join, LogFrame, Parcel, Wire};
 use crate::keys::Keys;
 use crate::ledger::Ledger;
 use crate::operator::{Notice, Status};
-use crate::replica::{Replica, Rulings};
+use crate::replica::{Logs, Replica, Rulings};
 use crate::requests::{Closing, Orphans, Request, Requests};
+use crate::storage::Files;
 
 const FORKED: &str =
     "its ledger is of a history that a rollback abandoned; empty its disk and start it again";
@@ -41,6 +39,8 @@ pub struct Start {
     pub tenure: Tenure,
     /// Fresh randomness, for the incarnation.
     pub entropy: [u8; 32],
+    /// Any monotonic clock. It is not the host's to give, since on TPMs it paces the bound on a rollback.
+    pub clock: Box<dyn Fn() -> Duration>,
     pub tuning: Tuning,
     /// From `Journal::open`.
     pub found: Found,
@@ -52,26 +52,24 @@ pub enum Event {
     /// There is now an authenticated link to the box in this seat. A newer link replaces an older one.
     Linked(Seat),
     Unlinked(Seat),
-    Frame {
-        from: Seat,
-        frame: Bytes,
-    },
-    Request {
-        request_id: RequestId,
-        request: Request,
-    },
+    Frame(Seat, Wire),
+    /// Its id must be higher than any before.
+    Request(RequestId, Request),
     Journal(JournalDone),
     Store(StoreDone),
     /// The box is about to stop. It goes on voting and answering, but hands over its logs.
     Leave,
+    /// Some work of the host's own has failed on the disk.
+    Failed(std::io::Error),
 }
 
-pub struct Vault {
-    cx: Context,
+pub struct Vault<H> {
+    cx: Context<H>,
+    clock: Box<dyn Fn() -> Duration>,
     era: u32,
-    logs: [Replica; LOGS],
+    logs: Logs,
     requests: Requests,
-    last_request: Option<Duration>,
+    last_request: RequestId,
     orphans: Orphans,
     closing: Closing,
     joiners: Joiners,
@@ -89,33 +87,22 @@ pub struct Vault {
     opening: Option<Opening>,
 }
 
-impl Vault {
-    /// `now` is any monotonic clock, here and below.
-    pub fn new(
-        Start {
-            keys,
-            tenure,
-            entropy,
-            tuning,
-            found,
-            ledgers,
-        }: Start,
-        now: Duration,
-    ) -> Self {
-        let me = Incarnation::new(tenure, &entropy);
-        let mut cx = Context::new(now, me, tuning, keys);
+impl<H: Host> Vault<H> {
+    pub fn new(start: Start, host: H) -> Self {
+        let (now, found) = ((start.clock)(), start.found);
+        let me = Incarnation::new(start.tenure, &start.entropy);
+        let mut cx = Context::new(now, me, start.tuning, start.keys, host);
         if found.is_stale() {
             cx.notice(Notice::StaleDisk);
         }
-        let (era, mut numbers) = (found.marks.era, 0..);
+        let era = found.marks.era;
         Self {
-            logs: ledgers.map(|ledger| {
-                Replica::new(&mut cx, numbers.next().unwrap_or_default(), era, ledger)
-            }),
+            logs: (start.ledgers).map(|ledger| Replica::new(&mut cx, era, ledger)),
             cx,
+            clock: start.clock,
             era,
             requests: Requests::default(),
-            last_request: None,
+            last_request: 0,
             orphans: Orphans::default(),
             closing: Closing::default(),
             joiners: Joiners::default(),
@@ -132,19 +119,18 @@ impl Vault {
         }
     }
 
-    pub fn handle(&mut self, now: Duration, event: Event) {
-        self.cx.now = now;
+    pub fn handle(&mut self, event: Event) {
+        self.cx.now = self.now();
         match event {
-            Event::Request {
-                request_id,
-                request,
-            } if self.takes_requests() => {
-                self.last_request = Some(now);
-                self.requests
-                    .request(&mut self.cx, &mut self.logs, request_id, request)
-            }
-            Event::Request { request_id, .. } => {
-                self.cx.answer(request_id, Outcome::Hint(Hint::NoMajority))
+            Event::Request(id, request) => {
+                // An earlier request's attempt may still commit, and its match must not pass to this one.
+                assert!(id > self.last_request, "a request's id is never reused");
+                self.last_request = id;
+                if self.takes_requests() {
+                    (self.requests).request(&mut self.cx, &mut self.logs, id, request)
+                } else {
+                    request.end(&mut self.cx, id, Decision::Hint(Hint::NoMajority))
+                }
             }
             _ if self.halted.is_some() => {}
             Event::Leave => {
@@ -163,28 +149,20 @@ impl Vault {
                     .iter_mut()
                     .for_each(|log| log.consensus.unlinked(seat));
             }
-            Event::Frame { from, frame } => match Frame::decode(&frame) {
+            Event::Frame(from, frame) => match Frame::decode(&frame.0) {
                 Some(frame) => self.receive(from, frame),
                 None => self.cx.notice(Notice::BadFrame(from)),
             },
             Event::Journal(done) => self.end_journal_job(done),
-            Event::Store(StoreDone { log, result }) => {
-                self.cx.store_backlog = self
-                    .cx
-                    .store_backlog
-                    .checked_sub(1)
-                    .expect("each job ends once");
-                match result {
-                    Ok(Done::Saved(ledger, result)) => self.saved(ledger, result),
-                    Ok(done) => self.logs[log].store_done(&mut self.cx, done),
-                    Err(error) => self.halt(&error),
-                }
-            }
+            Event::Store(StoreDone(_, Err(error))) | Event::Failed(error) => self.halt(&error),
+            Event::Store(StoreDone(_, Ok(Done::Saved(lent, result)))) => self.saved(lent, result),
+            Event::Store(StoreDone(log, Ok(done))) => self.logs[log].store_done(&mut self.cx, done),
         }
     }
 
     /// Call after any number of events, and at `wake_at`.
-    pub fn poll(&mut self, now: Duration) -> Vec<Effect> {
+    pub fn poll(&mut self) {
+        let now = self.now();
         self.cx.now = now;
         // Missed ticks are not made up, so a box that wakes from a pause listens before it suspects anyone.
         let tick = now >= self.next_tick;
@@ -197,14 +175,14 @@ impl Vault {
             if tick {
                 self.tick(&mut ruled);
             }
-            let own = self.cx.feed_site();
+            let own = self.cx.host.release(&self.cx.situation);
             self.receive_parcels(self.cx.me.seat(), own);
             // An operator could cut the five leaders off from each other alone, while all other boxes serve.
             let is_open = self.serves() || !self.joiners.make_a_majority_with_us(&self.cx);
             for (log, ruled) in self.logs.iter_mut().zip(&mut ruled) {
                 log.poll(&mut self.cx, is_open, ruled);
             }
-            self.cx.send_acknowledgements();
+            self.cx.tell(Effect::Polled);
             if self.logs.iter().all(Replica::is_usable) {
                 self.requests.poll(&mut self.cx, &mut self.logs, ruled);
             } else {
@@ -215,38 +193,50 @@ impl Vault {
                 false => self.start_journal_job(),
             }
         }
-        std::mem::take(&mut self.cx.effects)
     }
 
-    /// Passes usages to every box, this one included.
-    pub fn spread(&mut self, usages: impl Iterator<Item = Usage>) {
-        self.cx
-            .usages
-            .extend(usages.take(MAX_USAGES - self.cx.usages.len()));
-        if self.cx.usages.len() >= USAGES_FOR_A_BATCH
-            && self.serves()
+    pub fn host(&self) -> &H {
+        &self.cx.host
+    }
+
+    /// For the host's work between two polls.
+    pub fn with_files(&mut self, log: usize) -> (&mut H, &Situation, Files<'_>) {
+        self.cx.now = self.now();
+        let files = self.logs[log].files(&self.cx.keys);
+        (&mut self.cx.host, &self.cx.situation, files)
+    }
+
+    /// Sends an empty batch if some log has none under way, to carry the host's usages.
+    pub fn nudge(&mut self) {
+        if self.serves()
             && let Some(log) = self.logs.iter_mut().find(|log| log.proposer.is_idle())
         {
             log.proposer.barrier(None);
         }
     }
 
+    pub fn now(&self) -> Duration {
+        (self.clock)()
+    }
+
+    pub fn situation(&self) -> &Situation {
+        &self.cx
+    }
+
     pub fn era(&self) -> u32 {
         self.era
     }
 
-    /// For admission.
-    pub fn pressure(&self) -> Pressure {
+    pub fn has_halted(&self) -> bool {
+        self.halted.is_some()
+    }
+
+    /// Those that should have committed by now.
+    pub fn late_attempts(&self) -> usize {
         // Attempts leave a lane that is lost, and the copies that stay behind are no reason to refuse anyone.
-        let lanes = self
-            .logs
-            .iter()
-            .filter(|log| log.consensus.reach(&self.cx) != Reach::Lost);
-        let attempts: usize = lanes.map(|log| log.proposer.late_attempts).sum();
-        Pressure {
-            serving: self.takes_requests(),
-            backlog: (attempts * (self.cx.linked.len() + 1)) as f32 / FLEET_BACKLOG_ATTEMPTS as f32,
-        }
+        let is_led = |log: &&Replica| log.consensus.reach(&self.cx) != Reach::Lost;
+        let lanes = self.logs.iter().filter(is_led);
+        lanes.map(|log| log.proposer.late_attempts).sum()
     }
 
     /// Whether this box could stop now without leaving any log to wait for an election.
@@ -267,13 +257,13 @@ impl Vault {
             .logs
             .iter()
             .filter_map(|log| log.wake_at(&self.cx))
-            .chain(self.sync_at())
-            .chain(self.cx.relay.wake_at());
+            .chain(self.sync_at());
         work.filter(|_| self.halted.is_none())
             .fold(tick, Duration::min)
     }
 
-    pub fn status(&self, now: Duration) -> Status {
+    pub fn status(&self) -> Status {
+        let now = self.now();
         let in_touch = |log: &Replica| log.consensus.touch(&self.cx, now) <= Touch::Interrupted;
         Status {
             release: env!("CARGO_PKG_VERSION").into(),
@@ -302,7 +292,7 @@ impl Vault {
             && self.logs.iter().all(Replica::is_usable)
     }
 
-    fn takes_requests(&self) -> bool {
+    pub fn takes_requests(&self) -> bool {
         self.serves() && !self.saving.has_begun()
     }
 
@@ -318,7 +308,7 @@ impl Vault {
     }
 
     fn tick(&mut self, ruled: &mut [Rulings; LOGS]) {
-        self.cx.keep_the_beat();
+        self.cx.tell(Effect::Tick);
         for (log, ruled) in self.logs.iter_mut().zip(ruled) {
             log.tick(&mut self.cx, &self.joiners, ruled);
         }
@@ -333,7 +323,6 @@ impl Vault {
         self.save_if_due();
         self.cx.leaving = self.stopping || self.saving.has_begun();
         self.attend_clients();
-        self.cx.duty = self.duty();
         // No leader hands its log to a box that has lately announced itself, so one that is leaving does.
         if !self.cx.leaving && self.logs_in_touch(Touch::Interrupted) == LOGS && self.is_seated() {
             (self.last_join, self.opening) = (None, None);
@@ -342,7 +331,7 @@ impl Vault {
         let join = Join {
             incarnation: self.cx.me,
             era: self.era,
-            fit: self.logs.each_ref().map(Replica::is_fit),
+            fit: self.logs.each_ref().map(|log| log.is_fit(&self.cx)),
         };
         if self.last_join.replace(join) != Some(join) || self.cx.now >= self.next_announcement {
             self.next_announcement = self.cx.now + self.cx.ticks(ANNOUNCE_TICKS);
@@ -353,25 +342,14 @@ impl Vault {
         }
     }
 
-    fn duty(&self) -> Duty {
-        let takes_calls = self
-            .last_request
-            .is_some_and(|at| self.cx.within(CALLS_TICKS, at));
-        if takes_calls || self.logs.iter().any(|log| log.consensus.leads()) {
-            Duty::Clients
-        } else if self.serves() {
-            Duty::Votes
-        } else {
-            Duty::Nothing
-        }
-    }
-
     fn attend_clients(&mut self) {
-        let serving = self.serves();
-        self.logs
-            .iter_mut()
-            .for_each(|log| log.give_up(&mut self.cx, serving));
-        if serving {
+        let serves = self.serves();
+        let leads = self.logs.iter().any(|log| log.consensus.leads());
+        self.cx.tell(Effect::Standing { serves, leads });
+        for log in &mut self.logs {
+            log.proposer.tick(&self.cx, serves);
+        }
+        if serves {
             self.orphans.tick(&self.cx, &mut self.logs);
             self.closing.tick(&self.cx, &mut self.logs);
             self.requests.tick(&mut self.cx, &mut self.logs);
@@ -393,25 +371,25 @@ impl Vault {
                 }
                 self.logs[usize::from(log)].receive(&mut self.cx, from, frame);
             }
-            Frame::Relay { log, frame, to } => {
-                self.cx.relay.hold_append(self.cx.now, log, &frame, &to)
+            Frame::Relay(log, frame, to) => {
+                let parcel = Parcel::received((log, frame));
+                self.cx.tell(Effect::Relay(parcel, to))
             }
-            Frame::Bundle(parcels) => {
-                let own = self.cx.unbundle(from, parcels);
+            Frame::Bundle(frames) => {
+                let parcels = frames.into_iter().map(Parcel::received).collect();
+                let own = self.cx.host.unbundle(&self.cx.situation, from, parcels);
                 self.receive_parcels(from, own);
             }
-            Frame::AskPhase { asked_us } => self.cx.tell_phase(from, asked_us),
-            Frame::Phase { asked_us, phase_us } => self.cx.learn_phase(from, asked_us, phase_us),
             Frame::Join(join) if join.incarnation.seat() == from => {
                 self.joiners.heard(&self.cx, join)
             }
-            Frame::Accepted { order, signature } => self.count_acceptance(order, from, signature),
-            Frame::Join(_) => {}
+            Frame::Accepted(order, signature) => self.count_acceptance(order, from, signature),
+            Frame::Join(_) | Frame::Host => {}
         }
     }
 
     fn receive_parcels(&mut self, from: Seat, parcels: Vec<Parcel>) {
-        for Parcel { log, frame } in parcels {
+        for Parcel { log, frame, .. } in parcels {
             self.receive(from, Frame::Log(log, LogFrame::Raft(frame)));
         }
     }

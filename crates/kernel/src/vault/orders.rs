@@ -7,9 +7,10 @@ use crate::base::{LOGS, Seat, Signature};
 use crate::charter::amendment::{Amendment, CharterCommand, InForce, Tenure};
 use crate::charter::order::{OrderError, OrderId, Signed, SignedOrder};
 use crate::consensus::opening::Opening;
+use crate::context::host::Host;
 use crate::ledger::command::Command;
 
-impl Vault {
+impl<H: Host> Vault<H> {
     /// Takes an order. `Ok` means that it is well signed; `status` then shows what came of it.
     pub fn submit(&mut self, signed: SignedOrder) -> Result<(), OrderError> {
         // Accepting is only a promise. Whoever opens a log checks the order again, against its copy.

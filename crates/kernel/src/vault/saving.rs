@@ -8,7 +8,8 @@ use std::time::Duration;
 use super::Vault;
 use crate::base::LOGS;
 use crate::base::tuning::{OUTCOME_TICKS, TURN_BYTES_PER_S};
-use crate::disk::store::Task;
+use crate::context::host::{Effect, Host};
+use crate::disk::store::{StoreJob, Task};
 use crate::ledger::Ledger;
 use crate::ledger::saved::SavedTables;
 use crate::operator::Notice;
@@ -30,7 +31,7 @@ impl Saving {
     }
 }
 
-impl Vault {
+impl<H: Host> Vault<H> {
     pub(super) fn save_if_due(&mut self) {
         let now = self.cx.now;
         let ledgers = self.logs.each_ref().map(|log| &log.ledger);
@@ -43,7 +44,9 @@ impl Vault {
             Saving::Due(at) if now >= at && self.serves() => {
                 self.saving = Saving::Draining(now + self.cx.ticks(OUTCOME_TICKS))
             }
-            Saving::Draining(at) if now >= at && self.logs.iter().all(|log| log.can_save()) => {
+            Saving::Draining(at)
+                if now >= at && self.logs.iter().all(|log| log.can_save(&self.cx)) =>
+            {
                 let tables = SavedTables::of(ledgers);
                 self.cx.notice(Notice::SavingTables);
                 for log in &mut self.logs {
@@ -77,7 +80,8 @@ impl Vault {
             }
             let log = usize::from(ledger.log);
             self.logs[log].ledger = *ledger;
-            self.cx.store(log, Task::EndSaving(whole));
+            let job = StoreJob(log, Task::EndSaving(whole));
+            self.cx.tell(Effect::Store(job));
         }
         self.rest();
     }

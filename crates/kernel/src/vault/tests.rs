@@ -20,25 +20,29 @@ fn copy_read(own: Position) -> Option<Position> {
         keys,
         tenure: Tenure::default(),
         entropy: [0; 32],
+        clock: Box::new(Duration::default),
         tuning: Tuning::default(),
         found,
         ledgers,
     };
-    let (mut vault, signed) = (Vault::new(start, Duration::ZERO), order(&cx, [NAMED; LOGS]));
+    let (mut vault, signed) = (
+        Vault::new(start, context(3).host),
+        order(&cx, [NAMED; LOGS]),
+    );
     vault.submitted = Some(signed.clone());
-    vault.poll(Duration::ZERO);
+    vault.poll();
     let id = Opening::new(signed.clone(), None).id;
     let result = Ok(Done::Refused(signed.into(), OrderError::MarkAhead(1)));
-    vault.handle(
-        Duration::ZERO,
-        Event::Journal(JournalDone { result, found }),
-    );
+    vault.handle(Event::Journal(JournalDone { result, found }));
     (1..3).for_each(|seat| vault.count_acceptance(id, seat, Signature([0; 64])));
+    vault.poll();
     vault
-        .poll(Duration::ZERO)
+        .cx
+        .host
+        .take_effects()
         .into_iter()
         .find_map(|effect| match effect {
-            Effect::Journal(JournalJob(Job::Read { at, .. })) => Some(at),
+            crate::policy::Effect::Journal(JournalJob(Job::Read { at, .. })) => Some(at),
             _ => None,
         })
 }

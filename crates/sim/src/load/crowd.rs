@@ -6,9 +6,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
-use hushvault_kernel::admission::{Queue, Rank};
-use hushvault_kernel::calls::Rehearsal;
-use hushvault_kernel::{Event, Outcome, RequestId};
+use hushvault_box::policy::admission::{Queue, Rank};
+use hushvault_kernel::keys::{AccountHash, TryId};
+use hushvault_kernel::{Attempt, Event, Operation, Outcome, Request, RequestId, Trying};
 use hushvault_protocol::exchange::{Proof, Share};
 use hushvault_protocol::link::Room;
 
@@ -32,7 +32,8 @@ const SILENCE: Duration = millis(1500);
 #[derive(Default)]
 pub struct Crowd {
     arriving: bool,
-    accounts: Vec<Rehearsal>,
+    /// Each with the proof of its right password.
+    accounts: Vec<(AccountHash, Proof)>,
     arrived: u64,
     /// When each came who is not yet served.
     waiting: BTreeMap<u64, Duration>,
@@ -65,10 +66,10 @@ impl World {
         let proof = Proof::new(self.dice.bytes());
         self.wiretap
             .expect(&proof, call, ACCOUNTS.start, Share([0; 32]));
-        let rehearsal = |account| Rehearsal::new(&self.keys, &account_id(account), &proof);
+        let with_proof = |account| (self.keys.hash(&account_id(account)), proof.clone());
         self.crowd = Crowd {
             arriving: true,
-            accounts: ACCOUNTS.map(rehearsal).collect(),
+            accounts: ACCOUNTS.map(with_proof).collect(),
             ..Crowd::default()
         };
         self.agenda.after(STEP, Happening::Crowd);
@@ -164,7 +165,7 @@ impl World {
                 continue;
             }
             let queue = &mut process.door.queue;
-            queue.pressure = process.vault.pressure();
+            queue.pressure = process.engine.pressure();
             queue.pressure.backlog *= SCALE as f32;
             rooms.push((queue.room(now), address));
         }
@@ -186,21 +187,19 @@ impl World {
 
     pub fn take_try(&mut self, machine: usize, person: u64) {
         let accounts = &self.crowd.accounts;
-        let (now, request) = (
-            self.now(),
-            accounts[person as usize % accounts.len()].right_try(person),
-        );
+        let (account, proof) = &accounts[person as usize % accounts.len()];
+        let trying = Trying {
+            attempt: Attempt::new(*account, 1, TryId(person.to_le_bytes()), proof, proof),
+            successor: None,
+            earlier: Vec::new(),
+        };
+        let (request, _) = Request::new(*account, Operation::Try(trying));
+        let now = self.now();
         let process = self.process(machine);
         let request_id = process.next_request_id();
         process.door.inside.insert(request_id, person);
         process.processor.spend_on_try(now);
-        self.hand(
-            machine,
-            Event::Request {
-                request_id,
-                request,
-            },
-        );
+        self.hand(machine, Event::Request(request_id, request));
     }
 
     /// Says whether the answer was for one of the crowd.
@@ -214,7 +213,7 @@ impl World {
             return false;
         };
         let now = self.now();
-        if !Rehearsal::succeeded(outcome) {
+        if !outcome.is_right() {
             self.refuse(person);
         } else if let Some((arrived, at)) = self
             .crowd

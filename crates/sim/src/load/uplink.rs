@@ -3,8 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use bytes::Bytes;
-use hushvault_kernel::{MAX_FRAME, Seat};
+use hushvault_kernel::{MAX_FRAME, Seat, Wire};
 
 use super::SCALE;
 use crate::machine::Address;
@@ -16,17 +15,17 @@ const QUEUE_BYTES: usize = 4 * MAX_FRAME / SCALE;
 #[derive(Default)]
 pub struct Uplink {
     /// Self-clocked fair queueing: each frame is filed under the bytes that its link will then have been served.
-    waiting: BTreeMap<(usize, Seat), Bytes>,
+    waiting: BTreeMap<(usize, Seat), Wire>,
     served: usize,
     last_of_link: BTreeMap<Seat, usize>,
     free_at: Duration,
 }
 
 impl World {
-    pub fn queue_frame(&mut self, sender: Address, to: Seat, frame: Bytes) {
+    pub fn queue_frame(&mut self, sender: Address, to: Seat, frame: Wire) {
         let uplink = &mut self.process(sender.machine).uplink;
         let last = uplink.last_of_link.entry(to).or_default();
-        let place = uplink.served.max(*last) + frame.len();
+        let place = uplink.served.max(*last) + frame.size();
         if place - uplink.served <= QUEUE_BYTES {
             *last = place;
             uplink.waiting.insert((place, to), frame);
@@ -48,7 +47,7 @@ impl World {
             let Some(((place, to), frame)) = uplink.waiting.pop_first() else {
                 return;
             };
-            let takes = wait + Duration::from_secs_f64(frame.len() as f64 / speed);
+            let takes = wait + Duration::from_secs_f64(frame.size() as f64 / speed);
             (uplink.served, uplink.free_at) = (place, now + takes);
             self.carry(sender.machine, to, frame, takes);
         }

@@ -7,13 +7,14 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
+use hushvault_box::policy::{self, Effect, Engine, Policy};
 use hushvault_kernel::amendment::Tenure;
 use hushvault_kernel::calls::{Call, Circumstances, Requesting, Step};
 use hushvault_kernel::charter::{Charter, SeatHolder};
 use hushvault_kernel::hardware::Disk;
 use hushvault_kernel::keys::{Keys, Membership, Seed};
 use hushvault_kernel::{
-    Effect, Event, Journal, Ledger, Locator, Outcome, Seat, Start, Store, Tuning, Vault,
+    Event, Journal, Ledger, Locator, Outcome, Seat, Start, Store, Tuning, Vault,
 };
 use hushvault_ops::ceremony::{self, Custodian};
 use hushvault_protocol::GUESSES;
@@ -24,7 +25,7 @@ use hushvault_protocol::token::Issuer;
 use hushvault_protocol::wire::Answer;
 
 use super::stopwatch::{Stage, Stopwatch};
-use crate::agenda::{millis, seconds};
+use crate::agenda::{Clock, millis, reader, seconds};
 use crate::dice::Dice;
 use crate::hardware::Hardware;
 
@@ -60,7 +61,7 @@ pub enum Seen {
 struct Tape(Rc<RefCell<Vec<Seen>>>);
 
 struct Member {
-    vault: Vault,
+    engine: Engine,
     journal: Journal<Tape, Hardware>,
     store: Store<Hardware>,
     hardware: Hardware,
@@ -73,11 +74,11 @@ pub struct Fleet {
     /// Since the last try began: when, at which box, and what.
     pub seen: Vec<(Duration, usize, Seen)>,
     members: Vec<Member>,
-    now: Duration,
+    now: Clock,
     dice: Dice,
-    events: VecDeque<(usize, Event)>,
+    events: VecDeque<(usize, policy::Event)>,
     /// While this is `Some`, no box hears that its journal has synced. So none acknowledges, and nothing commits.
-    withheld: Option<Vec<(usize, Event)>>,
+    withheld: Option<Vec<(usize, policy::Event)>>,
     last_request_id: u64,
     outcome: Option<Outcome>,
     watch: Stopwatch,
@@ -116,16 +117,24 @@ impl Fleet {
         };
         let keys = Arc::new(Keys::new(&membership));
         let others = |seat| (0..BOXES).filter(move |other| *other != seat);
-        let links = |seat| others(seat).map(move |other| (usize::from(seat), Event::Linked(other)));
+        let links = |seat| {
+            others(seat).map(move |other| {
+                (
+                    usize::from(seat),
+                    policy::Event::Vault(Event::Linked(other)),
+                )
+            })
+        };
+        let now = Clock::default();
         let mut fleet = Self {
             members: (0..)
                 .zip(chips)
-                .map(|(seat, chip)| Member::start(seat, chip, &keys, dice))
+                .map(|(seat, chip)| Member::start(seat, chip, &keys, &now, dice))
                 .collect(),
             keys,
             issuer,
             seen: Vec::new(),
-            now: Duration::ZERO,
+            now,
             dice: Dice::new(u64::from_le_bytes(dice.bytes())),
             events: (0..BOXES).flat_map(links).collect(),
             withheld: None,
@@ -142,13 +151,14 @@ impl Fleet {
         let statuses: Vec<_> = self
             .members
             .iter()
-            .map(|member| member.vault.status(self.now))
+            .map(|member| member.engine.vault.status())
             .collect();
         let order =
             ceremony::draft(self.keys.fleet(), charter, &statuses).expect("every box is there");
         let signed = ceremony::sign(order, &[custodian]);
         for member in &mut self.members {
             member
+                .engine
                 .vault
                 .submit(signed.clone())
                 .expect("the order is good");
@@ -157,7 +167,7 @@ impl Fleet {
     }
 
     pub fn era(&self) -> u32 {
-        self.members[CALLED].vault.era()
+        self.members[CALLED].engine.vault.era()
     }
 
     pub fn call(&mut self, call: &SealedCall) -> Answer {
@@ -172,7 +182,7 @@ impl Fleet {
         watch: Stopwatch,
     ) -> (Requesting, Stopwatch) {
         self.run_to(millis(
-            (self.now.as_millis() as u64 + 1).next_multiple_of(PERIOD_MS),
+            (self.now.get().as_millis() as u64 + 1).next_multiple_of(PERIOD_MS),
         ));
         self.seen.clear();
         (self.watch, self.withheld) = (watch, Some(Vec::new()));
@@ -180,7 +190,7 @@ impl Fleet {
             panic!("the try was refused")
         };
         self.request(request);
-        self.run_to(self.now + BEFORE_THE_COMMIT);
+        self.run_to(self.now.get() + BEFORE_THE_COMMIT);
         assert!(
             self.outcome.is_none(),
             "the try was answered before its commit"
@@ -201,7 +211,7 @@ impl Fleet {
     }
 
     fn deliver(&mut self, call: &SealedCall) -> Step {
-        let (vault, entropy) = (&self.members[CALLED].vault, self.dice.bytes());
+        let (vault, entropy) = (&self.members[CALLED].engine.vault, self.dice.bytes());
         let issuers = &vault.in_force().charter.issuers;
         let circumstances = Circumstances {
             now: TIME_OF_DAY,
@@ -216,13 +226,9 @@ impl Fleet {
 
     fn request(&mut self, request: hushvault_kernel::Request) {
         self.last_request_id += 1;
-        let event = Event::Request {
-            request_id: self.last_request_id,
-            request,
-        };
-        self.watch.time(Stage::Request, || {
-            self.members[CALLED].vault.handle(self.now, event)
-        });
+        let event = policy::Event::Vault(Event::Request(self.last_request_id, request));
+        self.watch
+            .time(Stage::Request, || self.members[CALLED].engine.handle(event));
         self.poll(CALLED);
     }
 
@@ -235,11 +241,9 @@ impl Fleet {
                 }
                 Step::Read(at, reading) => {
                     let disk = &self.members[CALLED].hardware;
-                    reading.read(
-                        &disk
-                            .read(at.file(), at.offset(), Locator::LEN)
-                            .unwrap_or_default(),
-                    )
+                    let bytes = disk.read(at.file(), at.offset(), Locator::LEN);
+                    let step = reading.read(&bytes.unwrap_or_default());
+                    step.unwrap_or_else(|_| panic!("the record is not on the disk"))
                 }
                 Step::End(ending) => {
                     let Reply::Answer(sealed) = ending.reply else {
@@ -258,7 +262,7 @@ impl Fleet {
         loop {
             match self.outcome.take() {
                 Some(outcome) => return outcome,
-                None => self.run_to(self.now + millis(10)),
+                None => self.run_to(self.now.get() + millis(10)),
             }
         }
     }
@@ -266,74 +270,66 @@ impl Fleet {
     fn run_to(&mut self, end: Duration) {
         loop {
             while let Some((at, event)) = self.events.pop_front() {
-                self.watch.time(Stage::Frames, || {
-                    self.members[at].vault.handle(self.now, event)
-                });
+                self.watch
+                    .time(Stage::Frames, || self.members[at].engine.handle(event));
                 self.poll(at);
             }
             let wakes = self
                 .members
                 .iter()
-                .map(|member| member.vault.wake_at())
+                .map(|member| member.engine.wake_at())
                 .zip(0..);
             let Some((time, at)) = wakes.min().filter(|(time, _)| *time < end) else {
                 break;
             };
-            self.now = time.max(self.now + Duration::from_micros(1));
+            self.now
+                .set(time.max(self.now.get() + Duration::from_micros(1)));
             self.poll(at);
         }
-        self.now = self.now.max(end);
+        self.now.set(self.now.get().max(end));
     }
 
     fn poll(&mut self, at: usize) {
         let member = &mut self.members[at];
-        for effect in self
-            .watch
-            .time(Stage::Frames, || member.vault.poll(self.now))
-        {
+        for effect in self.watch.time(Stage::Frames, || member.engine.poll()) {
             let mut seen = Seen::Other(std::mem::discriminant(&effect));
             match effect {
-                Effect::Send { to, frame } => {
-                    seen = Seen::Frame {
-                        to,
-                        bytes: frame.len(),
-                    };
-                    self.events.push_back((
-                        to.into(),
-                        Event::Frame {
-                            from: at as Seat,
-                            frame,
-                        },
-                    ));
+                Effect::Send(to, frame) => {
+                    let bytes = frame.size();
+                    seen = Seen::Frame { to, bytes };
+                    let event = policy::Event::Vault(Event::Frame(at as Seat, frame));
+                    self.events.push_back((to.into(), event));
                 }
                 Effect::Journal(job) => {
-                    let done = (
-                        at,
-                        Event::Journal(self.watch.time(Stage::Journal, || member.journal.run(job))),
-                    );
+                    let done = self.watch.time(Stage::Journal, || member.journal.run(job));
+                    let done = (at, policy::Event::Vault(Event::Journal(done)));
                     match &mut self.withheld {
                         Some(withheld) => withheld.push(done),
                         None => self.events.push_back(done),
                     }
                 }
-                Effect::Store(job) => self
-                    .events
-                    .push_back((at, Event::Store(member.store.run(job)))),
-                Effect::Outcome { outcome, .. } => self.outcome = Some(outcome),
-                Effect::Notice(_) | Effect::Usage(_) => {}
+                Effect::Store(job) => self.events.push_back((at, job.run(&mut member.store))),
+                Effect::Outcome(_, outcome) => self.outcome = Some(outcome),
+                Effect::Fetched(..) | Effect::Notice(_) | Effect::Usages(_) => {}
             }
             self.seen.extend(
                 [seen]
                     .into_iter()
                     .chain(member.tape.0.take())
-                    .map(|seen| (self.now, at, seen)),
+                    .map(|seen| (self.now.get(), at, seen)),
             );
         }
     }
 }
 
 impl Member {
-    fn start(seat: Seat, hardware: Hardware, keys: &Arc<Keys>, dice: &mut Dice) -> Self {
+    fn start(
+        seat: Seat,
+        hardware: Hardware,
+        keys: &Arc<Keys>,
+        now: &Clock,
+        dice: &mut Dice,
+    ) -> Self {
         let tape = Tape::default();
         let (journal, found) = Journal::open(tape.clone(), hardware.clone(), keys, dice.bytes());
         let start = Start {
@@ -343,13 +339,14 @@ impl Member {
                 generation: 0,
             },
             entropy: dice.bytes(),
+            clock: reader(now, Duration::ZERO),
             tuning: Tuning::default(),
             found,
             ledgers: Ledger::for_each_log(keys).map(|ledger| ledger.load(&hardware, keys)),
         };
         let store = Store::new(hardware.clone(), keys.clone());
         Self {
-            vault: Vault::new(start, Duration::ZERO),
+            engine: Engine::new(Vault::new(start, Policy::default())),
             journal,
             store,
             hardware,

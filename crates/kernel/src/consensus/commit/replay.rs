@@ -76,7 +76,7 @@ impl Replay {
 
     /// Returns the attempts in the entries that are new, each with its log and position.
     pub fn overhear(&mut self, frame: &[u8]) -> Vec<(usize, Position, AttemptBytes)> {
-        let Some(Frame::Log(log, LogFrame::Raft(frame)) | Frame::Relay { log, frame, .. }) =
+        let Some(Frame::Log(log, LogFrame::Raft(frame)) | Frame::Relay(log, frame, _)) =
             Frame::decode(frame)
         else {
             return Vec::new();

@@ -9,14 +9,15 @@ use hushvault_protocol::fleet::Stretching;
 use hushvault_protocol::wire::NewRecord;
 
 use super::fleet::{Fleet, Member, Shape};
-use crate::admission::{Recent, Usage};
 use crate::base::encode;
-use crate::context::{Context, Effect};
-use crate::frames::Batch;
+use crate::context::Context;
+use crate::frames::{Batch, Usage};
 use crate::keys::{AccountHash, TryId};
 use crate::ledger::command::{Attempt, Command, Enrollment, Tally};
 use crate::ledger::record::{NO_VERSION, Record};
 use crate::ledger::rule::WrongTry;
+use crate::policy::Effect;
+use crate::policy::admission::Recent;
 
 /// With two wrong tries in each 15, the last round meets a table of two million accounts.
 const ROUNDS: u64 = 15;
@@ -105,8 +106,8 @@ fn cost_of_applying_a_try() {
             log.synced(cx, edits);
             log.poll(cx, true, &mut Vec::new());
             let applied = Instant::now();
-            for effect in cx.effects.drain(..) {
-                if let Effect::Usage(usages) = effect {
+            for effect in cx.host.take_effects() {
+                if let Effect::Usages(usages) = effect {
                     recent.note_all(cx.now, &usages);
                 }
             }

@@ -7,16 +7,15 @@ use std::collections::{BTreeMap, VecDeque};
 use bytes::Bytes;
 use raft::eraftpb::ConfState;
 
-use crate::admission::Usage;
 use crate::base::encode;
 use crate::base::tuning::Tuning;
 use crate::consensus::*;
-use crate::context::Effect;
-use crate::context::Relay;
-use crate::fixtures::{context, incarnation};
-use crate::frames::Batch;
+use crate::context::host::{Effect, Host};
+use crate::fixtures::{TestContext, context, incarnation, renew_policy};
+use crate::frames::{Batch, Parcel, Usage};
 use crate::ledger::Ledger;
 use crate::ledger::command::Command;
+use crate::policy;
 use crate::replica::Replica;
 
 /// In ticks.
@@ -62,7 +61,7 @@ pub struct Seen {
 }
 
 pub struct Member {
-    pub cx: Context,
+    pub cx: TestContext,
     pub log: Replica,
 }
 
@@ -293,10 +292,10 @@ impl Member {
             .for_each(|(seat, holder)| holder.site = shape.site(seat));
         cx.me = incarnation(seat, 0, 0);
         cx.tuning.batch = Duration::from_millis(shape.batch_ms as u64);
-        cx.relay = Relay::new(&cx.charter, seat, cx.tuning.batch);
+        renew_policy(&mut cx);
         cx.linked = (0..shape.boxes).filter(|other| *other != seat).collect();
         let [ledger, ..] = Ledger::for_each_log(&cx.keys);
-        let mut log = Replica::new(&mut cx, 0, 0, ledger);
+        let mut log = Replica::new(&mut cx, 0, ledger);
         let voters = (0..shape.boxes)
             .map(|seat| incarnation(seat, 0, 0).raft_id())
             .collect();
@@ -311,10 +310,18 @@ impl Member {
     fn receive(&mut self, from: Seat, frame: &Bytes) {
         let Self { cx, log } = self;
         match Frame::decode(frame).unwrap() {
+            Frame::Host => {
+                let message = postcard::from_bytes(&frame[1..]).unwrap();
+                cx.host
+                    .receive(&cx.situation, log.files(&cx.keys), from, message);
+            }
             Frame::Log(_, frame) => log.receive(cx, from, frame),
-            Frame::Relay { log, frame, to } => cx.relay.hold_append(cx.now, log, &frame, &to),
-            Frame::Bundle(parcels) => {
-                for parcel in cx.unbundle(from, parcels) {
+            Frame::Relay(log, frame, to) => {
+                cx.tell(Effect::Relay(Parcel::received((log, frame)), to))
+            }
+            Frame::Bundle(frames) => {
+                let parcels = frames.into_iter().map(Parcel::received).collect();
+                for parcel in cx.host.unbundle(&cx.situation, from, parcels) {
                     log.receive(cx, from, LogFrame::Raft(parcel.frame));
                 }
             }
@@ -328,28 +335,33 @@ impl Member {
         if ticks {
             log.tick(cx, &Joiners::default(), &mut Vec::new());
         }
-        for parcel in cx.feed_site() {
-            log.receive(cx, cx.me.seat(), LogFrame::Raft(parcel.frame));
+        for parcel in cx.host.release(&cx.situation) {
+            let me = cx.me.seat();
+            log.receive(cx, me, LogFrame::Raft(parcel.frame));
         }
         log.poll(cx, true, &mut Vec::new());
         if syncs {
             let edits = log.consensus.take_edits(&mut Vec::new());
             log.synced(cx, edits);
         }
-        cx.send_acknowledgements();
+        cx.tell(Effect::Polled);
         // Only the leader is ever asked for old entries, and 45 whole logs would take gigabytes.
         if cx.me.seat() != 0 {
             let applied = log.consensus.node.raw.raft.raft_log.applied;
             log.consensus.node.raw.mut_store().trim(applied, 1 << 20);
         }
         let sent = |effect| {
-            if let Effect::Send { to, frame } = effect {
-                Some((to, frame))
+            if let policy::Effect::Send(to, frame) = effect {
+                Some((to, frame.0))
             } else {
                 None
             }
         };
-        cx.effects.drain(..).filter_map(sent).collect()
+        cx.host
+            .take_effects()
+            .into_iter()
+            .filter_map(sent)
+            .collect()
     }
 }
 

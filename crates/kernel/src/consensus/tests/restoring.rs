@@ -8,7 +8,7 @@ use crate::charter::order::OrderId;
 use crate::consensus::opening::Opening;
 use crate::context::Context;
 use crate::disk::journal::LogCopy;
-use crate::fixtures::{context, incarnation, order};
+use crate::fixtures::{TestContext, context, incarnation, order};
 use crate::frames::{Checkpoint, Kind, LogFrame, RaftFrame, Snapshot};
 use crate::ledger::Ledger;
 use crate::ledger::blocks::Tip;
@@ -16,10 +16,10 @@ use crate::replica::{Reopened, Replica};
 
 const AT: Position = Position { term: 1, index: 9 };
 
-fn empty() -> (Context, Replica) {
+fn empty() -> (TestContext, Replica) {
     let mut cx = context(3);
     let [ledger, ..] = Ledger::for_each_log(&cx.keys);
-    let log = Replica::new(&mut cx, 0, 0, ledger);
+    let log = Replica::new(&mut cx, 0, ledger);
     (cx, log)
 }
 

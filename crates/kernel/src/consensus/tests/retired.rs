@@ -100,7 +100,7 @@ fn opening(cx: &Context, incarnations: Vec<Incarnation>) -> Opening {
 fn voters_taken(accepted: Vec<Incarnation>, spoken: Vec<Incarnation>, start: u64) -> [usize; 2] {
     let mut cx = context(3);
     let [ledger, ..] = Ledger::for_each_log(&cx.keys);
-    let mut log = Replica::new(&mut cx, 0, 1, ledger);
+    let mut log = Replica::new(&mut cx, 1, ledger);
     let copy = LogCopy {
         base: Checkpoint {
             at: Position {
@@ -149,7 +149,7 @@ fn an_older_copy_that_starts_past_the_named_one_is_of_an_abandoned_fork_and_does
 fn after_a_leaders_entries(term: u64) -> (u64, bool) {
     let mut cx = context(3);
     let [ledger, ..] = Ledger::for_each_log(&cx.keys);
-    let mut log = Replica::new(&mut cx, 0, 1, ledger);
+    let mut log = Replica::new(&mut cx, 1, ledger);
     let opening = opening(&cx, founders());
     let leaders_term = opening.term() + 1;
     let entry = |index| raft::eraftpb::Entry {
@@ -216,5 +216,6 @@ fn the_only_box_with_the_named_copy_does_not_wait_for_the_turns_of_the_others() 
     };
     let (mut log, entries) = (Consensus::new(&cx, 0, 1), Vec::new());
     log.open(&mut cx, LogCopy { base, entries }, &opening, true);
-    assert_eq!(log.offer_to_stand(&mut cx, &Joiners::default()), 1);
+    let rank = (log.node).rank(&mut cx, &log.succession, &Joiners::default(), None);
+    assert_eq!(rank, 1);
 }

@@ -13,5 +13,5 @@ mod standing;
 
 pub use caller::Caller;
 pub use queue::{Pressure, Queue, Rank};
-pub use recent::{Recent, Usage};
+pub use recent::Recent;
 pub use standing::Standing;

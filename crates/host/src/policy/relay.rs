@@ -12,17 +12,16 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use crate::base::tuning::MAX_FRAME;
-use crate::base::{LOGS, Seat};
-use crate::charter::Charter;
-use crate::charter::order::Incarnation;
-use crate::context::Context;
-use crate::frames::{Frame, Parcel, RaftFrame};
+use super::context::Context;
+use super::tuning::MAX_FRAME;
+use crate::kernel::order::Incarnation;
+use crate::kernel::{LOGS, Parcel, Seat, Situation, Wire};
 
 /// What is ready to leave, and for which box.
 type Bundles = Vec<(Seat, Vec<Parcel>)>;
 
-pub(crate) struct Relay {
+#[derive(Default)]
+pub struct Relay {
     me: Seat,
     site: BTreeSet<Seat>,
     beat: Duration,
@@ -40,34 +39,24 @@ pub(crate) struct Relay {
 }
 
 impl Relay {
-    pub fn new(charter: &Charter, me: Seat, beat: Duration) -> Self {
+    pub fn new(cx: &Situation) -> Self {
+        let site = cx.charter.all_seats();
         Self {
-            me,
-            site: charter
-                .all_seats()
-                .filter(|seat| charter.site_of(*seat) == charter.site_of(me))
-                .collect(),
-            beat,
-            appends: BTreeMap::new(),
-            arrived: [None; LOGS],
-            round_due: None,
-            acknowledgements: BTreeMap::new(),
-            acknowledgements_due: Duration::ZERO,
-            awaited: BTreeSet::new(),
+            me: cx.me.seat(),
+            site: site.filter(|seat| cx.is_in_this_site(*seat)).collect(),
+            beat: cx.tuning.batch,
+            ..Self::default()
         }
     }
 
-    pub fn hold_append(&mut self, now: Duration, log: u8, frame: &RaftFrame, to: &[Incarnation]) {
+    pub fn hold_append(&mut self, now: Duration, append: &Parcel, to: &[Incarnation]) {
         for &to in to.iter().filter(|one| self.site.contains(&one.seat())) {
             let (_, parcels) = self.appends.entry(to.seat()).or_insert((now, Vec::new()));
-            parcels.push(Parcel {
-                log,
-                frame: frame.readdressed(to),
-            });
+            parcels.extend(append.readdressed(to));
         }
         // The log that is led here has time to spare, and rides along with the next round.
-        if !self.site.contains(&frame.from.seat()) {
-            self.arrived[usize::from(log)] = Some(now);
+        if !self.site.contains(&append.from().seat()) {
+            self.arrived[append.log()] = Some(now);
             self.round_due.get_or_insert(now + self.round_patience());
         }
     }
@@ -77,8 +66,39 @@ impl Relay {
         if self.acknowledgements.is_empty() {
             self.acknowledgements_due = now + self.beat / 6;
         }
-        self.awaited.remove(&parcel.frame.from.seat());
+        self.awaited.remove(&parcel.from().seat());
         self.acknowledgements.entry(next).or_default().push(parcel);
+    }
+
+    /// Takes a bundle from a peer, and returns the part of it that is not to be passed on.
+    pub fn unbundle(&mut self, cx: &Situation, from: Seat, mut all: Vec<Parcel>) -> Vec<Parcel> {
+        // Only a neighbour's own frames are passed on, so nothing can go round in a circle.
+        let (me, neighbour) = (self.me, self.site.contains(&from));
+        let onward =
+            |it: &mut Parcel| neighbour && it.from().seat() == from && it.to().seat() != me;
+        for parcel in all.extract_if(.., onward) {
+            self.hold_acknowledgement(cx.now, parcel.to().seat(), parcel);
+        }
+        all
+    }
+
+    /// Feeds the neighbours whose turn it is, and returns this box's own share.
+    pub fn feed_site(&mut self, cx: &mut Context) -> Vec<Parcel> {
+        let mut own = Vec::new();
+        for (to, parcels) in self.release_appends(cx.now) {
+            if to == self.me {
+                own.extend(parcels)
+            } else {
+                cx.send(to, Wire::bundle(parcels))
+            }
+        }
+        own
+    }
+
+    pub fn send_acknowledgements(&mut self, cx: &mut Context) {
+        for (to, parcels) in self.release_acknowledgements(cx.now) {
+            cx.send(to, Wire::bundle(parcels));
+        }
     }
 
     fn release_appends(&mut self, now: Duration) -> Bundles {
@@ -161,7 +181,7 @@ impl Relay {
 fn within_frames((to, parcels): (Seat, Vec<Parcel>)) -> Bundles {
     let (mut bundles, mut room) = (Bundles::new(), 0);
     for parcel in parcels {
-        let weight = parcel.frame.weight();
+        let weight = parcel.weight();
         match bundles.last_mut().filter(|_| weight <= room) {
             Some((_, bundle)) => bundle.push(parcel),
             None => {
@@ -172,39 +192,4 @@ fn within_frames((to, parcels): (Seat, Vec<Parcel>)) -> Bundles {
         room = room.saturating_sub(weight);
     }
     bundles
-}
-
-impl Context {
-    /// Takes a bundle from a peer, and returns the part of it that is not to be passed on.
-    pub fn unbundle(&mut self, from: Seat, mut parcels: Vec<Parcel>) -> Vec<Parcel> {
-        // Only a neighbour's own frames are passed on, so nothing can go round in a circle.
-        let (me, neighbour) = (self.me.seat(), self.is_in_this_site(from));
-        let onward = |Parcel { frame, .. }: &mut Parcel| {
-            neighbour && frame.from.seat() == from && frame.to.seat() != me
-        };
-        for parcel in parcels.extract_if(.., onward) {
-            self.relay
-                .hold_acknowledgement(self.now, parcel.frame.to.seat(), parcel);
-        }
-        parcels
-    }
-
-    /// Feeds the neighbours whose turn it is, and returns this box's own share.
-    pub fn feed_site(&mut self) -> Vec<Parcel> {
-        let mut own = Vec::new();
-        for (to, parcels) in self.relay.release_appends(self.now) {
-            if to == self.me.seat() {
-                own.extend(parcels)
-            } else {
-                self.send(to, &Frame::Bundle(parcels))
-            }
-        }
-        own
-    }
-
-    pub fn send_acknowledgements(&mut self) {
-        for (to, parcels) in self.relay.release_acknowledgements(self.now) {
-            self.send(to, &Frame::Bundle(parcels));
-        }
-    }
 }

@@ -1,35 +1,37 @@
 use std::time::Duration;
 
 use super::*;
-use crate::base::LOGS;
-use crate::context::{Duty, Effect};
-use crate::fixtures::{context, incarnation};
-use crate::frames::Frame;
+use crate::kernel::LOGS;
+use crate::policy::context::{Duty, Effect, Shared};
+use crate::policy::fixtures::{in_seat, situation};
+use crate::policy::messages::Message;
 
 /// One of 45 boxes in five sites, linked to all the others.
-fn one_of_45(seat: Seat) -> Context {
-    let mut cx = context(45);
+fn one_of_45(seat: Seat) -> Situation {
+    let mut cx = situation(45);
     cx.charter
         .seats
         .iter_mut()
         .for_each(|holder| holder.site /= 9);
-    cx.me = incarnation(seat, 0, 0);
+    cx.me = in_seat(seat);
     cx.linked = (0..45).filter(|other| *other != seat).collect();
     cx
 }
 
 /// Whom a box with an empty disk asks for a long ledger in so many seconds, if nobody has anything for it.
-fn asked(mut cx: Context, log: usize, seconds: u64) -> Vec<Seat> {
+fn asked(mut cx: Situation, log: usize, seconds: u64) -> Vec<Seat> {
     let (mut blocks, mut source) = (BlockFetch::new(&cx, log), Source::new(&cx, log));
+    let mut shared = Shared::default();
     while cx.now < Duration::from_secs(seconds) {
-        blocks.ask(&mut cx, &mut source, 0, 1 << 30);
+        blocks.ask(&mut shared.at(&cx), &mut source, 0, 1 << 30);
         blocks.got_nothing(&cx);
         cx.now += cx.tuning.tick;
     }
-    cx.effects
+    shared
+        .effects
         .iter()
         .filter_map(|effect| {
-            if let Effect::Send { to, .. } = effect {
+            if let Effect::Send(to, _) = effect {
                 Some(*to)
             } else {
                 None
@@ -71,36 +73,25 @@ fn the_middle_seats_are_asked_first_and_neighbours_before_all_others() {
 fn a_box_with_clients_lends_an_eighth_of_what_a_voter_does() {
     let megabytes_in_ten_seconds = |duty| {
         let (mut cx, mut lender, mut lent) = (one_of_45(0), Lender::new(0), 0);
-        let [ledger, ..] = Ledger::for_each_log(&cx.keys);
-        let mut writer = Writer::new(&cx, 0, &ledger);
         let bytes = bytes::Bytes::from(vec![0; 1_000_000]);
-        cx.duty = duty;
         for _ in 0..500 {
-            lender.receive(
-                &mut cx,
-                &ledger,
-                &mut writer,
-                1,
-                LogFrame::GetBlocks { offset: 0 },
-            );
-            match cx.effects.pop() {
-                Some(Effect::Send { frame, .. }) => assert!(
-                    matches!(Frame::decode(&frame), Some(Frame::Log(0, LogFrame::Blocks { bytes, .. })) if bytes.is_empty())
-                ),
+            let mut shared = Shared {
+                duty,
+                ..Shared::default()
+            };
+            lender.lend_blocks(&mut shared.at(&cx), 1, 0);
+            match shared.effects.pop() {
+                Some(Effect::Send(_, frame)) => assert!(matches!(
+                    postcard::from_bytes(frame.for_host().unwrap()),
+                    Ok(Message::Log(0, LogMessage::Blocks { bytes, .. })) if bytes.is_empty()
+                )),
                 _ => {
-                    lender.reply(
-                        &mut cx,
-                        1,
-                        LogFrame::Blocks {
-                            offset: 0,
-                            bytes: bytes.clone(),
-                        },
-                    );
+                    let (offset, bytes) = (0, bytes.clone());
+                    lender.reply(&mut shared.at(&cx), 1, LogMessage::Blocks { offset, bytes });
                     lent += 1;
                 }
             }
-            cx.effects.clear();
-            (cx.now, cx.store_backlog) = (cx.now + cx.tuning.tick, 0);
+            cx.now += cx.tuning.tick;
         }
         lent
     };

@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use hushvault_protocol::link::Blame;
-use hushvault_protocol::token::Fingerprint;
 
 use super::recent::{MOST_COPIES, Name};
-use super::{Rank, Recent, Usage};
-use crate::base::tuning::{HOSTILE_CALLS, REPEATED_CALLS};
+use super::{Rank, Recent};
+use crate::kernel::{Usage, calls};
+use crate::policy::tuning::{HOSTILE_CALLS, REPEATED_CALLS};
 
 /// Who sent a call, as far as a valid token says.
 #[derive(Clone, Copy)]
@@ -21,12 +21,12 @@ pub struct Caller {
 }
 
 impl Caller {
-    pub(crate) fn new(token: Fingerprint, call: u8, finishing: bool, expired: bool) -> Self {
+    pub fn new(of: calls::Caller) -> Self {
         Self {
-            token: std::array::from_fn(|at| token.0[at]),
-            call,
-            finishing,
-            expired,
+            token: std::array::from_fn(|at| of.token.0[at]),
+            call: of.call,
+            finishing: of.finishing,
+            expired: of.expired,
         }
     }
 

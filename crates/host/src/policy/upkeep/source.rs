@@ -5,10 +5,9 @@
 
 use std::time::Duration;
 
-use crate::base::Seat;
-use crate::base::tuning::IMPORT_TICKS;
-use crate::charter::Charter;
-use crate::context::Context;
+use crate::kernel::charter::Charter;
+use crate::kernel::{Seat, Situation};
+use crate::policy::tuning::IMPORT_TICKS;
 
 pub(super) struct Source {
     /// The neighbours come first, and the idlest first among them.
@@ -21,7 +20,7 @@ pub(super) struct Source {
 }
 
 impl Source {
-    pub fn new(cx: &Context, log: usize) -> Self {
+    pub fn new(cx: &Situation, log: usize) -> Self {
         let (me, charter) = (cx.me.seat(), &cx.charter);
         let mut peers: Vec<_> = charter.all_seats().filter(|seat| *seat != me).collect();
         let shuffled = |seat: Seat| *blake3::hash(&[me, log as u8, seat]).as_bytes();
@@ -47,15 +46,15 @@ impl Source {
         }
     }
 
-    pub fn current(&self, cx: &Context) -> Option<Seat> {
+    pub fn current(&self, cx: &Situation) -> Option<Seat> {
         self.next_among(cx, &self.peers)
     }
 
-    pub fn current_neighbour(&self, cx: &Context) -> Option<Seat> {
+    pub fn current_neighbour(&self, cx: &Situation) -> Option<Seat> {
         self.next_among(cx, &self.peers[..self.neighbours])
     }
 
-    fn next_among(&self, cx: &Context, peers: &[Seat]) -> Option<Seat> {
+    fn next_among(&self, cx: &Situation, peers: &[Seat]) -> Option<Seat> {
         let (asked, rest) = peers.split_at(self.turn.min(peers.len()));
         rest.iter()
             .chain(asked)
@@ -64,7 +63,7 @@ impl Source {
     }
 
     /// How many neighbours are up that would import this log before this box does.
-    pub fn importers_ahead(&self, cx: &Context) -> u32 {
+    pub fn importers_ahead(&self, cx: &Situation) -> u32 {
         self.importers
             .iter()
             .filter(|seat| cx.linked.contains(seat))
@@ -90,7 +89,7 @@ impl Source {
     /// Asks the neighbours again, as one may have come up or caught up. A distant source is next after them.
     ///
     /// That takes eight round trips in a site that is rebuilding as a whole, so it is not done for every request.
-    pub fn look_nearer(&mut self, cx: &Context) {
+    pub fn look_nearer(&mut self, cx: &Situation) {
         let is_due = self
             .looked_nearer
             .is_none_or(|at| !cx.within(IMPORT_TICKS, at));

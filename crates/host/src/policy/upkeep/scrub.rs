@@ -7,13 +7,10 @@
 use std::time::Duration;
 
 use super::Task;
-use crate::base::tuning::{SCRUB_PASS_TICKS, SCRUB_STEP_TICKS};
-use crate::context::Context;
-use crate::ledger::Ledger;
-use crate::ledger::blocks::verify;
-use crate::ledger::chain::Head;
-use crate::ledger::record::Slot;
-use crate::operator::Notice;
+use crate::kernel::{self, Files, Head, Ledger, Situation, Slot};
+use crate::policy::context::Context;
+use crate::policy::tuning::{SCRUB_PASS_TICKS, SCRUB_STEP_TICKS};
+use crate::policy::words::Notice;
 
 enum Place {
     /// The slots below this one are still to check.
@@ -51,7 +48,7 @@ impl Scrub {
         self.next_step.is_none()
     }
 
-    pub fn is_due(&self, cx: &Context) -> bool {
+    pub fn is_due(&self, cx: &Situation) -> bool {
         self.next_step.is_some_and(|at| at <= cx.now)
     }
 
@@ -101,7 +98,7 @@ impl Scrub {
         self.next_step = Some(cx.now + cx.ticks(SCRUB_STEP_TICKS));
         if matches!(self.place, Place::Blocks(from) if from == reached) {
             self.place = Place::Broken(reached);
-            cx.notice(Notice::DamagedLedger(self.log));
+            cx.notice(kernel::Notice::DamagedLedger(self.log));
         } else {
             self.place = Place::Blocks(reached);
         }
@@ -114,13 +111,12 @@ impl Scrub {
         }
     }
 
-    /// How many of a peer's bytes mend the broken block. Blocks past `flushed` are not yet this box's to write.
-    pub fn mend(&mut self, cx: &Context, offset: u64, bytes: &[u8], flushed: u64) -> usize {
+    /// How many of a peer's bytes mend the broken block.
+    pub fn mend(&mut self, cx: &Situation, mut files: Files, offset: u64, bytes: &[u8]) -> usize {
         let Some(head) = self.broken_block().filter(|head| head.offset == offset) else {
             return 0;
         };
-        let ours = bytes.len().min(flushed.saturating_sub(offset) as usize);
-        let mended = verify(head, &cx.keys, self.log, &bytes[..ours]);
+        let mended = files.mend(head, bytes);
         if mended != head {
             (self.place, self.next_step) = (Place::Blocks(mended), Some(cx.now));
         }

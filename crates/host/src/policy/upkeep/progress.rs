@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use crate::base::tuning::REPORT_TICKS;
-use crate::context::Context;
-use crate::operator::Notice;
+use crate::policy::context::Context;
+use crate::policy::tuning::REPORT_TICKS;
+use crate::policy::words::Notice;
 
 #[derive(Default)]
 pub(super) struct Progress {

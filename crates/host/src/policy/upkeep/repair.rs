@@ -6,17 +6,17 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use hushvault_protocol::wire::Hint;
+
 use super::{Source, Task, Throttle};
-use crate::base::tuning::{
+use crate::kernel::{Ledger, Locator, Put, RequestId, Sealed, Seat, Situation, Slot};
+use crate::policy::context::{Context, Effect};
+use crate::policy::messages::{LogMessage, Records};
+use crate::policy::tuning::{
     ASK_ALL_ROUND, ASK_ALL_TICKS, BATCHES_IN_FLIGHT, MAX_REPAIR_REQUESTS, REPAIR_PATIENCE_TICKS,
     REPAIR_ROUNDS, REPLY_TICKS,
 };
-use crate::base::{RequestId, Seat};
-use crate::context::{Context, Outcome};
-use crate::frames::{Frame, LogFrame, Records};
-use crate::ledger::record::{Locator, Sealed, Slot};
-use crate::ledger::{Ledger, Put};
-use crate::operator::Notice;
+use crate::policy::words::Notice;
 
 /// Why records are wanted, the most urgent first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -68,7 +68,7 @@ impl Repair {
         self.batches.values().any(|it| it.reason == Reason::New)
     }
 
-    pub fn want(&mut self, cx: &Context, reason: Reason, records: &[Locator]) {
+    pub fn want(&mut self, cx: &Situation, reason: Reason, records: &[Locator]) {
         for wanted in records.chunks(cx.tuning.chunk_records) {
             self.last_number += 1;
             let batch = Batch {
@@ -92,7 +92,7 @@ impl Repair {
         locator: Locator,
     ) {
         if !ledger.holds(&locator) || self.len() >= MAX_REPAIR_REQUESTS {
-            return cx.answer(request_id, Outcome::Fetched(None));
+            return cx.push(Effect::Fetched(request_id, Err(Hint::GaveUp)));
         }
         self.clients.insert((locator.slot, request_id), cx.now);
         match self.batches.values_mut().next_back() {
@@ -108,7 +108,7 @@ impl Repair {
             !serving || cx.is_out_of_patience(REPAIR_PATIENCE_TICKS, *since)
         };
         for ((_, request_id), _) in self.clients.extract_if(.., late).collect::<Vec<_>>() {
-            cx.answer(request_id, Outcome::Fetched(None));
+            cx.push(Effect::Fetched(request_id, Err(Hint::GaveUp)));
         }
     }
 
@@ -139,7 +139,7 @@ impl Repair {
     }
 
     /// The batch to ask for next, if there is room for one: of the most urgent, the one that has been sought least.
-    pub fn due(&self, cx: &Context, throttle: &Throttle) -> Option<u64> {
+    pub fn due(&self, cx: &Situation, throttle: &Throttle) -> Option<u64> {
         let asked = self.batches.values().filter(|it| it.deadline.is_some());
         let waiting = self.batches.iter().filter(|(_, it)| it.deadline.is_none());
         let (number, next) = waiting.min_by_key(|(_, it)| (it.reason, it.round))?;
@@ -163,12 +163,11 @@ impl Repair {
             self.offer(cx, ledger, request, None);
             return 0;
         }
-        let frame = LogFrame::GetRecords {
+        let message = LogMessage::GetRecords {
             request,
             through: ledger.through(),
             wanted: batch.wanted.clone(),
         };
-        let frame = Frame::Log(self.log as u8, frame);
         match self
             .helper
             .filter(|_| batch.round == 1)
@@ -178,12 +177,12 @@ impl Repair {
                 if self.helper != Some(peer) || batch.round > 1 {
                     source.pass_over(peer);
                 }
-                cx.send(peer, &frame);
+                cx.say(peer, self.log, message);
             }
             _ => {
                 let ticks = ASK_ALL_TICKS << batch.round.saturating_sub(ASK_ALL_ROUND + 1);
                 batch.deadline = Some(cx.now + cx.ticks(ticks));
-                cx.broadcast(&frame);
+                cx.say_to_all(self.log, message);
             }
         }
         batch.wanted.len() * Locator::LEN
@@ -242,6 +241,7 @@ fn answer(
 ) {
     for ((_, request_id), _) in clients.extract_if((slot, 0)..=(slot, RequestId::MAX), |_, _| true)
     {
-        cx.answer(request_id, Outcome::Fetched(sealed.copied().map(Box::new)));
+        let found = sealed.copied().map(Box::new).ok_or(Hint::GaveUp);
+        cx.push(Effect::Fetched(request_id, found));
     }
 }

@@ -4,10 +4,10 @@
 use std::time::Duration;
 
 use super::source::Source;
-use crate::base::Seat;
-use crate::base::tuning::{IMPORT_STAGGER_TICKS, IMPORT_TICKS, REPLY_TICKS};
-use crate::context::Context;
-use crate::frames::{Frame, LogFrame};
+use crate::kernel::{Seat, Situation};
+use crate::policy::context::Context;
+use crate::policy::messages::LogMessage;
+use crate::policy::tuning::{IMPORT_STAGGER_TICKS, IMPORT_TICKS, REPLY_TICKS};
 
 pub(super) struct BlockFetch {
     log: usize,
@@ -17,7 +17,7 @@ pub(super) struct BlockFetch {
 }
 
 impl BlockFetch {
-    pub fn new(cx: &Context, log: usize) -> Self {
+    pub fn new(cx: &Situation, log: usize) -> Self {
         Self {
             log,
             next_request: cx.now,
@@ -25,7 +25,7 @@ impl BlockFetch {
         }
     }
 
-    pub fn end_wait(&mut self, cx: &Context) {
+    pub fn end_wait(&mut self, cx: &Situation) {
         self.waiting_since = cx.now;
     }
 
@@ -37,15 +37,12 @@ impl BlockFetch {
             // A useful reply makes this peer the source again.
             source.pass_over(peer);
             self.next_request = cx.now + cx.ticks(REPLY_TICKS);
-            cx.send(
-                peer,
-                &Frame::Log(self.log as u8, LogFrame::GetBlocks { offset }),
-            );
+            cx.say(peer, self.log, LogMessage::GetBlocks { offset });
         }
     }
 
     /// A short gap is not worth waiting for a neighbour to import it.
-    fn choose(&self, cx: &Context, source: &Source, missing_bytes: u64) -> Option<Seat> {
+    fn choose(&self, cx: &Situation, source: &Source, missing_bytes: u64) -> Option<Seat> {
         let is_long = missing_bytes > cx.tuning.segment_bytes as u64 / 32;
         let ahead = source.importers_ahead(cx);
         if is_long
@@ -61,11 +58,11 @@ impl BlockFetch {
         }
     }
 
-    pub fn got_nothing(&mut self, cx: &Context) {
+    pub fn got_nothing(&mut self, cx: &Situation) {
         self.next_request = self.next_request.min(cx.now + cx.tuning.tick / 4);
     }
 
-    pub fn got_blocks(&mut self, cx: &Context) {
+    pub fn got_blocks(&mut self, cx: &Situation) {
         self.next_request = cx.now;
     }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use hushvault_protocol::link::Room;
 use strum::{EnumCount, IntoStaticStr, VariantArray};
 
-use crate::base::tuning::{FULL_WAIT, HOSTILE_PER_SECOND, LONGEST_WAIT, MAX_WAITING};
+use crate::policy::tuning::{FULL_WAIT, HOSTILE_PER_SECOND, LONGEST_WAIT, MAX_WAITING};
 
 /// Best first.
 #[derive(

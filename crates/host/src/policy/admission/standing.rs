@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use hushvault_protocol::envelope::Envelope;
 
 use super::Rank;
-use crate::base::tuning::{MOST_CREDIT_CALLS, PROVEN_CALLS};
+use crate::policy::tuning::{MOST_CREDIT_CALLS, PROVEN_CALLS};
 
 #[derive(Default)]
 pub struct Standing {

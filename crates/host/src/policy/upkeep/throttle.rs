@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use crate::base::LOGS;
-use crate::base::tuning::BURST_TICKS;
-use crate::context::{Context, Duty};
+use crate::kernel::{LOGS, Situation};
+use crate::policy::context::{Context, Duty};
+use crate::policy::tuning::BURST_TICKS;
 
 #[derive(Default)]
 pub(super) struct Throttle {
@@ -13,29 +13,29 @@ pub(super) struct Throttle {
 }
 
 impl Throttle {
-    pub fn is_open(&self, cx: &Context) -> bool {
+    pub fn is_open(&self, cx: &Situation) -> bool {
         self.paid_at <= cx.now + cx.ticks(BURST_TICKS)
     }
 
     /// Each log fetches at a fifth of the box's rate.
-    pub fn fetched(&mut self, cx: &Context, bytes: usize) {
+    pub fn fetched(&mut self, cx: &Situation, bytes: usize) {
         self.charge(cx, Self::cost(cx, bytes));
     }
 
     /// A box that only votes lends enough for two that rebuild, and one with clients a quarter of what one needs.
     pub fn lent(&mut self, cx: &Context, bytes: usize) {
-        match cx.duty {
+        match cx.shared.duty {
             Duty::Nothing => {}
             Duty::Votes => self.charge(cx, Self::cost(cx, bytes) / 2),
             Duty::Clients => self.charge(cx, Self::cost(cx, bytes) * 4),
         }
     }
 
-    fn cost(cx: &Context, bytes: usize) -> Duration {
+    fn cost(cx: &Situation, bytes: usize) -> Duration {
         Duration::from_secs_f64((bytes * LOGS) as f64 / cx.tuning.rebuild_bytes_per_s as f64)
     }
 
-    fn charge(&mut self, cx: &Context, cost: Duration) {
+    fn charge(&mut self, cx: &Situation, cost: Duration) {
         self.paid_at = self.paid_at.max(cx.now) + cost;
     }
 }

@@ -6,25 +6,20 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use raft::eraftpb::{Message, MessageType};
-use raft::{Progress, ProgressState, ProgressTracker};
-
-use super::leader::Leader;
-use super::node::Node;
 use super::pacing::is_presumed;
-use super::seats::Joiners;
-use crate::base::Seat;
-use crate::base::tuning::{
+use super::tuning::{
     RELAY_BEGIN_ENTRIES, RELAY_LONG_REST_TICKS, RELAY_MOVE_TICKS, RELAY_REST_TICKS,
-    RELAY_SLOW_ENTRIES, RELAY_STEP_ENTRIES, RELAY_TRAIL_TICKS, SETTLE_TICKS,
+    RELAY_SLOW_ENTRIES, RELAY_STEP_ENTRIES, RELAY_TRAIL_TICKS,
 };
-use crate::charter::order::Incarnation;
-use crate::context::Context;
+use crate::kernel::host::{Follower, Lead};
+use crate::kernel::order::Incarnation;
+use crate::kernel::{LOGS, Parcel, Seat, Situation, succession};
 
-#[derive(Default)]
-pub(super) struct Routes {
+pub struct Routes {
     by_site: BTreeMap<u8, Route>,
     resting_until: BTreeMap<Incarnation, Duration>,
+    /// The box that each log would most like as its leader.
+    favourites: [Seat; LOGS],
 }
 
 struct Route {
@@ -40,66 +35,49 @@ struct Route {
 type Streaming = BTreeMap<Incarnation, u64>;
 
 /// One append, and all those in one site who are to get it.
-pub(super) struct Relayed {
+pub struct Relayed {
     pub relay: Incarnation,
-    pub message: Message,
+    pub parcel: Parcel,
     pub to: Vec<Incarnation>,
 }
 
-impl Leader {
-    pub fn choose_routes(&self, cx: &Context, node: &mut Node, joiners: &Joiners) {
-        let raft = &mut node.raw.raft;
-        let streams = |(id, progress): (&u64, &Progress)| {
-            let one = Incarnation::of_raft_id(*id);
-            let close = self.heard.is_close(cx, *id) && cx.linked.contains(&one.seat());
-            (close && progress.state == ProgressState::Replicate && !is_presumed(progress))
-                .then_some((one, progress.matched))
-        };
-        let mut streaming: Streaming = raft.prs().iter().filter_map(streams).collect();
-        // The leader may be its own site's relay, and is always in step with the best of its neighbours.
-        let neighbours = streaming
-            .iter()
-            .filter(|(one, _)| cx.is_in_this_site(one.seat()));
-        streaming.extend(
-            neighbours
-                .map(|(_, matched)| *matched)
-                .max()
-                .map(|best| (cx.me, best)),
-        );
-        // A box that is about to stop announces itself, and one that leads has work enough.
-        let unsettled = |seat| {
-            if seat == cx.me.seat() {
-                cx.leaving
-            } else {
-                joiners.recent(cx, seat, SETTLE_TICKS).is_some()
-            }
-        };
-        let rank = |seat| (unsettled(seat), self.favourites.contains(&seat), seat);
-        for one in node
-            .routes
-            .choose(cx, &streaming, raft.raft_log.committed, rank)
-        {
-            // Sending again what it has not acknowledged spares it a gap, and the round trip of reporting one.
-            if let Some(progress) = raft
-                .mut_prs()
-                .get_mut(one.raft_id())
-                .filter(|_| one != cx.me)
-                && progress.state == ProgressState::Replicate
-            {
-                progress.become_replicate();
-            }
+impl Routes {
+    pub fn new(cx: &Situation) -> Self {
+        Self {
+            by_site: BTreeMap::new(),
+            resting_until: BTreeMap::new(),
+            favourites: std::array::from_fn(|log| succession(&cx.charter, log)[0]),
         }
     }
-}
 
-impl Routes {
     /// Returns the followers that have left a route, and so may never get what its relay holds for them.
-    ///
+    pub fn tick(&mut self, cx: &Situation, lead: &Lead) -> Vec<Incarnation> {
+        let streams = |it: &&Follower| {
+            it.is_close && cx.linked.contains(&it.who.seat()) && it.streams && !is_presumed(it)
+        };
+        let streaming = lead.followers.iter().filter(streams);
+        let mut streaming: Streaming = streaming.map(|it| (it.who, it.matched)).collect();
+        // The leader may be its own site's relay, and is always in step with the best of its neighbours.
+        let neighbours = (streaming.iter()).filter(|(one, _)| cx.is_in_this_site(one.seat()));
+        let best = neighbours.map(|(_, matched)| *matched).max();
+        streaming.extend(best.map(|best| (cx.me, best)));
+        // A box that is about to stop announces itself, and one that leads has work enough.
+        let announced = lead.followers.iter().filter(|it| !it.is_settled);
+        let announced: Vec<Seat> = announced.map(|it| it.who.seat()).collect();
+        let unsettled = |seat| match seat == cx.me.seat() {
+            true => cx.leaving,
+            false => announced.contains(&seat),
+        };
+        let favourites = self.favourites;
+        let rank = |seat| (unsettled(seat), favourites.contains(&seat), seat);
+        self.choose(cx, &streaming, lead.committed, rank)
+    }
+
     /// All five leaders must come to the same relay, or their entries would not share its rounds. So each takes
     /// the fit box with the lowest `rank`, whatever it had before.
     fn choose<R: Ord>(
         &mut self,
-        cx: &Context,
+        cx: &Situation,
         streaming: &Streaming,
         committed: u64,
         rank: impl Fn(Seat) -> R,
@@ -157,7 +135,7 @@ impl Routes {
     /// That is all members if the relay is in trouble. Otherwise it returns how far the relay has got.
     fn drop_the_troubled(
         &mut self,
-        cx: &Context,
+        cx: &Situation,
         route: &mut Route,
         streaming: &Streaming,
         committed: u64,
@@ -200,52 +178,25 @@ impl Routes {
 
     /// Takes out the messages that go by a relay. Every append of a stream must, or one would overtake another.
     /// While appends flow they do the work of heartbeats, which are dropped.
-    pub fn gather(
-        &mut self,
-        cx: &Context,
-        followers: &ProgressTracker,
-        messages: &mut Vec<Message>,
-    ) -> Vec<Relayed> {
-        let content = |message: &Message| {
-            (
-                message.term,
-                message.index,
-                message.entries.len(),
-                message.commit,
-            )
-        };
+    pub fn gather(&mut self, cx: &Situation, parcels: &mut Vec<Parcel>) -> Vec<Relayed> {
         let mut gathered: Vec<Relayed> = Vec::new();
-        for message in std::mem::take(messages) {
-            let to = Incarnation::of_raft_id(message.to);
-            let streams = followers
-                .get(message.to)
-                .is_some_and(|at| at.state == ProgressState::Replicate);
-            let route = cx
-                .charter
-                .site_of(to.seat())
-                .and_then(|site| self.by_site.get_mut(&site));
-            match (
-                route.filter(|route| streams && route.members.contains_key(&to)),
-                message.msg_type,
-            ) {
-                (Some(route), MessageType::MsgHeartbeat) if cx.within(1, route.last_append) => {}
-                (Some(route), MessageType::MsgAppend) => {
+        for parcel in std::mem::take(parcels) {
+            let to = parcel.to();
+            let route = (cx.charter.site_of(to.seat())).and_then(|it| self.by_site.get_mut(&it));
+            match route.filter(|route| parcel.streams && route.members.contains_key(&to)) {
+                Some(route) if parcel.is_heartbeat() && cx.within(1, route.last_append) => {}
+                Some(route) if parcel.append().is_some() => {
                     route.last_append = cx.now;
-                    match gathered
-                        .iter_mut()
-                        .rfind(|earlier| earlier.relay == route.relay)
-                    {
-                        Some(earlier) if content(&earlier.message) == content(&message) => {
-                            earlier.to.push(to)
-                        }
-                        _ => gathered.push(Relayed {
+                    match gathered.iter_mut().rfind(|it| it.relay == route.relay) {
+                        Some(last) if last.parcel.append() == parcel.append() => last.to.push(to),
+                        _ => gathered.extend(parcel.readdressed(to).map(|parcel| Relayed {
                             relay: route.relay,
-                            message,
+                            parcel,
                             to: vec![to],
-                        }),
+                        })),
                     }
                 }
-                _ => messages.push(message),
+                _ => parcels.push(parcel),
             }
         }
         gathered

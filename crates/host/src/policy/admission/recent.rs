@@ -11,9 +11,8 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
-
-use crate::base::tuning::{RECENT_BUCKETS, RECENT_WAYS, TOKEN_MEMORY_S};
+use crate::kernel::Usage;
+use crate::policy::tuning::{RECENT_BUCKETS, RECENT_WAYS, TOKEN_MEMORY_S};
 
 /// The start of a hash that only its owner knows, so nobody can aim at someone else's place in the table.
 pub(super) type Name = [u8; 5];
@@ -22,13 +21,6 @@ pub(super) type Name = [u8; 5];
 pub(super) const MOST_COPIES: u32 = 3;
 /// A slot's time is in seconds, and wraps around at this.
 const CLOCK: u32 = 1 << 12;
-
-/// What one box tells the others. `call` is a byte of a keyed hash of the call.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Usage {
-    pub(crate) name: Name,
-    pub(crate) call: u8,
-}
 
 /// Any thread reads and writes it without a lock. A race can only lose a usage.
 pub struct Recent(Box<[AtomicU64]>);

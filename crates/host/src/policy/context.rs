@@ -1,0 +1,113 @@
+//! What the parts of the policy share: the vault's situation, and the list of effects.
+
+use std::ops::Deref;
+
+use hushvault_protocol::wire::Hint;
+
+use super::messages::{LogMessage, Message};
+use super::tuning::BUSY_STORE_JOBS;
+use super::upkeep::store::{Job, Task};
+use super::words::Notice;
+use crate::kernel::{
+    JournalJob, Outcome, RequestId, Sealed, Seat, Situation, StoreJob, Usage, Wire,
+};
+
+/// What the engine leaves for the box to carry out.
+pub enum Effect {
+    Send(Seat, Wire),
+    Outcome(RequestId, Outcome),
+    /// Each fetch gets exactly one.
+    Fetched(RequestId, Result<Box<Sealed>, Hint>),
+    /// Run it with `Journal::run`. Only one is under way at a time.
+    Journal(JournalJob),
+    /// Run those of each log in order. The policy bounds how many wait.
+    Store(Job),
+    Notice(Notice),
+    /// Give these to `Recent::note_all`.
+    Usages(Vec<Usage>),
+}
+
+/// What clients would lose if this box were slow. It decides how much the box lends to one that rebuilds.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub enum Duty {
+    /// It does not serve, perhaps because it is rebuilding too.
+    #[default]
+    Nothing,
+    Votes,
+    /// It leads a log, or is taking calls.
+    Clients,
+}
+
+#[derive(Default)]
+pub struct Shared {
+    pub effects: Vec<Effect>,
+    pub duty: Duty,
+    /// Store jobs that are not yet done.
+    pub store_backlog: usize,
+}
+
+pub struct Context<'a> {
+    situation: &'a Situation,
+    pub shared: &'a mut Shared,
+}
+
+impl Shared {
+    pub fn at<'a>(&'a mut self, situation: &'a Situation) -> Context<'a> {
+        Context {
+            situation,
+            shared: self,
+        }
+    }
+}
+
+impl Context<'_> {
+    pub fn push(&mut self, effect: Effect) {
+        self.shared.store_backlog += usize::from(matches!(effect, Effect::Store(_)));
+        self.shared.effects.push(effect);
+    }
+
+    pub fn send(&mut self, to: Seat, frame: Wire) {
+        if self.linked.contains(&to) {
+            self.push(Effect::Send(to, frame));
+        }
+    }
+
+    /// To that box's host.
+    pub fn say(&mut self, to: Seat, log: usize, message: LogMessage) {
+        self.send(to, Wire::of_host(&Message::Log(log as u8, message)));
+    }
+
+    pub fn say_to_all(&mut self, log: usize, message: LogMessage) {
+        let frame = Wire::of_host(&Message::Log(log as u8, message));
+        for &to in &self.situation.linked {
+            self.push(Effect::Send(to, frame.clone()));
+        }
+    }
+
+    pub fn queue(&mut self, jobs: impl IntoIterator<Item = StoreJob>) {
+        for job in jobs {
+            self.push(Effect::Store(Job::Vault(job)));
+        }
+    }
+
+    pub fn store(&mut self, log: usize, task: Task) {
+        self.push(Effect::Store(Job::Upkeep(log, task)));
+    }
+
+    /// Work that can wait does so while this is true.
+    pub fn store_is_busy(&self) -> bool {
+        self.shared.store_backlog > BUSY_STORE_JOBS
+    }
+
+    pub fn notice(&mut self, notice: impl Into<Notice>) {
+        self.push(Effect::Notice(notice.into()));
+    }
+}
+
+impl Deref for Context<'_> {
+    type Target = Situation;
+
+    fn deref(&self) -> &Situation {
+        self.situation
+    }
+}

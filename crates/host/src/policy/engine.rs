@@ -1,0 +1,137 @@
+//! A vault with its policy. Events go in and effects come out.
+
+use std::borrow::BorrowMut;
+use std::time::Duration;
+
+use hushvault_protocol::wire::Hint;
+
+use super::admission::Pressure;
+use super::messages::Message;
+use super::tuning::{FLEET_BACKLOG_ATTEMPTS, MAX_USAGES, USAGES_FOR_A_BATCH};
+use super::upkeep::store::Done;
+use super::{Effect, Policy};
+use crate::kernel::host::Host;
+use crate::kernel::{self, Files, LOGS, Locator, RequestId, Seat, Situation, Usage, Vault};
+
+pub enum Event {
+    Vault(kernel::Event),
+    /// A call needs this record, and the slot on this disk did not open.
+    Fetch(RequestId, Locator),
+    Upkeep(usize, Done),
+}
+
+/// The simulator wraps the policy in an `H` that lies.
+pub struct Engine<H = Policy> {
+    pub vault: Vault<H>,
+}
+
+impl<H: Host + BorrowMut<Policy>> Engine<H> {
+    pub fn new(vault: Vault<H>) -> Self {
+        let mut engine = Self { vault };
+        for log in 0..LOGS {
+            let (policy, at, files) = engine.parts(log);
+            policy.take_on(at, &files);
+        }
+        engine
+    }
+
+    pub fn handle(&mut self, event: Event) {
+        match event {
+            Event::Fetch(id, locator) => self.fetch(id, locator),
+            Event::Upkeep(..) if self.vault.has_halted() => {}
+            Event::Upkeep(log, done) => {
+                let (policy, at, files) = self.parts(log);
+                policy.shared.store_backlog -= 1;
+                let cx = &mut policy.shared.at(at);
+                policy.logs[log].upkeep.done(cx, files.ledger(), done);
+            }
+            Event::Vault(event) => self.pass_on(event),
+        }
+    }
+
+    fn pass_on(&mut self, event: kernel::Event) {
+        match &event {
+            kernel::Event::Frame(from, frame) if let Some(message) = frame.for_host() => {
+                return self.receive(*from, message);
+            }
+            kernel::Event::Request(..) => drop(self.takes_request()),
+            kernel::Event::Store(_) => self.policy().shared.store_backlog -= 1,
+            _ => {}
+        }
+        self.vault.handle(event);
+    }
+
+    fn receive(&mut self, from: Seat, message: &[u8]) {
+        match postcard::from_bytes::<Message>(message) {
+            _ if self.vault.has_halted() => {}
+            Ok(message) if message.log() < LOGS => {
+                let (policy, at, files) = self.parts(message.log());
+                policy.receive(at, files, from, message);
+            }
+            _ => {
+                let (policy, at, _) = self.parts(0);
+                policy.shared.at(at).notice(kernel::Notice::BadFrame(from));
+            }
+        }
+    }
+
+    fn fetch(&mut self, id: RequestId, locator: Locator) {
+        let (is_taken, log) = (self.takes_request(), usize::from(locator.log));
+        let (policy, at, files) = self.parts(log);
+        let cx = &mut policy.shared.at(at);
+        if is_taken {
+            (policy.logs[log].upkeep).fetch_for(cx, files.ledger(), id, locator)
+        } else {
+            cx.push(Effect::Fetched(id, Err(Hint::NoMajority)))
+        }
+    }
+
+    /// Notes the time of one that is taken, which shows that gateways are using this box.
+    fn takes_request(&mut self) -> bool {
+        let now = self.parts(0).1.now;
+        let is_taken = self.vault.takes_requests();
+        if is_taken {
+            self.policy().last_request = Some(now);
+        }
+        is_taken
+    }
+
+    /// Call after any number of events, and at `wake_at`.
+    pub fn poll(&mut self) -> Vec<Effect> {
+        self.vault.poll();
+        self.policy().take_effects()
+    }
+
+    pub fn wake_at(&self) -> Duration {
+        let relay = self.vault.host().borrow().relay.wake_at();
+        let relay = relay.filter(|_| !self.vault.has_halted());
+        self.vault.wake_at().min(relay.unwrap_or(Duration::MAX))
+    }
+
+    /// Passes usages to every box, this one included.
+    pub fn spread(&mut self, usages: impl Iterator<Item = Usage>) {
+        let waiting = &mut self.policy().usages;
+        waiting.extend(usages.take(MAX_USAGES - waiting.len()));
+        if waiting.len() >= USAGES_FOR_A_BATCH {
+            self.vault.nudge();
+        }
+    }
+
+    /// For admission.
+    pub fn pressure(&self) -> Pressure {
+        let boxes = self.vault.situation().linked.len() + 1;
+        Pressure {
+            serving: self.vault.takes_requests(),
+            backlog: (self.vault.late_attempts() * boxes) as f32 / FLEET_BACKLOG_ATTEMPTS as f32,
+        }
+    }
+
+    fn policy(&mut self) -> &mut Policy {
+        self.parts(0).0
+    }
+
+    fn parts(&mut self, log: usize) -> (&mut Policy, &Situation, Files<'_>) {
+        let (host, at, files) = self.vault.with_files(log);
+        (host.borrow_mut(), at, files)
+    }
+}

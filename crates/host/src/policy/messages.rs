@@ -1,0 +1,59 @@
+//! What hosts say to each other. The kernel carries these beside its own frames, and believes none of them.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::kernel::Locator;
+use crate::kernel::hardware::Position;
+
+#[derive(Serialize, Deserialize)]
+pub enum Message {
+    Log(u8, LogMessage),
+    /// Asks how long ago the receiver's last beat was. `asked_us` is by the asker's clock, and comes back to it.
+    AskPhase {
+        asked_us: u64,
+    },
+    Phase {
+        asked_us: u64,
+        phase_us: u64,
+    },
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum LogMessage {
+    GetBlocks {
+        offset: u64,
+    },
+    /// Straight from the sender's disk, so the receiver verifies them.
+    Blocks {
+        offset: u64,
+        bytes: Bytes,
+    },
+    GetRecords {
+        request: u64,
+        through: u64,
+        wanted: Vec<Locator>,
+    },
+    Records(Records),
+    /// The sender misses its leader, and its log ends here.
+    Leaderless(Position),
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Records {
+    pub request: u64,
+    /// Each after its slot's number. They are straight from the sender's disk, so the receiver verifies them.
+    pub found: Bytes,
+    /// Erased or replaced by a committed command that the receiver has not reached yet.
+    pub superseded: Vec<Locator>,
+}
+
+impl Message {
+    /// The beat is no log's own, and goes by the first.
+    pub fn log(&self) -> usize {
+        match self {
+            Self::Log(log, _) => usize::from(*log),
+            Self::AskPhase { .. } | Self::Phase { .. } => 0,
+        }
+    }
+}

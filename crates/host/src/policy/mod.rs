@@ -1,0 +1,208 @@
+//! The host's side of the kernel's [`Host`] trait: all that is decided only for speed. It has no sockets, files or
+//! clock, so the simulator runs it too.
+//!
+//! | | |
+//! |---|---|
+//! | [`admission`] | who is served first |
+//! | `beat` | when the leaders cut their entries |
+//! | `routes`, `relay` | how an append reaches a site once, and is handed on there |
+//! | `pacing` | how fast a leader sends to followers that lag |
+//! | `candidates` | who stands for election first |
+//! | `upkeep` | fetching, repair and the scrub |
+//! | `engine` | ties the policy to a vault: events in, effects out |
+
+pub mod admission;
+mod beat;
+mod candidates;
+mod context;
+mod engine;
+#[cfg(test)]
+pub(crate) mod fixtures;
+mod messages;
+mod pacing;
+mod relay;
+mod routes;
+pub mod tuning;
+mod upkeep;
+mod words;
+
+use std::time::Duration;
+
+use self::beat::Beat;
+use self::candidates::Candidates;
+pub use self::context::Effect;
+use self::context::{Duty, Shared};
+pub use self::engine::{Engine, Event};
+use self::messages::{LogMessage, Message};
+use self::pacing::Pacing;
+use self::relay::Relay;
+use self::routes::{Relayed, Routes};
+use self::tuning::CALLS_TICKS;
+use self::upkeep::Upkeep;
+pub use self::upkeep::store::Job;
+pub use self::words::Notice;
+use crate::kernel::host::{self, Candidacy, Host, Lead, Pace, Repairs};
+use crate::kernel::order::Incarnation;
+use crate::kernel::{self, Files, Parcel, Seat, Situation, Usage, Wire};
+
+#[derive(Default)]
+pub struct Policy {
+    shared: Shared,
+    beat: Beat,
+    relay: Relay,
+    /// By log. There is none until [`Self::take_on`].
+    logs: Vec<LogPolicy>,
+    /// They ride on the next batch, to whichever log.
+    usages: Vec<Usage>,
+    last_request: Option<Duration>,
+}
+
+struct LogPolicy {
+    candidates: Candidates,
+    pacing: Pacing,
+    routes: Routes,
+    upkeep: Upkeep,
+}
+
+impl Policy {
+    /// Call for each log in turn, before the vault's first poll.
+    pub fn take_on(&mut self, at: &Situation, files: &Files) {
+        self.relay = Relay::new(at);
+        self.logs.push(LogPolicy {
+            candidates: Candidates::default(),
+            pacing: Pacing::default(),
+            routes: Routes::new(at),
+            upkeep: Upkeep::new(at, files),
+        });
+    }
+
+    pub fn take_effects(&mut self) -> Vec<Effect> {
+        std::mem::take(&mut self.shared.effects)
+    }
+
+    /// Takes what another box's host has sent. `files` are those of the log that it is about.
+    pub fn receive(&mut self, at: &Situation, files: Files, from: Seat, message: Message) {
+        let (cx, log) = (&mut self.shared.at(at), &mut self.logs[files.log()]);
+        match message {
+            Message::Log(_, LogMessage::Leaderless(end)) => log.candidates.heard(cx, from, end),
+            Message::Log(_, message) => log.upkeep.receive(cx, files, from, message),
+            Message::AskPhase { asked_us } => self.beat.tell(cx, from, asked_us),
+            Message::Phase { asked_us, phase_us } => self.beat.learn(cx, from, asked_us, phase_us),
+        }
+    }
+
+    fn route(&mut self, at: &Situation, mut parcels: Vec<Parcel>, fed_by: Option<Seat>) {
+        let Some(log) = parcels.first().map(Parcel::log) else {
+            return;
+        };
+        let (cx, me) = (&mut self.shared.at(at), at.me.seat());
+        for Relayed { relay, parcel, to } in self.logs[log].routes.gather(cx, &mut parcels) {
+            if relay == cx.me {
+                self.relay.hold_append(cx.now, &parcel, &to)
+            } else {
+                cx.send(relay.seat(), Wire::relay(parcel, to))
+            }
+        }
+        // An acknowledgement goes back the way that the append came.
+        let relay = fed_by.filter(|relay| *relay == me || cx.linked.contains(relay));
+        for parcel in parcels {
+            let to = parcel.to().seat();
+            match relay.filter(|_| parcel.is_acknowledgement()) {
+                Some(relay) if relay == me => self.relay.hold_acknowledgement(cx.now, to, parcel),
+                Some(relay) => self.relay.hold_acknowledgement(cx.now, relay, parcel),
+                None => cx.send(to, Wire::direct(parcel)),
+            }
+        }
+    }
+
+    fn overhear(&mut self, at: &Situation, notice: &kernel::Notice) {
+        match *notice {
+            kernel::Notice::Leading { log, .. } => self.logs[log].pacing = Pacing::default(),
+            kernel::Notice::Entered(_) => {
+                (self.logs.iter_mut()).for_each(|log| log.routes = Routes::new(at))
+            }
+            _ => {}
+        }
+    }
+
+    fn attend(&mut self, at: &Situation, serves: bool, leads: bool) {
+        let takes_calls = (self.last_request).is_some_and(|then| at.within(CALLS_TICKS, then));
+        self.shared.duty = match serves {
+            _ if takes_calls || leads => Duty::Clients,
+            true => Duty::Votes,
+            false => Duty::Nothing,
+        };
+        for log in &mut self.logs {
+            log.upkeep.give_up(&mut self.shared.at(at), serves);
+        }
+    }
+}
+
+impl Host for Policy {
+    fn carry_out(&mut self, at: &Situation, effect: host::Effect) {
+        let cx = &mut self.shared.at(at);
+        match effect {
+            host::Effect::Send { to, frame } => cx.send(to, frame),
+            host::Effect::Route { parcels, fed_by } => self.route(at, parcels, fed_by),
+            host::Effect::Relay(parcel, to) => self.relay.hold_append(at.now, &parcel, &to),
+            host::Effect::Outcome(id, outcome) => cx.push(Effect::Outcome(id, outcome)),
+            host::Effect::Journal(job) => cx.push(Effect::Journal(job)),
+            host::Effect::Store(job) => cx.queue([job]),
+            host::Effect::Absorbed(log, records) => self.logs[log].upkeep.absorbed(cx, records),
+            host::Effect::Notice(notice) => {
+                cx.notice(notice.clone());
+                self.overhear(at, &notice);
+            }
+            host::Effect::Usages(usages) => cx.push(Effect::Usages(usages)),
+            host::Effect::Tick => self.beat.keep(cx),
+            host::Effect::Standing { serves, leads } => self.attend(at, serves, leads),
+            host::Effect::Polled => self.relay.send_acknowledgements(cx),
+        }
+    }
+
+    fn next_beat(&self, at: &Situation, early: Duration) -> Duration {
+        self.beat.next(at, early)
+    }
+
+    fn take_usages(&mut self) -> Vec<Usage> {
+        std::mem::take(&mut self.usages)
+    }
+
+    fn unbundle(&mut self, at: &Situation, from: Seat, parcels: Vec<Parcel>) -> Vec<Parcel> {
+        self.relay.unbundle(at, from, parcels)
+    }
+
+    fn release(&mut self, at: &Situation) -> Vec<Parcel> {
+        self.relay.feed_site(&mut self.shared.at(at))
+    }
+
+    fn pace(&mut self, at: &Situation, mut lead: Lead) -> Vec<(Incarnation, Pace)> {
+        let log = &mut self.logs[lead.log];
+        let mut paces = log.pacing.tick(at, &mut lead);
+        if at.tuning.relays {
+            // Sending again what it has not acknowledged spares it a gap, and the round trip of reporting one.
+            let left = log.routes.tick(at, &lead).into_iter();
+            paces.extend(left.filter(|it| *it != at.me).map(|it| (it, Pace::Resend)));
+        }
+        paces
+    }
+
+    fn rank(&mut self, at: &Situation, candidacy: Candidacy) -> usize {
+        let cx = &mut self.shared.at(at);
+        self.logs[candidacy.log].candidates.rank(cx, candidacy)
+    }
+
+    fn poll_files(&mut self, at: &Situation, files: Files) {
+        let cx = &mut self.shared.at(at);
+        self.logs[files.log()].upkeep.poll(cx, files);
+    }
+
+    fn tick_files(&mut self, at: &Situation, files: Files, is_current: bool) {
+        let cx = &mut self.shared.at(at);
+        self.logs[files.log()].upkeep.tick(cx, files, is_current);
+    }
+
+    fn repairs(&self, log: usize) -> Repairs {
+        self.logs[log].upkeep.repairs()
+    }
+}

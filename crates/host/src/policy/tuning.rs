@@ -1,0 +1,152 @@
+//! Every timeout, bound and size of the policy that is a matter of choice. None of them matters for safety.
+//!
+//! A name ends in its unit, unless its type has one. The relations between them are asserted at the end.
+
+use std::time::Duration;
+
+use hushvault_protocol::GUESSES;
+
+pub use crate::kernel::tuning::{APPENDS_IN_FLIGHT, MAX_FRAME, MAX_USAGES};
+use crate::kernel::tuning::{OUTCOME_TICKS, Tuning};
+use crate::kernel::{LOGS, Locator};
+
+// Elections and replication.
+
+/// A box without a leader says this often where its log ends.
+pub const CANDIDACY_TICKS: u32 = 15;
+/// What may wait for one link to a peer. A slower peer loses frames.
+pub const LINK_QUEUE_BYTES: usize = 4 * MAX_FRAME;
+/// On their way to a follower that lags, while it has its turn.
+pub const APPENDS_IN_TURN: usize = 24;
+/// So many followers catch up at once, or their backlogs would fill the links.
+pub const LAGGARDS_IN_TURN: usize = 3;
+/// A follower lags if it is this far behind. That is counted from the commit, so that a majority
+/// never lags.
+pub const LAG_ENTRIES: u64 = 256;
+/// What a lagging follower has not acknowledged by now is lost. Raft would write off one append
+/// with each heartbeat, and send nothing until they had fallen below the new bound: 25 s for a
+/// follower that was cut off.
+pub const STALL_TICKS: u32 = 25;
+
+// Relays and the beat.
+
+/// How far a follower may be behind its relay to join it, and a relay behind its site's best to
+/// begin.
+pub const RELAY_STEP_ENTRIES: u64 = 4;
+/// How far a relay may be behind the commit, which the nearest sites decide, to begin.
+pub const RELAY_BEGIN_ENTRIES: u64 = 32;
+/// The same, to go on. It is more, so that a relay at the edge is not dropped and chosen by turns.
+pub const RELAY_SLOW_ENTRIES: u64 = 64;
+/// How long a follower is sent to directly after it has left its relay.
+pub const RELAY_REST_TICKS: u32 = 50;
+/// A follower that trails its relay by this long, or falls silent while the relay goes on, may be
+/// out of its reach.
+pub const RELAY_TRAIL_TICKS: u32 = 25;
+/// How long such a follower is sent to directly.
+pub const RELAY_LONG_REST_TICKS: u32 = 500;
+/// Between one relay and a better one, so that the new stream cannot overtake what was sent again.
+pub const RELAY_MOVE_TICKS: u32 = 10;
+/// Between two readings of another box's beat.
+pub const PHASE_READING_TICKS: u32 = 25;
+/// The best reading is worth this much less at each new one, so that clocks which drift apart are
+/// followed.
+pub const PHASE_AGING: Duration = Duration::from_micros(100);
+
+// Storage.
+
+/// New records wait this long for company, unless someone needs one. Each write wakes two threads.
+pub const WRITE_TICKS: u32 = 12;
+/// With more jobs than this at the store, work that can wait does so.
+pub const BUSY_STORE_JOBS: usize = 64;
+/// How long a peer has to answer a request for blocks or records.
+pub const REPLY_TICKS: u32 = 40;
+/// A box fetches from another site once its neighbours have given it nothing for this long. They
+/// may be cut off.
+pub const IMPORT_TICKS: u32 = 200;
+/// It waits this much longer for each neighbour that comes before it, so that only one imports.
+pub const IMPORT_STAGGER_TICKS: u32 = 25;
+/// Batches of records on their way at once. Those of all five logs fit in one link's queue.
+pub const BATCHES_IN_FLIGHT: usize = 3;
+/// In one reply, whatever was asked for, so that it fits in a frame.
+pub const MAX_LENT_RECORDS: usize = 16_384;
+/// This much of a rebuild's rate may be saved up, so a box that was only restarted is not held
+/// back at all.
+pub const BURST_TICKS: u32 = 10;
+/// A rebuild's rate is taken, and the operator told, this often.
+pub const REPORT_TICKS: u32 = 500;
+/// Round 0 of a repair asks this disk, the rounds before this one ask one peer each, and the rest
+/// everyone.
+pub const ASK_ALL_ROUND: u8 = 4;
+/// After so many, a record is left to the next scrub, so that one lost record keeps no box from
+/// its seat.
+pub const REPAIR_ROUNDS: u8 = ASK_ALL_ROUND + 3;
+/// The shortest wait for replies when everyone is asked. Later rounds double it.
+pub const ASK_ALL_TICKS: u32 = 15;
+/// No request may wait for a repair in a log that lacks so many records. It bounds their memory.
+pub const MAX_REPAIR_REQUESTS: usize = 10_000;
+/// A request waits this long for a record. Another box will have it on its disk.
+pub const REPAIR_PATIENCE_TICKS: u32 = 70;
+/// Between two steps of the scrub. By default, a pass over 600 million accounts then takes about a
+/// day.
+pub const SCRUB_STEP_TICKS: u32 = 150;
+/// The rest between two passes, so that a small fleet does not scrub all the time.
+pub const SCRUB_PASS_TICKS: u32 = 500;
+
+// Admission.
+
+/// A token with this many calls loses rank. A person needs it for an `open` and a few tries.
+pub const REPEATED_CALLS: u32 = 7;
+/// A token with this many is hostile. That is more than an `open` and all ten guesses.
+pub const HOSTILE_CALLS: u32 = 13;
+/// So many more good calls than bad ones show a link to be worth the cost of opening its calls.
+pub const PROVEN_CALLS: i32 = 32;
+/// The most good calls that a link can save up. A gateway may deliver much junk before it learns
+/// who sends it.
+pub const MOST_CREDIT_CALLS: i32 = 1024;
+/// What a box admits is work for all 45. Its own spare time therefore says too little, and a quiet
+/// site would flood a busy one through the logs. So no box serves more hostile requests in a
+/// second than this.
+pub const HOSTILE_PER_SECOND: u32 = 300;
+/// When calls with nothing against them wait this long, a box tells gateways that it is full.
+pub const FULL_WAIT: Duration = Duration::from_millis(20);
+/// A call that has waited this long is refused. By then its phone is about to send it elsewhere.
+pub const LONGEST_WAIT: Duration = Duration::from_millis(200);
+/// Past this many calls in the queue, the worst is refused at once. It bounds their memory.
+pub const MAX_WAITING: usize = 4096;
+/// Fewer than this are not worth a batch of their own.
+pub const USAGES_FOR_A_BATCH: usize = 256;
+/// With `RECENT_WAYS`, two million tokens, in 16 MiB.
+pub const RECENT_BUCKETS: usize = 1 << 17;
+/// Names in a bucket. One more than this could keep erasing each other, and it takes about half a
+/// million tokens to find so many for one bucket.
+pub const RECENT_WAYS: usize = 16;
+/// A token is forgotten this long after its last new call. It is one person's for minutes.
+pub const TOKEN_MEMORY_S: u32 = 300;
+/// A box that has had a call within this time counts as one that gateways are using.
+pub const CALLS_TICKS: u32 = 2;
+/// How many attempts may be late in the whole fleet, each box having an equal share: half a second
+/// of peak. More would commit no sooner, and would keep heartbeats waiting behind them.
+pub const FLEET_BACKLOG_ATTEMPTS: usize = 16_384;
+
+const _: () = {
+    let usual = Tuning::USUAL;
+    assert!(REPAIR_PATIENCE_TICKS + 2 <= OUTCOME_TICKS && USAGES_FOR_A_BATCH <= MAX_USAGES);
+
+    // A follower leaves its relay before it counts as lagging.
+    assert!(RELAY_STEP_ENTRIES < RELAY_BEGIN_ENTRIES && RELAY_BEGIN_ENTRIES < RELAY_SLOW_ENTRIES);
+    assert!(RELAY_SLOW_ENTRIES < LAG_ENTRIES && RELAY_REST_TICKS < RELAY_LONG_REST_TICKS);
+    assert!(LAGGARDS_IN_TURN * APPENDS_IN_TURN < APPENDS_IN_FLIGHT);
+
+    // A lender gives all that is asked for. It fits in a frame, and five logs' batches fit in a link's queue.
+    assert!(
+        usual.chunk_records <= MAX_LENT_RECORDS
+            && MAX_LENT_RECORDS * (Locator::LEN + 32) < MAX_FRAME
+    );
+    assert!(LOGS * BATCHES_IN_FLIGHT * usual.chunk_records * Locator::LEN < LINK_QUEUE_BYTES);
+    assert!(REPLY_TICKS < REPAIR_PATIENCE_TICKS && REPLY_TICKS < IMPORT_TICKS);
+
+    // Nobody is hostile for opening once and using all ten guesses.
+    assert!(REPEATED_CALLS < HOSTILE_CALLS && 1 + (GUESSES as u32) < HOSTILE_CALLS);
+    assert!(PROVEN_CALLS < MOST_CREDIT_CALLS);
+    assert!(FULL_WAIT.as_micros() < LONGEST_WAIT.as_micros());
+};

@@ -1,0 +1,72 @@
+//! Answers peers that ask for blocks and records, straight from the disk. The asker verifies what it gets.
+
+use bytes::Bytes;
+
+use super::Task;
+use super::throttle::Throttle;
+use crate::kernel::{Files, Locator, Seat};
+use crate::policy::context::Context;
+use crate::policy::messages::{LogMessage, Records};
+use crate::policy::tuning::MAX_LENT_RECORDS;
+
+pub(super) struct Lender {
+    log: usize,
+    throttle: Throttle,
+}
+
+impl Lender {
+    pub fn new(log: usize) -> Self {
+        Self {
+            log,
+            throttle: Throttle::default(),
+        }
+    }
+
+    pub fn receive(&self, cx: &mut Context, mut files: Files, asker: Seat, request: LogMessage) {
+        let ledger = files.ledger();
+        match request {
+            _ if cx.store_is_busy() => {}
+            LogMessage::GetBlocks { offset } => self.lend_blocks(cx, asker, offset),
+            LogMessage::GetRecords {
+                request,
+                through,
+                wanted,
+            } => {
+                let knows_better = !ledger.is_lent() && ledger.through() >= through;
+                let superseded = |locator: &Locator| knows_better && !ledger.holds(locator);
+                let (superseded, wanted) = wanted
+                    .into_iter()
+                    .take(MAX_LENT_RECORDS)
+                    .partition(superseded);
+                let reply = Records {
+                    request,
+                    found: Bytes::new(),
+                    superseded,
+                };
+                cx.queue(files.write_records());
+                cx.store(self.log, Task::ReadRecords(asker, wanted, reply));
+            }
+            _ => {}
+        }
+    }
+
+    /// With nothing, the asker goes on to the next peer. Records are not refused: they end what was begun.
+    pub fn lend_blocks(&self, cx: &mut Context, asker: Seat, offset: u64) {
+        if self.throttle.is_open(cx) {
+            cx.store(self.log, Task::ReadBlocks(asker, offset))
+        } else {
+            let bytes = Bytes::new();
+            cx.say(asker, self.log, LogMessage::Blocks { offset, bytes });
+        }
+    }
+
+    /// Sends what the store has read.
+    pub fn reply(&mut self, cx: &mut Context, asker: Seat, reply: LogMessage) {
+        if let LogMessage::Blocks { bytes, .. }
+        | LogMessage::Records(Records { found: bytes, .. }) = &reply
+        {
+            self.throttle.lent(cx, bytes.len());
+        }
+        cx.say(asker, self.log, reply);
+    }
+}

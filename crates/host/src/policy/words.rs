@@ -1,0 +1,125 @@
+//! What a box tells its operator, in words. Each notice doubles as a metric, and none names an account.
+
+use std::fmt;
+
+use crate::kernel::Notice as Vault;
+
+#[derive(Clone, Debug, strum::IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
+pub enum Notice {
+    Vault(Vault),
+    DamagedRecords {
+        log: usize,
+        count: usize,
+    },
+    RecordsUnavailable {
+        log: usize,
+        count: usize,
+    },
+    Rebuilding {
+        log: usize,
+        megabytes: u64,
+        seconds: u64,
+    },
+}
+
+impl From<Vault> for Notice {
+    fn from(notice: Vault) -> Self {
+        Self::Vault(notice)
+    }
+}
+
+impl Notice {
+    /// A short name, for metrics and for the simulator's count of rare paths.
+    pub fn kind(&self) -> &'static str {
+        match self {
+            Self::Vault(notice) => notice.into(),
+            _ => self.into(),
+        }
+    }
+
+    /// Whether an operator should look.
+    pub fn is_trouble(&self) -> bool {
+        let Self::Vault(notice) = self else {
+            return !matches!(self, Self::Rebuilding { .. });
+        };
+        matches!(
+            notice,
+            Vault::Halted(_)
+                | Vault::StaleDisk
+                | Vault::DamagedLedger(_)
+                | Vault::TablesNotSaved(_)
+                | Vault::BadFrame(_)
+                | Vault::BadEntry(_)
+                | Vault::Removed(_)
+                | Vault::RefusedOrder(_)
+                | Vault::CopyGone(_)
+        )
+    }
+}
+
+impl fmt::Display for Notice {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&match self {
+            Self::Vault(notice) => words(notice),
+            Self::DamagedRecords { log, count } => format!(
+                "{count} records of log {log} are damaged or missing; fetching them from peers"
+            ),
+            Self::RecordsUnavailable { log, count } => format!(
+                "no box could supply {count} records of log {log}; the scrub will ask again"
+            ),
+            Self::Rebuilding { log, megabytes, seconds } => format!(
+                "log {log} lacks {megabytes} MB of ledger and records, and needs about {seconds} s more"
+            ),
+        })
+    }
+}
+
+fn words(notice: &Vault) -> String {
+    match notice {
+        Vault::Halted(why) => format!(
+            "the disk or chip failed ({why}); this box acknowledges nothing more: mend it and restart the box"
+        ),
+        Vault::StaleDisk => {
+            "the disk holds less than the chip has acknowledged, so it is old, empty or damaged"
+                .into()
+        }
+        Vault::DamagedLedger(log) => {
+            format!("the ledger file of log {log} is damaged; peers will supply what it lacks")
+        }
+        Vault::SavingTables => "this box takes no calls while it saves its tables".into(),
+        Vault::SavedTables => "this box has saved its tables".into(),
+        Vault::TablesNotSaved(why) => format!(
+            "the tables were not saved ({why}), so restarts will grow slow; check the disk's room"
+        ),
+        Vault::BadFrame(seat) => format!(
+            "box {seat} sent a frame that this version cannot read; check that both run compatible versions"
+        ),
+        Vault::BadEntry(log) => {
+            format!("log {log} has an entry that this version cannot read; upgrade this box")
+        }
+        Vault::Leading { log, term } => format!("this box now leads log {log}, in term {term}"),
+        Vault::HandingOver { log, to } => format!("handing log {log} over to box {to}"),
+        Vault::Seating {
+            log,
+            learners,
+            seats,
+        } => {
+            format!("log {log} is adding {learners} learners and swapping {seats} seats")
+        }
+        Vault::Seated(log) => format!("this box is seated in log {log}"),
+        Vault::Removed(log) => format!("this incarnation has lost its place in log {log}"),
+        Vault::Snapshot { log, index } => {
+            format!("log {log} caught up from a snapshot at index {index}")
+        }
+        Vault::Truncated(log) => format!("a new leader replaced the uncommitted tail of log {log}"),
+        Vault::Rotated => "the journal began a new segment".into(),
+        Vault::Accepted(era) => format!("this chip accepted the order for era {era}"),
+        Vault::RefusedOrder(why) => format!("this chip refused an order: {why}"),
+        Vault::Entered(era) => format!("this box is now in era {era}"),
+        Vault::Opened(log) => format!("log {log} opens from this box's copy"),
+        Vault::CopyGone(log) => format!(
+            "this disk no longer holds the copy of log {log} that the order names; draft a new order"
+        ),
+    }
+}

@@ -1,0 +1,123 @@
+//! The boundary: all that the vault tells the untrusted host, and all that it asks.
+//!
+//! The host may ignore what it is told, and answer anything. That can slow or stop this box, as its network or its
+//! disk could, and no more. Whatever holds a secret crosses as a type that has no public field and no `Serialize`.
+
+use std::time::Duration;
+
+use super::{Outcome, Situation};
+use crate::base::hardware::Position;
+use crate::base::{RequestId, Seat};
+use crate::charter::order::Incarnation;
+use crate::disk::journal::JournalJob;
+use crate::disk::store::StoreJob;
+use crate::frames::{Parcel, Usage, Wire};
+use crate::ledger::record::Locator;
+use crate::operator::Notice;
+use crate::storage::Files;
+
+pub trait Host: 'static {
+    fn carry_out(&mut self, at: &Situation, effect: Effect);
+
+    /// The next moment that lies `early` before the leaders cut their entries.
+    fn next_beat(&self, at: &Situation, early: Duration) -> Duration;
+    /// What the next batch should carry to every box's admission.
+    fn take_usages(&mut self) -> Vec<Usage>;
+
+    /// Takes a peer's bundle, and returns the part of it that is for this box.
+    fn unbundle(&mut self, at: &Situation, from: Seat, parcels: Vec<Parcel>) -> Vec<Parcel>;
+    /// The appends that it has held back for this box, and now lets through.
+    fn release(&mut self, at: &Situation) -> Vec<Parcel>;
+
+    /// Asked of a leader at each tick.
+    fn pace(&mut self, at: &Situation, log: Lead) -> Vec<(Incarnation, Pace)>;
+    /// How many boxes should stand for election before this one.
+    fn rank(&mut self, at: &Situation, log: Candidacy) -> usize;
+
+    /// A chance to fetch what one log's files lack, and to flush them.
+    fn poll_files(&mut self, at: &Situation, files: Files);
+    /// The same at each tick. The ledger `is_current` if it has all that the present leader has committed.
+    fn tick_files(&mut self, at: &Situation, files: Files, is_current: bool);
+    fn repairs(&self, log: usize) -> Repairs;
+}
+
+pub enum Effect {
+    /// Frames may be lost, repeated or reordered.
+    Send { to: Seat, frame: Wire },
+    /// Raft's messages, to be sent by any route. The last append came through the relay `fed_by`, if any.
+    Route {
+        parcels: Vec<Parcel>,
+        fed_by: Option<Seat>,
+    },
+    /// A leader asks this box to pass an append on to these neighbours.
+    Relay(Parcel, Vec<Incarnation>),
+    /// Each request gets exactly one, within `tuning::OUTCOME_TICKS`.
+    Outcome(RequestId, Outcome),
+    /// Run it with `Journal::run`. Only one is under way at a time.
+    Journal(JournalJob),
+    /// Run these with `Store::run`, in order.
+    Store(StoreJob),
+    /// This log's ledger is back from [`Files::absorb`]. With the records that the blocks name, if any block opened.
+    Absorbed(usize, Option<Vec<Locator>>),
+    /// For the operator's log. It names no account.
+    Notice(Notice),
+    /// From a committed batch.
+    Usages(Vec<Usage>),
+    /// A tick begins.
+    Tick,
+    /// A tick ends, or the box has halted.
+    Standing { serves: bool, leads: bool },
+    /// All five logs have said what they had to in this poll.
+    Polled,
+}
+
+/// A copy of what a leader knows of its followers. Changing it changes nothing in Raft.
+pub struct Lead {
+    pub log: usize,
+    pub committed: u64,
+    pub followers: Vec<Follower>,
+}
+
+pub struct Follower {
+    pub who: Incarnation,
+    /// How far it has acknowledged.
+    pub matched: u64,
+    /// It is sent appends without waiting for its answers.
+    pub streams: bool,
+    /// It has answered this leader, and lately.
+    pub is_close: bool,
+    /// Its box has not lately asked for its seat, or said that it is about to stop.
+    pub is_settled: bool,
+}
+
+/// All that a host can do to a follower's progress. None of it moves `matched`, and so none moves the commit.
+pub enum Pace {
+    /// At most so many appends on their way to it.
+    Window(usize),
+    /// Stop streaming, and ask where its log ends.
+    Probe,
+    /// Stream again all that it has not acknowledged.
+    Resend,
+}
+
+/// This box misses a log's leader, and may stand.
+pub struct Candidacy {
+    pub log: usize,
+    pub end: Position,
+    /// Where the log of a box that has said nothing is likely to end.
+    pub presumed_end: Position,
+    /// The boxes that could stand, in the order in which they would rather lead. This box is among them.
+    pub field: Vec<Seat>,
+}
+
+/// How one log's records stand, on the host's word.
+#[derive(Default)]
+pub struct Repairs {
+    /// Those that it is fetching now.
+    pub missing: u64,
+    /// It may yet find more that are missing, so this box should not take its seat.
+    pub is_searching: bool,
+    /// It would need the ledger's tables if they were lent now.
+    pub needs_ledger: bool,
+    pub seconds_left: Option<u64>,
+}

@@ -1,0 +1,54 @@
+//! How a request ends, and why a host cannot give one request's outcome to another.
+
+use std::sync::Arc;
+
+use hushvault_protocol::wire::{Answer, Hint};
+
+use crate::ledger::command::Matched;
+use crate::ledger::record::Locator;
+
+pub(crate) enum Decision {
+    Answer(Answer),
+    Hint(Hint),
+    /// Where the record in force is.
+    Located(Locator),
+    /// An enrollment found a record there, which may be its own. With the guesses left.
+    Taken(Locator, u8),
+    Right {
+        matched: Matched,
+        guesses_left: u8,
+    },
+}
+
+/// A decision, on its way through the host to the call that made the request.
+pub struct Outcome(Decision, Receipt);
+
+/// A request and its maker each hold one of a pair. Otherwise a host could try its own password on its own account,
+/// and hand the match to a wrong try on someone else's.
+#[derive(Clone, Default)]
+pub struct Receipt(Arc<()>);
+
+impl Outcome {
+    pub fn is_right(&self) -> bool {
+        matches!(self.0, Decision::Right { .. })
+    }
+}
+
+impl Receipt {
+    pub(crate) fn decide(self, decision: Decision) -> Outcome {
+        Outcome(decision, self)
+    }
+
+    pub(crate) fn redeem(self, Outcome(decision, other): Outcome) -> Decision {
+        if Arc::ptr_eq(&self.0, &other.0) {
+            decision
+        } else {
+            Decision::Hint(Hint::GaveUp)
+        }
+    }
+
+    /// For one of `Request::barriers`: this box has applied all that the log had committed when it was made.
+    pub fn passed_barrier(self, outcome: Outcome) -> bool {
+        matches!(self.redeem(outcome), Decision::Answer(Answer::NoAccount))
+    }
+}

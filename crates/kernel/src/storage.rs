@@ -1,0 +1,158 @@
+//! What the ledger has learnt and the store has yet to hold: records, which are written soon, and blocks, which
+//! wait for the next *flush*. One flush is under way at a time.
+//!
+//! The rule: **a block on the disk vouches for its records.** That is what lets a box acknowledge from a flushed
+//! ledger, and a rebuild resume. The host fetches what is missing, through [`Files`], and chooses when to write.
+
+use crate::base::hardware::Position;
+use crate::disk::store::{StoreJob, Task};
+use crate::frames::Checkpoint;
+use crate::keys::Keys;
+use crate::ledger::blocks::{Piece, Tip, verify};
+use crate::ledger::chain::Head;
+use crate::ledger::record::Locator;
+use crate::ledger::saved::SavedTables;
+use crate::ledger::{Ledger, Put};
+
+#[derive(Default)]
+pub(crate) struct Storage {
+    pub records: Vec<Put>,
+    pub blocks: Vec<Piece>,
+    /// Bytes of log applied since the last flush.
+    pub unflushed: usize,
+    /// Facts have come from a peer, and their records have not.
+    pub lacks_records: bool,
+    flushing: Option<Checkpoint>,
+    /// The ledger and its records are durable through this index. What was loaded may never have been synced.
+    flushed_through: u64,
+    flushed_offset: u64,
+}
+
+impl Storage {
+    pub fn new(ledger: &Ledger) -> Self {
+        Self {
+            flushed_offset: ledger.head().offset,
+            ..Self::default()
+        }
+    }
+
+    /// Whether the ledger up to this tip is durable, with its records.
+    pub fn holds(&self, tip: &Tip) -> bool {
+        self.flushed_through >= tip.through.index
+    }
+
+    pub fn can_flush(&self) -> bool {
+        self.flushing.is_none() && !self.lacks_records
+    }
+
+    /// Returns the checkpoint that is now durable.
+    pub fn flushed(&mut self) -> Option<Checkpoint> {
+        let flushed = self.flushing.take()?;
+        self.flushed_through = flushed.tip.through.index;
+        self.flushed_offset = flushed.tip.head.offset;
+        Some(flushed)
+    }
+}
+
+/// One log's files, as the host may work on them. It must queue the jobs that it is given, in order.
+pub struct Files<'a> {
+    pub(crate) storage: &'a mut Storage,
+    pub(crate) ledger: &'a mut Ledger,
+    pub(crate) keys: &'a Keys,
+    /// What the ledger must reach before Raft can take a snapshot or a copy.
+    pub goal: Option<&'a Tip>,
+    /// Where a checkpoint would stand.
+    pub(crate) applied: Position,
+}
+
+impl Files<'_> {
+    pub fn log(&self) -> usize {
+        self.ledger.log.into()
+    }
+
+    pub fn ledger(&self) -> &Ledger {
+        self.ledger
+    }
+
+    /// How much of the ledger file has been written.
+    pub fn flushed_offset(&self) -> u64 {
+        self.storage.flushed_offset
+    }
+
+    /// It must come before any read of the record file, which would take a waiting record for a missing one.
+    pub fn write_records(&mut self) -> Option<StoreJob> {
+        let records = std::mem::take(&mut self.storage.records);
+        (!records.is_empty()).then(|| StoreJob(self.log(), Task::Put(records)))
+    }
+
+    /// It is due for any block, for the goal, or after `most_unflushed` bytes of log.
+    pub fn flush_if_due(&mut self, most_unflushed: usize) -> Vec<StoreJob> {
+        let storage = &self.storage;
+        let is_awaited = |to: &Tip| self.ledger.through() >= to.through.index && !storage.holds(to);
+        let is_due = self.goal.is_some_and(is_awaited)
+            || !storage.blocks.is_empty()
+            || storage.unflushed > most_unflushed;
+        if is_due && storage.can_flush() && !self.ledger.is_lent() {
+            self.flush()
+        } else {
+            Vec::new()
+        }
+    }
+
+    fn flush(&mut self) -> Vec<StoreJob> {
+        let (at, tip) = (self.applied, self.ledger.tip().clone());
+        self.storage.flushing = Some(Checkpoint { at, tip });
+        self.storage.unflushed = 0;
+        let blocks = std::mem::take(&mut self.storage.blocks);
+        let flush = StoreJob(self.log(), Task::Flush(blocks));
+        self.write_records().into_iter().chain([flush]).collect()
+    }
+
+    /// The flush comes first, since saved tables vouch for their records as blocks do.
+    pub(crate) fn save(&mut self, tables: SavedTables) -> Vec<StoreJob> {
+        let mut jobs = self.flush();
+        jobs.push(StoreJob(self.log(), Task::Save(self.ledger.lend(), tables)));
+        jobs
+    }
+
+    /// Only once the last blocks have gone to the store, which bounds the memory that they take.
+    pub fn can_absorb(&self) -> bool {
+        self.storage.blocks.is_empty() && !self.storage.lacks_records && !self.ledger.is_lent()
+    }
+
+    /// Lends the ledger to the store, to learn from those of a peer's blocks that open at its head.
+    pub fn absorb(&mut self, bytes: Vec<u8>) -> Option<StoreJob> {
+        let (log, offset) = (self.log(), self.ledger.head().offset);
+        let task = self
+            .can_absorb()
+            .then(|| Task::Absorb(self.ledger.lend(), Piece { offset, bytes }));
+        Some(StoreJob(log, task?))
+    }
+
+    /// Learns the goal's last facts, once the ledger has all its blocks. Returns their records.
+    pub fn absorb_goal(&mut self) -> Vec<Locator> {
+        let goal = self.goal.filter(|_| !self.ledger.is_lent());
+        let records = goal.map_or_else(Vec::new, |goal| self.ledger.absorb_tip(goal));
+        self.storage.lacks_records |= !records.is_empty();
+        records
+    }
+
+    /// The host has written the records of all that was absorbed, or has asked every box for them in vain.
+    /// One that lies here loses this box's copy of them, which it could as well do to the disk.
+    pub fn vouch_for_records(&mut self) {
+        self.storage.lacks_records = false;
+    }
+
+    /// Writes again those of a peer's blocks that follow `head`, and returns where they end. Blocks that were never
+    /// flushed are not yet this box's to write.
+    pub fn mend(&mut self, head: Head, bytes: &[u8]) -> Head {
+        let (offset, log) = (head.offset, self.log());
+        let flushed = self.flushed_offset().saturating_sub(offset) as usize;
+        let end = verify(head, self.keys, log, &bytes[..bytes.len().min(flushed)]);
+        if end != head {
+            let bytes = bytes[..(end.offset - offset) as usize].to_vec();
+            self.storage.blocks.push(Piece { offset, bytes });
+        }
+        end
+    }
+}
