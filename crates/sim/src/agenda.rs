@@ -9,9 +9,9 @@ use std::time::Duration;
 pub type Clock = Rc<Cell<Duration>>;
 
 /// For a vault, whose own clock is `offset` ahead.
-pub fn reader(clock: &Clock, offset: Duration) -> Box<dyn Fn() -> Duration> {
-    let clock = clock.clone();
-    Box::new(move || clock.get() + offset)
+pub fn reader(clock: &Clock, offset: &Clock) -> Box<dyn Fn() -> Duration> {
+    let (clock, offset) = (clock.clone(), offset.clone());
+    Box::new(move || clock.get() + offset.get())
 }
 
 pub struct Agenda<T> {

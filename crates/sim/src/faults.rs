@@ -313,7 +313,8 @@ impl World {
             }
             (Fault::ClockJump, Some(process)) => {
                 let longest = self.dice.pick(&[seconds(2), seconds(100_000)]);
-                process.clock_offset += self.dice.up_to(longest);
+                let jump = self.dice.up_to(longest);
+                process.clock_offset.update(|offset| offset + jump);
             }
             (Fault::FailingDisk, Some(process)) => {
                 process.doomed = true;

@@ -8,7 +8,7 @@ use hushvault_kernel::hardware::Chip;
 use hushvault_kernel::keys::Keys;
 use hushvault_kernel::{Journal, LOGS, Ledger, SavedTables, Seat, Start, Status, Store, Vault};
 
-use super::agenda::{millis, reader, seconds};
+use super::agenda::{Clock, millis, reader, seconds};
 use super::hardware::Hardware;
 use super::process::{Input, Process};
 use super::world::{Checked, Happening, World};
@@ -134,7 +134,7 @@ impl World {
                 .expect("it was mended");
         }
         let entropy = self.dice.bytes();
-        let clock_offset = self.dice.up_to(seconds(1000));
+        let clock_offset = Clock::new(self.dice.up_to(seconds(1000)).into());
         let start = Start {
             keys: self.keys.clone(),
             tenure: Tenure {
@@ -142,7 +142,7 @@ impl World {
                 generation: machine.generation,
             },
             entropy,
-            clock: reader(self.agenda.clock(), clock_offset),
+            clock: reader(self.agenda.clock(), &clock_offset),
             tuning: self.plan.tuning,
             found,
             ledgers: load_ledgers(&hardware, &self.keys),

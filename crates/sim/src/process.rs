@@ -11,7 +11,7 @@ use hushvault_kernel::order::{Signed, SignedOrder};
 use hushvault_kernel::{Event, Journal, JournalJob, Locator, Notice, RequestId, Seat, Store, Wire};
 use hushvault_protocol::wire::Hint;
 
-use super::agenda::millis;
+use super::agenda::{Clock, millis};
 use super::dice::Dice;
 use super::faults::Moment;
 use super::gateway::Delivery;
@@ -40,7 +40,7 @@ pub struct Process {
     pub backlog: Option<Vec<Input>>,
     /// When it last resumed. Time before that is not held against it.
     pub resumed_at: Duration,
-    pub clock_offset: Duration,
+    pub clock_offset: Clock,
     /// By seat.
     pub links: Vec<Option<Address>>,
     /// The era in which it was last seen ready.
@@ -82,7 +82,7 @@ impl Process {
         engine: Engine,
         journal: Journal<Hardware, Hardware>,
         store: Store<Hardware>,
-        clock_offset: Duration,
+        clock_offset: Clock,
         seats: usize,
     ) -> Self {
         Self {
@@ -235,7 +235,7 @@ impl World {
         let wanted = process
             .engine
             .wake_at()
-            .saturating_sub(now + process.clock_offset);
+            .saturating_sub(now + process.clock_offset.get());
         let delay = Duration::from_micros(wanted.as_micros() as u64 + 1);
         if process.wake_at.is_none_or(|due| due > now + delay) {
             process.wake_at = Some(now + delay);

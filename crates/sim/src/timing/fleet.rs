@@ -339,7 +339,7 @@ impl Member {
                 generation: 0,
             },
             entropy: dice.bytes(),
-            clock: reader(now, Duration::ZERO),
+            clock: reader(now, &Clock::default()),
             tuning: Tuning::default(),
             found,
             ledgers: Ledger::for_each_log(keys).map(|ledger| ledger.load(&hardware, keys)),
