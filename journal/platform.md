@@ -20,6 +20,7 @@ Both crates are trusted, and count as the platform. `platform/src/lib.rs` is all
 |---|---|
 | found a fleet of its own on a second chip, show that vault to the true member, and have the seed given to the chips that it seats; or read the true vault's frames through that fleet's link | a process takes one chip |
 | drop a read halfway through a frame, and have the rest reported to it as pings | `receive` and `send` consume their end of the link, and return it only when done |
+| send a message of its own of 4 GiB, whose length wraps, and have its tail read as the kernel's frames | the length is checked |
 | set `TpmConfig::connection` in code, since only the config's parser hid it | the platform overwrites it, except in the lab's build |
 | lengthen the tick, in which the bound on a rollback is counted | it sets only the batch and the rate of a rebuild |
 | name the issuers and the era for a call, or the charter for a hello | the member copies them from its vault |
@@ -34,6 +35,7 @@ Both crates are trusted, and count as the platform. `platform/src/lib.rs` is all
   through a release for such code. What they are spared is its logic.
 - It can leave out `follow` and `tend_tpm`. The box then goes by an older charter, and its TPM goes on unsealing for a retired release,
   as if it had been cut off before the amendment. Unlike such a box, it still votes.
+- It names the seat that a frame came from, and can hand its own vault a frame that this vault sent. The kernel must not believe either.
 - It tells the time of day, by which tokens expire. An attacker has every clock anyway.
 - It can wear out the TPM, and stop the box.
 

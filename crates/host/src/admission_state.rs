@@ -3,16 +3,16 @@
 use std::sync::Mutex;
 use std::time::Duration;
 
-use hushvault_platform::kernel::Vault;
-use hushvault_platform::kernel::admission::{Pressure, Recent, Usage};
-use hushvault_platform::kernel::tuning::MAX_USAGES;
 use tokio::time::Instant;
 
 use crate::clock::FleetClock;
+use crate::kernel::Usage;
+use crate::kernel::tuning::MAX_USAGES;
 use crate::lock;
+use crate::policy::Engine;
+use crate::policy::admission::{Pressure, Recent};
 
 pub struct AdmissionState {
-    /// When the vault's clock read zero.
     epoch: Instant,
     pub clock: FleetClock,
     pub recent: Recent,
@@ -52,10 +52,10 @@ impl AdmissionState {
     }
 
     /// For the vault's thread, which comes by so often that it can skip a turn.
-    pub fn exchange(&self, vault: &mut Vault) {
+    pub fn exchange(&self, engine: &mut Engine) {
         if let Ok(mut notes) = self.notes.try_lock() {
-            vault.spread(notes.usages.drain(..));
-            notes.pressure = vault.pressure();
+            engine.spread(notes.usages.drain(..));
+            notes.pressure = engine.pressure();
         }
     }
 }

@@ -22,6 +22,7 @@ use crate::error::BoxError;
 use crate::handle::Input;
 use crate::metrics::Metrics;
 use crate::peers::{self, Addresses, Peers};
+use crate::policy::Policy;
 use crate::sockets::Port;
 use crate::tuning::{
     ADMIN_CONNECTIONS, HANDSHAKES, MAX_LINKS, MIN_LINKS, OWN_FILES, PORT_PATIENCE, STOP_PATIENCE,
@@ -129,7 +130,7 @@ impl Booting {
         );
         let calls = calls.start(gateway_port, config.workers(), max_links)?;
 
-        let started = member.start(|| disk.view(), config.tuning())?;
+        let started = member.start(|| disk.view(), config.tuning(), Policy::default())?;
         let (driver, vault) = Driver::new(started, member.clone(), metrics.clone())?;
         tracing::info!(seat = member.seat(), fleet = %member.founding().fleet, "started");
         admin.vault.set(vault.clone()).ok();

@@ -6,8 +6,9 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use hushvault_platform::TpmConfig;
-use hushvault_platform::kernel::Tuning;
 use serde::{Deserialize, Serialize};
+
+use crate::kernel::Tuning;
 
 /// `docs/configuration.md` describes each field. A release for real hosts refuses those that only the lab needs.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

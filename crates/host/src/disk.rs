@@ -6,10 +6,10 @@ use std::io::{self, ErrorKind};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
-use hushvault_platform::kernel::hardware::Disk;
 use hushvault_platform::sync_folder;
 use rustix::fs::OFlags;
 
+use crate::kernel::hardware::Disk;
 use crate::tuning::{MAX_OPEN_FILES, RESERVED_DISK_BYTES};
 
 /// One thread's view of the folder.

@@ -5,8 +5,9 @@
 
 use std::io;
 
-use hushvault_platform::kernel::hardware::Disk;
 use hushvault_protocol::format::Format;
+
+use crate::kernel::hardware::Disk;
 
 type OurFormat = Format<1>;
 

@@ -2,14 +2,15 @@
 
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
 
 use hushvault_platform::Member;
-use hushvault_platform::kernel::{Event, Outcome, Request, Seat, Vault};
+use hushvault_protocol::wire::Hint;
 use tokio::sync::{mpsc, oneshot};
 
 use crate::admission_state::AdmissionState;
+use crate::kernel::{Locator, Outcome, Request, Sealed, Seat};
 use crate::outbox::Outbox;
+use crate::policy::{Event, Policy};
 
 /// All that reaches the vault, requests aside.
 #[allow(
@@ -26,10 +27,19 @@ pub enum Input {
     Visit(Visit),
 }
 
-/// Runs on the vault's thread, and is given the vault's time.
-type Visit = Box<dyn FnOnce(&Member, &mut Vault, Duration) + Send>;
+pub type Vault = crate::kernel::Vault<Policy>;
 
-pub type Requested = (Request, oneshot::Sender<Outcome>);
+/// Runs on the vault's thread.
+type Visit = Box<dyn FnOnce(&Member, &mut Vault) + Send>;
+
+pub type Fetched = Result<Box<Sealed>, Hint>;
+
+/// What a call asks of the vault's thread.
+#[allow(clippy::large_enum_variant, reason = "nearly all are requests")]
+pub enum Requested {
+    Outcome(Request, oneshot::Sender<Outcome>),
+    Record(Locator, oneshot::Sender<Fetched>),
+}
 
 /// `None` from any of its methods means that the box is stopping.
 #[derive(Clone)]
@@ -58,11 +68,11 @@ impl VaultHandle {
 
     pub async fn with<T: Send + 'static>(
         &self,
-        visit: impl FnOnce(&Member, &mut Vault, Duration) -> T + Send + 'static,
+        visit: impl FnOnce(&Member, &mut Vault) -> T + Send + 'static,
     ) -> Option<T> {
         self.call(|reply| {
-            Input::Visit(Box::new(|member, vault, now| {
-                reply.send(visit(member, vault, now)).ok();
+            Input::Visit(Box::new(|member, vault| {
+                reply.send(visit(member, vault)).ok();
             }))
         })
         .await
@@ -72,9 +82,12 @@ impl VaultHandle {
         self.inputs.send(input).await.ok()
     }
 
-    pub async fn request(&self, request: Request) -> Option<Outcome> {
+    pub async fn request<T>(
+        &self,
+        asks: impl FnOnce(oneshot::Sender<T>) -> Requested,
+    ) -> Option<T> {
         let (reply, answer) = oneshot::channel();
-        self.requests.send((request, reply)).await.ok()?;
+        self.requests.send(asks(reply)).await.ok()?;
         answer.await.ok()
     }
 

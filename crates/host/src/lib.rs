@@ -26,6 +26,7 @@ pub mod http;
 mod metrics;
 mod outbox;
 mod peers;
+pub mod policy;
 mod process;
 mod sockets;
 mod tpm;
@@ -35,7 +36,7 @@ pub use boot::run;
 pub use config::{Config, ConfigError, Listen};
 pub use disk::FileDisk;
 pub use error::BoxError;
-use hushvault_platform::lock;
+use hushvault_platform::{kernel, lock};
 pub use process::ProcessUsage;
 
 /// What first touches the bytes from the admin port, so that it can be fuzzed without a socket.

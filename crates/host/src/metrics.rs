@@ -2,9 +2,6 @@
 
 use std::path::{Path, PathBuf};
 
-use hushvault_platform::kernel::admission::Rank;
-use hushvault_platform::kernel::budget::Budget;
-use hushvault_platform::kernel::{LogStatus, Status};
 use hushvault_protocol::wire::Hint;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
@@ -12,6 +9,9 @@ use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::{Metric, Registry};
 
+use crate::kernel::budget::Budget;
+use crate::kernel::{LogStatus, Status};
+use crate::policy::admission::Rank;
 use crate::process::ProcessUsage;
 
 /// Finest around one trip between sites, which is what a try should take.

@@ -3,12 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
-use hushvault_platform::kernel::tuning::{LINK_QUEUE_BYTES, MAX_FRAME};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 use crate::clock;
+use crate::kernel::Wire;
+use crate::policy::tuning::{LINK_QUEUE_BYTES, MAX_FRAME};
 use crate::tuning::{PING_AFTER, TIMER_LATENESS, WRITE_BYTES};
 
 /// The vault's end of a link's queue. Dropping it ends the link.
@@ -27,7 +27,7 @@ pub struct Queue {
 
 struct Queued {
     due: Instant,
-    frame: Bytes,
+    frame: Wire,
     _room: OwnedSemaphorePermit,
 }
 
@@ -53,11 +53,11 @@ impl Outbox {
     }
 
     /// Never waits: a slow peer loses frames, and slows nobody else.
-    pub fn post(&self, now: Instant, frame: Bytes) -> Result<(), NoRoom> {
-        if frame.is_empty() || frame.len() > MAX_FRAME {
+    pub fn post(&self, now: Instant, frame: Wire) -> Result<(), NoRoom> {
+        if frame.size() > MAX_FRAME {
             return Err(NoRoom);
         }
-        let size = frame.len() + size_of::<Queued>();
+        let size = frame.size() + size_of::<Queued>();
         let room = self
             .room
             .clone()
@@ -80,7 +80,7 @@ impl Outbox {
 
 impl Queue {
     /// Waits for the next write: the time if a ping is due, and frames. `None` once a newer link has replaced this.
-    pub async fn next_write(&mut self, frames: &mut Vec<Bytes>) -> Option<Option<u32>> {
+    pub async fn next_write(&mut self, frames: &mut Vec<Wire>) -> Option<Option<u32>> {
         if self.next.is_none()
             && let Ok(queued) = timeout_at(self.ping_due, self.queue.recv()).await
         {
@@ -98,7 +98,7 @@ impl Queue {
             .next
             .take_if(|queued| queued.due <= now && bytes < WRITE_BYTES)
         {
-            bytes += queued.frame.len();
+            bytes += queued.frame.size();
             frames.push(queued.frame);
             self.next = self.queue.try_recv().ok();
         }
@@ -117,7 +117,8 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn frames_leave_in_order_and_after_the_delay() {
         let (outbox, mut queue) = Outbox::new(Duration::from_millis(40));
-        let frames = [Bytes::from("a"), vec![7; MAX_FRAME].into(), "b".into()];
+        let frames = [1, MAX_FRAME - 4, 2].map(|size| Wire::of_host(&vec![7_u8; size]));
+        assert_eq!(frames[1].size(), MAX_FRAME);
         let (posted, mut left) = (Instant::now(), Vec::new());
         frames
             .iter()
@@ -126,7 +127,11 @@ mod tests {
             queue.next_write(&mut left).await.unwrap();
             assert!((39..=41).contains(&posted.elapsed().as_millis()));
         }
-        assert!(left == frames);
+        assert!(
+            left.iter()
+                .map(Wire::for_host)
+                .eq(frames.iter().map(Wire::for_host))
+        );
     }
 
     #[tokio::test(start_paused = true)]
@@ -144,10 +149,10 @@ mod tests {
     #[test]
     fn a_peer_that_does_not_read_loses_frames_past_the_bound() {
         let (outbox, _queue) = Outbox::new(Duration::ZERO);
-        let frame = Bytes::from(vec![0; 1 << 20]);
+        let frame = Wire::of_host(&vec![0_u8; (1 << 20) - 4]);
         let taken = (0..100)
             .filter(|_| outbox.post(Instant::now(), frame.clone()).is_ok())
             .count();
-        assert_eq!(taken, LINK_QUEUE_BYTES / frame.len() - 1);
+        assert_eq!(taken, LINK_QUEUE_BYTES / frame.size() - 1);
     }
 }

@@ -12,7 +12,7 @@ use crate::tuning::TPM_GLANCE;
 
 /// Fails when the box must stop: its TPM has failed, or its release is retired.
 pub async fn tend(vault: &VaultHandle, writes: &Counter) -> Result<(), ChipError> {
-    let glance = || vault.with(|member, vault, now| member.tend_tpm(vault, now));
+    let glance = || vault.with(|member, vault| member.tend_tpm(vault));
     while let Some(Some(work)) = glance().await {
         let written = aside(work).await?;
         writes.inc_by(written - writes.get());

@@ -5,10 +5,10 @@
 use std::time::Duration;
 
 use hushvault_link::{MAX_UNDER_WAY, SILENCE_S};
-use hushvault_platform::kernel::tuning::{
-    LINK_QUEUE_BYTES, LONGEST_WAIT_WHEN_LEAVING, MAX_WAITING,
-};
 use hushvault_platform::{CHIP_PATIENCE, PEER_SILENCE};
+
+use crate::kernel::tuning::LONGEST_WAIT_WHEN_LEAVING;
+use crate::policy::tuning::{LINK_QUEUE_BYTES, MAX_WAITING};
 
 // Starting and stopping.
 

@@ -4,11 +4,10 @@
 //! The admin port is plain HTTP on a host that anyone may own. A host can still withhold a report, or pass on
 //! another box's, which then names that other box.
 
-use std::time::Duration;
-
 use hushvault_chip::certificates::SigningKey;
 use hushvault_kernel::amendment::Amendment;
 use hushvault_kernel::charter::{Charter, PublicKey};
+use hushvault_kernel::host::Host;
 use hushvault_kernel::keys::Keys;
 use hushvault_kernel::order::Signed;
 use hushvault_kernel::{Outcome, Request, Status, Vault};
@@ -104,25 +103,22 @@ impl Question {
         request: impl Fn(Request) -> F,
     ) -> Option<Asked> {
         if self.statement {
-            for outcome in Request::barriers().map(request) {
-                outcome.await.filter(Outcome::passed_barrier)?;
+            let barriers =
+                Request::barriers().map(|(barrier, receipt)| (request(barrier), receipt));
+            for (outcome, receipt) in barriers {
+                receipt.passed_barrier(outcome.await?).then_some(())?;
             }
         }
         Some(Asked(self))
     }
 }
 
-pub fn report(
-    keys: &Keys,
-    vault: &Vault,
-    Asked(question): Asked,
-    now: Duration,
-) -> SignedFile<Report> {
+pub fn report(keys: &Keys, vault: &Vault<impl Host>, Asked(question): Asked) -> SignedFile<Report> {
     let amendments = vault.amendments(question.after.unwrap_or(u32::MAX));
     let report = Report {
         question,
         fleet: Fleet::of(keys),
-        status: vault.status(now),
+        status: vault.status(),
         amendments: amendments.take(AMENDMENTS_IN_A_REPORT).cloned().collect(),
     };
     signed_by_root(keys, &report)
@@ -130,7 +126,7 @@ pub fn report(
 
 /// The founders' file, whose addresses nobody ordered, is never signed. A box that lags signs an older file, which
 /// the fleet has ordered too, and which phones have got past.
-pub fn fleet_file(keys: &Keys, vault: &Vault) -> Option<SignedFile> {
+pub fn fleet_file(keys: &Keys, vault: &Vault<impl Host>) -> Option<SignedFile> {
     let (serial, edition) = vault.in_force().edition.clone()?;
     let founders = Fleet::of(keys).file(Vec::new());
     Some(signed_by_root(keys, &edition.replacing(founders, serial)))

@@ -19,7 +19,7 @@ mod tls;
 
 use std::path::Path;
 use std::sync::{Arc, Mutex, OnceLock};
-use std::time::{Duration, SystemTime};
+use std::time::{Instant, SystemTime};
 
 pub use hushvault_chip::files::{open_plain, sync_folder};
 use hushvault_chip::tpm::TpmHandle;
@@ -31,6 +31,7 @@ use hushvault_kernel::amendment::{InForce, Tenure};
 use hushvault_kernel::calls::{Call, Circumstances, Ending};
 use hushvault_kernel::charter::{Charter, PublicKey};
 use hushvault_kernel::hardware::{Chip, Disk, Position};
+use hushvault_kernel::host::Host;
 use hushvault_kernel::keys::{Keys, Membership};
 use hushvault_kernel::order::Signed;
 use hushvault_kernel::releases::{DatedApprovals, Measurement};
@@ -48,10 +49,16 @@ use self::tls::ChipTls;
 /// The kernel without its `keys`. All that is dangerous in the rest takes a `&Keys`.
 pub mod kernel {
     pub use hushvault_kernel::{
-        Effect, Event, JournalDone, JournalJob, LOGS, Locator, LogStatus, MAX_FRAME, Notice,
-        Outcome, Request, RequestId, Seat, Status, Store, StoreJob, Tuning, Vault, admission,
-        amendment, budget, calls, charter, hardware, order, tuning,
+        CHUNK, Event, Files, Head, JournalDone, JournalJob, LEDGER_FILES, LOGS, Ledger, Locator,
+        LogStatus, MAX_FRAME, NO_VERSION, Notice, Outcome, Parcel, Put, RECORD_FILES, Request,
+        RequestId, Sealed, Seat, Situation, Slot, Status, Store, StoreJob, Tip, Tuning, Usage,
+        Vault, Wire, amendment, budget, chained_frames, charter, hardware, host, order, succession,
+        tuning,
     };
+
+    pub mod calls {
+        pub use hushvault_kernel::calls::{Call, Caller, Ending, Reading, Step};
+    }
 }
 
 /// What first touches a peer's bytes, so that it can be fuzzed. They read only what the caller already has.
@@ -178,8 +185,8 @@ pub struct Member {
 }
 
 /// For the host to run. The journal and the stores block on the disk, so each wants a thread.
-pub struct Started<D> {
-    pub vault: Vault,
+pub struct Started<D, H> {
+    pub vault: Vault<H>,
     pub journal: Box<dyn FnMut(JournalJob) -> JournalDone + Send>,
     pub stores: [Store<D>; LOGS],
 }
@@ -196,11 +203,12 @@ impl Member {
     }
 
     /// Reads the ledgers and makes the vault, once. Each call of `disk` gives a view of the same folder.
-    pub fn start<D: Disk + Send + Sync + 'static>(
+    pub fn start<D: Disk + Send + Sync + 'static, H: Host>(
         &self,
         disk: impl Fn() -> D,
         tuning: Tuning,
-    ) -> Result<Started<D>, ChipError> {
+        host: H,
+    ) -> Result<Started<D, H>, ChipError> {
         let chip = lock(&self.chip).take().ok_or(ChipError::Twice)?;
         if chip.has_lost_marks() {
             tracing::warn!(
@@ -210,15 +218,17 @@ impl Member {
         let keys = self.keys();
         let ledgers = ledgers::load(&disk(), keys);
         let (mut journal, found) = Journal::open(disk(), chip, keys, random());
+        let epoch = Instant::now();
         let start = Start {
             keys: keys.clone(),
             tenure: self.credentials.membership.tenure,
             entropy: random(),
+            clock: Box::new(move || epoch.elapsed()),
             tuning: process::permitted(tuning),
             found,
             ledgers,
         };
-        let vault = Vault::new(start, Duration::ZERO);
+        let vault = Vault::new(start, host);
         self.follow(&vault);
         Ok(Started {
             vault,
@@ -228,7 +238,7 @@ impl Member {
     }
 
     /// Call after each poll. A host that does not leaves links and calls out of date, as an old disk would.
-    pub fn follow(&self, vault: &Vault) {
+    pub fn follow(&self, vault: &Vault<impl Host>) {
         let (in_force, era) = &mut *lock(&self.known);
         *era = vault.era();
         let serial = vault.in_force().serial();
@@ -240,12 +250,12 @@ impl Member {
 
     /// Call often. It returns the TPM's work, which blocks. That tells how often this process has written the TPM,
     /// or why the box must stop: the TPM has failed, or this release is retired.
-    pub fn tend_tpm(&self, vault: &Vault, now: Duration) -> Option<TpmWork> {
+    pub fn tend_tpm(&self, vault: &Vault<impl Host>) -> Option<TpmWork> {
         let tpm = self.credentials.tls.tpm.clone()?;
         // A box is ready only after a commit has seated this incarnation, and so unseated the earlier ones. Whatever
         // they helped to commit comes before that.
         if tpm.anchor().has_lost_marks()
-            && let status = vault.status(now)
+            && let status = vault.status()
             && status.ready
         {
             let committed = status.logs.map(|log| Position {
@@ -294,13 +304,13 @@ impl Member {
     }
 
     /// Signed by the root, if the custodians have ordered one.
-    pub fn fleet_file(&self, vault: &Vault) -> Option<SignedFile> {
+    pub fn fleet_file(&self, vault: &Vault<impl Host>) -> Option<SignedFile> {
         documents::fleet_file(self.keys(), vault)
     }
 
     /// Signed by the root.
-    pub fn report(&self, vault: &Vault, asked: Asked, now: Duration) -> SignedFile<Report> {
-        documents::report(self.keys(), vault, asked, now)
+    pub fn report(&self, vault: &Vault<impl Host>, asked: Asked) -> SignedFile<Report> {
+        documents::report(self.keys(), vault, asked)
     }
 
     fn keys(&self) -> &Arc<Keys> {

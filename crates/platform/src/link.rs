@@ -1,10 +1,12 @@
 //! One authenticated link. A frame is a 32-bit length and that many bytes; a ping is a length of 0 and the time.
 
 use std::io::{self, ErrorKind};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use hushvault_kernel::{MAX_FRAME, Seat};
+use hushvault_kernel::keys::Keys;
+use hushvault_kernel::{MAX_FRAME, Seat, Wire};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
@@ -15,11 +17,11 @@ use crate::tls::Stream;
 pub const PEER_SILENCE: Duration = Duration::from_secs(3);
 
 /// To a box that has shown that it holds this seat and the fleet's secrets.
-pub struct Link(pub(crate) Seat, pub(crate) Stream);
+pub struct Link(pub(crate) Seat, pub(crate) Stream, pub(crate) Arc<Keys>);
 
-pub struct Sender(WriteHalf<Stream>);
+pub struct Sender(WriteHalf<Stream>, Arc<Keys>);
 
-pub struct Receiver(ReadHalf<Stream>);
+pub struct Receiver(ReadHalf<Stream>, Arc<Keys>);
 
 impl Link {
     pub fn seat(&self) -> Seat {
@@ -33,7 +35,7 @@ impl Link {
 
     pub fn split(self) -> (Sender, Receiver) {
         let (reader, writer) = tokio::io::split(self.1);
-        (Sender(writer), Receiver(reader))
+        (Sender(writer, self.2.clone()), Receiver(reader, self.2))
     }
 }
 
@@ -42,13 +44,15 @@ impl Sender {
     ///
     /// It takes the sender along. A host that gave up a write halfway could otherwise have the next one complete
     /// its frame.
-    pub async fn send(mut self, ping: Option<u32>, frames: &[Bytes]) -> io::Result<Self> {
-        let size: usize = frames.iter().map(|frame| 4 + frame.len()).sum();
+    pub async fn send(mut self, ping: Option<u32>, frames: &[Wire]) -> io::Result<Self> {
+        let size: usize = frames.iter().map(|frame| 4 + frame.size()).sum();
         let mut buffer = Vec::with_capacity(8 + size);
         if let Some(unix_s) = ping {
             buffer.extend([0, unix_s].map(u32::to_be_bytes).as_flattened());
         }
-        frames.iter().for_each(|frame| append(&mut buffer, frame));
+        for frame in frames {
+            append(&mut buffer, frame.expose(&self.1));
+        }
         self.0.write_all(&buffer).await?;
         self.0.flush().await.map(|()| self)
     }
@@ -57,14 +61,17 @@ impl Sender {
 impl Receiver {
     /// It takes the receiver along. A host that gave up a read halfway could otherwise have the rest of a frame
     /// read as lengths and pings, and so learn its bytes.
-    pub async fn receive(mut self, pinged: impl Fn(u32)) -> io::Result<(Self, Bytes)> {
-        let frame = receive(&mut self.0, pinged).await?;
+    pub async fn receive(mut self, pinged: impl Fn(u32)) -> io::Result<(Self, Wire)> {
+        let bytes = receive(&mut self.0, pinged).await?;
+        let frame = Wire::received(&self.1, bytes);
         Ok((self, frame))
     }
 }
 
 fn append(buffer: &mut Vec<u8>, frame: &[u8]) {
-    buffer.extend_from_slice(&(frame.len() as u32).to_be_bytes());
+    // A host can make a message of any size. If its length wrapped, the rest would be read as frames of the kernel's.
+    let len = u32::try_from(frame.len()).expect("no frame has 4 GiB");
+    buffer.extend_from_slice(&len.to_be_bytes());
     buffer.extend_from_slice(frame);
 }
 

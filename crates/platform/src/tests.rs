@@ -95,6 +95,32 @@ async fn two_members_link_and_the_seat_comes_from_the_chip() {
 }
 
 #[tokio::test]
+async fn frames_and_pings_cross_a_link_whole_and_in_order() {
+    let [a, b] = chips();
+    let fleet = membership(&[&a, &b]);
+    let (caller, host) = (member(&a, &fleet), member(&b, &fleet));
+    let (keys, listener) = (&host.keys, TcpListener::bind("127.0.0.1:0").await.unwrap());
+    let sizes = [1, kernel::MAX_FRAME, 2];
+    let frames = sizes.map(|size| kernel::Wire::received(keys, vec![7; size].into()));
+    let send = async {
+        let tcp = tcp(&listener.local_addr().unwrap().to_string()).await;
+        let link = caller.dial(tcp, 1, keys.founding()).await.unwrap();
+        link.split().0.send(Some(9), &frames).await.unwrap()
+    };
+    let receive = async {
+        let link = host.answer(listener.accept().await.unwrap().0, keys.founding());
+        let mut receiver = link.await.unwrap().unwrap().split().1;
+        let time = std::cell::Cell::new(0);
+        for sent in &frames {
+            let frame;
+            (receiver, frame) = receiver.receive(|it| time.set(it)).await.unwrap();
+            assert!(frame.expose(keys) == sent.expose(keys) && time.get() == 9);
+        }
+    };
+    tokio::join!(send, receive);
+}
+
+#[tokio::test]
 async fn a_seated_chip_with_another_seed_gets_no_link() {
     let [a, b] = chips();
     let (ours, theirs) = (membership(&[&a, &b]), membership(&[&a, &b]));

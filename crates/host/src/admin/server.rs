@@ -1,12 +1,7 @@
 //! Answers the admin API's calls.
 
 use std::sync::Arc;
-use std::time::Duration;
 
-use hushvault_platform::kernel::amendment::{Amendment, Provision};
-use hushvault_platform::kernel::charter::Charter;
-use hushvault_platform::kernel::order::{OrderError, Signed, SignedOrder};
-use hushvault_platform::kernel::{Status, Vault};
 use hushvault_platform::{Challenge, ChipError, Member, Offer, Platform, Question};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -14,8 +9,12 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::SetOnce;
 
 use crate::connection_limit::{ConnectionLimit, Place};
-use crate::handle::VaultHandle;
+use crate::handle::{Requested, Vault, VaultHandle};
 use crate::http::{BadRequest, Connection, Request};
+use crate::kernel::Status;
+use crate::kernel::amendment::{Amendment, Provision};
+use crate::kernel::charter::Charter;
+use crate::kernel::order::{OrderError, Signed, SignedOrder};
 use crate::metrics::Metrics;
 use crate::tuning::{ADMIN_CONNECTIONS, ADMIN_PATIENCE, MAX_ADMIN_REQUEST_BYTES};
 
@@ -105,13 +104,11 @@ impl Admin {
                 Ok(json(member.fleet()))
             }
             Call::FleetFile => {
-                let file = self
-                    .with(|member, vault, _| member.fleet_file(vault))
-                    .await?;
+                let file = self.with(|member, vault| member.fleet_file(vault)).await?;
                 let why = "the custodians have ordered no fleet file";
                 Ok(json(&file.ok_or_else(|| Problem(CONFLICT, why.into()))?))
             }
-            Call::Order(order) => taken(self.with(|_, vault, _| vault.submit(*order)).await?),
+            Call::Order(order) => taken(self.with(|_, vault| vault.submit(*order)).await?),
             Call::Amendment(signed) => self.amend(signed).await,
             Call::Evidence => Ok(json(self.platform.evidence()?)),
             Call::Challenge(challenge) => Ok(json(&self.platform.answer(challenge).await?)),
@@ -126,13 +123,17 @@ impl Admin {
         // Each barrier has a task, so that all five are under way together.
         let request = |barrier| {
             let vault = vault.clone();
-            let task = tokio::spawn(async move { vault.request(barrier).await });
+            let task = tokio::spawn(async move {
+                vault
+                    .request(|reply| Requested::Outcome(barrier, reply))
+                    .await
+            });
             async { task.await.ok()? }
         };
         let why = "no majority confirms that this box is up to date";
         let asked = question.catch_up(request).await;
         let asked = asked.ok_or_else(|| Problem(UNAVAILABLE, why.into()))?;
-        let report = self.with(|member, vault, now| member.report(vault, asked, now));
+        let report = self.with(|member, vault| member.report(vault, asked));
         Ok(json(&report.await?))
     }
 
@@ -146,7 +147,7 @@ impl Admin {
                 "the amendment retires the release that this box runs; upgrade the boxes first";
             return Err(Problem(BAD_REQUEST, why.into()));
         }
-        taken(self.with(|_, vault, _| vault.amend(*signed)).await?)
+        taken(self.with(|_, vault| vault.amend(*signed)).await?)
     }
 
     async fn found(&self, signed: Signed<Charter>) -> Result<Page, Problem> {
@@ -176,12 +177,12 @@ impl Admin {
     }
 
     async fn status(&self) -> Result<Status, Problem> {
-        self.with(|_, vault, now| vault.status(now)).await
+        self.with(|_, vault| vault.status()).await
     }
 
     async fn with<T: Send + 'static>(
         &self,
-        visit: impl FnOnce(&Member, &mut Vault, Duration) -> T + Send + 'static,
+        visit: impl FnOnce(&Member, &mut Vault) -> T + Send + 'static,
     ) -> Result<T, Problem> {
         let done = self.vault()?.with(visit).await;
         done.ok_or_else(|| self.not_running())

@@ -4,15 +4,15 @@ use std::sync::atomic::{AtomicBool, AtomicU8, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 
 use hushvault_link::Room;
-use hushvault_platform::kernel::admission::{Queue, Rank};
-use hushvault_platform::kernel::calls::Call;
 use hushvault_protocol::wire::Hint;
 use tokio::sync::{Notify, SetOnce, watch};
 use tokio::time::{Instant, sleep};
 
 use super::link::Delivery;
 use crate::handle::VaultHandle;
+use crate::kernel::calls::Call;
 use crate::metrics::Metrics;
+use crate::policy::admission::{Queue, Rank};
 use crate::tuning::{CALLS_IN_A_BATCH, LOAD_SPAN, QUEUE_GLANCE};
 use crate::{lock, process};
 

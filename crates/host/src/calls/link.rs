@@ -5,8 +5,6 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use hushvault_link::{self as link, Blame, GREETING, Room, SILENCE_S, ToBox, ToGateway};
-use hushvault_platform::kernel::admission::{Rank, Standing};
-use hushvault_platform::kernel::calls::Ending;
 use hushvault_protocol::envelope::Envelope;
 use hushvault_protocol::wire::Hint;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -17,7 +15,9 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::Calls;
 use crate::connection_limit::Place;
+use crate::kernel::calls::Ending;
 use crate::lock;
+use crate::policy::admission::{Rank, Standing};
 use crate::tuning::{
     IDLE_AT_ONCE, IDLE_CREDIT, IDLE_FRAME, MAX_UNDER_WAY_IN_ALL, MAX_UNSENT_BYTES, READ_BYTES,
     STRANGERS_PAUSE,

@@ -10,7 +10,6 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hushvault_platform::kernel::{Event, Seat};
 use hushvault_platform::{Link, LinkError, Member, Offer, Platform, Receiver, Sender};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{Instant, sleep, timeout};
@@ -20,12 +19,13 @@ pub use addresses::Addresses;
 use self::congestion::Congestion;
 use crate::connection_limit::{ConnectionLimit, Place};
 use crate::handle::{Input, VaultHandle};
+use crate::kernel::{Event, Seat};
 use crate::metrics::Metrics;
 use crate::outbox::{Outbox, Queue};
-use crate::sockets;
 use crate::tuning::{
     CONNECT_PATIENCE, FIRST_BACKOFF, HANDSHAKE_PATIENCE, HANDSHAKES, LONGEST_BACKOFF,
 };
+use crate::{policy, sockets};
 
 pub struct Peers {
     pub member: Arc<Member>,
@@ -148,7 +148,9 @@ impl Peers {
             let frame;
             (receiver, frame) = receiver.receive(pinged).await?;
             self.vault
-                .tell(Input::Event(Event::Frame { from, frame }))
+                .tell(Input::Event(policy::Event::Vault(Event::Frame(
+                    from, frame,
+                ))))
                 .await;
         }
     }
@@ -164,7 +166,7 @@ async fn send(
     while let Some(ping) = queue.next_write(&mut frames).await {
         let began = Instant::now();
         sender = sender.send(ping, &frames).await?;
-        let bytes: usize = frames.drain(..).map(|frame| 4 + frame.len()).sum();
+        let bytes: usize = frames.drain(..).map(|frame| 4 + frame.size()).sum();
         wrote(bytes + ping.map_or(0, |_| 8), began.elapsed());
     }
     Err(io::Error::other("a newer link replaced it"))
