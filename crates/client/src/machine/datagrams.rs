@@ -1,6 +1,7 @@
 //! Carries a call by datagram: sends copies, repeats what seems lost, and hedges when a gateway is silent.
 //!
 //! A gateway replies at once to a call, with the answer or an acknowledgement. So silence shows after one round trip.
+//! A call that was acknowledged is hedged too, but only once its answer is overdue.
 
 use std::time::Duration;
 
@@ -133,7 +134,7 @@ impl Datagrams {
     }
 
     pub fn wake_at(&self, call: &Call) -> Option<Duration> {
-        let probe_at = earliest([self.probe_at(call), self.hedge_at()]);
+        let probe_at = earliest([self.probe_at(call), self.hedge_at(call)]);
         earliest([
             Some(self.send_at(call)),
             self.copy_at(),
@@ -163,7 +164,7 @@ impl Datagrams {
             self.visit.has_probed = true;
             self.send(self.tour.current(), call.probe(), turn);
         }
-        if turn.is_past(self.hedge_at()) {
+        if turn.is_past(self.hedge_at(call)) {
             self.hedge(call, turn);
         }
     }
@@ -301,8 +302,12 @@ impl Datagrams {
         (visit.sends > 0 && !visit.probing && !visit.has_probed && at > visit.begins).then_some(at)
     }
 
-    fn hedge_at(&self) -> Option<Duration> {
-        Some(self.unanswered_since? + hedge_delay(self.tour.round_trip()))
+    fn hedge_at(&self, call: &Call) -> Option<Duration> {
+        // An acknowledgement buys the time of the box's work and no more: the site may die, or the gateway lie.
+        let is_first = self.visit.hedges == 0 && !self.has_hedged;
+        let may_be_overdue = is_first && call.is_finish() && self.visit.call_arrived;
+        let worked_at = may_be_overdue.then(|| self.visit.begins + call.work);
+        Some(earliest([self.unanswered_since, worked_at])? + hedge_delay(self.tour.round_trip()))
     }
 
     /// An acknowledgement does not postpone this, or a gateway could hold a call by lying.
@@ -327,7 +332,7 @@ impl Datagrams {
             .for_each(|datagram| self.send(gateway, datagram, turn));
     }
 
-    /// Asks a neighbour, in case this gateway is at fault, and another site, in case the whole site is.
+    /// Asks another site, in case this one is at fault, and a neighbour too if the gateway has not even acknowledged.
     ///
     /// Until a round trip is measured the gateway may merely be far, so they get probes, which cost no box anything.
     fn hedge(&mut self, call: &Call, turn: &mut Turn) {
@@ -337,7 +342,8 @@ impl Datagrams {
         } else {
             vec![call.probe()]
         };
-        let neighbour = self.tour.neighbour().filter(|_| self.visit.hedges == 0);
+        let is_unheard = self.visit.hedges == 0 && !self.visit.call_arrived;
+        let neighbour = self.tour.neighbour().filter(|_| is_unheard);
         let elsewhere = self.tour.elsewhere().cycle().nth(self.visit.hedges);
         self.visit.hedges += 1;
         self.unanswered_since = None;

@@ -27,9 +27,8 @@ enum State {
     Asking {
         late_at: Duration,
     },
+    /// The first of them to reply wins. That is the neighbour, unless the whole site is slow.
     AskingOthers,
-    /// The gateway has replied, but late. It is still better than another site, and worse than a neighbour.
-    AskingNeighbour,
 }
 
 impl Lookout {
@@ -76,17 +75,15 @@ impl Lookout {
     pub fn heard(&mut self, gateway: GatewayId, bytes: &[u8], tour: &mut Tour) {
         let is_ready = Reply::decode(bytes) == Some((self.id, Reply::Hint(Hint::Working)));
         let is_current = gateway == tour.current();
-        self.state = match self.state {
-            _ if !is_ready => return,
-            State::Asking { .. } if is_current => State::Content,
-            State::AskingOthers if is_current => State::AskingNeighbour,
-            State::AskingNeighbour if is_current || gateway.site != tour.current().site => return,
-            State::AskingOthers | State::AskingNeighbour => {
-                tour.go_to(gateway);
-                State::Content
-            }
-            State::Content | State::Asking { .. } => return,
+        let was_asked = match self.state {
+            State::Content => false,
+            State::Asking { .. } => is_current,
+            State::AskingOthers => !is_current,
         };
+        if is_ready && was_asked {
+            tour.go_to(gateway);
+            self.state = State::Content;
+        }
     }
 
     fn probe_at(&self) -> Option<Duration> {
@@ -96,7 +93,7 @@ impl Lookout {
     fn late_at(&self) -> Option<Duration> {
         match self.state {
             State::Asking { late_at } => Some(late_at),
-            State::Content | State::AskingOthers | State::AskingNeighbour => None,
+            State::Content | State::AskingOthers => None,
         }
     }
 }

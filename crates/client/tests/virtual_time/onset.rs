@@ -120,6 +120,63 @@ fn phones_that_have_prepared_at_a_site_that_then_stops_wait_under_450_ms() {
     }
 }
 
+/// The wait of a prepared phone whose site is killed so long after the tap.
+fn wait_if_killed_after(link: Link, after: Duration) -> Duration {
+    let mut world = World::new(1, link, at_home());
+    world.prepare(TYPING);
+    world.mood = Box::new(move |gateway, now| {
+        if gateway.site == HOME && now >= TYPING + after {
+            Mood::DeadInACrowd
+        } else {
+            Mood::Serving
+        }
+    });
+    world.wait_for_key()
+}
+
+#[test]
+fn a_try_that_was_acknowledged_leaves_a_killed_site_as_soon_as_its_answer_is_late() {
+    let link = Link {
+        round_trip_ms: 72..=72,
+        ..NONE
+    };
+    let (silence, elsewhere) = (ms(72 * 5 / 4 + 30), ms(72 + 80) + COMMIT);
+    let waits = [0, 40, 120].map(|after| wait_if_killed_after(link.clone(), ms(after)));
+    let late = silence + ms(110) + elsewhere;
+    let expected = [silence + elsewhere, late, late];
+    let is_near = |at: usize| waits[at].abs_diff(expected[at]) <= ms(2);
+    assert!((0..3).all(is_near), "{waits:?}");
+}
+
+/// Before there were acknowledgements, a silent gateway held a call for 250 ms with no distance.
+#[test]
+fn a_gateway_that_acknowledges_and_drops_holds_a_near_phone_for_under_250_ms() {
+    let mut world = World::usual();
+    world.prepare(TYPING);
+    world.mood = Box::new(|gateway, _| match gateway.site {
+        HOME => Mood::Cut,
+        _ => Mood::Serving,
+    });
+    let wait = world.wait_for_key();
+    assert!(wait <= ms(250 + 81) + COMMIT, "{wait:?}");
+}
+
+#[test]
+fn a_phone_leaves_a_site_whose_gateways_all_turn_slow_while_its_person_types() {
+    let link = Link {
+        round_trip_ms: 70..=70,
+        ..NONE
+    };
+    let mut world = World::new(1, link, at_home());
+    world.prepare(ms(500));
+    world.mood = Box::new(|gateway, _| match gateway.site {
+        HOME => Mood::Slow,
+        _ => Mood::Serving,
+    });
+    world.idle(ms(1000));
+    assert_eq!(world.wait_for_key(), ms(70 + 80) + COMMIT);
+}
+
 #[test]
 fn a_slow_gateway_costs_its_phones_one_silent_round_trip() {
     let wait = prepared(Fault(1, Mood::Slow)).percentile(99);
@@ -240,6 +297,9 @@ fn model_of_a_faults_onset() {
         ("one gateway slow", Fault(1, Mood::Slow)),
         ("one gateway silent", Fault(1, Mood::Paused)),
         ("one gateway lies", Fault(1, Mood::Cut)),
+        ("site slow", Fault(5, Mood::Slow)),
+        ("site queues up to 150 ms", Fault(5, Mood::Queued(150))),
+        ("site queues up to 300 ms", Fault(5, Mood::Queued(300))),
         ("site paused", Fault(5, Mood::Paused)),
         ("site killed", Fault(5, Mood::DeadInACrowd)),
         ("site killed, and says so", Fault(5, Mood::Dead)),

@@ -82,6 +82,8 @@ pub enum Mood {
     Crowded,
     /// What it sends is 150 ms late, to boxes and phones alike, and it loses 15% of its datagrams.
     Slow,
+    /// It is out of cores. Each of its replies is up to so many milliseconds late.
+    Queued(u64),
     Says(Hint),
 }
 
@@ -494,7 +496,7 @@ impl World {
             _ if packet.piece.is_empty() => {
                 return self.reply(way, id, &Reply::Hint(Hint::Working));
             }
-            Mood::Serving | Mood::Cut | Mood::Crowded | Mood::Slow => {}
+            Mood::Serving | Mood::Cut | Mood::Crowded | Mood::Slow | Mood::Queued(_) => {}
         }
         if let (Way::Post(connection, _), true) = (way, is_finish(packet.piece)) {
             let takes = self.by_tcp(gateway, false, true);
@@ -578,8 +580,12 @@ impl World {
             Way::Datagram(gateway) => self.one_way(gateway),
             Way::Post(_, gateway) => self.by_tcp(gateway, false, true),
         };
+        let queued = match mood {
+            Mood::Queued(most) => ms(self.random.random_range(0..=most)),
+            _ => Duration::ZERO,
+        };
         self.after(
-            takes + mood.lateness(),
+            takes + queued + mood.lateness(),
             Happening::Returns(way, reply.encode(id)),
         );
     }

@@ -18,7 +18,7 @@ use rand_core::CryptoRng;
 use super::attempt::{Attempt, Deed, MOST_FINISHES, Record};
 use super::courier::Courier;
 use super::operation::{Goal, Intent, Need, Operation};
-use super::timing::{COMMIT, TELL_AFTER, TELL_SILENCE_AFTER, TICKET_LIFE};
+use super::timing::{COMMIT, SITE_DISTANCE, TELL_AFTER, TELL_SILENCE_AFTER, TICKET_LIFE};
 use super::{Effect, Event, Fleet, Request, Stretch, Turn, earliest};
 use crate::password::{Job, Recipe};
 use crate::{Credentials, Field, Obstacle, Options, Outcome, Stretching, pepper};
@@ -475,11 +475,13 @@ impl State {
         self.doubted
             .iter_mut()
             .for_each(|(_, earlier)| earlier.is_followed |= attempt.writes());
+        // A write waits for the account's home log, which another site may lead.
+        let work = COMMIT + SITE_DISTANCE * attempt.writes().into();
         let sealed = attempt
             .last_finish
             .insert(held.ticket.seal(&finish, turn.bytes()));
         self.courier
-            .send(sealed.clone(), COMMIT, self.credentials.clone(), turn);
+            .send(sealed.clone(), work, self.credentials.clone(), turn);
         self.asked = Some(Asked::Finish { exchange });
         None
     }
