@@ -196,7 +196,9 @@ impl Courier {
         let mut answer = None;
         match event {
             Event::Datagram { gateway, bytes } => {
-                self.datagrams.as_mut()?.heard_between_calls(gateway, bytes);
+                self.datagrams
+                    .as_mut()?
+                    .heard_between_calls(gateway, bytes, turn.now);
                 let heard = self.read(gateway, bytes, &mut answer)?;
                 self.datagrams
                     .as_mut()?

@@ -127,9 +127,9 @@ impl Datagrams {
         }
     }
 
-    pub fn heard_between_calls(&mut self, gateway: GatewayId, bytes: &[u8]) {
+    pub fn heard_between_calls(&mut self, gateway: GatewayId, bytes: &[u8], now: Duration) {
         if let Some(lookout) = &mut self.lookout {
-            lookout.heard(gateway, bytes, &mut self.tour);
+            lookout.heard(gateway, bytes, &mut self.tour, now);
         }
     }
 

@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use super::courier::{Call, Heard};
 use super::timing::{
-    EARLIEST_HEDGE, EARLIEST_TLS, FAR, HEAD_START, LOSSY, SECOND_CONNECTION, UNMEASURED, doubled,
-    https_stall, patience,
+    EARLIEST_HEDGE, EARLIEST_TLS, FAR, HEAD_START, LOSSY, SECOND_CONNECTION, UNMEASURED,
+    clearly_under, doubled, https_stall, patience,
 };
 use super::tour::{Setback, Tour};
 use super::{ConnectionId, Effect, Failure, GatewayId, Turn, earliest};
@@ -149,7 +149,7 @@ impl Https {
             self.close(|connection| connection.gateway != gateway, turn);
         } else if gateway != self.tour.current() && !self.visit.awaits_acknowledgement {
             // The standby is not needed, unless it has shown that the gateway is slow, and not the phone's link.
-            if timed && took * 5 / 4 < self.round_trip() && self.is_preparing {
+            if timed && took < clearly_under(self.round_trip()) && self.is_preparing {
                 self.tour.go_to(gateway);
                 self.visit = Visit {
                     begins: turn.now,

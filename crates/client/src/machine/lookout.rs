@@ -1,14 +1,14 @@
 //! Probes the gateway while the person types, so that the tap finds one that works.
 //!
-//! It goes by the clock alone, and so says nothing of the typing. It leaves a gateway only for being late, so a
-//! gateway gains no phones by replying quickly.
+//! It goes by the clock alone, and so says nothing of the typing. It leaves a gateway only for being late, or slower
+//! than another site, so a gateway gains no phones by replying quickly.
 
 use std::time::Duration;
 
 use hushvault_protocol::packet::{CallId, Packer, Reply};
 use hushvault_protocol::wire::Hint;
 
-use super::timing::{PROBE_FOR, PROBE_INTERVAL, hedge_delay};
+use super::timing::{FAR, PROBE_FOR, PROBE_INTERVAL, clearly_under, hedge_delay};
 use super::tour::Tour;
 use super::{Effect, GatewayId, Turn, earliest};
 use crate::Credentials;
@@ -18,6 +18,8 @@ pub struct Lookout {
     probe: Vec<u8>,
     next_at: Duration,
     ends_at: Duration,
+    /// Another site that replies by then is quicker than this one has been. It is asked once.
+    rival_due: Option<Duration>,
     state: State,
 }
 
@@ -44,6 +46,7 @@ impl Lookout {
             probe: packer.whole(&[]),
             next_at: turn.now + PROBE_INTERVAL,
             ends_at: turn.now + PROBE_FOR,
+            rival_due: None,
             state: State::Content,
         }
     }
@@ -60,6 +63,12 @@ impl Lookout {
             self.state = State::Asking { late_at };
             self.next_at = late_at.max(turn.now + PROBE_INTERVAL);
             gateways.push(tour.current());
+            // A site that was crowded from the start is never late. It only seems far.
+            let far = tour.round_trip().filter(|it| *it >= FAR);
+            if let (Some(round_trip), None) = (far, self.rival_due) {
+                self.rival_due = Some(turn.now + clearly_under(round_trip));
+                gateways.extend(tour.elsewhere().next());
+            }
         } else if turn.is_past(self.late_at()) {
             self.state = State::AskingOthers;
             gateways.extend(tour.neighbour().into_iter().chain(tour.elsewhere().next()));
@@ -72,12 +81,12 @@ impl Lookout {
     }
 
     /// A refusal counts as silence.
-    pub fn heard(&mut self, gateway: GatewayId, bytes: &[u8], tour: &mut Tour) {
+    pub fn heard(&mut self, gateway: GatewayId, bytes: &[u8], tour: &mut Tour, now: Duration) {
         let is_ready = Reply::decode(bytes) == Some((self.id, Reply::Hint(Hint::Working)));
         let is_current = gateway == tour.current();
         let was_asked = match self.state {
             State::Content => false,
-            State::Asking { .. } => is_current,
+            State::Asking { .. } => is_current || self.rival_due > Some(now),
             State::AskingOthers => !is_current,
         };
         if is_ready && was_asked {

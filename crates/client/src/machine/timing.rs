@@ -51,6 +51,11 @@ pub fn hedge_delay(round_trip: Option<Duration>) -> Duration {
     round_trip.map_or(EARLIEST_HEDGE, |it| patience(it).max(EARLIEST_HEDGE))
 }
 
+/// Another site must beat this to win a phone. Jitter and a lost first copy explain a smaller difference.
+pub fn clearly_under(round_trip: Duration) -> Duration {
+    round_trip * 4 / 5
+}
+
 /// How long a site may keep a call that came by datagram, beyond the box's work, before another gets it too.
 pub fn stall(round_trip: Duration) -> Duration {
     round_trip * 2 + ms(220)

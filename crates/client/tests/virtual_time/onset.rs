@@ -178,6 +178,23 @@ fn a_phone_leaves_a_site_whose_gateways_all_turn_slow_while_its_person_types() {
 }
 
 #[test]
+fn a_phone_leaves_a_site_that_is_slow_from_the_start_and_keeps_one_that_is_only_far() {
+    for (round_trip, mood, wait) in [(70, Mood::Slow, 70 + 80), (220, Mood::Serving, 220)] {
+        let link = Link {
+            round_trip_ms: round_trip..=round_trip,
+            ..NONE
+        };
+        let mut world = World::new(1, link, at_home());
+        world.mood = Box::new(move |gateway, _| match gateway.site {
+            HOME => mood,
+            _ => Mood::Serving,
+        });
+        world.prepare(ms(1300));
+        assert_eq!(world.wait_for_key(), ms(wait) + COMMIT);
+    }
+}
+
+#[test]
 fn a_slow_gateway_costs_its_phones_one_silent_round_trip() {
     let wait = prepared(Fault(1, Mood::Slow)).percentile(99);
     assert!(wait <= ms(340), "{wait:?}");
