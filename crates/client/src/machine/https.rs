@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use super::courier::{Call, Heard};
 use super::timing::{
-    EARLIEST_HEDGE, EARLIEST_TLS, FAR, HEAD_START, LOSSY, SECOND_CONNECTION, UNMEASURED,
-    clearly_under, doubled, https_stall, patience,
+    EARLIEST_HEDGE, FAR, HEAD_START, LOSSY, UNMEASURED, clearly_under, doubled, https_stall,
+    patience,
 };
 use super::tour::{Setback, Tour};
 use super::{ConnectionId, Effect, Failure, GatewayId, Turn, earliest};
@@ -281,9 +281,8 @@ impl Https {
     }
 
     fn may_post(&self) -> bool {
-        // When two sites have stalled, loss is not the likely cause.
         let is_lossy = self.tour.nearest().unwrap_or(UNMEASURED) >= LOSSY;
-        let may_hedge = is_lossy && !self.visit.probing && self.tour.stalls() < 2;
+        let may_hedge = is_lossy && !self.visit.probing;
         self.visit.posts < if may_hedge { POSTS } else { 1 }
     }
 
@@ -293,7 +292,7 @@ impl Https {
         // Datagrams that pass are back in one round trip. Waiting for two costs HTTPS one.
         let race_lost = self
             .race
-            .map(|race| race + EARLIEST_TLS.max(measured * 2))
+            .map(|race| race + EARLIEST_HEDGE.max(measured * 2))
             .unwrap_or_default();
         let due = if self.visit.posts == 0 || self.is_far() {
             self.visit.begins
@@ -314,6 +313,7 @@ impl Https {
         if !self.may_post() || connects >= CONNECTS || self.best_idle().is_some() {
             return None;
         }
+        // TCP repeats a lost first packet only after a second, so another connection is started instead.
         if connects > 0
             && self
                 .here()
@@ -322,7 +322,7 @@ impl Https {
             let unmeasured = if self.race.is_some() {
                 UNMEASURED
             } else {
-                SECOND_CONNECTION * connects
+                EARLIEST_HEDGE * connects
             };
             return Some(
                 connected_at
@@ -330,7 +330,7 @@ impl Https {
                         .tour
                         .round_trip()
                         .map_or(unmeasured, patience)
-                        .max(SECOND_CONNECTION),
+                        .max(EARLIEST_HEDGE),
             );
         }
         // A spare pays only where it is used at once, or where a person waits for an `open`.

@@ -67,11 +67,12 @@ impl Lookout {
             let far = tour.round_trip().filter(|it| *it >= FAR);
             if let (Some(round_trip), None) = (far, self.rival_due) {
                 self.rival_due = Some(turn.now + clearly_under(round_trip));
-                gateways.extend(tour.elsewhere().next());
+                // Not the next one, whose reply would be taken for that to a later probe.
+                gateways.extend(tour.elsewhere().last());
             }
         } else if turn.is_past(self.late_at()) {
             self.state = State::AskingOthers;
-            gateways.extend(tour.neighbour().into_iter().chain(tour.elsewhere().next()));
+            gateways.extend(others(tour));
         }
         for &gateway in &gateways {
             let bytes = self.probe.clone();
@@ -87,7 +88,7 @@ impl Lookout {
         let was_asked = match self.state {
             State::Content => false,
             State::Asking { .. } => is_current || self.rival_due > Some(now),
-            State::AskingOthers => !is_current,
+            State::AskingOthers => others(tour).any(|other| other == gateway),
         };
         if is_ready && was_asked {
             tour.go_to(gateway);
@@ -105,4 +106,8 @@ impl Lookout {
             State::Content | State::AskingOthers => None,
         }
     }
+}
+
+fn others(tour: &Tour) -> impl Iterator<Item = GatewayId> {
+    tour.neighbour().into_iter().chain(tour.elsewhere().next())
 }

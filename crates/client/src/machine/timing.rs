@@ -17,7 +17,8 @@ pub const UNMEASURED: Duration = ms(300);
 pub const COPY_SPACING: Duration = ms(25);
 /// A box may take a call just before it finds that it has no majority. This probe finds out in time to tell the app.
 pub const LATE_PROBE: Duration = ms(1700);
-/// Busy machines stall for tens of milliseconds, which is no reason to hedge, however near they are.
+/// Busy machines stall for tens of milliseconds. However near they are, that is no reason for a hedge, a second
+/// connection or a handshake.
 pub const EARLIEST_HEDGE: Duration = ms(100);
 /// While the person types, the gateway is probed this often, and for so long.
 pub const PROBE_INTERVAL: Duration = ms(500);
@@ -25,10 +26,6 @@ pub const PROBE_FOR: Duration = ms(15_000);
 
 /// Datagrams run alone for this long. It is under any mobile round trip, so TCP is ready when TLS is due.
 pub const HEAD_START: Duration = ms(30);
-/// A gateway that is merely busy must not be sent handshakes too, however near it is.
-pub const EARLIEST_TLS: Duration = ms(100);
-/// TCP repeats a lost first packet only after a second, so another connection is started instead.
-pub const SECOND_CONNECTION: Duration = ms(100);
 /// On a shorter round trip silence means a busy gateway, which a second post would only make busier.
 pub const LOSSY: Duration = ms(30);
 /// On a longer one there is no time to find out about a loss, so every call is posted on two connections.
@@ -72,24 +69,15 @@ pub struct Backoff {
     longest: Duration,
 }
 
-/// A gateway refuses a connection at no cost.
-pub const AFTER_DEAD: Backoff = Backoff {
+/// For dead gateways, a lost majority and a box that lags. In the first two a resting phone sends only probes, which
+/// no box sees. So it can afford to notice the end within a second.
+pub const AFTER_FAILURE: Backoff = Backoff {
     first: ms(100),
-    longest: ms(500),
-};
-/// A resting phone sends only probes, which no box sees. So it can afford to notice a majority within a second.
-pub const AFTER_REFUSAL: Backoff = Backoff {
-    first: ms(200),
     longest: ms(800),
 };
 pub const AFTER_OVERLOAD: Backoff = Backoff {
     first: ms(100),
     longest: ms(1600),
-};
-/// A box that lags is given time to catch up.
-pub const AFTER_AGAIN: Backoff = Backoff {
-    first: ms(50),
-    longest: ms(800),
 };
 
 impl Backoff {

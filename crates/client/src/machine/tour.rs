@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::timing::{AFTER_DEAD, AFTER_OVERLOAD, AFTER_REFUSAL, SITE_DISTANCE};
+use super::timing::{AFTER_FAILURE, AFTER_OVERLOAD, SITE_DISTANCE};
 use super::{Fleet, GatewayId, Turn};
 use crate::Gateway;
 
@@ -197,7 +197,7 @@ impl Tour {
                 let rests =
                     counted(&mut self.setbacks.dead).checked_sub(self.stops.len() as u32 - 1);
                 self.leave_the_dead();
-                let rest = rests.map(|rests| AFTER_DEAD.after(rests));
+                let rest = rests.map(|rests| AFTER_FAILURE.after(rests));
                 let probe = rest.is_some() || self.setbacks.refused > FREE_REFUSALS;
                 return Next {
                     rest: jittered(rest, turn),
@@ -208,7 +208,7 @@ impl Tour {
                 let earlier = counted(&mut self.setbacks.refused);
                 let rest = earlier
                     .checked_sub(FREE_REFUSALS)
-                    .map(|rests| AFTER_REFUSAL.after(rests));
+                    .map(|rests| AFTER_FAILURE.after(rests));
                 (rest, earlier > 0, earlier)
             }
             // The gateway has looked for room in every site already, so there is no hurry to ask another.

@@ -12,7 +12,7 @@ use super::{Asked, Ending, Held, State};
 use crate::machine::Turn;
 use crate::machine::attempt::{Attempt, Deed, Record};
 use crate::machine::operation::Goal;
-use crate::machine::timing::{AFTER_AGAIN, COMMIT};
+use crate::machine::timing::{AFTER_FAILURE, COMMIT};
 use crate::{Obstacle, Outcome};
 
 impl State {
@@ -222,7 +222,7 @@ impl State {
     fn open_again(&mut self, turn: &Turn) -> Option<Ending> {
         let running = self.running.as_mut()?;
         if let Some(waits) = running.agains.checked_sub(1) {
-            running.reopen_at = Some(turn.now + AFTER_AGAIN.after(waits));
+            running.reopen_at = Some(turn.now + AFTER_FAILURE.after(waits));
             self.courier.move_on();
         }
         (running.agains, self.ticket) = (running.agains + 1, None);
