@@ -66,6 +66,7 @@ export class Account {
   /**
    * Does all that needs no password, so that the next call waits for one round trip and one commit. Call it when
    * the password screen appears, and do not wait for it. A failure is left for the next call to find and report.
+   * Afterwards a browser probes the gateway once a second for 15 s, and leaves one that is slow.
    * Abort the signal if the screen is closed without success, which wipes what was typed and frees the worker.
    */
   async prepare({ signal }: CallOptions = {}): Promise<void> {
@@ -73,7 +74,10 @@ export class Account {
     this.#openScreen(signal);
     this.#preparing?.end("cancelled");
     const call = (this.#preparing = new Call(this.#platform, this.#settings, signal));
-    await this.#session.prepare(call).finally(() => call.end("cancelled"));
+    await this.#session.prepare(call);
+    // This outlasts `prepare`. The next call ends it, and so does the signal.
+    call.liftDeadline();
+    void this.#session.lookOut(call).finally(() => call.end("cancelled"));
     this.#typing.update(); // The box may have named another cost.
   }
 

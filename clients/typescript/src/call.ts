@@ -45,6 +45,10 @@ export class Call {
     );
   }
 
+  liftDeadline(): void {
+    this.#cancelDeadline();
+  }
+
   /** A slow phone's stretching is not held against the fleet. */
   async outsideDeadline<T>(work: (signal: AbortSignal) => Promise<T>): Promise<T> {
     this.signal.throwIfAborted();

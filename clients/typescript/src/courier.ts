@@ -21,6 +21,10 @@ const UNMEASURED_MS = 300;
 const FAR_MS = 150;
 /** Busy machines stall for tens of milliseconds, which is no reason to hedge, however near they are. */
 const EARLIEST_HEDGE_MS = 100;
+/** What a box takes over a `finish`, in a log that another site leads. */
+const COMMIT_MS = 190;
+/** While the person types, the gateway is probed this often, and for so long. Each probe is a request. */
+const PROBE = { everyMs: 1000, forMs: 15_000 };
 const MOST_AT_ONCE = 3;
 /** One gateway may lie about the pass or the fleet. When this many say the same, asking on is useless. */
 const ENOUGH_WITNESSES = 3;
@@ -49,7 +53,8 @@ export class Courier {
   readonly #budget = new RetryBudget();
   /** The first is the one to ask next. It is empty until the nearest site is known. */
   #tour: string[] = [];
-  #roundTripMs?: number;
+  /** The shortest seen to each gateway: the others include a handshake, a queue or a loss. */
+  readonly #roundTripsMs = new Map<string, number>();
 
   constructor(
     private readonly platform: Platform,
@@ -76,8 +81,7 @@ export class Courier {
     let stalledAt = Infinity;
     // Only a call's first gateway is left early: if the next is silent too, the phone's link is the likelier cause.
     const mayLeaveEarly = isFinish(sealed) && this.#tour.length > 1;
-    const hedgeMs = Math.max(EARLIEST_HEDGE_MS, 1.25 * (this.#roundTripMs ?? UNMEASURED_MS) + 30);
-    let acknowledgedBy = mayLeaveEarly ? this.platform.now() + hedgeMs : Infinity;
+    let acknowledgedBy = mayLeaveEarly ? this.platform.now() + this.#hedgeMs : Infinity;
     try {
       for (;;) {
         if (dueAt !== undefined && dueAt <= this.platform.now()) {
@@ -91,8 +95,11 @@ export class Courier {
         const heard = await call.race(first, Math.ceil(wakeAt - this.platform.now()));
         const isInTime = wakeAt === acknowledgedBy && [...posts].some((post) => post.isAcknowledged);
         acknowledgedBy = Infinity;
-        // `stalledAt` stands, so a false acknowledgement gains a gateway no more time than silence used to.
-        if (!heard && isInTime) continue;
+        if (!heard && isInTime) {
+          // An acknowledgement buys the time of the box's work and no more: the site may stop, or the gateway lie.
+          stalledAt = wakeAt + COMMIT_MS;
+          continue;
+        }
         let pauseMs = 0;
         if (heard) {
           const [post, result] = heard;
@@ -133,6 +140,30 @@ export class Courier {
     if (1.25 * (await time(other)) < ownMs) this.#leave(own);
   }
 
+  /**
+   * Probes the gateway until the call ends, so that the tap finds one that works. It goes by the clock alone, and so
+   * says nothing of the typing. A gateway is left only for being late or refusing, so quick replies win no phones.
+   */
+  async lookOut(credentials: Credentials, call: Call): Promise<void> {
+    if (!this.platform.multiplexes) return;
+    const serving = async (gateway: string) => {
+      if (await this.#serves(gateway, credentials, call.signal)) return gateway;
+      throw new Error("this gateway does not serve");
+    };
+    const firstOf = (gateways: string[], withinMs: number) =>
+      call.race(
+        Promise.any(gateways.map(serving)).catch(() => undefined),
+        withinMs,
+      );
+    const endsAt = this.platform.now() + PROBE.forMs;
+    while (this.#tour.length > 1 && this.platform.now() + PROBE.everyMs < endsAt) {
+      await call.sleep(PROBE.everyMs);
+      if (await firstOf([this.#tour[0]!], this.#hedgeMs)) continue;
+      const other = await firstOf(this.#others, this.#patienceMs);
+      if (other) this.#goTo(other);
+    }
+  }
+
   moveOn(): void {
     this.#tour.push(...this.#tour.splice(0, 1));
   }
@@ -142,14 +173,31 @@ export class Courier {
   }
 
   #answered(gateway: string, answer: Answer, call: Call): Answer {
-    while (this.#tour[0] !== gateway) this.moveOn();
+    this.#goTo(gateway);
     call.gotThrough();
     return answer;
   }
 
+  #goTo(gateway: string): void {
+    while (this.#tour[0] !== gateway) this.moveOn();
+  }
+
+  /** A neighbour, in case the gateway is at fault, and one elsewhere, in case its whole site is. */
+  get #others(): string[] {
+    const [own, ...rest] = this.#tour;
+    const site = this.fleet.sites.find((gateways) => gateways.includes(own!)) ?? [];
+    return [true, false].flatMap((isNear) => rest.find((other) => site.includes(other) === isNear) ?? []);
+  }
+
+  /** How long a gateway may be silent before others are asked too. */
+  get #hedgeMs(): number {
+    return Math.max(EARLIEST_HEDGE_MS, 1.25 * (this.#roundTripsMs.get(this.#tour[0]!) ?? UNMEASURED_MS) + 30);
+  }
+
   /** Time for a new connection, a lost packet and the verdict on a wrong password. */
   get #patienceMs(): number {
-    return 600 + 4 * (this.#roundTripMs ?? UNMEASURED_MS);
+    const measured = [...this.#roundTripsMs.values()];
+    return 600 + 4 * (measured.length > 0 ? Math.min(...measured) : UNMEASURED_MS);
   }
 
   #isHopeless(said: Map<string, Obstacle>, obstacle: Obstacle): boolean {
@@ -190,7 +238,8 @@ export class Courier {
     onHead();
     const reply = await readAtMost(MAX_REPLY, response);
     if (response.status !== 200) throw new Error(`HTTP ${response.status}`);
-    this.#roundTripMs = Math.min(this.#roundTripMs ?? Infinity, this.platform.now() - sentAt);
+    const earlierMs = this.#roundTripsMs.get(gateway) ?? Infinity;
+    this.#roundTripsMs.set(gateway, Math.min(earlierMs, this.platform.now() - sentAt));
     return reply;
   }
 

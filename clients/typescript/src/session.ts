@@ -87,6 +87,10 @@ export class Session {
     if (!("result" in opened)) await this.#courier.measure(this.#credentials, call).catch(toFailure);
   }
 
+  async lookOut(call: Call): Promise<void> {
+    await this.#courier.lookOut(this.#credentials, call).catch(toFailure);
+  }
+
   async status(call: Call): Promise<Outcome> {
     const answer = await this.#tickets.open("status", this.#credentials, call).catch(toFailure);
     return "guessesLeft" in answer

@@ -11,7 +11,7 @@ import type { Answer, Purpose } from "./protocol/messages.js";
 
 /** A box honours a ticket for ten minutes. */
 const TICKET_LIFE_MS = 9 * 60_000;
-const AFTER_LAG_MS = { first: 50, longest: 800 };
+const AFTER_LAG_MS = { first: 100, longest: 800 };
 
 const ANSWER_TO = { exchange: "exchange", write: "ticket", status: "active" } as const;
 

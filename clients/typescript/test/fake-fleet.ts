@@ -64,14 +64,20 @@ export class FakeFleet {
   readonly stretched: Stretching[] = [];
   readonly runs: Run[] = [];
   stretchMs = 0;
+  /** How long the body of a response comes after its head. */
+  bodyMs = (_: Heard) => 0;
   now = 0;
   #timers = new Set<{ at: number; then: () => void }>();
 
-  /** One gateway a site. */
+  /** Each script is a gateway, and its number is the `site` of what it hears. */
   constructor(public scripts: Script[]) {}
 
+  /** Which gateways share a site. Without this, each has its own. */
+  layout?: number[][];
+
   account(options: Options = {}, cost = COST) {
-    const sites = this.scripts.map((_, site) => [`http://site${site}`]);
+    const layout = this.layout ?? this.scripts.map((_, site) => [site]);
+    const sites = layout.map((gateways) => gateways.map((number) => `http://site${number}`));
     const fleet: Fleet = {
       id: FLEET_ID,
       serial: 0,
@@ -111,6 +117,7 @@ export class FakeFleet {
   }
 
   readonly #platform: Platform = {
+    multiplexes: true,
     now: () => this.now,
     after: (ms, then) => {
       const timer = { at: this.now + ms, then };
@@ -136,14 +143,22 @@ export class FakeFleet {
     fetch: async (url, { body }) => {
       const [site, packet] = [Number(/site(\d+)/.exec(url)?.[1]), body as Uint8Array];
       const { secret, ...call } = await unsealCall(packet.subarray(28, -16));
-      this.heard.push({ site, at: this.now, ...call });
-      const reply = await this.scripts[site]!(this.heard.at(-1)!);
+      const heard = { site, at: this.now, ...call };
+      this.heard.push(heard);
+      const reply = await this.scripts[site]!(heard);
       if (reply === "reset") throw new TypeError("fetch failed");
       if (reply === "silence") return new Promise(() => {});
       if (reply instanceof Response) return reply;
       const rest =
         typeof reply === "number" ? join(1, reply) : join(0, sealAnswer(secret!, reply, randomBytes(16)));
-      return new Response(join(2, packet.subarray(17, 25), rest) as Uint8Array<ArrayBuffer>);
+      const bytes = join(2, packet.subarray(17, 25), rest) as Uint8Array<ArrayBuffer>;
+      if (this.bodyMs(heard) === 0) return new Response(bytes);
+      const start = async (stream: ReadableStreamDefaultController) => {
+        await this.sleep(this.bodyMs(heard));
+        stream.enqueue(bytes);
+        stream.close();
+      };
+      return new Response(new ReadableStream({ start }));
     },
   };
 }

@@ -116,13 +116,75 @@ test("a finish that is not acknowledged within a round trip goes to another site
   assert.deepEqual(await preparedTry(paused), [118 + 150, [0, 1]]);
 });
 
-test("a finish that is acknowledged stays, but for no longer than a silent open would", async () => {
+test("a finish that is acknowledged goes to another site once its answer is overdue", async () => {
   const onlyHead = new Response(new ReadableStream());
   const lying = (fleet: FakeFleet) => after(fleet, 70, box(ANSWER.exchange(1), onlyHead));
-  assert.deepEqual(await preparedTry(lying), [600 + 4 * 70 + 150, [0, 1]]);
+  assert.deepEqual(await preparedTry(lying), [118 + 190 + 150, [0, 1]]);
 });
 
 test("a gateway that is slow while the person types is left before the tap, and one that is only far is kept", async () => {
   assert.deepEqual(await preparedTry((fleet) => after(fleet, 270)), [150, [1]]);
   assert.deepEqual(await preparedTry((fleet) => after(fleet, 160)), [160, [0]]);
+});
+
+test("a finish that is acknowledged and answered in time goes nowhere else", async () => {
+  const unhurried = (fleet: FakeFleet) => {
+    fleet.bodyMs = ({ kind }) => (kind === "finish" ? 180 : 0);
+    return after(fleet, 70);
+  };
+  assert.deepEqual(await preparedTry(unhurried), [70 + 180, [0]]);
+});
+
+/** Gateways 0 and 1 share the phone's site, and 2 is elsewhere. After `prepare`, those that `fail` do as `how` says. */
+async function typingWhile(
+  fail: "own" | "site" | "none",
+  how: (fleet: FakeFleet) => Script,
+  typingMs = 3000,
+) {
+  const fleet = new FakeFleet([]);
+  fleet.scripts = [after(fleet, 70), after(fleet, 70), after(fleet, 150)];
+  fleet.layout = [[0, 1], [2]];
+  const [account, screen] = [fleet.account(), new AbortController()];
+  await fleet.run(account.prepare(screen));
+  const own = fleet.heard[0]!.site;
+  for (const gateway of { own: [own], site: [0, 1], none: [] }[fail]) fleet.scripts[gateway] = how(fleet);
+  fleet.heard.length = 0;
+  await fleet.run(fleet.sleep(typingMs));
+  return { fleet, account, screen, own };
+}
+
+const TROUBLES: ((fleet: FakeFleet) => Script)[] = [
+  (fleet) => after(fleet, 220),
+  () => () => "silence",
+  () => () => "reset",
+  () => () => HINT.noMajority,
+];
+
+test("a gateway that fails while the person types is left for its neighbour, and a site for another", async () => {
+  for (const trouble of TROUBLES) {
+    for (const fail of ["own", "site"] as const) {
+      const { fleet, account, own } = await typingWhile(fail, trouble);
+      await fleet.run(account.recover("plum-tree-41"));
+      assert.deepEqual(
+        fleet.finishes.map(({ site }) => site),
+        [fail === "own" ? 1 - own : 2],
+      );
+    }
+  }
+});
+
+test("a screen that is left open probes only its own gateway, a few times, and then holds no timer", async () => {
+  const { fleet, own } = await typingWhile("none", working, 600_000);
+  assert.ok(fleet.heard.every(({ site, kind }) => site === own && kind === "probe"));
+  assert.deepEqual([fleet.heard.length, fleet.timers], [14, 0]);
+});
+
+test("the probes end with the tap, or when the screen is closed", async () => {
+  for (const isTapped of [true, false]) {
+    const { fleet, account, screen } = await typingWhile("none", working);
+    isTapped ? await fleet.run(account.recover("plum-tree-41")) : screen.abort();
+    const heard = fleet.heard.length;
+    await fleet.run(fleet.sleep(20_000));
+    assert.equal(fleet.heard.length, heard);
+  }
 });

@@ -38,5 +38,11 @@ const sealInWorker: typeof sealOpen = ({ id, key }, open) => {
 };
 
 export function platformFor(_gatewayRoots?: string): Platform {
-  return { ...clock, ...stretching, sealOpen: sealInWorker, fetch: (url, request) => fetch(url, request) };
+  return {
+    ...clock,
+    multiplexes: true,
+    ...stretching,
+    sealOpen: sealInWorker,
+    fetch: (url, request) => fetch(url, request),
+  };
 }

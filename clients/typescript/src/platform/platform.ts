@@ -9,6 +9,8 @@ export type Fetch = (url: string, request: RequestInit) => Promise<Response>;
 
 export type Platform = {
   fetch: Fetch;
+  /** Whether `fetch` speaks HTTP/2. If not, a call that found a probe under way would wait for a new connection. */
+  multiplexes?: boolean;
   /** Loads whatever `stretch` needs, and keeps it until the signal. With a cost, it also readies the memory. */
   prepare?(until: AbortSignal, cost?: Stretching): void;
   /** Runs Argon2id on another thread. Any key may start it, so it must fetch nothing, and must stop soon when told. */
