@@ -117,7 +117,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn frames_leave_in_order_and_after_the_delay() {
         let (outbox, mut queue) = Outbox::new(Duration::from_millis(40));
-        let frames = [1, MAX_FRAME - 4, 2].map(|size| Wire::of_host(&vec![7_u8; size]));
+        let frames = [1, MAX_FRAME - 5, 2].map(|size| Wire::of_host(&vec![7_u8; size]));
         assert_eq!(frames[1].size(), MAX_FRAME);
         let (posted, mut left) = (Instant::now(), Vec::new());
         frames

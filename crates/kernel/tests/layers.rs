@@ -33,8 +33,8 @@ fn each_folder_of_the_core_uses_only_those_that_lib_rs_lists_above_it() {
 #[test]
 fn the_modules_of_the_box_form_no_circle() {
     let mut uses = uses(&sources("../host/src"));
-    // Two helpers in lib.rs, which use nothing.
-    uses.extend(["lock", "random"].map(|helper| (helper.into(), BTreeSet::new())));
+    // lib.rs has these two from the platform.
+    uses.extend(["kernel", "lock"].map(|helper| (helper.into(), BTreeSet::new())));
     assert_eq!(
         tangled(uses),
         Uses::new(),
