@@ -1,5 +1,7 @@
 //! The fleet's secrets. All come from one seed, which is made inside a box at founding.
 
+use aes::Aes256Enc;
+use aes::cipher::{BlockCipherEncrypt, KeyInit};
 use aws_lc_rs::aead::{AES_256_GCM_SIV, Aad, LessSafeKey, Nonce, UnboundKey};
 use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
 use hushvault_protocol::envelope::{FleetKey, Unsealer};
@@ -10,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use subtle::ConstantTimeEq;
 use zeroize::Zeroizing;
 
-use crate::base::{LOGS, PublicKey};
+use crate::base::{LOGS, NeedsWitness, PublicKey};
 use crate::charter::Charter;
 use crate::charter::amendment::{InForce, Tenure};
 use crate::charter::order::{EraProof, Reopening};
@@ -68,12 +70,16 @@ public_bytes! {
     TryId, 8
 }
 
+/// Of a proof.
+type Half = [u8; 16];
+
 pub struct Keys {
     seed: Seed,
     founding: InForce,
     accounts: Zeroizing<[u8; 32]>,
     tries: Zeroizing<[u8; 32]>,
     calls: Zeroizing<[u8; 32]>,
+    proofs: Aes256Enc,
     pub(crate) envelopes: Unsealer,
     pub(crate) records: Sealer,
     pub(crate) blocks: Sealer,
@@ -104,6 +110,7 @@ impl Keys {
             calls: derive("hushvault 2 call name", &seed),
             accounts: derive("hushvault 1 account hash", &seed),
             tries: derive("hushvault 1 try id", &seed),
+            proofs: Aes256Enc::new((&*derive("hushvault 1 expected proof", &seed)).into()),
             records: Sealer::new(&derive("hushvault 1 records", &seed)),
             blocks: Sealer::new(&derive("hushvault 1 ledger blocks", &seed)),
             // The number must rise with any change to how a ledger lies in memory. Older tables then fail to open.
@@ -189,6 +196,13 @@ impl Keys {
             .update(bytes)
             .finalize();
         TryId(std::array::from_fn(|at| hash.as_bytes()[at]))
+    }
+
+    /// For `ledger/rule/attempt.rs` alone. It is one block of AES, since every box does it for every attempt.
+    pub(crate) fn encrypt_proof(&self, proof: Half, _: <Self as NeedsWitness>::Witness) -> Half {
+        let mut block = proof.into();
+        self.proofs.encrypt_block(&mut block);
+        block.into()
     }
 
     /// For admission, which must know a repeat. Nobody can aim a call at another's name.

@@ -1,8 +1,8 @@
-//! The box's mind, with no sockets, files, clock or threads.
+//! All that a box decides and that the promises rest on. It has no sockets, files or threads.
 //!
 //! A try travels forward only: [`calls`] runs the exchange, a request picks its log, the proposer batches
 //! it, the log commits it, and the ledger judges it. **The rule "count, then compare" is `ledger/rule.rs`.**
-//! [`Vault`] ties these together: events go in and effects come out.
+//! [`Vault`] ties these together. Events go in, and effects go out to the untrusted [`host`].
 //!
 //! Each of these may use only those above it, and `tests/layers.rs` keeps it so.
 //!
@@ -12,13 +12,11 @@
 //! | `charter` | who is in the fleet, and the custodians' orders |
 //! | `keys` | the fleet's secrets |
 //! | `ledger` | commands, records and the whole rule |
-//! | `admission` | who is served first |
 //! | `frames` | what boxes say to each other |
 //! | `operator` | what a box tells its operator |
 //! | `disk` | the journal and the store, which block on the disk |
-//! | `fill` | writes the disks of a test fleet |
-//! | `context` | the time, the links and the effects |
-//! | `storage` | keeps the store in step with the ledger: flushing, fetching, repair, scrub |
+//! | `storage` | when the ledger counts as durable |
+//! | `context` | what the rest share, and **the boundary with the host** |
 //! | `consensus` | Raft |
 //! | `replica` | one log: its consensus, proposer, ledger and storage |
 //! | `requests` | what each kind of call asks of the logs, and the choice of lane |

@@ -1,4 +1,4 @@
-//! No circle of imports, among the core's folders or among the box's modules. It reads the source as text.
+//! No circle of imports, among the kernel's folders or among the host's modules. It reads the source as text.
 //!
 //! Test code is exempt: a test of `consensus` may drive it through a `Replica`.
 
@@ -12,7 +12,7 @@ type Source = (String, String);
 type Uses = BTreeMap<String, BTreeSet<String>>;
 
 #[test]
-fn each_folder_of_the_core_uses_only_those_that_lib_rs_lists_above_it() {
+fn each_folder_of_the_kernel_uses_only_those_that_lib_rs_lists_above_it() {
     let rows = include_str!("../src/lib.rs")
         .lines()
         .filter_map(|line| line.strip_prefix("//! | `"));
@@ -31,10 +31,10 @@ fn each_folder_of_the_core_uses_only_those_that_lib_rs_lists_above_it() {
 }
 
 #[test]
-fn the_modules_of_the_box_form_no_circle() {
+fn the_modules_of_the_host_form_no_circle() {
     let mut uses = uses(&sources("../host/src"));
-    // Two helpers in lib.rs, which use nothing.
-    uses.extend(["lock", "random"].map(|helper| (helper.into(), BTreeSet::new())));
+    // Names in lib.rs that use nothing of this crate.
+    uses.extend(["lock", "random", "kernel"].map(|helper| (helper.into(), BTreeSet::new())));
     assert_eq!(
         tangled(uses),
         Uses::new(),
@@ -57,6 +57,23 @@ fn only_consensus_names_the_raft_crate() {
             module(&path) == "consensus" || !code.contains("raft::"),
             "{path}"
         );
+    }
+}
+
+/// Raft needs `std`, so `no_std` could not keep it out of this crate. This keeps our own code from printing, and from
+/// reaching a file, a socket, a thread, a clock or the environment.
+#[test]
+fn the_kernel_uses_no_part_of_std_that_reaches_outside() {
+    let allowed = "array cmp collections hint io iter mem ops sync time";
+    for (path, code) in sources("src") {
+        for used in code.split("std::").skip(1).map(word) {
+            assert!(allowed.split(' ').any(|it| it == used), "{path}: {used}");
+        }
+        for banned in [
+            "print!", "println!", "dbg!", "stdout", "stderr", "Instant", "::now(", "elapsed(",
+        ] {
+            assert!(!code.contains(banned), "{path}: {banned}");
+        }
     }
 }
 
@@ -95,7 +112,7 @@ fn sources(folder: &str) -> Vec<Source> {
     let (mut unread, mut sources) = (vec![root.clone()], Vec::new());
     while let Some(path) = unread.pop() {
         let name = path.file_stem().unwrap().to_str().unwrap();
-        if ["tests", "fixtures", "lib", "main"].contains(&name) {
+        if ["tests", "fixtures", "lib", "main", "fill"].contains(&name) {
             continue;
         }
         if path.is_dir() {

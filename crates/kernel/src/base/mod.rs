@@ -17,6 +17,12 @@ pub type Seat = u8;
 /// Chosen by the caller and never reused, to match an outcome with its request.
 pub type RequestId = u64;
 
+/// Keeps a method for one file of a higher folder. That file names a witness which only it can make, and the compiler
+/// allows no second implementation.
+pub(crate) trait NeedsWitness {
+    type Witness;
+}
+
 /// The binary form of everything that boxes store, sign or send to each other.
 ///
 /// It measures first. A buffer that grew would take time, and leave copies of a secret behind.

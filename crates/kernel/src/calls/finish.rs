@@ -78,7 +78,7 @@ fn judge(
         .map_err(|_| Objection::Share)?;
     // The id leaves out the ticket, or a retry under a new one would be another guess.
     let try_id = keys.try_id(account, &typed.share);
-    let attempt = Attempt::new(account, version, try_id, &expected, &typed.proof);
+    let attempt = Attempt::new(keys, (account, version, try_id), &expected, &typed.proof);
     let waiting = match successor {
         None => Waiting::Verdict(Unjudged { reply, wrapped_key }),
         Some(_) => Waiting::Answer,

@@ -15,6 +15,7 @@ use hushvault_protocol::{AccountId, EnrollmentId, MAX_VERSION, Version};
 
 use super::*;
 use crate::fixtures::context;
+use crate::ledger::command::Command;
 use crate::ledger::record::Record;
 use crate::policy::admission::{self, Rank, Recent};
 use crate::requests::{Read, Trying};
@@ -84,6 +85,11 @@ fn trying(step: Step) -> Trying {
         panic!("the call is not a try")
     };
     trying
+}
+
+/// The try's attempt, as it goes into a batch.
+fn logged(step: Step) -> Vec<u8> {
+    crate::base::encode(&Command::Attempt(trying(step).attempt))
 }
 
 impl Scene {
@@ -280,6 +286,30 @@ fn an_answer_opens_only_for_its_own_call_even_under_the_same_ticket() {
     assert!(first.answers.open(&sealed).is_some() && second.answers.open(&sealed).is_none());
 }
 
+/// Code that only carries batches once told right from wrong by looking for the same 16 bytes twice.
+#[test]
+fn a_right_attempt_in_a_batch_does_not_show_two_equal_proofs() {
+    let scene = Scene::new();
+    let call = scene.finishing(&scene.opened(), &typed(RIGHT));
+    let bytes = logged(scene.deliver(&call.bytes));
+    let distinct = std::collections::BTreeSet::from_iter(bytes.windows(16));
+    assert_eq!(distinct.len(), bytes.windows(16).len());
+}
+
+/// A host could otherwise try its own password on its own account, and have any other account's key for it.
+#[test]
+fn the_outcome_of_another_request_is_not_believed() {
+    let scene = Scene::new();
+    let call = scene.finishing(&scene.opened(), &typed(WRONG));
+    let (Step::Request(_, requesting), Step::Request(other, _)) =
+        (scene.deliver(&call.bytes), scene.deliver(&call.bytes))
+    else {
+        panic!()
+    };
+    let step = requesting.answered(other.receipt.decide(Decision::Answer(Answer::Changed)));
+    assert!(matches!(step, Step::End(ending) if ending.reply == Reply::Hint(Hint::GaveUp)));
+}
+
 #[test]
 fn right_and_wrong_passwords_and_every_aim_look_alike_until_the_commit() {
     let scene = Scene::new();
@@ -297,10 +327,7 @@ fn right_and_wrong_passwords_and_every_aim_look_alike_until_the_commit() {
             }),
             [0; 16],
         );
-        sizes.push((
-            call.bytes.len(),
-            crate::base::encode(&trying(scene.deliver(&call.bytes)).attempt).len(),
-        ));
+        sizes.push((call.bytes.len(), logged(scene.deliver(&call.bytes)).len()));
     }
     assert!(sizes.iter().all(|size| *size == sizes[0]), "{sizes:?}");
 }

@@ -45,13 +45,7 @@ impl Edition {
     }
 
     pub(crate) fn may_follow(&self, in_force: &InForce) -> Result<(), BadEdition> {
-        let rule = |holds, otherwise| {
-            if holds {
-                Ok(())
-            } else {
-                Err(BadEdition(otherwise))
-            }
-        };
+        let rule = |holds: bool, otherwise| holds.then_some(()).ok_or(BadEdition(otherwise));
         // A record keeps its cost for life. A cheap one stays cheap to guess at, and one beyond the clients'
         // bound could not be recovered once a later edition has named another.
         let (cost, founding) = (self.stretching, in_force.charter.stretching);
@@ -59,13 +53,8 @@ impl Edition {
             cost.validate().is_ok() && cost.lies_within(founding, Stretching::MOST),
             "its cost must be from the founders' to 256 MiB and 12 passes, with no more lanes than theirs",
         )?;
-        let sites = in_force
-            .charter
-            .seats
-            .last()
-            .map_or(0, |seat| usize::from(seat.site) + 1);
         rule(
-            self.sites.len() == sites,
+            self.sites.len() == in_force.charter.sites(),
             "it must list as many sites as the charter, since apps name them by number",
         )?;
         let addresses = || self.sites.iter().flatten().chain(&self.nearest);

@@ -74,13 +74,7 @@ impl Charter {
     pub const WRITES: u64 = 750_000_000;
 
     pub fn validate(&self) -> Result<(), BadCharter> {
-        let rule = |holds, otherwise| {
-            if holds {
-                Ok(())
-            } else {
-                Err(BadCharter(otherwise))
-            }
-        };
+        let rule = |holds: bool, otherwise| holds.then_some(()).ok_or(BadCharter(otherwise));
         let no_gaps = self
             .seats
             .windows(2)
@@ -139,6 +133,10 @@ impl Charter {
 
     pub fn site_of(&self, seat: Seat) -> Option<u8> {
         self.seats.get(usize::from(seat)).map(|holder| holder.site)
+    }
+
+    pub fn sites(&self) -> usize {
+        self.seats.last().map_or(1, |it| usize::from(it.site) + 1)
     }
 
     pub fn all_seats(&self) -> impl Iterator<Item = Seat> + use<> {

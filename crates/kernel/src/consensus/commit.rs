@@ -4,10 +4,11 @@
 pub mod replay;
 
 use super::{Consensus, memory_log};
+use crate::base::NeedsWitness;
 use crate::base::hardware::Position;
 use crate::frames::{Batch, Entry};
+use crate::ledger::Committed;
 use crate::ledger::command::Command;
-use crate::ledger::{Committed, NeedsWitness};
 
 /// The witness that a majority has synced a command.
 pub(crate) struct Majority(());
@@ -53,21 +54,13 @@ impl Consensus {
     }
 }
 
-fn mark(
+fn mark(batch: Batch) -> Batch<Committed<Command>> {
     Batch {
-        origin,
-        number,
-        seen,
-        commands,
-        usages,
-    }: Batch,
-) -> Batch<Committed<Command>> {
-    Batch {
-        origin,
-        number,
-        seen,
-        commands: commands.into_iter().map(witnessed).collect(),
-        usages,
+        origin: batch.origin,
+        number: batch.number,
+        seen: batch.seen,
+        commands: batch.commands.into_iter().map(witnessed).collect(),
+        usages: batch.usages,
     }
 }
 

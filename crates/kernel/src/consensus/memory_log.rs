@@ -24,6 +24,13 @@ pub(super) fn weight(entry: &Entry) -> usize {
     size_of::<Entry>() + entry.data.len() + entry.context.len()
 }
 
+pub(super) fn position(entry: &Entry) -> Position {
+    Position {
+        term: entry.term,
+        index: entry.index,
+    }
+}
+
 impl MemoryLog {
     pub fn at(at: Position, seats: ConfState) -> Self {
         Self {
@@ -35,10 +42,7 @@ impl MemoryLog {
     }
 
     pub fn last(&self) -> Position {
-        self.entries.back().map_or(self.floor, |entry| Position {
-            term: entry.term,
-            index: entry.index,
-        })
+        self.entries.back().map_or(self.floor, position)
     }
 
     pub fn get(&self, index: u64) -> Option<&Entry> {
@@ -69,10 +73,7 @@ impl MemoryLog {
             .pop_front_if(|first| first.index <= index && self.bytes > bytes)
         {
             self.bytes -= weight(&old);
-            self.floor = Position {
-                term: old.term,
-                index: old.index,
-            };
+            self.floor = position(&old);
         }
     }
 }

@@ -2,6 +2,7 @@
 
 use raft::eraftpb::{self, ConfState, EntryType, Message, MessageType};
 
+use super::memory_log::position;
 use crate::base::hardware::Position;
 use crate::charter::order::{Incarnation, OrderId};
 use crate::frames::{Checkpoint, Entry, Kind, Payload, RaftFrame, Snapshot};
@@ -151,10 +152,7 @@ impl From<&eraftpb::Entry> for Entry {
             _ => Payload::Seats(entry.context.clone()),
         };
         Self {
-            at: Position {
-                term: entry.term,
-                index: entry.index,
-            },
+            at: position(entry),
             payload,
         }
     }

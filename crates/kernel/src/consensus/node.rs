@@ -7,7 +7,7 @@ use raft::eraftpb::{self, ConfState, EntryType, HardState, Message, MessageType}
 use raft::{Progress, ProgressState, RawNode, StateRole};
 
 use super::handover::Handover;
-use super::memory_log::MemoryLog;
+use super::memory_log::{MemoryLog, position};
 use super::message::frame_of;
 use super::seats::SeatChange;
 use crate::base::Seat;
@@ -334,10 +334,7 @@ impl Node {
 
     /// Only seat changes are applied here. The ledger follows the commit index by itself.
     fn apply(&mut self, cx: &mut Context, entry: &eraftpb::Entry) {
-        self.raw.mut_store().applied = Position {
-            term: entry.term,
-            index: entry.index,
-        };
+        self.raw.mut_store().applied = position(entry);
         if entry.entry_type == EntryType::EntryNormal {
             return;
         }

@@ -104,6 +104,11 @@ impl Leader {
             if change == SeatChange::default() {
                 return;
             }
+            let voters = &node.memory().seats.voters;
+            let is_voter = |one: &&Incarnation| voters.contains(&one.raft_id());
+            let unseated = change.removed.iter().filter(is_voter).map(|one| one.seat());
+            let is_swap = unseated.eq(change.seated.iter().map(|one| one.seat()));
+            assert!(is_swap, "the quorum never shrinks or grows");
             cx.notice(Notice::Seating {
                 log: self.log,
                 learners: change.learners.len(),
@@ -151,14 +156,7 @@ pub(super) fn holder(ids: &[u64], seat: Seat) -> Option<Incarnation> {
 
 /// Each log has a home site, so that no site leads them all.
 pub(super) fn home(charter: &Charter, log: usize) -> u8 {
-    (log % sites(charter)) as u8
-}
-
-fn sites(charter: &Charter) -> usize {
-    charter
-        .seats
-        .last()
-        .map_or(1, |seat| usize::from(seat.site) + 1)
+    (log % charter.sites()) as u8
 }
 
 /// The order in which boxes would rather lead a log. It starts at the log's home and takes the sites in
@@ -172,7 +170,8 @@ pub fn succession(charter: &Charter, log: usize) -> Vec<Seat> {
         let turn = (usize::from(seat) - first + size - log % size) % size;
         (
             turn,
-            (usize::from(site) + sites(charter) - usize::from(home(charter, log))) % sites(charter),
+            (usize::from(site) + charter.sites() - usize::from(home(charter, log)))
+                % charter.sites(),
         )
     });
     seats

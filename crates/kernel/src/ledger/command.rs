@@ -1,20 +1,20 @@
-//! What goes into the logs. Nothing here is compressed: equal proofs would compress smaller.
+//! What goes into the logs.
 
-use hushvault_protocol::exchange::Proof;
+use hushvault_protocol::Version;
 use hushvault_protocol::reset::{ResetCheck, ResetSecret};
-use hushvault_protocol::{Version, secret_bytes};
 use serde::{Deserialize, Serialize};
-use subtle::ConstantTimeEq;
 
 use crate::charter::amendment::CharterCommand;
 use crate::keys::{AccountHash, TryId};
-use crate::ledger::Committed;
 use crate::ledger::record::Sealed;
-use crate::ledger::rule::{Pardon, WrongTry};
+use crate::ledger::rule::WrongTry;
+pub use crate::ledger::rule::{Attempt, Matched};
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Command {
     /// This, `Fence` and `Refund` go to any log, as a lane. The others go to the account's home.
+    #[serde(serialize_with = "Attempt::encode")]
+    #[serde(deserialize_with = "Attempt::decode")]
     Attempt(Attempt),
     Tally(Tally),
     Enroll(Enrollment),
@@ -131,52 +131,4 @@ impl Change {
 pub struct Milestone {
     pub account: AccountHash,
     pub version: Version,
-}
-
-secret_bytes! {
-    /// The first half of a proof. One attempt can match it by chance once in 2^128.
-    ShortProof, 16
-}
-
-/// One comparison, not yet made. The proofs are private, and only a committed attempt can compare them.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct Attempt {
-    pub account: AccountHash,
-    /// Of the record that the expected proof comes from.
-    pub version: Version,
-    pub try_id: TryId,
-    /// For the try that the lane held when the proposer looked.
-    pub pardon: Option<Pardon>,
-    expected: ShortProof,
-    presented: ShortProof,
-}
-
-impl Attempt {
-    pub fn new(
-        account: AccountHash,
-        version: Version,
-        try_id: TryId,
-        expected: &Proof,
-        presented: &Proof,
-    ) -> Self {
-        let shorten = |proof: &Proof| ShortProof::new(std::array::from_fn(|at| proof.expose()[at]));
-        Self {
-            account,
-            version,
-            try_id,
-            pardon: None,
-            expected: shorten(expected),
-            presented: shorten(presented),
-        }
-    }
-}
-
-/// Evidence that a committed attempt had the right password. Nothing else releases a key.
-pub struct Matched(());
-
-impl Committed<Attempt> {
-    /// The only place where a box learns anything about a typed password.
-    pub fn compare(&self) -> Option<Matched> {
-        bool::from(self.expected.expose().ct_eq(self.presented.expose())).then_some(Matched(()))
-    }
 }

@@ -1,16 +1,11 @@
 //! The proof that a command is committed. Without it the ledger rules on nothing, and compares no password.
 
 use super::command::{Attempt, Change, Command, Deletion, Enrollment, Milestone, Refund, Tally};
+use crate::base::NeedsWitness;
 use crate::charter::amendment::CharterCommand;
 
-/// What a majority has synced.
+/// What a majority has synced. The ledger knows nothing of Raft, so `consensus/commit.rs` names the witness.
 pub(crate) struct Committed<T>(T);
-
-/// The ledger knows nothing of Raft, so it leaves the witness of a commit for `consensus/commit.rs` to name. That file
-/// names a type which only it can make, and the compiler allows no second implementation.
-pub(crate) trait NeedsWitness {
-    type Witness;
-}
 
 impl<T> std::ops::Deref for Committed<T> {
     type Target = T;

@@ -33,8 +33,8 @@ use self::accounts::Accounts;
 use self::blocks::Tip;
 use self::chain::Head;
 use self::charter_commands::Enacted;
+pub(crate) use self::committed::Committed;
 use self::committed::CommittedCommand;
-pub(crate) use self::committed::{Committed, NeedsWitness};
 use self::guesses::{Edit, Guesses};
 use self::last_tallies::LastTallies;
 use self::rule::WrongTry;
@@ -287,7 +287,7 @@ impl Ledger {
         puts: &mut Vec<Put>,
     ) -> Ruling {
         match command.into_kind() {
-            CommittedCommand::Attempt(attempt) => self.judge(attempt),
+            CommittedCommand::Attempt(attempt) => self.judge(attempt, keys),
             CommittedCommand::Tally(tally) => self.tally(tally, puts),
             CommittedCommand::Enroll(enrollment) => self.enroll(enrollment, keys, puts),
             CommittedCommand::Change(change) => self.change(change, keys, puts),

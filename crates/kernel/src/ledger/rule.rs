@@ -9,17 +9,22 @@
 //!
 //! So it is the hold that spends a guess. The tally only makes it show in `guesses_left`, and earns the pardon.
 
+mod attempt;
+
 use hushvault_protocol::GUESSES;
 use serde::{Deserialize, Serialize};
 
+#[cfg(forgeries)]
+pub use self::attempt::Here;
+pub use self::attempt::{Attempt, Matched};
 use super::rulings::{Known, NoRecord, Ruling};
 use super::versions::{CLOSED, DELETED};
 use super::{Fact, Ledger, Put, SlotChange};
 use crate::base::LOGS;
 use crate::charter::budget::Budget;
-use crate::keys::{AccountHash, TryId};
+use crate::keys::{AccountHash, Keys, TryId};
 use crate::ledger::Committed;
-use crate::ledger::command::{Attempt, Tally};
+use crate::ledger::command::Tally;
 use crate::ledger::record::{Locator, Sealed};
 
 const PARDONS: usize = GUESSES as usize - LOGS;
@@ -33,8 +38,8 @@ pub(crate) struct WrongTry {
 
 /// Evidence that the home log has pardoned this try, where this lane holds it. Nothing else frees a lane.
 ///
-/// Only [`Ledger::pardon`] makes one. It is decoded only from the log, which only boxes write.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+/// Only [`Ledger::pardon`] makes one. It cannot be decoded but as part of a command.
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Pardon(TryId, u8);
 
 /// Why the home log gives no pardon for a try that a lane holds.
@@ -48,7 +53,7 @@ impl Ledger {
     /// Count, then compare. Only the log can make a `Committed`, so a comparison before the commit does
     /// not compile. The committed attempt is the count: every box that applies it reaches the same ruling
     /// from this ledger alone, and no crash can come between the two.
-    pub(crate) fn judge(&mut self, attempt: Committed<Attempt>) -> Ruling {
+    pub(crate) fn judge(&mut self, attempt: Committed<Attempt>, keys: &Keys) -> Ruling {
         let (held, fence) = self.guesses.held_and_fence(attempt.account);
         if held == Some(attempt.try_id) {
             return Ruling::Held;
@@ -57,10 +62,12 @@ impl Ledger {
         if !pardoned || attempt.version < fence || self.is_spent(Budget::Allowance) {
             return Ruling::Declined;
         }
-        if let Some(matched) = attempt.compare() {
+        if let Some(matched) = attempt.compare(keys) {
             return Ruling::Right(matched);
         }
         self.learn(Fact::Held(attempt.account, attempt.try_id));
+        let is_held = self.held(attempt.account) == Some(attempt.try_id);
+        assert!(is_held, "a wrong try that is not held is a free guess");
         Ruling::Held
     }
 

@@ -40,7 +40,9 @@ impl Replica {
             .then_some(())
             .ok_or(OrderError::LedgerAhead(self.log));
         match reopened.opening.check(cx, &in_force).and(checked) {
-            Ok(()) => self.begin_with(cx, *reopened),
+            Ok(()) => self
+                .consensus
+                .open(cx, reopened.copy, &reopened.opening, true),
             Err(error) => {
                 cx.notice(Notice::RefusedOrder(error));
                 let (era, why) = (reopened.opening.era(), error.to_string());
@@ -59,20 +61,8 @@ impl Replica {
         if let Some(older) = self.older_copy.take()
             && older.opening.id == order
         {
-            self.begin_with(cx, *older);
+            self.consensus.open(cx, older.copy, &older.opening, false);
         }
-    }
-
-    fn begin_with(
-        &mut self,
-        cx: &mut Context,
-        Reopened {
-            copy,
-            opening,
-            named,
-        }: Reopened,
-    ) {
-        self.consensus.open(cx, copy, &opening, named);
     }
 
     /// As leader, takes the next amendment that log 0 has `decided`, and records the swaps that have finished.

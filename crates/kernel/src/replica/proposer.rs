@@ -274,9 +274,8 @@ mod tests {
             &cx,
             None,
             Command::Attempt(Attempt::new(
-                AccountHash::unused(0),
-                1,
-                TryId([0; _]),
+                &cx.keys,
+                (AccountHash::unused(0), 1, TryId([0; _])),
                 &proof,
                 &proof,
             )),

@@ -28,7 +28,12 @@ fn account() -> AccountHash {
 
 fn trying(number: u8) -> Operation {
     let (expected, presented) = (Proof::new([RIGHT; _]), Proof::new([number; _]));
-    let attempt = Attempt::new(account(), 1, TryId([number; _]), &expected, &presented);
+    let attempt = Attempt::new(
+        &context(1).keys,
+        (account(), 1, TryId([number; _])),
+        &expected,
+        &presented,
+    );
     Operation::Try(Trying {
         attempt,
         successor: None,

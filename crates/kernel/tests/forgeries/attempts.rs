@@ -1,21 +1,22 @@
-//! Code that must not compile. It is built as a module of the core itself, where the tokens can be named.
+//! Code that must not compile. It is built as a module of the kernel itself, where the tokens can be named.
 //!
 //! A line that ends in a comment must get that error, and no other line may get any.
 
+use crate::base::encode;
 use crate::consensus::Majority;
-use crate::keys::TryId;
+use crate::keys::{Keys, TryId};
 use crate::ledger::command::{Attempt, Command, Matched, Refund};
-use crate::ledger::rule::Pardon;
+use crate::ledger::rule::{Here, Pardon};
 use crate::ledger::{Committed, Ledger};
 
 fn honest_use_compiles(
-    home: &Ledger,
+    home: &mut Ledger,
     mut attempt: Attempt,
     committed: Committed<Attempt>,
-    held: TryId,
+    keys: &Keys,
 ) {
-    attempt.pardon = home.pardon(attempt.account, 0, held).ok();
-    let _: Option<Matched> = committed.compare();
+    attempt.pardon = home.pardon(attempt.account, 0, attempt.try_id).ok();
+    home.judge(committed, keys);
 }
 
 fn calling_an_attempt_committed(attempt: Attempt) {
@@ -27,10 +28,35 @@ fn witnessing_a_commit(command: Command) {
     Majority(()); // E0423 cannot initialize a tuple struct which contains private fields
 }
 
-fn comparing_before_the_commit(attempt: Attempt, lane: &mut Ledger) {
-    attempt.compare(); // E0599 no method named `compare`
-    let _ = attempt.expected; // E0616 field `expected` of struct `Attempt` is private
-    lane.judge(attempt); // E0308 expected `Committed<Attempt>`, found `Attempt`
+fn comparing_before_the_commit(attempt: Attempt, lane: &mut Ledger, keys: &Keys) {
+    attempt.compare(keys); // E0599 no method named `compare`
+    lane.judge(attempt, keys); // E0308 expected `Committed<Attempt>`, found `Attempt`
+}
+
+fn comparing_outside_the_rule(attempt: Committed<Attempt>, keys: &Keys) {
+    attempt.compare(keys); // E0624 method `compare` is private
+}
+
+fn reading_the_proofs(attempt: Attempt) {
+    let _ = attempt.proofs; // E0616 field `proofs` of struct `Attempt` is private
+    encode(&attempt); // E0277 `Attempt: serde::Serialize` is not satisfied
+    format!("{attempt:?}"); // E0277 `Attempt` doesn't implement
+}
+
+/// In an encoded command the expected proof is encrypted, so it would take this to compare the two.
+fn encrypting_a_presented_proof(keys: &Keys) {
+    keys.encrypt_proof([0; 16], ()); // E0308 expected `Here`, found `()`
+    Here(()); // E0423 cannot initialize a tuple struct which contains private fields
+    let _ = &keys.proofs; // E0616 field `proofs` of struct `keys::Keys` is private
+}
+
+fn reading_the_seed(keys: &Keys) {
+    let _ = &keys.seed; // E0616 field `seed` of struct `keys::Keys` is private
+}
+
+fn decoding_a_token_from_zeros() {
+    postcard::from_bytes::<Pardon>(&[0; 9]); // E0277 `Pardon: serde::Deserialize<'de>` is not satisfied
+    postcard::from_bytes::<Matched>(&[]); // E0277 `Matched: serde::Deserialize<'de>` is not satisfied
 }
 
 fn calling_a_password_right() {

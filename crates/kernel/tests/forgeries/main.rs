@@ -7,7 +7,7 @@ use std::process::Command;
 const FILE: &str = "tests/forgeries/attempts.rs";
 
 #[test]
-fn no_proof_token_can_be_forged_even_inside_the_core() {
+fn no_proof_token_can_be_forged_even_inside_the_kernel() {
     let check =
         "rustc --package hushvault-kernel --lib --profile check --offline --message-format short";
     let output = Command::new(env!("CARGO"))

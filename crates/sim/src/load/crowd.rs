@@ -189,7 +189,12 @@ impl World {
         let accounts = &self.crowd.accounts;
         let (account, proof) = &accounts[person as usize % accounts.len()];
         let trying = Trying {
-            attempt: Attempt::new(*account, 1, TryId(person.to_le_bytes()), proof, proof),
+            attempt: Attempt::new(
+                &self.keys,
+                (*account, 1, TryId(person.to_le_bytes())),
+                proof,
+                proof,
+            ),
             successor: None,
             earlier: Vec::new(),
         };

@@ -90,7 +90,7 @@ impl Replay {
             self.logs[log].entries.entry(at).or_insert_with(|| {
                 for command in batches(&entry).flat_map(|batch| batch.commands) {
                     match command {
-                        Command::Attempt(attempt) => attempts.push((log, at, encode(&attempt))),
+                        Command::Attempt(_) => attempts.push((log, at, encode(&command))),
                         Command::Fence(fence) if fence.version == CLOSED => {
                             self.closed.push(fence.account)
                         }
@@ -161,7 +161,7 @@ fn apply(ledger: &mut Ledger, keys: &Keys, entry: &Entry) -> Applied {
         for command in batch.commands {
             let compared = match &command {
                 Command::Attempt(attempt) if would_match(ledger, keys, attempt) => {
-                    Some(encode(attempt))
+                    Some(encode(&command))
                 }
                 _ => None,
             };
@@ -237,7 +237,7 @@ fn would_match(
     }: &Attempt,
 ) -> bool {
     let proof = Proof::new([0; _]);
-    let mut right = Attempt::new(account, version, try_id, &proof, &proof);
+    let mut right = Attempt::new(keys, (account, version, try_id), &proof, &proof);
     right.pardon = pardon;
     let ruling = ledger.rule_on(witnessed(Command::Attempt(right)), keys, &mut Vec::new());
     matches!(ruling, Ruling::Right(_))

@@ -53,7 +53,10 @@ fn entry(cx: &Context, first: u64) -> Vec<u8> {
         let (account, id, wrong) = (account.unwrap(), TryId(random(number)), number % 15 < 2);
         let proofs = [false, wrong].map(|differs| Proof::new([differs.into(); _]));
         commands.push(Command::Attempt(Attempt::new(
-            account, 1, id, &proofs[0], &proofs[1],
+            &cx.keys,
+            (account, 1, id),
+            &proofs[0],
+            &proofs[1],
         )));
         commands.extend(wrong.then_some(Command::Tally(Tally {
             account,

@@ -200,6 +200,8 @@ impl<D: Disk, C: Chip> Journal<D, C> {
         if marks != before {
             self.chip.raise(marks)?;
         }
+        let kept = self.chip.marks() == marks;
+        assert!(kept, "a reopening could undo what is acknowledged unmarked");
         if let Some(floor) = &mut self.floor {
             floor.follow(&self.chip, before, edits)?;
         }

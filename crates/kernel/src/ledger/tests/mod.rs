@@ -76,9 +76,8 @@ impl Ledgers {
             first_term: 1,
         };
         let mut attempt = Attempt::new(
-            record.account,
-            record.version,
-            id(number),
+            &self.keys,
+            (record.account, record.version, id(number)),
             &proof(RIGHT),
             &proof(number),
         );
