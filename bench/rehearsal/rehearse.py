@@ -92,8 +92,6 @@ def be_server(run):
         if any(fault.kind in bad_host.FAULTS for fault in mine):
             server.host = bad_host.Host(server.folder, any(fault.kind == "power_cut" for fault in mine))
         server.start()
-        if is_box and options.ledger:
-            server.await_loaded(options.patience)
         has_cuts = any(fault.kind in faults.CUTS for fault in run.faults)
         board.post("started", has_cuts and not run.on_loopback and faults.can_cut())
         can_cut = run.hear("founded")

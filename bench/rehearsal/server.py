@@ -54,12 +54,6 @@ class Server:
             environment = (self.host.environment if self.host else os.environ) | TUNABLES
             self.process, self.stopped = subprocess.Popen(command, stdout=log, stderr=log, env=environment), False
 
-    def await_loaded(self, patience_s):
-        """A large ledger takes longer to load than `found` waits."""
-        deadline = time.monotonic() + patience_s
-        while "loaded the ledger" not in self.log.read_text() and time.monotonic() < deadline and self.process.poll() is None:
-            time.sleep(0.2)
-
     def await_ready(self, patience_s):
         deadline = time.monotonic() + patience_s
         while time.monotonic() < deadline and self.process.poll() is None:

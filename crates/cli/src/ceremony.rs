@@ -97,6 +97,8 @@ pub async fn found(args: Found) -> Result<ExitCode> {
                 "founded fleet {fleet}; clients need {}",
                 folder.fleet_path().display()
             );
+            // Filled disks may take longer to load than the ceremony waits.
+            folder.admins()?.wait_until_loaded().await;
             Ok(report(folder.ceremony()?.open(Ceremony::PATIENCE).await?))
         }
         (_, Some(parts)) => {

@@ -21,6 +21,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
 const PATIENCE: Duration = Duration::from_secs(2);
+const GLANCE: Duration = Duration::from_millis(200);
 const MAX_ANSWER: u64 = 4 << 20;
 /// How many characters of a refusal are shown to a person.
 const MAX_REASON: usize = 200;
@@ -61,6 +62,17 @@ impl Admins {
     /// Asks all the boxes at once. The answers are in the order of the ports.
     pub async fn reports(&self) -> Vec<Result<Status, AdminError>> {
         join_all(self.ports.iter().map(|admin| admin.report(self.fleet))).await
+    }
+
+    /// Returns once no box says that it is reading its disk. That takes minutes with a large ledger, and a host can
+    /// say so for ever, so a ceremony among hosts that may lie does not wait like this.
+    pub async fn wait_until_loaded(&self) {
+        join_all(
+            self.ports
+                .iter()
+                .map(|admin| admin.wait_until_loaded(self.fleet)),
+        )
+        .await;
     }
 
     /// The report of the box that knows most amendments, with the first of those `after` a serial.
@@ -134,6 +146,19 @@ impl Admin {
     /// The status, as a box of `fleet` signed it during this call. No error repeats the host's own words.
     pub async fn report(&self, fleet: FleetId) -> Result<Status, AdminError> {
         Ok(self.signed_report(fleet, None).await?.1.status)
+    }
+
+    async fn wait_until_loaded(&self, fleet: FleetId) {
+        let mut is_loading = false;
+        loop {
+            match self.report(fleet).await {
+                Err(AdminError::Starting(why)) if why == "loading" => is_loading = true,
+                // Loading can keep a machine too busy to answer.
+                Err(AdminError::Silent) if is_loading => {}
+                _ => return,
+            }
+            tokio::time::sleep(GLANCE).await;
+        }
     }
 
     async fn signed_report(
@@ -268,4 +293,49 @@ fn split(answer: &[u8]) -> Option<(u16, String)> {
 /// Every box's [`Admin::status`], in the order of `admins`.
 pub async fn survey(admins: &[Admin]) -> Vec<Result<Status, AdminError>> {
     join_all(admins.iter().map(Admin::status)).await
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::net::TcpListener;
+
+    use super::*;
+
+    /// How many of these excuses a box gives before the wait for it ends. `None` is silence.
+    async fn excuses_heard(excuses: &[Option<&str>]) -> usize {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let admins = Admins {
+            fleet: FleetId([1; 32]),
+            ports: vec![Admin(listener.local_addr().unwrap().to_string())],
+        };
+        let mut heard = 0;
+        let serve = async {
+            for excuse in excuses {
+                let (mut stream, _) = listener.accept().await.unwrap();
+                heard += 1;
+                if let Some(why) = excuse {
+                    let answer = format!("HTTP/1.1 503 Service Unavailable\r\n\r\n{why}");
+                    stream.write_all(answer.as_bytes()).await.unwrap();
+                    stream.shutdown().await.unwrap();
+                }
+                stream.read_to_end(&mut Vec::new()).await.unwrap();
+            }
+            std::future::pending().await
+        };
+        tokio::select! {
+            () = admins.wait_until_loaded() => {}
+            () = serve => {}
+        }
+        heard
+    }
+
+    #[tokio::test]
+    async fn only_a_box_that_is_loading_is_waited_for() {
+        let (loading, unfounded) = (Some("loading: its disk"), Some("unfounded: no fleet"));
+        assert_eq!(
+            excuses_heard(&[loading, None, loading, unfounded, loading]).await,
+            4
+        );
+        assert_eq!(excuses_heard(&[None, loading]).await, 1);
+    }
 }
