@@ -10,7 +10,7 @@ from pathlib import Path
 
 from charter_probes import order
 from local import Fleet, cut_power
-from operator_probes import KEY, PASSWORD, ask
+from operator_probes import KEY, PASSWORD, ask, report
 from schedule import SITES
 
 ALLOWANCE, DELETIONS, PORT = 100, 10, "17300"
@@ -49,11 +49,9 @@ def probes(fleet):
 
 def main():
     with tempfile.TemporaryDirectory() as folder:
-        fleet, failed = found(str(Path(sys.argv[1]).resolve()), Path(folder)), False
+        fleet = found(str(Path(sys.argv[1]).resolve()), Path(folder))
         try:
-            for what, got, promised in probes(fleet):
-                print(f"{'held' if got == promised else 'FAILED':6} {what}: {got}", flush=True)
-                failed |= got != promised
+            failed = report(probes(fleet))
         finally:
             fleet.stop()
     sys.exit(failed)

@@ -15,7 +15,7 @@ from pathlib import Path
 import exchange
 from clients import Raw, with_other_pepper
 from local import Fleet
-from operator_probes import KEY, PASSWORD, ask
+from operator_probes import KEY, PASSWORD, ask, report
 
 # Nobody waits for a refund, so the audit must.
 REFUND_S = 2
@@ -154,12 +154,10 @@ def later_files(fleet):
 
 def main():
     with tempfile.TemporaryDirectory() as folder:
-        fleet, failed = Fleet(str(Path(sys.argv[1]).resolve()), Path(folder), per_site=1), False
+        fleet = Fleet(str(Path(sys.argv[1]).resolve()), Path(folder), per_site=1)
         try:
-            for probes in refunds, budgets, erasures, frequent_writers, peppers, later_files:
-                for what, got, promised in probes(fleet):
-                    print(f"{'held' if got == promised else 'FAILED':6} {what}: {got}", flush=True)
-                    failed |= got != promised
+            groups = refunds, budgets, erasures, frequent_writers, peppers, later_files
+            failed = report(finding for probes in groups for finding in probes(fleet))
         finally:
             fleet.stop()
     sys.exit(failed)

@@ -64,15 +64,22 @@ def probes(true, false):
     yield "reopening two of five", "opened" if true.reopen().returncode == 0 else "closed", "closed"
 
 
+def report(findings):
+    """Prints each as it comes, and says whether any failed."""
+    failed = False
+    for what, got, promised in findings:
+        print(f"{'held' if got == promised else 'FAILED':6} {what}: {got}", flush=True)
+        failed |= got != promised
+    return failed
+
+
 def main():
     with tempfile.TemporaryDirectory() as folder:
-        fleets, failed = [], False
+        fleets = []
         try:
             for name in "true", "false":
                 fleets.append(Fleet(sys.argv[1], Path(folder) / name, per_site=1))
-            for what, got, promised in probes(*fleets):
-                print(f"{'held' if got == promised else 'FAILED':6} {what}: {got}", flush=True)
-                failed |= got != promised
+            failed = report(probes(*fleets))
         finally:
             for fleet in fleets:
                 fleet.stop()

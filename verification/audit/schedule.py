@@ -27,7 +27,7 @@ def fault_times(path):
 
 
 def faults(path, per_site=PER_SITE):
-    """Draws `random:` targets as bench/rehearsal/box.py does, so that both name the same boxes."""
+    """Draws `random:` targets as bench/rehearsal/faults.py does, so that both name the same boxes."""
     workload = tomllib.loads(path.read_text())
     dice = random.Random(workload["seed"])
     for fault in workload["phase"][0]["fault"]:
