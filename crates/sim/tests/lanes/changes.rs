@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use stateright::{Checker, HasDiscoveries, Model, Property};
+use stateright::{Checker, Model, Property};
 
 use crate::rules::{Id, Tallies, Tally, position};
 use crate::scope::Scope;
@@ -399,18 +399,7 @@ fn assert_broken(flaw: Flaw, property: &'static str) {
         flaw: Some(flaw),
         whole_life,
     };
-    let checker = model
-        .checker()
-        .finish_when(HasDiscoveries::AnyOf([property].into()));
-    let steps = checker
-        .spawn_bfs()
-        .join()
-        .assert_any_discovery(property)
-        .into_actions();
-    println!(
-        "{flaw:?} breaks \"{property}\" in {} steps: {steps:?}",
-        steps.len()
-    );
+    crate::assert_breaks(model, flaw, property);
 }
 
 #[test]

@@ -12,6 +12,8 @@ mod scope;
 mod steps;
 mod world;
 
+use std::fmt::Debug;
+use std::hash::Hash;
 use std::mem::discriminant;
 
 use rand::prelude::*;
@@ -31,8 +33,17 @@ fn assert_sound(scope: Scope) {
 
 /// Finds a history in which `flaw` breaks `property`.
 fn assert_broken(flaw: Flaw, property: &'static str) {
-    let checker = TWO_LANES
-        .with(flaw)
+    assert_breaks(TWO_LANES.with(flaw), flaw, property);
+}
+
+/// The same for any of the models, which must have that flaw.
+fn assert_breaks<M>(model: M, flaw: impl Debug, property: &'static str)
+where
+    M: Model + Send + Sync + 'static,
+    M::State: Clone + Debug + Hash + PartialEq + Send + Sync,
+    M::Action: Clone + Debug + PartialEq + Send + Sync,
+{
+    let checker = model
         .checker()
         .finish_when(HasDiscoveries::AnyOf([property].into()));
     let steps = checker

@@ -4,7 +4,7 @@
 
 use std::collections::BTreeSet;
 
-use stateright::{Checker, HasDiscoveries, Model, Property};
+use stateright::{Checker, Model, Property};
 
 use crate::rules::{Id, Tallies, Tally};
 use crate::scope::Scope;
@@ -164,10 +164,7 @@ fn assert_broken(flaw: Flaw, property: &'static str) {
         scope: Scope::new(2, 3, 0),
         flaw: Some(flaw),
     };
-    let checker = model
-        .checker()
-        .finish_when(HasDiscoveries::AnyOf([property].into()));
-    checker.spawn_bfs().join().assert_any_discovery(property);
+    crate::assert_breaks(model, flaw, property);
 }
 
 #[test]
