@@ -160,7 +160,7 @@ One more run of site-loss at `e01fbcf` never began, because the fleet [stalled w
 
 ## Repeating it
 
-On separate machines, follow [bench/rehearsal](../bench/rehearsal/README.md) with `workloads/tour.toml`; its `plot.py` draws the picture. One
+On separate machines, follow [bench/rehearsal](../bench/rehearsal/README.md) with `workloads/tour.toml`; its `plot.py`, last at `736f10a`, drew the picture. One
 machine of 32 cores carries about 0.15 of peak, and two cores about 0.005:
 
 ```sh

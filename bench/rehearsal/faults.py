@@ -16,6 +16,7 @@ Cut = namedtuple("Cut", "number hosts start_s end_s")
 KILLS = ("kill", "restore", "wipe", "power_cut")
 # Whether each stops a packet, by whether its sender and its receiver are on the island.
 CUTS = {"cut": operator.ne, "mute": operator.gt, "deafen": operator.lt}
+KINDS = {*KILLS, *CUTS, "pause", "restart", "full_disk", "damage", "skew", "slow", "slow_disk"}
 
 # A box's clock is not a load machine's, so an outage is claimed only from this much later, and ends as much earlier.
 OUTAGE_MARGIN_S = 1
@@ -35,6 +36,9 @@ def script(workload, members):
     run_s = sum(phase["seconds"] for phase in workload["phase"])
     for phase in workload["phase"]:
         for fault in phase.get("fault", []):
+            # A kind that only `hushvault bench` knows would be reported as applied, and do nothing.
+            if fault["kind"] not in KINDS:
+                raise ValueError(f"the rehearsal cannot apply `{fault['kind']}`; teach it in server.py")
             start_s = phase_start + fault.get("at", 0)
             end_s, islands = min(start_s + fault["seconds"], run_s), targets(fault["target"], members, dice)
             planned.append(Fault(len(planned), fault["kind"], fault["target"], islands, start_s, end_s, fault))

@@ -25,7 +25,7 @@ const FILES_PER_CALL: u64 = 6;
 const LONGEST_LINE: u64 = 64 << 10;
 
 #[derive(Deserialize)]
-struct Request {
+struct BatchRequest {
     op: Op,
     account: String,
     password: Option<String>,
@@ -122,7 +122,7 @@ impl Batch {
         answer
     }
 
-    async fn call(&self, request: Request) -> Result<Outcome> {
+    async fn call(&self, request: BatchRequest) -> Result<Outcome> {
         if let Some(reason) = self.refusal.clone()
             && !matches!(request.op, Op::Status | Op::Delete)
         {

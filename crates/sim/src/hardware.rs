@@ -6,7 +6,7 @@ use std::io;
 use std::rc::Rc;
 use std::sync::{Arc, Mutex};
 
-use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
+use ed25519_dalek::{Signer, SigningKey};
 use hushvault_kernel::LOGS;
 use hushvault_kernel::charter::{PublicKey, Signature};
 use hushvault_kernel::hardware::{Advance, Chip, Disk, Marks, Position, SealingKey};
@@ -33,7 +33,7 @@ struct State {
 
 struct Identity {
     sealing_key: [u8; 32],
-    signing_key: Ed25519KeyPair,
+    signing_key: SigningKey,
     /// As a TPM: how far back its marks could be put. No copy of the machine takes that back.
     floor: Arc<Mutex<[Position; LOGS]>>,
 }
@@ -46,8 +46,7 @@ struct Unsynced {
 
 impl Hardware {
     pub fn new(dice: &mut Dice) -> Self {
-        let signing_key = Ed25519KeyPair::from_seed_unchecked(&dice.bytes::<32>())
-            .expect("any 32 bytes are a key");
+        let signing_key = SigningKey::from_bytes(&dice.bytes());
         Self::assemble(
             Rc::new(Identity {
                 sealing_key: dice.bytes(),
@@ -79,8 +78,7 @@ impl Hardware {
 
     pub fn public_key(&self) -> PublicKey {
         let state = self.0.borrow();
-        let key = state.identity.signing_key.public_key().as_ref();
-        PublicKey(key.try_into().expect("an Ed25519 key has 32 bytes"))
+        PublicKey(state.identity.signing_key.verifying_key().to_bytes())
     }
 
     pub fn floor(&self) -> [Position; LOGS] {
@@ -223,12 +221,7 @@ impl Chip for Hardware {
 
     fn sign(&self, message: &[u8]) -> Signature {
         let signature = self.0.borrow().identity.signing_key.sign(message);
-        Signature(
-            signature
-                .as_ref()
-                .try_into()
-                .expect("an Ed25519 signature has 64 bytes"),
-        )
+        Signature(signature.to_bytes())
     }
 
     fn marks(&self) -> Marks {

@@ -80,7 +80,7 @@ pub enum Goal {
     Status,
 }
 
-struct Slot {
+struct HeldPassword {
     /// Kept to the end of the request, since the record may turn out to have another cost.
     typed: Option<Password>,
     stretched: Option<(Stretching, Stretched)>,
@@ -105,7 +105,7 @@ pub enum Need {
 
 pub struct Operation {
     pub goal: Goal,
-    passwords: [Option<Slot>; 2],
+    passwords: [Option<HeldPassword>; 2],
     key: Option<BackupKey>,
     /// For new records.
     fleet_cost: Stretching,
@@ -148,11 +148,11 @@ impl Operation {
                 .map_err(|weakness| weakness.to_string())?;
         }
         let slot = |secret| match secret {
-            Secret::Typed(typed) => Slot {
+            Secret::Typed(typed) => HeldPassword {
                 typed: Some(typed),
                 stretched: None,
             },
-            Secret::Stretched(password) => Slot {
+            Secret::Stretched(password) => HeldPassword {
                 typed: None,
                 stretched: Some((fleet_cost, password)),
             },
@@ -186,7 +186,7 @@ impl Operation {
 
     pub fn need(&self, record_cost: Stretching) -> Need {
         for (field, cost) in [(Field::New, self.fleet_cost), (Field::Current, record_cost)] {
-            let Some(Slot { typed, stretched }) = &self.passwords[field as usize] else {
+            let Some(HeldPassword { typed, stretched }) = &self.passwords[field as usize] else {
                 continue;
             };
             if stretched.as_ref().is_none_or(|(at, _)| *at != cost) {

@@ -252,9 +252,13 @@ fn log_path(folder: &Folder, member: Member) -> PathBuf {
     folder.home_of(member).join("log")
 }
 
-/// As in `deploy/hushvault.service`, which says why.
-const GLIBC_TUNABLES: &str =
-    "glibc.malloc.trim_threshold=1048576:glibc.malloc.mmap_threshold=1048576";
+/// What the box's unit sets, which says why.
+fn glibc_tunables() -> &'static str {
+    include_str!("../../../../deploy/hushvault.service")
+        .lines()
+        .find_map(|line| line.strip_prefix("Environment=GLIBC_TUNABLES="))
+        .expect("a test finds the line")
+}
 
 fn spawn(tether: &Path, command: &[PathBuf], host: Option<&Host>, log: &Path) -> Result<Process> {
     let log = File::options()
@@ -266,11 +270,26 @@ fn spawn(tether: &Path, command: &[PathBuf], host: Option<&Host>, log: &Path) ->
     tethered
         .args(["tethered", &std::process::id().to_string(), "--"])
         .args(command)
-        .env("GLIBC_TUNABLES", GLIBC_TUNABLES);
+        .env("GLIBC_TUNABLES", glibc_tunables());
     host.inspect(|host| host.preload(&mut tethered));
     tethered
         .stdin(Stdio::null())
         .stdout(log.try_clone()?)
         .stderr(log);
     Process::spawn(tethered).with_context(|| format!("cannot run {}", command[0].display()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Both go to machines that do not have the box's unit.
+    #[test]
+    fn the_gateways_unit_and_the_rehearsal_tune_glibc_as_the_boxs_unit_does() {
+        let tunables = glibc_tunables();
+        let unit = include_str!("../../../../deploy/hushvault-gateway.service");
+        assert!(unit.contains(&format!("=GLIBC_TUNABLES={tunables}\n")));
+        let rehearsal = include_str!("../../../../bench/rehearsal/server.py");
+        assert!(rehearsal.contains(&format!(r#""GLIBC_TUNABLES": "{tunables}""#)));
+    }
 }

@@ -1,6 +1,6 @@
 //! A custodian's signing key.
 
-use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
+use ed25519_dalek::{Signer, SigningKey};
 use hushvault_kernel::charter::{PublicKey, Signature};
 use hushvault_kernel::order::{Order, Signed};
 use hushvault_protocol::secret_bytes;
@@ -16,27 +16,15 @@ impl Custodian {
     }
 
     pub fn public_key(&self) -> PublicKey {
-        PublicKey(
-            self.pair()
-                .public_key()
-                .as_ref()
-                .try_into()
-                .expect("an Ed25519 key has 32 bytes"),
-        )
+        PublicKey(self.pair().verifying_key().to_bytes())
     }
 
     pub fn sign(&self, digest: &[u8; 32]) -> Signature {
-        let signature = self.pair().sign(digest);
-        Signature(
-            signature
-                .as_ref()
-                .try_into()
-                .expect("an Ed25519 signature has 64 bytes"),
-        )
+        Signature(self.pair().sign(digest).to_bytes())
     }
 
-    fn pair(&self) -> Ed25519KeyPair {
-        Ed25519KeyPair::from_seed_unchecked(self.expose()).expect("any 32 bytes are a key")
+    fn pair(&self) -> SigningKey {
+        SigningKey::from_bytes(self.expose())
     }
 }
 
