@@ -130,6 +130,7 @@ Every entry follows, by subject.
 - [The audit of peppers, hedges and budgets](third-audit.md), and the finding that it left open
 - [Sealed calls, reviewed](sealed-calls-reviewed.md): what an attacker with every gateway could and could not do
 - [The layout of the code](layout.md): folders with no circle, plain words, and the constants in one place
+- [One way to do each thing](one-way-to-do-each-thing.md): what was doubled, what stays so, and the protocol's two halves
 - [A first reading](a-first-reading.md): the rule and one recovery, traced from the repository alone
 - [Timing before the commit](timing-before-the-commit.md): right against wrong passwords, with a clock
 - [Saved tables, the budget for writes, later files and peers' clocks, reviewed](late-additions-reviewed.md)

@@ -9,7 +9,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hushvault_check::history::Got;
-use hushvault_client::machine::{ConnectionId, Effect, Event, Fleet, GatewayId, Request, Session};
+use hushvault_client::machine::{
+    AppRequest, ConnectionId, Effect, Event, Fleet, GatewayId, Session,
+};
 use hushvault_client::{BackupKey, FleetFile, Gateway, Options, Outcome, Stretching};
 use hushvault_edge::envelope::SealedCall;
 use hushvault_edge::packet::{CallId, Packet, ReplyExt};
@@ -164,7 +166,7 @@ impl World {
         let (now, phone) = (self.agenda.now(), &mut self.apps.phones[index]);
         let event = match (&event, phone.state) {
             (_, State::GivenUp) => return Ok(()),
-            (AppEvent::Prepare, State::Idle) => Event::Start(Request::Prepare),
+            (AppEvent::Prepare, State::Idle) => Event::Start(AppRequest::Prepare),
             (AppEvent::Start, State::Calling { call, .. }) => {
                 phone.proofs.0 = 0;
                 Event::Start(request(&self.clients.calls[call]))
@@ -423,27 +425,27 @@ impl World {
     }
 }
 
-fn request(call: &Call) -> Request {
+fn request(call: &Call) -> AppRequest {
     let (password, key) = (stretch(call.password).into(), BackupKey::new(call.key));
     match call.op {
-        Op::Enroll => Request::Enroll {
+        Op::Enroll => AppRequest::Enroll {
             password: stretch(RIGHT).into(),
             key,
         },
-        Op::Status => Request::Status,
-        Op::Try(_) | Op::Owner(_, Deed::Recover) => Request::Recover { password },
+        Op::Status => AppRequest::Status,
+        Op::Try(_) | Op::Owner(_, Deed::Recover) => AppRequest::Recover { password },
         Op::Owner(typed, Deed::Change(new)) if new == typed => {
-            Request::ReplaceKey { password, key }
+            AppRequest::ReplaceKey { password, key }
         }
-        Op::Owner(_, Deed::Change(new)) => Request::ChangePassword {
+        Op::Owner(_, Deed::Change(new)) => AppRequest::ChangePassword {
             current: password,
             new: stretch(new).into(),
         },
-        Op::Owner(_, Deed::Erase) => Request::Erase { password },
-        Op::Reset(new) => Request::ResetPassword {
+        Op::Owner(_, Deed::Erase) => AppRequest::Erase { password },
+        Op::Reset(new) => AppRequest::ResetPassword {
             key,
             new: stretch(new).into(),
         },
-        Op::Delete => Request::Delete,
+        Op::Delete => AppRequest::Delete,
     }
 }

@@ -11,7 +11,7 @@ use tokio::time::{Instant, Sleep, sleep};
 
 use super::typing::{Stretcher, Typing};
 use super::wires::Wires;
-use crate::machine::{Effect, Event, Request, Session, StretchResult};
+use crate::machine::{AppRequest, Effect, Event, Session, StretchResult};
 use crate::{BackupKey, BadAccount, Credentials, Obstacle, Outcome, Secret};
 
 /// A flood of datagrams must not keep the timers, or other tasks, from their turn.
@@ -87,7 +87,7 @@ impl Account {
     /// carries on from there. A failure here is left for that call to report.
     pub async fn prepare(&mut self) {
         self.stretcher.keep_warm(true);
-        self.run(Request::Prepare).await;
+        self.run(AppRequest::Prepare).await;
     }
 
     /// Prepares, and then probes the gateway twice a second, so that the tap does not find it slow or dead.
@@ -108,7 +108,7 @@ impl Account {
 
     /// Stores `key` under `password`.
     pub async fn enroll(&mut self, password: impl Into<Secret>, key: &BackupKey) -> Outcome {
-        self.call(Request::Enroll {
+        self.call(AppRequest::Enroll {
             password: password.into(),
             key: key.clone(),
         })
@@ -117,7 +117,7 @@ impl Account {
 
     /// Makes one try. A wrong password costs one guess, however many boxes hear it, and a right one none.
     pub async fn recover(&mut self, password: impl Into<Secret>) -> Outcome {
-        self.call(Request::Recover {
+        self.call(AppRequest::Recover {
             password: password.into(),
         })
         .await
@@ -131,7 +131,7 @@ impl Account {
         current: impl Into<Secret>,
         new: impl Into<Secret>,
     ) -> Outcome {
-        self.call(Request::ChangePassword {
+        self.call(AppRequest::ChangePassword {
             current: current.into(),
             new: new.into(),
         })
@@ -140,7 +140,7 @@ impl Account {
 
     /// Puts a new key under the same password. It costs one guess if `password` is wrong.
     pub async fn replace_key(&mut self, password: impl Into<Secret>, key: &BackupKey) -> Outcome {
-        self.call(Request::ReplaceKey {
+        self.call(AppRequest::ReplaceKey {
             password: password.into(),
             key: key.clone(),
         })
@@ -149,7 +149,7 @@ impl Account {
 
     /// Erases the record, and keeps the count of wrong guesses. It costs one guess if `password` is wrong.
     pub async fn erase(&mut self, password: impl Into<Secret>) -> Outcome {
-        self.call(Request::Erase {
+        self.call(AppRequest::Erase {
             password: password.into(),
         })
         .await
@@ -157,7 +157,7 @@ impl Account {
 
     /// Replaces a forgotten password, for a phone that still holds the key. It costs no guess and returns none.
     pub async fn reset_password(&mut self, key: &BackupKey, new: impl Into<Secret>) -> Outcome {
-        self.call(Request::ResetPassword {
+        self.call(AppRequest::ResetPassword {
             key: key.clone(),
             new: new.into(),
         })
@@ -169,7 +169,7 @@ impl Account {
     /// Never call it merely because of a denial: if the credentials' pepper is the wrong one, this ruins a good record.
     /// `docs/account-service.md` says when to.
     pub async fn repair(&mut self, key: &BackupKey, new: impl Into<Secret>) -> Outcome {
-        self.call(Request::Repair {
+        self.call(AppRequest::Repair {
             key: key.clone(),
             new: new.into(),
         })
@@ -178,15 +178,15 @@ impl Account {
 
     /// Erases the key and locks the name for good, without a password. Success is [`Outcome::Locked`].
     pub async fn delete(&mut self) -> Outcome {
-        self.call(Request::Delete).await
+        self.call(AppRequest::Delete).await
     }
 
     pub async fn status(&mut self) -> Outcome {
-        self.call(Request::Status).await
+        self.call(AppRequest::Status).await
     }
 
-    async fn call(&mut self, request: Request) -> Outcome {
-        let is_status = matches!(request, Request::Status);
+    async fn call(&mut self, request: AppRequest) -> Outcome {
+        let is_status = matches!(request, AppRequest::Status);
         let outcome = self.run(request).await;
         if !is_status {
             self.stretcher.keep_warm(false);
@@ -194,7 +194,7 @@ impl Account {
         outcome.expect("only preparing ends without an outcome")
     }
 
-    async fn run(&mut self, request: Request) -> Option<Outcome> {
+    async fn run(&mut self, request: AppRequest) -> Option<Outcome> {
         let (mut request, mut stretching) = (Some(request), None);
         let mut timer = pin!(sleep(LONGEST_SLEEP));
         poll_fn(|context| {

@@ -31,7 +31,7 @@ use rand_core::CryptoRng;
 use crate::{Obstacle, Outcome};
 
 pub use fleet::{BadFleet, Fleet, GatewayId};
-pub use operation::{Request, Stretch, StretchResult};
+pub use operation::{AppRequest, Stretch, StretchResult};
 pub use session::{BadAccount, Session};
 
 /// Names one connection to a gateway. No name is used twice.
@@ -40,7 +40,7 @@ pub struct ConnectionId(u32);
 
 pub enum Event<'a> {
     /// The app asks for something. An earlier request that has not ended is abandoned.
-    Start(Request),
+    Start(AppRequest),
     Timer,
     Stretched(StretchResult),
     Datagram {
@@ -98,7 +98,7 @@ pub enum Effect {
     Disconnect(ConnectionId),
     /// Tell the app why it is waiting. The request goes on.
     Obstacle(Obstacle),
-    /// [`Request::Prepare`] has done what it could.
+    /// [`AppRequest::Prepare`] has done what it could.
     Prepared,
     /// Any other request has ended.
     Done(Outcome),

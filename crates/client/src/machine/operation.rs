@@ -17,7 +17,7 @@ use crate::pepper::PepperCheck;
 use crate::{BackupKey, Field, Password, Secret, Strength, Stretched, Stretching};
 
 /// `Account`'s methods say what each of these does.
-pub enum Request {
+pub enum AppRequest {
     Prepare,
     Enroll { password: Secret, key: BackupKey },
     Recover { password: Secret },
@@ -116,28 +116,28 @@ pub struct Operation {
 impl Operation {
     /// The error is the reason for `invalid`.
     pub fn new(
-        request: Request,
+        request: AppRequest,
         fleet_cost: Stretching,
         pepper_check: Option<PepperCheck>,
         least: Strength,
     ) -> Result<Self, String> {
         let (goal, current, new, key) = match request {
-            Request::Prepare => (Goal::Prepare, None, None, None),
-            Request::Enroll { password, key } => (Goal::Enroll, None, Some(password), Some(key)),
-            Request::Recover { password } => (Goal::Recover, Some(password), None, None),
-            Request::ChangePassword { current, new } => {
+            AppRequest::Prepare => (Goal::Prepare, None, None, None),
+            AppRequest::Enroll { password, key } => (Goal::Enroll, None, Some(password), Some(key)),
+            AppRequest::Recover { password } => (Goal::Recover, Some(password), None, None),
+            AppRequest::ChangePassword { current, new } => {
                 (Goal::ChangePassword, Some(current), Some(new), None)
             }
-            Request::ReplaceKey { password, key } => {
+            AppRequest::ReplaceKey { password, key } => {
                 (Goal::ReplaceKey, Some(password), None, Some(key))
             }
-            Request::Erase { password } => (Goal::Erase, Some(password), None, None),
-            Request::ResetPassword { key, new } => {
+            AppRequest::Erase { password } => (Goal::Erase, Some(password), None, None),
+            AppRequest::ResetPassword { key, new } => {
                 (Goal::ResetPassword, None, Some(new), Some(key))
             }
-            Request::Repair { key, new } => (Goal::Repair, None, Some(new), Some(key)),
-            Request::Delete => (Goal::Delete, None, None, None),
-            Request::Status => (Goal::Status, None, None, None),
+            AppRequest::Repair { key, new } => (Goal::Repair, None, Some(new), Some(key)),
+            AppRequest::Delete => (Goal::Delete, None, None, None),
+            AppRequest::Status => (Goal::Status, None, None, None),
         };
         if matches!(&current, Some(Secret::Typed(typed)) if typed.expose().is_empty()) {
             return Err("the password is empty, so no guess was spent on it".into());

@@ -1,6 +1,6 @@
 //! Gateways that replay, splice, delay, reorder, drop and lie.
 
-use hushvault_client::machine::Request;
+use hushvault_client::machine::AppRequest;
 use hushvault_client::{BackupKey, Obstacle, Outcome, Stretching};
 use hushvault_protocol::envelope::SealedAnswer;
 use hushvault_protocol::wire::{Answer, Hint, Objection, Reply};
@@ -105,8 +105,8 @@ fn an_open_that_is_answered_twice_gets_one_proof() {
 
 #[test]
 fn the_answer_to_one_call_is_not_believed_for_another() {
-    let status = || Request::Status;
-    let typo = || Request::Recover {
+    let status = || AppRequest::Status;
+    let typo = || AppRequest::Recover {
         password: typed("typo"),
     };
     for (request, first, second) in [
@@ -126,18 +126,18 @@ fn the_answer_to_one_call_is_not_believed_for_another() {
 
 #[test]
 fn no_hint_clears_the_doubt_and_the_reason_is_kept() {
-    let reset = || Request::ResetPassword {
+    let reset = || AppRequest::ResetPassword {
         key: BackupKey::new(KEY),
         new: typed("medlar-row-9"),
     };
     for (hint, obstacle) in HINTS {
         for request in [
-            Request::Recover {
+            AppRequest::Recover {
                 password: typed("typo"),
             },
             enroll(PASSWORD),
             reset(),
-            Request::Delete,
+            AppRequest::Delete,
         ] {
             let mut world = World::usual();
             world.conduct = at_finish(move |_, _, _| Some(Reply::Hint(hint)));
@@ -187,7 +187,7 @@ fn a_reset_with_another_key_is_invalid_even_if_it_had_to_open_again() {
         vault.say = (earlier == 0).then_some(Answer::Again);
         Some(vault.serve(call).1)
     });
-    let reset = Request::ResetPassword {
+    let reset = AppRequest::ResetPassword {
         key: BackupKey::new([6; 32]),
         new: typed("medlar-row-9"),
     };
@@ -203,7 +203,7 @@ fn an_erasure_hidden_behind_another_boxs_again_is_not_reported_as_no_account() {
         Some(vault.serve(call).1)
     });
     assert!(is_unknown(
-        &world.call(Request::Erase {
+        &world.call(AppRequest::Erase {
             password: typed(PASSWORD)
         }),
         Obstacle::Overtaken
@@ -218,7 +218,7 @@ fn the_same_password_typed_again_after_unknown_is_the_same_guess() {
         assert_eq!(world.recover(password).name(), "unknown");
     }
     world.run(
-        Request::Recover {
+        AppRequest::Recover {
             password: typed("another"),
         },
         world.now + ms(50),
@@ -245,16 +245,16 @@ fn the_same_password_typed_again_after_unknown_is_the_same_guess() {
 fn one_x_is_never_put_to_two_purposes() {
     let mut world = World::usual();
     world.conduct = at_finish(|_, _, _| None);
-    let replace = |key| Request::ReplaceKey {
+    let replace = |key| AppRequest::ReplaceKey {
         password: typed(PASSWORD),
         key: BackupKey::new([key; 32]),
     };
-    let recover = Request::Recover {
+    let recover = AppRequest::Recover {
         password: typed(PASSWORD),
     };
     for request in [
         recover,
-        Request::Erase {
+        AppRequest::Erase {
             password: typed(PASSWORD),
         },
         replace(1),
@@ -270,7 +270,7 @@ fn one_x_is_never_put_to_two_purposes() {
 #[test]
 fn a_write_repeated_after_unknown_learns_that_it_took_effect() {
     let mut world = World::usual();
-    let erase = || Request::Erase {
+    let erase = || AppRequest::Erase {
         password: typed(PASSWORD),
     };
     for (request, result) in [
@@ -458,7 +458,7 @@ fn whatever_a_gateway_does_the_outcome_is_true_and_a_typo_costs_one_guess() {
 #[test]
 fn a_write_taken_up_again_does_not_claim_a_record_that_a_later_write_may_have_replaced() {
     let mut world = World::usual();
-    let replace = |key| Request::ReplaceKey {
+    let replace = |key| AppRequest::ReplaceKey {
         password: typed(PASSWORD),
         key: BackupKey::new([key; 32]),
     };

@@ -2,7 +2,7 @@
 
 use ed25519_dalek::{Signer, SigningKey};
 use hushvault_client::later_file::{self, NotTaken};
-use hushvault_client::machine::{Fleet, Request, Session};
+use hushvault_client::machine::{AppRequest, Fleet, Session};
 use hushvault_client::pepper::{Pepper, PepperFingerprint, check};
 use hushvault_client::{
     BackupKey, BadAccount, Credentials, FleetFile, Obstacle, Outcome, Stretching,
@@ -27,21 +27,21 @@ fn session(file: FleetFile, credentials: Credentials) -> Result<Session, BadAcco
 }
 
 /// Every request that tries a password or replaces a record, but for the repair.
-fn requests() -> [Request; 5] {
+fn requests() -> [AppRequest; 5] {
     let password = || typed(PASSWORD);
     [
-        Request::Recover {
+        AppRequest::Recover {
             password: password(),
         },
         change_to(NEW),
-        Request::ReplaceKey {
+        AppRequest::ReplaceKey {
             password: password(),
             key: BackupKey::new([6; 32]),
         },
-        Request::Erase {
+        AppRequest::Erase {
             password: password(),
         },
-        Request::ResetPassword {
+        AppRequest::ResetPassword {
             key: BackupKey::new(KEY),
             new: typed(NEW),
         },
@@ -118,7 +118,7 @@ fn only_a_repair_with_the_key_replaces_such_a_record() {
     let mut world = World::usual();
     let stranded = record_with(Some(&other_pepper()), PASSWORD, Stretching::CHEAP, KEY);
     world.vault.write(Some(stranded));
-    let repair = |key| Request::Repair {
+    let repair = |key| AppRequest::Repair {
         key: BackupKey::new(key),
         new: typed(NEW),
     };

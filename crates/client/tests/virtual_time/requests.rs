@@ -1,6 +1,6 @@
 //! Each request, through honest gateways.
 
-use hushvault_client::machine::{Fleet, Request, Session};
+use hushvault_client::machine::{AppRequest, Fleet, Session};
 use hushvault_client::{
     BackupKey, BadFleet, FleetFile, Obstacle, Options, Outcome, Password, Stretching,
 };
@@ -15,15 +15,15 @@ pub const DEARER: Stretching = Stretching {
     lanes: 1,
 };
 
-pub fn enroll(password: &str) -> Request {
-    Request::Enroll {
+pub fn enroll(password: &str) -> AppRequest {
+    AppRequest::Enroll {
         password: typed(password),
         key: BackupKey::new(KEY),
     }
 }
 
-pub fn change_to(new: &str) -> Request {
-    Request::ChangePassword {
+pub fn change_to(new: &str) -> AppRequest {
+    AppRequest::ChangePassword {
         current: typed(PASSWORD),
         new: typed(new),
     }
@@ -48,24 +48,24 @@ fn an_account_lives_its_whole_life_by_either_way() {
             },
         );
         let other_key = BackupKey::new([6; 32]);
-        let reset = |key| Request::ResetPassword {
+        let reset = |key| AppRequest::ResetPassword {
             key: BackupKey::new(key),
             new: typed("medlar-row-9"),
         };
         for (request, result) in [
             (enroll("quince-hedge-7"), "exists"),
             (
-                Request::Erase {
+                AppRequest::Erase {
                     password: typed(PASSWORD),
                 },
                 "erased",
             ),
-            (Request::Status, "no_account"),
+            (AppRequest::Status, "no_account"),
             (enroll(PASSWORD), "enrolled"),
             (change_to("quince-hedge-7"), "changed"),
             (change_to("quince-hedge-8"), "wrong"),
             (
-                Request::ReplaceKey {
+                AppRequest::ReplaceKey {
                     password: typed("quince-hedge-7"),
                     key: other_key,
                 },
@@ -78,10 +78,10 @@ fn an_account_lives_its_whole_life_by_either_way() {
         }
         assert_eq!(key_of(world.recover("medlar-row-9")), [6; 32]);
         assert!(matches!(
-            world.call(Request::Status),
+            world.call(AppRequest::Status),
             Outcome::Active { guesses_left: 9 }
         ));
-        assert_eq!(world.call(Request::Delete).name(), "locked");
+        assert_eq!(world.call(AppRequest::Delete).name(), "locked");
         assert_eq!(world.recover("medlar-row-9").name(), "locked");
     }
 }
@@ -156,7 +156,7 @@ fn a_session_cannot_be_had_with_a_token_for_another_name_or_fleet() {
 #[test]
 fn a_weak_new_password_or_an_empty_one_sends_nothing_but_a_weak_old_one_is_tried() {
     let mut world = World::usual();
-    let reset = Request::ResetPassword {
+    let reset = AppRequest::ResetPassword {
         key: BackupKey::new(KEY),
         new: typed("4821"),
     };
@@ -164,7 +164,7 @@ fn a_weak_new_password_or_an_empty_one_sends_nothing_but_a_weak_old_one_is_tried
         enroll("123456"),
         change_to("x7"),
         reset,
-        Request::Recover {
+        AppRequest::Recover {
             password: typed(""),
         },
     ] {
@@ -210,7 +210,7 @@ fn a_cost_that_the_app_cannot_meet_gets_no_proof() {
     ] {
         let mut world = World::new(1, NONE, options);
         world.vault.write(Some(record(PASSWORD, DEARER, KEY)));
-        let outcome = world.call(Request::Recover { password });
+        let outcome = world.call(AppRequest::Recover { password });
         assert!(
             matches!(
                 outcome,

@@ -121,7 +121,7 @@ fn where_datagrams_pass_hardly_any_try_pays_for_a_handshake() {
     for link in [NONE, GOOD, POOR] {
         let handshakes = |seed| {
             let mut world = World::new(seed, link.clone(), at_home());
-            let _ = world.call(hushvault_client::machine::Request::Status);
+            let _ = world.call(hushvault_client::machine::AppRequest::Status);
             world.seen.handshakes
         };
         assert!((0..200).map(handshakes).sum::<usize>() <= 8);

@@ -7,7 +7,7 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use hushvault_client::machine::{
-    ConnectionId, Effect, Event, Failure, Fleet, GatewayId, Request, Session, Stretch,
+    AppRequest, ConnectionId, Effect, Event, Failure, Fleet, GatewayId, Session, Stretch,
 };
 use hushvault_client::pepper::PepperFingerprint;
 use hushvault_client::{
@@ -239,13 +239,13 @@ impl World {
         }
     }
 
-    pub fn call(&mut self, request: Request) -> Outcome {
+    pub fn call(&mut self, request: AppRequest) -> Outcome {
         self.run(request, Duration::MAX)
             .expect("a call ends with an outcome")
     }
 
     pub fn recover(&mut self, password: &str) -> Outcome {
-        self.call(Request::Recover {
+        self.call(AppRequest::Recover {
             password: typed(password),
         })
     }
@@ -263,7 +263,7 @@ impl World {
     /// Prepares while the person types for this long.
     pub fn prepare(&mut self, typing: Duration) {
         let until = self.now + typing;
-        self.run(Request::Prepare, until);
+        self.run(AppRequest::Prepare, until);
         self.idle(until - self.now);
     }
 
@@ -274,7 +274,7 @@ impl World {
     }
 
     /// Stops at the request's end, or leaves it as it is at `until`.
-    pub fn run(&mut self, request: Request, until: Duration) -> Option<Outcome> {
+    pub fn run(&mut self, request: AppRequest, until: Duration) -> Option<Outcome> {
         self.session
             .handle(self.now, Event::Start(request), &mut self.random);
         self.go_on(until)

@@ -30,7 +30,7 @@ struct Table {
 }
 
 /// One connection's entry. Dropping it frees the place.
-pub struct Slot {
+pub struct ConnectionSlot {
     connections: Arc<Connections>,
     place: Mutex<Place>,
     eviction: Arc<Notify>,
@@ -45,7 +45,7 @@ impl Connections {
     }
 
     /// A newcomer always gets in, or whoever filled the table first would own it.
-    pub fn take_slot(self: &Arc<Self>) -> Slot {
+    pub fn take_slot(self: &Arc<Self>) -> ConnectionSlot {
         let mut table = lock(&self.table);
         let [strangers, known] = &mut table.open;
         if strangers.len() + known.len() >= self.most {
@@ -67,7 +67,7 @@ impl Connections {
             Arc::default(),
         );
         table.insert(place, Arc::clone(&eviction));
-        Slot {
+        ConnectionSlot {
             connections: self.clone(),
             place: Mutex::new(place),
             eviction,
@@ -109,7 +109,7 @@ impl Table {
     }
 }
 
-impl Slot {
+impl ConnectionSlot {
     pub fn number(&self) -> u64 {
         lock(&self.place).2
     }
@@ -135,7 +135,7 @@ impl Slot {
     }
 }
 
-impl Drop for Slot {
+impl Drop for ConnectionSlot {
     fn drop(&mut self) {
         lock(&self.connections.table).remove(&lock(&self.place));
     }
@@ -149,7 +149,7 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 mod tests {
     use super::*;
 
-    async fn is_evicted(slot: &Slot) -> bool {
+    async fn is_evicted(slot: &ConnectionSlot) -> bool {
         tokio::time::timeout(Duration::ZERO, slot.evicted())
             .await
             .is_ok()
@@ -160,7 +160,7 @@ mod tests {
         let connections = Connections::new(8);
         let known: Vec<_> = (0..8)
             .map(|_| connections.take_slot())
-            .inspect(Slot::renew)
+            .inspect(ConnectionSlot::renew)
             .collect();
         let strangers: Vec<_> = (0..100).map(|_| connections.take_slot()).collect();
         assert_eq!(connections.counts(), (8, 108, 100));

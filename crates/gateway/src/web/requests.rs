@@ -18,7 +18,7 @@ use hyper::{Method, Request, StatusCode};
 use tokio::sync::oneshot;
 
 use super::FleetFile;
-use super::connections::Slot;
+use super::connections::ConnectionSlot;
 use crate::hub::{Hub, Way, unix_s};
 use crate::passes::Checked;
 use crate::policy::{Caller, Source};
@@ -59,7 +59,7 @@ impl Body for LaterReply {
 pub struct Visitor {
     pub hub: Arc<Hub>,
     pub fleet_file: FleetFile,
-    pub slot: Slot,
+    pub slot: ConnectionSlot,
     pub source: Source,
     pub mistakes: AtomicU32,
 }

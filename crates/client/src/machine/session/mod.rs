@@ -21,7 +21,7 @@ use super::attempt::{Attempt, Deed, MOST_FINISHES, Record};
 use super::courier::Courier;
 use super::operation::{Goal, Intent, Need, Operation};
 use super::timing::{COMMIT, SITE_DISTANCE, TELL_AFTER, TELL_SILENCE_AFTER, TICKET_LIFE};
-use super::{Effect, Event, Fleet, Request, Stretch, Turn, earliest};
+use super::{AppRequest, Effect, Event, Fleet, Stretch, Turn, earliest};
 use crate::password::{Job, Recipe};
 use crate::{Credentials, Field, Obstacle, Options, Outcome, Stretching, pepper};
 
@@ -285,7 +285,7 @@ impl Running {
 }
 
 impl State {
-    fn start(&mut self, request: Request, turn: &mut Turn) -> Option<Ending> {
+    fn start(&mut self, request: AppRequest, turn: &mut Turn) -> Option<Ending> {
         self.abandon();
         let operation = match Operation::new(
             request,
