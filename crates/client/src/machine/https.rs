@@ -333,6 +333,10 @@ impl Https {
                         .max(SECOND_CONNECTION),
             );
         }
+        // While nobody waits, datagrams get a whole round trip. Connections that are not needed crowd a gateway.
+        if let Some(race) = self.race.filter(|_| self.is_preparing) {
+            return Some(begins.max(race + UNMEASURED));
+        }
         // A spare pays only where it is used at once, or where a person waits for an `open`.
         let needs_no_spare = self.is_preparing || self.visit.awaits_acknowledgement;
         if posts > 0 && needs_no_spare && !self.is_far() {

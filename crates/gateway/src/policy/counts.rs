@@ -14,6 +14,7 @@ pub enum Event {
     BadPass,
     ExpiredPass,
     Probe,
+    ProbeHeld,
     Copy,
     SuspectRefused,
     // Calls that are sent to a box.

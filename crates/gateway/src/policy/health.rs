@@ -19,7 +19,7 @@ pub struct Health {
     awaits_pong: bool,
     /// The round trip with no queue, and what the last ping took beyond it.
     distance: Option<Duration>,
-    queue: Duration,
+    pub queue: Duration,
     /// The quickest ping since this moment, which will be the distance when the window ends.
     window: (Duration, Instant),
     /// Its price, and when it ends.

@@ -4,6 +4,7 @@
 
 mod budget;
 mod counts;
+mod floods;
 mod health;
 mod replies;
 mod routing;
@@ -13,7 +14,7 @@ mod tables;
 mod tests;
 pub mod tuning;
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 use std::net::SocketAddr;
 use std::time::Instant;
 
@@ -101,6 +102,10 @@ pub struct Policy<W> {
     under_way: HashMap<Label, UnderWay<W>>,
     labels: HashMap<u64, Label>,
     answers: Expiring<Label, Box<SealedAnswer>>,
+    /// Calls under way that no box has yet, and replies to probes, each with the time at which it is due.
+    held_calls: VecDeque<(Instant, Label)>,
+    held_replies: VecDeque<(Instant, Delivery<W>)>,
+    strained_until: Instant,
     next_number: u64,
     retries: Budget,
     refusals_told: Budget,
@@ -122,6 +127,9 @@ impl<W: WayBack> Policy<W> {
             under_way: HashMap::new(),
             labels: HashMap::new(),
             answers: Expiring::new(ANSWER_KEPT, MAX_ANSWERS),
+            held_calls: VecDeque::new(),
+            held_replies: VecDeque::new(),
+            strained_until: now,
             next_number: 0,
             retries: Budget::new(RETRIES_PER_S, RETRIES_SAVED, now),
             refusals_told: Budget::new(REFUSALS_TOLD_PER_S, REFUSALS_TOLD_PER_S, now),
@@ -141,6 +149,7 @@ impl<W: WayBack> Policy<W> {
 
     /// Takes one datagram, or the body of one request. A packet earns at most one reply and one acknowledgement.
     pub fn receive(&mut self, checked: Checked, caller: Caller<W>, now: Instant) {
+        self.release(now);
         match checked {
             Checked::Junk => self.counts.add(Event::Junk),
             Checked::BadPass(id) => {
@@ -153,8 +162,7 @@ impl<W: WayBack> Policy<W> {
             }
             Checked::Probe(label) => {
                 self.counts.add(Event::Probe);
-                let hint = self.outlook(label.only_box, now);
-                self.deliver([caller], label.id, &Reply::Hint(hint));
+                self.answer_probe(label, caller, now);
             }
             Checked::Piece(packet) => self.receive_piece(&packet, caller, now),
         }
@@ -272,18 +280,13 @@ impl<W: WayBack> Policy<W> {
             Ok(seat) => seat,
             Err(hint) => return self.end_with_hint(callers, label.id, hint),
         };
-        self.counts.add(if standing.suspect {
-            Event::ForwardedSuspect
-        } else {
-            Event::Forwarded
-        });
         // An `open` is answered in a moment. If it is not, its second copy is acknowledged.
-        if matches!(envelope, Envelope::Finish(_)) {
+        let is_finish = matches!(envelope, Envelope::Finish(_));
+        if is_finish {
             let first = callers.first().and_then(|it| it.acknowledgement(label.id));
             self.deliveries.extend(first);
         }
-        self.retries.earn(RETRY_SHARE);
-        self.boxes.count_call();
+        let is_held = !is_finish && self.suspects.may_prove_crowded(&callers, now);
         self.next_number += 1;
         let (number, tried) = (self.next_number, ArrayVec::new());
         self.labels.insert(number, label);
@@ -298,7 +301,22 @@ impl<W: WayBack> Policy<W> {
                 tried,
             },
         );
-        self.send(&label, seat, now);
+        if is_held {
+            self.held_calls.push_back((now + BUSY_TICK, label));
+        } else {
+            self.send_first(&label, seat, now);
+        }
+    }
+
+    fn send_first(&mut self, label: &Label, seat: Seat, now: Instant) {
+        self.counts.add(if self.under_way[label].standing.suspect {
+            Event::ForwardedSuspect
+        } else {
+            Event::Forwarded
+        });
+        self.retries.earn(RETRY_SHARE);
+        self.boxes.count_call();
+        self.send(label, seat, now);
     }
 
     fn choose(&mut self, only_box: Option<Seat>, now: Instant) -> Result<Seat, Hint> {
@@ -335,12 +353,23 @@ impl<W: WayBack> Policy<W> {
     }
 
     /// Sending a datagram costs more than all else that we do for a refused one, so a flood hears little.
-    fn refuse_cheaply(&mut self, caller: Option<Caller<W>>, id: CallId, hint: Hint, now: Instant) {
-        let told = caller.filter(|caller| match caller.source {
+    fn refuse_cheaply(
+        &mut self,
+        callers: impl IntoIterator<Item = Caller<W>>,
+        id: CallId,
+        hint: Hint,
+        now: Instant,
+    ) {
+        let told = callers.into_iter().filter(|caller| match caller.source {
             Source::Datagram(_) => self.refusals_told.spend(now),
             Source::Connection(_) | Source::Proxy => true,
         });
-        self.deliver(told, id, &Reply::Hint(hint));
+        let deliveries = told.map(|Caller { way, .. }| Delivery {
+            way,
+            id,
+            reply: Reply::Hint(hint),
+        });
+        self.deliveries.extend(deliveries);
     }
 
     fn deliver(&mut self, callers: impl IntoIterator<Item = Caller<W>>, id: CallId, reply: &Reply) {

@@ -11,7 +11,7 @@ use hushvault_protocol::wire::Hint;
 use super::health::Health;
 use super::tables::shrink;
 use super::tuning::*;
-use super::{Caller, Event, Policy, Seat, WayBack};
+use super::{Caller, Event, Policy, Seat, UnderWay, WayBack};
 
 impl<W: WayBack> Policy<W> {
     pub fn link_up(&mut self, seat: Seat, now: Instant) {
@@ -50,7 +50,7 @@ impl<W: WayBack> Policy<W> {
 
     pub fn next_tick(&self) -> Instant {
         self.ticked
-            + if self.has_calls_under_way() {
+            + if self.has_calls_under_way() || !self.held_replies.is_empty() {
                 BUSY_TICK
             } else {
                 IDLE_TICK
@@ -61,6 +61,8 @@ impl<W: WayBack> Policy<W> {
     /// silence. Gives the links to hang up, for each of which [`Self::link_down`] is then due.
     pub fn tick(&mut self, now: Instant) -> Vec<Seat> {
         self.ticked = now;
+        self.release(now);
+        self.note_strain(now);
         self.suspects.tick(now);
         self.incomplete.expire(now);
         self.answers.expire(now);
@@ -82,6 +84,7 @@ impl<W: WayBack> Policy<W> {
             self.answers.shrink();
             shrink(&mut self.under_way);
             shrink(&mut self.labels);
+            self.held_replies.shrink_to(4 * self.held_replies.len());
         }
         let is_dead = |seat: &Seat| {
             self.boxes
@@ -146,11 +149,16 @@ impl<W: WayBack> Policy<W> {
         true
     }
 
-    fn end(&mut self, label: &Label, reply: Reply, now: Instant) {
-        let Some(call) = self.under_way.remove(label) else {
+    pub(super) fn take(&mut self, label: &Label) -> Option<UnderWay<W>> {
+        let call = self.under_way.remove(label)?;
+        self.labels.remove(&call.number);
+        Some(call)
+    }
+
+    pub(super) fn end(&mut self, label: &Label, reply: Reply, now: Instant) {
+        let Some(call) = self.take(label) else {
             return;
         };
-        self.labels.remove(&call.number);
         self.call_seconds.observe((now - call.since).as_secs_f64());
         match reply {
             // A hint is not kept: the next copy of the call may fare better.

@@ -113,6 +113,13 @@ impl Boxes {
         }
     }
 
+    /// When most boxes of the fleet seem to have a queue, it is this machine that has one, or its network.
+    pub fn show_strain(&self) -> bool {
+        let links = self.links.iter().flatten();
+        let queued = links.filter(|it| !it.silent && it.queue > STRAIN);
+        2 * queued.count() > self.links.len()
+    }
+
     /// Sends the pings that are due. Gives the boxes that have just fallen silent.
     pub fn tick(&mut self, now: Instant) -> Vec<Seat> {
         self.run.1 = 0;

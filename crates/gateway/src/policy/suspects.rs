@@ -11,10 +11,10 @@ use hushvault_protocol::link::{Blame, Room};
 use hushvault_protocol::packet::Label;
 use hushvault_protocol::pass::Pass;
 
-use super::Source;
 use super::budget::Budget;
 use super::tables::{Forgetful, fingerprint};
 use super::tuning::*;
+use super::{Caller, Source};
 
 // The bits of a pass's mark.
 /// It has come from a crowded source.
@@ -40,6 +40,8 @@ pub struct Suspects {
     /// For each pass, 64 bits of which each call sets one, so that a repeat adds nothing; then a mark.
     passes: Forgetful<3>,
     refused: Forgetful<0>,
+    /// Suspects have been refused just before this.
+    flooded_until: Instant,
     budget: Budget,
     quiet_budget: Budget,
     patient: Budget,
@@ -64,6 +66,7 @@ impl Suspects {
             sources: Forgetful::new(1 << 18, CONNECTION_KEPT, now),
             passes: Forgetful::new(1 << 21, PASS_KEPT, now),
             refused: Forgetful::new(1 << 20, REFUSAL_KEPT, now),
+            flooded_until: now,
             budget: Budget::new(SUSPECTS_PER_S, SUSPECTS_PER_S, now),
             quiet_budget: Budget::new(QUIET_SUSPECTS_PER_S, QUIET_SUSPECTS_PER_S, now),
             patient: Budget::new(SUSPECTS_PER_S, SUSPECTS_PER_S, now),
@@ -89,7 +92,7 @@ impl Suspects {
         now: Instant,
     ) -> Option<Standing> {
         let (pass, call) = (self.hash(label.pass), self.hash(label));
-        let crowded = self.is_crowded(source, pass, now);
+        let crowded = self.note_pass(source, pass, now);
         let (standing, blamed) = self.passes.update(pass, now, |[low, high, marked]| {
             let (word, bit) = (
                 if call & 32 == 0 {
@@ -141,6 +144,20 @@ impl Suspects {
     /// Notes the refusal of a suspect, here or by a box, so that its retry counts as patient.
     pub fn refuse(&mut self, label: &Label, now: Instant) {
         self.refused.put(self.hash(label), [], now);
+        self.flooded_until = now + QUIET_PERIOD;
+    }
+
+    /// Whether a call is worth holding for a moment, to see what else comes from its port.
+    pub fn may_prove_crowded<W>(&mut self, callers: &[Caller<W>], now: Instant) -> bool {
+        now < self.flooded_until
+            && callers.iter().all(|Caller { source, .. }| {
+                matches!(source, Source::Datagram(_)) && !self.is_crowded(*source, now)
+            })
+    }
+
+    pub fn is_crowded(&mut self, source: Source, now: Instant) -> bool {
+        let seen = self.sources.get(self.hash(source), now);
+        seen.is_some_and(|([.., crowded], _)| *crowded != 0)
     }
 
     /// Takes a box's word on a call.
@@ -191,7 +208,8 @@ impl Suspects {
         self.others_per_s < QUIET_PER_S && self.junk_share < QUIET_JUNK_SHARE
     }
 
-    fn is_crowded(&mut self, source: Source, pass: u64, now: Instant) -> bool {
+    /// Says whether the source is crowded.
+    fn note_pass(&mut self, source: Source, pass: u64, now: Instant) -> bool {
         let kept = match source {
             Source::Datagram(_) => ADDRESS_KEPT,
             Source::Connection(_) => CONNECTION_KEPT,

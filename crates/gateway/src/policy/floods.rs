@@ -1,0 +1,64 @@
+//! What a gateway puts off while it is flooded or short of CPU.
+
+use std::time::Instant;
+
+use hushvault_protocol::packet::{Label, Reply};
+use hushvault_protocol::wire::Hint;
+
+use super::tuning::*;
+use super::{Caller, Delivery, Event, Policy, WayBack};
+
+impl<W: WayBack> Policy<W> {
+    /// A phone whose probe is late takes its `finish` to the gateway that replies first. A refusal or silence would
+    /// move it too, but would also stop phones that probe before a retry, and leave nowhere to go if all were strained.
+    pub(super) fn answer_probe(&mut self, label: Label, caller: Caller<W>, now: Instant) {
+        let is_held = now < self.strained_until && caller.is_datagram();
+        let delivery = Delivery {
+            way: caller.way,
+            id: label.id,
+            reply: Reply::Hint(self.outlook(label.only_box, now)),
+        };
+        if is_held && self.held_replies.len() < MAX_UNDER_WAY {
+            self.counts.add(Event::ProbeHeld);
+            self.held_replies.push_back((now + PROBE_HELD, delivery));
+        } else {
+            self.deliveries.push(delivery);
+        }
+    }
+
+    /// A lasting strain is remembered, or phones would be back as soon as their leaving had helped. One stall is not.
+    pub(super) fn note_strain(&mut self, now: Instant) {
+        if self.boxes.show_strain() {
+            let until = self.strained_until.max(now) + STRAIN_KEPT;
+            self.strained_until = until.min(now + PROBATION);
+        }
+    }
+
+    pub(super) fn release(&mut self, now: Instant) {
+        while let Some((_, delivery)) = self.held_replies.pop_front_if(|(due, _)| *due <= now) {
+            self.deliveries.push(delivery);
+        }
+        while let Some((_, label)) = self.held_calls.pop_front_if(|(due, _)| *due <= now) {
+            self.release_call(&label, now);
+        }
+    }
+
+    /// The first passes from a port look like a phone's. By now the flood's ports have shown more.
+    fn release_call(&mut self, label: &Label, now: Instant) {
+        let Some(call) = self.under_way.get(label).filter(|it| it.tried.is_empty()) else {
+            return;
+        };
+        // One copy from a port of its own is enough, or an eavesdropper's could sink the call.
+        let mut sources = call.callers.iter().map(|caller| caller.source);
+        if sources.all(|source| self.suspects.is_crowded(source, now)) {
+            self.suspects.refuse(label, now);
+            self.counts.add(Event::SuspectRefused);
+            let callers = self.take(label).into_iter().flat_map(|call| call.callers);
+            return self.refuse_cheaply(callers, label.id, Hint::Overload, now);
+        }
+        match self.boxes.choose(label.only_box, now) {
+            Ok(seat) => self.send_first(label, seat, now),
+            Err(hint) => self.end(label, Reply::Hint(hint), now),
+        }
+    }
+}
