@@ -2,8 +2,8 @@
 
 use std::time::Instant;
 
-use hushvault_protocol::packet::{Label, Reply};
-use hushvault_protocol::wire::Hint;
+use hushvault_edge::packet::Label;
+use hushvault_protocol::wire::{Hint, Reply};
 
 use super::tuning::*;
 use super::{Caller, Delivery, Event, Policy, WayBack};
