@@ -286,7 +286,9 @@ impl<W: WayBack> Policy<W> {
             let first = callers.first().and_then(|it| it.acknowledgement(label.id));
             self.deliveries.extend(first);
         }
-        let is_held = !is_finish && self.suspects.may_prove_crowded(&callers, now);
+        // A call is held only once, so an eavesdropper cannot keep it from the boxes.
+        let is_held =
+            !is_finish && standing.fresh && self.suspects.may_prove_crowded(&callers, now);
         self.next_number += 1;
         let (number, tried) = (self.next_number, ArrayVec::new());
         self.labels.insert(number, label);

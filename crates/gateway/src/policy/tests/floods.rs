@@ -238,3 +238,70 @@ fn copies_that_boxes_refuse_go_on_as_suspects_and_leave_the_passes_new_calls_alo
     world.set_room(0..45, Room::Full);
     assert_eq!(world.ask(Call { id: 1, ..finish(1) }).0, answer());
 }
+
+#[test]
+fn in_a_flood_not_even_a_ports_first_opens_reach_a_box_and_a_phone_waits_one_tick() {
+    let (mut world, mut hostile) = (busy(), 0..);
+    let mut flood = |world: &mut World, ms| {
+        for _ in 0..ms {
+            for phone in hostile.by_ref().take(10) {
+                let source = address(phone / 10);
+                world.send(Call {
+                    source,
+                    ..open(phone)
+                });
+            }
+            world.wait(1);
+        }
+    };
+    world.set_room(0..45, Room::Full);
+    flood(&mut world, 1);
+    let (before, sent) = (world.calls(0..45), world.now);
+    world.send(open(1 << 22));
+    world.send(finish(1 << 23));
+    // An eavesdropper's copy comes first, from a port that then proves crowded.
+    let overheard = open(1 << 21);
+    world.send(Call {
+        source: address(1 << 19),
+        ..overheard
+    });
+    world.send(overheard);
+    (5000..5003).for_each(|phone| {
+        world.send(Call {
+            source: address(1 << 19),
+            ..finish(phone)
+        })
+    });
+    flood(&mut world, 40);
+    let replies = [1 << 23, 1 << 22, 1 << 21].map(|phone| world.first_reply(phone, sent));
+    assert_eq!(replies, [90, 95, 95].map(|ms| (answer(), ms)));
+    assert_eq!(world.calls(0..45) - before, 3 + 1);
+}
+
+/// How many milliseconds a probe's reply takes.
+fn probe_ms(world: &mut World) -> u128 {
+    let (sent, source) = (world.now, address(1));
+    let label = Packet::decode(&finish(1).packets()[0]).unwrap().label;
+    world.acknowledged.clear();
+    world
+        .policy
+        .receive(Checked::Probe(label), Caller { source, way: 1 }, sent);
+    while world.acknowledged.is_empty() {
+        world.wait(1);
+    }
+    (world.acknowledged[0] - sent).as_millis()
+}
+
+#[test]
+fn probes_are_answered_late_while_all_boxes_seem_slow_and_not_for_one_slow_site() {
+    let mut world = World::new();
+    world.change(0..9, |fake| fake.queue_ms = 30);
+    world.wait(1500);
+    assert_eq!(probe_ms(&mut world), 0);
+    world.change(0..45, |fake| fake.queue_ms = 30);
+    world.wait(1500);
+    assert!((150..=155).contains(&probe_ms(&mut world)));
+    world.change(0..45, |fake| fake.queue_ms = 0);
+    world.wait(1500);
+    assert_eq!(probe_ms(&mut world), 0);
+}
