@@ -219,10 +219,9 @@ impl Delivery {
         std::mem::take(&mut self.bytes)
     }
 
-    /// Credits or blames the link for a call of this rank. A gateway that gave warning is not blamed.
-    pub fn judge(&mut self, rank: Rank, blame: Blame) {
+    /// Credits or blames the link for a call. A gateway that gave warning is not blamed.
+    pub fn judge(&mut self, is_good: bool, blame: Blame) {
         if !self.suspect {
-            let is_good = rank < Rank::Repeated;
             self.link.standing.carried(is_good);
             if is_good {
                 self.link.was_useful.notify_one();

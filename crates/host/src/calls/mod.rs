@@ -152,13 +152,13 @@ impl Calls {
                 let call = match Call::unseal(&self.keys, circumstances, &bytes, crate::random()) {
                     Ok(call) => call,
                     Err(ending) => {
-                        delivery.judge(Rank::Hostile, Blame::Sender);
+                        delivery.judge(false, Blame::Sender);
                         delivery.end(ending);
                         continue;
                     }
                 };
-                let (callers_rank, blame) = call.caller.arrive(now, recent, &mut news);
-                delivery.judge(callers_rank, blame);
+                let (callers_rank, blame, is_good) = call.caller.arrive(now, recent, &mut news);
+                delivery.judge(is_good, blame);
                 if callers_rank > rank {
                     self.admission
                         .enter(callers_rank, delivery, Some(call.into()));

@@ -31,7 +31,15 @@ impl Caller {
     }
 
     /// Notes the call, and adds what the other boxes should hear of it to `news`.
-    pub fn arrive(&self, now: Duration, recent: &Recent, news: &mut Vec<Usage>) -> (Rank, Blame) {
+    ///
+    /// Also says whether the call is to its link's credit. No copy is, or whoever has overheard many calls could
+    /// have each served once by every box, ahead of all honest opens.
+    pub fn arrive(
+        &self,
+        now: Duration,
+        recent: &Recent,
+        news: &mut Vec<Usage>,
+    ) -> (Rank, Blame, bool) {
         // The two kinds share no bit, or replays of an `open` could sink the `finish` that follows it.
         let usage = Usage {
             name: self.token,
@@ -46,7 +54,7 @@ impl Caller {
         } else {
             recent.count_copies(self.token, 1)
         };
-        if calls >= HOSTILE_CALLS {
+        let (rank, blame) = if calls >= HOSTILE_CALLS {
             (Rank::Hostile, Blame::Sender)
         } else if copies == MOST_COPIES {
             (Rank::Hostile, Blame::Copy)
@@ -56,7 +64,8 @@ impl Caller {
             (Rank::Finishing, Blame::Nobody)
         } else {
             (Rank::Opening, Blame::Nobody)
-        }
+        };
+        (rank, blame, is_new && rank < Rank::Repeated)
     }
 
     /// The box refused the call or gave it up. That is the fleet's failing, so the retry does not sink.
@@ -124,7 +133,7 @@ mod tests {
     fn replays_of_an_open_never_sink_its_finish_nor_blame_its_sender() {
         let recent = Recent::default();
         let replay = || caller(1, 0, false).arrive(Duration::ZERO, &recent, &mut Vec::new());
-        assert_eq!([(); 9].map(|()| replay())[8], (Hostile, Blame::Copy));
+        assert_eq!([(); 9].map(|()| replay())[8], (Hostile, Blame::Copy, false));
         assert_eq!(arrive(&recent, caller(1, 0, true)), Finishing);
     }
 
@@ -169,6 +178,24 @@ mod tests {
     }
 
     #[test]
+    fn a_link_that_brings_each_overheard_call_once_loses_its_standing_and_one_with_hedges_does_not()
+    {
+        let stays_proven = [1, 3].map(|one_copy_in| {
+            let (recent, link) = (Recent::default(), super::super::Standing::default());
+            (0..2000).for_each(|_| link.carried(true));
+            for number in 0..1000 {
+                let call = stranger();
+                if number % one_copy_in == 0 {
+                    arrive(&recent, call);
+                }
+                link.carried(call.arrive(Duration::from_secs(1), &recent, &mut vec![]).2);
+            }
+            link.is_proven()
+        });
+        assert_eq!(stays_proven, [false, true]);
+    }
+
+    #[test]
     fn a_hedge_keeps_its_rank_at_another_box_and_at_the_same() {
         let (here, there, mut news) = (Recent::default(), Recent::default(), Vec::new());
         for (call, rank) in [
@@ -201,7 +228,8 @@ mod tests {
         };
         for replayed in [caller(1, 0, false), expired, caller(3, 0, false)] {
             let blames = [(); 4].map(|()| {
-                let (rank, blame) = replayed.arrive(Duration::from_secs(1), &recent, &mut vec![]);
+                let (rank, blame, _) =
+                    replayed.arrive(Duration::from_secs(1), &recent, &mut vec![]);
                 if rank >= Repeated {
                     replayed.unserved(rank, &recent);
                 }

@@ -76,7 +76,12 @@ impl<T> Queue<T> {
     /// The next call to serve. While the logs are behind there is none, since it would only put them further behind.
     pub fn pop(&mut self) -> Option<(Rank, T)> {
         Rank::VARIANTS.iter().find_map(|&rank| {
-            let most = if rank == Rank::Finishing { 2.0 } else { 1.0 };
+            // What was opened is finished. Hostile calls must not be what keeps the logs behind.
+            let most = match rank {
+                Rank::Finishing => 2.0,
+                Rank::Hostile => 0.25,
+                _ => 1.0,
+            };
             let next = self.waiting[rank as usize].pop_front_if(|_| self.pressure.backlog < most);
             Some((rank, next?.1))
         })
@@ -169,8 +174,8 @@ mod tests {
     }
 
     #[test]
-    fn a_growing_backlog_stops_opens_and_then_finishes() {
-        let served = [0.9, 1.0, 2.0].map(|backlog| {
+    fn a_growing_backlog_stops_hostile_calls_then_opens_and_then_finishes() {
+        let served = [0.2, 0.25, 0.9, 1.0, 2.0].map(|backlog| {
             let mut queue = serving();
             queue.pressure.backlog = backlog;
             offer(
@@ -178,7 +183,8 @@ mod tests {
                 [(Finishing, 500), (Opening, 500), (Hostile, 100)],
             )
         });
-        assert_eq!(served, [[500, 500, 100], [500, 0, 0], [0; 3]]);
+        let (all, honest) = ([500, 500, 100], [500, 500, 0]);
+        assert_eq!(served, [all, honest, honest, [500, 0, 0], [0; 3]]);
     }
 
     #[test]
