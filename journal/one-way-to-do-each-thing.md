@@ -1,6 +1,6 @@
 # One way to do each thing
 
-A reader who finds two ways of doing one thing must read both, and work out why they differ. A review listed ten such doubles. The rule was to
+A reader who finds two ways of doing one thing must read both, and work out why they differ. A review listed eleven such doubles. The rule was to
 keep one, unless the second is an independent check or is measurably worth its lines.
 
 | doubled | verdict |
@@ -19,7 +19,7 @@ keep one, unless the second is an independent check or is measurably worth its l
 
 ## The protocol's two halves
 
-`protocol` had 1,765 lines, a third of which no box needed. It now has 1,183. The phone's side of the envelopes and of the exchange, passwords,
+`protocol` had 1,765 lines, a third of which no promise rests on. It now has 1,183. The phone's side of the envelopes and of the exchange, passwords,
 packets, passes, minting tokens and checking signed files went to `edge`, which no box compiles. The frames between gateway and box went to `link`.
 A cargo feature would have been less work, but the lines would still lie in the files that an auditor reads.
 
@@ -56,7 +56,7 @@ On an AMD EPYC, [pure Rust checked a token twice as fast](a-quarter-less-cpu.md)
 
 ## Three runners of faults
 
-| | lines | why it stays |
+| | lines, about | why it stays |
 |---|---|---|
 | `lab`'s `faults.rs` and `target.rs` | 540 | One process owns the fleet. It cuts links in relays, needs no root, and can ask who the leaders are. |
 | the rehearsal's `faults.py` and `server.py` | 320 | Each machine applies its own share, and cuts with routes. |
