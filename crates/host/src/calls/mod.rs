@@ -145,13 +145,13 @@ impl Calls {
                 let call = match vault.member.unseal(time_of_day, &bytes) {
                     Ok(call) => call,
                     Err(ending) => {
-                        delivery.judge(Rank::Hostile, Blame::Sender);
+                        delivery.judge(false, Blame::Sender);
                         delivery.end(ending);
                         continue;
                     }
                 };
-                let (callers_rank, blame) = Caller::new(call.caller).arrive(now, recent, &mut news);
-                delivery.judge(callers_rank, blame);
+                let (callers_rank, blame, is_good) = Caller::new(call.caller).arrive(now, recent, &mut news);
+                delivery.judge(is_good, blame);
                 if callers_rank > rank {
                     self.admission
                         .enter(callers_rank, delivery, Some(call.into()));
