@@ -150,7 +150,8 @@ impl Calls {
                         continue;
                     }
                 };
-                let (callers_rank, blame, is_good) = Caller::new(call.caller).arrive(now, recent, &mut news);
+                let (callers_rank, blame, is_good) =
+                    Caller::new(call.caller).arrive(now, recent, &mut news);
                 delivery.judge(is_good, blame);
                 if callers_rank > rank {
                     self.admission

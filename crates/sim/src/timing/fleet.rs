@@ -16,7 +16,7 @@ use hushvault_kernel::charter::{Charter, SeatHolder};
 use hushvault_kernel::hardware::Disk;
 use hushvault_kernel::keys::{Keys, Membership, Seed};
 use hushvault_kernel::{
-    Event, Journal, Ledger, Locator, Outcome, Seat, Start, Store, Tuning, Vault,
+    Event, Journal, Ledger, Locator, Outcome, Sealed, Seat, Start, Store, Tuning, Vault,
 };
 use hushvault_ops::ceremony::{self, Custodian};
 use hushvault_protocol::GUESSES;
@@ -80,6 +80,7 @@ pub struct Fleet {
     withheld: Option<Vec<(usize, policy::Event)>>,
     last_request_id: u64,
     outcome: Option<Outcome>,
+    fetched: Option<Box<Sealed>>,
     watch: Stopwatch,
 }
 
@@ -139,6 +140,7 @@ impl Fleet {
             withheld: None,
             last_request_id: 0,
             outcome: None,
+            fetched: None,
             watch: Stopwatch::default(),
         };
         fleet.open(&membership.charter, custodian);
@@ -242,7 +244,10 @@ impl Fleet {
                     let disk = &self.members[CALLED].hardware;
                     let bytes = disk.read(at.file(), at.offset(), Locator::LEN);
                     let step = reading.read(&bytes.unwrap_or_default());
-                    step.unwrap_or_else(|_| panic!("the record is not on the disk"))
+                    step.unwrap_or_else(|reading| {
+                        let step = reading.read(&self.fetch(at).0);
+                        step.unwrap_or_else(|_| panic!("the fetched record does not open"))
+                    })
                 }
                 Step::End(ending) => {
                     let Reply::Answer(sealed) = ending.reply else {
@@ -253,6 +258,21 @@ impl Fleet {
                         .open(&sealed)
                         .expect("it is this call's answer");
                 }
+            }
+        }
+    }
+
+    /// A record that has only just been committed is not on the disk yet.
+    fn fetch(&mut self, at: Locator) -> Box<Sealed> {
+        self.last_request_id += 1;
+        let event = policy::Event::Fetch(self.last_request_id, at);
+        self.watch
+            .time(Stage::Request, || self.members[CALLED].engine.handle(event));
+        self.poll(CALLED);
+        loop {
+            match self.fetched.take() {
+                Some(sealed) => return sealed,
+                None => self.run_to(self.now.get() + millis(10)),
             }
         }
     }
@@ -309,7 +329,8 @@ impl Fleet {
                 }
                 Effect::Store(job) => self.events.push_back((at, job.run(&mut member.store))),
                 Effect::Outcome(_, outcome) => self.outcome = Some(outcome),
-                Effect::Fetched(..) | Effect::Notice(_) | Effect::Usages(_) => {}
+                Effect::Fetched(_, sealed) => self.fetched = Some(sealed.expect("some box has it")),
+                Effect::Notice(_) | Effect::Usages(_) => {}
             }
             self.seen.extend(
                 [seen]
