@@ -52,6 +52,16 @@ impl Accounts {
             .copied()
     }
 
+    /// Reads the cache lines that inserting these accounts will write. Here the waits overlap, and there they would not.
+    pub fn prefetch(&self, accounts: impl Iterator<Item = AccountHash>) {
+        let near = |account| {
+            let shard = self.index.of(account);
+            let first = spread(account) as usize & (shard.num_buckets() - 1);
+            (first..first + 4).find_map(|at| shard.get_bucket(at))
+        };
+        std::hint::black_box(accounts.filter_map(near).fold(0, |all, slot| all ^ slot));
+    }
+
     pub fn insert(&mut self, account: AccountHash, era: u16) -> Slot {
         let version = if self.past(account).is_some() {
             self.next_version(account)

@@ -9,6 +9,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::chain::{Head, frames};
+use super::guesses::PREFETCHED;
 use super::record::Locator;
 use super::{Fact, Ledger, SlotChange};
 use crate::base::hardware::{Disk, Position};
@@ -184,7 +185,11 @@ impl Ledger {
         self.tip.through = block.through;
         self.tip.horizon = block.horizon;
         self.last_tallies.forget_through(block.through.index);
-        for fact in new {
+        for (at, fact) in new.iter().enumerate() {
+            if at % PREFETCHED == 0 {
+                let coming = new[at..].iter().take(PREFETCHED);
+                self.accounts.prefetch(coming.filter_map(Fact::newcomer));
+            }
             // A freed slot is left to the scrub. Erasing it now could destroy a later record that is already there.
             if let Some(SlotChange::Filled(locator)) = self.learn_unflushed(fact.clone()) {
                 filled(locator);

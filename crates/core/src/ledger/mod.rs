@@ -84,6 +84,15 @@ pub(crate) enum Fact {
     Opened(Position),
 }
 
+impl Fact {
+    fn newcomer(&self) -> Option<AccountHash> {
+        match self {
+            Self::Enrolled(account) | Self::Placeholder(account) => Some(*account),
+            _ => None,
+        }
+    }
+}
+
 /// What a fact means for the record file.
 pub(crate) enum SlotChange {
     Filled(Locator),
