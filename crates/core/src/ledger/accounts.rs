@@ -31,6 +31,8 @@ pub(super) struct Accounts {
     rows: Vec<Row>,
     free: Vec<Slot>,
     index: Index,
+    /// The shard, slot and hash of each account that has been inserted since the last flush.
+    unindexed: Vec<(u16, Slot, u64)>,
     /// Only accounts that have been changed, erased or deleted are here.
     pasts: PackedMap,
 }
@@ -45,6 +47,11 @@ impl Accounts {
     }
 
     pub fn slot_of(&self, account: AccountHash) -> Option<Slot> {
+        assert!(self.unindexed.is_empty(), "it could miss an account");
+        self.indexed(account)
+    }
+
+    fn indexed(&self, account: AccountHash) -> Option<Slot> {
         let theirs = |slot: &Slot| self.rows[*slot as usize].account == account;
         self.index
             .of(account)
@@ -52,16 +59,7 @@ impl Accounts {
             .copied()
     }
 
-    /// Reads the cache lines that inserting these accounts will write. Here the waits overlap, and there they would not.
-    pub fn prefetch(&self, accounts: impl Iterator<Item = AccountHash>) {
-        let near = |account| {
-            let shard = self.index.of(account);
-            let first = spread(account) as usize & (shard.num_buckets() - 1);
-            (first..first + 4).find_map(|at| shard.get_bucket(at))
-        };
-        std::hint::black_box(accounts.filter_map(near).fold(0, |all, slot| all ^ slot));
-    }
-
+    /// [`Self::flush`] must come before the next [`Self::slot_of`].
     pub fn insert(&mut self, account: AccountHash, era: u16) -> Slot {
         let version = if self.past(account).is_some() {
             self.next_version(account)
@@ -78,11 +76,30 @@ impl Accounts {
             Some(freed) => *freed = row,
             None => self.rows.push(row),
         }
-        let rehash = |slot: &Slot| spread(self.rows[*slot as usize].account);
-        self.index
-            .of_mut(account)
-            .insert_unique(spread(account), slot, rehash);
+        self.unindexed
+            .push((shard(account) as u16, slot, spread(account)));
         slot
+    }
+
+    /// Loading a ledger is mostly waiting for memory. Shard by shard, the waits are shorter and overlap.
+    pub fn flush(&mut self) {
+        let rehash = |slot: &Slot| spread(self.rows[*slot as usize].account);
+        self.unindexed.sort_unstable_by_key(|(shard, ..)| *shard);
+        for (shard, slot, hash) in std::mem::take(&mut self.unindexed) {
+            let shard = &mut self.index.0[usize::from(shard)];
+            if shard.len() == shard.capacity() {
+                let slots = Vec::from_iter(shard.iter().copied());
+                *shard = index_of(&self.rows, &slots, slots.len() * 3 / 2);
+            }
+            shard.insert_unique(hash, slot, rehash);
+        }
+    }
+
+    /// An account that changes is seldom a new one, so this seldom cuts a batch of inserts short.
+    fn flush_for(&mut self, account: AccountHash) {
+        if self.indexed(account).is_none() {
+            self.flush();
+        }
     }
 
     /// Its slot looks free to the scrub and to a rebuild, but is never given to another account.
@@ -92,6 +109,7 @@ impl Accounts {
     }
 
     pub fn remove(&mut self, account: AccountHash) -> Option<Slot> {
+        self.flush_for(account);
         let theirs = |slot: &Slot| self.rows[*slot as usize].account == account;
         let (slot, _) = self
             .index
@@ -127,7 +145,8 @@ impl Accounts {
 
     /// Gives the account's slot its next version, which is unsettled.
     pub fn supersede(&mut self, account: AccountHash, by: TryId, era: u16) -> Option<Slot> {
-        let slot = self.slot_of(account)?;
+        self.flush_for(account);
+        let slot = self.indexed(account)?;
         self.rows[slot as usize].version = self.next_version(account);
         self.rows[slot as usize].era = era;
         self.edit_past(account, |past| past.unsettled = Some(Maker::Try(by)));
@@ -166,19 +185,24 @@ impl Accounts {
         while self.free.len() < free {
             self.free.append(&mut parts.read()?);
         }
-        let hash = |slot: &Slot| spread(self.rows[*slot as usize].account);
         for index in &mut self.index.0 {
             let slots: Vec<Slot> = parts.read()?;
-            // Apart from the inserts, these reads overlap their waits for memory.
-            let hashes: Vec<_> = slots.iter().map(hash).collect();
-            *index = HashTable::with_capacity(slots.len());
-            for (slot, its_hash) in slots.into_iter().zip(hashes) {
-                index.insert_unique(its_hash, slot, hash);
-            }
+            *index = index_of(&self.rows, &slots, slots.len());
         }
         self.pasts = PackedMap::restore(parts)?;
         Some(())
     }
+}
+
+/// Apart from the inserts, the reads of the rows overlap their waits for memory. In the table's own growth they do not.
+fn index_of(rows: &[Row], slots: &[Slot], capacity: usize) -> HashTable<Slot> {
+    let hash = |slot: &Slot| spread(rows[*slot as usize].account);
+    let hashes: Vec<_> = slots.iter().map(hash).collect();
+    let mut index = HashTable::with_capacity(capacity);
+    for (slot, its_hash) in slots.iter().zip(hashes) {
+        index.insert_unique(its_hash, *slot, hash);
+    }
+    index
 }
 
 /// An account's hash is keyed, so its bits serve as they are.

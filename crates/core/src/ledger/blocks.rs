@@ -9,7 +9,6 @@
 use serde::{Deserialize, Serialize};
 
 use super::chain::{Head, frames};
-use super::guesses::PREFETCHED;
 use super::record::Locator;
 use super::{Fact, Ledger, SlotChange};
 use crate::base::hardware::{Disk, Position};
@@ -157,7 +156,7 @@ impl Ledger {
             }
             self.tip.tail.clear();
         }
-        self.guesses.flush();
+        self.flush();
         (self.tip.head.offset - start) as usize
     }
 
@@ -171,7 +170,7 @@ impl Ledger {
                 facts: tip.tail.clone(),
             };
             self.absorb(&unsealed, |locator| records.push(locator));
-            self.guesses.flush();
+            self.flush();
         }
         records
     }
@@ -185,11 +184,7 @@ impl Ledger {
         self.tip.through = block.through;
         self.tip.horizon = block.horizon;
         self.last_tallies.forget_through(block.through.index);
-        for (at, fact) in new.iter().enumerate() {
-            if at % PREFETCHED == 0 {
-                let coming = new[at..].iter().take(PREFETCHED);
-                self.accounts.prefetch(coming.filter_map(Fact::newcomer));
-            }
+        for fact in new {
             // A freed slot is left to the scrub. Erasing it now could destroy a later record that is already there.
             if let Some(SlotChange::Filled(locator)) = self.learn_unflushed(fact.clone()) {
                 filled(locator);

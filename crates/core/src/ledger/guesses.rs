@@ -26,7 +26,7 @@ const SHARDS: usize = 256;
 /// As many as four bits can number. The rule lets an account have only ten.
 const MAX_TRIES: usize = 15;
 /// The buckets of this many edits fit the processor's nearest cache.
-pub(super) const PREFETCHED: usize = 32;
+const PREFETCHED: usize = 32;
 
 /// One log's view of the shared table.
 #[derive(Clone)]

@@ -84,15 +84,6 @@ pub(crate) enum Fact {
     Opened(Position),
 }
 
-impl Fact {
-    fn newcomer(&self) -> Option<AccountHash> {
-        match self {
-            Self::Enrolled(account) | Self::Placeholder(account) => Some(*account),
-            _ => None,
-        }
-    }
-}
-
 /// What a fact means for the record file.
 pub(crate) enum SlotChange {
     Filled(Locator),
@@ -182,11 +173,16 @@ impl Ledger {
 
     fn learn(&mut self, fact: Fact) -> Option<SlotChange> {
         let change = self.learn_unflushed(fact);
-        self.guesses.flush();
+        self.flush();
         change
     }
 
-    /// It only writes to `guesses`, and never reads them. So many facts can share one flush.
+    fn flush(&mut self) {
+        self.accounts.flush();
+        self.guesses.flush();
+    }
+
+    /// It reads nothing that waits for a flush, so many facts can share one.
     fn learn_unflushed(&mut self, fact: Fact) -> Option<SlotChange> {
         self.tip.tail.push(fact.clone());
         let era = (self.tip.eras.len() - 1) as u16;
