@@ -217,12 +217,12 @@ pub(crate) const IMPORT_TICKS: u32 = 200;
 /// It waits this much longer for each neighbour that comes before it, so that only one imports.
 pub(crate) const IMPORT_STAGGER_TICKS: u32 = 25;
 /// Batches of records on their way at once. Those of all five logs fit in one link's queue.
-pub(crate) const BATCHES_IN_FLIGHT: usize = 3;
+pub(crate) const BATCHES_IN_FLIGHT: usize = 4;
 /// In one reply, whatever was asked for, so that it fits in a frame.
 pub(crate) const MAX_LENT_RECORDS: usize = 16_384;
-/// This much of a rebuild's rate may be saved up, so a box that was only restarted is not held
-/// back at all.
-pub(crate) const BURST_TICKS: u32 = 10;
+/// This much of a rebuild's rate may be saved up. So a box that was only restarted is not held back at all, and a busy
+/// lender gives several chunks in a row: each change of lender costs a round trip, and begins on a cold link.
+pub(crate) const BURST_TICKS: u32 = 150;
 /// A rebuild's rate is taken, and the operator told, this often.
 pub(crate) const REPORT_TICKS: u32 = 500;
 /// Boxes save their tables by turns. The usual `unsaved_bytes` make a turn 100 s and a little more.
