@@ -75,7 +75,8 @@ fn a_box_with_clients_lends_an_eighth_of_what_a_voter_does() {
         let mut writer = Writer::new(&cx, 0, &ledger);
         let bytes = bytes::Bytes::from(vec![0; 1_000_000]);
         cx.duty = duty;
-        for _ in 0..500 {
+        // By the last ten seconds the burst is spent.
+        for tick in 0..1500 {
             lender.receive(
                 &mut cx,
                 &ledger,
@@ -96,7 +97,7 @@ fn a_box_with_clients_lends_an_eighth_of_what_a_voter_does() {
                             bytes: bytes.clone(),
                         },
                     );
-                    lent += 1;
+                    lent += u32::from(tick >= 1000);
                 }
             }
             cx.effects.clear();
@@ -106,6 +107,6 @@ fn a_box_with_clients_lends_an_eighth_of_what_a_voter_does() {
     };
     assert_eq!(
         [Duty::Clients, Duty::Votes, Duty::Nothing].map(megabytes_in_ten_seconds),
-        [51, 408, 500]
+        [50, 400, 500]
     );
 }
