@@ -4,13 +4,14 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::Result;
-use hushvault_core::charter::PublicKey;
+use hushvault_edge::token::Issuer;
+use hushvault_kernel::charter::PublicKey;
 use hushvault_ops::ceremony::{self, Custodian, KeyFile, KeyKind, OrderFile};
 use hushvault_ops::factory::Factory;
 use hushvault_ops::files;
 use hushvault_ops::issuer::{jwk, pem};
 use hushvault_protocol::fleet::Stretching;
-use hushvault_protocol::token::{Issuer, IssuerKey};
+use hushvault_protocol::token::IssuerKey;
 
 use crate::orders::Warnings;
 
@@ -67,10 +68,10 @@ pub struct Charter {
     #[arg(long, value_name = "KEYS", required = true, value_delimiter = ',', value_parser = issuer_key)]
     issuers: Vec<IssuerKey>,
     /// How many wrong guesses the whole fleet judges before the custodians must allow more.
-    #[arg(long, value_name = "GUESSES", default_value_t = hushvault_core::charter::Charter::ALLOWANCE)]
+    #[arg(long, value_name = "GUESSES", default_value_t = hushvault_kernel::charter::Charter::ALLOWANCE)]
     allowance: u64,
     /// How many accounts it deletes before they must allow more.
-    #[arg(long, value_name = "ACCOUNTS", default_value_t = hushvault_core::charter::Charter::DELETIONS)]
+    #[arg(long, value_name = "ACCOUNTS", default_value_t = hushvault_kernel::charter::Charter::DELETIONS)]
     deletions: u64,
     #[command(flatten)]
     cost: Cost,

@@ -5,22 +5,22 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use bytes::Bytes;
-use hushvault_core::amendment::Tenure;
-use hushvault_core::calls::{Call, Circumstances, Ending, Step};
-use hushvault_core::charter::{Charter, SeatHolder};
-use hushvault_core::hardware::{Chip, Disk, Position};
-use hushvault_core::keys::{Keys, Membership, Seed};
-use hushvault_core::order::{Order, Reopening, SignedOrder};
-use hushvault_core::{
+use hushvault_edge::envelope::{SealedCall, TicketExt};
+use hushvault_edge::token::Issuer;
+use hushvault_kernel::amendment::Tenure;
+use hushvault_kernel::calls::{Call, Circumstances, Ending, Step};
+use hushvault_kernel::charter::{Charter, SeatHolder};
+use hushvault_kernel::hardware::{Chip, Disk, Position};
+use hushvault_kernel::keys::{Keys, Membership, Seed};
+use hushvault_kernel::order::{Order, Reopening, SignedOrder};
+use hushvault_kernel::{
     Effect, Event, Journal, LOGS, Ledger, Locator, Outcome, Request, Seat, Start, Store, Tuning,
     Vault,
 };
 use hushvault_protocol::GUESSES;
-use hushvault_protocol::envelope::{SealedCall, Ticket};
+use hushvault_protocol::envelope::Ticket;
 use hushvault_protocol::fleet::Stretching;
-use hushvault_protocol::packet::Reply;
-use hushvault_protocol::token::Issuer;
-use hushvault_protocol::wire::{self, Purpose};
+use hushvault_protocol::wire::{self, Purpose, Reply};
 
 use crate::hardware::{Files, NumberedChip};
 use crate::phone::{self, ISSUER_SEED, time_of_day};

@@ -7,17 +7,17 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use hushvault_client::machine::{
-    ConnectionId, Effect, Event, Failure, Fleet, GatewayId, Request, Session, Stretch,
+    AppRequest, ConnectionId, Effect, Event, Failure, Fleet, GatewayId, Session, Stretch,
 };
 use hushvault_client::pepper::PepperFingerprint;
 use hushvault_client::{
     Credentials, FleetFile, Gateway, Obstacle, Options, Outcome, Password, Secret, Stretching,
 };
+use hushvault_edge::packet::{CallId, MAX_DATAGRAM, Packet, ReplyExt};
+use hushvault_edge::pass::{Pass, PassSecret};
+use hushvault_edge::token::Issuer;
 use hushvault_protocol::format::Format;
-use hushvault_protocol::packet::{CallId, MAX_DATAGRAM, Packet, Reply};
-use hushvault_protocol::pass::{Pass, PassSecret};
-use hushvault_protocol::token::Issuer;
-use hushvault_protocol::wire::Hint;
+use hushvault_protocol::wire::{Hint, Reply};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
@@ -82,6 +82,8 @@ pub enum Mood {
     Crowded,
     /// What it sends is 150 ms late, to boxes and phones alike, and it loses 15% of its datagrams.
     Slow,
+    /// It is out of cores. Each of its replies is up to so many milliseconds late.
+    Queued(u64),
     Says(Hint),
 }
 
@@ -237,13 +239,13 @@ impl World {
         }
     }
 
-    pub fn call(&mut self, request: Request) -> Outcome {
+    pub fn call(&mut self, request: AppRequest) -> Outcome {
         self.run(request, Duration::MAX)
             .expect("a call ends with an outcome")
     }
 
     pub fn recover(&mut self, password: &str) -> Outcome {
-        self.call(Request::Recover {
+        self.call(AppRequest::Recover {
             password: typed(password),
         })
     }
@@ -261,7 +263,7 @@ impl World {
     /// Prepares while the person types for this long.
     pub fn prepare(&mut self, typing: Duration) {
         let until = self.now + typing;
-        self.run(Request::Prepare, until);
+        self.run(AppRequest::Prepare, until);
         self.idle(until - self.now);
     }
 
@@ -272,7 +274,7 @@ impl World {
     }
 
     /// Stops at the request's end, or leaves it as it is at `until`.
-    pub fn run(&mut self, request: Request, until: Duration) -> Option<Outcome> {
+    pub fn run(&mut self, request: AppRequest, until: Duration) -> Option<Outcome> {
         self.session
             .handle(self.now, Event::Start(request), &mut self.random);
         self.go_on(until)
@@ -494,7 +496,7 @@ impl World {
             _ if packet.piece.is_empty() => {
                 return self.reply(way, id, &Reply::Hint(Hint::Working));
             }
-            Mood::Serving | Mood::Cut | Mood::Crowded | Mood::Slow => {}
+            Mood::Serving | Mood::Cut | Mood::Crowded | Mood::Slow | Mood::Queued(_) => {}
         }
         if let (Way::Post(connection, _), true) = (way, is_finish(packet.piece)) {
             let takes = self.by_tcp(gateway, false, true);
@@ -578,8 +580,12 @@ impl World {
             Way::Datagram(gateway) => self.one_way(gateway),
             Way::Post(_, gateway) => self.by_tcp(gateway, false, true),
         };
+        let queued = match mood {
+            Mood::Queued(most) => ms(self.random.random_range(0..=most)),
+            _ => Duration::ZERO,
+        };
         self.after(
-            takes + mood.lateness(),
+            takes + queued + mood.lateness(),
             Happening::Returns(way, reply.encode(id)),
         );
     }

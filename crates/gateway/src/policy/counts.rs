@@ -1,6 +1,6 @@
 //! What the policy counts, for `/metrics`.
 
-use hushvault_protocol::link::Room;
+use hushvault_link::Room;
 use prometheus_client::metrics::histogram::Histogram;
 use strum::{EnumCount, EnumIter, IntoEnumIterator, IntoStaticStr};
 
@@ -14,6 +14,7 @@ pub enum Event {
     BadPass,
     ExpiredPass,
     Probe,
+    ProbeHeld,
     Copy,
     SuspectRefused,
     // Calls that are sent to a box.

@@ -2,7 +2,7 @@
 
 use std::time::Instant;
 
-use hushvault_protocol::link::Room;
+use hushvault_link::Room;
 use hushvault_protocol::wire::Hint;
 
 use super::health::Health;
@@ -111,6 +111,13 @@ impl Boxes {
         } else {
             count + 1 + (place + count - start) % count
         }
+    }
+
+    /// When most boxes of the fleet seem to have a queue, it is this machine that has one, or its network.
+    pub fn show_strain(&self) -> bool {
+        let links = self.links.iter().flatten();
+        let queued = links.filter(|it| !it.silent && it.queue > STRAIN);
+        2 * queued.count() > self.links.len()
     }
 
     /// Sends the pings that are due. Gives the boxes that have just fallen silent.

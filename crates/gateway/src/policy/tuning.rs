@@ -36,6 +36,12 @@ pub const SILENCE: Duration = ms(75);
 pub const HANG_UP: Duration = ms(2000);
 /// A box that was silent or had no majority is avoided for this long afterwards, in case it flaps.
 pub const PROBATION: Duration = ms(1000);
+/// When most boxes' pings take this much longer than they might, the gateway itself is strained.
+pub const STRAIN: Duration = ms(10);
+/// Each tick that finds it so adds this to the time for which it counts as strained.
+pub const STRAIN_KEPT: Duration = ms(50);
+/// It then replies to probes this late, which is more than the way to another site.
+pub const PROBE_HELD: Duration = ms(150);
 
 // Choosing a box. Everything is priced as a wait, and the cheapest box gets the call.
 
@@ -98,7 +104,7 @@ pub const REFUSAL_KEPT: Duration = ms(10_000);
 pub const REFUSALS_TOLD_PER_S: f64 = 1000.0;
 
 const _: () = {
-    assert!(IDLE_PING.as_secs() < hushvault_protocol::link::SILENCE_S);
+    assert!(IDLE_PING.as_secs() < hushvault_link::SILENCE_S);
     // By the time a box counts as silent, its silent neighbours must cost more than a site 80 ms away.
     assert!(
         2 * (SILENCE.as_millis()

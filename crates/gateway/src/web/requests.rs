@@ -9,16 +9,16 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use http_body_util::{BodyExt, Either, Full, Limited};
+use hushvault_edge::packet::{MAX_PACKET, PATH};
+use hushvault_edge::signed_file;
 use hushvault_protocol::envelope::Envelope;
-use hushvault_protocol::packet::{MAX_PACKET, PATH};
-use hushvault_protocol::signed_file;
 use hyper::body::{Body, Frame, Incoming};
 use hyper::header::{self, HeaderValue};
 use hyper::{Method, Request, StatusCode};
 use tokio::sync::oneshot;
 
 use super::FleetFile;
-use super::connections::Slot;
+use super::connections::ConnectionSlot;
 use crate::hub::{Hub, Way, unix_s};
 use crate::passes::Checked;
 use crate::policy::{Caller, Source};
@@ -59,7 +59,7 @@ impl Body for LaterReply {
 pub struct Visitor {
     pub hub: Arc<Hub>,
     pub fleet_file: FleetFile,
-    pub slot: Slot,
+    pub slot: ConnectionSlot,
     pub source: Source,
     pub mistakes: AtomicU32,
 }

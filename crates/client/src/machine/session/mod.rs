@@ -8,8 +8,10 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use hushvault_edge::envelope::TicketExt;
+use hushvault_edge::exchange::ClientExchange;
 use hushvault_protocol::envelope::Ticket;
-use hushvault_protocol::exchange::{Binding, ClientExchange, Share};
+use hushvault_protocol::exchange::{Binding, Share};
 use hushvault_protocol::token::{Denial, check_claims};
 use hushvault_protocol::wire::{Open, Purpose};
 use hushvault_protocol::{AccountId, BadAccountId, GUESSES, Version};
@@ -18,8 +20,8 @@ use rand_core::CryptoRng;
 use super::attempt::{Attempt, Deed, MOST_FINISHES, Record};
 use super::courier::Courier;
 use super::operation::{Goal, Intent, Need, Operation};
-use super::timing::{COMMIT, TELL_AFTER, TELL_SILENCE_AFTER, TICKET_LIFE};
-use super::{Effect, Event, Fleet, Request, Stretch, Turn, earliest};
+use super::timing::{COMMIT, SITE_DISTANCE, TELL_AFTER, TELL_SILENCE_AFTER, TICKET_LIFE};
+use super::{AppRequest, Effect, Event, Fleet, Stretch, Turn, earliest};
 use crate::password::{Job, Recipe};
 use crate::{Credentials, Field, Obstacle, Options, Outcome, Stretching, pepper};
 
@@ -283,7 +285,7 @@ impl Running {
 }
 
 impl State {
-    fn start(&mut self, request: Request, turn: &mut Turn) -> Option<Ending> {
+    fn start(&mut self, request: AppRequest, turn: &mut Turn) -> Option<Ending> {
         self.abandon();
         let operation = match Operation::new(
             request,
@@ -475,11 +477,13 @@ impl State {
         self.doubted
             .iter_mut()
             .for_each(|(_, earlier)| earlier.is_followed |= attempt.writes());
+        // A write waits for the account's home log, which another site may lead.
+        let work = COMMIT + SITE_DISTANCE * attempt.writes().into();
         let sealed = attempt
             .last_finish
             .insert(held.ticket.seal(&finish, turn.bytes()));
         self.courier
-            .send(sealed.clone(), COMMIT, self.credentials.clone(), turn);
+            .send(sealed.clone(), work, self.credentials.clone(), turn);
         self.asked = Some(Asked::Finish { exchange });
         None
     }

@@ -1,0 +1,106 @@
+//! Passes: what a gateway admits calls on.
+//!
+//! The token stays inside the seal, since whoever holds it can spend the account's guesses. A pass is worth
+//! nothing at a box and names no account. It comes with a key that is never sent, so an eavesdropper cannot
+//! use it up.
+
+use std::str::FromStr;
+
+use base64::Engine;
+use base64::engine::general_purpose::URL_SAFE_NO_PAD as BASE64;
+use hushvault_protocol::symmetric::mac;
+use hushvault_protocol::token::Denial;
+use hushvault_protocol::{public_bytes, secret_bytes};
+use zeroize::Zeroizing;
+
+use crate::password::Pepper;
+
+/// The longest token that fits into a call.
+pub const MAX_TOKEN: usize = 1500;
+
+secret_bytes! {
+    /// Shared by the account service and the gateways. It is no secret of the vault: it only keeps junk out.
+    PassSecret, 32
+}
+
+public_bytes! {
+    /// Its expiry in minutes since the Unix epoch, as 4 bytes, big-endian. Then 12 random bytes.
+    Pass, 16
+}
+
+secret_bytes! {
+    /// Authenticates the packets that are sent on one pass.
+    PassKey, 32
+}
+
+impl Pass {
+    pub fn new(expiry_unix_s: u64, id: [u8; 12]) -> Self {
+        let minutes = u32::try_from(expiry_unix_s.div_ceil(60))
+            .unwrap_or(u32::MAX)
+            .to_be_bytes();
+        Self(std::array::from_fn(|at| {
+            if at < 4 { minutes[at] } else { id[at - 4] }
+        }))
+    }
+
+    pub fn expiry_unix_s(&self) -> u64 {
+        u64::from(u32::from_be_bytes(std::array::from_fn(|at| self.0[at]))) * 60
+    }
+}
+
+impl PassSecret {
+    pub fn key_of(&self, pass: &Pass) -> PassKey {
+        PassKey(mac(&self.0, &[b"hushvault v2 pass", &pass.0]))
+    }
+
+    /// Does the account service's job. Give each token a pass of its own.
+    pub fn credentials(&self, pass: Pass, token: String) -> Credentials {
+        Credentials {
+            key: self.key_of(&pass),
+            pass,
+            pepper: None,
+            token,
+        }
+    }
+}
+
+/// All that an app gets from the account service. The pepper makes them a lasting secret, so they have no `Debug` or `Display`.
+#[derive(Clone)]
+pub struct Credentials {
+    pub pass: Pass,
+    pub key: PassKey,
+    pub pepper: Option<Pepper>,
+    pub token: String,
+}
+
+impl FromStr for Credentials {
+    type Err = Denial;
+
+    fn from_str(word: &str) -> Result<Self, Denial> {
+        let parse = || {
+            let (head, token) = word.split_once('~')?;
+            let bytes = Zeroizing::new(BASE64.decode(head).ok()?);
+            let (pass, rest) = bytes.split_first_chunk()?;
+            let (key, pepper) = rest.split_first_chunk()?;
+            (token.len() <= MAX_TOKEN).then_some(Self {
+                pass: Pass(*pass),
+                key: PassKey(*key),
+                pepper: match pepper {
+                    [] => None,
+                    bytes => Some(Pepper::new(bytes.try_into().ok()?)),
+                },
+                token: token.into(),
+            })
+        };
+        parse().ok_or(Denial::Malformed)
+    }
+}
+
+impl Credentials {
+    /// As one word. The pepper stands before the `~`: after it, an older client would send it to a box as token.
+    pub fn expose(&self) -> String {
+        let pepper = self.pepper.as_ref().map_or(&[][..], |it| it.expose());
+        let head = Zeroizing::new([&self.pass.0[..], &self.key.0, pepper].concat());
+        format!("{}~{}", BASE64.encode(head), self.token)
+    }
+}

@@ -1,0 +1,415 @@
+//! Amendments: the custodians' orders that change the charter, and the charter as they leave it.
+//!
+//! Each log keeps its own [`InForce`], which follows from that log's entries alone. Log 0 decides between
+//! rivals with one serial, and the others take only what it has committed.
+
+use std::cmp::Ordering;
+
+use hushvault_protocol::FleetId;
+use hushvault_protocol::token::Issuers;
+use serde::{Deserialize, Serialize};
+
+use crate::base::{PublicKey, Seat};
+use crate::charter::Charter;
+use crate::charter::edition::Edition;
+use crate::charter::order::{Order, OrderError, Roster, Signed};
+use crate::charter::releases::Approvals;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Amendment {
+    pub fleet: FleetId,
+    /// From 1, with no gaps. Each is used once, so an amendment cannot be replayed.
+    pub serial: u32,
+    pub change: Provision,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Provision {
+    /// Adds to the allowance of wrong guesses.
+    TopUp { guesses: u64 },
+    Custodians {
+        custodians: Vec<PublicKey>,
+        threshold: u8,
+    },
+    /// Retires the seat's chip for good.
+    NewChip { seat: Seat, chip: PublicKey },
+    /// Replaces the list of those whose tokens the boxes accept.
+    Issuers { issuers: Issuers },
+    /// Replaces the list of programs that may hold the secrets, in a fleet on TPMs.
+    Releases(Approvals),
+    /// Adds to the budget for deletions.
+    TopUpDeletions { deletions: u64 },
+    /// Replaces the gateways and the cost in the file that the fleet signs for phones.
+    FleetFile(Edition),
+    /// Sets the budget for writes, counted from founding. It may be lower than before.
+    WriteBudget { writes: u64 },
+}
+
+impl Order for Amendment {
+    const PURPOSE: &str = "hushvault 1 amendment";
+}
+
+/// One chip's time in a seat.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tenure {
+    pub seat: Seat,
+    /// How many chips held the seat before.
+    pub generation: u8,
+}
+
+/// A command that changes what is in force in one log.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum CharterCommand {
+    Amend(Signed<Amendment>),
+    /// The log has swapped this new chip in. Only a leader that has applied the end of the swap appends this,
+    /// so wherever it stands in a log, committed or not, the swap before it is committed.
+    Swapped(Tenure),
+}
+
+/// It goes into every report, so it keeps the amendments' effects and not their history, which is in the ledger.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct InForce {
+    pub fleet: FleetId,
+    /// As amended.
+    pub charter: Charter,
+    serial: u32,
+    /// The latest, with its amendment's serial.
+    pub edition: Option<(u32, Edition)>,
+    /// Of the last amendment that appointed custodians.
+    pub(super) custodians_serial: u32,
+    /// Of the last amendment that approved releases.
+    pub(super) releases_serial: u32,
+    /// Chips that have lost their seats, with those seats.
+    pub retired: Vec<(Seat, PublicKey)>,
+    /// Seats whose new chip this log has yet to swap in.
+    pub changing_hands: Vec<Seat>,
+}
+
+impl InForce {
+    pub fn at_founding(fleet: FleetId, charter: Charter) -> Self {
+        Self {
+            fleet,
+            charter,
+            serial: 0,
+            edition: None,
+            custodians_serial: 0,
+            releases_serial: 0,
+            retired: Vec::new(),
+            changing_hands: Vec::new(),
+        }
+    }
+
+    /// Of the last amendment.
+    pub fn serial(&self) -> u32 {
+        self.serial
+    }
+
+    /// The tenure of the chip that the seat now belongs to.
+    pub fn tenure(&self, seat: Seat) -> Tenure {
+        Tenure {
+            seat,
+            generation: self
+                .retired
+                .iter()
+                .filter(|(theirs, _)| *theirs == seat)
+                .count() as u8,
+        }
+    }
+
+    pub fn is_retired(&self, tenure: Tenure) -> bool {
+        tenure.generation < self.tenure(tenure.seat).generation
+    }
+
+    /// Whether a chip that has the fleet's secrets may be linked with, in the tenure that it claims.
+    ///
+    /// A tenure from the future is believed, or a box with an empty disk could not reach peers with new chips.
+    /// A link gives no vote: only a log does, by its own amendments.
+    pub fn may_link_with(&self, chip: &PublicKey, tenure: Tenure) -> bool {
+        let Some(holder) = self.charter.seats.get(usize::from(tenure.seat)) else {
+            return false;
+        };
+        match tenure.generation.cmp(&self.tenure(tenure.seat).generation) {
+            Ordering::Less => false,
+            Ordering::Equal => holder.chip == *chip,
+            Ordering::Greater => !self.has_seated(chip),
+        }
+    }
+
+    /// Whether a chip has a say in reopening this log. While a seat changes hands neither chip has: either
+    /// may be the one that acknowledged the last commit.
+    pub fn counts(&self, tenure: Tenure) -> bool {
+        tenure == self.tenure(tenure.seat) && !self.changing_hands.contains(&tenure.seat)
+    }
+
+    pub(crate) fn counted(&self) -> impl Iterator<Item = Tenure> {
+        self.charter
+            .all_seats()
+            .map(|seat| self.tenure(seat))
+            .filter(|tenure| self.counts(*tenure))
+    }
+
+    /// What would be in force after the amendment, whoever signs it.
+    pub fn preview(&self, amendment: &Amendment) -> Result<Self, OrderError> {
+        if amendment.fleet != self.fleet {
+            return Err(OrderError::OtherFleet);
+        }
+        if amendment.serial != self.serial() + 1 {
+            return Err(OrderError::OutOfTurn(self.serial() + 1));
+        }
+        if let Provision::NewChip { seat, chip } = &amendment.change
+            && (self.charter.site_of(*seat).is_none()
+                || self.tenure(*seat).generation == u8::MAX
+                || self.has_seated(chip))
+        {
+            return Err(OrderError::BadChip);
+        }
+        if let Provision::Releases(approvals) = &amendment.change {
+            approvals.may_follow(self.charter.tpm.as_ref())?;
+        }
+        if let Provision::FleetFile(edition) = &amendment.change {
+            edition.may_follow(self)?;
+        }
+        let mut next = self.clone();
+        next.change(amendment);
+        next.charter.validate()?;
+        Ok(next)
+    }
+
+    /// What would be in force after the amendment, if all have signed who must.
+    pub(crate) fn accept(&self, signed: &Signed<Amendment>) -> Result<Self, OrderError> {
+        signed.check(&self.charter)?;
+        let next = self.preview(&signed.order)?;
+        signed.check_heirs(&self.charter.custodians, &next.charter)?;
+        Ok(next)
+    }
+
+    pub(crate) fn allows(&self, command: &CharterCommand) -> bool {
+        match command {
+            CharterCommand::Amend(signed) => self.accept(signed).is_ok(),
+            CharterCommand::Swapped(tenure) => {
+                self.changing_hands.contains(&tenure.seat) && self.tenure(tenure.seat) == *tenure
+            }
+        }
+    }
+
+    /// The charter command must be one that `allows` has passed.
+    pub(crate) fn apply(&mut self, command: &CharterCommand) {
+        match command {
+            CharterCommand::Amend(signed) => self.change(&signed.order),
+            CharterCommand::Swapped(tenure) => {
+                self.changing_hands.retain(|seat| *seat != tenure.seat)
+            }
+        }
+    }
+
+    fn change(&mut self, amendment: &Amendment) {
+        self.serial = amendment.serial;
+        let charter = &mut self.charter;
+        match &amendment.change {
+            Provision::TopUp { guesses } => {
+                charter.allowance = charter.allowance.saturating_add(*guesses)
+            }
+            Provision::TopUpDeletions { deletions } => {
+                charter.deletions = charter.deletions.saturating_add(*deletions)
+            }
+            Provision::WriteBudget { writes } => charter.writes = *writes,
+            Provision::Custodians {
+                custodians,
+                threshold,
+            } => {
+                self.custodians_serial = amendment.serial;
+                charter.custodians = custodians.clone();
+                charter.threshold = *threshold;
+            }
+            Provision::Issuers { issuers } => charter.issuers = issuers.clone(),
+            Provision::Releases(approvals) => {
+                self.releases_serial = amendment.serial;
+                if let Some(terms) = &mut charter.tpm {
+                    terms.approvals = approvals.clone();
+                }
+            }
+            // The charter keeps the founders' cost, which is the floor for every edition.
+            Provision::FleetFile(edition) => self.edition = Some((self.serial, edition.clone())),
+            Provision::NewChip { seat, chip } => {
+                // A ledger's facts are believed without `allows`, and even a false one must not crash the box.
+                let Some(holder) = charter.seats.get_mut(usize::from(*seat)) else {
+                    return;
+                };
+                self.retired
+                    .push((*seat, std::mem::replace(&mut holder.chip, *chip)));
+                self.changing_hands.retain(|other| other != seat);
+                self.changing_hands.push(*seat);
+            }
+        }
+    }
+
+    /// The charter with the custodians to whom those in force have passed their office, in amendments that
+    /// this log has not reached. Serials that it has reached are decided, so retired custodians gain nothing.
+    pub fn after(&self, roster: Option<&Roster>, successions: &[Signed<Amendment>]) -> Charter {
+        let mut later = self.clone();
+        if let Some(roster) = roster.filter(|roster| roster.serial > self.serial) {
+            later.serial = roster.serial;
+            later.charter.custodians = roster.custodians.clone();
+            later.charter.threshold = roster.threshold;
+        }
+        for signed in successions {
+            if let Provision::Custodians { .. } = signed.order.change
+                && signed.order.serial > later.serial
+            {
+                // The amendments in between changed no custodians, or this one has the wrong signatures.
+                let mut before = later.clone();
+                before.serial = signed.order.serial - 1;
+                later = before.accept(signed).unwrap_or(later);
+            }
+        }
+        later.charter
+    }
+
+    fn has_seated(&self, chip: &PublicKey) -> bool {
+        self.charter.seat_of(chip).is_some()
+            || self.retired.iter().any(|(_, retired)| retired == chip)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
+    use hushvault_edge::token::Issuer;
+
+    use super::*;
+    use crate::base::Signature;
+
+    fn custodian(number: u8) -> (PublicKey, Ed25519KeyPair) {
+        let pair = Ed25519KeyPair::from_seed_unchecked(&[number; 32]).unwrap();
+        (
+            PublicKey(pair.public_key().as_ref().try_into().unwrap()),
+            pair,
+        )
+    }
+
+    /// Three seats, and custodian 0 alone in office.
+    fn founding() -> InForce {
+        let charter = Charter {
+            seats: (0..3)
+                .map(|site| crate::charter::SeatHolder {
+                    site,
+                    chip: PublicKey([site; 32]),
+                })
+                .collect(),
+            custodians: vec![custodian(0).0],
+            threshold: 1,
+            issuers: (&Issuer::from_seed([9; 32])).into(),
+            guesses: 10,
+            allowance: 50,
+            deletions: 50,
+            writes: Charter::WRITES,
+            stretching: hushvault_protocol::fleet::Stretching::CHEAP,
+            pepper: None,
+            block_facts: 1,
+            test_fleet: false,
+            tpm: None,
+        };
+        InForce::at_founding(FleetId([7; 32]), charter)
+    }
+
+    fn signed(by: u8, serial: u32, change: Provision) -> Signed<Amendment> {
+        let (order, (key, pair)) = (
+            Amendment {
+                fleet: founding().fleet,
+                serial,
+                change,
+            },
+            custodian(by),
+        );
+        let signature = Signature(pair.sign(&order.digest()).as_ref().try_into().unwrap());
+        Signed {
+            order,
+            signatures: vec![(key, signature)],
+        }
+    }
+
+    /// Both of them sign it.
+    fn succession(by: u8, serial: u32, to: u8) -> Signed<Amendment> {
+        let change = Provision::Custodians {
+            custodians: vec![custodian(to).0],
+            threshold: 1,
+        };
+        let mut both = signed(by, serial, change.clone());
+        both.signatures
+            .extend(signed(to, serial, change).signatures);
+        both
+    }
+
+    #[test]
+    fn no_log_and_no_reopening_takes_an_heir_who_has_not_signed() {
+        let mut unsigned = succession(0, 1, 1);
+        unsigned.signatures.truncate(1);
+        let in_force = founding();
+        assert_eq!(in_force.after(None, &[unsigned.clone()]), in_force.charter);
+        assert!(!in_force.allows(&CharterCommand::Amend(unsigned)));
+        assert!(in_force.allows(&CharterCommand::Amend(succession(0, 1, 1))));
+    }
+
+    #[test]
+    fn a_roster_counts_only_where_it_is_news() {
+        let mut in_force = founding();
+        in_force.apply(&CharterCommand::Amend(succession(0, 1, 1)));
+        let roster = Roster::of(&in_force, &[0; 32]);
+        assert_eq!(founding().after(Some(&roster), &[]), in_force.charter);
+        in_force.apply(&CharterCommand::Amend(succession(1, 2, 2)));
+        let usurped = in_force.after(Some(&roster), &[succession(1, 9, 9)]);
+        assert_eq!(usurped, in_force.charter);
+    }
+
+    #[test]
+    fn retired_custodians_cannot_name_heirs_at_any_serial() {
+        let mut in_force = founding();
+        assert_eq!(
+            in_force
+                .after(None, &[succession(0, 4, 1), succession(1, 6, 2)])
+                .custodians,
+            [custodian(2).0]
+        );
+        in_force.apply(&CharterCommand::Amend(succession(0, 1, 1)));
+        for serial in 0..4 {
+            assert_eq!(
+                in_force.after(None, &[succession(0, serial, 9)]),
+                in_force.charter
+            );
+            assert!(!in_force.allows(&CharterCommand::Amend(succession(0, serial, 9))));
+        }
+    }
+
+    #[test]
+    fn no_chip_counts_for_a_seat_until_the_latest_is_swapped_in_and_none_ever_returns() {
+        let new_chip = |serial, chip| {
+            CharterCommand::Amend(signed(
+                0,
+                serial,
+                Provision::NewChip {
+                    seat: 1,
+                    chip: PublicKey([chip; 32]),
+                },
+            ))
+        };
+        let tenure = |generation| Tenure {
+            seat: 1,
+            generation,
+        };
+        let mut in_force = founding();
+        in_force.apply(&new_chip(1, 11));
+        in_force.apply(&new_chip(2, 12));
+        assert!((0..3).all(|generation| !in_force.counts(tenure(generation))));
+        assert!(!in_force.allows(&CharterCommand::Swapped(tenure(1))));
+        in_force.apply(&CharterCommand::Swapped(tenure(2)));
+        assert_eq!(
+            [0, 1, 2].map(|generation| in_force.counts(tenure(generation))),
+            [false, false, true]
+        );
+        assert_eq!(
+            [0, 1, 11, 13].map(|chip| in_force.allows(&new_chip(3, chip))),
+            [false, false, false, true]
+        );
+    }
+}

@@ -1,0 +1,122 @@
+//! What several unit tests start from.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use hushvault_edge::token::Issuer;
+use hushvault_protocol::fleet::Stretching;
+
+use crate::base::hardware::{Disk, Position};
+use crate::base::tuning::Tuning;
+use crate::base::{LOGS, PublicKey, Seat};
+use crate::charter::amendment::Tenure;
+use crate::charter::order::{Incarnation, Reopening, SignedOrder};
+use crate::charter::{Charter, SeatHolder};
+use crate::context::Context;
+use crate::keys::{Keys, Membership, Seed};
+
+pub fn incarnation(seat: Seat, generation: u8, start: u8) -> Incarnation {
+    Incarnation::new(Tenure { seat, generation }, &[start; 32])
+}
+
+/// The box in seat 0, linked to all the others. Each has a site of its own.
+pub fn context(boxes: u8) -> Context {
+    let charter = Charter {
+        seats: (0..boxes)
+            .map(|site| SeatHolder {
+                site,
+                chip: PublicKey([site; 32]),
+            })
+            .collect(),
+        custodians: vec![PublicKey([99; 32])],
+        threshold: 1,
+        issuers: (&Issuer::from_seed([9; 32])).into(),
+        guesses: 10,
+        allowance: Charter::ALLOWANCE,
+        deletions: Charter::DELETIONS,
+        writes: Charter::WRITES,
+        stretching: Stretching::CHEAP,
+        pepper: None,
+        block_facts: 1,
+        test_fleet: false,
+        tpm: None,
+    };
+    let membership = Membership {
+        seed: Seed::new([0; 32]),
+        charter,
+        tenure: Tenure::default(),
+    };
+    let keys = Arc::new(Keys::new(&membership));
+    let mut cx = Context::new(
+        Duration::ZERO,
+        incarnation(0, 0, 0),
+        Tuning::default(),
+        keys,
+    );
+    cx.linked.extend(1..boxes);
+    cx
+}
+
+/// An order for era 1 that names nobody, and that nobody has signed.
+pub fn order(cx: &Context, copies: [Position; LOGS]) -> SignedOrder {
+    let (fleet, previous) = (cx.keys.fleet(), cx.keys.era_proof(0));
+    let order = Reopening {
+        fleet,
+        era: 1,
+        previous,
+        incarnations: Vec::new(),
+        copies,
+        roster: None,
+        successions: Vec::new(),
+    };
+    SignedOrder {
+        order,
+        signatures: Vec::new(),
+    }
+}
+
+/// A disk on which every write is durable at once.
+#[derive(Clone, Default)]
+pub struct MemoryDisk(pub BTreeMap<String, Vec<u8>>);
+
+impl MemoryDisk {
+    pub fn file(&mut self, name: &str) -> &mut Vec<u8> {
+        self.0.entry(name.into()).or_default()
+    }
+}
+
+impl Disk for MemoryDisk {
+    fn list(&self) -> io::Result<Vec<String>> {
+        Ok(self.0.keys().cloned().collect())
+    }
+
+    fn read(&self, file: &str, offset: u64, len: usize) -> io::Result<Vec<u8>> {
+        let rest = self
+            .0
+            .get(file)
+            .and_then(|bytes| bytes.get(offset as usize..))
+            .unwrap_or_default();
+        Ok(rest[..len.min(rest.len())].to_vec())
+    }
+
+    fn write(&mut self, file: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        let (file, place) = (
+            self.file(file),
+            offset as usize..offset as usize + bytes.len(),
+        );
+        file.resize(file.len().max(place.end), 0);
+        file[place].copy_from_slice(bytes);
+        Ok(())
+    }
+
+    fn sync(&mut self, _: &str) -> io::Result<()> {
+        Ok(())
+    }
+
+    fn remove(&mut self, file: &str) -> io::Result<()> {
+        self.0.remove(file);
+        Ok(())
+    }
+}

@@ -1,0 +1,108 @@
+//! Between gateway and box: frames on a standing TCP connection, as many to a write as are ready.
+//!
+//! The link is neither secret nor authenticated. All that matters on it is sealed, and a box judges a link
+//! by what it has carried.
+
+use hushvault_protocol::bytes::encoded_size;
+use hushvault_protocol::envelope::MAX_CALL;
+use hushvault_protocol::wire::Reply;
+use serde::{Deserialize, Serialize, Serializer};
+
+/// A gateway's first bytes.
+pub const GREETING: &[u8; 16] = b"hushvault link 2";
+/// A box closes a link that has been silent for this many seconds, so a gateway pings more often.
+pub const SILENCE_S: u64 = 10;
+/// The most calls that a gateway keeps under way on one link. A box takes twice as many on all its links together.
+pub const MAX_UNDER_WAY: usize = 8192;
+
+const MAX_FRAME: usize = MAX_CALL + 32;
+
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ToBox<'a> {
+    Call {
+        /// The gateway's own, to match the reply.
+        number: u64,
+        /// The gateway has seen much of this sender. It can only lower the call's rank.
+        suspect: bool,
+        #[serde(serialize_with = "all_at_once")]
+        call: &'a [u8],
+    },
+    /// Asks for the box's state. It is answered in turn, so the wait shows the distance and the queue.
+    Ping(u64),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ToGateway {
+    /// Each call gets exactly one, within a few seconds.
+    Reply {
+        number: u64,
+        reply: Reply,
+        blame: Blame,
+    },
+    /// Sent after the greeting, in answer to a ping, and whenever it changes.
+    State { ping: Option<u64>, state: State },
+}
+
+/// What a gateway should hold against a call's pass. It never depends on a password.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Blame {
+    Nobody,
+    /// The call was junk, or its token was bad or has been used very much.
+    Sender,
+    /// The box has had the call too often. An eavesdropper may have sent it.
+    Copy,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct State {
+    pub seat: u8,
+    pub site: u8,
+    pub room: Room,
+    /// How much of its cores' time the box has used lately.
+    pub load_percent: u8,
+}
+
+/// Whom a box has room for, best first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Room {
+    Everyone,
+    /// Calls with nothing against them are waiting too long, or being refused.
+    Full,
+    /// The box is about to stop. It still answers, but new calls belong elsewhere.
+    Leaving,
+    /// The box is starting, catching up, or out of touch with a majority.
+    NoMajority,
+}
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the other end sent something that is not a frame of this link")]
+pub struct BadFrame;
+
+/// Appends the frame after its length, which is 2 bytes, big-endian.
+pub fn write(frame: &impl Serialize, buffer: &mut Vec<u8>) {
+    let length = u16::try_from(encoded_size(frame)).expect("no call or answer is that long");
+    let start = buffer.len();
+    buffer.resize(start + 2 + usize::from(length), 0);
+    postcard::to_slice(&(length.to_be_bytes(), frame), &mut buffer[start..])
+        .expect("the buffer was made to fit");
+}
+
+/// Takes the first frame off `unread`, if all of it is there.
+pub fn read<'a, T: Deserialize<'a>>(unread: &mut &'a [u8]) -> Result<Option<T>, BadFrame> {
+    let Some((length, rest)) = unread.split_first_chunk() else {
+        return Ok(None);
+    };
+    let length = usize::from(u16::from_be_bytes(*length));
+    if length > MAX_FRAME {
+        return Err(BadFrame);
+    }
+    let Some((frame, rest)) = rest.split_at_checked(length) else {
+        return Ok(None);
+    };
+    *unread = rest;
+    postcard::from_bytes(frame).map(Some).map_err(|_| BadFrame)
+}
+
+fn all_at_once<S: Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_bytes(bytes)
+}
