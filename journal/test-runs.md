@@ -92,6 +92,7 @@ Both were in one run, at `5e5051c`, on a machine with three times as much work a
 
 - A gateway's test asked the kernel for a free port and let it go, and another program took it first. The test now takes a port that the kernel never hands out. Its assertion is the same.
 - The test of 25 minutes on TPMs broke no promise, but its one seed never came near the bound, which it also demands. It has passed unchanged since a later change to reopenings gave that seed another course.
-  We did not find out why the bound was not approached. A change that moves the seed may fail it again.
+  It failed again at `9309867`, and a trace showed why. The seed's last staged attack had rolled back every disk, so the vault was rightly closed for the 52 idle minutes,
+  and served for none of them. The test now idles before the staged attacks as well as after them. Its seed and assertions are the same.
 
 After the last change to a box, 1,000 seeds of five boxes passed, as did 200 with amendments, 60 on TPMs, 20 under load and 24 of 45 boxes.

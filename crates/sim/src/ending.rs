@@ -49,6 +49,7 @@ impl World {
                 self.roll()?;
                 self.audit(true, &at_risk)?;
             }
+            self.plan.idle.map_or(Ok(()), |idle| self.run_for(idle))?;
             self.stage_attacks(sound_disks)?;
         } else {
             self.note("the vault stayed closed for good");

@@ -27,6 +27,8 @@ pub struct Plan {
     pub any_disks: bool,
     /// How long a minority is cut off after the storm, if at all.
     pub exile: Option<Duration>,
+    /// How long the fleet is left alone after the audit. The staged attacks that follow may close it for good.
+    pub idle: Option<Duration>,
     /// The next proof after this time is the one that a twin run changes.
     pub probe_at: Option<Duration>,
     /// The chance that a gateway abuses a call or a reply.
@@ -124,6 +126,7 @@ impl Plan {
             faults_before_opening: plot == AnythingGoes && dice.chance(0.2),
             any_disks: dice.chance(0.3),
             exile: draw_exile(dice),
+            idle: None,
             probe_at: dice.chance(0.15).then(|| dice.up_to(storm / 2)),
             hostility: dice.pick(&[0.0, 0.1, 0.1, 0.4]),
             real_clients: dice.pick(&[0.0, 0.2, 0.6]),

@@ -84,8 +84,9 @@ fn on_tpms_no_rollback_could_undo_an_amendment_or_more_than_its_bound() {
 fn on_tpms_an_idle_fleet_comes_close_to_25_minutes_and_never_passes_them() {
     let mut world = World::new(5, Options { tpm: true, ..FIVE });
     world.plan.tuning.rollback = hushvault_kernel::Tuning::default().rollback;
-    let outcome = world.run();
-    let outcome = outcome.and_then(|()| world.run_for(agenda::seconds(52 * 60)));
+    let idle = agenda::seconds(52 * 60);
+    world.plan.idle = Some(idle);
+    let outcome = world.run().and_then(|()| world.run_for(idle));
     let (totals, outcome) = world.into_totals(outcome);
     assert_eq!(outcome, Ok(()));
     let close = "a rollback could have come close to its bound";
