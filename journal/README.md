@@ -77,6 +77,7 @@ Every entry follows, by subject.
 - [The client's failover](client-failover.md), when it spoke to boxes
 - [The client's timers](client-timers.md): racing datagrams against HTTPS
 - [Getting away from a slow gateway or a dead site](hedges.md): acknowledgements, one hedge, and probes while typing
+- [When the answer is late, or the whole site is](late-answers.md): a hedge for acknowledged calls, probes in a browser, and the timers that went
 - [Leaving a slow leader](a-slow-leader.md): a try takes the quickest lane
 - [The first contact](first-contact.md): racing addresses, and no wait for DNS
 - [Stretching while the person types](typing.md)

@@ -61,10 +61,10 @@ An independent audit, on one machine, counted 0.998 to 1.010 charges for each wr
 
 ## The budgets
 
-- **Typos.** A wrong password is slow, but it is acknowledged, so it is not hedged. It still goes to a second site after two round trips and 330 ms.
+- **Typos.** A wrong password is slow, but it is acknowledged, so it is not hedged. It still went to a second site after two round trips and 330 ms, and [now goes sooner](late-answers.md).
   By then a box there sees the lane hold it, and does not place it again. Only copies that race each other are charged twice.
 - **A liar.** An acknowledgement never postpones that last resort. A phone leaves a gateway only for being late, so quick replies win a liar no phones.
-  It gets its own share, and a quarter of a failed neighbour's. With no distance, though, it holds a call for 80 ms longer than a silent gateway used to.
+  It gets its own share, and a quarter of a failed neighbour's. With no distance it held a call for 80 ms longer than a silent gateway used to, until [overdue answers were hedged](late-answers.md).
 - **Floods and reflection.** Only a call that was let in is acknowledged, and a datagram must be as long as its answer and acknowledgement together.
   It does earn two datagrams for one. A busy box causes no hedge, since the gateway acknowledges. A gateway whose own queue is over about 50 ms does, once for a call.
 
