@@ -66,12 +66,12 @@ pub const IMPORT_TICKS: u32 = 200;
 /// It waits this much longer for each neighbour that comes before it, so that only one imports.
 pub const IMPORT_STAGGER_TICKS: u32 = 25;
 /// Batches of records on their way at once. Those of all five logs fit in one link's queue.
-pub const BATCHES_IN_FLIGHT: usize = 3;
+pub const BATCHES_IN_FLIGHT: usize = 4;
 /// In one reply, whatever was asked for, so that it fits in a frame.
 pub const MAX_LENT_RECORDS: usize = 16_384;
-/// This much of a rebuild's rate may be saved up, so a box that was only restarted is not held
-/// back at all.
-pub const BURST_TICKS: u32 = 10;
+/// This much of a rebuild's rate may be saved up. So a box that was only restarted is not held back at all, and a busy
+/// lender gives several chunks in a row: each change of lender costs a round trip, and begins on a cold link.
+pub const BURST_TICKS: u32 = 150;
 /// A rebuild's rate is taken, and the operator told, this often.
 pub const REPORT_TICKS: u32 = 500;
 /// Round 0 of a repair asks this disk, the rounds before this one ask one peer each, and the rest

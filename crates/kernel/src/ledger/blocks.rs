@@ -155,7 +155,7 @@ impl Ledger {
             }
             self.tip.tail.clear();
         }
-        self.guesses.flush();
+        self.flush();
         (self.tip.head.offset - start) as usize
     }
 
@@ -169,7 +169,7 @@ impl Ledger {
                 facts: tip.tail.clone(),
             };
             self.absorb(&unsealed, |locator| records.push(locator));
-            self.guesses.flush();
+            self.flush();
         }
         records
     }

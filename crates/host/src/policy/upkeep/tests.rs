@@ -74,7 +74,8 @@ fn a_box_with_clients_lends_an_eighth_of_what_a_voter_does() {
     let megabytes_in_ten_seconds = |duty| {
         let (mut cx, mut lender, mut lent) = (one_of_45(0), Lender::new(0), 0);
         let bytes = bytes::Bytes::from(vec![0; 1_000_000]);
-        for _ in 0..500 {
+        // By the last ten seconds the burst is spent.
+        for tick in 0..1500 {
             let mut shared = Shared {
                 duty,
                 ..Shared::default()
@@ -88,7 +89,7 @@ fn a_box_with_clients_lends_an_eighth_of_what_a_voter_does() {
                 _ => {
                     let (offset, bytes) = (0, bytes.clone());
                     lender.reply(&mut shared.at(&cx), 1, LogMessage::Blocks { offset, bytes });
-                    lent += 1;
+                    lent += u32::from(tick >= 1000);
                 }
             }
             cx.now += cx.tuning.tick;
@@ -97,6 +98,6 @@ fn a_box_with_clients_lends_an_eighth_of_what_a_voter_does() {
     };
     assert_eq!(
         [Duty::Clients, Duty::Votes, Duty::Nothing].map(megabytes_in_ten_seconds),
-        [51, 408, 500]
+        [50, 400, 500]
     );
 }
