@@ -13,8 +13,8 @@ keep one, unless the second is an independent check or is measurably worth its l
 | two each of Ed25519, ML-KEM and AES-GCM-SIV | Both libraries stay in a box. See below. |
 | three runners of faults | Three. See below. |
 | three makers of charts | Two. `plot.py` (50 lines) drew what each run's report draws, and is deleted. `bars.py` (58) draws the README's bars, which no report has. |
-| `Request`, four types | The client's is now `AppRequest` and the lab's `BatchRequest`. The kernel's and the admin port's remain. |
-| `Try`, three types | Three: the message, the phone's side of the exchange, and the ledger's row. |
+| `Request`, four types | The client's is now `AppRequest` and the lab's `BatchRequest`. The admin port's is `HttpRequest`, which leaves the kernel's. |
+| `Try`, three types | The message keeps the name. The phone's side is `Prover`, as in RFC 9383, and the ledger's row is `CountedTry`. |
 | `Slot`, five types | The client's is now `HeldPassword` and the gateway's `ConnectionSlot`. The ledger's and the two chips' remain. |
 
 ## The protocol's two halves

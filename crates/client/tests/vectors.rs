@@ -3,7 +3,7 @@
 
 use hushvault_client::pepper::{PepperSecret, check};
 use hushvault_client::{AccountId, Password, Stretching};
-use hushvault_edge::exchange::Try;
+use hushvault_edge::exchange::Prover;
 use hushvault_protocol::exchange::{Binding, BoxExchange};
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
@@ -46,7 +46,7 @@ fn every_step_from_password_to_key_matches_the_published_vectors() {
             password.wrap(&field(vector, "backup_key")),
         );
 
-        let attempt = Try::new(password.clone(), &entropy(vector, "client_entropy"));
+        let attempt = Prover::new(password.clone(), &entropy(vector, "client_entropy"));
         let share = attempt.share();
         let at_box = BoxExchange::open(verifier.clone(), &entropy(vector, "box_entropy"));
         let box_share = at_box.share();

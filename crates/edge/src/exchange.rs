@@ -15,13 +15,13 @@ pub struct BadReply;
 
 /// One typed password. Every retry sends its one share, and that is how the fleet knows them for one guess:
 /// nobody can finish an exchange from the same share with two passwords.
-pub struct Try {
+pub struct Prover {
     password: Stretched,
     x: Zeroizing<Scalar>,
     share: Share,
 }
 
-impl Try {
+impl Prover {
     pub fn new(password: Stretched, entropy: &[u8; 64]) -> Self {
         let x = Zeroizing::new(Scalar::from_bytes_mod_order_wide(entropy));
         Self {

@@ -2,7 +2,7 @@
 
 use curve25519_dalek::ristretto::CompressedRistretto;
 use curve25519_dalek::{RistrettoPoint, Scalar};
-use hushvault_edge::exchange::Try;
+use hushvault_edge::exchange::Prover;
 use hushvault_edge::password::{BackupKey, Stretched};
 use hushvault_protocol::exchange::*;
 use hushvault_protocol::fleet::{BadStretching, Stretching};
@@ -38,8 +38,8 @@ fn w0(password: &Stretched) -> Scalar {
     Scalar::from_bytes_mod_order(*password.verifier().expose().first_chunk().unwrap())
 }
 
-fn typed(password: &Stretched) -> Try {
-    Try::new(password.clone(), &rand::random())
+fn typed(password: &Stretched) -> Prover {
+    Prover::new(password.clone(), &rand::random())
 }
 
 fn open(password: &Stretched) -> BoxExchange {
@@ -51,7 +51,7 @@ fn expected(at_box: &BoxExchange, client: Share) -> Proof {
 }
 
 /// Whether a client that believes `believed`, sends `share` and proves as `typed` makes the expected proof.
-fn proofs_match(believed: &Binding, enrolled: &Stretched, share: Share, typed: &Try) -> bool {
+fn proofs_match(believed: &Binding, enrolled: &Stretched, share: Share, typed: &Prover) -> bool {
     let at_box = open(enrolled);
     expected(&at_box, share).expose() == typed.prove(believed, &at_box.share()).unwrap().1.expose()
 }
@@ -100,7 +100,8 @@ fn both_sides_agree_with_pakery_spake2plus() {
 fn only_the_right_password_for_the_same_fleet_and_account_makes_the_expected_proof() {
     let enrolled = stretch("plum-tree-41");
     let (right, wrong) = (typed(&enrolled), typed(&stretch("plum-tree-14")));
-    let matches = |believed, typed: &Try| proofs_match(&believed, &enrolled, typed.share(), typed);
+    let matches =
+        |believed, typed: &Prover| proofs_match(&believed, &enrolled, typed.share(), typed);
     assert!(matches(binding(), &right));
     assert!(!matches(binding(), &wrong));
     assert!(!matches(
@@ -123,8 +124,8 @@ fn only_the_right_password_for_the_same_fleet_and_account_makes_the_expected_pro
 fn a_share_serves_any_number_of_retries_but_only_its_own_password() {
     let (enrolled, entropy) = (stretch("plum-tree-41"), rand::random());
     let (right, wrong) = (
-        Try::new(enrolled.clone(), &entropy),
-        Try::new(stretch("plum-tree-14"), &entropy),
+        Prover::new(enrolled.clone(), &entropy),
+        Prover::new(stretch("plum-tree-14"), &entropy),
     );
     assert!((0..3).all(|_| proofs_match(&binding(), &enrolled, right.share(), &right)));
     assert!(!proofs_match(&binding(), &enrolled, wrong.share(), &right));

@@ -155,6 +155,7 @@ impl Target for Journals {
     fn run(&mut self, input: &[u8]) -> bool {
         let disk = Files::one(&self.name, raw_or(input, |clear| self.chain.seal(clear)));
         Journal::open(disk, NumberedChip::new(0), &KEYS, [0; 32])
+            .unwrap()
             .1
             .copies()
             != [Position::GENESIS; LOGS]

@@ -76,7 +76,8 @@ struct Machine {
 impl Machine {
     fn new(seat: Seat, now: Rc<Cell<Duration>>) -> Self {
         let (disk, entropy) = (Files::default(), [seat; 32]);
-        let (journal, found) = Journal::open(disk.clone(), NumberedChip::new(seat), &KEYS, entropy);
+        let (journal, found) =
+            Journal::open(disk.clone(), NumberedChip::new(seat), &KEYS, entropy).unwrap();
         let ledgers = Ledger::for_each_log(&KEYS).map(|ledger| ledger.load(&disk, &KEYS));
         let keys = KEYS.clone();
         let start = Start {

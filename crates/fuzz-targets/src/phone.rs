@@ -76,7 +76,7 @@ pub fn enrollment(number: u8) -> Finish {
 }
 
 pub fn wrong_try(number: u8) -> Try {
-    let share = exchange::Try::new(Stretched::from_output(&[2; 32]), &[2; 64]).share();
+    let share = exchange::Prover::new(Stretched::from_output(&[2; 32]), &[2; 64]).share();
     Try {
         account: account(number),
         share,

@@ -1,13 +1,18 @@
 //! What an operator can make of two savings of the tables. Nothing is sealed here: only a box saves tables.
 
+use std::sync::LazyLock;
+
 use hushvault_edge::envelope::TicketExt;
 use hushvault_kernel::hardware::Disk;
-use hushvault_kernel::{LOGS, Ledger, SavedTables};
 use hushvault_protocol::wire::{Finish, Purpose};
+use hushvault_twin::keys::Keys;
+use hushvault_twin::{LOGS, Ledger, SavedTables, inside};
 
-use crate::fleet::{Fleet, KEYS};
+use crate::fleet::{Fleet, MEMBERSHIP};
 use crate::hardware::Files;
 use crate::{Target, phone};
+
+static KEYS: LazyLock<Keys> = LazyLock::new(|| inside::keys(&MEMBERSHIP));
 
 /// Each log's file, and last the one that names them.
 type Saving = [Vec<u8>; LOGS + 1];

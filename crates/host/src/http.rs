@@ -7,7 +7,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 const MAX_HEADERS: usize = 32;
 
 #[derive(Debug, PartialEq, Eq)]
-pub struct Request<'a> {
+pub struct HttpRequest<'a> {
     pub method: &'a str,
     pub path: &'a str,
     pub body: &'a [u8],
@@ -38,7 +38,7 @@ impl BadRequest {
 }
 
 /// Parses the first request in `bytes`. `None` asks for more, and never comes once `limit` bytes are there.
-pub fn parse(bytes: &[u8], limit: usize) -> Result<Option<Request<'_>>, BadRequest> {
+pub fn parse(bytes: &[u8], limit: usize) -> Result<Option<HttpRequest<'_>>, BadRequest> {
     let bytes = &bytes[..bytes.len().min(limit)];
     let mut headers = [httparse::EMPTY_HEADER; MAX_HEADERS];
     let mut head = httparse::Request::new(&mut headers);
@@ -55,7 +55,7 @@ pub fn parse(bytes: &[u8], limit: usize) -> Result<Option<Request<'_>>, BadReque
     }
     let close =
         values(head.headers, "connection").any(|value| value.eq_ignore_ascii_case(b"close"));
-    Ok(bytes.get(head_len..len).map(|body| Request {
+    Ok(bytes.get(head_len..len).map(|body| HttpRequest {
         method: head.method.unwrap_or_default(),
         path: head.path.unwrap_or_default(),
         body,
@@ -108,7 +108,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
     /// Sends the pending response, then reads a request and decodes it. `None` means that it is over.
     pub async fn next<T>(
         &mut self,
-        decode: impl FnOnce(Result<Request, BadRequest>) -> T,
+        decode: impl FnOnce(Result<HttpRequest, BadRequest>) -> T,
     ) -> Option<T> {
         self.send().await.ok()?;
         if self.last {

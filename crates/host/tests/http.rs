@@ -1,6 +1,6 @@
 //! The request parser, which faces the whole internet.
 
-use hushvault_box::http::{BadRequest, Request, parse};
+use hushvault_box::http::{BadRequest, HttpRequest, parse};
 
 const REQUEST: &[u8] =
     b"POST /v1/begin HTTP/1.1\r\nAUTHORIZATION: bearer a.b.c\r\nContent-Length: 2\r\n\r\n{}";
@@ -12,7 +12,7 @@ fn with_headers(headers: &str) -> Result<Option<bool>, BadRequest> {
 
 #[test]
 fn a_request_ends_where_its_length_says() {
-    let expected = Request {
+    let expected = HttpRequest {
         method: "POST",
         path: "/v1/begin",
         body: b"{}",

@@ -38,25 +38,14 @@ fn the_host_depends_on_neither_the_kernel_nor_the_chip() {
     );
 }
 
-/// Built with the whole workspace, the core has the lab's features on. Nothing in a box calls that code, so the
-/// linker must have dropped it.
+/// Cargo unites the features that the packages of one build ask for. The README's commands build them all.
 #[test]
-fn built_with_the_workspace_it_links_no_code_for_filling_or_replaying() {
-    let output = Command::new("nm")
-        .arg("--demangle")
-        .arg(env!("CARGO_BIN_EXE_hushvault-box"))
-        .output();
-    let symbols = String::from_utf8(output.expect("nm comes with the C compiler").stdout).unwrap();
-    assert!(
-        symbols.contains("hushvault_kernel::"),
-        "the program has no symbols to search"
-    );
-    for symbol in symbols
-        .lines()
-        .filter(|symbol| symbol.contains("hushvault_"))
-    {
-        for banned in ["::fill::Fill", "::commit::replay::"] {
-            assert!(!symbol.contains(banned), "{symbol}");
-        }
-    }
+fn no_other_package_can_switch_anything_on_in_the_kernel() {
+    let mut tree = Command::new(env!("CARGO"));
+    let arguments = "tree --offline --workspace --all-features --prefix none --format";
+    let output = tree.args(arguments.split(' ')).arg("{p} [{f}]").output();
+    let tree = String::from_utf8(output.unwrap().stdout).unwrap();
+    let mut kernels = tree.lines().filter(|it| it.starts_with("hushvault-kernel"));
+    assert!(kernels.clone().count() > 1, "{tree}");
+    assert!(kernels.all(|line| line.contains(" []")), "{tree}");
 }

@@ -2,8 +2,8 @@
 
 use aes::Aes256Enc;
 use aes::cipher::{BlockCipherEncrypt, KeyInit};
-use aws_lc_rs::aead::{AES_256_GCM_SIV, Aad, LessSafeKey, Nonce, UnboundKey};
-use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
+use aes_gcm_siv::{AeadInOut, Aes256GcmSiv};
+use ed25519_dalek::SigningKey;
 use hushvault_protocol::envelope::{FleetKey, Unsealer};
 use hushvault_protocol::exchange::Share;
 use hushvault_protocol::reset::ResetId;
@@ -89,15 +89,8 @@ pub struct Keys {
 impl Keys {
     pub fn new(membership: &Membership) -> Self {
         let seed = membership.seed.clone();
-        let root = Ed25519KeyPair::from_seed_unchecked(&*derive(ROOT, &seed))
-            .expect("any 32 bytes are a key");
-        let root = PublicKey(
-            root.public_key()
-                .as_ref()
-                .try_into()
-                .expect("an Ed25519 key has 32 bytes"),
-        );
-        let fleet = fleet_id(&root, &membership.charter);
+        let root = SigningKey::from_bytes(&derive(ROOT, &seed)).verifying_key();
+        let fleet = fleet_id(&PublicKey(root.to_bytes()), &membership.charter);
         // Test fleets share one seed, and even they must not take each other's tickets.
         let tickets = blake3::keyed_hash(&derive("hushvault 2 tickets", &seed), &fleet.0);
         Self {
@@ -246,29 +239,20 @@ fn derive(purpose: &str, seed: &Seed) -> Zeroizing<[u8; 32]> {
 }
 
 /// AES-256-GCM-SIV. No rollback can make it unsafe: a repeated nonce reveals only a repeated message.
-pub struct Sealer(LessSafeKey);
+pub struct Sealer(Aes256GcmSiv);
 
 pub const TAG: usize = 16;
 
 impl Sealer {
     pub fn new(key: &[u8; 32]) -> Self {
-        Self(LessSafeKey::new(
-            UnboundKey::new(&AES_256_GCM_SIV, key).expect("the key has 32 bytes"),
-        ))
+        Self(Aes256GcmSiv::new(key.into()))
     }
 
     /// Encrypts all but the last `TAG` bytes in place, and puts the tag in those.
     pub fn seal(&self, nonce: [u8; 12], context: &[u8], buffer: &mut [u8]) {
         let (text, room) = buffer.split_at_mut(buffer.len() - TAG);
-        let tag = self.0.seal_in_place_separate_tag(
-            Nonce::assume_unique_for_key(nonce),
-            Aad::from(context),
-            text,
-        );
-        room.copy_from_slice(
-            tag.expect("nothing sealed is near the cipher's size limit")
-                .as_ref(),
-        );
+        let tag = (self.0).encrypt_inout_detached(&nonce.into(), context, text.into());
+        room.copy_from_slice(&tag.expect("nothing sealed is near the cipher's size limit"));
     }
 
     pub fn open<'a>(
@@ -277,11 +261,10 @@ impl Sealer {
         context: &[u8],
         buffer: &'a mut [u8],
     ) -> Option<&'a [u8]> {
-        let text = self.0.open_in_place(
-            Nonce::assume_unique_for_key(nonce),
-            Aad::from(context),
-            buffer,
-        );
-        text.ok().map(|text| &*text)
+        let (text, tag) = buffer.split_last_chunk_mut::<TAG>()?;
+        self.0
+            .decrypt_inout_detached(&nonce.into(), context, text.into(), &(*tag).into())
+            .ok()?;
+        Some(text)
     }
 }

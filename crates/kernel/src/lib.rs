@@ -23,10 +23,14 @@
 //! | `calls` | sealed calls, and their cryptography |
 //! | `vault` | events in, effects out |
 
+// `crates/twin` compiles this source again, for tools. The tests need to run only once.
+#![cfg(not(all(test, feature = "twin")))]
+
 pub mod calls;
 pub mod charter;
-#[cfg(feature = "fill")]
-pub mod fill;
+#[cfg(feature = "twin")]
+#[path = "../../twin/src/inside.rs"]
+pub mod inside;
 pub mod keys;
 
 mod base;
@@ -49,8 +53,6 @@ mod vault;
 pub use base::tuning::{MAX_FRAME, Tuning};
 pub use base::{LOGS, RequestId, Seat, encode, hardware, tuning};
 pub use charter::{amendment, budget, edition, order, releases};
-#[cfg(feature = "replay")]
-pub use consensus::replay;
 pub use consensus::succession;
 pub use context::{Outcome, Receipt, Situation, host};
 pub use disk::journal::{Found, Journal, JournalDone, JournalJob};

@@ -112,7 +112,7 @@ fn sources(folder: &str) -> Vec<Source> {
     let (mut unread, mut sources) = (vec![root.clone()], Vec::new());
     while let Some(path) = unread.pop() {
         let name = path.file_stem().unwrap().to_str().unwrap();
-        if ["tests", "fixtures", "lib", "main", "fill"].contains(&name) {
+        if ["tests", "fixtures", "lib", "main"].contains(&name) {
             continue;
         }
         if path.is_dir() {

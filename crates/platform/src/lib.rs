@@ -217,7 +217,8 @@ impl Member {
         }
         let keys = self.keys();
         let ledgers = ledgers::load(&disk(), keys);
-        let (mut journal, found) = Journal::open(disk(), chip, keys, random());
+        let (mut journal, found) = Journal::open(disk(), chip, keys, random())
+            .map_err(|error| ChipError::Io("the journal's folder".into(), error))?;
         let epoch = Instant::now();
         let start = Start {
             keys: keys.clone(),

@@ -15,10 +15,10 @@ use hushvault_client::machine::{
 use hushvault_client::{BackupKey, FleetFile, Gateway, Options, Outcome, Stretching};
 use hushvault_edge::envelope::SealedCall;
 use hushvault_edge::packet::{CallId, Packet, ReplyExt};
-use hushvault_kernel::calls::look_inside;
 use hushvault_kernel::keys::Keys;
 use hushvault_protocol::token::IssuerKey;
 use hushvault_protocol::wire::{Aim, Finish, Hint, Reply, Try};
+use hushvault_twin::inside::look_inside;
 use rand::rngs::StdRng;
 
 use super::agenda::{millis, seconds};
@@ -252,7 +252,7 @@ impl World {
     /// The watch follows every proof, so it looks into what the client has sealed.
     fn open_envelope(&mut self, index: usize, bytes: Vec<u8>) -> Checked<usize> {
         let (answers, finish) =
-            look_inside(&self.keys, &bytes).ok_or("the client's call does not open")?;
+            look_inside(&self.twin_keys, &bytes).ok_or("the client's call does not open")?;
         let Phone {
             state,
             account,

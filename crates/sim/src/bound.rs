@@ -46,7 +46,10 @@ impl World {
 
     fn check_bound_of(&mut self, log: usize) -> Checked {
         let lowest = self.lowest_copy(log);
-        let kept = self.wiretap.replay.kept_above(log, lowest);
+        let kept = self
+            .wiretap
+            .replay
+            .kept_above(log, hushvault_twin::inside::twin(&lowest));
         let commits = &self.bound.commits[log];
         let (kept, undone) = commits.split_at(commits.partition_point(|it| it.0 <= kept));
         let (Some((_, since, _)), Some((.., amendments))) = (undone.first(), undone.last()) else {

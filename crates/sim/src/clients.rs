@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
-use hushvault_edge::exchange::Try;
+use hushvault_edge::exchange::Prover;
 use hushvault_edge::password::Stretched;
 use hushvault_protocol::Version;
 use hushvault_protocol::exchange::Share;
@@ -272,7 +272,7 @@ impl World {
             self.dice.bytes()
         };
         let share = if let Op::Try(_) | Op::Owner(..) = op {
-            Try::new(stretch(password), &entropy).share()
+            Prover::new(stretch(password), &entropy).share()
         } else {
             Share([0; 32])
         };

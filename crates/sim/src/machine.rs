@@ -7,6 +7,7 @@ use hushvault_kernel::amendment::Tenure;
 use hushvault_kernel::hardware::Chip;
 use hushvault_kernel::keys::Keys;
 use hushvault_kernel::{Journal, LOGS, Ledger, SavedTables, Seat, Start, Status, Store, Vault};
+use hushvault_twin::inside;
 
 use super::agenda::{Clock, millis, reader, seconds};
 use super::hardware::Hardware;
@@ -127,11 +128,10 @@ impl World {
             hardware.clone(),
             &self.keys,
             self.dice.bytes(),
-        );
+        )
+        .expect("it was mended");
         if self.plan.amendments && self.dice.chance(0.3) {
-            let ledgers = load_ledgers(&hardware, &self.keys);
-            SavedTables::save_all(ledgers.each_ref(), &mut hardware.clone(), &self.keys)
-                .expect("it was mended");
+            inside::save_tables(&self.twin_keys, &mut hardware.clone()).expect("it was mended");
         }
         let entropy = self.dice.bytes();
         let clock_offset = Clock::new(self.dice.up_to(seconds(1000)).into());

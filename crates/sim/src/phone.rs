@@ -178,7 +178,8 @@ impl World {
             _ => password,
         };
         let binding = self.binding(index);
-        let proved = exchange::Try::new(stretch(password), &entropy).prove(&binding, &opened.share);
+        let proved =
+            exchange::Prover::new(stretch(password), &entropy).prove(&binding, &opened.share);
         let (exchange, proof) = proved.map_err(|_| "a box sent a share that is no point")?;
         let aim = match op {
             Op::Owner(_, Deed::Change(new)) => Aim::Change(self.new_record(index, new)),

@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 
 use curve25519_dalek::RistrettoPoint;
 use curve25519_dalek::ristretto::CompressedRistretto;
-use hushvault_edge::exchange::Try;
+use hushvault_edge::exchange::Prover;
 use hushvault_edge::password::Stretched;
 use hushvault_protocol::envelope::SealedAnswer;
 use hushvault_protocol::exchange::{BoxExchange, Share};
@@ -85,7 +85,7 @@ impl Seals {
     /// Whether a phone has taken a new `x` for the password that it has just been given.
     pub fn is_fresh_x(&mut self, share: Share, password: Stretched) -> bool {
         self.xs.insert(
-            (point(share) - point(Try::new(password, &[0; 64]).share()))
+            (point(share) - point(Prover::new(password, &[0; 64]).share()))
                 .compress()
                 .0,
         )

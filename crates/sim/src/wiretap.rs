@@ -8,11 +8,11 @@ use std::sync::Arc;
 
 use hushvault_kernel::budget::{Budget, PerBudget};
 use hushvault_kernel::hardware::Position;
-use hushvault_kernel::keys::{Keys, TryId};
-use hushvault_kernel::replay::{Applied, Fork, Replay};
 use hushvault_kernel::{LOGS, Status};
 use hushvault_protocol::GUESSES;
 use hushvault_protocol::exchange::{Proof, Share};
+use hushvault_twin::inside::{Applied, Fork, Replay, twin};
+use hushvault_twin::keys::{Keys, TryId};
 
 use super::watch::broken;
 use super::world::{Checked, World};
@@ -157,7 +157,7 @@ impl Wiretap {
 
     pub fn overhear(&mut self, frame: &[u8]) {
         for (log, at, attempt) in self.replay.overhear(frame) {
-            self.proof_in(&attempt).carriers.push((log, at));
+            self.proof_in(&attempt).carriers.push((log, twin(&at)));
         }
         self.closed
             .extend(self.replay.closed.drain(..).map(|account| account.0));
@@ -203,12 +203,16 @@ impl World {
                 term: status.term,
                 index: status.committed,
             };
-            let applied = self.wiretap.replay.commit(log, through).map_err(|Fork| {
-                broken(
-                    5,
-                    format!("log {log} has committed a history that lacks an earlier commit"),
-                )
-            })?;
+            let applied = self
+                .wiretap
+                .replay
+                .commit(log, twin(&through))
+                .map_err(|Fork| {
+                    broken(
+                        5,
+                        format!("log {log} has committed a history that lacks an earlier commit"),
+                    )
+                })?;
             for Applied {
                 ledger_digest,
                 found_wrong,

@@ -41,6 +41,8 @@ pub struct World {
     pub dice: Dice,
     pub agenda: Agenda<Happening>,
     pub keys: Arc<Keys>,
+    /// The same, for looking inside calls and logs.
+    pub twin_keys: Arc<hushvault_twin::keys::Keys>,
     pub charter: Charter,
     /// The first are the founding boxes, by seat. Clones follow.
     pub machines: Vec<Machine>,
@@ -129,13 +131,15 @@ impl World {
             tenure: Default::default(),
         };
         let keys = Arc::new(Keys::new(&membership));
+        let twin_keys = Arc::new(hushvault_twin::inside::keys(&membership));
         Self {
             agenda: Agenda::new(),
             amendments: Amendments::new(keys.founding().clone()),
-            wiretap: Wiretap::new(keys.clone()),
+            wiretap: Wiretap::new(twin_keys.clone()),
             apps: Apps::new(&keys),
             service: AccountService::new(issuer, &keys),
             keys,
+            twin_keys,
             gateway: Gateway::default(),
             network: Network::new(plan.boxes),
             clients: Clients::new(),

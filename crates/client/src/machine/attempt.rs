@@ -1,7 +1,7 @@
 //! One attempt: what stays the same in every `Finish` that it sends, so that the fleet acts on it once.
 
 use hushvault_edge::envelope::SealedCall;
-use hushvault_edge::exchange::{ClientExchange, Try};
+use hushvault_edge::exchange::{ClientExchange, Prover};
 use hushvault_protocol::Version;
 use hushvault_protocol::exchange::{Binding, Share};
 use hushvault_protocol::wire::{self, Aim, Enroll, Finish, Reset};
@@ -23,7 +23,7 @@ pub struct Attempt {
 
 pub enum Deed {
     Try {
-        typed: Box<Try>,
+        typed: Box<Prover>,
         cost: Stretching,
         aim: Aim,
         /// The key in `aim` was read from this version of the record, and must not overwrite a later one.

@@ -1,6 +1,6 @@
 //! What the app has asked for, from its passwords to the attempt that carries it out.
 
-use hushvault_edge::exchange::Try;
+use hushvault_edge::exchange::Prover;
 use hushvault_edge::password::NewRecordExt;
 use hushvault_protocol::exchange::Binding;
 use hushvault_protocol::reset::ResetId;
@@ -267,7 +267,7 @@ impl Operation {
 
     fn a_try(&self, aim: Aim, only_from: Option<Version>, turn: &mut Turn) -> Deed {
         let (cost, password) = self.password(Field::Current);
-        let typed = Box::new(Try::new(password.clone(), &Zeroizing::new(turn.bytes())));
+        let typed = Box::new(Prover::new(password.clone(), &Zeroizing::new(turn.bytes())));
         Deed::Try {
             typed,
             cost: *cost,

@@ -10,7 +10,7 @@ use tokio::sync::SetOnce;
 
 use crate::connection_limit::{ConnectionLimit, Place};
 use crate::handle::{Requested, Vault, VaultHandle};
-use crate::http::{BadRequest, Connection, Request};
+use crate::http::{BadRequest, Connection, HttpRequest};
 use crate::kernel::Status;
 use crate::kernel::amendment::{Amendment, Provision};
 use crate::kernel::charter::Charter;
@@ -201,7 +201,7 @@ impl Admin {
     }
 }
 
-pub fn decode(request: Result<Request, BadRequest>) -> Result<Call, Problem> {
+pub fn decode(request: Result<HttpRequest, BadRequest>) -> Result<Call, Problem> {
     let request = request.map_err(|bad| Problem(bad.status(), bad.to_string()))?;
     match (request.method, request.path) {
         ("GET", "/ready") => Ok(Call::Ready),
@@ -222,7 +222,7 @@ pub fn decode(request: Result<Request, BadRequest>) -> Result<Call, Problem> {
     }
 }
 
-fn body<T: DeserializeOwned>(request: &Request) -> Result<T, Problem> {
+fn body<T: DeserializeOwned>(request: &HttpRequest) -> Result<T, Problem> {
     serde_json::from_slice(request.body)
         .map_err(|error| Problem(BAD_REQUEST, format!("bad JSON body: {error}")))
 }

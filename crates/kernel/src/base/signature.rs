@@ -1,7 +1,6 @@
 //! Ed25519, as chips, custodians and the fleet's root use it.
 
-use aws_lc_rs::signature::{ED25519, UnparsedPublicKey};
-use curve25519_dalek::edwards::CompressedEdwardsY;
+use ed25519_dalek::VerifyingKey;
 use hushvault_protocol::public_bytes;
 
 public_bytes! {
@@ -16,15 +15,12 @@ public_bytes! {
 
 impl PublicKey {
     pub fn signed(&self, message: &[u8], signature: &Signature) -> bool {
-        UnparsedPublicKey::new(&ED25519, &self.0)
-            .verify(message, &signature.0)
-            .is_ok()
+        VerifyingKey::from_bytes(&self.0)
+            .is_ok_and(|key| key.verify_strict(message, &signature.0.into()).is_ok())
     }
 
-    /// Anyone can sign for a key of small order, such as a placeholder of zeros.
+    /// A key of small order, such as a placeholder of zeros. Anyone can sign for it to a lenient verifier.
     pub(crate) fn is_anyones(&self) -> bool {
-        CompressedEdwardsY(self.0)
-            .decompress()
-            .is_some_and(|point| point.is_small_order())
+        VerifyingKey::from_bytes(&self.0).is_ok_and(|key| key.is_weak())
     }
 }

@@ -6,8 +6,6 @@
 //! This is where the curve operations are, so a box runs it away from the vault's thread.
 
 mod finish;
-#[cfg(feature = "replay")]
-mod inside;
 mod open;
 #[cfg(test)]
 mod tests;
@@ -23,9 +21,7 @@ use hushvault_protocol::wire::{Answer, Finish, Hint, Objection, Open, Purpose, R
 use zeroize::Zeroizing;
 
 use self::finish::Unjudged;
-#[cfg(feature = "replay")]
-pub use self::inside::look_inside;
-use self::ticket::Ticket;
+pub(crate) use self::ticket::Ticket;
 use crate::context::{Decision, Outcome, Receipt};
 use crate::keys::{AccountHash, Keys};
 use crate::ledger::record::{Locator, Sealed};

@@ -51,8 +51,8 @@ fn password(number: u8) -> Stretched {
     Stretched::from_output(&[number; 32])
 }
 
-fn typed(number: u8) -> exchange::Try {
-    exchange::Try::new(password(number), &rand::random())
+fn typed(number: u8) -> exchange::Prover {
+    exchange::Prover::new(password(number), &rand::random())
 }
 
 fn answer(call: &SealedCall, step: Step) -> Answer {
@@ -202,7 +202,7 @@ impl Scene {
         }
     }
 
-    fn message(&self, opened: &Opened, typed: &exchange::Try) -> Try {
+    fn message(&self, opened: &Opened, typed: &exchange::Prover) -> Try {
         let (_, proof) = typed.prove(&self.binding(), &opened.share).unwrap();
         Try {
             account: ana(),
@@ -213,7 +213,7 @@ impl Scene {
         }
     }
 
-    fn finishing(&self, opened: &Opened, typed: &exchange::Try) -> SealedCall {
+    fn finishing(&self, opened: &Opened, typed: &exchange::Prover) -> SealedCall {
         opened
             .ticket
             .seal(&Finish::Try(self.message(opened, typed)), rand::random())
@@ -337,7 +337,7 @@ fn right_and_wrong_passwords_and_every_aim_look_alike_until_the_commit() {
 #[test]
 fn a_try_keeps_its_id_under_any_ticket_and_names_the_version_of_that_ticket() {
     let (scene, retried) = (Scene::new(), typed(WRONG));
-    let attempt = |version, typed: &exchange::Try| {
+    let attempt = |version, typed: &exchange::Prover| {
         let opened = scene.open(&scene.opening(Purpose::Exchange), RIGHT, version);
         trying(scene.deliver(&scene.finishing(&opened, typed).bytes)).attempt
     };

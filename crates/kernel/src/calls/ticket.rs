@@ -14,7 +14,7 @@ use crate::keys::AccountHash;
 
 /// Sealed under a key of this fleet alone.
 #[derive(Serialize, Deserialize)]
-pub(super) struct Ticket {
+pub(crate) struct Ticket {
     era: u32,
     /// In seconds since the Unix epoch.
     expiry: u64,
@@ -28,7 +28,7 @@ pub(super) struct Ticket {
 
 /// One version of the record, with the box's half of an exchange for it. The box that finishes reads no disk.
 #[derive(Serialize, Deserialize)]
-pub(super) struct Opened {
+pub(crate) struct Opened {
     /// The attempt names this version, so a lane that has been fenced since does not compare it.
     pub version: Version,
     pub exchange: BoxExchange,

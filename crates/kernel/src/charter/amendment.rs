@@ -274,18 +274,15 @@ impl InForce {
 
 #[cfg(test)]
 mod tests {
-    use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
+    use ed25519_dalek::{Signer, SigningKey};
     use hushvault_edge::token::Issuer;
 
     use super::*;
     use crate::base::Signature;
 
-    fn custodian(number: u8) -> (PublicKey, Ed25519KeyPair) {
-        let pair = Ed25519KeyPair::from_seed_unchecked(&[number; 32]).unwrap();
-        (
-            PublicKey(pair.public_key().as_ref().try_into().unwrap()),
-            pair,
-        )
+    fn custodian(number: u8) -> (PublicKey, SigningKey) {
+        let pair = SigningKey::from_bytes(&[number; 32]);
+        (PublicKey(pair.verifying_key().to_bytes()), pair)
     }
 
     /// Three seats, and custodian 0 alone in office.
@@ -322,7 +319,7 @@ mod tests {
             },
             custodian(by),
         );
-        let signature = Signature(pair.sign(&order.digest()).as_ref().try_into().unwrap());
+        let signature = Signature(pair.sign(&order.digest()).to_bytes());
         Signed {
             order,
             signatures: vec![(key, signature)],

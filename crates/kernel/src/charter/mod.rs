@@ -157,7 +157,7 @@ mod tests {
     fn a_custodian_that_anyone_can_sign_for_is_refused() {
         let one = std::array::from_fn(|at| u8::from(at == 0));
         let forged = Signature(std::array::from_fn(|at| u8::from(at == 0)));
-        assert!(PublicKey(one).signed(b"any order", &forged));
+        assert!(!PublicKey(one).signed(b"any order", &forged));
 
         let mut charter = crate::fixtures::context(3).situation.charter;
         assert_eq!(charter.validate(), Ok(()));

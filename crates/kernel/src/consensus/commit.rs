@@ -1,6 +1,7 @@
 //! Where a command leaves the log. No other module can make a [`Majority`], and so none can make a [`Committed`].
 
-#[cfg(feature = "replay")]
+#[cfg(feature = "twin")]
+#[path = "../../../twin/src/replay.rs"]
 pub mod replay;
 
 use super::{Consensus, memory_log};

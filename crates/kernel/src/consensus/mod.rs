@@ -15,7 +15,7 @@
 //! | `inbox` | when a leader cuts an entry |
 //! | `leader`, `pacing`, `handover` | a leader's other duties, but for `keep_time`, which bounds a rollback on TPMs |
 
-mod commit;
+pub(crate) mod commit;
 mod elections;
 mod handover;
 mod inbox;
@@ -35,10 +35,6 @@ use std::time::Duration;
 use bytes::Bytes;
 
 pub(crate) use self::commit::CommittedEntry;
-#[cfg(forgeries)]
-pub(crate) use self::commit::Majority;
-#[cfg(feature = "replay")]
-pub use self::commit::replay;
 use self::leader::Leader;
 use self::memory_log::MemoryLog;
 use self::node::Node;

@@ -114,11 +114,6 @@ impl Ledger {
         self.tip.through = at;
     }
 
-    #[cfg(any(test, feature = "fill"))]
-    pub(crate) fn begin_next_entry(&mut self) {
-        self.tip.through.index += 1;
-    }
-
     /// Closes a block if enough facts have gathered. A charter command closes it at once, so that a restart finds it.
     pub(crate) fn end_entry(&mut self, keys: &Keys, block_facts: u32) -> Option<Piece> {
         let enacted = self

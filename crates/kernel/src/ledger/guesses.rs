@@ -184,13 +184,13 @@ fn shard_of(account: AccountHash) -> usize {
 #[derive(Default)]
 struct Entry {
     /// Every try that any log knows to be wrong.
-    tries: ArrayVec<[Known; MAX_TRIES]>,
+    tries: ArrayVec<[CountedTry; MAX_TRIES]>,
     holds: [Option<TryId>; LOGS],
     fences: [Version; LOGS],
 }
 
 #[derive(Clone, Copy, Default)]
-struct Known {
+struct CountedTry {
     id: [u8; 8],
     /// A bit for each lane.
     charged: u8,
@@ -217,7 +217,7 @@ impl Entry {
             Edit::Tally(WrongTry { id, lane }) if log == home && usize::from(lane) < LOGS => {
                 // A lane may have added the try before earlier ones were tallied, so it moves to the end.
                 if let Some(one) = self.find_or_add(id).map(|at| self.tries.remove(at)) {
-                    self.tries.push(Known {
+                    self.tries.push(CountedTry {
                         tallied_from: Some(lane),
                         ..one
                     });
@@ -246,9 +246,9 @@ impl Entry {
         let known = self.tries.iter().position(|one| one.id == id);
         known.or_else(|| {
             self.tries
-                .try_push(Known {
+                .try_push(CountedTry {
                     id,
-                    ..Known::default()
+                    ..CountedTry::default()
                 })
                 .is_none()
                 .then(|| self.tries.len() - 1)
@@ -289,7 +289,7 @@ impl Entry {
         let number = |at: usize| usize::from(bytes[at / 2] >> (at % 2 * 4) & 15);
         let (tries, fences) = bytes[3..].split_at(9 * number(LOGS));
         let (tries, fences) = (tries.as_chunks::<9>().0, fences.as_chunks().0);
-        let one = |&[id @ .., flags]: &[u8; 9]| Known {
+        let one = |&[id @ .., flags]: &[u8; 9]| CountedTry {
             id,
             charged: flags % (1 << LOGS),
             tallied_from: (flags >> LOGS).checked_sub(1),

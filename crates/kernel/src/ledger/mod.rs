@@ -11,8 +11,9 @@ pub(crate) mod chain;
 mod charter_commands;
 pub(crate) mod command;
 mod committed;
-#[cfg(feature = "fill")]
-pub(crate) mod fill;
+#[cfg(feature = "twin")]
+#[path = "../../../twin/src/facts.rs"]
+pub(crate) mod facts;
 mod guesses;
 mod last_tallies;
 mod packed;

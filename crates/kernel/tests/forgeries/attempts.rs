@@ -3,7 +3,7 @@
 //! A line that ends in a comment must get that error, and no other line may get any.
 
 use crate::base::encode;
-use crate::consensus::Majority;
+use crate::consensus::commit::Majority;
 use crate::keys::{Keys, TryId};
 use crate::ledger::command::{Attempt, Command, Matched, Refund};
 use crate::ledger::rule::{Here, Pardon};

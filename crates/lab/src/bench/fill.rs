@@ -9,14 +9,15 @@ use anyhow::{Context, Result, ensure};
 use hushvault_box::FileDisk;
 use hushvault_chip::HeldChip;
 use hushvault_client::pepper::{self, PepperSecret};
-use hushvault_kernel::Journal;
 use hushvault_kernel::amendment::Tenure;
 use hushvault_kernel::charter::Charter;
-use hushvault_kernel::fill::{Account, Fill};
 use hushvault_kernel::hardware::{Chip, Disk};
-use hushvault_kernel::keys::{AccountHash, Keys, Membership, Seed};
+use hushvault_kernel::keys::{Membership, Seed};
 use hushvault_protocol::wire::Enroll;
 use hushvault_protocol::{EnrollmentId, GUESSES};
+use hushvault_twin::Journal;
+use hushvault_twin::inside::{self, Account, Fill};
+use hushvault_twin::keys::{AccountHash, Keys};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
@@ -90,7 +91,7 @@ impl Filling {
             return Ok(());
         }
 
-        let keys = Arc::new(Keys::new(&membership));
+        let keys = Arc::new(inside::keys(&membership));
         let views = || boxes.iter().map(|(disk, _)| disk.view()).collect();
         let block_facts = membership.charter.block_facts;
         let mut logs = Fill::for_each_log(&keys, block_facts, views);
@@ -103,7 +104,7 @@ impl Filling {
             if self.tables {
                 Fill::save_tables(&logs, &mut disk).context("cannot save the tables")?;
             }
-            let (mut journal, _) = Journal::open(disk, chip, &keys, rand::random());
+            let (mut journal, _) = Journal::open(disk, chip, &keys, rand::random())?;
             logs.iter()
                 .try_for_each(|log| log.finish(&mut journal))
                 .context("cannot write the journal")?;

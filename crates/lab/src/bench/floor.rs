@@ -4,7 +4,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, bail};
 use hushvault_edge::envelope::{Recipient, TicketExt};
-use hushvault_edge::exchange::Try;
+use hushvault_edge::exchange::Prover;
 use hushvault_edge::token::Issuer;
 use hushvault_protocol::FleetId;
 use hushvault_protocol::envelope::{Envelope, Ticket, TicketKey, Unsealer};
@@ -101,7 +101,7 @@ impl Bench {
 
     /// The ticket, the call, the expected proof, the parcel and the sealed answer.
     fn finish(&self, ticket: &Ticket, box_share: &Share) -> Result<Duration> {
-        let typed = Try::new(self.person.password(Typed::Right), &rand::random());
+        let typed = Prover::new(self.person.password(Typed::Right), &rand::random());
         let (share, wrapped) = (typed.share(), typed.password().wrap(&self.person.key()));
         let (account, (_, proof)) = (
             self.person.account.clone(),

@@ -351,7 +351,8 @@ impl Member {
         dice: &mut Dice,
     ) -> Self {
         let tape = Tape::default();
-        let (journal, found) = Journal::open(tape.clone(), hardware.clone(), keys, dice.bytes());
+        let (journal, found) = Journal::open(tape.clone(), hardware.clone(), keys, dice.bytes())
+            .expect("the disk is sound");
         let start = Start {
             keys: keys.clone(),
             tenure: Tenure {

@@ -79,7 +79,7 @@ impl Phone {
             Blinding::Honest => dice.bytes(),
             Blinding::Zero => [0; 64],
         };
-        let typed = exchange::Try::new(password, &entropy);
+        let typed = exchange::Prover::new(password, &entropy);
         let (_, proof) = typed
             .prove(&self.binding, &self.box_share)
             .expect("the box's share is a point");

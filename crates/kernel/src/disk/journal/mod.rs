@@ -136,7 +136,7 @@ pub struct Journal<D, C> {
 
 impl<D: Disk, C: Chip> Journal<D, C> {
     /// `entropy` must be fresh at each start.
-    pub fn open(disk: D, chip: C, keys: &Keys, entropy: [u8; 32]) -> (Self, Found) {
+    pub fn open(disk: D, chip: C, keys: &Keys, entropy: [u8; 32]) -> io::Result<(Self, Found)> {
         let salt = blake3::hash(&entropy);
         let tpm = keys.founding().charter.tpm.as_ref();
         let mut journal = Self {
@@ -148,7 +148,7 @@ impl<D: Disk, C: Chip> Journal<D, C> {
             current: None,
             older: Vec::new(),
         };
-        let mut names = journal.disk.list().unwrap_or_default();
+        let mut names = journal.disk.list()?;
         names.sort();
         for name in names.into_iter().filter(|name| name.starts_with(PREFIX)) {
             // The last incarnation may have died before its sync, and we are about to count on these bytes.
@@ -159,7 +159,7 @@ impl<D: Disk, C: Chip> Journal<D, C> {
             }
         }
         let found = journal.found();
-        (journal, found)
+        Ok((journal, found))
     }
 
     pub fn run(&mut self, job: JournalJob) -> JournalDone {

@@ -1,5 +1,5 @@
-use aws_lc_rs::signature::Ed25519KeyPair;
 use bytes::Bytes;
+use ed25519_dalek::{Signer, SigningKey};
 
 use super::*;
 use crate::base::hardware::SealingKey;
@@ -19,8 +19,8 @@ impl Chip for MemoryChip {
     }
 
     fn sign(&self, message: &[u8]) -> Signature {
-        let key = Ed25519KeyPair::from_seed_unchecked(&[self.secret; 32]).unwrap();
-        Signature(key.sign(message).as_ref().try_into().unwrap())
+        let key = SigningKey::from_bytes(&[self.secret; 32]);
+        Signature(key.sign(message).to_bytes())
     }
 
     fn marks(&self) -> Marks {
@@ -61,7 +61,9 @@ impl Disk for Unsyncable {
 type InMemory = Journal<MemoryDisk, MemoryChip>;
 
 fn open<D: Disk>(disk: D, chip: MemoryChip, start: u8) -> Journal<D, MemoryChip> {
-    Journal::open(disk, chip, &context(1).keys, [start; 32]).0
+    Journal::open(disk, chip, &context(1).keys, [start; 32])
+        .unwrap()
+        .0
 }
 
 fn at(term: u64, index: u64) -> Position {

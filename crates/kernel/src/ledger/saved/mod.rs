@@ -4,8 +4,6 @@
 //! They hold exactly the facts of a prefix of each log, so putting back old ones, or another box's, gains an operator
 //! nothing. `vault/saving.rs` says when they are written.
 
-#[cfg(any(test, feature = "fill"))]
-mod fill;
 mod parts;
 
 use std::collections::VecDeque;

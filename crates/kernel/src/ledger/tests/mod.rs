@@ -5,6 +5,8 @@ mod deletion;
 mod erasure;
 mod memory;
 mod rule;
+#[path = "../../../../twin/src/save_all.rs"]
+mod save_all;
 mod saved;
 
 use std::sync::Arc;
@@ -135,5 +137,11 @@ impl Ledgers {
 
     fn standing(&self) -> Result<u8, NoRecord> {
         self.home().standing(self.account)
+    }
+}
+
+impl Ledger {
+    pub(crate) fn begin_next_entry(&mut self) {
+        self.tip.through.index += 1;
     }
 }

@@ -8,7 +8,7 @@ use std::sync::{Arc, OnceLock};
 use curve25519_dalek::RistrettoPoint;
 use curve25519_dalek::constants::RISTRETTO_BASEPOINT_POINT;
 use hushvault_edge::envelope::{SealedCall, TicketExt};
-use hushvault_edge::exchange::Try;
+use hushvault_edge::exchange::Prover;
 use hushvault_edge::packet::{CallId, Packer};
 use hushvault_edge::pass::Credentials;
 use hushvault_protocol::envelope::Ticket;
@@ -148,7 +148,7 @@ impl<'a> Attempt<'a> {
             .attack
             .kind
             .is_on_own()
-            .then(|| Try::new(person.password(Typed::Right), &rand::random()));
+            .then(|| Prover::new(person.password(Typed::Right), &rand::random()));
         let proved = own
             .as_ref()
             .map(|own| own.prove(binding, box_share))
@@ -157,7 +157,7 @@ impl<'a> Attempt<'a> {
         // Any new share with a random proof is a wrong password to the box, and is counted as one.
         let (exchange, proof) = proved.unzip();
         let (share, proof) = (
-            own.as_ref().map_or_else(new_point, Try::share),
+            own.as_ref().map_or_else(new_point, Prover::share),
             proof.unwrap_or(Proof::new(rand::random())),
         );
         let account = binding.account.clone();

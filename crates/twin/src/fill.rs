@@ -1,4 +1,4 @@
-//! Writes the state of a new test fleet in bulk. No box calls this: only the lab turns on its feature.
+//! Writes the state of a new test fleet in bulk.
 //!
 //! It opens no way into a fleet. Its caller has the keys only because a test fleet's seed is public.
 
@@ -12,7 +12,7 @@ use crate::disk::store::{Store, StoreJob, Task};
 use crate::frames::Checkpoint;
 use crate::keys::Keys;
 use crate::ledger::Ledger;
-pub use crate::ledger::fill::Account;
+pub use crate::ledger::facts::Account;
 use crate::ledger::record::Slot;
 use crate::ledger::saved::SavedTables;
 

@@ -1,4 +1,4 @@
-//! Facts that no log has committed, for a new test fleet. No box is built with this.
+//! Facts that no log has committed, for a new test fleet.
 
 use hushvault_protocol::wire::Enroll;
 use hushvault_protocol::{GUESSES, Version};
@@ -39,7 +39,7 @@ impl Ledger {
         unlisted: &mut Option<Slot>,
     ) -> Option<Put> {
         let mut put = None;
-        self.begin_next_entry();
+        self.tip.through.index += 1;
         let fact = if record.is_some() {
             Fact::Enrolled
         } else {

@@ -1,12 +1,12 @@
-//! A whole saving in one call, for test fleets and tests. No box is built with this.
+//! A whole saving in one call, for test fleets and tests.
 
 use std::io;
 
-use super::SavedTables;
 use crate::base::LOGS;
 use crate::base::hardware::Disk;
 use crate::keys::Keys;
 use crate::ledger::Ledger;
+use crate::ledger::saved::SavedTables;
 
 impl SavedTables {
     pub fn save_all(ledgers: [&Ledger; LOGS], disk: &mut impl Disk, keys: &Keys) -> io::Result<()> {

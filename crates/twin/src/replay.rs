@@ -1,6 +1,6 @@
 //! For the simulator: the logs as a wiretap shows them, applied to ledgers of its own.
 //!
-//! A box never calls this, and it can reach no vault. It reads only the frames that it is given.
+//! It can reach no vault. It reads only the frames that it is given.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;

@@ -1,0 +1,102 @@
+//! What the lab and the simulator need of the kernel's insides. No box is built with this.
+//!
+//! The kernel's source is compiled a second time, as this crate, with these files added. Its types are then not the
+//! kernel's own, so values cross by their encoding.
+
+#[path = "fill.rs"]
+mod fill;
+#[path = "save_all.rs"]
+mod save_all;
+
+use std::io;
+
+use hushvault_kernel::hardware as real;
+use hushvault_kernel::keys::Membership;
+use hushvault_protocol::envelope::{AnswerKey, Envelope};
+use hushvault_protocol::wire::Finish;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+pub use self::fill::{Account, Fill};
+use crate::base::hardware::{Chip, Disk, Marks, SealingKey};
+use crate::base::{Signature, encode};
+pub use crate::consensus::commit::replay::{Applied, Fork, Replay};
+use crate::keys::Keys;
+use crate::ledger::Ledger;
+use crate::ledger::saved::SavedTables;
+
+/// The same value, as the other crate's type.
+pub fn twin<T: DeserializeOwned>(value: &impl Serialize) -> T {
+    postcard::from_bytes(&encode(value)).expect("the two types have one definition")
+}
+
+pub fn keys(membership: &Membership) -> Keys {
+    Keys::new(&twin(membership))
+}
+
+/// The key of a call's answers, and its message if it is a `Finish`.
+pub fn look_inside(keys: &Keys, call: &[u8]) -> Option<(AnswerKey, Option<Finish>)> {
+    match Envelope::of(call)? {
+        Envelope::Open(envelope) => Some((keys.envelopes.open(envelope)?.answers, None)),
+        Envelope::Finish(envelope) => {
+            let (_, unsealed) = keys.envelopes.finish::<crate::calls::Ticket>(envelope)?;
+            Some((unsealed.answers, Some(unsealed.message?)))
+        }
+    }
+}
+
+/// Saves the tables that a box would have after starting from this disk.
+pub fn save_tables(keys: &Keys, disk: &mut impl real::Disk) -> io::Result<()> {
+    let restored = SavedTables::find(disk).and_then(|saved| {
+        let empty = Ledger::for_each_log(keys);
+        SavedTables::all_or_none(empty.map(|empty| saved.restore(empty, disk, keys)))
+    });
+    let ledgers = restored.unwrap_or_else(|| Ledger::for_each_log(keys));
+    let ledgers = ledgers.map(|ledger| ledger.load(disk, keys));
+    SavedTables::save_all(ledgers.each_ref(), disk, keys)
+}
+
+impl<D: real::Disk> Disk for D {
+    fn list(&self) -> io::Result<Vec<String>> {
+        real::Disk::list(self)
+    }
+
+    fn read(&self, file: &str, offset: u64, len: usize) -> io::Result<Vec<u8>> {
+        real::Disk::read(self, file, offset, len)
+    }
+
+    fn write(&mut self, file: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        real::Disk::write(self, file, offset, bytes)
+    }
+
+    fn sync(&mut self, file: &str) -> io::Result<()> {
+        real::Disk::sync(self, file)
+    }
+
+    fn remove(&mut self, file: &str) -> io::Result<()> {
+        real::Disk::remove(self, file)
+    }
+
+    fn is_nearly_full(&self) -> bool {
+        real::Disk::is_nearly_full(self)
+    }
+}
+
+/// Only stand-in chips are filled, and they never lose their marks.
+impl<C: real::Chip> Chip for C {
+    fn sealing_key(&self) -> SealingKey {
+        twin(&real::Chip::sealing_key(self))
+    }
+
+    fn sign(&self, message: &[u8]) -> Signature {
+        twin(&real::Chip::sign(self, message))
+    }
+
+    fn marks(&self) -> Marks {
+        twin(&real::Chip::marks(self))
+    }
+
+    fn raise(&mut self, marks: Marks) -> io::Result<()> {
+        real::Chip::raise(self, twin(&marks))
+    }
+}
