@@ -287,7 +287,12 @@ async fn propose(admins: &Admins, proposal: Proposal) -> Result<OrderFile> {
             let file: FleetFile = files::read(&like)?;
             Client::allowing_test_fleets(file.clone(), System)
                 .context("no client could use this file")?;
-            Provision::FleetFile(Edition::of(file))
+            Provision::FleetFile(Edition {
+                stretching: file.stretching,
+                sites: file.sites,
+                nearest: file.nearest,
+                gateway_roots: file.gateway_roots,
+            })
         }
         Proposal::TopUp { guesses } => Provision::TopUp { guesses },
         Proposal::TopUpDeletions { deletions } => Provision::TopUpDeletions { deletions },

@@ -223,9 +223,13 @@ fn gauges(status: Option<&Status>, disk: &Path) -> Registry {
     gauge("seat", "This box's seat", status.incarnation.seat().into());
     gauge("era", "The era that this box is in", status.era.into());
     let total = |figure: fn(&LogStatus) -> u64| status.total(figure).try_into().unwrap_or(i64::MAX);
+    // The logs are fetched side by side, so the slowest decides.
     let left = status
-        .rebuild_seconds_left()
-        .map_or(0, |seconds| seconds.try_into().unwrap_or(i64::MAX));
+        .logs
+        .iter()
+        .filter_map(|log| log.rebuild_seconds_left)
+        .max();
+    let left = left.map_or(0, |seconds| seconds.try_into().unwrap_or(i64::MAX));
     gauge(
         "rebuild_seconds_left",
         "How long a long catching up will still take, or 0",

@@ -53,7 +53,6 @@ mod vault;
 pub use base::tuning::{MAX_FRAME, Tuning};
 pub use base::{LOGS, RequestId, Seat, encode, hardware, tuning};
 pub use charter::{amendment, budget, edition, order, releases};
-pub use consensus::succession;
 pub use context::{Outcome, Receipt, Situation, host};
 pub use disk::journal::{Found, Journal, JournalDone, JournalJob};
 pub use disk::store::{Store, StoreDone, StoreJob};

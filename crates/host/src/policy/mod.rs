@@ -7,7 +7,7 @@
 //! | `beat` | when the leaders cut their entries |
 //! | `routes`, `relay` | how an append reaches a site once, and is handed on there |
 //! | `pacing` | how fast a leader sends to followers that lag |
-//! | `candidates` | who stands for election first |
+//! | `leaders`, `candidates` | who should lead, and who stands for election first |
 //! | `upkeep` | fetching, repair and the scrub |
 //! | `engine` | ties the policy to a vault: events in, effects out |
 
@@ -18,6 +18,7 @@ mod context;
 mod engine;
 #[cfg(test)]
 pub(crate) mod fixtures;
+mod leaders;
 mod messages;
 mod pacing;
 mod relay;
@@ -33,6 +34,8 @@ use self::candidates::Candidates;
 pub use self::context::Effect;
 use self::context::{Duty, Shared};
 pub use self::engine::{Engine, Event};
+use self::leaders::Leaders;
+pub use self::leaders::succession;
 use self::messages::{LogMessage, Message};
 use self::pacing::Pacing;
 use self::relay::Relay;
@@ -59,6 +62,7 @@ pub struct Policy {
 
 struct LogPolicy {
     candidates: Candidates,
+    leaders: Leaders,
     pacing: Pacing,
     routes: Routes,
     upkeep: Upkeep,
@@ -70,6 +74,7 @@ impl Policy {
         self.relay = Relay::new(at);
         self.logs.push(LogPolicy {
             candidates: Candidates::default(),
+            leaders: Leaders::new(at, files.log()),
             pacing: Pacing::default(),
             routes: Routes::new(at),
             upkeep: Upkeep::new(at, files),
@@ -117,7 +122,10 @@ impl Policy {
 
     fn overhear(&mut self, at: &Situation, notice: &kernel::Notice) {
         match *notice {
-            kernel::Notice::Leading { log, .. } => self.logs[log].pacing = Pacing::default(),
+            kernel::Notice::Leading { log, .. } => {
+                self.logs[log].pacing = Pacing::default();
+                self.logs[log].leaders.last_handover = at.now;
+            }
             kernel::Notice::Entered(_) => {
                 (self.logs.iter_mut()).for_each(|log| log.routes = Routes::new(at))
             }
@@ -184,12 +192,16 @@ impl Host for Policy {
             let left = log.routes.tick(at, &lead).into_iter();
             paces.extend(left.filter(|it| *it != at.me).map(|it| (it, Pace::Resend)));
         }
+        let heir = log.leaders.heir(&mut self.shared.at(at), &lead);
+        paces.extend(heir.map(|it| (it, Pace::HandOver)));
         paces
     }
 
-    fn rank(&mut self, at: &Situation, candidacy: Candidacy) -> usize {
-        let cx = &mut self.shared.at(at);
-        self.logs[candidacy.log].candidates.rank(cx, candidacy)
+    fn rank(&mut self, at: &Situation, mut own: Candidacy) -> usize {
+        let log = &mut self.logs[own.log];
+        own.field
+            .sort_by_cached_key(|seat| log.leaders.place(*seat));
+        log.candidates.rank(&mut self.shared.at(at), own)
     }
 
     fn poll_files(&mut self, at: &Situation, files: Files) {

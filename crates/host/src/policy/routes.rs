@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use super::leaders::{is_settled, succession};
 use super::pacing::is_presumed;
 use super::tuning::{
     RELAY_BEGIN_ENTRIES, RELAY_LONG_REST_TICKS, RELAY_MOVE_TICKS, RELAY_REST_TICKS,
@@ -13,7 +14,7 @@ use super::tuning::{
 };
 use crate::kernel::host::{Follower, Lead};
 use crate::kernel::order::Incarnation;
-use crate::kernel::{LOGS, Parcel, Seat, Situation, succession};
+use crate::kernel::{LOGS, Parcel, Seat, Situation};
 
 pub struct Routes {
     by_site: BTreeMap<u8, Route>,
@@ -62,7 +63,7 @@ impl Routes {
         let best = neighbours.map(|(_, matched)| *matched).max();
         streaming.extend(best.map(|best| (cx.me, best)));
         // A box that is about to stop announces itself, and one that leads has work enough.
-        let announced = lead.followers.iter().filter(|it| !it.is_settled);
+        let announced = lead.followers.iter().filter(|it| !is_settled(cx, it));
         let announced: Vec<Seat> = announced.map(|it| it.who.seat()).collect();
         let unsettled = |seat| match seat == cx.me.seat() {
             true => cx.leaving,

@@ -2,12 +2,16 @@
 
 use std::fmt;
 
-use crate::kernel::Notice as Vault;
+use crate::kernel::{Notice as Vault, Seat};
 
 #[derive(Clone, Debug, strum::IntoStaticStr)]
 #[strum(serialize_all = "snake_case")]
 pub enum Notice {
     Vault(Vault),
+    HandingOver {
+        log: usize,
+        to: Seat,
+    },
     DamagedRecords {
         log: usize,
         count: usize,
@@ -41,7 +45,7 @@ impl Notice {
     /// Whether an operator should look.
     pub fn is_trouble(&self) -> bool {
         let Self::Vault(notice) = self else {
-            return !matches!(self, Self::Rebuilding { .. });
+            return !matches!(self, Self::HandingOver { .. } | Self::Rebuilding { .. });
         };
         matches!(
             notice,
@@ -62,6 +66,7 @@ impl fmt::Display for Notice {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(&match self {
             Self::Vault(notice) => words(notice),
+            Self::HandingOver { log, to } => format!("handing log {log} over to box {to}"),
             Self::DamagedRecords { log, count } => format!(
                 "{count} records of log {log} are damaged or missing; fetching them from peers"
             ),
@@ -99,7 +104,6 @@ fn words(notice: &Vault) -> String {
             format!("log {log} has an entry that this version cannot read; upgrade this box")
         }
         Vault::Leading { log, term } => format!("this box now leads log {log}, in term {term}"),
-        Vault::HandingOver { log, to } => format!("handing log {log} over to box {to}"),
         Vault::Seating {
             log,
             learners,

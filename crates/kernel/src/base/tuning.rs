@@ -117,11 +117,6 @@ pub(crate) const HICCUP_TICKS: u32 = 40;
 pub(crate) const ANNOUNCE_TICKS: u32 = 15;
 /// Its peers remember that for this long, so that a lost frame or two do no harm.
 pub(crate) const JOIN_MEMORY_TICKS: u32 = 50;
-/// A box must have settled for this long before it is given a log or a relay's work, and so must a
-/// leader before it hands a log on.
-pub(crate) const SETTLE_TICKS: u32 = 100;
-/// A leader whose own sync takes longer than this hands its log over.
-pub(crate) const SLOW_DISK_TICKS: u32 = 50;
 /// How long a leader that is handing over waits for its last entries to commit.
 pub(crate) const LINGER_TICKS: u32 = 6;
 

@@ -23,16 +23,6 @@ pub struct BadEdition(&'static str);
 impl Edition {
     const MAX_BYTES: usize = 8 << 10;
 
-    /// Takes from `file` only what an edition may change.
-    pub fn of(file: FleetFile) -> Self {
-        Self {
-            stretching: file.stretching,
-            sites: file.sites,
-            nearest: file.nearest,
-            gateway_roots: file.gateway_roots,
-        }
-    }
-
     pub fn replacing(&self, founding: FleetFile, serial: u32) -> FleetFile {
         FleetFile {
             serial,

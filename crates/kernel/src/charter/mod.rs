@@ -135,6 +135,11 @@ impl Charter {
         self.seats.get(usize::from(seat)).map(|holder| holder.site)
     }
 
+    /// Each log has a home site, so that no site leads them all.
+    pub fn home_of(&self, log: usize) -> u8 {
+        (log % self.sites()) as u8
+    }
+
     pub fn sites(&self) -> usize {
         self.seats.last().map_or(1, |it| usize::from(it.site) + 1)
     }

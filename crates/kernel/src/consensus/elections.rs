@@ -7,7 +7,7 @@ use raft::StateRole;
 use super::node::Node;
 use super::seats::{Joiners, holder};
 use crate::base::hardware::{Position, first_term};
-use crate::base::tuning::{ELECTION_TICKS, JOIN_MEMORY_TICKS, RANK_TICKS};
+use crate::base::tuning::{ELECTION_TICKS, RANK_TICKS};
 use crate::base::{Seat, encode};
 use crate::context::Context;
 use crate::context::host::Candidacy;
@@ -22,17 +22,11 @@ impl Node {
     }
 
     /// How many boxes should stand before this one. The leader that it has `lost` will not.
-    pub fn rank(
-        &self,
-        cx: &mut Context,
-        succession: &[Seat],
-        joiners: &Joiners,
-        lost: Option<Seat>,
-    ) -> usize {
+    pub fn rank(&self, cx: &mut Context, joiners: &Joiners, lost: Option<Seat>) -> usize {
         let could_stand = |seat: &Seat| {
             let voter = holder(&self.memory().seats.voters, *seat);
             let restarted = joiners
-                .recent(cx, *seat, JOIN_MEMORY_TICKS)
+                .recent(cx, *seat)
                 .is_some_and(|join| Some(join.incarnation) != voter);
             *seat == cx.me.seat() || (cx.linked.contains(seat) && !restarted && Some(*seat) != lost)
         };
@@ -43,9 +37,11 @@ impl Node {
             log: self.log,
             end,
             presumed_end: if is_in_era { end } else { Position::GENESIS },
-            field: succession.iter().copied().filter(could_stand).collect(),
+            field: cx.charter.all_seats().filter(could_stand).collect(),
         };
-        cx.host.rank(&cx.situation, candidacy).min(succession.len())
+        cx.host
+            .rank(&cx.situation, candidacy)
+            .min(cx.charter.seats.len())
     }
 
     /// Candidates stand one after another, by rank. A node without a rank does not stand.

@@ -1,15 +1,12 @@
-//! How a leader passes its log on, with as short a pause as an election allows.
+//! How a leader passes its log on, with as short a pause as an election allows. The host says when, and to whom.
 
 use std::time::Duration;
 
-use super::leader::Leader;
 use super::node::Node;
-use super::seats::{Joiners, holder, home};
 use crate::base::Seat;
-use crate::base::tuning::{LINGER_TICKS, SETTLE_TICKS, SLOW_DISK_TICKS};
+use crate::base::tuning::LINGER_TICKS;
 use crate::context::Context;
 use crate::frames::{Kind, RaftFrame};
-use crate::operator::Notice;
 
 /// What a node knows of a handover that is under way.
 #[derive(Default)]
@@ -30,53 +27,6 @@ impl Handover {
             }
             _ => self.heir,
         };
-    }
-}
-
-impl Leader {
-    /// Passes the log to its home site, or to anyone if this box is leaving or its disk holds the log up.
-    pub fn hand_over(
-        &mut self,
-        cx: &mut Context,
-        node: &mut Node,
-        joiners: &Joiners,
-        succession: &[Seat],
-    ) -> bool {
-        let at_home = |seat| cx.charter.site_of(seat) == Some(home(&cx.charter, self.log));
-        let stuck = node.is_choked()
-            || node
-                .unsynced_since()
-                .is_some_and(|at| !cx.within(SLOW_DISK_TICKS, at));
-        let content =
-            cx.within(SETTLE_TICKS, self.last_handover) || (at_home(cx.me.seat()) && !stuck);
-        if content && !cx.leaving {
-            return false;
-        }
-        let settled = |seat: &Seat| {
-            (stuck || cx.leaving || at_home(*seat))
-                && joiners.recent(cx, *seat, SETTLE_TICKS).is_none()
-        };
-        let voters = succession
-            .iter()
-            .copied()
-            .filter(settled)
-            .filter_map(|seat| holder(&node.memory().seats.voters, seat));
-        let mut heirs = voters.filter(|voter| self.keeps_up(cx, node, *voter));
-        // When boxes restart in turn, the one that has just done so, or else the last, keeps the log longest.
-        let staying = |seat| (at_home(seat), joiners.last_heard(seat), seat);
-        let heir = if cx.leaving {
-            heirs.max_by_key(|heir| staying(heir.seat()))
-        } else {
-            heirs.next()
-        };
-        let Some(heir) = heir else { return false };
-        self.last_handover = cx.now;
-        cx.notice(Notice::HandingOver {
-            log: self.log,
-            to: heir.seat(),
-        });
-        node.raw.transfer_leader(heir.raft_id());
-        true
     }
 }
 

@@ -9,7 +9,6 @@ use super::inbox::Inbox;
 use super::node::Node;
 use super::seats::Joiners;
 use super::touch::{Heard, Touch};
-use crate::base::Seat;
 use crate::charter::amendment::InForce;
 use crate::charter::order::Incarnation;
 use crate::context::Context;
@@ -22,7 +21,6 @@ pub(super) struct Leader {
     pub inbox: Inbox,
     last_empty_entry: Duration,
     pub heard: Heard,
-    pub last_handover: Duration,
     pub snapshots_sent: BTreeMap<u64, Duration>,
 }
 
@@ -36,7 +34,6 @@ impl Leader {
             // Raft has just begun the term with one, so no handover, however soon, stops the log's clock.
             last_empty_entry: cx.now,
             heard: Heard::new(cx.now),
-            last_handover: cx.now,
             snapshots_sent: BTreeMap::new(),
         }
     }
@@ -46,7 +43,6 @@ impl Leader {
         cx: &mut Context,
         node: &mut Node,
         joiners: &Joiners,
-        succession: &[Seat],
         in_force: &InForce,
     ) {
         self.heard.forget_the_removed(node);
@@ -56,8 +52,7 @@ impl Leader {
         }
         self.heard.bear_with_silence(cx, node);
         self.take_pace(cx, node, joiners);
-        if node.raw.raft.lead_transferee.is_none() && !self.hand_over(cx, node, joiners, succession)
-        {
+        if node.raw.raft.lead_transferee.is_none() {
             self.seat_newcomers(cx, node, joiners, in_force);
         }
     }

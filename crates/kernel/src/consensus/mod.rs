@@ -40,7 +40,6 @@ use self::memory_log::MemoryLog;
 use self::node::Node;
 use self::opening::Opening;
 pub(crate) use self::seats::Joiners;
-pub use self::seats::succession;
 pub(crate) use self::touch::Touch;
 use crate::base::Seat;
 use crate::base::hardware::{Position, first_term};
@@ -77,7 +76,6 @@ pub(crate) struct View {
 
 pub(crate) struct Consensus {
     log: usize,
-    succession: Vec<Seat>,
     node: Node,
     leader: Option<Leader>,
     /// The last leader that was known to have a majority, and when.
@@ -90,7 +88,6 @@ impl Consensus {
     pub fn new(cx: &Context, log: usize, era: u32) -> Self {
         Self {
             log,
-            succession: seats::succession(&cx.charter, log),
             node: Node::new(cx, log, era, MemoryLog::default()),
             leader: None,
             contact: None,
@@ -170,7 +167,7 @@ impl Consensus {
 impl Consensus {
     pub fn tick(&mut self, cx: &mut Context, joiners: &Joiners) {
         let lost = self.contact.map(|(leader, _)| leader);
-        let rank = || self.node.rank(cx, &self.succession, joiners, lost);
+        let rank = || self.node.rank(cx, joiners, lost);
         self.node.tick(self.node.is_overdue().then(rank));
     }
 
@@ -184,7 +181,7 @@ impl Consensus {
         // A leader that has lost its majority goes on for a second or more. Its followers must not count on it, or
         // they would take commands all that while which they ought to refuse.
         self.node.backed = Touch::since(cx, contact) == Touch::Close;
-        leader.tick(cx, &mut self.node, joiners, &self.succession, in_force);
+        leader.tick(cx, &mut self.node, joiners, in_force);
     }
 
     /// Forgets old entries, and tells the operator of a seat.
@@ -367,9 +364,7 @@ impl Consensus {
         match leader {
             None => Reach::Lost,
             Some(leader) if !cx.is_in_this_site(leader) => Reach::LedElsewhere,
-            Some(leader)
-                if cx.charter.site_of(leader) == Some(seats::home(&cx.charter, self.log)) =>
-            {
+            Some(leader) if cx.charter.site_of(leader) == Some(cx.charter.home_of(self.log)) => {
                 Reach::LedInThisSite
             }
             Some(_) => Reach::LedHereForNow,

@@ -5,7 +5,7 @@ use raft::{Progress, ProgressState, SnapshotStatus};
 use super::leader::Leader;
 use super::node::Node;
 use super::seats::Joiners;
-use crate::base::tuning::{GAP_TICKS, SETTLE_TICKS, SNAPSHOT_TICKS};
+use crate::base::tuning::{GAP_TICKS, SNAPSHOT_TICKS};
 use crate::charter::order::Incarnation;
 use crate::context::Context;
 use crate::context::host::{Follower, Lead, Pace};
@@ -13,7 +13,7 @@ use crate::frames::{Kind, RaftFrame};
 
 impl Leader {
     pub fn take_pace(&self, cx: &mut Context, node: &mut Node, joiners: &Joiners) {
-        let raft = &mut node.raw.raft;
+        let raft = &node.raw.raft;
         let follower = |(&id, progress): (&u64, &Progress)| {
             let who = Incarnation::of_raft_id(id);
             Follower {
@@ -21,16 +21,22 @@ impl Leader {
                 matched: progress.matched,
                 streams: progress.state == ProgressState::Replicate,
                 is_close: self.heard.is_close(cx, id),
-                is_settled: joiners.recent(cx, who.seat(), SETTLE_TICKS).is_none(),
+                could_lead: node.memory().seats.voters.contains(&id)
+                    && self.keeps_up(cx, node, who),
+                last_join: joiners.last_heard(who.seat()),
             }
         };
         let lead = Lead {
             log: self.log,
             committed: raft.raft_log.committed,
+            unsynced_since: node.unsynced_since(),
+            is_choked: node.is_choked(),
+            is_handing_over: raft.lead_transferee.is_some(),
             followers: raft.prs().iter().map(follower).collect(),
         };
         for (who, pace) in cx.host.pace(&cx.situation, lead) {
-            match (raft.mut_prs().get_mut(who.raft_id()), pace) {
+            match (node.raw.raft.mut_prs().get_mut(who.raft_id()), pace) {
+                (Some(_), Pace::HandOver) => node.raw.transfer_leader(who.raft_id()),
                 (Some(it), Pace::Window(appends)) => it.ins.set_cap(appends),
                 (Some(it), _) if it.state != ProgressState::Replicate => {}
                 (Some(it), Pace::Probe) => it.become_probe(),

@@ -12,7 +12,6 @@ use super::node::Node;
 use super::touch::Touch;
 use crate::base::tuning::JOIN_MEMORY_TICKS;
 use crate::base::{Seat, encode};
-use crate::charter::Charter;
 use crate::charter::amendment::InForce;
 use crate::charter::order::Incarnation;
 use crate::context::Context;
@@ -68,10 +67,10 @@ impl Joiners {
         self.0.get(&seat).map(|(_, at)| *at)
     }
 
-    pub(super) fn recent(&self, cx: &Context, seat: Seat, ticks: u32) -> Option<&Join> {
+    pub(super) fn recent(&self, cx: &Context, seat: Seat) -> Option<&Join> {
         self.0
             .get(&seat)
-            .filter(|(_, at)| cx.within(ticks, *at))
+            .filter(|(_, at)| cx.within(JOIN_MEMORY_TICKS, *at))
             .map(|(join, _)| join)
     }
 }
@@ -93,7 +92,7 @@ impl Leader {
             let joins = cx
                 .charter
                 .all_seats()
-                .filter_map(|seat| joiners.recent(cx, seat, JOIN_MEMORY_TICKS));
+                .filter_map(|seat| joiners.recent(cx, seat));
             // A seat goes only to the chip that this log's own amendments give it to.
             let rightful = |join: &&Join| {
                 join.incarnation.tenure() == in_force.tenure(join.incarnation.seat())
@@ -152,27 +151,4 @@ pub(super) fn holder(ids: &[u64], seat: Seat) -> Option<Incarnation> {
     ids.iter()
         .map(|id| Incarnation::of_raft_id(*id))
         .find(|one| one.seat() == seat)
-}
-
-/// Each log has a home site, so that no site leads them all.
-pub(super) fn home(charter: &Charter, log: usize) -> u8 {
-    (log % charter.sites()) as u8
-}
-
-/// The order in which boxes would rather lead a log. It starts at the log's home and takes the sites in
-/// turn, so that a dead site delays an election by one step at most. Within a site, each log starts elsewhere.
-pub fn succession(charter: &Charter, log: usize) -> Vec<Seat> {
-    let mut seats: Vec<Seat> = charter.all_seats().collect();
-    seats.sort_by_cached_key(|&seat| {
-        let site = charter.seats[usize::from(seat)].site;
-        let first = charter.seats.partition_point(|other| other.site < site);
-        let size = charter.seats.partition_point(|other| other.site <= site) - first;
-        let turn = (usize::from(seat) - first + size - log % size) % size;
-        (
-            turn,
-            (usize::from(site) + charter.sites() - usize::from(home(charter, log)))
-                % charter.sites(),
-        )
-    });
-    seats
 }

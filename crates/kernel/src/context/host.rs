@@ -75,6 +75,10 @@ pub enum Effect {
 pub struct Lead {
     pub log: usize,
     pub committed: u64,
+    /// Since when its own disk has owed it a sync, and whether it holds so much that it takes no more.
+    pub unsynced_since: Option<Duration>,
+    pub is_choked: bool,
+    pub is_handing_over: bool,
     pub followers: Vec<Follower>,
 }
 
@@ -86,8 +90,10 @@ pub struct Follower {
     pub streams: bool,
     /// It has answered this leader, and lately.
     pub is_close: bool,
-    /// Its box has not lately asked for its seat, or said that it is about to stop.
-    pub is_settled: bool,
+    /// It has a vote, and keeps up.
+    pub could_lead: bool,
+    /// When its box last asked for its seat, or said that it is about to stop.
+    pub last_join: Option<Duration>,
 }
 
 /// All that a host can do to a follower's progress. None of it moves `matched`, and so none moves the commit.
@@ -98,6 +104,8 @@ pub enum Pace {
     Probe,
     /// Stream again all that it has not acknowledged.
     Resend,
+    /// Ask it to stand for election.
+    HandOver,
 }
 
 /// This box misses a log's leader, and may stand.
@@ -106,7 +114,7 @@ pub struct Candidacy {
     pub end: Position,
     /// Where the log of a box that has said nothing is likely to end.
     pub presumed_end: Position,
-    /// The boxes that could stand, in the order in which they would rather lead. This box is among them.
+    /// The boxes that could stand. This box is among them.
     pub field: Vec<Seat>,
 }
 

@@ -19,10 +19,6 @@ pub enum Notice {
         log: usize,
         term: u64,
     },
-    HandingOver {
-        log: usize,
-        to: Seat,
-    },
     Seating {
         log: usize,
         learners: usize,

@@ -40,14 +40,6 @@ impl Status {
     pub fn spent(&self, budget: Budget) -> u64 {
         self.total(|log| log.spent[budget as usize])
     }
-
-    /// The logs are fetched side by side, so the slowest decides.
-    pub fn rebuild_seconds_left(&self) -> Option<u64> {
-        self.logs
-            .iter()
-            .filter_map(|log| log.rebuild_seconds_left)
-            .max()
-    }
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -209,7 +209,7 @@ fn why_not_ready(status: &Status, eras: &RangeInclusive<u32>) -> String {
             logs().map(|log| log.missing_records).sum(),
         );
         let gigabytes = (bytes + records * Locator::LEN as u64) as f64 / 1e9;
-        match status.rebuild_seconds_left() {
+        match logs().filter_map(|log| log.rebuild_seconds_left).max() {
             Some(left) => {
                 format!(
                     "catching up: {gigabytes:.1} GB to go, about {} min {} s left",

@@ -59,13 +59,7 @@ fn is_let_in(generation: u8) -> bool {
             fit: [true; LOGS],
         },
     );
-    Leader::new(&mut cx, 0, node.raw.raft.term).tick(
-        &mut cx,
-        &mut node,
-        &joiners,
-        &[0, 1, 2],
-        &in_force,
-    );
+    Leader::new(&mut cx, 0, node.raw.raft.term).tick(&mut cx, &mut node, &joiners, &in_force);
     node.raw.raft.has_pending_conf()
 }
 
@@ -206,7 +200,7 @@ fn a_forks_copy_that_starts_within_the_named_one_takes_no_entry_and_no_seat() {
 #[test]
 fn the_only_box_with_the_named_copy_does_not_wait_for_the_turns_of_the_others() {
     let mut cx = context(45);
-    let last = *seats::succession(&cx.charter, 0).last().unwrap();
+    let last = *crate::policy::succession(&cx.charter, 0).last().unwrap();
     cx.me = incarnation(last, 0, 0);
     cx.linked = (0..45).filter(|seat| *seat != last).collect();
     let opening = opening(&cx, (0..45).map(|seat| incarnation(seat, 0, 0)).collect());
@@ -216,6 +210,6 @@ fn the_only_box_with_the_named_copy_does_not_wait_for_the_turns_of_the_others() 
     };
     let (mut log, entries) = (Consensus::new(&cx, 0, 1), Vec::new());
     log.open(&mut cx, LogCopy { base, entries }, &opening, true);
-    let rank = (log.node).rank(&mut cx, &log.succession, &Joiners::default(), None);
+    let rank = (log.node).rank(&mut cx, &Joiners::default(), None);
     assert_eq!(rank, 1);
 }
