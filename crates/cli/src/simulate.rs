@@ -25,6 +25,9 @@ pub struct Args {
     /// Make the chips TPMs, and hold what a rollback could undo to its bound
     #[arg(long, conflicts_with = "load")]
     tpm: bool,
+    /// Have the boxes' hosts drop, repeat, reorder and falsify all that passes through them
+    #[arg(long, conflicts_with = "load")]
+    hostile: bool,
     /// Run every seed under load, on at least 15 boxes, and check that everyone is served
     #[arg(long, conflicts_with = "amendments")]
     load: bool,
@@ -39,6 +42,7 @@ pub fn run(args: &Args) -> ExitCode {
         boxes: args.boxes.into(),
         amendments: args.amendments,
         tpm: args.tpm,
+        hostile: args.hostile,
         load: args.load,
         trace: args.trace,
     };
@@ -52,9 +56,10 @@ pub fn run(args: &Args) -> ExitCode {
     };
     let amendments = if args.amendments { " --amendments" } else { "" };
     let tpm = if args.tpm { " --tpm" } else { "" };
+    let hostile = if args.hostile { " --hostile" } else { "" };
     let load = if args.load { " --load" } else { "" };
     eprintln!(
-        "replay with: hushvault simulate --boxes {}{amendments}{tpm}{load} --seed {} --trace",
+        "replay with: hushvault simulate --boxes {}{amendments}{tpm}{hostile}{load} --seed {} --trace",
         args.boxes, failure.seed
     );
     ExitCode::FAILURE

@@ -1,4 +1,4 @@
-//! `seeds FIRST COUNT [boxes=N] [amendments] [tpm] [load] [trace]`: the simulator alone, which builds much sooner than
+//! `seeds FIRST COUNT [boxes=N] [amendments] [tpm] [hostile] [load] [trace]`: the simulator alone, which builds much sooner than
 //! `hushvault simulate`. `verification/planted/run` builds it once for every bug.
 
 use hushvault_sim::Options;
@@ -15,6 +15,7 @@ fn main() -> std::process::ExitCode {
         boxes,
         amendments: has("amendments"),
         tpm: has("tpm"),
+        hostile: has("hostile"),
         load: has("load"),
         trace: has("trace"),
     };

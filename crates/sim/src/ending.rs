@@ -69,6 +69,7 @@ impl World {
     fn calm_down(&mut self) -> Checked {
         self.operator.at_large = false;
         self.custodians.on_call = false;
+        self.reform_hosts()?;
         // A slow disk can hold up a job, and an order behind it, beyond the end of its fault.
         while self.now() < self.operator.quiet_at {
             self.run_for(self.operator.quiet_at - self.now())?;

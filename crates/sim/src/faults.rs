@@ -222,7 +222,7 @@ impl World {
             .push(founding.iter().map(copy).collect());
     }
 
-    fn choose_victims(&mut self) -> Vec<usize> {
+    pub fn choose_victims(&mut self) -> Vec<usize> {
         let (all, one) = (0..self.machines.len(), self.dice.below(self.machines.len()));
         let site = |machine: usize| self.charter.site_of(self.machines[machine].seat);
         let count = match self.dice.below(10) {
@@ -468,7 +468,7 @@ impl World {
             .count()
     }
 
-    fn lasts(&mut self, end: FaultEvent) {
+    pub fn lasts(&mut self, end: FaultEvent) {
         let halvings = self.dice.pick(&[0, 0, 1, 1, 2, 5]);
         self.within(LONGEST / (1 << halvings), end);
     }

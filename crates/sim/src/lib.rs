@@ -1,7 +1,7 @@
 //! A deterministic simulator: the real core, with real cryptography, in virtual time.
 //!
 //! A seed decides everything: the fleet's sizes ([`plan`]), what clients do ([`clients`], [`app`]) and what goes
-//! wrong ([`faults`], [`gateway`]). Safety is watched throughout ([`watch`], [`wiretap`], [`seals`]). When the faults stop,
+//! wrong ([`faults`], [`gateway`], [`hostile`]). Safety is watched throughout ([`watch`], [`wiretap`], [`seals`]). When the faults stop,
 //! service must return wherever it is owed, and an audit closes the run ([`ending`]). A few seeds check progress
 //! under [`load`] instead of a storm.
 
@@ -18,6 +18,7 @@ mod faults;
 mod fork;
 mod gateway;
 mod hardware;
+mod hostile;
 mod load;
 mod machine;
 mod network;
@@ -54,6 +55,8 @@ pub struct Options {
     pub amendments: bool,
     /// The chips are TPMs, and what a rollback could undo is held to its [`bound`].
     pub tpm: bool,
+    /// Any number of the boxes' hosts lie, until the storm ends.
+    pub hostile: bool,
     /// Every seed runs under load. Otherwise one in a thousand does, unless there are amendments.
     pub load: bool,
     /// Print every step to standard output.

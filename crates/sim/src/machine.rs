@@ -2,7 +2,7 @@
 
 use std::fmt::Write;
 
-use hushvault_box::policy::{Engine, Policy};
+use hushvault_box::policy::Engine;
 use hushvault_kernel::amendment::Tenure;
 use hushvault_kernel::hardware::Chip;
 use hushvault_kernel::keys::Keys;
@@ -11,6 +11,7 @@ use hushvault_twin::inside;
 
 use super::agenda::{Clock, millis, reader, seconds};
 use super::hardware::Hardware;
+use super::hostile::Liar;
 use super::process::{Input, Process};
 use super::world::{Checked, Happening, World};
 
@@ -147,7 +148,7 @@ impl World {
             found,
             ledgers: load_ledgers(&hardware, &self.keys),
         };
-        let engine = Engine::new(Vault::new(start, Policy::default()));
+        let engine = Engine::new(Vault::new(start, Liar::new(index, &self.hosts)));
         let store = Store::new(hardware, self.keys.clone());
         machine.process = Some(Process::new(
             engine,
@@ -161,6 +162,7 @@ impl World {
             machine: index,
             life: machine.life,
         };
+        self.enlist(index);
         self.trace(format_args!("starts: {}", self.describe(index)));
         self.agenda
             .after(millis(0), Happening::Input(address, Input::Poll));

@@ -88,7 +88,7 @@ impl World {
         let link = machine
             .process
             .as_ref()
-            .and_then(|process| process.links[usize::from(to)]);
+            .and_then(|process| *process.links.get(usize::from(to))?);
         let Some(receiver) = link.filter(|link| self.network.is_open(sender, link.machine)) else {
             return;
         };

@@ -18,6 +18,7 @@ pub struct Plan {
     pub boxes: usize,
     pub plot: Plot,
     pub amendments: bool,
+    pub hostile: bool,
     /// Each seed leaves some kinds out: with all of them at once, the vault is mostly just closed.
     pub faults: Vec<Fault>,
     pub storm: Duration,
@@ -74,7 +75,7 @@ impl Plan {
         if seed % 4 == 1 {
             plan.tuning.close_after = seconds(1);
         }
-        let is_special = options.amendments || options.tpm;
+        let is_special = options.amendments || options.tpm || options.hostile;
         if !options.load && (is_special || seed % LOADED_ONE_IN != LOADED_ONE_IN - 1) {
             return plan;
         }
@@ -98,7 +99,10 @@ impl Plan {
 
     fn of_a_storm(
         Options {
-            boxes, amendments, ..
+            boxes,
+            amendments,
+            hostile,
+            ..
         }: Options,
         dice: &mut Dice,
     ) -> Self {
@@ -120,6 +124,7 @@ impl Plan {
             boxes,
             plot,
             amendments,
+            hostile,
             faults: dice.sample(fitting, kinds),
             storm,
             fault_gap: millis(dice.pick(&[300, 1000, 1000, 3000])),

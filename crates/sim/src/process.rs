@@ -1,6 +1,7 @@
 //! The body of one incarnation: it carries events to the real core and effects away, as a box does.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::mem::discriminant;
 use std::time::Duration;
 
 use hushvault_box::policy::{self, Effect, Engine, Job};
@@ -16,6 +17,7 @@ use super::dice::Dice;
 use super::faults::Moment;
 use super::gateway::Delivery;
 use super::hardware::Hardware;
+use super::hostile::{Liar, Lie};
 use super::load::{Door, Processor, Uplink};
 use super::machine::Address;
 use super::totals::count;
@@ -27,11 +29,11 @@ const ANSWER_TICKS: u32 = 152;
 const RUNNING: &str = "only a running box is given work";
 
 pub struct Process {
-    pub engine: Engine,
+    pub engine: Engine<Liar>,
     journal: Journal<Hardware, Hardware>,
     store: Store<Hardware>,
     journal_job: Option<JournalJob>,
-    store_jobs: VecDeque<Job>,
+    pub store_jobs: VecDeque<Job>,
     /// The delivery behind each open request, and when it was asked.
     requests: BTreeMap<RequestId, (usize, Waiting, Duration)>,
     last_request_id: RequestId,
@@ -47,6 +49,9 @@ pub struct Process {
     pub ready_in: Option<u32>,
     /// Its disk has begun to fail.
     pub doomed: bool,
+    /// Its host has been hostile, so it owes nobody an answer until it restarts.
+    pub has_lied: bool,
+    pub has_panicked: bool,
     /// These three matter only under load.
     pub processor: Processor,
     pub uplink: Uplink,
@@ -75,11 +80,15 @@ pub enum Input {
     Read(usize, Locator, Box<Reading>),
     Order(Box<SignedOrder>),
     Amendment(Box<Signed<Amendment>>),
+    /// A hostile host has held these three back.
+    Effect(Box<Effect>),
+    Done(Box<policy::Event>),
+    Step(usize, Step),
 }
 
 impl Process {
     pub fn new(
-        engine: Engine,
+        engine: Engine<Liar>,
         journal: Journal<Hardware, Hardware>,
         store: Store<Hardware>,
         clock_offset: Clock,
@@ -100,6 +109,8 @@ impl Process {
             links: vec![None; seats],
             ready_in: None,
             doomed: false,
+            has_lied: false,
+            has_panicked: false,
             processor: Processor::default(),
             uplink: Uplink::default(),
             door: Door::default(),
@@ -109,6 +120,19 @@ impl Process {
     pub fn next_request_id(&mut self) -> RequestId {
         self.last_request_id += 1;
         self.last_request_id
+    }
+
+    /// The call that waits for this request changes places with another that waits for the like.
+    pub fn swap_calls(&mut self, id: RequestId, dice: &mut Dice) {
+        let Some(mut own) = self.requests.remove(&id) else {
+            return;
+        };
+        let kind = discriminant(&own.1);
+        let alike = (self.requests.values_mut()).filter(|other| discriminant(&other.1) == kind);
+        if let Some(other) = dice.sample(alike, 1).pop() {
+            std::mem::swap(&mut own, other);
+        }
+        self.requests.insert(id, own);
     }
 
     /// Runs the first few disk and chip operations of the jobs under way. Returns whether there were any.
@@ -160,6 +184,10 @@ impl World {
             }
             input => self.take(address, input)?,
         }
+        if self.lies(index, Lie::PollLate) {
+            self.hold(address, Input::Poll);
+            return Ok(());
+        }
         // A real box often handles several events before it polls.
         if self.dice.chance(0.05) {
             let delay = self.dice.up_to(millis(1));
@@ -172,6 +200,9 @@ impl World {
 
     fn take(&mut self, address: Address, input: Input) -> Checked {
         let (now, index, load) = (self.now(), address.machine, self.plan.load);
+        let Some(input) = self.mishandle_input(address, input) else {
+            return Ok(());
+        };
         let process = self.process(index);
         match input {
             Input::Wake => process.wake_at = None,
@@ -185,19 +216,22 @@ impl World {
                 }
                 self.hand(index, Event::Frame(from, frame))
             }
-            Input::RunJournalJob => self.run_journal_job(index),
+            Input::RunJournalJob => self.run_journal_job(address),
             Input::RunStoreJob => self.run_store_job(address),
             Input::Call(delivery) => self.take_call(address, delivery)?,
             Input::Read(delivery, locator, reading) => {
                 self.read(address, delivery, locator, reading)?
             }
+            Input::Effect(effect) => self.carry_out(address, *effect)?,
+            Input::Done(done) => self.take_result(index, *done),
+            Input::Step(delivery, step) => self.take_step(address, delivery, step)?,
             Input::Amendment(signed) => {
-                let outcome = process.engine.vault.amend(*signed);
+                let outcome = self.drive(index, |it| it.vault.amend(*signed));
                 self.trace(format_args!("box {index} takes an amendment: {outcome:?}"));
                 self.reach(Moment::Order, index);
             }
             Input::Order(order) => {
-                let outcome = process.engine.vault.submit(*order);
+                let outcome = self.drive(index, |it| it.vault.submit(*order));
                 self.trace(format_args!("box {index} takes an order: {outcome:?}"));
                 self.reach(Moment::Order, index);
             }
@@ -210,7 +244,7 @@ impl World {
     }
 
     pub fn hand(&mut self, index: usize, event: Event) {
-        (self.process(index).engine).handle(policy::Event::Vault(event));
+        self.drive(index, |it| it.handle(policy::Event::Vault(event)));
     }
 
     fn poll(&mut self, address: Address) -> Checked {
@@ -219,23 +253,22 @@ impl World {
             address.machine,
             self.plan.tuning.tick * ANSWER_TICKS,
         );
-        let process = self.process(index);
-        let effects = process.engine.poll();
+        let effects = self.drive(index, Engine::poll).unwrap_or_default();
         effects
             .into_iter()
             .try_for_each(|effect| self.carry_out(address, effect))?;
+        let Some(wake_at) = self.drive(index, |it| it.wake_at()) else {
+            return Ok(());
+        };
         let process = self.process(index);
         let oldest_ask = process
             .requests
             .first_key_value()
             .map(|(_, (.., asked))| process.resumed_at.max(*asked));
-        if oldest_ask.is_some_and(|asked| now > asked + patience) {
+        if !process.has_lied && oldest_ask.is_some_and(|asked| now > asked + patience) {
             return Err(format!("box {index} left a request unanswered"));
         }
-        let wanted = process
-            .engine
-            .wake_at()
-            .saturating_sub(now + process.clock_offset.get());
+        let wanted = wake_at.saturating_sub(now + process.clock_offset.get());
         let delay = Duration::from_micros(wanted.as_micros() as u64 + 1);
         if process.wake_at.is_none_or(|due| due > now + delay) {
             process.wake_at = Some(now + delay);
@@ -247,6 +280,9 @@ impl World {
 
     fn carry_out(&mut self, address: Address, effect: Effect) -> Checked {
         let index = address.machine;
+        let Some(effect) = self.mishandle_effect(address, effect) else {
+            return Ok(());
+        };
         match effect {
             Effect::Send(to, frame) => self.send(index, to, frame),
             Effect::Outcome(id, ref outcome) if self.answer_crowd(index, id, outcome) => {}
@@ -280,7 +316,9 @@ impl World {
                 self.reach(Moment::StoreJob, index);
             }
             // The simulated network damages no frame, so either the sender or the check is wrong.
-            Effect::Notice(notice @ policy::Notice::Vault(Notice::BadFrame(_))) => {
+            Effect::Notice(notice @ policy::Notice::Vault(Notice::BadFrame(_)))
+                if !self.plan.hostile =>
+            {
                 return Err(format!("box {index}: {notice}"));
             }
             // Nobody here floods, so admission needs no memory of tokens.
@@ -307,26 +345,29 @@ impl World {
         self.agenda.after(delay, Happening::Input(address, input));
     }
 
-    fn run_journal_job(&mut self, index: usize) {
-        let process = self.process(index);
-        let Some(job) = process.journal_job.take() else {
+    fn run_journal_job(&mut self, address: Address) {
+        let index = address.machine;
+        let Some(job) = self.process(index).journal_job.take() else {
             return;
         };
-        let done = process.journal.run(job);
+        let truth = self.falsify_disk(index);
+        let done = self.process(index).journal.run(job);
         self.record_marks(index);
-        self.hand(index, Event::Journal(done));
+        self.end_job(address, truth, policy::Event::Vault(Event::Journal(done)));
     }
 
     fn run_store_job(&mut self, address: Address) {
-        let process = self.process(address.machine);
-        let Some(job) = process.store_jobs.pop_front() else {
+        self.mishandle_queue(address.machine);
+        let Some(job) = self.process(address.machine).store_jobs.pop_front() else {
             return;
         };
+        let truth = self.falsify_disk(address.machine);
+        let process = self.process(address.machine);
         let done = job.run(&mut process.store);
         if !process.store_jobs.is_empty() {
             self.after_disk(address, Input::RunStoreJob);
         }
-        self.process(address.machine).engine.handle(done);
+        self.end_job(address, truth, done);
     }
 
     fn take_call(&mut self, address: Address, delivery: usize) -> Checked {
@@ -381,7 +422,8 @@ impl World {
     ) -> Checked {
         let disk = &self.machines[address.machine].hardware;
         let bytes = disk.read(at.file(), at.offset(), Locator::LEN);
-        match reading.read(&bytes.unwrap_or_default()) {
+        let bytes = self.mishandle_record(address.machine, bytes.unwrap_or_default());
+        match reading.read(&bytes) {
             Ok(step) => return self.take_step(address, delivery, step),
             Err(reading) => self.ask(address, delivery, Waiting::Record(reading), |id| {
                 policy::Event::Fetch(id, at)
@@ -398,16 +440,23 @@ impl World {
         event: impl FnOnce(RequestId) -> policy::Event,
     ) {
         let now = self.now();
+        let reuses = self.lies(address.machine, Lie::ReuseRequestId);
         let process = self.process(address.machine);
-        let id = process.next_request_id();
+        let id = match process.last_request_id {
+            last if reuses && !process.requests.contains_key(&last) => last,
+            _ => process.next_request_id(),
+        };
         process.requests.insert(id, (delivery, waiting, now));
-        process.engine.handle(event(id));
+        self.drive(address.machine, |it| it.handle(event(id)));
         self.agenda
             .after(Duration::ZERO, Happening::Input(address, Input::Poll));
     }
 
     fn take_step(&mut self, address: Address, delivery: usize, step: Step) -> Checked {
         match step {
+            Step::Request(..) if self.lies(address.machine, Lie::DelayCall) => {
+                self.hold(address, Input::Step(delivery, step))
+            }
             Step::End(ending) => {
                 self.watch_reply(address.machine, delivery, &ending)?;
                 self.reply(delivery, ending.reply)?;

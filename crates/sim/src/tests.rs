@@ -4,6 +4,7 @@ const FIVE: Options = Options {
     boxes: 5,
     amendments: false,
     tpm: false,
+    hostile: false,
     load: false,
     trace: false,
 };
@@ -11,6 +12,7 @@ const FORTY_FIVE: Options = Options {
     boxes: 45,
     amendments: false,
     tpm: false,
+    hostile: false,
     load: false,
     trace: false,
 };
@@ -126,6 +128,7 @@ fn every_seed_that_once_failed_passes() {
             boxes: numbers.next().unwrap() as usize,
             amendments: false,
             tpm: false,
+            hostile: false,
             load: false,
             trace: false,
         };

@@ -15,6 +15,9 @@ pub struct Totals {
     pub(super) simulated: Duration,
     pub(super) events: u64,
     pub(super) faults: Counts<super::faults::Fault>,
+    pub(super) lies: Counts<super::hostile::Lie>,
+    /// Of boxes whose own hosts had lied.
+    pub(super) panics: Counts<String>,
     pub(super) results: Counts<&'static str>,
     pub(super) outcomes: Counts<&'static str>,
     /// By `Notice::kind`.
@@ -51,6 +54,8 @@ impl Totals {
         self.simulated += other.simulated;
         self.events += other.events;
         add(&mut self.faults, other.faults);
+        add(&mut self.lies, other.lies);
+        add(&mut self.panics, other.panics);
         add(&mut self.results, other.results);
         add(&mut self.outcomes, other.outcomes);
         add(&mut self.notices, other.notices);
@@ -71,6 +76,10 @@ impl fmt::Display for Totals {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         const IN_FULL: usize = 30;
         table(f, "faults", &self.faults)?;
+        if !self.lies.is_empty() {
+            table(f, "lies of hosts", &self.lies)?;
+            table(f, "panics that they caused", &self.panics)?;
+        }
         table(f, "what boxes answered", &self.results)?;
         table(f, "what the real client concluded", &self.outcomes)?;
         table(f, "paths in the core", &self.notices)?;

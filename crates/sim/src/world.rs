@@ -23,6 +23,7 @@ use super::faults::{FaultEvent, Operator};
 use super::fork::Fork;
 use super::gateway::Gateway;
 use super::hardware::Hardware;
+use super::hostile::{Gang, HostEvent, Hosts};
 use super::load::Crowd;
 use super::machine::{Address, Machine};
 use super::network::Network;
@@ -55,6 +56,7 @@ pub struct World {
     pub custodians: Custodians,
     pub amendments: Amendments,
     pub operator: Operator,
+    pub hosts: Hosts,
     pub fork: Fork,
     pub watch: Watch,
     pub bound: Bound,
@@ -71,6 +73,7 @@ pub enum Happening {
     /// A gateway delivers this envelope once more.
     Replay(usize),
     Fault(FaultEvent),
+    Host(HostEvent),
     Crowd,
     /// This box's uplink is free again.
     Transmit(Address),
@@ -145,6 +148,7 @@ impl World {
             clients: Clients::new(),
             crowd: Crowd::default(),
             operator: Operator::default(),
+            hosts: Gang::new(seed),
             watch: Watch::new(&plan),
             bound: Bound::default(),
             totals: Totals::default(),
@@ -200,6 +204,9 @@ impl World {
         if !self.plan.load {
             self.unleash_faults();
         }
+        if self.plan.hostile {
+            self.unleash_hosts();
+        }
         if self.plan.amendments {
             self.agenda.after(Duration::ZERO, Happening::Amendment);
         }
@@ -248,6 +255,7 @@ impl World {
                 Happening::Input(address, input) => self.input(address, input)?,
                 Happening::Client(event) => self.client_event(event)?,
                 Happening::Fault(event) => self.fault_event(event)?,
+                Happening::Host(event) => self.host_event(event)?,
                 Happening::App(phone, event) => self.app_event(phone, event)?,
                 Happening::Replay(envelope) => self.replay(envelope),
                 Happening::Crowd => self.move_crowd()?,

@@ -36,7 +36,7 @@ use self::context::{Duty, Shared};
 pub use self::engine::{Engine, Event};
 use self::leaders::Leaders;
 pub use self::leaders::succession;
-use self::messages::{LogMessage, Message};
+pub use self::messages::{LogMessage, Message, Records};
 use self::pacing::Pacing;
 use self::relay::Relay;
 use self::routes::{Relayed, Routes};

@@ -1,0 +1,264 @@
+//! The honest policy, wrapped in one that gives the kernel false answers.
+
+use std::borrow::{Borrow, BorrowMut};
+use std::cell::RefMut;
+use std::time::Duration;
+
+use hushvault_box::policy::Policy;
+use hushvault_kernel::host::{Candidacy, Effect, Host, Lead, Pace, Repairs};
+use hushvault_kernel::order::Incarnation;
+use hushvault_kernel::{Files, Head, Parcel, Seat, Situation, Usage, Wire};
+
+use super::{Gang, Hosts, Lie, hoard};
+use crate::agenda::{millis, seconds};
+
+/// Without habits it only passes things on.
+pub struct Liar {
+    policy: Policy,
+    machine: usize,
+    hosts: Hosts,
+}
+
+impl Liar {
+    pub fn new(machine: usize, hosts: &Hosts) -> Self {
+        Self {
+            policy: Policy::default(),
+            machine,
+            hosts: hosts.clone(),
+        }
+    }
+
+    fn gang(&self) -> RefMut<'_, Gang> {
+        (*self.hosts).borrow_mut()
+    }
+
+    fn lies(&self, lie: Lie) -> bool {
+        self.gang().lies(self.machine, lie)
+    }
+
+    /// Keeps a copy of each, and tries to give it to other boxes than it is for.
+    fn overhear(&self, at: &Situation, parcels: &[Parcel]) {
+        let gang = &mut *self.gang();
+        if !gang.is_hostile(self.machine) {
+            return;
+        }
+        for parcel in parcels {
+            hoard(&mut gang.parcels, parcel.clone(), &mut gang.dice);
+            gang.unheard.push(parcel.clone());
+            if gang.lies(self.machine, Lie::ReaddressParcel) && parcel.from() == at.me {
+                let to = gang.name(at.charter.seats.len());
+                let frame = parcel.readdressed(to).map(Wire::direct);
+                gang.outbox.extend(frame.map(|frame| (to.seat(), frame)));
+            }
+        }
+    }
+
+    /// What it lets the vault have in place of these.
+    fn tamper(&self, at: &Situation, mut parcels: Vec<Parcel>) -> Vec<Parcel> {
+        if self.lies(Lie::ReplayParcel) {
+            let old = self.gang().old_parcels(at.charter.seats.len());
+            parcels.extend(
+                old.into_iter()
+                    .map(|it| it.readdressed(at.me).unwrap_or(it)),
+            );
+        }
+        match self.lies(Lie::JumbleParcels) {
+            true => self.gang().jumble(parcels),
+            false => parcels,
+        }
+    }
+
+    /// Calls a few of the methods out of turn. It queues the jobs in order, so the disk must come to no harm.
+    pub fn meddle_with(&mut self, at: &Situation, files: &mut Files) {
+        if self.lies(Lie::VouchFalsely) {
+            files.absorb_goal();
+            files.vouch_for_records();
+        }
+        let log = files.log();
+        while self.lies(Lie::MeddleWithFiles) {
+            let choice = self.gang().dice.below(6);
+            let jobs = match choice {
+                0 => Vec::from_iter(files.write_records()),
+                1 | 2 => files.flush_if_due(0),
+                // The policy would go on to ask a ledger that is lent, which is one of the known panics.
+                3 if !self.policy.repairs(log).needs_ledger || self.lies(Lie::AbsurdNumber) => {
+                    Vec::from_iter(files.absorb(self.blocks(log, files.ledger().head())))
+                }
+                4 => {
+                    let head = files.mend(Head::default(), &self.blocks(log, Head::default()));
+                    files.mend(head, &self.blocks(log, head));
+                    Vec::new()
+                }
+                _ => {
+                    let records = Some(files.absorb_goal()).filter(|it| !it.is_empty());
+                    if records.is_some() {
+                        self.policy.carry_out(at, Effect::Absorbed(log, records));
+                    }
+                    Vec::new()
+                }
+            };
+            for job in jobs {
+                self.policy.carry_out(at, Effect::Store(job));
+            }
+        }
+    }
+
+    /// Some box's blocks from this head on. They may be cut short, damaged, or of another log.
+    fn blocks(&self, log: usize, head: Head) -> Vec<u8> {
+        let Gang { ledgers, dice, .. } = &mut *self.gang();
+        let file = &ledgers[(log + usize::from(dice.chance(0.1))) % ledgers.len()];
+        let mut bytes = file
+            .get(head.offset as usize..)
+            .unwrap_or_default()
+            .to_vec();
+        if dice.chance(0.3) {
+            bytes.truncate(dice.within(0..=bytes.len()));
+        }
+        if dice.chance(0.2) && !bytes.is_empty() {
+            let at = dice.below(bytes.len());
+            bytes[at] ^= 1;
+        }
+        bytes
+    }
+}
+
+impl Host for Liar {
+    fn carry_out(&mut self, at: &Situation, mut effect: Effect) {
+        match &mut effect {
+            Effect::Route { parcels, fed_by } => {
+                self.overhear(at, parcels);
+                if self.lies(Lie::JumbleParcels) {
+                    let gang = &mut *self.gang();
+                    *parcels = gang.jumble(std::mem::take(parcels));
+                    *fed_by = Some(gang.name(at.charter.seats.len()).seat());
+                }
+            }
+            Effect::Relay(parcel, to) => {
+                self.overhear(at, std::slice::from_ref(parcel));
+                if self.lies(Lie::ReaddressParcel) {
+                    to.extend([parcel.from(), self.gang().name(at.charter.seats.len())]);
+                }
+            }
+            _ => {}
+        }
+        self.policy.carry_out(at, effect);
+    }
+
+    fn next_beat(&self, at: &Situation, early: Duration) -> Duration {
+        if self.lies(Lie::AbsurdNumber) {
+            Duration::MAX
+        } else if self.lies(Lie::FalseBeat) {
+            (at.now + self.gang().dice.any_scale_up_to(seconds(1))).saturating_sub(millis(50))
+        } else {
+            self.policy.next_beat(at, early)
+        }
+    }
+
+    fn take_usages(&mut self) -> Vec<Usage> {
+        if !self.lies(Lie::FalseUsages) {
+            return self.policy.take_usages();
+        }
+        let dice = &mut self.gang().dice;
+        let (name, [call]) = (dice.bytes(), dice.bytes());
+        // The most is more than an entry holds.
+        let count = if dice.chance(0.02) {
+            50_000
+        } else {
+            dice.below(30)
+        };
+        vec![Usage { name, call }; count]
+    }
+
+    fn unbundle(&mut self, at: &Situation, from: Seat, parcels: Vec<Parcel>) -> Vec<Parcel> {
+        self.overhear(at, &parcels);
+        let own = self.policy.unbundle(at, from, parcels);
+        self.tamper(at, own)
+    }
+
+    fn release(&mut self, at: &Situation) -> Vec<Parcel> {
+        let own = self.policy.release(at);
+        // Each parcel can cause another poll, which would release more.
+        let is_hostile = self.gang().is_hostile(self.machine);
+        match is_hostile && self.gang().dice.chance(0.1) {
+            true => self.tamper(at, own),
+            false => own,
+        }
+    }
+
+    fn pace(&mut self, at: &Situation, lead: Lead) -> Vec<(Incarnation, Pace)> {
+        let mut paces = self.policy.pace(at, lead);
+        while self.lies(Lie::FalsePace) {
+            let gang = &mut *self.gang();
+            let pace = match gang.dice.below(10) {
+                0..3 => Pace::Window(gang.dice.pick(&[0, 1, 2, 10_000])),
+                3..6 => Pace::Probe,
+                6..9 => Pace::Resend,
+                _ => Pace::HandOver,
+            };
+            paces.push((gang.name(at.charter.seats.len()), pace));
+        }
+        if self.lies(Lie::AbsurdNumber) {
+            let who = self.gang().name(at.charter.seats.len());
+            paces.push((who, Pace::Window(usize::MAX)));
+        }
+        paces
+    }
+
+    fn rank(&mut self, at: &Situation, own: Candidacy) -> usize {
+        match self.lies(Lie::FalseRank) {
+            true => self.gang().dice.pick(&[0, 0, 1, usize::MAX]),
+            false => self.policy.rank(at, own),
+        }
+    }
+
+    fn poll_files(&mut self, at: &Situation, mut files: Files) {
+        // A job causes a poll too.
+        let is_hostile = self.gang().is_hostile(self.machine);
+        if is_hostile && self.gang().dice.chance(0.05) {
+            self.meddle_with(at, &mut files);
+        }
+        if !self.lies(Lie::NeglectFiles) {
+            self.policy.poll_files(at, files);
+        }
+    }
+
+    fn tick_files(&mut self, at: &Situation, mut files: Files, is_current: bool) {
+        self.meddle_with(at, &mut files);
+        // A scrub by an old ledger erases new records.
+        let is_current = (is_current || self.lies(Lie::VouchFalsely)) && !files.ledger().is_lent();
+        if !self.lies(Lie::NeglectFiles) {
+            self.policy.tick_files(at, files, is_current);
+        }
+    }
+
+    fn repairs(&self, log: usize) -> Repairs {
+        let truth = self.policy.repairs(log);
+        if self.lies(Lie::VouchFalsely) {
+            Repairs {
+                needs_ledger: truth.needs_ledger && !self.lies(Lie::AbsurdNumber),
+                ..Repairs::default()
+            }
+        } else if self.lies(Lie::FalseRepairs) {
+            Repairs {
+                missing: 7,
+                is_searching: true,
+                needs_ledger: true,
+                seconds_left: Some(u64::MAX),
+            }
+        } else {
+            truth
+        }
+    }
+}
+
+impl Borrow<Policy> for Liar {
+    fn borrow(&self) -> &Policy {
+        &self.policy
+    }
+}
+
+impl BorrowMut<Policy> for Liar {
+    fn borrow_mut(&mut self) -> &mut Policy {
+        &mut self.policy
+    }
+}

@@ -1,0 +1,133 @@
+//! What a hostile host does unprompted, every few milliseconds.
+
+use hushvault_box::policy::{LogMessage, Message, Records};
+use hushvault_kernel::hardware::Position;
+use hushvault_kernel::{Event, LEDGER_FILES, LOGS, Seat, Wire};
+
+use super::{Lie, recall};
+use crate::machine::Address;
+use crate::process::Input;
+use crate::world::{Checked, World};
+
+impl World {
+    pub(super) fn meddle(&mut self, address: Address) -> Checked {
+        let index = address.machine;
+        if !self.hosts.borrow().is_hostile(index) || self.process(index).backlog.is_some() {
+            return Ok(());
+        }
+        while self.lies(index, Lie::ReplayFrame) {
+            let old = recall(&self.hosts.borrow().frames, &mut self.dice);
+            old.into_iter()
+                .for_each(|(from, frame)| self.inject(index, from, frame));
+        }
+        if self.lies(index, Lie::ReplayParcel) {
+            self.replay_parcels(index);
+        }
+        if self.lies(index, Lie::InventMessage) {
+            let (from, message) = (self.any_seat(), self.invent_message());
+            self.inject(index, from, Wire::of_host(&message));
+        }
+        if self.lies(index, Lie::FalseLink) {
+            let event = self
+                .dice
+                .pick(&[Event::Linked, Event::Linked, Event::Unlinked]);
+            let seat = self.any_seat();
+            self.hand(index, event(seat));
+        }
+        if self.lies(index, Lie::FalseUsages) {
+            self.drive(index, |engine| engine.vault.nudge());
+        }
+        if self.lies(index, Lie::FalseStop) {
+            self.stop_falsely(index);
+        }
+        if self.dice.chance(0.1) {
+            self.copy_ledgers();
+        }
+        self.meddle_with_files(index);
+        self.input(address, Input::Poll)
+    }
+
+    /// Into its own vault, or to a few others.
+    fn inject(&mut self, index: usize, from: Seat, frame: Wire) {
+        if self.dice.chance(0.4) {
+            let other = self.any_seat();
+            let from = self.dice.pick(&[from, from, other]);
+            return self.hand(index, Event::Frame(from, frame));
+        }
+        for to in self.dice.sample(0..self.plan.boxes as Seat, 4) {
+            self.send(index, to, frame.clone());
+        }
+    }
+
+    fn replay_parcels(&mut self, index: usize) {
+        let boxes = self.plan.boxes;
+        let parcels = self.hosts.borrow_mut().old_parcels(boxes);
+        let Some(first) = parcels.first().cloned() else {
+            return;
+        };
+        let from = first.from().seat();
+        let frame = match self.dice.below(3) {
+            0 => Wire::direct(first),
+            1 => Wire::bundle(parcels),
+            _ => {
+                let to = (0..3).map(|_| self.hosts.borrow_mut().name(boxes));
+                Wire::relay(first, to.collect())
+            }
+        };
+        self.inject(index, from, frame);
+    }
+
+    fn invent_message(&mut self) -> Message {
+        let log = self.dice.below(LOGS);
+        let file = self.hosts.borrow().ledgers[log].clone();
+        let mut number = || {
+            let small = self.dice.below(40) as u64;
+            self.dice
+                .pick(&[0, small, small, file.len() as u64, u64::MAX])
+        };
+        let (a, b) = (number(), number());
+        let message = match self.dice.below(7) {
+            0 => return Message::AskPhase { asked_us: a },
+            1 => {
+                return Message::Phase {
+                    asked_us: a,
+                    phase_us: b,
+                };
+            }
+            2 => LogMessage::GetBlocks { offset: a },
+            3 => LogMessage::Blocks {
+                offset: a,
+                bytes: file.into(),
+            },
+            4 => LogMessage::GetRecords {
+                request: a,
+                through: b,
+                wanted: Vec::new(),
+            },
+            5 => LogMessage::Records(Records {
+                request: a,
+                found: file.into(),
+                superseded: Vec::new(),
+            }),
+            _ => LogMessage::Leaderless(Position { term: a, index: b }),
+        };
+        Message::Log(log as u8, message)
+    }
+
+    fn stop_falsely(&mut self, index: usize) {
+        if self.dice.chance(0.7) {
+            return self.hand(index, Event::Leave);
+        }
+        self.process(index).doomed = true;
+        self.hand(index, Event::Failed(std::io::Error::other("a lie")));
+        self.lasts(crate::faults::FaultEvent::Repair(index));
+    }
+
+    /// An operator can read every disk.
+    fn copy_ledgers(&mut self) {
+        let machine = self.dice.below(self.machines.len());
+        let mut image = self.machines[machine].hardware.image();
+        let files = LEDGER_FILES.map(|name| image.remove(name).unwrap_or_default());
+        self.hosts.borrow_mut().ledgers = files;
+    }
+}
