@@ -9,13 +9,13 @@ keep one, unless the second is an independent check or is measurably worth its l
 | three chains of sealed frames | One, since `fa07969`. |
 | two fetchers of records | One, since `fa07969`: see [the rebuild](a-rebuild-that-finishes.md). |
 | three budgets | One table with four rows, since `16fb2c7`. |
-| two files of marks | Two. Both write two copies in turn, but only the TPM's is tied to a counter. |
-| two each of Ed25519, ML-KEM and AES-GCM-SIV | Both libraries stay in a box. See below. |
+| two files of marks | One: see [the platform](platform.md#one-way-to-do-each-thing). |
+| two each of Ed25519, ML-KEM and AES-GCM-SIV | Our code calls one of each, in pure Rust. The others are inside TLS. See below. |
 | three runners of faults | Three. See below. |
 | three makers of charts | Two. `plot.py` (50 lines) drew what each run's report draws, and is deleted. `bars.py` (58) draws the README's bars, which no report has. |
 | `Request`, four types | The client's is now `AppRequest` and the lab's `BatchRequest`. The admin port's is `HttpRequest`, which leaves the kernel's. |
 | `Try`, three types | The message keeps the name. The phone's side is `Prover`, as in RFC 9383, and the ledger's row is `CountedTry`. |
-| `Slot`, five types | The client's is now `HeldPassword` and the gateway's `ConnectionSlot`. The ledger's and the two chips' remain. |
+| `Slot`, five types | The client's is now `HeldPassword` and the gateway's `ConnectionSlot`. The TPM's is `RootSlot`, which leaves the ledger's. |
 
 ## The protocol's two halves
 
@@ -52,7 +52,7 @@ On an AMD EPYC, [pure Rust checked a token twice as fast](a-quarter-less-cpu.md)
 - **ML-KEM:** our code calls only the pure one. The other is inside `rustls`.
 - **Ed25519:** custodians and the simulator's chips now sign with the pure one, which is shorter to call and gives the same bytes. The fuzzer and the example
   of an account service keep `aws-lc`, as an independent check of our tokens. Certificates and the issuer's PEM need its PKCS #8.
-- **The disks' cipher and the check of orders** still call `aws-lc`. It saves 0.2 µs for a record and 8 µs for an order, so speed is no reason to keep it there.
+- **The disks' cipher and the check of orders** called `aws-lc`, which saved 0.2 µs for a record and 8 µs for an order. They now call the pure ones, so the kernel has no C.
 
 ## Three runners of faults
 

@@ -34,7 +34,7 @@ pub enum Command {
     Fill(bench::Fill),
     /// Check a recorded history against the promises.
     Check(check::Args),
-    /// Run the real core under faults in virtual time, replayable by seed.
+    /// Run the real kernel under faults in virtual time, replayable by seed.
     Simulate(simulate::Args),
 }
 

@@ -9,7 +9,7 @@ use socket2::{Domain, Socket, Type};
 use crate::hub::{Hub, Way, unix_s};
 use crate::policy::{Caller, Source};
 
-/// For each socket and direction. The kernel cuts it to `net.core.rmem_max` and `wmem_max`.
+/// For each socket and direction. Linux cuts it to `net.core.rmem_max` and `wmem_max`.
 const KERNEL_BUFFER: usize = 16 << 20;
 /// The kernel may join the datagrams of one sender, up to this size.
 const JOINED: usize = 1 << 16;

@@ -1,4 +1,4 @@
-//! The core's `Disk`, on a folder of real files.
+//! The kernel's `Disk`, on a folder of real files.
 
 use std::collections::HashMap;
 use std::fs::{self, File};

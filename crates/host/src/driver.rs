@@ -1,4 +1,4 @@
-//! Drives the core's `Vault`: gathers every event that is ready, polls once, and carries out the effects.
+//! Drives the kernel's `Vault`: gathers every event that is ready, polls once, and carries out the effects.
 
 use std::collections::HashMap;
 use std::convert::Infallible;

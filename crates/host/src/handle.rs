@@ -103,7 +103,7 @@ impl VaultHandle {
         name: &str,
         mut run: impl FnMut(J) -> Event + Send + 'static,
     ) -> io::Result<mpsc::UnboundedSender<J>> {
-        // The core bounds how many jobs it has under way.
+        // The kernel bounds how many jobs it has under way.
         let (sender, mut jobs) = mpsc::unbounded_channel();
         let inputs = self.inputs.clone();
         std::thread::Builder::new()

@@ -36,7 +36,7 @@ pub const DISK_READERS: usize = 32;
 pub const REOPEN_FILES: Duration = Duration::from_secs(1);
 /// How many inputs, and how many requests, may wait for the vault. Past that their senders wait.
 pub const VAULT_QUEUE: usize = 1024;
-/// Connections that wait to be accepted. The kernel cuts this to `net.core.somaxconn`.
+/// Connections that wait to be accepted. Linux cuts this to `net.core.somaxconn`.
 pub const LISTEN_BACKLOG: i32 = 65_535;
 /// How long to wait for a place or a file descriptor before looking again.
 pub const ACCEPT_PAUSE: Duration = Duration::from_millis(10);

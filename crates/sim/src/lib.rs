@@ -1,4 +1,4 @@
-//! A deterministic simulator: the real core, with real cryptography, in virtual time.
+//! A deterministic simulator: the real kernel, with real cryptography, in virtual time.
 //!
 //! A seed decides everything: the fleet's sizes ([`plan`]), what clients do ([`clients`], [`app`]) and what goes
 //! wrong ([`faults`], [`gateway`]). Safety is watched throughout ([`watch`], [`wiretap`], [`seals`]). When the faults stop,

@@ -1,4 +1,4 @@
-//! The body of one incarnation: it carries events to the real core and effects away, as a box does.
+//! The body of one incarnation: it carries events to the real kernel and effects away, as a box does.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -21,7 +21,7 @@ use super::machine::Address;
 use super::totals::count;
 use super::world::{Checked, Happening, World};
 
-/// The core answers every request within 150 ticks. The rest allows for rounding to a tick.
+/// The kernel answers every request within 150 ticks. The rest allows for rounding to a tick.
 const ANSWER_TICKS: u32 = 152;
 
 const RUNNING: &str = "only a running box is given work";

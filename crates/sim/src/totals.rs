@@ -73,7 +73,7 @@ impl fmt::Display for Totals {
         table(f, "faults", &self.faults)?;
         table(f, "what boxes answered", &self.results)?;
         table(f, "what the real client concluded", &self.outcomes)?;
-        table(f, "paths in the core", &self.notices)?;
+        table(f, "paths in the kernel", &self.notices)?;
         table(f, "situations", &self.situations)?;
         for (earlier, Failure { seed, what }) in self.failures.iter().enumerate() {
             let what = if earlier < IN_FULL {

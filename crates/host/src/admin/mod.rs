@@ -4,7 +4,7 @@
 //! |---|---|---|
 //! | `GET /ready` | | 200 while the box is seated and in touch with a majority, else 503 |
 //! | `GET /metrics` | | Prometheus text |
-//! | `GET /status` | | the core's `Status`; 503 while the box is unfounded or loading |
+//! | `GET /status` | | the kernel's `Status`; 503 while the box is unfounded or loading |
 //! | `POST /report` | a `Question` | a signed `Report`, which a host cannot alter; for a statement, 503 unless the box is ready |
 //! | `POST /found` | a signed `Charter` | a signed `Fleet` if the box now belongs to a fleet with that charter, else 400 or 409 |
 //! | `GET /fleet` | | a signed `Fleet`; 503 while the box is unfounded |

@@ -1,4 +1,4 @@
-//! Shares the core's queue among the threads, and tells the gateways how busy this box is.
+//! Shares the policy's queue among the threads, and tells the gateways how busy this box is.
 
 use std::sync::atomic::{AtomicBool, AtomicU8, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};

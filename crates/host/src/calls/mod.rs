@@ -1,4 +1,4 @@
-//! Serves the sealed calls that gateways deliver. The core's `calls` decides; this gives it threads and a disk.
+//! Serves the sealed calls that gateways deliver. The kernel's `calls` decides; this gives it threads and a disk.
 
 mod admission;
 mod link;

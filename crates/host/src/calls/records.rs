@@ -1,4 +1,4 @@
-//! Reads one sealed record for one call. The core checks whatever comes back.
+//! Reads one sealed record for one call. The kernel checks whatever comes back.
 
 use std::collections::BTreeMap;
 use std::fs::File;

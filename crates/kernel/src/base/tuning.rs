@@ -1,4 +1,4 @@
-//! Every timeout, bound and size of the core that is a matter of choice. Only the bound on a rollback matters for safety.
+//! Every timeout, bound and size of the kernel that is a matter of choice. Only the bound on a rollback matters for safety.
 //!
 //! A name ends in its unit, unless its type has one. The relations between them are asserted at the end, so a change
 //! that breaks one does not compile. Numbers that belong to the rule or to a format stay with the code that they shape.
