@@ -35,7 +35,7 @@ Both crates are trusted, and count as the platform. `platform/src/lib.rs` is all
   through a release for such code. What they are spared is its logic.
 - It can leave out `follow` and `tend_tpm`. The box then goes by an older charter, and its TPM goes on unsealing for a retired release,
   as if it had been cut off before the amendment. Unlike such a box, it still votes.
-- It names the seat that a frame came from, and can hand its own vault a frame that this vault sent. The kernel must not believe either.
+- It names the seat that a frame came from, and can hand its own vault a frame that this vault sent. So every frame says inside whom it is from and for.
 - It tells the time of day, by which tokens expire. An attacker has every clock anyway.
 - It can wear out the TPM, and stop the box.
 
