@@ -25,7 +25,7 @@ The host does not depend on the kernel's crate at all. All that is dangerous tak
 | went to the host | what the kernel keeps |
 |---|---|
 | admission | nothing but a keyed name for a call |
-| relays and routes | A `Parcel` shows its addresses and hides its entries. Only an append or a heartbeat can be readdressed. |
+| relays and routes | A `Parcel` shows its addresses and hides its entries. Only an append can be readdressed: a heartbeat carries a commit that is true of one follower alone. |
 | pacing, and when to hand a log over | The host gets a copy of the followers' progress, and answers with one of four words. None moves `matched`. |
 | the beat; who stands for election first | Raft's own rules, and who may stand in a new era |
 | fetching, repair and the scrub | It opens every block and record itself, and decides what counts as durable. |
