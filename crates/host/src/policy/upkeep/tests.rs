@@ -71,10 +71,9 @@ fn the_middle_seats_are_asked_first_and_neighbours_before_all_others() {
 
 #[test]
 fn a_box_with_clients_lends_an_eighth_of_what_a_voter_does() {
-    let megabytes_in_ten_seconds = |duty| {
-        let (mut cx, mut lender, mut lent) = (one_of_45(0), Lender::new(0), 0);
+    let megabytes_in_each_ten_seconds = |duty| {
+        let (mut cx, mut lender, mut lent) = (one_of_45(0), Lender::new(0), [0; 3]);
         let bytes = bytes::Bytes::from(vec![0; 1_000_000]);
-        // By the last ten seconds the burst is spent.
         for tick in 0..1500 {
             let mut shared = Shared {
                 duty,
@@ -89,15 +88,16 @@ fn a_box_with_clients_lends_an_eighth_of_what_a_voter_does() {
                 _ => {
                     let (offset, bytes) = (0, bytes.clone());
                     lender.reply(&mut shared.at(&cx), 1, LogMessage::Blocks { offset, bytes });
-                    lent += u32::from(tick >= 1000);
+                    lent[tick / 500] += 1;
                 }
             }
             cx.now += cx.tuning.tick;
         }
         lent
     };
+    // The burst comes first, and is spent by the last ten seconds.
     assert_eq!(
-        [Duty::Clients, Duty::Votes, Duty::Nothing].map(megabytes_in_ten_seconds),
-        [50, 400, 500]
+        [Duty::Clients, Duty::Votes, Duty::Nothing].map(megabytes_in_each_ten_seconds),
+        [[65, 50, 50], [500, 420, 400], [500; 3]]
     );
 }
