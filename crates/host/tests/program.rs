@@ -24,7 +24,24 @@ fn built_alone_it_has_no_other_crate_of_ours_and_no_feature_for_tests() {
     assert!(tree.contains("hushvault-kernel"));
 }
 
-/// The host can name only what its own dependencies export, and these two export the keys.
+/// Built with the whole workspace, the host has the lab's feature on. That must bring in none of the tools' code.
+#[test]
+fn built_with_the_workspace_it_links_no_code_for_filling_replaying_or_making_chips() {
+    let output = Command::new("nm")
+        .arg("--demangle")
+        .arg(env!("CARGO_BIN_EXE_hushvault-box"))
+        .output();
+    let symbols = String::from_utf8(output.expect("nm comes with the C compiler").stdout).unwrap();
+    assert!(
+        symbols.contains("hushvault_kernel::"),
+        "the program has no symbols to search"
+    );
+    for banned in ["hushvault_twin::", "hushvault_ops::"] {
+        assert!(!symbols.contains(banned), "{banned}");
+    }
+}
+
+/// The host can name only what its own dependencies export, and these export the keys.
 #[test]
 fn the_host_depends_on_neither_the_kernel_nor_the_chip() {
     let arguments = "tree --offline -p hushvault-box --all-features -e normal --depth 1";
@@ -32,10 +49,9 @@ fn the_host_depends_on_neither_the_kernel_nor_the_chip() {
     let output = tree.args(arguments.split(' ')).output().unwrap();
     let tree = String::from_utf8_lossy(&output.stdout);
     assert!(tree.contains("hushvault-platform"), "{output:?}");
-    assert!(
-        !tree.contains("hushvault-kernel") && !tree.contains("hushvault-chip"),
-        "{tree}"
-    );
+    for banned in ["hushvault-kernel", "hushvault-twin", "hushvault-chip"] {
+        assert!(!tree.contains(banned), "{tree}");
+    }
 }
 
 /// Cargo unites the features that the packages of one build ask for. The README's commands build them all.
