@@ -142,11 +142,37 @@ impl Health {
             Some(Room::Leaving) => PRICE_OF_LEAVING,
             _ => PRICE_OF_FULL,
         };
-        DISTANCE_STEP * steps
-            // A queue counts twice: it is seen late, and has grown since.
-            + 2 * self.queue.max(overdue).saturating_sub(PING_NOISE)
-            + PRICE_OF_EXCESS * (self.load(now) - fill).max(0.0) as u32
-            + self.probation.0 * u32::from(now < self.probation.1)
+        let part = |name, price| if without(name) { Duration::ZERO } else { price };
+        let overdue = part("overdue", overdue);
+        let fill = if without("half") && !near {
+            2.0 * fill
+        } else {
+            fill
+        };
+        let for_room = match self.room() {
+            Some(Room::Leaving) if without("leaving") => PRICE_OF_FULL,
+            Some(Room::Leaving) => for_room,
+            _ => part("full", for_room),
+        };
+        let times = if without("twice") { 1 } else { 2 };
+        let far = if without("steps") {
+            distance * u32::from(!near)
+        } else {
+            DISTANCE_STEP * steps
+        };
+        part("distance", far)
+            + part(
+                "queue",
+                times * self.queue.max(overdue).saturating_sub(PING_NOISE),
+            )
+            + part(
+                "excess",
+                PRICE_OF_EXCESS * (self.load(now) - fill).max(0.0) as u32,
+            )
+            + part(
+                "probation",
+                self.probation.0 * u32::from(now < self.probation.1),
+            )
             + for_room
     }
 

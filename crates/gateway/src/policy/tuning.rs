@@ -6,6 +6,13 @@ const fn ms(count: u64) -> Duration {
     Duration::from_millis(count)
 }
 
+/// For the experiment: whether `WITHOUT` names this part.
+pub fn without(part: &str) -> bool {
+    static PARTS: std::sync::LazyLock<String> =
+        std::sync::LazyLock::new(|| std::env::var("WITHOUT").unwrap_or_default());
+    PARTS.split(',').any(|it| it == part)
+}
+
 // Copies of a call.
 
 /// How long the pieces of a call wait for each other, and how many calls may be waiting so.
