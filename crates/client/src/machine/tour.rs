@@ -8,6 +8,9 @@ use crate::Gateway;
 
 /// After this many refusals a call has asked three sites, of which one is on the side of any majority.
 const FREE_REFUSALS: u32 = 2;
+/// When this many gateways have said that the fleet is overloaded, a call keeps to them. They know it for a retry, and
+/// let new calls go first.
+const WITNESSES: u32 = 3;
 /// A large site has many gateways, and to find each of them dead takes longer than to go elsewhere.
 const DEAD_TO_LEAVE_A_SITE: usize = 3;
 
@@ -218,7 +221,10 @@ impl Tour {
             }
             Setback::Stalled => (None, false, counted(&mut self.setbacks.stalled)),
         };
-        if rest.is_none() || earlier % stay == stay - 1 {
+        if setback == Setback::Overloaded && (earlier + 1) % (stay * WITNESSES) == 0 {
+            let back = (WITNESSES as usize - 1) % self.stops.len();
+            self.stops.rotate_right(back);
+        } else if rest.is_none() || earlier % stay == stay - 1 {
             self.move_on();
         }
         Next {

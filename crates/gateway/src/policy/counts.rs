@@ -17,6 +17,7 @@ pub enum Event {
     ProbeHeld,
     Copy,
     SuspectRefused,
+    ReturnRefused,
     // Calls that are sent to a box.
     Forwarded,
     ForwardedSuspect,

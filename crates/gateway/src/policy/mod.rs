@@ -108,6 +108,8 @@ pub struct Policy<W> {
     strained_until: Instant,
     next_number: u64,
     retries: Budget,
+    /// For calls that return after boxes had no time for them.
+    returns: Budget,
     refusals_told: Budget,
     ticked: Instant,
     swept: Instant,
@@ -132,6 +134,7 @@ impl<W: WayBack> Policy<W> {
             strained_until: now,
             next_number: 0,
             retries: Budget::new(RETRIES_PER_S, RETRIES_SAVED, now),
+            returns: Budget::new(RETRIES_PER_S, RETRIES_SAVED, now),
             refusals_told: Budget::new(REFUSALS_TOLD_PER_S, REFUSALS_TOLD_PER_S, now),
             ticked: now,
             swept: now,
@@ -280,6 +283,21 @@ impl<W: WayBack> Policy<W> {
             Ok(seat) => seat,
             Err(hint) => return self.end_with_hint(callers, label.id, hint),
         };
+        if without("fullopen")
+            && matches!(envelope, Envelope::Open(_))
+            && self.boxes.room(seat) == Some(Room::Full)
+        {
+            self.suspects.shed(&label, now);
+            return self.deliver(callers, label.id, &Reply::Hint(Hint::Overload));
+        }
+        if !standing.fresh
+            && matches!(envelope, Envelope::Open(_))
+            && self.suspects.was_shed(&label, now)
+            && !self.returns.spend(now)
+        {
+            self.counts.add(Event::ReturnRefused);
+            return self.deliver(callers, label.id, &Reply::Hint(Hint::Overload));
+        }
         // An `open` is answered in a moment. If it is not, its second copy is acknowledged.
         let is_finish = matches!(envelope, Envelope::Finish(_));
         if is_finish {

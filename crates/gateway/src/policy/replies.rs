@@ -101,6 +101,17 @@ impl<W: WayBack> Policy<W> {
         let call = &self.under_way[&label];
         let flagged = blame != Blame::Nobody;
         self.suspects.blame(label.pass, call.standing, blame, now);
+        if matches!(reply, Reply::Answer(_)) {
+            let has_room = self.boxes.room(seat) == Some(Room::Everyone);
+            self.returns
+                .earn(match (without("a"), without("b"), has_room) {
+                    (true, ..) => 0.1,
+                    (_, true, true) => 0.3,
+                    (_, true, false) => 0.05,
+                    (.., true) => 0.4,
+                    (.., false) => 0.1,
+                });
+        }
         let is_final = match reply {
             Reply::Answer(_) | Reply::Hint(Hint::Unreadable) => true,
             // The call has already moved on from this box.
@@ -108,6 +119,10 @@ impl<W: WayBack> Policy<W> {
             Reply::Hint(Hint::Overload) if call.standing.suspect || flagged => {
                 self.suspects.refuse(&label, now);
                 true
+            }
+            Reply::Hint(Hint::Overload) => {
+                self.suspects.shed(&label, now);
+                without("resend") || !self.resend(&label, now)
             }
             Reply::Hint(_) => !self.resend(&label, now),
         };

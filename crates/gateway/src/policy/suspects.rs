@@ -147,6 +147,16 @@ impl Suspects {
         self.flooded_until = now + QUIET_PERIOD;
     }
 
+    /// Notes that boxes had no time for a call with nothing against it. The key is not that of a refused suspect,
+    /// which an eavesdropper could make of any call.
+    pub fn shed(&mut self, label: &Label, now: Instant) {
+        self.refused.put(self.hash((label, "shed")), [], now);
+    }
+
+    pub fn was_shed(&mut self, label: &Label, now: Instant) -> bool {
+        self.refused.get(self.hash((label, "shed")), now).is_some()
+    }
+
     /// Whether a call is worth holding for a moment, to see what else comes from its port.
     pub fn may_prove_crowded<W>(&mut self, callers: &[Caller<W>], now: Instant) -> bool {
         now < self.flooded_until
