@@ -109,7 +109,11 @@ export class Courier {
           if (this.#isHopeless(said.set(post.gateway, result), result)) throw new Stop(result);
           // A gateway lets a refused call in if it comes back patiently, so it gets two chances.
           if (result !== "overload" || overloads % 2 === 1) this.#leave(post.gateway);
-          if (result === "overload") pauseMs = afterOverload(overloads++);
+          if (result === "overload") {
+            pauseMs = afterOverload(overloads++);
+            // The call then keeps to these gateways. They know it for a retry, and let new calls go first.
+            if (overloads % (2 * ENOUGH_WITNESSES) === 0) this.#goTo(this.#tour.at(-ENOUGH_WITNESSES) ?? post.gateway);
+          }
         } else if (dueAt === undefined) {
           // The silent post stays open, since its answer may only be slow.
           call.met("unreachable");

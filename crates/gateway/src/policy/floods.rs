@@ -30,7 +30,7 @@ impl<W: WayBack> Policy<W> {
     pub(super) fn note_strain(&mut self, now: Instant) {
         if self.boxes.show_strain() {
             let until = self.strained_until.max(now) + STRAIN_KEPT;
-            self.strained_until = until.min(now + PROBATION);
+            self.strained_until = until.min(now + IDLE_PING);
         }
     }
 

@@ -22,8 +22,6 @@ pub struct Health {
     pub queue: Duration,
     /// The quickest ping since this moment, which will be the distance when the window ends.
     window: (Duration, Instant),
-    /// Its price, and when it ends.
-    probation: (Duration, Instant),
     /// The calls of about the last [`LOAD_WINDOW`], as of the last one.
     load: (f64, Instant),
 }
@@ -42,7 +40,6 @@ impl Health {
             distance: None,
             queue: Duration::ZERO,
             window: (Duration::MAX, now),
-            probation: (Duration::ZERO, now),
             load: (0.0, now),
         }
     }
@@ -76,19 +73,12 @@ impl Health {
 
     pub fn hear(&mut self, now: Instant) {
         self.heard = now;
-        if std::mem::take(&mut self.silent) {
-            self.probation = (PRICE_AFTER_SILENCE, now + PROBATION);
-        }
+        self.silent = false;
     }
 
     pub fn hear_state(&mut self, ping: Option<u64>, state: State, now: Instant) {
-        match self.state.replace(state) {
-            None => self.ping(now),
-            Some(State {
-                room: Room::NoMajority,
-                ..
-            }) => self.probation = (PRICE_AFTER_NO_MAJORITY, now + PROBATION),
-            Some(_) => {}
+        if self.state.replace(state).is_none() {
+            self.ping(now);
         }
         if self.awaits_pong && ping == Some(self.pings) {
             let took = now - self.pinged;
@@ -136,44 +126,12 @@ impl Health {
         };
         let load_percent = self.state.map_or(0, |state| state.load_percent);
         let fill_per_s = FILL_PER_S * (f64::from(LOAD_AIMED_AT) - f64::from(load_percent));
-        let fill = fill_per_s * LOAD_WINDOW.as_secs_f64() * if near { 1.0 } else { 0.5 };
-        let for_room = match self.room() {
-            Some(Room::Everyone) => Duration::ZERO,
-            Some(Room::Leaving) => PRICE_OF_LEAVING,
-            _ => PRICE_OF_FULL,
-        };
-        let part = |name, price| if without(name) { Duration::ZERO } else { price };
-        let overdue = part("overdue", overdue);
-        let fill = if without("half") && !near {
-            2.0 * fill
-        } else {
-            fill
-        };
-        let for_room = match self.room() {
-            Some(Room::Leaving) if without("leaving") => PRICE_OF_FULL,
-            Some(Room::Leaving) => for_room,
-            _ => part("full", for_room),
-        };
-        let times = if without("twice") { 1 } else { 2 };
-        let far = if without("steps") {
-            distance * u32::from(!near)
-        } else {
-            DISTANCE_STEP * steps
-        };
-        part("distance", far)
-            + part(
-                "queue",
-                times * self.queue.max(overdue).saturating_sub(PING_NOISE),
-            )
-            + part(
-                "excess",
-                PRICE_OF_EXCESS * (self.load(now) - fill).max(0.0) as u32,
-            )
-            + part(
-                "probation",
-                self.probation.0 * u32::from(now < self.probation.1),
-            )
-            + for_room
+        let fill = fill_per_s * LOAD_WINDOW.as_secs_f64();
+        DISTANCE_STEP * steps
+            // A queue counts twice: it is seen late, and has grown since.
+            + 2 * self.queue.max(overdue).saturating_sub(PING_NOISE)
+            + PRICE_OF_EXCESS * (self.load(now) - fill).max(0.0) as u32
+            + PRICE_OF_FULL * u32::from(self.room() != Some(Room::Everyone))
     }
 
     fn load(&self, now: Instant) -> f64 {

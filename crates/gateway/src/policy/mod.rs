@@ -108,7 +108,8 @@ pub struct Policy<W> {
     strained_until: Instant,
     next_number: u64,
     retries: Budget,
-    /// For calls that return after boxes had no time for them.
+    /// For opens that return after boxes had no time for them. That crowd would keep the boxes full for ten seconds
+    /// after an overload, and every newcomer would wait with it.
     returns: Budget,
     refusals_told: Budget,
     ticked: Instant,
@@ -283,23 +284,13 @@ impl<W: WayBack> Policy<W> {
             Ok(seat) => seat,
             Err(hint) => return self.end_with_hint(callers, label.id, hint),
         };
-        if without("fullopen")
-            && matches!(envelope, Envelope::Open(_))
-            && self.boxes.room(seat) == Some(Room::Full)
-        {
-            self.suspects.shed(&label, now);
-            return self.deliver(callers, label.id, &Reply::Hint(Hint::Overload));
-        }
-        if !standing.fresh
-            && matches!(envelope, Envelope::Open(_))
-            && self.suspects.was_shed(&label, now)
-            && !self.returns.spend(now)
-        {
+        let is_finish = matches!(envelope, Envelope::Finish(_));
+        let has_returned = !is_finish && !standing.fresh && self.suspects.was_shed(&label, now);
+        if has_returned && !self.returns.spend(now) {
             self.counts.add(Event::ReturnRefused);
             return self.deliver(callers, label.id, &Reply::Hint(Hint::Overload));
         }
         // An `open` is answered in a moment. If it is not, its second copy is acknowledged.
-        let is_finish = matches!(envelope, Envelope::Finish(_));
         if is_finish {
             let first = callers.first().and_then(|it| it.acknowledgement(label.id));
             self.deliveries.extend(first);

@@ -104,13 +104,7 @@ impl<W: WayBack> Policy<W> {
         if matches!(reply, Reply::Answer(_)) {
             let has_room = self.boxes.room(seat) == Some(Room::Everyone);
             self.returns
-                .earn(match (without("a"), without("b"), has_room) {
-                    (true, ..) => 0.1,
-                    (_, true, true) => 0.3,
-                    (_, true, false) => 0.05,
-                    (.., true) => 0.4,
-                    (.., false) => 0.1,
-                });
+                .earn(RETRY_SHARE / if has_room { 1.0 } else { 2.0 });
         }
         let is_final = match reply {
             Reply::Answer(_) | Reply::Hint(Hint::Unreadable) => true,
@@ -122,7 +116,7 @@ impl<W: WayBack> Policy<W> {
             }
             Reply::Hint(Hint::Overload) => {
                 self.suspects.shed(&label, now);
-                without("resend") || !self.resend(&label, now)
+                !self.resend(&label, now)
             }
             Reply::Hint(_) => !self.resend(&label, now),
         };

@@ -77,7 +77,7 @@ impl Boxes {
             };
         }
         let (seat, left) = self.run;
-        if left == 0 || without("run") || self.room(seat) != Some(Room::Everyone) {
+        if left == 0 || self.room(seat) != Some(Room::Everyone) {
             self.run = (self.cheapest(&[], now)?, RUN);
         }
         Ok(self.run.0)
@@ -106,7 +106,6 @@ impl Boxes {
     /// fails or fills, and a distant box's queue shows too late for them to make way for each other.
     fn turn(&self, seat: Seat) -> usize {
         let (count, place, start) = (self.links.len(), usize::from(seat), self.first_far);
-        let start = if without("first-far") { 0 } else { start };
         if self.is_near(seat) {
             count - place
         } else {
@@ -138,7 +137,7 @@ impl Boxes {
             let Some(health) = self.get_mut(seat) else {
                 continue;
             };
-            health.watch(doubted.contains(&health.site()) && !without("doubt"), now);
+            health.watch(doubted.contains(&health.site()), now);
             if !health.silent && health.lateness(now) >= SILENCE {
                 health.silent = true;
                 fallen.push(seat);

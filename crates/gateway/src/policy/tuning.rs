@@ -6,13 +6,6 @@ const fn ms(count: u64) -> Duration {
     Duration::from_millis(count)
 }
 
-/// For the experiment: whether `WITHOUT` names this part.
-pub fn without(part: &str) -> bool {
-    static PARTS: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("WITHOUT").unwrap_or_default());
-    PARTS.split(',').any(|it| it == part)
-}
-
 // Copies of a call.
 
 /// How long the pieces of a call wait for each other, and how many calls may be waiting so.
@@ -41,11 +34,9 @@ pub const DOUBT: Duration = ms(20);
 pub const SILENCE: Duration = ms(75);
 /// When it is this late, the link is made anew, since TCP would take long to notice that a cut has healed.
 pub const HANG_UP: Duration = ms(2000);
-/// A box that was silent or had no majority is avoided for this long afterwards, in case it flaps.
-pub const PROBATION: Duration = ms(1000);
 /// When most boxes' pings take this much longer than they might, the gateway itself is strained.
 pub const STRAIN: Duration = ms(10);
-/// Each tick that finds it so adds this to the time for which it counts as strained.
+/// Each tick that finds it so adds this to the time for which it counts as strained, up to [`IDLE_PING`].
 pub const STRAIN_KEPT: Duration = ms(50);
 /// It then replies to probes this late, which is more than the way to another site.
 pub const PROBE_HELD: Duration = ms(150);
@@ -59,19 +50,14 @@ pub const DISTANCE_WINDOW: Duration = ms(5000);
 /// A ping may take this much longer than the quickest without showing a queue.
 pub const PING_NOISE: Duration = ms(4);
 /// A gateway fills one box before it turns to the next, since batches save CPU. It sends a box this many calls a
-/// second for each percent by which the box's load is under the aim. Boxes of other sites get half of that.
+/// second for each percent by which the box's load is under the aim.
 pub const FILL_PER_S: f64 = 80.0;
 pub const LOAD_AIMED_AT: u8 = 75;
 /// The time over which that rate is averaged, and the price of each call beyond it.
 pub const LOAD_WINDOW: Duration = ms(16);
 pub const PRICE_OF_EXCESS: Duration = Duration::from_micros(400);
-/// More than the way to another site.
+/// For a box that is full or leaving. It is more than the way to another site.
 pub const PRICE_OF_FULL: Duration = ms(100);
-/// A box that was silent may be out of date without knowing it, so even another site is better. One that has
-/// regained its majority is only worse than its neighbours, or restarting a site's boxes would send calls away.
-pub const PRICE_AFTER_SILENCE: Duration = ms(150);
-pub const PRICE_AFTER_NO_MAJORITY: Duration = ms(30);
-pub const PRICE_OF_LEAVING: Duration = ms(1000);
 /// This many calls in a row go to one box, so that they share a write.
 pub const RUN: u8 = 8;
 

@@ -305,3 +305,28 @@ fn probes_are_answered_late_while_all_boxes_seem_slow_and_not_for_one_slow_site(
     world.wait(1500);
     assert_eq!(probe_ms(&mut world), 0);
 }
+
+#[test]
+fn opens_that_boxes_had_no_time_for_return_within_a_budget_and_new_ones_do_not_wait() {
+    let mut world = World::new();
+    world.change(0..45, |fake| fake.hint = Some(Hint::Overload));
+    let crowd = |world: &mut World| {
+        (0..20_000).for_each(|phone| {
+            world.send(open(phone));
+            world.wait(u64::from(phone % 100 == 0));
+        })
+    };
+    crowd(&mut world);
+    world.wait(1000);
+    world.change(0..45, |fake| (fake.hint, fake.work_ms) = (None, 1000));
+    let before = world.count(Event::Forwarded);
+    crowd(&mut world);
+    let returned = (world.count(Event::Forwarded) - before) as f64;
+    assert!(
+        (RETRIES_SAVED..RETRIES_SAVED + 100.0).contains(&returned),
+        "{returned}"
+    );
+    assert_eq!(world.ask(open(1 << 20)).0, answer());
+    // Answers have paid for more.
+    assert_eq!(world.ask(open(19_999)).0, answer());
+}

@@ -88,14 +88,13 @@ fn a_slow_call_on_a_box_that_answers_pings_is_left_there_until_we_give_up() {
 }
 
 #[test]
-fn a_box_that_is_leaving_or_has_just_come_back_gets_no_new_calls() {
+fn a_box_that_is_leaving_or_has_no_majority_gets_no_new_calls() {
     let mut world = World::new();
     world.set_room(8..9, Room::Leaving);
     world.set_room(7..8, Room::NoMajority);
-    world.set_room(7..8, Room::Everyone);
     world.ask(finish(1));
     assert_eq!(world.calls(6..7), 1);
-    world.wait(1000);
+    world.set_room(7..8, Room::Everyone);
     world.ask(finish(2));
     assert_eq!(world.calls(7..8), 1);
 }
