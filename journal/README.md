@@ -77,6 +77,7 @@ Every entry follows, by subject.
 - [The client's failover](client-failover.md), when it spoke to boxes
 - [The client's timers](client-timers.md): racing datagrams against HTTPS
 - [Getting away from a slow gateway or a dead site](hedges.md): acknowledgements, one hedge, and probes while typing
+- [When the answer is late, or the whole site is](late-answers.md): a hedge for acknowledged calls, probes in a browser, and the timers that went
 - [Leaving a slow leader](a-slow-leader.md): a try takes the quickest lane
 - [The first contact](first-contact.md): racing addresses, and no wait for DNS
 - [Stretching while the person types](typing.md)
@@ -130,6 +131,8 @@ Every entry follows, by subject.
 - [The audit of peppers, hedges and budgets](third-audit.md), and the finding that it left open
 - [Sealed calls, reviewed](sealed-calls-reviewed.md): what an attacker with every gateway could and could not do
 - [The layout of the code](layout.md): folders with no circle, plain words, and the constants in one place
+- [The kernel](kernel.md): a wall that the compiler keeps, and what had been true only by good manners
+- [The platform](platform.md): what a hostile host could have done through each call, and what it still can
 - [One way to do each thing](one-way-to-do-each-thing.md): what was doubled, what stays so, and the protocol's two halves
 - [A first reading](a-first-reading.md): the rule and one recovery, traced from the repository alone
 - [Timing before the commit](timing-before-the-commit.md): right against wrong passwords, with a clock

@@ -1,6 +1,6 @@
 # One way to do each thing
 
-A reader who finds two ways of doing one thing must read both, and work out why they differ. A review listed ten such doubles. The rule was to
+A reader who finds two ways of doing one thing must read both, and work out why they differ. A review listed eleven such doubles. The rule was to
 keep one, unless the second is an independent check or is measurably worth its lines.
 
 | doubled | verdict |
@@ -9,17 +9,17 @@ keep one, unless the second is an independent check or is measurably worth its l
 | three chains of sealed frames | One, since `fa07969`. |
 | two fetchers of records | One, since `fa07969`: see [the rebuild](a-rebuild-that-finishes.md). |
 | three budgets | One table with four rows, since `16fb2c7`. |
-| two files of marks | Two. Both write two copies in turn, but only the TPM's is tied to a counter. |
-| two each of Ed25519, ML-KEM and AES-GCM-SIV | Both libraries stay in a box. See below. |
+| two files of marks | One: see [the platform](platform.md#one-way-to-do-each-thing). |
+| two each of Ed25519, ML-KEM and AES-GCM-SIV | Our code calls one of each, in pure Rust. The others are inside TLS. See below. |
 | three runners of faults | Three. See below. |
 | three makers of charts | Two. `plot.py` (50 lines) drew what each run's report draws, and is deleted. `bars.py` (58) draws the README's bars, which no report has. |
-| `Request`, four types | The client's is now `AppRequest` and the lab's `BatchRequest`. The kernel's and the admin port's remain. |
-| `Try`, three types | Three: the message, the phone's side of the exchange, and the ledger's row. |
-| `Slot`, five types | The client's is now `HeldPassword` and the gateway's `ConnectionSlot`. The ledger's and the two chips' remain. |
+| `Request`, four types | The client's is now `AppRequest` and the lab's `BatchRequest`. The admin port's is `HttpRequest`, which leaves the kernel's. |
+| `Try`, three types | The message keeps the name. The phone's side is `Prover`, as in RFC 9383, and the ledger's row is `CountedTry`. |
+| `Slot`, five types | The client's is now `HeldPassword` and the gateway's `ConnectionSlot`. The TPM's is `RootSlot`, which leaves the ledger's. |
 
 ## The protocol's two halves
 
-`protocol` had 1,765 lines, a third of which no box needed. It now has 1,183. The phone's side of the envelopes and of the exchange, passwords,
+`protocol` had 1,765 lines, a third of which no promise rests on. It now has 1,183. The phone's side of the envelopes and of the exchange, passwords,
 packets, passes, minting tokens and checking signed files went to `edge`, which no box compiles. The frames between gateway and box went to `link`.
 A cargo feature would have been less work, but the lines would still lie in the files that an auditor reads.
 
@@ -52,11 +52,11 @@ On an AMD EPYC, [pure Rust checked a token twice as fast](a-quarter-less-cpu.md)
 - **ML-KEM:** our code calls only the pure one. The other is inside `rustls`.
 - **Ed25519:** custodians and the simulator's chips now sign with the pure one, which is shorter to call and gives the same bytes. The fuzzer and the example
   of an account service keep `aws-lc`, as an independent check of our tokens. Certificates and the issuer's PEM need its PKCS #8.
-- **The disks' cipher and the check of orders** still call `aws-lc`. It saves 0.2 µs for a record and 8 µs for an order, so speed is no reason to keep it there.
+- **The disks' cipher and the check of orders** called `aws-lc`, which saved 0.2 µs for a record and 8 µs for an order. They now call the pure ones, so the kernel has no C.
 
 ## Three runners of faults
 
-| | lines | why it stays |
+| | lines, about | why it stays |
 |---|---|---|
 | `lab`'s `faults.rs` and `target.rs` | 540 | One process owns the fleet. It cuts links in relays, needs no root, and can ask who the leaders are. |
 | the rehearsal's `faults.py` and `server.py` | 320 | Each machine applies its own share, and cuts with routes. |

@@ -6,7 +6,7 @@ use std::fs;
 use std::time::Duration;
 
 use aws_lc_rs::aead::{AES_256_GCM_SIV, Aad, LessSafeKey, Nonce, UnboundKey};
-use hushvault_box::FileChip;
+use hushvault_chip::HeldChip;
 use hushvault_edge::envelope::TicketExt;
 use hushvault_kernel::calls::{Reading, Step};
 use hushvault_kernel::hardware::{Chip, Disk, Position};
@@ -155,6 +155,7 @@ impl Target for Journals {
     fn run(&mut self, input: &[u8]) -> bool {
         let disk = Files::one(&self.name, raw_or(input, |clear| self.chain.seal(clear)));
         Journal::open(disk, NumberedChip::new(0), &KEYS, [0; 32])
+            .unwrap()
             .1
             .copies()
             != [Position::GENESIS; LOGS]
@@ -177,7 +178,7 @@ impl Default for Records {
 }
 
 impl Records {
-    fn open(&mut self) -> (Locator, Reading) {
+    fn open(&mut self) -> (Locator, Box<Reading>) {
         let Step::Request(request, requesting) = first_step(&self.open) else {
             panic!("the box did not look")
         };
@@ -197,7 +198,7 @@ impl Target for Records {
 
     fn run(&mut self, input: &[u8]) -> bool {
         let (locator, reading) = self.open();
-        let believed = matches!(reading.read(input), Step::End(_));
+        let believed = matches!(reading.read(input), Ok(Step::End(_)));
         assert_eq!(
             believed,
             input == self.fleet.record(&locator),
@@ -220,9 +221,9 @@ impl Default for Chips {
         let folder = TempDir::new().unwrap();
         let path = folder.path().join("chip");
         Factory::generate().make_chip(&path).unwrap();
-        FileChip::hold(&path, Duration::ZERO)
+        HeldChip::stand_in(&path, Duration::ZERO)
             .unwrap()
-            .join(MEMBERSHIP.clone())
+            .join(MEMBERSHIP.clone(), None)
             .unwrap();
         Self {
             sound: fs::read(path).unwrap(),
@@ -250,7 +251,7 @@ fn with_checksums(clear: &[u8]) -> Vec<u8> {
         if number <= 2 {
             file.resize(number * SLOT, 0);
         }
-        let checksum = blake3::derive_key("hushvault 1 chip file", body);
+        let checksum = *blake3::keyed_hash(b"hushvault 1 chip file's checksum", body).as_bytes();
         file.extend([&(body.len() as u32).to_le_bytes()[..], &checksum, body].concat());
     }
     file
@@ -258,7 +259,7 @@ fn with_checksums(clear: &[u8]) -> Vec<u8> {
 
 impl Target for Chips {
     fn seeds(&self) -> Vec<Vec<u8>> {
-        let slot = |writes| tagged(13, [&[writes, 1][..], &[1; 11]].concat());
+        let slot = |writes| tagged(14, [&[writes, 1, 0][..], &[1; 11]].concat());
         let device = tagged(69, [1; 69]);
         let membership = tagged(u8::MAX, hushvault_kernel::encode(&*MEMBERSHIP));
         vec![
@@ -281,7 +282,7 @@ impl Target for Chips {
             },
         )
         .unwrap();
-        let Ok(chip) = FileChip::hold(&path, Duration::ZERO) else {
+        let Ok(chip) = HeldChip::stand_in(&path, Duration::ZERO) else {
             return false;
         };
         assert!(

@@ -3,13 +3,14 @@
 use std::io;
 use std::sync::Arc;
 
-use hushvault_kernel::amendment::{Amendment, InForce};
-use hushvault_kernel::order::{OrderError, Signed, SignedOrder};
-use hushvault_kernel::{Event, Outcome, Request, Seat, Status};
-use tokio::sync::{mpsc, oneshot, watch};
+use hushvault_platform::Member;
+use hushvault_protocol::wire::Hint;
+use tokio::sync::{mpsc, oneshot};
 
 use crate::admission_state::AdmissionState;
+use crate::kernel::{Locator, Outcome, Request, Sealed, Seat};
 use crate::outbox::Outbox;
+use crate::policy::{Event, Policy};
 
 /// All that reaches the vault, requests aside.
 #[allow(
@@ -21,19 +22,24 @@ pub enum Input {
     LinkUp(Seat, Outbox),
     LinkDown(Seat),
     Links(oneshot::Sender<Vec<Seat>>),
-    Status(oneshot::Sender<Status>),
-    /// The first few after this serial.
-    Amendments(u32, oneshot::Sender<Vec<Signed<Amendment>>>),
     /// Answered once this box leads no log.
     Leave(oneshot::Sender<()>),
-    Order(Box<SignedOrder>, oneshot::Sender<Result<(), OrderError>>),
-    Amendment(
-        Box<Signed<Amendment>>,
-        oneshot::Sender<Result<(), OrderError>>,
-    ),
+    Visit(Visit),
 }
 
-pub type Requested = (Request, oneshot::Sender<Outcome>);
+pub type Vault = crate::kernel::Vault<Policy>;
+
+/// Runs on the vault's thread.
+type Visit = Box<dyn FnOnce(&Member, &mut Vault) + Send>;
+
+pub type Fetched = Result<Box<Sealed>, Hint>;
+
+/// What a call asks of the vault's thread.
+#[allow(clippy::large_enum_variant, reason = "nearly all are requests")]
+pub enum Requested {
+    Outcome(Request, oneshot::Sender<Outcome>),
+    Record(Locator, oneshot::Sender<Fetched>),
+}
 
 /// `None` from any of its methods means that the box is stopping.
 #[derive(Clone)]
@@ -42,7 +48,7 @@ pub struct VaultHandle {
     /// A queue of its own, so that no number of clients can keep a peer's frame waiting.
     requests: mpsc::Sender<Requested>,
     pub admission: Arc<AdmissionState>,
-    in_force: watch::Receiver<Arc<InForce>>,
+    pub member: Arc<Member>,
 }
 
 impl VaultHandle {
@@ -50,28 +56,38 @@ impl VaultHandle {
         inputs: mpsc::Sender<Input>,
         requests: mpsc::Sender<Requested>,
         admission: Arc<AdmissionState>,
-        in_force: watch::Receiver<Arc<InForce>>,
+        member: Arc<Member>,
     ) -> Self {
         Self {
             inputs,
             requests,
             admission,
-            in_force,
+            member,
         }
     }
 
-    /// As of the last amendment that this box knows to be committed.
-    pub fn in_force(&self) -> Arc<InForce> {
-        self.in_force.borrow().clone()
+    pub async fn with<T: Send + 'static>(
+        &self,
+        visit: impl FnOnce(&Member, &mut Vault) -> T + Send + 'static,
+    ) -> Option<T> {
+        self.call(|reply| {
+            Input::Visit(Box::new(|member, vault| {
+                reply.send(visit(member, vault)).ok();
+            }))
+        })
+        .await
     }
 
     pub async fn tell(&self, input: Input) -> Option<()> {
         self.inputs.send(input).await.ok()
     }
 
-    pub async fn request(&self, request: Request) -> Option<Outcome> {
+    pub async fn request<T>(
+        &self,
+        asks: impl FnOnce(oneshot::Sender<T>) -> Requested,
+    ) -> Option<T> {
         let (reply, answer) = oneshot::channel();
-        self.requests.send((request, reply)).await.ok()?;
+        self.requests.send(asks(reply)).await.ok()?;
         answer.await.ok()
     }
 
@@ -87,7 +103,7 @@ impl VaultHandle {
         name: &str,
         mut run: impl FnMut(J) -> Event + Send + 'static,
     ) -> io::Result<mpsc::UnboundedSender<J>> {
-        // The core bounds how many jobs it has under way.
+        // The kernel bounds how many jobs it has under way.
         let (sender, mut jobs) = mpsc::unbounded_channel();
         let inputs = self.inputs.clone();
         std::thread::Builder::new()

@@ -14,13 +14,9 @@ fn built_alone_it_has_no_other_crate_of_ours_and_no_feature_for_tests() {
     for line in tree.lines().filter(|line| line.starts_with("hushvault")) {
         let name = line.split(' ').next().unwrap();
         assert!(
-            [
-                "hushvault-box",
-                "hushvault-kernel",
-                "hushvault-link",
-                "hushvault-protocol"
-            ]
-            .contains(&name),
+            ["box", "chip", "kernel", "link", "platform", "protocol"]
+                .map(|it| format!("hushvault-{it}"))
+                .contains(&name.into()),
             "{line}"
         );
         assert!(line.contains(" []"), "{line}");
@@ -28,30 +24,28 @@ fn built_alone_it_has_no_other_crate_of_ours_and_no_feature_for_tests() {
     assert!(tree.contains("hushvault-kernel"));
 }
 
-/// Built with the whole workspace, the core has the lab's features on. Nothing in a box calls that code, so the
-/// linker must have dropped it.
+/// The host can name only what its own dependencies export, and these two export the keys.
 #[test]
-fn built_with_the_workspace_it_links_no_code_for_filling_or_replaying() {
-    let output = Command::new("nm")
-        .arg("--demangle")
-        .arg(env!("CARGO_BIN_EXE_hushvault-box"))
-        .output();
-    let symbols = String::from_utf8(output.expect("nm comes with the C compiler").stdout).unwrap();
+fn the_host_depends_on_neither_the_kernel_nor_the_chip() {
+    let arguments = "tree --offline -p hushvault-box --all-features -e normal --depth 1";
+    let mut tree = Command::new(env!("CARGO"));
+    let output = tree.args(arguments.split(' ')).output().unwrap();
+    let tree = String::from_utf8_lossy(&output.stdout);
+    assert!(tree.contains("hushvault-platform"), "{output:?}");
     assert!(
-        symbols.contains("hushvault_kernel::"),
-        "the program has no symbols to search"
+        !tree.contains("hushvault-kernel") && !tree.contains("hushvault-chip"),
+        "{tree}"
     );
-    for symbol in symbols
-        .lines()
-        .filter(|symbol| symbol.contains("hushvault_"))
-    {
-        for banned in [
-            "::fill::Fill",
-            "::commit::replay::",
-            "join_test_fleet",
-            "FileChip::create",
-        ] {
-            assert!(!symbol.contains(banned), "{symbol}");
-        }
-    }
+}
+
+/// Cargo unites the features that the packages of one build ask for. The README's commands build them all.
+#[test]
+fn no_other_package_can_switch_anything_on_in_the_kernel() {
+    let mut tree = Command::new(env!("CARGO"));
+    let arguments = "tree --offline --workspace --all-features --prefix none --format";
+    let output = tree.args(arguments.split(' ')).arg("{p} [{f}]").output();
+    let tree = String::from_utf8(output.unwrap().stdout).unwrap();
+    let mut kernels = tree.lines().filter(|it| it.starts_with("hushvault-kernel"));
+    assert!(kernels.clone().count() > 1, "{tree}");
+    assert!(kernels.all(|line| line.contains(" []")), "{tree}");
 }

@@ -1,8 +1,8 @@
-//! The box's mind, with no sockets, files, clock or threads.
+//! All that a box decides and that the promises rest on. It has no sockets, files or threads.
 //!
 //! A try travels forward only: [`calls`] runs the exchange, a request picks its log, the proposer batches
 //! it, the log commits it, and the ledger judges it. **The rule "count, then compare" is `ledger/rule.rs`.**
-//! [`Vault`] ties these together: events go in and effects come out.
+//! [`Vault`] ties these together. Events go in, and effects go out to the untrusted [`host`].
 //!
 //! Each of these may use only those above it, and `tests/layers.rs` keeps it so.
 //!
@@ -12,24 +12,25 @@
 //! | `charter` | who is in the fleet, and the custodians' orders |
 //! | `keys` | the fleet's secrets |
 //! | `ledger` | commands, records and the whole rule |
-//! | `admission` | who is served first |
 //! | `frames` | what boxes say to each other |
 //! | `operator` | what a box tells its operator |
 //! | `disk` | the journal and the store, which block on the disk |
-//! | `fill` | writes the disks of a test fleet |
-//! | `context` | the time, the links and the effects |
-//! | `storage` | keeps the store in step with the ledger: flushing, fetching, repair, scrub |
+//! | `storage` | when the ledger counts as durable |
+//! | `context` | what the rest share, and **the boundary with the host** |
 //! | `consensus` | Raft |
 //! | `replica` | one log: its consensus, proposer, ledger and storage |
 //! | `requests` | what each kind of call asks of the logs, and the choice of lane |
 //! | `calls` | sealed calls, and their cryptography |
 //! | `vault` | events in, effects out |
 
-pub mod admission;
+// `crates/twin` compiles this source again, for tools. The tests need to run only once.
+#![cfg(not(all(test, feature = "twin")))]
+
 pub mod calls;
 pub mod charter;
-#[cfg(feature = "fill")]
-pub mod fill;
+#[cfg(feature = "twin")]
+#[path = "../../twin/src/inside.rs"]
+pub mod inside;
 pub mod keys;
 
 mod base;
@@ -52,14 +53,19 @@ mod vault;
 pub use base::tuning::{MAX_FRAME, Tuning};
 pub use base::{LOGS, RequestId, Seat, encode, hardware, tuning};
 pub use charter::{amendment, budget, edition, order, releases};
-#[cfg(feature = "replay")]
-pub use consensus::replay;
-pub use context::{Effect, Outcome};
+pub use context::{Outcome, Receipt, Situation, host};
 pub use disk::journal::{Found, Journal, JournalDone, JournalJob};
 pub use disk::store::{Store, StoreDone, StoreJob};
-pub use ledger::Ledger;
-pub use ledger::record::Locator;
+#[cfg(test)]
+use fixtures::{kernel, policy};
+pub use frames::{Parcel, Usage, Wire};
+pub use ledger::blocks::{CHUNK, LEDGER_FILES, Tip};
+pub use ledger::chain::{Head, frames as chained_frames};
+pub use ledger::command::Attempt;
+pub use ledger::record::{Locator, NO_VERSION, RECORD_FILES, Sealed, Slot};
 pub use ledger::saved::{Restored, SavedTables};
+pub use ledger::{Ledger, Put};
 pub use operator::{LogStatus, Notice, RefusedCopy, Status};
-pub use requests::Request;
+pub use requests::{Operation, Request, Trying};
+pub use storage::Files;
 pub use vault::{Event, Start, Vault};

@@ -1,10 +1,8 @@
-//! Shares the core's queue among the threads, and tells the gateways how busy this box is.
+//! Shares the policy's queue among the threads, and tells the gateways how busy this box is.
 
 use std::sync::atomic::{AtomicBool, AtomicU8, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 
-use hushvault_kernel::admission::{Queue, Rank};
-use hushvault_kernel::calls::Call;
 use hushvault_link::Room;
 use hushvault_protocol::wire::Hint;
 use tokio::sync::{Notify, SetOnce, watch};
@@ -12,7 +10,9 @@ use tokio::time::{Instant, sleep};
 
 use super::link::Delivery;
 use crate::handle::VaultHandle;
+use crate::kernel::calls::Call;
 use crate::metrics::Metrics;
+use crate::policy::admission::{Queue, Rank};
 use crate::tuning::{CALLS_IN_A_BATCH, LOAD_SPAN, QUEUE_GLANCE};
 use crate::{lock, process};
 

@@ -4,8 +4,6 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use hushvault_kernel::admission::{Rank, Standing};
-use hushvault_kernel::calls::Ending;
 use hushvault_link::{self as link, Blame, GREETING, Room, SILENCE_S, ToBox, ToGateway};
 use hushvault_protocol::envelope::Envelope;
 use hushvault_protocol::wire::Hint;
@@ -17,7 +15,9 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::Calls;
 use crate::connection_limit::Place;
+use crate::kernel::calls::Ending;
 use crate::lock;
+use crate::policy::admission::{Rank, Standing};
 use crate::tuning::{
     IDLE_AT_ONCE, IDLE_CREDIT, IDLE_FRAME, MAX_UNDER_WAY_IN_ALL, MAX_UNSENT_BYTES, READ_BYTES,
     STRANGERS_PAUSE,
@@ -248,19 +248,15 @@ impl Drop for Delivery {
 mod tests {
     use std::net::SocketAddr;
 
-    use hushvault_kernel::keys::Keys;
-    use hushvault_ops::factory::Factory;
     use tokio::net::TcpListener;
 
     use super::*;
     use crate::connection_limit::ConnectionLimit;
-    use crate::fixtures::{TestChip, membership};
     use crate::metrics::Metrics;
 
     fn calls() -> Arc<Calls> {
-        let keys = Keys::new(&membership(&[&TestChip::new(&Factory::generate())]));
         Arc::new(Calls::new(
-            keys.into(),
+            0,
             0,
             "".into(),
             Arc::default(),

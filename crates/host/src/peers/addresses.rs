@@ -4,10 +4,10 @@
 use std::io;
 use std::path::PathBuf;
 
-use hushvault_kernel::Seat;
 use tokio::sync::watch;
 
 use crate::config::Config;
+use crate::kernel::Seat;
 use crate::tuning::CONFIG_GLANCE;
 
 pub struct Addresses(watch::Receiver<Vec<String>>);

@@ -16,8 +16,10 @@ use hushvault_protocol::wire::{Aim, Enroll, NewRecord, Reset, Try};
 use hushvault_protocol::{AccountId, EnrollmentId, MAX_VERSION, Version};
 
 use super::*;
-use crate::admission::{Rank, Recent};
 use crate::fixtures::context;
+use crate::ledger::command::Command;
+use crate::ledger::record::Record;
+use crate::policy::admission::{self, Rank, Recent};
 use crate::requests::{Read, Trying};
 
 const RIGHT: u8 = 1;
@@ -49,8 +51,8 @@ fn password(number: u8) -> Stretched {
     Stretched::from_output(&[number; 32])
 }
 
-fn typed(number: u8) -> exchange::Try {
-    exchange::Try::new(password(number), &rand::random())
+fn typed(number: u8) -> exchange::Prover {
+    exchange::Prover::new(password(number), &rand::random())
 }
 
 fn answer(call: &SealedCall, step: Step) -> Answer {
@@ -85,6 +87,11 @@ fn trying(step: Step) -> Trying {
         panic!("the call is not a try")
     };
     trying
+}
+
+/// The try's attempt, as it goes into a batch.
+fn logged(step: Step) -> Vec<u8> {
+    crate::base::encode(&Command::Attempt(trying(step).attempt))
 }
 
 impl Scene {
@@ -159,14 +166,19 @@ impl Scene {
             version,
             first_term: 1,
         };
-        let Step::Read(_, reading) = requesting.answered(Outcome::Located(at)) else {
+        let Step::Read(_, reading) =
+            requesting.answered(request.receipt.decide(Decision::Located(at)))
+        else {
             panic!()
         };
         let record = Record {
             enrollment_id: EnrollmentId([1; 16]),
             body: self.record(number),
         };
-        match answer(call, reading.read(&at.seal(&self.keys, &record).0)) {
+        match answer(
+            call,
+            reading.read(&at.seal(&self.keys, &record).0).ok().unwrap(),
+        ) {
             Answer::Exchange {
                 ticket,
                 share,
@@ -190,7 +202,7 @@ impl Scene {
         }
     }
 
-    fn message(&self, opened: &Opened, typed: &exchange::Try) -> Try {
+    fn message(&self, opened: &Opened, typed: &exchange::Prover) -> Try {
         let (_, proof) = typed.prove(&self.binding(), &opened.share).unwrap();
         Try {
             account: ana(),
@@ -201,7 +213,7 @@ impl Scene {
         }
     }
 
-    fn finishing(&self, opened: &Opened, typed: &exchange::Try) -> SealedCall {
+    fn finishing(&self, opened: &Opened, typed: &exchange::Prover) -> SealedCall {
         opened
             .ticket
             .seal(&Finish::Try(self.message(opened, typed)), rand::random())
@@ -262,10 +274,10 @@ fn no_bit_of_a_call_can_be_changed() {
 fn an_answer_opens_only_for_its_own_call_even_under_the_same_ticket() {
     let (scene, open) = (Scene::new(), Scene::new().opened());
     let [first, second] = [WRONG, RIGHT].map(|number| scene.finishing(&open, &typed(number)));
-    let Step::Request(_, requesting) = scene.deliver(&first.bytes) else {
+    let Step::Request(request, requesting) = scene.deliver(&first.bytes) else {
         panic!()
     };
-    let wrong = Outcome::Answer(Answer::Wrong { guesses_left: 9 });
+    let wrong = (request.receipt).decide(Decision::Answer(Answer::Wrong { guesses_left: 9 }));
     let Step::End(Ending {
         reply: Reply::Answer(sealed),
         ..
@@ -274,6 +286,30 @@ fn an_answer_opens_only_for_its_own_call_even_under_the_same_ticket() {
         panic!()
     };
     assert!(first.answers.open(&sealed).is_some() && second.answers.open(&sealed).is_none());
+}
+
+/// Code that only carries batches once told right from wrong by looking for the same 16 bytes twice.
+#[test]
+fn a_right_attempt_in_a_batch_does_not_show_two_equal_proofs() {
+    let scene = Scene::new();
+    let call = scene.finishing(&scene.opened(), &typed(RIGHT));
+    let bytes = logged(scene.deliver(&call.bytes));
+    let distinct = std::collections::BTreeSet::from_iter(bytes.windows(16));
+    assert_eq!(distinct.len(), bytes.windows(16).len());
+}
+
+/// A host could otherwise try its own password on its own account, and have any other account's key for it.
+#[test]
+fn the_outcome_of_another_request_is_not_believed() {
+    let scene = Scene::new();
+    let call = scene.finishing(&scene.opened(), &typed(WRONG));
+    let (Step::Request(_, requesting), Step::Request(other, _)) =
+        (scene.deliver(&call.bytes), scene.deliver(&call.bytes))
+    else {
+        panic!()
+    };
+    let step = requesting.answered(other.receipt.decide(Decision::Answer(Answer::Changed)));
+    assert!(matches!(step, Step::End(ending) if ending.reply == Reply::Hint(Hint::GaveUp)));
 }
 
 #[test]
@@ -293,10 +329,7 @@ fn right_and_wrong_passwords_and_every_aim_look_alike_until_the_commit() {
             }),
             [0; 16],
         );
-        sizes.push((
-            call.bytes.len(),
-            crate::base::encode(&trying(scene.deliver(&call.bytes)).attempt).len(),
-        ));
+        sizes.push((call.bytes.len(), logged(scene.deliver(&call.bytes)).len()));
     }
     assert!(sizes.iter().all(|size| *size == sizes[0]), "{sizes:?}");
 }
@@ -304,7 +337,7 @@ fn right_and_wrong_passwords_and_every_aim_look_alike_until_the_commit() {
 #[test]
 fn a_try_keeps_its_id_under_any_ticket_and_names_the_version_of_that_ticket() {
     let (scene, retried) = (Scene::new(), typed(WRONG));
-    let attempt = |version, typed: &exchange::Try| {
+    let attempt = |version, typed: &exchange::Prover| {
         let opened = scene.open(&scene.opening(Purpose::Exchange), RIGHT, version);
         trying(scene.deliver(&scene.finishing(&opened, typed).bytes)).attempt
     };
@@ -363,7 +396,7 @@ fn an_expired_ticket_comes_after_current_ones_and_after_those_that_a_reopening_e
             issuers: &scene.keys.founding().charter.issuers,
         };
         let call = Call::unseal(&scene.keys, circumstances, &finish.bytes, rand::random());
-        let caller = call.ok().unwrap().caller;
+        let caller = admission::Caller::new(call.ok().unwrap().caller);
         caller
             .arrive(Duration::ZERO, &Recent::default(), &mut Vec::new())
             .0

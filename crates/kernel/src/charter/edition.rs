@@ -23,16 +23,6 @@ pub struct BadEdition(&'static str);
 impl Edition {
     const MAX_BYTES: usize = 8 << 10;
 
-    /// Takes from `file` only what an edition may change.
-    pub fn of(file: FleetFile) -> Self {
-        Self {
-            stretching: file.stretching,
-            sites: file.sites,
-            nearest: file.nearest,
-            gateway_roots: file.gateway_roots,
-        }
-    }
-
     pub fn replacing(&self, founding: FleetFile, serial: u32) -> FleetFile {
         FleetFile {
             serial,
@@ -45,13 +35,7 @@ impl Edition {
     }
 
     pub(crate) fn may_follow(&self, in_force: &InForce) -> Result<(), BadEdition> {
-        let rule = |holds, otherwise| {
-            if holds {
-                Ok(())
-            } else {
-                Err(BadEdition(otherwise))
-            }
-        };
+        let rule = |holds: bool, otherwise| holds.then_some(()).ok_or(BadEdition(otherwise));
         // A record keeps its cost for life. A cheap one stays cheap to guess at, and one beyond the clients'
         // bound could not be recovered once a later edition has named another.
         let (cost, founding) = (self.stretching, in_force.charter.stretching);
@@ -59,13 +43,8 @@ impl Edition {
             cost.validate().is_ok() && cost.lies_within(founding, Stretching::MOST),
             "its cost must be from the founders' to 256 MiB and 12 passes, with no more lanes than theirs",
         )?;
-        let sites = in_force
-            .charter
-            .seats
-            .last()
-            .map_or(0, |seat| usize::from(seat.site) + 1);
         rule(
-            self.sites.len() == sites,
+            self.sites.len() == in_force.charter.sites(),
             "it must list as many sites as the charter, since apps name them by number",
         )?;
         let addresses = || self.sites.iter().flatten().chain(&self.nearest);

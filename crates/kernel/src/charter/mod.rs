@@ -74,13 +74,7 @@ impl Charter {
     pub const WRITES: u64 = 750_000_000;
 
     pub fn validate(&self) -> Result<(), BadCharter> {
-        let rule = |holds, otherwise| {
-            if holds {
-                Ok(())
-            } else {
-                Err(BadCharter(otherwise))
-            }
-        };
+        let rule = |holds: bool, otherwise| holds.then_some(()).ok_or(BadCharter(otherwise));
         let no_gaps = self
             .seats
             .windows(2)
@@ -141,6 +135,15 @@ impl Charter {
         self.seats.get(usize::from(seat)).map(|holder| holder.site)
     }
 
+    /// Each log has a home site, so that no site leads them all.
+    pub fn home_of(&self, log: usize) -> u8 {
+        (log % self.sites()) as u8
+    }
+
+    pub fn sites(&self) -> usize {
+        self.seats.last().map_or(1, |it| usize::from(it.site) + 1)
+    }
+
     pub fn all_seats(&self) -> impl Iterator<Item = Seat> + use<> {
         0..self.seats.len() as Seat
     }
@@ -159,9 +162,9 @@ mod tests {
     fn a_custodian_that_anyone_can_sign_for_is_refused() {
         let one = std::array::from_fn(|at| u8::from(at == 0));
         let forged = Signature(std::array::from_fn(|at| u8::from(at == 0)));
-        assert!(PublicKey(one).signed(b"any order", &forged));
+        assert!(!PublicKey(one).signed(b"any order", &forged));
 
-        let mut charter = crate::fixtures::context(3).charter;
+        let mut charter = crate::fixtures::context(3).situation.charter;
         assert_eq!(charter.validate(), Ok(()));
         for key in [one, [0; 32]] {
             charter.custodians = vec![PublicKey(key)];

@@ -7,10 +7,8 @@ use raft::ProgressState;
 
 use super::inbox::Inbox;
 use super::node::Node;
-use super::pacing::{Pacing, is_presumed};
-use super::seats::{Joiners, succession};
+use super::seats::Joiners;
 use super::touch::{Heard, Touch};
-use crate::base::{LOGS, Seat};
 use crate::charter::amendment::InForce;
 use crate::charter::order::Incarnation;
 use crate::context::Context;
@@ -23,11 +21,7 @@ pub(super) struct Leader {
     pub inbox: Inbox,
     last_empty_entry: Duration,
     pub heard: Heard,
-    pub last_handover: Duration,
     pub snapshots_sent: BTreeMap<u64, Duration>,
-    pacing: Pacing,
-    /// The box that each log would most like as its leader.
-    pub favourites: [Seat; LOGS],
 }
 
 impl Leader {
@@ -40,10 +34,7 @@ impl Leader {
             // Raft has just begun the term with one, so no handover, however soon, stops the log's clock.
             last_empty_entry: cx.now,
             heard: Heard::new(cx.now),
-            last_handover: cx.now,
             snapshots_sent: BTreeMap::new(),
-            pacing: Pacing::default(),
-            favourites: std::array::from_fn(|log| succession(&cx.charter, log)[0]),
         }
     }
 
@@ -52,7 +43,6 @@ impl Leader {
         cx: &mut Context,
         node: &mut Node,
         joiners: &Joiners,
-        succession: &[Seat],
         in_force: &InForce,
     ) {
         self.heard.forget_the_removed(node);
@@ -61,21 +51,8 @@ impl Leader {
             node.doubt_the_silent();
         }
         self.heard.bear_with_silence(cx, node);
-        let committed = node.raw.raft.raft_log.committed;
-        self.pacing.tick(
-            cx,
-            committed,
-            node.raw
-                .raft
-                .mut_prs()
-                .iter_mut()
-                .filter(|(_, at)| !is_presumed(at)),
-        );
-        if cx.tuning.relays {
-            self.choose_routes(cx, node, joiners);
-        }
-        if node.raw.raft.lead_transferee.is_none() && !self.hand_over(cx, node, joiners, succession)
-        {
+        self.take_pace(cx, node, joiners);
+        if node.raw.raft.lead_transferee.is_none() {
             self.seat_newcomers(cx, node, joiners, in_force);
         }
     }

@@ -15,15 +15,14 @@ use crate::base::hardware::{Disk, Position};
 use crate::base::{LOGS, encode};
 use crate::keys::Keys;
 
-pub(crate) const LEDGER_FILES: [&str; LOGS] =
-    ["ledger-0", "ledger-1", "ledger-2", "ledger-3", "ledger-4"];
+pub const LEDGER_FILES: [&str; LOGS] = ["ledger-0", "ledger-1", "ledger-2", "ledger-3", "ledger-4"];
 
 /// How much of a ledger file is read or sent at once. It is more than any block.
-pub(crate) const CHUNK: usize = 2 << 20;
+pub const CHUNK: usize = 2 << 20;
 
 /// Names a whole ledger: its blocks, and the facts that are not yet in one.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Tip {
+pub struct Tip {
     pub head: Head,
     pub(super) tail: Vec<Fact>,
     /// The last entry that it reflects.
@@ -115,11 +114,6 @@ impl Ledger {
         self.tip.through = at;
     }
 
-    #[cfg(any(test, feature = "fill"))]
-    pub(crate) fn begin_next_entry(&mut self) {
-        self.tip.through.index += 1;
-    }
-
     /// Closes a block if enough facts have gathered. A charter command closes it at once, so that a restart finds it.
     pub(crate) fn end_entry(&mut self, keys: &Keys, block_facts: u32) -> Option<Piece> {
         let enacted = self
@@ -156,7 +150,7 @@ impl Ledger {
             }
             self.tip.tail.clear();
         }
-        self.guesses.flush();
+        self.flush();
         (self.tip.head.offset - start) as usize
     }
 
@@ -170,7 +164,7 @@ impl Ledger {
                 facts: tip.tail.clone(),
             };
             self.absorb(&unsealed, |locator| records.push(locator));
-            self.guesses.flush();
+            self.flush();
         }
         records
     }

@@ -11,8 +11,9 @@ pub(crate) mod chain;
 mod charter_commands;
 pub(crate) mod command;
 mod committed;
-#[cfg(feature = "fill")]
-pub(crate) mod fill;
+#[cfg(feature = "twin")]
+#[path = "../../../twin/src/facts.rs"]
+pub(crate) mod facts;
 mod guesses;
 mod last_tallies;
 mod packed;
@@ -33,8 +34,8 @@ use self::accounts::Accounts;
 use self::blocks::Tip;
 use self::chain::Head;
 use self::charter_commands::Enacted;
+pub(crate) use self::committed::Committed;
 use self::committed::CommittedCommand;
-pub(crate) use self::committed::{Committed, NeedsWitness};
 use self::guesses::{Edit, Guesses};
 use self::last_tallies::LastTallies;
 use self::rule::WrongTry;
@@ -91,7 +92,7 @@ pub(crate) enum SlotChange {
 }
 
 /// Bytes for the record file.
-pub(crate) type Put = (Slot, Sealed);
+pub type Put = (Slot, Sealed);
 
 /// One log's accounts.
 pub struct Ledger {
@@ -147,6 +148,7 @@ impl Ledger {
 
     /// Hands the ledger to another thread, for long work. The copy that stays has no accounts, and must rule on nothing.
     pub(crate) fn lend(&mut self) -> Box<Self> {
+        assert!(!self.is_lent, "an empty copy would come back as the ledger");
         let stays = Self {
             is_lent: true,
             accounts: Accounts::default(),
@@ -162,7 +164,7 @@ impl Ledger {
         Box::new(std::mem::replace(self, stays))
     }
 
-    pub(crate) fn is_lent(&self) -> bool {
+    pub fn is_lent(&self) -> bool {
         self.is_lent
     }
 
@@ -173,11 +175,16 @@ impl Ledger {
 
     fn learn(&mut self, fact: Fact) -> Option<SlotChange> {
         let change = self.learn_unflushed(fact);
-        self.guesses.flush();
+        self.flush();
         change
     }
 
-    /// It only writes to `guesses`, and never reads them. So many facts can share one flush.
+    fn flush(&mut self) {
+        self.accounts.flush();
+        self.guesses.flush();
+    }
+
+    /// It reads nothing that waits for a flush, so many facts can share one.
     fn learn_unflushed(&mut self, fact: Fact) -> Option<SlotChange> {
         self.tip.tail.push(fact.clone());
         let era = (self.tip.eras.len() - 1) as u16;
@@ -286,7 +293,7 @@ impl Ledger {
         puts: &mut Vec<Put>,
     ) -> Ruling {
         match command.into_kind() {
-            CommittedCommand::Attempt(attempt) => self.judge(attempt),
+            CommittedCommand::Attempt(attempt) => self.judge(attempt, keys),
             CommittedCommand::Tally(tally) => self.tally(tally, puts),
             CommittedCommand::Enroll(enrollment) => self.enroll(enrollment, keys, puts),
             CommittedCommand::Change(change) => self.change(change, keys, puts),
@@ -304,7 +311,7 @@ impl Ledger {
     }
 
     /// What belongs in a slot. A free slot has `NO_VERSION`.
-    pub(crate) fn locator(&self, slot: Slot) -> Option<Locator> {
+    pub fn locator(&self, slot: Slot) -> Option<Locator> {
         assert!(
             !self.is_lent,
             "a lent ledger would say that no slot is filled"
@@ -320,16 +327,16 @@ impl Ledger {
     }
 
     /// Whether the record is still the one in its slot.
-    pub(crate) fn holds(&self, locator: &Locator) -> bool {
+    pub fn holds(&self, locator: &Locator) -> bool {
         self.locator(locator.slot) == Some(*locator)
     }
 
-    pub(crate) fn slots(&self) -> Slot {
+    pub fn slots(&self) -> Slot {
         self.accounts.slots()
     }
 
     /// The log index up to which every command is reflected here.
-    pub(crate) fn through(&self) -> u64 {
+    pub fn through(&self) -> u64 {
         self.tip.through.index
     }
 
@@ -350,11 +357,11 @@ impl Ledger {
         self.tip.horizon = std::array::from_fn(|log| self.tip.horizon[log].max(seen[log]));
     }
 
-    pub(crate) fn head(&self) -> Head {
+    pub fn head(&self) -> Head {
         self.tip.head
     }
 
-    pub(crate) fn tip(&self) -> &Tip {
+    pub fn tip(&self) -> &Tip {
         &self.tip
     }
 }

@@ -1,0 +1,17 @@
+//! Admission: whom a box serves first when it is short of time.
+//!
+//! A call gets a [`Rank`] twice. Before any cryptography it has that of its link ([`Standing`]). Once it has
+//! opened it has that of its [`Caller`], from what the whole fleet has seen lately ([`Recent`]). The [`Queue`]
+//! serves the best rank first, and refuses whoever has waited too long.
+//!
+//! Nothing here sees a share, a proof or which way a verdict went, and nothing here matters for safety.
+
+mod caller;
+mod queue;
+mod recent;
+mod standing;
+
+pub use caller::Caller;
+pub use queue::{Pressure, Queue, Rank};
+pub use recent::Recent;
+pub use standing::Standing;

@@ -1,0 +1,103 @@
+use std::time::Duration;
+
+use super::*;
+use crate::kernel::LOGS;
+use crate::policy::context::{Duty, Effect, Shared};
+use crate::policy::fixtures::{in_seat, situation};
+use crate::policy::messages::Message;
+
+/// One of 45 boxes in five sites, linked to all the others.
+fn one_of_45(seat: Seat) -> Situation {
+    let mut cx = situation(45);
+    cx.charter
+        .seats
+        .iter_mut()
+        .for_each(|holder| holder.site /= 9);
+    cx.me = in_seat(seat);
+    cx.linked = (0..45).filter(|other| *other != seat).collect();
+    cx
+}
+
+/// Whom a box with an empty disk asks for a long ledger in so many seconds, if nobody has anything for it.
+fn asked(mut cx: Situation, log: usize, seconds: u64) -> Vec<Seat> {
+    let (mut blocks, mut source) = (BlockFetch::new(&cx, log), Source::new(&cx, log));
+    let mut shared = Shared::default();
+    while cx.now < Duration::from_secs(seconds) {
+        blocks.ask(&mut shared.at(&cx), &mut source, 0, 1 << 30);
+        blocks.got_nothing(&cx);
+        cx.now += cx.tuning.tick;
+    }
+    shared
+        .effects
+        .iter()
+        .filter_map(|effect| {
+            if let Effect::Send(to, _) = effect {
+                Some(*to)
+            } else {
+                None
+            }
+        })
+        .collect()
+}
+
+#[test]
+fn in_a_wiped_site_one_box_imports_each_log_and_the_next_takes_over_from_one_that_is_dead_or_stuck()
+{
+    let goes_afar = |cx, log, seconds| asked(cx, log, seconds).iter().any(|seat| seat / 9 != 2);
+    for log in 0..LOGS {
+        let importers: Vec<_> = (18..27)
+            .filter(|seat| goes_afar(one_of_45(*seat), log, 4))
+            .collect();
+        assert_eq!(importers, [18 + log as Seat]);
+    }
+    let mut bereft = one_of_45(19);
+    bereft.linked.remove(&18);
+    assert!(
+        goes_afar(bereft, 0, 1)
+            && goes_afar(one_of_45(19), 0, 5)
+            && !goes_afar(one_of_45(26), 0, 5)
+    );
+}
+
+#[test]
+fn the_middle_seats_are_asked_first_and_neighbours_before_all_others() {
+    let asked = asked(one_of_45(18), 0, 1);
+    assert_eq!(asked[0], 23);
+    assert!(
+        asked[..8].iter().all(|seat| seat / 9 == 2)
+            && asked[8..12].iter().all(|seat| seat % 9 == 5)
+    );
+}
+
+#[test]
+fn a_box_with_clients_lends_an_eighth_of_what_a_voter_does() {
+    let megabytes_in_ten_seconds = |duty| {
+        let (mut cx, mut lender, mut lent) = (one_of_45(0), Lender::new(0), 0);
+        let bytes = bytes::Bytes::from(vec![0; 1_000_000]);
+        // By the last ten seconds the burst is spent.
+        for tick in 0..1500 {
+            let mut shared = Shared {
+                duty,
+                ..Shared::default()
+            };
+            lender.lend_blocks(&mut shared.at(&cx), 1, 0);
+            match shared.effects.pop() {
+                Some(Effect::Send(_, frame)) => assert!(matches!(
+                    postcard::from_bytes(frame.for_host().unwrap()),
+                    Ok(Message::Log(0, LogMessage::Blocks { bytes, .. })) if bytes.is_empty()
+                )),
+                _ => {
+                    let (offset, bytes) = (0, bytes.clone());
+                    lender.reply(&mut shared.at(&cx), 1, LogMessage::Blocks { offset, bytes });
+                    lent += u32::from(tick >= 1000);
+                }
+            }
+            cx.now += cx.tuning.tick;
+        }
+        lent
+    };
+    assert_eq!(
+        [Duty::Clients, Duty::Votes, Duty::Nothing].map(megabytes_in_ten_seconds),
+        [50, 400, 500]
+    );
+}
