@@ -112,7 +112,8 @@ export class Courier {
           if (result === "overload") {
             pauseMs = afterOverload(overloads++);
             // The call then keeps to these gateways. They know it for a retry, and let new calls go first.
-            if (overloads % (2 * ENOUGH_WITNESSES) === 0) this.#goTo(this.#tour.at(-ENOUGH_WITNESSES) ?? post.gateway);
+            if (overloads % (2 * ENOUGH_WITNESSES) === 0)
+              this.#goTo(this.#tour.at(-ENOUGH_WITNESSES) ?? post.gateway);
           }
         } else if (dueAt === undefined) {
           // The silent post stays open, since its answer may only be slow.

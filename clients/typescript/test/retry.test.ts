@@ -43,6 +43,13 @@ test("an overloaded gateway is left alone for longer each time", async () => {
   assert.ok(gaps.length >= 5 && gaps.every((gap, at) => gap >= Math.min(100 * 2 ** at, 1600)), `${gaps}`);
 });
 
+test("a call that three gateways have had no room for keeps to them", async () => {
+  const fleet = new FakeFleet(always(HINT.overload, 5));
+  await recover(fleet);
+  assert.ok(fleet.heard.length > 6);
+  assert.equal(new Set(fleet.heard.map(({ site }) => site)).size, 3);
+});
+
 test("the app hears of no majority within two seconds, and the call still ends well if one returns", async () => {
   const fleet: FakeFleet = new FakeFleet([
     (heard) => (fleet.now < 5000 ? HINT.noMajority : working()(heard)),
