@@ -67,4 +67,4 @@ At the first attempt they differed: the simulator's jumps of the clock did not r
 
 ## Invariants that are now asserted
 
-A lane holds at most one try for an account. A chip has kept the marks before the journal says that it wrote. A change of seats is a swap. Request ids rise. A ledger is lent once.
+A wrong try is held before its ruling returns, and no hold is missed. Entries are applied in order, once. A chip has kept the marks before the journal says that it wrote. A change of seats is a swap. Request ids rise. A lent ledger rules on nothing.
