@@ -59,8 +59,8 @@ pub struct Files<'a> {
     pub(crate) storage: &'a mut Storage,
     pub(crate) ledger: &'a mut Ledger,
     pub(crate) keys: &'a Keys,
-    /// What the ledger must reach before Raft can take a snapshot or a copy.
-    pub goal: Option<&'a Tip>,
+    /// Its last facts are not sealed, so a host that could set it could write the ledger.
+    pub(crate) goal: Option<&'a Tip>,
     /// Where a checkpoint would stand.
     pub(crate) applied: Position,
 }
@@ -72,6 +72,11 @@ impl Files<'_> {
 
     pub fn ledger(&self) -> &Ledger {
         self.ledger
+    }
+
+    /// What the ledger must reach before Raft can take a snapshot or a copy.
+    pub fn goal(&self) -> Option<&Tip> {
+        self.goal
     }
 
     /// How much of the ledger file has been written.

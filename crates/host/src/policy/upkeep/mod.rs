@@ -98,7 +98,7 @@ impl Upkeep {
             let records = goal.records.saturating_sub(tip.records) + repairing;
             goal.head.offset.saturating_sub(tip.head.offset) + records * Locator::LEN as u64
         };
-        (self.progress).tick(cx, files.log(), files.goal.map_or(0, missing));
+        (self.progress).tick(cx, files.log(), files.goal().map_or(0, missing));
         // All five logs write in the same tick, so that one wake-up hears of them all.
         if cx.now >= self.next_write {
             self.next_write = cx.now + cx.ticks(WRITE_TICKS);
@@ -112,7 +112,7 @@ impl Upkeep {
 
     /// Works toward the goal, if there is one.
     pub fn poll(&mut self, cx: &mut Context, mut files: Files) {
-        self.goal_offset = files.goal.map_or(0, |goal| goal.head.offset);
+        self.goal_offset = files.goal().map_or(0, |goal| goal.head.offset);
         if !files.ledger().is_lent() {
             self.repair.want(cx, Reason::New, &files.absorb_goal());
             self.fetch_records(cx, &mut files);
