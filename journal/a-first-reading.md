@@ -30,3 +30,23 @@ The two traces are now in [the architecture](../docs/architecture.md#one-recover
 
 The TPM is 1,541 of the 6,136 new lines. A box now runs about twice as many lines as Juicebox's trusted code, and more than
 SVR2's, though those two were counted in another way.
+
+## A second reading, of the kernel alone
+
+Once the kernel was [walled off](kernel.md), another reviewer had the repository alone, and had to explain the limit from `crates/kernel` before opening any document.
+They found the argument: every wrong try beyond the five that are pardoned occupies a lane, tallied or not. They traced it through retries, crashes, old disks, reopenings and changes.
+
+**They also found a hole in the wall.** `Files::goal` was a public field, and a `Tip` can be decoded. A host could make a tip with facts of its choice, such as two fences that clear an account's
+holds, and have the ledger absorb it: unlimited guesses. No test had looked from the host's side. It is now private.
+
+| what misled | what was done |
+|---|---|
+| The proof, the architecture and the README's first lines left out that a TPM's reopening can undo 25 minutes. | All three now say so, and so does the kernel's first page. |
+| The kernel never named the platform, so `Keys` and `Operation` seemed to be the host's. | Its first page lists all that it takes on trust. |
+| "Count" meant the commit, the hold and the tally, and sent them looking for a counter. "Pardons only the first five" was false of the other lanes. | The rule's first lines are rewritten, and name the two things elsewhere that they rest on. |
+| `judge` in `calls/finish.rs` judges nothing. The first reader had said so too. | It is now `attempt`. `Hold`, the reason for no pardon, is `NoPardon`. |
+| "Host" meant the program and the machine, "clock" two clocks, and "above" both directions. | Reworded in the kernel and the README. Other documents still use "host" for the machine. |
+| The reading order left out the reopening's quorum, the check for forks and the host's files. | Added. |
+| The README did not say that the tenth wrong guess erases the key. | It does. |
+
+The glossary gained four of the twelve words that they missed. The rest are the code's own, and are explained where they are defined.

@@ -87,7 +87,7 @@ fn lay_out(args: &LayOut) -> Result<ExitCode> {
     for member in layout.members() {
         println!(
             "copy {} to {}",
-            folder.home_of(member).display(),
+            folder.preferred_site(member).display(),
             layout.place(member).host
         );
     }

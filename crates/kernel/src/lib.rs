@@ -1,17 +1,28 @@
-//! All that a box decides and that the promises rest on. It has no sockets, files or threads.
+//! All that one server of the fleet, a *box*, decides and that the promises rest on. It has no sockets, files or
+//! threads. `docs/glossary.md` has the words, and `docs/proofs.md` the argument that there is no eleventh guess.
 //!
-//! A try travels forward only: [`calls`] runs the exchange, a request picks its log, the proposer batches
-//! it, the log commits it, and the ledger judges it. **The rule "count, then compare" is `ledger/rule.rs`.**
-//! [`Vault`] ties these together. Events go in, and effects go out to the untrusted [`host`].
+//! A *try* is one typed password. It travels forward only: [`calls`] runs the exchange, a request picks its log, the
+//! proposer batches it, the log commits it, and the ledger judges it. **The rule "count, then compare" is
+//! `ledger/rule.rs`.** [`Vault`] ties these together. Events go in, and effects go out to the [`host`], which is the
+//! untrusted rest of the box's program.
 //!
-//! Each of these may use only those above it, and `tests/layers.rs` keeps it so.
+//! The kernel takes these on trust:
+//!
+//! - **The crate `platform`,** which alone stands between it and the host. It hides `Keys` and `Operation`, supplies
+//!   entropy and the monotonic clock, authenticates and encrypts the links, and starts one vault for one chip.
+//! - **The chip** keeps its secrets and never forgets its marks. A TPM's marks can be put back, so there each reopening
+//!   can undo 25 minutes of commits, wrong guesses included (`disk/journal/floor.rs`). A stand-in file gives no bound.
+//! - **Its libraries:** `raft` is correct, and the cryptography takes constant time.
+//! - **SPAKE2+:** a phone's share commits it to one password (`docs/threat-model.md` has the argument).
+//!
+//! Each folder may use only those earlier in this table, and `tests/layers.rs` keeps it so.
 //!
 //! | | |
 //! |---|---|
 //! | `base` | ids, signatures, the hardware's traits, the tuning |
 //! | `charter` | who is in the fleet, and the custodians' orders |
 //! | `keys` | the fleet's secrets |
-//! | `ledger` | commands, records and the whole rule |
+//! | `ledger` | commands, records and the rule |
 //! | `frames` | what boxes say to each other |
 //! | `operator` | what a box tells its operator |
 //! | `disk` | the journal and the store, which block on the disk |

@@ -46,7 +46,7 @@ pub use self::link::{Link, PEER_SILENCE, Receiver, Sender};
 pub use self::process::CHIP_PATIENCE;
 use self::tls::ChipTls;
 
-/// The kernel without its `keys`. All that is dangerous in the rest takes a `&Keys`.
+/// The kernel without its `keys`. All that is dangerous in the rest is private, or takes a `&Keys`.
 pub mod kernel {
     pub use hushvault_kernel::{
         CHUNK, Event, Files, Head, JournalDone, JournalJob, LEDGER_FILES, LOGS, Ledger, Locator,

@@ -27,7 +27,7 @@ impl Leaders {
     /// Passes the log to its home site, or to anyone if this box is leaving or its disk holds the log up.
     pub fn heir(&mut self, cx: &mut Context, lead: &Lead) -> Option<Incarnation> {
         let log = lead.log;
-        let at_home = |seat| cx.charter.site_of(seat) == Some(cx.charter.home_of(log));
+        let at_home = |seat| cx.charter.site_of(seat) == Some(cx.charter.preferred_site(log));
         let is_slow = |since| !cx.within(SLOW_DISK_TICKS, since);
         let stuck = lead.is_choked || lead.unsynced_since.is_some_and(is_slow);
         let content =
@@ -72,7 +72,7 @@ pub fn succession(charter: &Charter, log: usize) -> Vec<Seat> {
         let turn = (usize::from(seat) - first + size - log % size) % size;
         (
             turn,
-            (usize::from(site) + charter.sites() - usize::from(charter.home_of(log)))
+            (usize::from(site) + charter.sites() - usize::from(charter.preferred_site(log)))
                 % charter.sites(),
         )
     });

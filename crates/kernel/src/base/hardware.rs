@@ -40,7 +40,7 @@ pub(crate) fn first_term(era: u32) -> u64 {
     u64::from(era) << 32
 }
 
-/// A chip's memory of what its box has promised. Nothing in it ever goes down.
+/// A chip's memory of what its box has promised. Nothing in it may go down, but see `Chip::begin_advance`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Marks {
     /// The box acknowledges nothing from an older era, and accepts no order for this one.

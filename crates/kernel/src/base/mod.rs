@@ -17,7 +17,7 @@ pub type Seat = u8;
 /// Chosen by the caller and never reused, to match an outcome with its request.
 pub type RequestId = u64;
 
-/// Keeps a method for one file of a higher folder. That file names a witness which only it can make, and the compiler
+/// Keeps a method for one file of a folder that uses this one. That file names a witness which only it can make, and the compiler
 /// allows no second implementation.
 pub(crate) trait NeedsWitness {
     type Witness;

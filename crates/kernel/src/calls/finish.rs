@@ -24,7 +24,7 @@ pub(super) fn start(line: Line, ticket: Ticket, finish: Finish, current: bool) -
             Waiting::Answer,
         )),
         _ if !current => return line.answer(Answer::Again),
-        (Finish::Try(typed), Some(opened)) => judge(keys, account, *opened, typed),
+        (Finish::Try(typed), Some(opened)) => attempt(keys, account, *opened, typed),
         (Finish::Reset(new), Some(opened)) => reset(keys, account, &opened, new),
         (Finish::Enroll(enroll), None) => enrollment(keys, account, enroll),
         (Finish::Delete, None) => Ok((Operation::Delete, Waiting::Answer)),
@@ -37,7 +37,7 @@ pub(super) fn start(line: Line, ticket: Ticket, finish: Finish, current: bool) -
 
 /// Makes the attempt, and compares nothing: `Ledger::judge` does that, after the commit. From here until then
 /// nothing depends on the password. No objection does either.
-fn judge(
+fn attempt(
     keys: &Keys,
     account: AccountHash,
     opened: Opened,

@@ -18,7 +18,7 @@ pub(crate) struct Ticket {
     era: u32,
     /// In seconds since the Unix epoch.
     expiry: u64,
-    /// A host owns its box's clock, so expiry alone would not end the tickets that a stolen issuer's key has opened.
+    /// The host tells the time of day, so expiry alone would not end the tickets that a stolen issuer's key has opened.
     issuer: IssuerName,
     pub account: AccountHash,
     /// Admission ranks a `finish` by this token's use, so saved-up tickets gain nothing.

@@ -135,8 +135,8 @@ impl Charter {
         self.seats.get(usize::from(seat)).map(|holder| holder.site)
     }
 
-    /// Each log has a home site, so that no site leads them all.
-    pub fn home_of(&self, log: usize) -> u8 {
+    /// Where a log should be led, so that no site leads them all.
+    pub fn preferred_site(&self, log: usize) -> u8 {
         (log % self.sites()) as u8
     }
 

@@ -7,13 +7,14 @@
 //! | `opening` | when the custodians' order has a majority |
 //! | `seats` | a new incarnation takes its box's seat by joint consensus |
 //! | `elections` | who may stand in a new era |
+//! | `leader` | `keep_time` bounds a rollback on TPMs |
 //! | `message`, `memory_log` | what Raft is given to read |
 //!
 //! | only for speed | |
 //! |---|---|
 //! | `touch` | whether a leader or a follower is there |
 //! | `inbox` | when a leader cuts an entry |
-//! | `leader`, `pacing`, `handover` | a leader's other duties, but for `keep_time`, which bounds a rollback on TPMs |
+//! | `pacing`, `handover` | a leader's other duties |
 
 pub(crate) mod commit;
 mod elections;
@@ -364,7 +365,9 @@ impl Consensus {
         match leader {
             None => Reach::Lost,
             Some(leader) if !cx.is_in_this_site(leader) => Reach::LedElsewhere,
-            Some(leader) if cx.charter.site_of(leader) == Some(cx.charter.home_of(self.log)) => {
+            Some(leader)
+                if cx.charter.site_of(leader) == Some(cx.charter.preferred_site(self.log)) =>
+            {
                 Reach::LedInThisSite
             }
             Some(_) => Reach::LedHereForNow,

@@ -1,4 +1,4 @@
-//! What the parts of the vault above this folder share: the time, the links to peers, the keys and the host.
+//! What the parts of the vault share: the time, the links to peers, the keys and the host.
 
 pub mod host;
 mod outcome;

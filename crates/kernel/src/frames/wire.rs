@@ -8,7 +8,8 @@ use crate::base::encode;
 use crate::charter::order::Incarnation;
 use crate::keys::Keys;
 
-/// An encoded frame. Its bytes are only for a link between chips, so it takes the fleet's keys to get at them.
+/// An encoded frame. Its bytes are only for a link between chips, so getting at them takes a `Keys`.
+/// That is only a token, which no host can make or name.
 #[derive(Clone)]
 pub struct Wire(pub(crate) Bytes);
 

@@ -4,10 +4,14 @@
 //! a try, so that a box can use the one that is led in its own site. In that role a log is a *lane*.
 //!
 //! A lane that finds a try wrong *holds* it, and compares nothing more for that account until the try is
-//! *pardoned*. The home log pardons only the first five wrong tries. Every other one blocks a lane for good.
-//! Five pardons and five lanes make ten guesses: never more, and never fewer.
+//! *pardoned*. The home log pardons the first five wrong tries. Each later one blocks one lane for good: the one that
+//! its tally names. So five pardons and five lanes make ten guesses. A right try clears nothing.
 //!
-//! So it is the hold that spends a guess. The tally only makes it show in `guesses_left`, and earns the pardon.
+//! No counter goes up and down. "Count" is the commit of the attempt, and a wrong one is held in the same step that
+//! compares it. The tally only makes that show in `guesses_left`, and earns the pardon.
+//!
+//! "Never more" rests on two things elsewhere: no log loses a commit (see `lib.rs`), and `requests/lanes.rs` tallies a
+//! try under a lane that really holds it. "Never fewer" holds while every lane has allowance left.
 
 mod attempt;
 
@@ -44,7 +48,7 @@ pub struct Pardon(TryId, u8);
 
 /// Why the home log gives no pardon for a try that a lane holds.
 #[derive(Debug, PartialEq)]
-pub(crate) enum Hold {
+pub(crate) enum NoPardon {
     Untallied,
     Final,
 }
@@ -84,19 +88,19 @@ impl Ledger {
         account: AccountHash,
         lane: usize,
         held: TryId,
-    ) -> Result<Pardon, Hold> {
+    ) -> Result<Pardon, NoPardon> {
         let tallied = self
             .guesses
             .tallied(account)
             .enumerate()
             .find(|(_, wrong)| wrong.id == held);
         match tallied {
-            None => Err(Hold::Untallied),
+            None => Err(NoPardon::Untallied),
             // A retry may have reached several lanes. It is one guess, so it blocks only one of them.
             Some((earlier, wrong)) if earlier < PARDONS || usize::from(wrong.lane) != lane => {
                 Ok(Pardon(held, lane as u8))
             }
-            Some(_) => Err(Hold::Final),
+            Some(_) => Err(NoPardon::Final),
         }
     }
 

@@ -14,7 +14,7 @@ use crate::consensus::Reach;
 use crate::context::Context;
 use crate::keys::{AccountHash, TryId};
 use crate::ledger::command::{Attempt, Command, Matched, Milestone, Refund, Tally};
-use crate::ledger::rule::{Hold, Pardon, WrongTry};
+use crate::ledger::rule::{NoPardon, Pardon, WrongTry};
 use crate::replica::{Logs, Replica};
 
 /// Sends an attempt to the quickest lane that may compare it, and returns the log to wait for.
@@ -159,7 +159,7 @@ fn is_free(logs: &Logs, lane: usize, account: AccountHash) -> bool {
 }
 
 /// What an attempt must show in this lane. A lane that holds nothing needs no pardon.
-fn pardon(logs: &Logs, lane: usize, account: AccountHash) -> Result<Option<Pardon>, Hold> {
+fn pardon(logs: &Logs, lane: usize, account: AccountHash) -> Result<Option<Pardon>, NoPardon> {
     let held = logs[lane].ledger.held(account);
     held.map(|held| logs[account.home()].ledger.pardon(account, lane, held))
         .transpose()
@@ -168,14 +168,14 @@ fn pardon(logs: &Logs, lane: usize, account: AccountHash) -> Result<Option<Pardo
 /// Whether every lane in which the account has a guess left has spent its allowance.
 pub(crate) fn is_out_of_allowance(logs: &Logs, account: AccountHash) -> bool {
     let spent = |lane: usize| logs[lane].ledger.is_spent(Budget::Allowance);
-    let blocked = |lane: usize| pardon(logs, lane, account) == Err(Hold::Final);
+    let blocked = |lane: usize| pardon(logs, lane, account) == Err(NoPardon::Final);
     (0..LOGS).any(spent) && (0..LOGS).all(|lane| spent(lane) || blocked(lane))
 }
 
 /// Proposes the tally of a held try, and says whether it needed one.
 fn tally(cx: &Context, logs: &mut Logs, lane: usize, account: AccountHash, id: TryId) -> bool {
     let home = &mut logs[account.home()];
-    let untallied = home.ledger.pardon(account, lane, id) == Err(Hold::Untallied);
+    let untallied = home.ledger.pardon(account, lane, id) == Err(NoPardon::Untallied);
     if untallied {
         home.proposer.commit(
             cx,

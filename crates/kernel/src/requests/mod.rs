@@ -51,7 +51,7 @@ pub struct Request {
 }
 
 impl Request {
-    /// A host cannot call this, since it can neither name nor decode an `Operation`.
+    /// A host cannot call this, since the platform does not export `Operation`, and it cannot be decoded.
     pub fn new(account: AccountHash, operation: Operation) -> (Self, Receipt) {
         let receipt = Receipt::default();
         let request = Self {

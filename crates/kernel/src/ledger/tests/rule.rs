@@ -1,6 +1,6 @@
 use super::*;
 use crate::base::hardware::{Position, first_term};
-use crate::ledger::rule::Hold;
+use crate::ledger::rule::NoPardon;
 use crate::ledger::rulings::{Known, NoRecord};
 
 #[test]
@@ -71,7 +71,7 @@ fn the_pardon_for_a_duplicate_does_not_free_the_lane_that_it_blocks() {
     ledgers.guess(2, 5);
     assert_eq!(
         ledgers.home().pardon(ledgers.account, 1, id(5)),
-        Err(Hold::Final)
+        Err(NoPardon::Final)
     );
     let for_lane_2 = ledgers.attempt(2, RIGHT);
     assert!(matches!(
