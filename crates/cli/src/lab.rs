@@ -34,7 +34,7 @@ pub enum Command {
     Fill(bench::Fill),
     /// Check a recorded history against the promises.
     Check(check::Args),
-    /// Run the real core under faults in virtual time, replayable by seed.
+    /// Run the real kernel under faults in virtual time, replayable by seed.
     Simulate(simulate::Args),
 }
 
@@ -87,7 +87,7 @@ fn lay_out(args: &LayOut) -> Result<ExitCode> {
     for member in layout.members() {
         println!(
             "copy {} to {}",
-            folder.home_of(member).display(),
+            folder.preferred_site(member).display(),
             layout.place(member).host
         );
     }
