@@ -116,13 +116,14 @@ impl World {
         self.sign_amendment(change);
     }
 
-    fn sign_amendment(&mut self, change: Provision) {
+    pub fn sign_amendment(&mut self, change: Provision) -> Signed<Amendment> {
         if let Provision::TopUp { guesses } = change {
             self.amendments.ever_allowed += guesses;
         }
         let signed = ceremony::sign(self.next_amendment(change), &self.custodians.keys);
         self.submit_amendment(&signed);
-        self.amendments.genuine.push(signed);
+        self.amendments.genuine.push(signed.clone());
+        signed
     }
 
     fn next_amendment(&self, change: Provision) -> Amendment {
@@ -134,7 +135,7 @@ impl World {
     }
 
     /// Replacing a chip loses a box with its disk, so it keeps to the same limits as that fault.
-    fn order_chip(&mut self) -> Option<Provision> {
+    pub fn order_chip(&mut self) -> Option<Provision> {
         let room = self.machines.len() + self.amendments.crates.len() < 2 * self.plan.boxes;
         let in_office = (0..self.machines.len()).filter(|index| !self.machines[*index].superseded);
         let mut victims = self.dice.sample(in_office, 1);
@@ -397,7 +398,8 @@ impl World {
         for index in 0..self.machines.len() {
             if self.machines[index].seat == seat {
                 self.machines[index].superseded = true;
-                if !self.operator.at_large || self.dice.chance(0.5) {
+                let is_kept = self.hosts.borrow().is_hostile(index);
+                if !is_kept && (!self.operator.at_large || self.dice.chance(0.5)) {
                     self.machines[index].retired = true;
                     self.kill(index);
                 }

@@ -14,7 +14,10 @@ const ACCOUNT: usize = 99;
 
 impl World {
     pub fn stage_attacks(&mut self, sound_disks: bool) -> Checked {
-        if self.dice.chance(0.3)
+        let may_scheme = self.plan.hostile && self.plan.amendments && self.tampered_disks() == 0;
+        if may_scheme && self.dice.chance(0.5) {
+            self.seat_a_retired_chip()?;
+        } else if self.dice.chance(0.3)
             && self.call_alone(ACCOUNT, Op::Enroll, Manner::default())? == Some(Got::Enrolled)
         {
             self.recover_behind_the_count()?;

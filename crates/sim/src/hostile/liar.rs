@@ -187,6 +187,10 @@ impl Host for Liar {
 
     fn pace(&mut self, at: &Situation, lead: Lead) -> Vec<(Incarnation, Pace)> {
         let mut paces = self.policy.pace(at, lead);
+        if let Some(heir) = self.gang().heir {
+            paces.retain(|(_, pace)| !matches!(pace, Pace::HandOver));
+            paces.push((heir, Pace::HandOver));
+        }
         while self.lies(Lie::FalsePace) {
             let gang = &mut *self.gang();
             let pace = match gang.dice.below(10) {

@@ -7,6 +7,7 @@
 mod jobs;
 mod liar;
 mod meddling;
+mod scheme;
 mod traffic;
 
 use std::cell::RefCell;
@@ -109,6 +110,8 @@ pub struct Gang {
     ledgers: [Vec<u8>; LOGS],
     /// Every incarnation that has started, the oldest first.
     names: Vec<Incarnation>,
+    /// Whom they all want to lead.
+    heir: Option<Incarnation>,
     /// These three wait for the world to take them.
     told: Vec<Lie>,
     outbox: Vec<(Seat, Wire)>,
@@ -135,13 +138,14 @@ impl Gang {
             records: Vec::new(),
             ledgers: Default::default(),
             names: Vec::new(),
+            heir: None,
             told: Vec::new(),
             outbox: Vec::new(),
             unheard: Vec::new(),
         }))
     }
 
-    fn is_hostile(&self, machine: usize) -> bool {
+    pub fn is_hostile(&self, machine: usize) -> bool {
         self.habits.contains_key(&machine)
     }
 
@@ -281,6 +285,7 @@ impl World {
 
     pub fn reform_hosts(&mut self) -> Checked {
         self.hosts.borrow_mut().habits.clear();
+        self.hosts.borrow_mut().heir = None;
         let mut liars = self.running();
         liars.retain(|it| self.process(it.machine).has_lied);
         liars.iter().for_each(|it| self.kill(it.machine));
