@@ -43,7 +43,7 @@ impl Leader {
         cx: &mut Context,
         node: &mut Node,
         joiners: &Joiners,
-        in_force: &InForce,
+        in_force: Option<&InForce>,
     ) {
         self.heard.forget_the_removed(node);
         self.retry_snapshots(cx, node);
@@ -52,7 +52,7 @@ impl Leader {
         }
         self.heard.bear_with_silence(cx, node);
         self.take_pace(cx, node, joiners);
-        if node.raw.raft.lead_transferee.is_none() {
+        if let Some(in_force) = in_force.filter(|_| node.raw.raft.lead_transferee.is_none()) {
             self.seat_newcomers(cx, node, joiners, in_force);
         }
     }

@@ -173,7 +173,12 @@ impl Consensus {
     }
 
     /// The rest of a tick, once its first part has been carried out.
-    pub fn tick_as_leader(&mut self, cx: &mut Context, joiners: &Joiners, in_force: &InForce) {
+    pub fn tick_as_leader(
+        &mut self,
+        cx: &mut Context,
+        joiners: &Joiners,
+        in_force: Option<&InForce>,
+    ) {
         let Some(leader) = &mut self.leader else {
             return;
         };

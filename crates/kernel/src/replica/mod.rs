@@ -165,8 +165,9 @@ impl Replica {
     pub fn tick(&mut self, cx: &mut Context, joiners: &Joiners, ruled: &mut Rulings) {
         self.consensus.tick(cx, joiners);
         self.advance(cx, ruled);
-        self.consensus
-            .tick_as_leader(cx, joiners, self.ledger.in_force());
+        // A host can keep the ledger lent while a chip is retired, and that chip must not get its seat back.
+        let in_force = self.is_usable().then(|| self.ledger.in_force());
+        self.consensus.tick_as_leader(cx, joiners, in_force);
         self.send_batches(cx);
         let view = self.consensus.view();
         let is_current = view.is_current && self.is_usable();
