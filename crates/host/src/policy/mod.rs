@@ -108,8 +108,9 @@ impl Policy {
                 cx.send(relay.seat(), Wire::relay(parcel, to))
             }
         }
-        // An acknowledgement goes back the way that the append came.
-        let relay = fed_by.filter(|relay| *relay == me || cx.linked.contains(relay));
+        // An acknowledgement goes back the way that the append came. Only a neighbour would pass it on.
+        let relay = fed_by.filter(|it| *it == me || cx.linked.contains(it));
+        let relay = relay.filter(|it| cx.is_in_this_site(*it));
         for parcel in parcels {
             let to = parcel.to().seat();
             match relay.filter(|_| parcel.is_acknowledgement()) {
