@@ -50,7 +50,8 @@ impl Storage {
         let flushed = self.flushing.take()?;
         self.flushed_through = flushed.tip.through.index;
         self.flushed_offset = flushed.tip.head.offset;
-        Some(flushed)
+        // A host can flush a ledger that has just come back, and is still behind its log.
+        Some(flushed).filter(|it| it.tip.through.index >= it.at.index)
     }
 }
 
@@ -159,5 +160,31 @@ impl Files<'_> {
             self.storage.blocks.push(Piece { offset, bytes });
         }
         end
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixtures::context;
+
+    /// The journal would drop the entries in between, and a log that opened from it could never fill the gap.
+    #[test]
+    fn a_ledger_that_is_behind_its_log_makes_no_checkpoint() {
+        let keys = context(1).keys;
+        let [mut ledger, ..] = Ledger::for_each_log(&keys);
+        let mut storage = Storage::new(&ledger);
+        let checkpoints = [1, 2].map(|index| {
+            let mut files = Files {
+                storage: &mut storage,
+                ledger: &mut ledger,
+                keys: &keys,
+                goal: None,
+                applied: Position { term: 1, index },
+            };
+            files.flush();
+            storage.flushed().is_some()
+        });
+        assert_eq!(checkpoints, [true, false]);
     }
 }
