@@ -21,6 +21,9 @@ mod disk;
 mod disk_format;
 mod driver;
 mod error;
+#[cfg(forgeries)]
+#[path = "../tests/forgeries/attempts.rs"]
+mod forgeries;
 mod handle;
 pub mod http;
 mod metrics;

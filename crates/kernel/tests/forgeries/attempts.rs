@@ -2,6 +2,8 @@
 //!
 //! A line that ends in a comment must get that error, and no other line may get any.
 
+use serde::{Deserializer, Serializer};
+
 use crate::base::encode;
 use crate::consensus::commit::Majority;
 use crate::keys::{Keys, TryId};
@@ -41,6 +43,15 @@ fn reading_the_proofs(attempt: Attempt) {
     let _ = attempt.proofs; // E0616 field `proofs` of struct `Attempt` is private
     encode(&attempt); // E0277 `Attempt: serde::Serialize` is not satisfied
     format!("{attempt:?}"); // E0277 `Attempt` doesn't implement
+}
+
+fn using_the_codec_of_commands<'a>(
+    attempt: Attempt,
+    to: impl Serializer,
+    from: impl Deserializer<'a>,
+) {
+    attempt.encode(to); // E0624 method `encode` is private
+    Attempt::decode(from); // E0624 associated function `decode` is private
 }
 
 /// In an encoded command the expected proof is encrypted, so it would take this to compare the two.

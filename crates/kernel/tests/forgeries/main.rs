@@ -2,52 +2,36 @@
 //!
 //! A `compile_fail` example or `trybuild` would build outside the crate, and so fail merely because it cannot name them.
 
-use std::process::Command;
+mod compiler;
 
-const FILE: &str = "tests/forgeries/attempts.rs";
+use std::fs;
+use std::path::{Path, PathBuf};
 
 #[test]
 fn no_proof_token_can_be_forged_even_inside_the_kernel() {
-    let check =
-        "rustc --package hushvault-kernel --lib --profile check --offline --message-format short";
-    let output = Command::new(env!("CARGO"))
-        .args(check.split(' '))
-        .args([
-            "--color",
-            "never",
-            "--",
-            "--cfg",
-            "forgeries",
-            "--allow",
-            "warnings",
-        ])
-        .output()
-        .unwrap();
-    let printed = String::from_utf8_lossy(&output.stderr);
-    let errors: Vec<_> = printed
-        .lines()
-        .filter(|line| line.contains(": error"))
-        .collect();
+    compiler::refuses_just_what_is_marked(include_str!("attempts.rs"));
+}
 
-    let lines = (1..).zip(include_str!("attempts.rs").lines());
-    let expected: Vec<_> = lines
-        .filter_map(|(number, line)| Some((number, line.split_once("; // ")?.1.split_once(' ')?)))
-        .collect();
-    for (number, (code, words)) in &expected {
-        let place = format!("{FILE}:{number}:");
-        let found = errors.iter().any(|error| {
-            [&*place, code, words]
-                .iter()
-                .all(|part| error.contains(part))
-        });
-        assert!(
-            found,
-            "line {number} of {FILE} should get {code}, \"{words}\". The compiler said:\n{printed}"
-        );
+/// An encoded command shows the presented proof, and `Attempt::new` encrypts whatever it is told to expect. So code
+/// that called it could compare the two. The compiler cannot forbid that, since the simulator's load calls it too.
+#[test]
+fn only_the_call_that_has_both_proofs_makes_an_attempt() {
+    let source = Path::new(env!("CARGO_MANIFEST_DIR")).join("src");
+    let mut makers = files_in(&source);
+    makers.retain(|path| {
+        let text = fs::read_to_string(path).unwrap();
+        let code = text.split("#[cfg(test)]\nmod tests {").next().unwrap();
+        code.contains("Attempt::new")
+    });
+    assert_eq!(makers, [source.join("calls/finish.rs")]);
+}
+
+fn files_in(path: &Path) -> Vec<PathBuf> {
+    match fs::read_dir(path) {
+        _ if path.file_stem().is_some_and(|name| name == "tests") => Vec::new(),
+        Ok(inside) => inside
+            .flat_map(|it| files_in(&it.unwrap().path()))
+            .collect(),
+        Err(_) => vec![path.to_owned()],
     }
-    assert_eq!(
-        errors.len(),
-        expected.len(),
-        "something else does not compile:\n{printed}"
-    );
 }
