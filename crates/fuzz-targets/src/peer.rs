@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use hushvault_box::parsers::{self, Hello};
-use hushvault_kernel::{Event, MAX_FRAME, encode};
+use hushvault_kernel::{Event, MAX_FRAME, Seat, Wire, encode};
+use hushvault_platform::parsers;
 use tokio::runtime::{Builder, Runtime};
 
-use crate::fleet::{ENROLLED, ERA, Fleet, MEMBERSHIP, Reused, SEATS};
+use crate::fleet::{ENROLLED, ERA, Fleet, KEYS, MEMBERSHIP, Reused, SEATS};
 use crate::{Target, tagged};
 
 struct Timers(Runtime);
@@ -23,20 +23,18 @@ pub struct Hellos(Timers);
 
 impl Target for Hellos {
     fn seeds(&self) -> Vec<Vec<u8>> {
+        // A member's hello, a blank chip's, and a welcome.
         let hellos = [
-            Hello::Member([1; 32], MEMBERSHIP.tenure),
-            Hello::Unfounded,
-            Hello::Welcome(MEMBERSHIP.clone()),
+            encode(&(0_u8, [1_u8; 32], MEMBERSHIP.tenure)),
+            encode(&1_u8),
+            encode(&(2_u8, &*MEMBERSHIP, None::<()>)),
         ];
         let framed = |body: Vec<u8>| [&[0, 1], &(body.len() as u16).to_be_bytes(), &*body].concat();
-        hellos.iter().map(encode).map(framed).collect()
+        hellos.map(framed).into()
     }
 
-    fn run(&mut self, mut input: &[u8]) -> bool {
-        match self.0.0.block_on(parsers::hello(&mut input)) {
-            Ok(Hello::Welcome(membership)) => membership.charter.validate().is_ok(),
-            other => other.is_ok(),
-        }
+    fn run(&mut self, input: &[u8]) -> bool {
+        self.0.0.block_on(parsers::hello(input))
     }
 }
 
@@ -62,6 +60,10 @@ impl Target for Links {
 /// One frame into a live fleet. The first byte picks its sender and its receiver.
 #[derive(Default)]
 pub struct Frames(Reused);
+
+fn received(from: Seat, frame: Bytes) -> Event {
+    Event::Frame(from, Wire::received(&KEYS, frame))
+}
 
 const LIFETIME: usize = 300;
 const INPUTS_A_TICK: usize = 8;
@@ -93,18 +95,12 @@ impl Target for Frames {
         }
         let age = self.0.inputs % LIFETIME;
         // A box that hears of a later era ignores all Raft frames after it, so that waits until near the end.
-        if let ([0, _, 0, era, ..], true) = (&mut frame[..], age < LIFETIME * 9 / 10) {
+        if let ([1, _, 0, era, ..], true) = (&mut frame[..], age < LIFETIME * 9 / 10) {
             *era = ERA as u8;
         }
         let fleet = self.0.for_one_of(LIFETIME);
         let bad_frames = fleet.bad_frames;
-        fleet.deliver(
-            to,
-            Event::Frame {
-                from,
-                frame: frame.into(),
-            },
-        );
+        fleet.deliver(to, received(from, frame.into()));
         if age.is_multiple_of(INPUTS_A_TICK) {
             fleet.tick();
         }
@@ -126,7 +122,7 @@ mod tests {
         }
         (ENROLLED..2 * ENROLLED).for_each(|number| fleet.enroll(number));
         for (from, to, frame) in std::mem::take(&mut fleet.sent) {
-            fleet.deliver(to, Event::Frame { from, frame });
+            fleet.deliver(to, received(from, frame));
         }
         assert_eq!(fleet.bad_frames, 0);
     }
@@ -150,13 +146,7 @@ mod tests {
         for (from, to, frame) in proposals {
             let mut frame = frame.to_vec();
             frame[3] -= 1;
-            fleet.deliver(
-                to,
-                Event::Frame {
-                    from,
-                    frame: frame.into(),
-                },
-            );
+            fleet.deliver(to, received(from, frame.into()));
         }
         (ENROLLED..3 * ENROLLED).for_each(|number| fleet.enroll(number));
     }

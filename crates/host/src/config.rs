@@ -5,10 +5,10 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use hushvault_kernel::Tuning;
+use hushvault_platform::TpmConfig;
 use serde::{Deserialize, Serialize};
 
-use crate::tpm::TpmConfig;
+use crate::kernel::Tuning;
 
 /// `docs/configuration.md` describes each field. A release for real hosts refuses those that only the lab needs.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,16 +1,17 @@
 //! Every timeout, bound and size of the box's body that is a matter of choice. None of them matters for safety.
 //!
-//! The core's are in `hushvault_kernel::tuning`. The relations between them are asserted at the end.
+//! The kernel's are in `hushvault_platform::kernel::tuning`. The relations between them are asserted at the end.
 
 use std::time::Duration;
 
-use hushvault_kernel::tuning::{LINK_QUEUE_BYTES, LONGEST_WAIT_WHEN_LEAVING, MAX_WAITING};
 use hushvault_link::{MAX_UNDER_WAY, SILENCE_S};
+use hushvault_platform::{CHIP_PATIENCE, PEER_SILENCE};
+
+use crate::kernel::tuning::LONGEST_WAIT_WHEN_LEAVING;
+use crate::policy::tuning::{LINK_QUEUE_BYTES, MAX_WAITING};
 
 // Starting and stopping.
 
-/// How long a box waits for a predecessor that is stopping to let go of the chip.
-pub const CHIP_PATIENCE: Duration = Duration::from_secs(5);
 /// Ports close a moment after the chip is free, when a predecessor is still dying.
 pub const PORT_PATIENCE: Duration = Duration::from_secs(2);
 /// How long a graceful stop may take. It leaves a busy machine a second of the five that operators
@@ -45,8 +46,6 @@ pub const ADMIN_CONNECTIONS: usize = 64;
 pub const ADMIN_PATIENCE: Duration = Duration::from_secs(10);
 /// Room for a charter of 255 seats.
 pub const MAX_ADMIN_REQUEST_BYTES: usize = 64 << 10;
-/// Each came in one request, so a report stays within the 4 MiB that the tools read.
-pub const AMENDMENTS_IN_A_REPORT: usize = 50;
 /// Pings come late and tell whole seconds, so a clock that is nearly right is better than what
 /// they say.
 pub const CLOCK_TOLERANCE: Duration = Duration::from_secs(10);
@@ -103,13 +102,8 @@ pub const LONGEST_BACKOFF: Duration = Duration::from_millis(400);
 pub const CONFIG_GLANCE: Duration = Duration::from_secs(1);
 /// Between pings, which keep an idle link up and tell the time.
 pub const PING_AFTER: Duration = Duration::from_secs(1);
-/// A link ends after this long a silence. TCP would retry a dead path for minutes, and ever more
-/// slowly.
-pub const PEER_SILENCE: Duration = Duration::from_secs(3);
 /// Frames are gathered into one write until it is this large.
 pub const WRITE_BYTES: usize = 64 << 10;
-/// rustls alone would make a system call for every 4 KiB.
-pub const TLS_READ_BYTES: usize = 32 << 10;
 /// The runtime's timers fire up to 2 ms late, and by this much on average.
 pub const TIMER_LATENESS: Duration = Duration::from_millis(1);
 /// With no more than this left to the kernel, a link that backs up shows in the time that a write

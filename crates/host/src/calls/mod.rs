@@ -11,10 +11,6 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
-use hushvault_kernel::Outcome;
-use hushvault_kernel::admission::{Caller, Rank};
-use hushvault_kernel::calls::{Call, Circumstances, Ending, Step};
-use hushvault_kernel::keys::Keys;
 use hushvault_link::{Blame, Room, SILENCE_S, State};
 use hushvault_protocol::wire::{Hint, Reply};
 use tokio::runtime::{Builder, Runtime};
@@ -26,8 +22,11 @@ use self::admission::{Admission, Waiting};
 use self::link::Delivery;
 use self::records::Records;
 use crate::connection_limit::ConnectionLimit;
-use crate::handle::VaultHandle;
+use crate::handle::{Requested, VaultHandle};
+use crate::kernel::Locator;
+use crate::kernel::calls::{Ending, Reading, Step};
 use crate::metrics::Metrics;
+use crate::policy::admission::{Caller, Rank};
 use crate::process;
 use crate::sockets::Port;
 use crate::tuning::{DISK_READERS, DRAIN_POLL, LAST_ARRIVALS, REOPEN_FILES};
@@ -35,8 +34,8 @@ use crate::tuning::{DISK_READERS, DRAIN_POLL, LAST_ARRIVALS, REOPEN_FILES};
 type Started = (Delivery, Caller, Rank, Step);
 
 pub struct Calls {
-    keys: Arc<Keys>,
     seat: u8,
+    site: u8,
     records: Records,
     admission: Admission,
     /// On all links together.
@@ -47,16 +46,16 @@ pub struct Calls {
 
 impl Calls {
     pub fn new(
-        keys: Arc<Keys>,
         seat: u8,
+        site: u8,
         disk: PathBuf,
         vault: Arc<SetOnce<VaultHandle>>,
         metrics: Arc<Metrics>,
     ) -> Self {
         let (records, admission) = (Records::new(disk), Admission::new(metrics.clone()));
         Self {
-            keys,
             seat,
+            site,
             records,
             admission,
             under_way: AtomicUsize::new(0),
@@ -106,7 +105,7 @@ impl Calls {
     fn state(&self, room: Room) -> State {
         State {
             seat: self.seat,
-            site: self.keys.founding().charter.site_of(self.seat).unwrap_or(0),
+            site: self.site,
             room,
             load_percent: self.admission.load_percent.load(Relaxed),
         }
@@ -128,13 +127,7 @@ impl Calls {
 
     /// Does the cryptography of the whole batch first, so that the vault's thread is woken once for all of it.
     fn begin(&self, vault: &VaultHandle, batch: Vec<(Rank, Waiting)>) -> Vec<Started> {
-        let (in_force, mut news) = (vault.in_force(), Vec::new());
-        let issuers = &in_force.charter.issuers;
-        let circumstances = Circumstances {
-            now: vault.admission.clock.now(),
-            era: vault.admission.era(),
-            issuers,
-        };
+        let (time_of_day, mut news) = (vault.admission.clock.now(), Vec::new());
         let (now, recent) = (vault.admission.now(), &vault.admission.recent);
         let mut started = Vec::with_capacity(batch.len());
         for (
@@ -149,7 +142,7 @@ impl Calls {
                 *call
             } else {
                 let bytes = delivery.take_bytes();
-                let call = match Call::unseal(&self.keys, circumstances, &bytes, crate::random()) {
+                let call = match vault.member.unseal(time_of_day, &bytes) {
                     Ok(call) => call,
                     Err(ending) => {
                         delivery.judge(false, Blame::Sender);
@@ -157,7 +150,8 @@ impl Calls {
                         continue;
                     }
                 };
-                let (callers_rank, blame, is_good) = call.caller.arrive(now, recent, &mut news);
+                let (callers_rank, blame, is_good) =
+                    Caller::new(call.caller).arrive(now, recent, &mut news);
                 delivery.judge(is_good, blame);
                 if callers_rank > rank {
                     self.admission
@@ -168,7 +162,7 @@ impl Calls {
                 call
             };
             self.metrics.admitted.of(rank.into()).inc();
-            started.push((delivery, call.caller, rank, call.start()));
+            started.push((delivery, Caller::new(call.caller), rank, call.start()));
         }
         vault.admission.report(news);
         started
@@ -177,29 +171,47 @@ impl Calls {
     async fn complete(&self, (delivery, caller, rank, mut step): Started) {
         let vault = self.vault.wait().await;
         let ending = loop {
-            let began = Instant::now();
             step = match step {
                 Step::End(ending) => break ending,
-                Step::Request(request, requesting) => match vault.request(request).await {
-                    Some(outcome) => {
-                        if matches!(outcome, Outcome::Right { .. }) {
-                            let seconds = began.elapsed().as_secs_f64();
-                            self.metrics.commit_seconds.observe(seconds);
-                        }
-                        requesting.answered(outcome)
+                Step::Request(request, requesting) => {
+                    let began = Instant::now();
+                    let outcome = vault.request(|reply| Requested::Outcome(request, reply));
+                    let Some(outcome) = outcome.await else {
+                        break Ending::from(Hint::GaveUp);
+                    };
+                    if outcome.is_right() {
+                        let seconds = began.elapsed().as_secs_f64();
+                        self.metrics.commit_seconds.observe(seconds);
                     }
-                    None => break Ending::from(Hint::GaveUp),
-                },
-                Step::Read(at, reading) => {
-                    let record = self.records.read(&at).await;
-                    reading.read(record.as_ref().map_or(&[], |bytes| bytes))
+                    requesting.answered(outcome)
                 }
+                Step::Read(at, reading) => match self.read(vault, at, reading).await {
+                    Ok(step) => step,
+                    Err(hint) => break hint.into(),
+                },
             };
         };
         if matches!(ending.reply, Reply::Hint(_)) {
             caller.unserved(rank, &vault.admission.recent);
         }
         delivery.end(ending);
+    }
+
+    /// From this box's disk, or else from a peer's.
+    async fn read(
+        &self,
+        vault: &VaultHandle,
+        at: Locator,
+        reading: Box<Reading>,
+    ) -> Result<Step, Hint> {
+        let own = self.records.read(&at).await;
+        let reading = match reading.read(own.as_ref().map_or(&[], |bytes| bytes)) {
+            Ok(step) => return Ok(step),
+            Err(reading) => reading,
+        };
+        let fetched = vault.request(|reply| Requested::Record(at, reply)).await;
+        let sealed = fetched.ok_or(Hint::GaveUp)??;
+        reading.read(&sealed.0).map_err(|_| Hint::GaveUp)
     }
 }
 

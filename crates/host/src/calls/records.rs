@@ -7,11 +7,11 @@ use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 
-use hushvault_kernel::Locator;
 use rustix::fs::OFlags;
 use rustix::io::{ReadWriteFlags, preadv2};
 
 use crate::disk::open_plain;
+use crate::kernel::Locator;
 use crate::lock;
 
 pub struct Records {

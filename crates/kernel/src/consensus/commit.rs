@@ -1,13 +1,15 @@
 //! Where a command leaves the log. No other module can make a [`Majority`], and so none can make a [`Committed`].
 
-#[cfg(feature = "replay")]
+#[cfg(feature = "twin")]
+#[path = "../../../twin/src/replay.rs"]
 pub mod replay;
 
 use super::{Consensus, memory_log};
+use crate::base::NeedsWitness;
 use crate::base::hardware::Position;
 use crate::frames::{Batch, Entry};
+use crate::ledger::Committed;
 use crate::ledger::command::Command;
-use crate::ledger::{Committed, NeedsWitness};
 
 /// The witness that a majority has synced a command.
 pub(crate) struct Majority(());
@@ -53,21 +55,13 @@ impl Consensus {
     }
 }
 
-fn mark(
+fn mark(batch: Batch) -> Batch<Committed<Command>> {
     Batch {
-        origin,
-        number,
-        seen,
-        commands,
-        usages,
-    }: Batch,
-) -> Batch<Committed<Command>> {
-    Batch {
-        origin,
-        number,
-        seen,
-        commands: commands.into_iter().map(witnessed).collect(),
-        usages,
+        origin: batch.origin,
+        number: batch.number,
+        seen: batch.seen,
+        commands: batch.commands.into_iter().map(witnessed).collect(),
+        usages: batch.usages,
     }
 }
 

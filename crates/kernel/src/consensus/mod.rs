@@ -6,17 +6,16 @@
 //! | `node` | nothing is acknowledged before it is synced; how a log begins from a copy |
 //! | `opening` | when the custodians' order has a majority |
 //! | `seats` | a new incarnation takes its box's seat by joint consensus |
-//! | `elections` | who may stand in a new era; the order of candidates is only for speed |
+//! | `elections` | who may stand in a new era |
 //! | `message`, `memory_log` | what Raft is given to read |
 //!
 //! | only for speed | |
 //! |---|---|
 //! | `touch` | whether a leader or a follower is there |
 //! | `inbox` | when a leader cuts an entry |
-//! | `routes` | which followers it reaches through their site's relay |
 //! | `leader`, `pacing`, `handover` | a leader's other duties, but for `keep_time`, which bounds a rollback on TPMs |
 
-mod commit;
+pub(crate) mod commit;
 mod elections;
 mod handover;
 mod inbox;
@@ -26,7 +25,6 @@ mod message;
 mod node;
 pub(crate) mod opening;
 mod pacing;
-mod routes;
 mod seats;
 #[cfg(test)]
 mod tests;
@@ -37,11 +35,6 @@ use std::time::Duration;
 use bytes::Bytes;
 
 pub(crate) use self::commit::CommittedEntry;
-#[cfg(forgeries)]
-pub(crate) use self::commit::Majority;
-#[cfg(feature = "replay")]
-pub use self::commit::replay;
-use self::elections::Candidates;
 use self::leader::Leader;
 use self::memory_log::MemoryLog;
 use self::node::Node;
@@ -83,8 +76,6 @@ pub(crate) struct View {
 
 pub(crate) struct Consensus {
     log: usize,
-    succession: Vec<Seat>,
-    candidates: Candidates,
     node: Node,
     leader: Option<Leader>,
     /// The last leader that was known to have a majority, and when.
@@ -97,8 +88,6 @@ impl Consensus {
     pub fn new(cx: &Context, log: usize, era: u32) -> Self {
         Self {
             log,
-            succession: seats::succession(&cx.charter, log),
-            candidates: Candidates::default(),
             node: Node::new(cx, log, era, MemoryLog::default()),
             leader: None,
             contact: None,
@@ -159,11 +148,6 @@ impl Consensus {
         self.node.learn_commit(at);
     }
 
-    /// That box misses its leader, and its log ends there.
-    pub fn hear_of_candidate(&mut self, cx: &Context, from: Seat, end: Position) {
-        self.candidates.heard(cx, from, end);
-    }
-
     /// Takes a batch for the next entry. A box that does not lead drops it.
     pub fn propose(&mut self, cx: &Context, from: Seat, batch: Bytes) {
         if let Some(leader) = &mut self.leader {
@@ -182,11 +166,9 @@ impl Consensus {
 /// snapshot promises a ledger that reaches it.
 impl Consensus {
     pub fn tick(&mut self, cx: &mut Context, joiners: &Joiners) {
-        let rank = self
-            .node
-            .is_overdue()
-            .then(|| self.offer_to_stand(cx, joiners));
-        self.node.tick(rank);
+        let lost = self.contact.map(|(leader, _)| leader);
+        let rank = || self.node.rank(cx, joiners, lost);
+        self.node.tick(self.node.is_overdue().then(rank));
     }
 
     /// The rest of a tick, once its first part has been carried out.
@@ -199,7 +181,7 @@ impl Consensus {
         // A leader that has lost its majority goes on for a second or more. Its followers must not count on it, or
         // they would take commands all that while which they ought to refuse.
         self.node.backed = Touch::since(cx, contact) == Touch::Close;
-        leader.tick(cx, &mut self.node, joiners, &self.succession, in_force);
+        leader.tick(cx, &mut self.node, joiners, in_force);
     }
 
     /// Forgets old entries, and tells the operator of a seat.
@@ -278,19 +260,6 @@ impl Consensus {
                     .and_then(|leader| leader.inbox.wake_at(cx)),
             )
             .min()
-    }
-
-    /// Returns this box's rank among the candidates.
-    fn offer_to_stand(&mut self, cx: &mut Context, joiners: &Joiners) -> usize {
-        let (end, lost) = (
-            self.node.memory().last(),
-            self.contact.map(|(leader, _)| leader),
-        );
-        if self.candidates.should_tell(cx, end) {
-            cx.broadcast(&Frame::Log(self.log as u8, LogFrame::Leaderless(end)));
-        }
-        self.candidates
-            .rank(cx, &self.node, &self.succession, joiners, lost)
     }
 }
 
@@ -395,9 +364,7 @@ impl Consensus {
         match leader {
             None => Reach::Lost,
             Some(leader) if !cx.is_in_this_site(leader) => Reach::LedElsewhere,
-            Some(leader)
-                if cx.charter.site_of(leader) == Some(seats::home(&cx.charter, self.log)) =>
-            {
+            Some(leader) if cx.charter.site_of(leader) == Some(cx.charter.home_of(self.log)) => {
                 Reach::LedInThisSite
             }
             Some(_) => Reach::LedHereForNow,

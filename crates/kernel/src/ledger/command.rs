@@ -1,20 +1,20 @@
-//! What goes into the logs. Nothing here is compressed: equal proofs would compress smaller.
+//! What goes into the logs.
 
-use hushvault_protocol::exchange::Proof;
+use hushvault_protocol::Version;
 use hushvault_protocol::reset::{ResetCheck, ResetSecret};
-use hushvault_protocol::{Version, secret_bytes};
 use serde::{Deserialize, Serialize};
-use subtle::ConstantTimeEq;
 
 use crate::charter::amendment::CharterCommand;
 use crate::keys::{AccountHash, TryId};
-use crate::ledger::Committed;
 use crate::ledger::record::Sealed;
-use crate::ledger::rule::{Pardon, WrongTry};
+use crate::ledger::rule::WrongTry;
+pub use crate::ledger::rule::{Attempt, Matched};
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Command {
     /// This, `Fence` and `Refund` go to any log, as a lane. The others go to the account's home.
+    #[serde(serialize_with = "Attempt::encode")]
+    #[serde(deserialize_with = "Attempt::decode")]
     Attempt(Attempt),
     Tally(Tally),
     Enroll(Enrollment),
@@ -63,7 +63,7 @@ impl Refund {
 }
 
 #[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct Enrollment {
+pub struct Enrollment {
     pub account: AccountHash,
     /// The erasure that the client knows of, if any.
     pub version: Version,
@@ -77,7 +77,7 @@ pub(crate) struct Deletion(pub AccountHash);
 
 /// It takes the right password or the backup key to make one.
 #[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct Change {
+pub struct Change {
     pub account: AccountHash,
     pub from: Version,
     pub by: TryId,
@@ -86,7 +86,7 @@ pub(crate) struct Change {
 }
 
 #[derive(Clone, Serialize, Deserialize)]
-pub(crate) enum Successor {
+pub enum Successor {
     /// Sealed under no version. It keeps the old record's enrollment id.
     Record(Box<Sealed>),
     Nothing {
@@ -128,55 +128,7 @@ impl Change {
 
 /// One version of an account. It names the change that a `Fence` or a `Settle` is for.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub(crate) struct Milestone {
+pub struct Milestone {
     pub account: AccountHash,
     pub version: Version,
-}
-
-secret_bytes! {
-    /// The first half of a proof. One attempt can match it by chance once in 2^128.
-    ShortProof, 16
-}
-
-/// One comparison, not yet made. The proofs are private, and only a committed attempt can compare them.
-#[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct Attempt {
-    pub account: AccountHash,
-    /// Of the record that the expected proof comes from.
-    pub version: Version,
-    pub try_id: TryId,
-    /// For the try that the lane held when the proposer looked.
-    pub pardon: Option<Pardon>,
-    expected: ShortProof,
-    presented: ShortProof,
-}
-
-impl Attempt {
-    pub fn new(
-        account: AccountHash,
-        version: Version,
-        try_id: TryId,
-        expected: &Proof,
-        presented: &Proof,
-    ) -> Self {
-        let shorten = |proof: &Proof| ShortProof::new(std::array::from_fn(|at| proof.expose()[at]));
-        Self {
-            account,
-            version,
-            try_id,
-            pardon: None,
-            expected: shorten(expected),
-            presented: shorten(presented),
-        }
-    }
-}
-
-/// Evidence that a committed attempt had the right password. Nothing else releases a key.
-pub struct Matched(());
-
-impl Committed<Attempt> {
-    /// The only place where a box learns anything about a typed password.
-    pub fn compare(&self) -> Option<Matched> {
-        bool::from(self.expected.expose().ct_eq(self.presented.expose())).then_some(Matched(()))
-    }
 }

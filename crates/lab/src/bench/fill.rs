@@ -6,16 +6,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use hushvault_box::{FileChip, FileDisk};
+use hushvault_box::FileDisk;
+use hushvault_chip::HeldChip;
 use hushvault_client::pepper::{self, PepperSecret};
-use hushvault_kernel::Journal;
 use hushvault_kernel::amendment::Tenure;
 use hushvault_kernel::charter::Charter;
-use hushvault_kernel::fill::{Account, Fill};
 use hushvault_kernel::hardware::{Chip, Disk};
-use hushvault_kernel::keys::{AccountHash, Keys, Membership, Seed};
+use hushvault_kernel::keys::{Membership, Seed};
 use hushvault_protocol::wire::Enroll;
 use hushvault_protocol::{EnrollmentId, GUESSES};
+use hushvault_twin::Journal;
+use hushvault_twin::inside::{self, Account, Fill};
+use hushvault_twin::keys::{AccountHash, Keys};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
@@ -89,7 +91,7 @@ impl Filling {
             return Ok(());
         }
 
-        let keys = Arc::new(Keys::new(&membership));
+        let keys = Arc::new(inside::keys(&membership));
         let views = || boxes.iter().map(|(disk, _)| disk.view()).collect();
         let block_facts = membership.charter.block_facts;
         let mut logs = Fill::for_each_log(&keys, block_facts, views);
@@ -102,7 +104,7 @@ impl Filling {
             if self.tables {
                 Fill::save_tables(&logs, &mut disk).context("cannot save the tables")?;
             }
-            let (mut journal, _) = Journal::open(disk, chip, &keys, rand::random());
+            let (mut journal, _) = Journal::open(disk, chip, &keys, rand::random())?;
             logs.iter()
                 .try_for_each(|log| log.finish(&mut journal))
                 .context("cannot write the journal")?;
@@ -203,8 +205,8 @@ fn enrollment(keys: &Keys, secret: Option<&PepperSecret>, person: &Person) -> En
 
 /// Makes the folder's fleet a test fleet. Its keys come from the public seed, never from a chip: an operator
 /// could put a live fleet's chip in this folder, and have its secrets copied into chips of their own.
-fn found(folder: &Folder) -> Result<(Membership, Vec<FileChip>)> {
-    let hold = |number| FileChip::hold(&folder.chip(number), Duration::ZERO);
+fn found(folder: &Folder) -> Result<(Membership, Vec<HeldChip>)> {
+    let hold = |number| HeldChip::stand_in(&folder.chip(number), Duration::ZERO);
     let mut chips = (0..folder.layout()?.boxes.len())
         .map(hold)
         .collect::<Result<Vec<_>, _>>()?;
@@ -216,24 +218,22 @@ fn found(folder: &Folder) -> Result<(Membership, Vec<FileChip>)> {
         test_fleet: true,
         ..folder.charter()?
     };
+    let membership = |seat| Membership {
+        seed: Seed::public_for_tests(),
+        charter: charter.clone(),
+        tenure: Tenure {
+            seat,
+            generation: 0,
+        },
+    };
     for (chip, seat) in chips.iter_mut().zip(0..=u8::MAX) {
-        chip.join_test_fleet(
-            &charter,
-            Tenure {
-                seat,
-                generation: 0,
-            },
-        )?;
+        let has_joined = |old: &Membership| old.charter == charter;
+        if !chip.membership().is_some_and(has_joined) {
+            chip.join(membership(seat), None)?;
+        }
     }
     folder.write_charter(charter.clone())?;
-    Ok((
-        Membership {
-            seed: Seed::public_for_tests(),
-            charter,
-            tenure: Tenure::default(),
-        },
-        chips,
-    ))
+    Ok((membership(0), chips))
 }
 
 fn empty_disk(folder: &Folder, number: usize) -> Result<FileDisk> {

@@ -59,13 +59,7 @@ fn is_let_in(generation: u8) -> bool {
             fit: [true; LOGS],
         },
     );
-    Leader::new(&mut cx, 0, node.raw.raft.term).tick(
-        &mut cx,
-        &mut node,
-        &joiners,
-        &[0, 1, 2],
-        &in_force,
-    );
+    Leader::new(&mut cx, 0, node.raw.raft.term).tick(&mut cx, &mut node, &joiners, &in_force);
     node.raw.raft.has_pending_conf()
 }
 
@@ -100,7 +94,7 @@ fn opening(cx: &Context, incarnations: Vec<Incarnation>) -> Opening {
 fn voters_taken(accepted: Vec<Incarnation>, spoken: Vec<Incarnation>, start: u64) -> [usize; 2] {
     let mut cx = context(3);
     let [ledger, ..] = Ledger::for_each_log(&cx.keys);
-    let mut log = Replica::new(&mut cx, 0, 1, ledger);
+    let mut log = Replica::new(&mut cx, 1, ledger);
     let copy = LogCopy {
         base: Checkpoint {
             at: Position {
@@ -149,7 +143,7 @@ fn an_older_copy_that_starts_past_the_named_one_is_of_an_abandoned_fork_and_does
 fn after_a_leaders_entries(term: u64) -> (u64, bool) {
     let mut cx = context(3);
     let [ledger, ..] = Ledger::for_each_log(&cx.keys);
-    let mut log = Replica::new(&mut cx, 0, 1, ledger);
+    let mut log = Replica::new(&mut cx, 1, ledger);
     let opening = opening(&cx, founders());
     let leaders_term = opening.term() + 1;
     let entry = |index| raft::eraftpb::Entry {
@@ -206,7 +200,7 @@ fn a_forks_copy_that_starts_within_the_named_one_takes_no_entry_and_no_seat() {
 #[test]
 fn the_only_box_with_the_named_copy_does_not_wait_for_the_turns_of_the_others() {
     let mut cx = context(45);
-    let last = *seats::succession(&cx.charter, 0).last().unwrap();
+    let last = *crate::policy::succession(&cx.charter, 0).last().unwrap();
     cx.me = incarnation(last, 0, 0);
     cx.linked = (0..45).filter(|seat| *seat != last).collect();
     let opening = opening(&cx, (0..45).map(|seat| incarnation(seat, 0, 0)).collect());
@@ -216,5 +210,6 @@ fn the_only_box_with_the_named_copy_does_not_wait_for_the_turns_of_the_others() 
     };
     let (mut log, entries) = (Consensus::new(&cx, 0, 1), Vec::new());
     log.open(&mut cx, LogCopy { base, entries }, &opening, true);
-    assert_eq!(log.offer_to_stand(&mut cx, &Joiners::default()), 1);
+    let rank = (log.node).rank(&mut cx, &Joiners::default(), None);
+    assert_eq!(rank, 1);
 }

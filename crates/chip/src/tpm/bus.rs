@@ -1,0 +1,121 @@
+//! What a chip asks of its TPM, and how it reaches it.
+
+use std::path::PathBuf;
+
+use hushvault_kernel::releases::{Approvals, Measurement};
+use serde::{Deserialize, Serialize};
+use zeroize::Zeroizing;
+
+use super::Root;
+use super::evidence::{Challenge, Opened, Quote};
+use crate::error::Result;
+
+/// The firmware itself extends this register with the program that it boots, so no other program can arrive at
+/// the same value. A register that only the operating system extends could be forged by another system.
+pub const PCR: u8 = 4;
+
+/// That register of the SHA-256 bank, as a `TPML_PCR_SELECTION`.
+pub(super) const SELECTION: [u8; 10] = [0, 0, 0, 1, 0, 0x0b, 3, 1 << PCR, 0, 0];
+
+/// Room for the new releases before the old are removed.
+pub(super) const SLOTS: u8 = 2 * Approvals::MAX_RELEASES as u8;
+
+/// `docs/configuration.md` describes each field.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TpmConfig {
+    /// Whoever names the connection is on the bus, and reads the root. So only the lab's build lets a config do so.
+    #[serde(default = "the_hosts_own")]
+    #[cfg_attr(not(feature = "lab"), serde(skip))]
+    pub connection: String,
+    /// Another certificate for the endorsement key, in PEM, to show in place of the one in the TPM.
+    pub certificate: Option<PathBuf>,
+    /// The maker's certificates between its root and this TPM's own, in PEM.
+    pub intermediates: Option<PathBuf>,
+    /// Further advances, this far apart, so that tests can cut the power in one.
+    #[cfg_attr(not(feature = "lab"), serde(skip))]
+    pub advance_ms: Option<u64>,
+    /// Shortens what a rollback can undo of the logs that this box leads, so that tests can reach the bound.
+    #[cfg_attr(not(feature = "lab"), serde(skip))]
+    pub rollback_ms: Option<u64>,
+}
+
+/// The operating system's way to the host's TPM.
+pub const DEVICE: &str = "/dev/tpmrm0";
+
+/// The connection to `DEVICE`.
+pub fn the_hosts_own() -> String {
+    format!("device:{DEVICE}")
+}
+
+/// A place in the TPM's memory that holds the root for one release.
+pub(super) struct RootSlot {
+    pub number: u8,
+    pub policy: Vec<u8>,
+    pub written: bool,
+}
+
+impl RootSlot {
+    pub fn is_for(&self, release: Measurement) -> bool {
+        self.policy == policy(release)
+    }
+}
+
+pub(super) trait Tpm: Send {
+    /// How often this process has written the non-volatile memory, which wears out.
+    fn writes(&self) -> u64;
+    fn is_locked_out(&mut self) -> Result<bool>;
+    fn measurement(&mut self) -> Result<Measurement>;
+    /// Extends the register, so that until the next boot nobody can unseal the root or quote the release.
+    fn cap(&mut self, running: Measurement) -> Result<()>;
+    /// Only this release can compute it, only on this TPM, and only until the TPM is cleared.
+    fn secret_of_release(&mut self, running: Measurement, salt: u64)
+    -> Result<Zeroizing<[u8; 32]>>;
+
+    /// Makes the counter if it is missing. A new one starts above every counter that this TPM ever had.
+    fn counter(&mut self) -> Result<u64>;
+    /// Returns the new count.
+    fn increment(&mut self) -> Result<u64>;
+
+    fn slots(&mut self) -> Result<Vec<RootSlot>>;
+    fn seal(&mut self, slot: u8, release: Measurement, root: &Root) -> Result<()>;
+    fn unseal(&mut self, slot: u8, running: Measurement) -> Result<Root>;
+    fn remove(&mut self, slot: u8) -> Result<()>;
+
+    /// `None` unless that copy exists, was written, and was made with this key.
+    fn read_promises(&mut self, copy: u8, key: &[u8; 32]) -> Result<Option<Vec<u8>>>;
+    /// With `anew`, it first replaces whatever is in that copy's place.
+    fn write_promises(&mut self, copy: u8, key: &[u8; 32], bytes: &[u8], anew: bool) -> Result<()>;
+
+    /// Derives the endorsement key afresh, and returns its modulus. From then on, only that key's holder can
+    /// read what we send or answer it. Call it before anything that is secret.
+    fn endorse(&mut self) -> Result<Vec<u8>>;
+    fn endorsement_certificate(&mut self) -> Result<Vec<u8>>;
+    fn quote(&mut self, about: &[u8; 32]) -> Result<Quote>;
+    fn activate(&mut self, challenge: &Challenge) -> Result<Opened>;
+}
+
+#[cfg(not(feature = "tpm"))]
+pub(super) fn connect(_: &str) -> Result<Box<dyn Tpm>> {
+    Err(crate::ChipError::NotBuilt)
+}
+
+pub(super) fn sha256(parts: &[&[u8]]) -> [u8; 32] {
+    let digest = aws_lc_rs::digest::digest(&aws_lc_rs::digest::SHA256, &parts.concat());
+    digest.as_ref().try_into().expect("SHA-256 gives 32 bytes")
+}
+
+/// What a register holds after it is extended with the digest of `event`. It starts as zeros.
+pub fn extended(register: Measurement, event: &[u8]) -> Measurement {
+    Measurement(sha256(&[&register.0, &sha256(&[event])]))
+}
+
+/// The digest of a policy that has one step, `TPM2_PolicyPCR` (TPM 2.0 Library, part 3, section 23.7).
+pub(super) fn policy(release: Measurement) -> [u8; 32] {
+    sha256(&[
+        &[0; 32],
+        &0x17f_u32.to_be_bytes(),
+        &SELECTION,
+        &sha256(&[&release.0]),
+    ])
+}

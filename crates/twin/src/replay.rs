@@ -1,0 +1,244 @@
+//! For the simulator: the logs as a wiretap shows them, applied to ledgers of its own.
+//!
+//! It can reach no vault. It reads only the frames that it is given.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use hushvault_protocol::exchange::Proof;
+use hushvault_protocol::{GUESSES, Version};
+
+use super::witnessed;
+use crate::base::hardware::Position;
+use crate::base::{LOGS, encode};
+use crate::charter::budget::PerBudget;
+use crate::frames::{Batch, Entry, Frame, Kind, LogFrame};
+use crate::keys::{AccountHash, Keys, TryId};
+use crate::ledger::command::{Attempt, Change, Command, Enrollment, Milestone, Successor};
+use crate::ledger::record::Locator;
+use crate::ledger::rulings::{NoRecord, Ruling};
+use crate::ledger::{CLOSED, Ledger};
+
+pub struct Replay {
+    keys: Arc<Keys>,
+    logs: [Overheard; LOGS],
+    /// The accounts that overheard entries close, until someone takes them.
+    pub closed: Vec<AccountHash>,
+}
+
+struct Overheard {
+    /// Each with the position before it.
+    entries: BTreeMap<Position, (Position, Entry)>,
+    applied: Position,
+    committed: BTreeSet<Position>,
+    ledger: Ledger,
+}
+
+/// An attempt, encoded. It holds the proof that its client sent.
+pub type AttemptBytes = Vec<u8>;
+
+/// What came of one committed entry.
+pub struct Applied {
+    /// As in `LogStatus`.
+    pub ledger_digest: (u64, u64),
+    /// The attempts that were not ruled right, and would have been with the right password.
+    pub found_wrong: Vec<AttemptBytes>,
+    pub found_right: Vec<AttemptBytes>,
+    /// The tries and resets that replaced or erased a record.
+    pub changes: Vec<TryId>,
+    /// By this lane, since founding.
+    pub refunds: u64,
+    /// The accounts whose erasure began or was settled, each with how many wrong tries it had by then.
+    pub erasures: Vec<(AccountHash, u8)>,
+    /// The version of each record that was stored.
+    pub writes: Vec<Version>,
+    pub spent: PerBudget,
+    pub amendments: u32,
+}
+
+/// A commit does not follow from those before it.
+pub struct Fork;
+
+impl Replay {
+    pub fn new(keys: Arc<Keys>) -> Self {
+        let logs = Ledger::for_each_log(&keys).map(|ledger| Overheard {
+            entries: BTreeMap::new(),
+            applied: Position::GENESIS,
+            committed: [Position::GENESIS].into(),
+            ledger,
+        });
+        Self {
+            keys,
+            logs,
+            closed: Vec::new(),
+        }
+    }
+
+    /// Returns the attempts in the entries that are new, each with its log and position.
+    pub fn overhear(&mut self, frame: &[u8]) -> Vec<(usize, Position, AttemptBytes)> {
+        let Some(Frame::Log(log, LogFrame::Raft(frame)) | Frame::Relay(log, frame, _)) =
+            Frame::decode(frame)
+        else {
+            return Vec::new();
+        };
+        let Kind::Append(entries) = frame.kind else {
+            return Vec::new();
+        };
+        let (log, mut before, mut attempts) = (usize::from(log), frame.at, Vec::new());
+        for entry in entries {
+            let at = entry.at;
+            self.logs[log].entries.entry(at).or_insert_with(|| {
+                for command in batches(&entry).flat_map(|batch| batch.commands) {
+                    match command {
+                        Command::Attempt(_) => attempts.push((log, at, encode(&command))),
+                        Command::Fence(fence) if fence.version == CLOSED => {
+                            self.closed.push(fence.account)
+                        }
+                        _ => {}
+                    }
+                }
+                (before, entry)
+            });
+            before = at;
+        }
+        attempts
+    }
+
+    /// Applies a log up to a box's commit index. An index of an earlier term than the box's waits for a later one.
+    pub fn commit(&mut self, log: usize, through: Position) -> Result<Vec<Applied>, Fork> {
+        let Overheard {
+            entries,
+            applied,
+            committed,
+            ledger,
+        } = &mut self.logs[log];
+        if through.index <= applied.index || !entries.contains_key(&through) {
+            return Ok(Vec::new());
+        }
+        let (mut at, mut newest_first) = (through, Vec::new());
+        while at.index > applied.index {
+            let (before, entry) = entries.get(&at).ok_or(Fork)?;
+            newest_first.push(entry);
+            at = *before;
+        }
+        if at != std::mem::replace(applied, through) {
+            return Err(Fork);
+        }
+        committed.extend(newest_first.iter().map(|entry| entry.at));
+        Ok(newest_first
+            .into_iter()
+            .rev()
+            .map(|entry| apply(ledger, &self.keys, entry))
+            .collect())
+    }
+
+    /// The index of the last commit that is in every copy at or above `floor`, on whatever fork.
+    pub fn kept_above(&self, log: usize, floor: Position) -> u64 {
+        let Overheard {
+            entries, committed, ..
+        } = &self.logs[log];
+        let last_commit = |mut at: Position| {
+            while !committed.contains(&at) {
+                at = entries.get(&at)?.0;
+            }
+            Some(at.index)
+        };
+        let copies = entries.range(floor..).map(|(at, _)| *at).chain([floor]);
+        copies.filter_map(last_commit).min().unwrap_or(u64::MAX)
+    }
+}
+
+fn batches(entry: &Entry) -> impl Iterator<Item = Batch> + use<> {
+    Batch::all_in(entry).into_iter().flatten()
+}
+
+fn apply(ledger: &mut Ledger, keys: &Keys, entry: &Entry) -> Applied {
+    let (mut found_wrong, mut found_right, mut changes) = (Vec::new(), Vec::new(), Vec::new());
+    let (mut erasures, mut writes) = (Vec::new(), Vec::new());
+    ledger.begin_entry(entry.at);
+    for batch in batches(entry) {
+        ledger.widen_horizon(batch.seen.map(|at| at.index));
+        for command in batch.commands {
+            let compared = match &command {
+                Command::Attempt(attempt) if would_match(ledger, keys, attempt) => {
+                    Some(encode(&command))
+                }
+                _ => None,
+            };
+            let changing = match &command {
+                Command::Change(change) if ledger.locate(change.account).is_ok() => {
+                    Some((change.account, change.by))
+                }
+                _ => None,
+            };
+            let at_stake = match &command {
+                Command::Enroll(Enrollment { account, .. })
+                | Command::Change(Change { account, .. })
+                | Command::Settle(Milestone { account, .. }) => {
+                    Some((*account, ledger.locate(*account)))
+                }
+                _ => None,
+            };
+            let erases = matches!(
+                &command,
+                Command::Change(Change {
+                    successor: Successor::Nothing { .. },
+                    ..
+                })
+            );
+            match ledger.rule_on(witnessed(command), keys, &mut Vec::new()) {
+                Ruling::Right(_) => found_right.extend(compared),
+                _ => found_wrong.extend(compared),
+            }
+            if let Some((account, before)) = at_stake {
+                let erasure = (account, GUESSES - ledger.guesses_left(account));
+                match (before, ledger.locate(account)) {
+                    (Ok(_), Err(_)) if erases => erasures.push(erasure),
+                    (Err(NoRecord::Unsettled(_)), Err(NoRecord::NoAccount)) => {
+                        erasures.push(erasure)
+                    }
+                    (Ok(Locator { version, .. }), Err(_)) => writes.push(version + 1),
+                    (Err(NoRecord::NoAccount), Ok(record)) => writes.push(record.version),
+                    _ => {}
+                }
+            }
+            changes.extend(
+                changing
+                    .filter(|(account, _)| ledger.locate(*account).is_err())
+                    .map(|(_, by)| by),
+            );
+        }
+    }
+    ledger.end_entry(keys, keys.founding().charter.block_facts);
+    let ledger_digest = (ledger.through(), ledger.digest());
+    Applied {
+        ledger_digest,
+        found_wrong,
+        found_right,
+        changes,
+        refunds: ledger.totals.refunded,
+        erasures,
+        writes,
+        spent: ledger.totals.spent,
+        amendments: ledger.in_force().serial(),
+    }
+}
+
+/// Asks the real rule about the same attempt with a right password, which must leave the ledger as it is.
+fn would_match(
+    ledger: &mut Ledger,
+    keys: &Keys,
+    &Attempt {
+        account,
+        version,
+        try_id,
+        pardon,
+        ..
+    }: &Attempt,
+) -> bool {
+    let proof = Proof::new([0; _]);
+    let mut right = Attempt::new(keys, (account, version, try_id), &proof, &proof);
+    right.pardon = pardon;
+    let ruling = ledger.rule_on(witnessed(Command::Attempt(right)), keys, &mut Vec::new());
+    matches!(ruling, Ruling::Right(_))
+}
