@@ -87,7 +87,7 @@ fn lay_out(args: &LayOut) -> Result<ExitCode> {
     for member in layout.members() {
         println!(
             "copy {} to {}",
-            folder.preferred_site(member).display(),
+            folder.home_of(member).display(),
             layout.place(member).host
         );
     }

@@ -231,19 +231,19 @@ impl Folder {
         self.0.join("fleet.json")
     }
 
-    pub fn preferred_site(&self, member: Member) -> PathBuf {
+    pub fn home_of(&self, member: Member) -> PathBuf {
         self.0
             .join(if member.is_box() { "boxes" } else { "gateways" })
             .join(member.number().to_string())
     }
 
     pub fn config_of(&self, member: Member) -> PathBuf {
-        self.preferred_site(member).join("config.toml")
+        self.home_of(member).join("config.toml")
     }
 
     /// Of a box, as are the next three.
     pub fn home(&self, number: usize) -> PathBuf {
-        self.preferred_site(Member::Box(number))
+        self.home_of(Member::Box(number))
     }
 
     pub fn config(&self, number: usize) -> PathBuf {

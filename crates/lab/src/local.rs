@@ -64,7 +64,7 @@ impl LocalFleet {
         let start = |member| {
             let host = library
                 .as_ref()
-                .map(|library| Host::new(library, folder.preferred_site(member), options.hosts));
+                .map(|library| Host::new(library, folder.home_of(member), options.hosts));
             Server::start(
                 &options.program,
                 &folder,

@@ -59,7 +59,7 @@ async fn serve(rig: &Rig, gateways: std::ops::Range<usize>, signed: &[u8]) {
     for number in gateways.clone() {
         fs::write(
             rig.folder()
-                .preferred_site(Member::Gateway(number))
+                .home_of(Member::Gateway(number))
                 .join("signed-fleet.json"),
             signed,
         )

@@ -150,7 +150,7 @@ async fn a_folder_laid_out_for_other_machines_is_founded_and_serves() {
     let folder = Folder::at(dir.path()).unwrap();
     fs::rename(folder.home(0), elsewhere.path().join("box")).unwrap();
     fs::rename(
-        folder.preferred_site(Member::Gateway(0)),
+        folder.home_of(Member::Gateway(0)),
         elsewhere.path().join("gateway"),
     )
     .unwrap();

@@ -24,7 +24,7 @@ impl Folder {
         let root = root()?;
         fs::write(self.gateway_roots_path(), root.pem())?;
         for (number, place) in layout.gateways.iter().enumerate() {
-            let home = self.preferred_site(Member::Gateway(number));
+            let home = self.home_of(Member::Gateway(number));
             fs::create_dir_all(&home)?;
             files::create_secret(&home.join(PASS_SECRETS), &secrets)?;
             let key = KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)?;

@@ -119,7 +119,7 @@ impl Server {
     }
 
     pub fn disk(&self) -> PathBuf {
-        self.folder.preferred_site(self.member).join("disk")
+        self.folder.home_of(self.member).join("disk")
     }
 
     pub async fn status(&self) -> Result<Status, AdminError> {
@@ -175,8 +175,7 @@ impl Server {
     }
 
     pub fn image(&self) -> Result<Image> {
-        Image::take(&self.disk(), &self.folder.preferred_site(self.member))
-            .context("cannot copy the disk")
+        Image::take(&self.disk(), &self.folder.home_of(self.member)).context("cannot copy the disk")
     }
 
     /// Kills the box and gives it an old disk, which may be another box's.
@@ -250,7 +249,7 @@ impl Server {
 }
 
 fn log_path(folder: &Folder, member: Member) -> PathBuf {
-    folder.preferred_site(member).join("log")
+    folder.home_of(member).join("log")
 }
 
 /// What the box's unit sets, which says why.
