@@ -75,6 +75,12 @@ impl Plan {
         if seed % 4 == 1 {
             plan.tuning.close_after = seconds(1);
         }
+        // With other faults as well, hosts mostly lie to a vault that is closed.
+        if options.hostile && seed.is_multiple_of(2) {
+            plan.fault_gap = seconds(10);
+            plan.calls *= 2;
+            plan.accounts *= 2;
+        }
         let is_special = options.amendments || options.tpm || options.hostile;
         if !options.load && (is_special || seed % LOADED_ONE_IN != LOADED_ONE_IN - 1) {
             return plan;

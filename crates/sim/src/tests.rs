@@ -1,3 +1,5 @@
+use strum::IntoEnumIterator;
+
 use super::*;
 
 const FIVE: Options = Options {
@@ -107,6 +109,26 @@ fn on_tpms_the_bound_holds_though_no_leader_serves() {
     assert_passes(&totals);
     let parted = "in the end, a majority served and no leader did";
     assert!(totals.situations.contains_key(parted), "{totals}");
+}
+
+#[test]
+fn hostile_hosts_may_stop_the_service_and_break_no_other_promise() {
+    let run = |count, amendments, tpm| {
+        let options = Options {
+            amendments,
+            tpm,
+            hostile: true,
+            ..FIVE
+        };
+        seeds(0..count, options)
+    };
+    let totals = run(100, false, false)
+        .merge(run(40, true, false))
+        .merge(run(10, true, true));
+    assert_passes(&totals);
+    assert_eq!(totals.lies.len(), hostile::Lie::iter().count(), "{totals}");
+    let staged = "in the end, a leader had missed a chip's retirement";
+    assert!(totals.situations.contains_key(staged), "{totals}");
 }
 
 #[test]

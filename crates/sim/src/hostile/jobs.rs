@@ -72,10 +72,11 @@ impl World {
     }
 
     pub(super) fn meddle_with_files(&mut self, index: usize) {
-        let log = self.dice.below(LOGS);
         self.drive(index, |engine| {
-            let (liar, at, mut files) = engine.vault.with_files(log);
-            liar.meddle_with(at, &mut files);
+            for log in 0..LOGS {
+                let (liar, at, mut files) = engine.vault.with_files(log);
+                liar.meddle_with(at, &mut files);
+            }
         });
     }
 }

@@ -46,11 +46,22 @@ impl Liar {
             hoard(&mut gang.parcels, parcel.clone(), &mut gang.dice);
             gang.unheard.push(parcel.clone());
             if gang.lies(self.machine, Lie::ReaddressParcel) && parcel.from() == at.me {
-                let to = gang.name(at.charter.seats.len());
-                let frame = parcel.readdressed(to).map(Wire::direct);
-                gang.outbox.extend(frame.map(|frame| (to.seat(), frame)));
+                for _ in 0..3 {
+                    let to = gang.name(at.charter.seats.len());
+                    let is_silenced = gang.silenced[parcel.log()] == Some(to.seat());
+                    let copy = parcel
+                        .readdressed(to)
+                        .filter(|it| !is_silenced || it.append().is_none());
+                    let frame = copy.map(Wire::direct);
+                    gang.outbox.extend(frame.map(|frame| (to.seat(), frame)));
+                }
             }
         }
+    }
+
+    fn silences(&self, parcel: &Parcel, one: Incarnation) -> bool {
+        let is_victim = self.gang().silenced[parcel.log()] == Some(one.seat());
+        is_victim && self.lies(Lie::SilenceLeader)
     }
 
     /// What it lets the vault have in place of these.
@@ -126,7 +137,9 @@ impl Host for Liar {
     fn carry_out(&mut self, at: &Situation, mut effect: Effect) {
         match &mut effect {
             Effect::Route { parcels, fed_by } => {
+                parcels.retain(|parcel| !self.silences(parcel, parcel.from()));
                 self.overhear(at, parcels);
+                parcels.retain(|parcel| !self.silences(parcel, parcel.to()));
                 if self.lies(Lie::JumbleParcels) {
                     let gang = &mut *self.gang();
                     *parcels = gang.jumble(std::mem::take(parcels));

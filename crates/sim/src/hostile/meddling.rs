@@ -42,8 +42,8 @@ impl World {
         }
         if self.dice.chance(0.1) {
             self.copy_ledgers();
+            self.meddle_with_files(index);
         }
-        self.meddle_with_files(index);
         self.input(address, Input::Poll)
     }
 

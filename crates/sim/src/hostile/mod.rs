@@ -46,6 +46,7 @@ pub enum Lie {
     DenyRecords,
     FalseLink,
     JumbleParcels,
+    SilenceLeader,
     ReaddressParcel,
     ReplayParcel,
     FalseBeat,
@@ -83,12 +84,32 @@ impl Lie {
         self >= Self::ReuseRequestId
     }
 
+    /// Others have more effect in a vault that still serves.
+    fn hinders(self) -> bool {
+        use Lie::*;
+        matches!(
+            self,
+            DropFrame
+                | DelayFrame
+                | MisdirectFrame
+                | JumbleParcels
+                | FalseLink
+                | FalseBeat
+                | FalsePace
+                | FalseRank
+                | WithholdJob
+                | PollLate
+                | FalseStop
+        )
+    }
+
     /// A box that soon stops tests little, so the lies that stop it are rare.
     fn chances(self) -> &'static [f64] {
         match self {
             Self::FalseStop | Self::AbsurdNumber => &[0.002],
             Self::WithholdJob => &[0.002, 0.02],
             Self::DropFrame | Self::DelayFrame | Self::MisdirectFrame => &[0.01, 0.05, 0.3],
+            Self::SilenceLeader => &[1.0],
             Self::DelayOutcome | Self::SwapOutcomes => &[0.5],
             _ => &[0.02, 0.1, 0.5],
         }
@@ -110,6 +131,8 @@ pub struct Gang {
     ledgers: [Vec<u8>; LOGS],
     /// Every incarnation that has started, the oldest first.
     names: Vec<Incarnation>,
+    /// For each log, a box whose entries they keep from the others, and theirs from it. It soon has a tail to lose.
+    silenced: [Option<Seat>; LOGS],
     /// Whom they all want to lead.
     heir: Option<Incarnation>,
     /// These three wait for the world to take them.
@@ -138,6 +161,7 @@ impl Gang {
             records: Vec::new(),
             ledgers: Default::default(),
             names: Vec::new(),
+            silenced: [None; LOGS],
             heir: None,
             told: Vec::new(),
             outbox: Vec::new(),
@@ -180,12 +204,18 @@ impl Gang {
     }
 
     fn draw_habits(&mut self, may_spoil: bool, is_reckless: bool) -> Habits {
-        let share = self.dice.pick(&[0.1, 0.3, 0.3, 0.7]);
+        let (share, may_hinder) = self.dice.pick(&[
+            (0.1, true),
+            (0.3, true),
+            (0.7, true),
+            (0.4, false),
+            (0.8, false),
+        ]);
         let mut habits = Habits::new();
         for lie in Lie::iter() {
             let chance = self.dice.pick(lie.chances());
             let may = (may_spoil || !lie.spoils_the_disk()) && (is_reckless || !lie.is_fatal());
-            if self.dice.chance(share) && may {
+            if self.dice.chance(share) && may && (may_hinder || !lie.hinders()) {
                 habits.insert(lie, chance);
             }
         }
@@ -221,6 +251,9 @@ impl World {
                 self.running()
                     .into_iter()
                     .try_for_each(|it| self.meddle(it))?;
+                if self.dice.chance(0.03) {
+                    self.silence_a_leader();
+                }
                 let gap = self.dice.up_to(millis(30));
                 self.agenda.after(gap, Happening::Host(HostEvent::Meddle));
             }
@@ -234,7 +267,7 @@ impl World {
     }
 
     fn turn_hosts(&mut self) {
-        let mut victims = match self.dice.chance(0.3) {
+        let mut victims = match self.dice.chance(0.5) {
             true => (0..self.machines.len()).collect(),
             false => self.choose_victims(),
         };
@@ -255,6 +288,12 @@ impl World {
         let longest = self.dice.pick(&[seconds(2), seconds(5), seconds(40)]);
         let spell = self.dice.up_to(longest);
         self.agenda.after(spell, Happening::Host(HostEvent::Turn));
+    }
+
+    fn silence_a_leader(&mut self) {
+        let (log, witness) = (self.dice.below(LOGS), self.dice.below(self.machines.len()));
+        let leader = self.status(witness).and_then(|it| it.logs[log].leader);
+        self.hosts.borrow_mut().silenced[log] = leader.filter(|_| self.dice.chance(0.5));
     }
 
     fn corrupt(&mut self, index: usize, habits: Habits) {
