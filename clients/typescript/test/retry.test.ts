@@ -188,3 +188,26 @@ test("the probes end with the tap, or when the screen is closed", async () => {
     assert.equal(fleet.heard.length, heard);
   }
 });
+
+test("a gateway that is late on purpose cannot keep a phone until its deadline", async () => {
+  for (const replies of [
+    [HINT.overload],
+    [HINT.overload, HINT.overload],
+    [ANSWER.exchange(1)],
+  ] as Reply[][]) {
+    for (let lateMs = 190; lateMs < 2500; lateMs += 200) {
+      const [fleet, left] = [new FakeFleet([]), [...replies]];
+      fleet.scripts = [after(fleet, lateMs, () => left.shift() ?? "silence"), after(fleet, 150)];
+      const { result } = await recover(fleet);
+      assert.ok(result === "wrong" && fleet.now <= 5000, `${lateMs} ms late: ${result} at ${fleet.now}`);
+    }
+  }
+});
+
+test("a link that is truly slow is still served", async () => {
+  for (const ms of [600, 1900, 4000]) {
+    const fleet = new FakeFleet([]);
+    fleet.scripts = Array.from({ length: 5 }, () => after(fleet, ms));
+    assert.deepEqual([(await recover(fleet)).result, fleet.now], ["wrong", 2 * ms]);
+  }
+});

@@ -4,6 +4,7 @@
 mod addresses;
 #[cfg(feature = "driver")]
 mod by_https;
+mod dawdling;
 mod driver;
 mod failover;
 mod hostile;

@@ -147,6 +147,8 @@ pub struct World {
     pub vault: Vault,
     pub link: Link,
     pub mood: Box<dyn Fn(GatewayId, Duration) -> Mood>,
+    /// How long the home site waits on purpose before it accepts a connection, and before each reply.
+    pub home_dawdles: Duration,
     pub conduct: Conduct,
     pub stretching_takes: Duration,
     pub session: Session,
@@ -218,6 +220,7 @@ impl World {
             vault: Vault::enrolled(!seed),
             link,
             mood: Box::new(|_, _| Mood::Serving),
+            home_dawdles: Duration::ZERO,
             conduct: honest(),
             stretching_takes: Duration::ZERO,
             session: Session::new(
@@ -323,6 +326,10 @@ impl World {
         ms(self.random.random_range(self.link.round_trip_ms.clone()) + distance) / 2
     }
 
+    fn dawdling(&self, gateway: GatewayId) -> Duration {
+        self.home_dawdles * (gateway.site == HOME).into()
+    }
+
     fn is_lost(&mut self, at: Duration) -> bool {
         let Some(burst) = self.link.burst_ms else {
             return self.random.random_bool(self.link.loss);
@@ -377,7 +384,7 @@ impl World {
                 self.connections.push((connection, gateway, false));
                 let takes = self.by_tcp(gateway, true, false) + self.by_tcp(gateway, true, true);
                 self.after(
-                    takes + (self.mood)(gateway, self.now).lateness(),
+                    takes + (self.mood)(gateway, self.now).lateness() + self.dawdling(gateway),
                     Happening::Connected(connection, gateway),
                 );
             }
@@ -585,7 +592,7 @@ impl World {
             _ => Duration::ZERO,
         };
         self.after(
-            takes + queued + mood.lateness(),
+            takes + queued + mood.lateness() + self.dawdling(gateway),
             Happening::Returns(way, reply.encode(id)),
         );
     }
