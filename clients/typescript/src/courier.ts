@@ -194,10 +194,12 @@ export class Courier {
     return Math.max(EARLIEST_HEDGE_MS, 1.25 * (this.#roundTripsMs.get(this.#tour[0]!) ?? UNMEASURED_MS) + 30);
   }
 
-  /** Time for a new connection, a lost packet and the verdict on a wrong password. */
+  /**
+   * Time for a new connection, a lost packet and the verdict on a wrong password. A measurement can only shorten it,
+   * since a gateway can seem as far as it likes.
+   */
   get #patienceMs(): number {
-    const measured = [...this.#roundTripsMs.values()];
-    return 600 + 4 * (measured.length > 0 ? Math.min(...measured) : UNMEASURED_MS);
+    return 600 + 4 * Math.min(UNMEASURED_MS, ...this.#roundTripsMs.values());
   }
 
   #isHopeless(said: Map<string, Obstacle>, obstacle: Obstacle): boolean {

@@ -60,6 +60,8 @@ enum State {
 struct Visit {
     /// It may be in the future, during a rest or the datagrams' head start.
     begins: Duration,
+    /// What this gateway has taken over the refusals and probes just before. Rests do not count.
+    waited: Duration,
     probing: bool,
     connects: u32,
     connected_at: Duration,
@@ -200,6 +202,7 @@ impl Https {
             Heard::Ready if is_current && self.visit.probing => {
                 self.visit = Visit {
                     begins: turn.now,
+                    waited: self.waited(turn.now),
                     ..Visit::default()
                 };
             }
@@ -241,6 +244,7 @@ impl Https {
     }
 
     fn set_back(&mut self, setback: Setback, turn: &mut Turn) {
+        let left = self.tour.current();
         let next = self.tour.set_back(setback, STAY, turn);
         let current = self.tour.current();
         // A post that has stalled may still be answered.
@@ -252,11 +256,17 @@ impl Https {
             );
         }
         let probing = next.probe || (setback == Setback::Stalled && self.visit.probing);
+        let stays = current == left && setback != Setback::Stalled;
         self.visit = Visit {
             begins: turn.now + next.rest,
+            waited: self.waited(turn.now) * stays.into(),
             probing,
             ..Visit::default()
         };
+    }
+
+    fn waited(&self, now: Duration) -> Duration {
+        self.visit.waited + now.saturating_sub(self.visit.begins)
     }
 
     fn here(&self) -> impl Iterator<Item = &Connection> {
@@ -288,7 +298,7 @@ impl Https {
 
     fn post_at(&self) -> Option<Duration> {
         self.best_idle().filter(|_| self.may_post())?;
-        let measured = self.tour.round_trip().unwrap_or_default();
+        let measured = self.tour.round_trip().unwrap_or_default().min(UNMEASURED);
         // Datagrams that pass are back in one round trip. Waiting for two costs HTTPS one.
         let race_lost = self
             .race
@@ -354,9 +364,11 @@ impl Https {
         connection.since + self.round_trip() * has_handshake.into() + patience(self.round_trip())
     }
 
+    /// A gateway gains no time by lying. It can seem as far as it likes, and can be late with one refusal after another.
     fn leave_at(&self, call: &Call) -> Duration {
-        let stall = https_stall(self.round_trip()) + call.work;
-        let stalled_at = self.visit.begins + doubled(stall, self.tour.doublings());
+        let stall = https_stall(self.round_trip().min(UNMEASURED)) + call.work;
+        let allowed = doubled(stall, self.tour.doublings());
+        let stalled_at = self.visit.begins + allowed.saturating_sub(self.visit.waited);
         // A spare connection to this gateway has its turn first.
         match self.visit.awaits_acknowledgement && self.post_at().is_none() {
             true => stalled_at.min(self.visit.due.max(self.visit.begins + EARLIEST_HEDGE)),
