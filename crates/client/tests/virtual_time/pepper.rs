@@ -113,6 +113,42 @@ fn a_retry_sends_no_finish_once_the_record_has_another_pepper() {
     }
 }
 
+/// The check stops accidents only. An account service that means harm finds such a pepper in 16 million HMACs.
+#[test]
+fn a_pepper_chosen_to_pass_the_check_costs_one_guess_and_opens_nothing() {
+    let mut chosen = [0; 32];
+    chosen[..4].copy_from_slice(&26_074_240_u32.to_be_bytes());
+    let false_credentials = Credentials {
+        pepper: Some(Pepper::new(chosen)),
+        ..credentials()
+    };
+    let mut world = World::usual();
+    world.session.renew(false_credentials).unwrap();
+    assert_eq!(world.recover(PASSWORD).name(), "wrong");
+    world.session.renew(credentials()).unwrap();
+    assert_eq!(key_of(world.recover(PASSWORD)), KEY);
+    assert_eq!(world.vault.wrong.len(), 1);
+}
+
+#[test]
+fn a_wrong_pepper_between_two_tries_does_not_make_a_doubted_typo_cost_twice() {
+    let mut world = World::usual();
+    world.conduct = Box::new(|vault, call| {
+        Vec::from_iter(Some(vault.serve(call)).filter(|_| !is_finish(call)))
+    });
+    assert_eq!(world.recover("typo").name(), "unknown");
+    world.conduct = honest();
+    let false_credentials = Credentials {
+        pepper: Some(other_pepper()),
+        ..credentials()
+    };
+    world.session.renew(false_credentials).unwrap();
+    assert!(world.recover("typo").is_other_pepper());
+    world.session.renew(credentials()).unwrap();
+    assert_eq!(world.recover("typo").name(), "wrong");
+    assert_eq!(world.vault.wrong.len(), 1);
+}
+
 #[test]
 fn only_a_repair_with_the_key_replaces_such_a_record() {
     let mut world = World::usual();
