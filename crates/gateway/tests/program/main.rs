@@ -185,6 +185,43 @@ async fn a_sender_who_never_finishes_is_closed_and_holds_up_nobody() {
     }
 }
 
+type Secured = tokio_rustls::client::TlsStream<TcpStream>;
+
+/// Posts the probe of the pass with this number. `None` if the gateway has closed the connection.
+async fn probe_on(stream: &mut Secured, pass: u8) -> Option<()> {
+    let body = pack(7, pass, |packer, _| packer.whole(&[]));
+    let head = format!(
+        "POST {PATH} HTTP/1.1\r\ncontent-length: {}\r\n\r\n",
+        body.len()
+    );
+    stream
+        .write_all(&[head.as_bytes(), &body].concat())
+        .await
+        .ok()?;
+    let read = stream.read_buf(&mut Vec::with_capacity(4096)).await;
+    read.ok().filter(|count| *count > 0).map(drop)
+}
+
+async fn connection_with(rig: &Rig, pass: u8) -> Option<Secured> {
+    let mut stream = tls(rig.listen.https?, &rig.certificate, false).await?;
+    stream.get_ref().0.set_nodelay(true).ok()?;
+    probe_on(&mut stream, pass).await.map(|()| stream)
+}
+
+/// It need not even be the sender's own pass: a probe that was overheard as a datagram will do.
+#[tokio::test]
+async fn one_pass_cannot_take_every_place_and_push_other_phones_out() {
+    const FILES: usize = 500;
+    let mut rig = Rig::start().await;
+    rig.restart_with_open_files(FILES).await;
+    let mut phone = connection_with(&rig, 1).await.unwrap();
+    let mut held = Vec::new();
+    while held.len() < FILES {
+        held.extend(connection_with(&rig, 2).await);
+    }
+    assert!(probe_on(&mut phone, 1).await.is_some());
+}
+
 #[cfg(all(target_os = "linux", target_env = "gnu"))]
 #[tokio::test]
 async fn the_memory_that_a_crowd_took_is_given_back() {

@@ -154,6 +154,22 @@ impl Rig {
         log
     }
 
+    /// Starts the gateway again with room for fewer than this many connections.
+    pub async fn restart_with_open_files(&mut self, files: usize) {
+        self.process.0.kill().unwrap();
+        self.process.0.wait().unwrap();
+        let mut command = Command::new("sh");
+        command
+            .args([
+                "-c",
+                &format!(r#"ulimit -n {files} && exec "$0" --config "$1""#),
+            ])
+            .arg(env!("CARGO_BIN_EXE_hushvault-gateway"))
+            .arg(self.folder.path().join("gateway.toml"));
+        self.process = Process(command.spawn().unwrap());
+        until(async || self.admin("/ready").await.is_some_and(|page| page.0 == 200)).await;
+    }
+
     pub async fn admin(&self, path: &str) -> Option<(u16, String)> {
         let stream = TcpStream::connect(self.listen.admin).await.ok()?;
         let response = exchange(
