@@ -1,9 +1,11 @@
 //! The limit on connections, and which one gives way when it is reached.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
+use hushvault_edge::pass::Pass;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
@@ -11,9 +13,11 @@ use tokio::time::Instant;
 const STRANGER_KEPT: Duration = Duration::from_secs(10);
 /// How long it may then go without a call. An app connects while the person is still typing.
 const IDLE_KEPT: Duration = Duration::from_secs(90);
+/// A phone needs three. Further ones stay strangers, or one pass could fill the table and have phones turned away.
+const MOST_FOR_A_PASS: u8 = 8;
 
-/// Whether the connection has shown a pass, when it ends, and its number.
-type Place = (bool, Instant, u64);
+/// The first pass that the connection has shown, when it ends, and its number.
+type Place = (Option<Pass>, Instant, u64);
 
 pub struct Connections {
     most: usize,
@@ -24,6 +28,8 @@ pub struct Connections {
 struct Table {
     /// Strangers, then those that have shown a pass; each by when it ends and by its number.
     open: [BTreeMap<(Instant, u64), Arc<Notify>>; 2],
+    /// How many of the latter each pass has.
+    by_pass: BTreeMap<[u8; 16], u8>,
     accepted: u64,
     evicted: u64,
     turned_away: u64,
@@ -63,7 +69,7 @@ impl Connections {
         }
         table.accepted += 1;
         let (place, eviction) = (
-            (false, Instant::now() + STRANGER_KEPT, table.accepted),
+            (None, Instant::now() + STRANGER_KEPT, table.accepted),
             Arc::default(),
         );
         table.insert(place, Arc::clone(&eviction));
@@ -100,12 +106,29 @@ impl Connections {
 }
 
 impl Table {
-    fn insert(&mut self, (known, end, number): Place, eviction: Arc<Notify>) {
-        self.open[usize::from(known)].insert((end, number), eviction);
+    fn insert(&mut self, (pass, end, number): Place, eviction: Arc<Notify>) {
+        self.open[usize::from(pass.is_some())].insert((end, number), eviction);
     }
 
-    fn remove(&mut self, &(known, end, number): &Place) -> Option<Arc<Notify>> {
-        self.open[usize::from(known)].remove(&(end, number))
+    fn remove(&mut self, &(pass, end, number): &Place) -> Option<Arc<Notify>> {
+        self.open[usize::from(pass.is_some())].remove(&(end, number))
+    }
+
+    /// Says whether the pass may have one more connection, and counts it if so.
+    fn count(&mut self, pass: Pass) -> bool {
+        let held = self.by_pass.entry(pass.0).or_default();
+        let has_room = *held < MOST_FOR_A_PASS;
+        *held += u8::from(has_room);
+        has_room
+    }
+
+    fn uncount(&mut self, pass: Pass) {
+        if let Entry::Occupied(mut held) = self.by_pass.entry(pass.0) {
+            *held.get_mut() -= 1;
+            if *held.get() == 0 {
+                held.remove();
+            }
+        }
     }
 }
 
@@ -115,10 +138,12 @@ impl ConnectionSlot {
     }
 
     /// The connection has carried a packet with a good pass.
-    pub fn renew(&self) {
+    pub fn renew(&self, pass: Pass) {
         let (mut place, mut table) = (lock(&self.place), lock(&self.connections.table));
         if let Some(eviction) = table.remove(&place) {
-            *place = (true, Instant::now() + IDLE_KEPT, place.2);
+            if place.0.is_some() || table.count(pass) {
+                *place = (place.0.or(Some(pass)), Instant::now() + IDLE_KEPT, place.2);
+            }
             table.insert(*place, eviction);
         }
     }
@@ -137,7 +162,11 @@ impl ConnectionSlot {
 
 impl Drop for ConnectionSlot {
     fn drop(&mut self) {
-        lock(&self.connections.table).remove(&lock(&self.place));
+        let (place, mut table) = (lock(&self.place), lock(&self.connections.table));
+        table.remove(&place);
+        if let Some(pass) = place.0 {
+            table.uncount(pass);
+        }
     }
 }
 
@@ -148,6 +177,8 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    const PASS: Pass = Pass([1; 16]);
 
     async fn is_evicted(slot: &ConnectionSlot) -> bool {
         tokio::time::timeout(Duration::ZERO, slot.evicted())
@@ -160,7 +191,7 @@ mod tests {
         let connections = Connections::new(8);
         let known: Vec<_> = (0..8)
             .map(|_| connections.take_slot())
-            .inspect(ConnectionSlot::renew)
+            .inspect(|slot| slot.renew(PASS))
             .collect();
         let strangers: Vec<_> = (0..100).map(|_| connections.take_slot()).collect();
         assert_eq!(connections.counts(), (8, 108, 100));
@@ -171,10 +202,23 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    async fn one_pass_makes_no_crowd_and_leaves_nothing_behind() {
+        let connections = Connections::new(100);
+        let slots = Vec::from_iter((0..100).map(|_| connections.take_slot()));
+        for slot in slots.iter().chain(&slots) {
+            slot.renew(PASS);
+        }
+        assert!(!connections.are_scarce());
+        assert_eq!(lock(&connections.table).open[1].len(), 8);
+        drop(slots);
+        assert!(lock(&connections.table).by_pass.is_empty());
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn a_pass_lengthens_a_connections_life() {
         let (connections, start) = (Connections::new(8), Instant::now());
         let (stranger, known) = (connections.take_slot(), connections.take_slot());
-        known.renew();
+        known.renew(PASS);
         stranger.expired().await;
         assert_eq!(start.elapsed(), STRANGER_KEPT);
         known.expired().await;

@@ -70,6 +70,8 @@ impl Crowding {
 
 #[cfg(test)]
 mod tests {
+    use hushvault_edge::pass::Pass;
+
     use super::*;
 
     /// Takes looks that are this late. Gives the percentage of a crowd that is then turned away.
@@ -99,7 +101,7 @@ mod tests {
         let crowding = &mut Crowding::new(connections.clone());
         let slots: Vec<_> = (0..8).map(|_| connections.take_slot()).collect();
         assert_eq!(after(30, 0, crowding).await, 0);
-        slots.iter().for_each(|slot| slot.renew());
+        slots.iter().for_each(|slot| slot.renew(Pass([1; 16])));
         assert!(after(30, 0, crowding).await > 70);
     }
 }

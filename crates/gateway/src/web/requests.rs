@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use http_body_util::{BodyExt, Either, Full, Limited};
-use hushvault_edge::packet::{MAX_PACKET, PATH};
+use hushvault_edge::packet::{MAX_PACKET, PATH, Packet};
 use hushvault_edge::signed_file;
 use hushvault_protocol::envelope::Envelope;
 use hyper::body::{Body, Frame, Incoming};
@@ -110,9 +110,9 @@ impl Visitor {
         let is_call = matches!(checked, Checked::Piece(_));
         let is_finish = matches!(&checked, Checked::Piece(packet)
             if matches!(Envelope::of(packet.piece), Some(Envelope::Finish(_))));
-        if is_call || matches!(checked, Checked::Probe(_)) {
+        if let Checked::Piece(Packet { label, .. }) | Checked::Probe(label) = &checked {
             self.mistakes.store(0, Ordering::Relaxed);
-            self.slot.renew();
+            self.slot.renew(label.pass);
         }
         let (way, reply) = oneshot::channel();
         self.hub.receive([(
