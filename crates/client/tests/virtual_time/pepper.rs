@@ -12,7 +12,7 @@ use hushvault_protocol::signed_file::SignedFile;
 use serde_json::json;
 
 use crate::requests::{DEARER, change_to, key_of};
-use crate::vault::{KEY, PASSWORD, pepper, record, record_with};
+use crate::vault::{KEY, PASSWORD, Vault, pepper, record, record_with};
 use crate::world::{World, at_home, credentials, fleet_file, honest, is_finish, ms, typed};
 
 const NEW: &str = "quince-hedge-7";
@@ -173,6 +173,21 @@ fn a_ticket_from_before_a_repair_denies_nobody() {
     world.prepare(ms(3000));
     let repaired = record(PASSWORD, Stretching::CHEAP, KEY);
     world.vault.write(Some(repaired));
+    assert_eq!(key_of(world.recover(PASSWORD)), KEY);
+}
+
+/// A box opens an exchange without a barrier, so this denial may be out of date.
+#[test]
+fn a_box_that_has_missed_a_repair_denies_one_call_and_costs_no_guess() {
+    let mut world = World::usual();
+    let stranded = record_with(Some(&other_pepper()), PASSWORD, Stretching::CHEAP, KEY);
+    let mut lagging = Vault::enrolled(1);
+    lagging.record = Some(stranded);
+    world.vault.version += 1;
+    world.conduct = Box::new(move |_, call| vec![lagging.serve(call)]);
+    assert!(world.recover(PASSWORD).is_other_pepper());
+    assert!(!world.seen.calls.iter().any(|call| is_finish(call)));
+    world.conduct = honest();
     assert_eq!(key_of(world.recover(PASSWORD)), KEY);
 }
 
