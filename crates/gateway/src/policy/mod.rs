@@ -108,6 +108,9 @@ pub struct Policy<W> {
     strained_until: Instant,
     next_number: u64,
     retries: Budget,
+    /// For opens that return after boxes had no time for them. That crowd would keep the boxes full for ten seconds
+    /// after an overload, and every newcomer would wait with it.
+    returns: Budget,
     refusals_told: Budget,
     ticked: Instant,
     swept: Instant,
@@ -132,6 +135,7 @@ impl<W: WayBack> Policy<W> {
             strained_until: now,
             next_number: 0,
             retries: Budget::new(RETRIES_PER_S, RETRIES_SAVED, now),
+            returns: Budget::new(RETRIES_PER_S, RETRIES_SAVED, now),
             refusals_told: Budget::new(REFUSALS_TOLD_PER_S, REFUSALS_TOLD_PER_S, now),
             ticked: now,
             swept: now,
@@ -280,8 +284,13 @@ impl<W: WayBack> Policy<W> {
             Ok(seat) => seat,
             Err(hint) => return self.end_with_hint(callers, label.id, hint),
         };
-        // An `open` is answered in a moment. If it is not, its second copy is acknowledged.
         let is_finish = matches!(envelope, Envelope::Finish(_));
+        let has_returned = !is_finish && !standing.fresh && self.suspects.was_shed(&label, now);
+        if has_returned && !self.returns.spend(now) {
+            self.counts.add(Event::ReturnRefused);
+            return self.deliver(callers, label.id, &Reply::Hint(Hint::Overload));
+        }
+        // An `open` is answered in a moment. If it is not, its second copy is acknowledged.
         if is_finish {
             let first = callers.first().and_then(|it| it.acknowledgement(label.id));
             self.deliveries.extend(first);

@@ -101,6 +101,11 @@ impl<W: WayBack> Policy<W> {
         let call = &self.under_way[&label];
         let flagged = blame != Blame::Nobody;
         self.suspects.blame(label.pass, call.standing, blame, now);
+        if matches!(reply, Reply::Answer(_)) {
+            let has_room = self.boxes.room(seat) == Some(Room::Everyone);
+            self.returns
+                .earn(RETRY_SHARE / if has_room { 1.0 } else { 2.0 });
+        }
         let is_final = match reply {
             Reply::Answer(_) | Reply::Hint(Hint::Unreadable) => true,
             // The call has already moved on from this box.
@@ -108,6 +113,10 @@ impl<W: WayBack> Policy<W> {
             Reply::Hint(Hint::Overload) if call.standing.suspect || flagged => {
                 self.suspects.refuse(&label, now);
                 true
+            }
+            Reply::Hint(Hint::Overload) => {
+                self.suspects.shed(&label, now);
+                !self.resend(&label, now)
             }
             Reply::Hint(_) => !self.resend(&label, now),
         };
