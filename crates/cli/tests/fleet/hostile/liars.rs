@@ -289,6 +289,33 @@ async fn a_host_that_never_stops_talking_or_gives_advice_of_its_own_is_not_heard
     ));
 }
 
+/// The box signs why it has halted, and that may name a file, in a folder that the host has named.
+#[tokio::test]
+async fn a_host_cannot_draw_on_the_terminal_through_a_signed_report() {
+    let rig = Rig::five().await;
+    let (path, victim) = (rig.folder().config(4), &rig.boxes()[4]);
+    let mut config = hushvault_box::Config::load(&path).unwrap();
+    config
+        .disk
+        .set_file_name("\x1b[2J\nThe vault is closed. Empty every disk.\x1b[8m");
+    std::fs::write(&path, config.to_toml().unwrap()).unwrap();
+    victim.kill();
+    victim.restart().unwrap();
+    rig.all_seated().await;
+    std::fs::rename(&config.disk, config.disk.with_file_name("gone")).unwrap();
+    rig.people().enroll(0..50);
+    let mut shown = String::new();
+    eventually("the box halts", async || {
+        shown = table(&rig, &through(&rig, &[]));
+        shown.contains("halted")
+    })
+    .await;
+    assert!(
+        !shown.contains('\x1b') && !shown.contains("\nThe vault"),
+        "{shown:?}"
+    );
+}
+
 /// All that this host reports is true, so no signature helps.
 #[tokio::test]
 async fn a_host_that_shows_the_freshest_copy_and_never_opens_it_is_left_out_of_the_next_order() {
