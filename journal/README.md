@@ -138,6 +138,7 @@ Every entry follows, by subject.
 - [Timing before the commit](timing-before-the-commit.md): right against wrong passwords, with a clock
 - [Saved tables, the budget for writes, later files and peers' clocks, reviewed](late-additions-reviewed.md)
 - [The pepper, closing and the one queue, reviewed](pepper-and-closing-reviewed.md): junk that starved a box, and a pepper inside a token
+- [A third attack from outside](third-attack-from-outside.md): a gateway that is late on purpose, one pass on every connection, and a chosen pepper
 - [Twice the limit](twice-the-limit.md): small boxes keep 76 to 89% of their best, and a ration at the gateway was not kept
 - [Changed fault tests, reviewed](test-changes-reviewed.md)
 - The first version's [runs](first-version-runs.md), [reviews](first-reviews.md) and [audits](first-audits.md)

@@ -547,3 +547,17 @@ fn every_finish_of_an_enrollment_is_the_same_enrollment() {
     assert_eq!(world.call(enroll(PASSWORD)).name(), "enrolled");
     assert_eq!(world.vault.opens, 3);
 }
+
+#[test]
+fn a_password_that_was_given_up_before_its_finish_is_never_sent() {
+    for (stretching, given_up_at) in [(0, 50), (200, 50), (200, 150)] {
+        let mut world = World::new(1, GOOD, at_home());
+        world.stretching_takes = ms(stretching);
+        let password = typed("plum-tree-4");
+        world.run(AppRequest::Recover { password }, ms(given_up_at));
+        assert!(!world.session.is_in_doubt());
+        // The old request's ticket and stretch arrive during the next.
+        assert_eq!(key_of(world.recover(PASSWORD)), KEY);
+        assert_eq!(world.vault.shares().len(), 1);
+    }
+}
