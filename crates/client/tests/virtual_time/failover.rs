@@ -197,7 +197,7 @@ fn an_enrollment_that_every_gateway_refuses_is_refused_wherever_the_deadline_fal
 fn a_call_that_three_gateways_have_had_no_room_for_keeps_to_them() {
     for mut world in worlds(10) {
         world.mood = Box::new(|_, _| Mood::Says(hushvault_protocol::wire::Hint::Overload));
-        world.recover(PASSWORD);
+        let _ = world.recover(PASSWORD);
         let packets = world.seen.packets.iter();
         let sites = HashSet::<_>::from_iter(packets.map(|(_, gateway, _)| gateway.site));
         assert_eq!(sites.len(), 3);
