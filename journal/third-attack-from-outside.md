@@ -48,6 +48,8 @@ None is mended. The first two have tests in `tests/virtual_time/pepper.rs`.
   and the next may succeed. A barrier would add a commit's time to every `open`.
 - **Timing shows a little of the typing** (by reading). No packet before the tap follows a key. But the time from `open` to `finish` is about as long as the typing. And where a packet leaves at the tap,
   as a cold try's `open` does, the gap to the `finish` shows whether the stretch was ready, and so whether the password was pasted.
+- **Three gateways in three sites can keep a call** (by reading). Once three have said `overload`, the Rust client keeps to them, even if a fourth site would serve.
+  Three sites could already end a call by calling its pass bad, so liars gain no new power. One or two gain nothing.
 - **Probes have no budget,** and one that was overheard serves until its pass expires. A replayed probe cost a gateway 3.4 µs, against 1.7 to 2.2 for a bad pass, on a busy machine's loopback.
   Its reply is a quarter of its size. A table of probes would cost each honest one a look-up, and at best halve such a flood's work.
 
