@@ -12,7 +12,7 @@ use hushvault_protocol::signed_file::SignedFile;
 use serde_json::json;
 
 use crate::requests::{DEARER, change_to, key_of};
-use crate::vault::{KEY, PASSWORD, pepper, record, record_with};
+use crate::vault::{KEY, PASSWORD, Vault, pepper, record, record_with};
 use crate::world::{World, at_home, credentials, fleet_file, honest, is_finish, ms, typed};
 
 const NEW: &str = "quince-hedge-7";
@@ -113,6 +113,42 @@ fn a_retry_sends_no_finish_once_the_record_has_another_pepper() {
     }
 }
 
+/// The check stops accidents only. An account service that means harm finds such a pepper in 16 million HMACs.
+#[test]
+fn a_pepper_chosen_to_pass_the_check_costs_one_guess_and_opens_nothing() {
+    let mut chosen = [0; 32];
+    chosen[..4].copy_from_slice(&26_074_240_u32.to_be_bytes());
+    let false_credentials = Credentials {
+        pepper: Some(Pepper::new(chosen)),
+        ..credentials()
+    };
+    let mut world = World::usual();
+    world.session.renew(false_credentials).unwrap();
+    assert_eq!(world.recover(PASSWORD).name(), "wrong");
+    world.session.renew(credentials()).unwrap();
+    assert_eq!(key_of(world.recover(PASSWORD)), KEY);
+    assert_eq!(world.vault.wrong.len(), 1);
+}
+
+#[test]
+fn a_wrong_pepper_between_two_tries_does_not_make_a_doubted_typo_cost_twice() {
+    let mut world = World::usual();
+    world.conduct = Box::new(|vault, call| {
+        Vec::from_iter(Some(vault.serve(call)).filter(|_| !is_finish(call)))
+    });
+    assert_eq!(world.recover("typo").name(), "unknown");
+    world.conduct = honest();
+    let false_credentials = Credentials {
+        pepper: Some(other_pepper()),
+        ..credentials()
+    };
+    world.session.renew(false_credentials).unwrap();
+    assert!(world.recover("typo").is_other_pepper());
+    world.session.renew(credentials()).unwrap();
+    assert_eq!(world.recover("typo").name(), "wrong");
+    assert_eq!(world.vault.wrong.len(), 1);
+}
+
 #[test]
 fn only_a_repair_with_the_key_replaces_such_a_record() {
     let mut world = World::usual();
@@ -137,6 +173,21 @@ fn a_ticket_from_before_a_repair_denies_nobody() {
     world.prepare(ms(3000));
     let repaired = record(PASSWORD, Stretching::CHEAP, KEY);
     world.vault.write(Some(repaired));
+    assert_eq!(key_of(world.recover(PASSWORD)), KEY);
+}
+
+/// A box opens an exchange without a barrier, so this denial may be out of date.
+#[test]
+fn a_box_that_has_missed_a_repair_denies_one_call_and_costs_no_guess() {
+    let mut world = World::usual();
+    let stranded = record_with(Some(&other_pepper()), PASSWORD, Stretching::CHEAP, KEY);
+    let mut lagging = Vault::enrolled(1);
+    lagging.record = Some(stranded);
+    world.vault.version += 1;
+    world.conduct = Box::new(move |_, call| vec![lagging.serve(call)]);
+    assert!(world.recover(PASSWORD).is_other_pepper());
+    assert!(!world.seen.calls.iter().any(|call| is_finish(call)));
+    world.conduct = honest();
     assert_eq!(key_of(world.recover(PASSWORD)), KEY);
 }
 
