@@ -37,7 +37,10 @@ pub struct Args {
 }
 
 pub fn run(args: &Args) -> ExitCode {
-    name_the_seed_on_panic();
+    // A panic that a hostile host causes, and that can be caught, stops only its box.
+    if !(args.hostile && cfg!(panic = "unwind")) {
+        name_the_seed_on_panic();
+    }
     let options = Options {
         boxes: args.boxes.into(),
         amendments: args.amendments,

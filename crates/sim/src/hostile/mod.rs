@@ -70,7 +70,7 @@ pub enum Lie {
     JumbleJobs,
     SwapResults,
     FalseDisk,
-    // These are known to make the kernel panic.
+    // These, and `SwapResults`, are known to make the kernel panic.
     ReuseRequestId,
     AbsurdNumber,
 }
@@ -81,7 +81,7 @@ impl Lie {
     }
 
     fn is_fatal(self) -> bool {
-        self >= Self::ReuseRequestId
+        self >= Self::ReuseRequestId || self == Self::SwapResults
     }
 
     /// Others have more effect in a vault that still serves.
