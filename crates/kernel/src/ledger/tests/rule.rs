@@ -130,3 +130,24 @@ fn the_limit_a_record_opens_on_a_fork_that_parted_within_its_era_and_on_no_other
     assert!(enrolled_in(1, 2).open(&keys, &abandoned).is_some());
     assert!(enrolled_in(2, 1).open(&keys, &abandoned).is_none());
 }
+
+/// One lane keeps ten tries that the other logs have forgotten, and the shared entry has room for fifteen. The attempt
+/// is committed, so every box stops at it, and again after each reopening. This is a defect that is not yet mended.
+#[test]
+#[should_panic(expected = "a wrong try that is not held")]
+fn the_limit_after_a_rollback_of_all_logs_but_one_a_sixteenth_try_stops_the_box() {
+    let mut abandoned = Ledgers::new();
+    let kept = (abandoned.account.home() + 1) % LOGS;
+    let others = || (0..LOGS).filter(|lane| *lane != kept);
+    (0..5).for_each(|number| abandoned.guess(kept, number));
+    for (lane, number) in others().zip(5..) {
+        abandoned.guess(lane, number);
+        abandoned.guess(kept, number);
+    }
+    abandoned.judge(kept, 9);
+
+    let mut reopened = Ledgers::new();
+    let block = abandoned.logs[kept].end_entry(&abandoned.keys, 1).unwrap();
+    reopened.logs[kept].absorb_blocks(&abandoned.keys, &block.bytes, drop);
+    (10..16).for_each(|number| reopened.guess(reopened.account.home(), number));
+}
