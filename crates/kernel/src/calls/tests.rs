@@ -1,5 +1,7 @@
 //! One box against a gateway that replays, splices and lies. The tests play the vault's part by hand.
 
+mod rollback;
+
 use std::time::{Duration, UNIX_EPOCH};
 
 use hushvault_edge::envelope::{Recipient, SealedCall, TicketExt};

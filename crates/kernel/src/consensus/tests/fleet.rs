@@ -307,7 +307,7 @@ impl Member {
         Self { cx, log }
     }
 
-    fn receive(&mut self, from: Seat, frame: &Bytes) {
+    pub fn receive(&mut self, from: Seat, frame: &Bytes) {
         let Self { cx, log } = self;
         match Frame::decode(frame).unwrap() {
             Frame::Host => {

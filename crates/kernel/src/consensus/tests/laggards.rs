@@ -7,7 +7,7 @@ use crate::base::Seat;
 use crate::base::tuning::ELECTION_TICKS;
 
 const BOXES: Seat = 11;
-const SMALL: Shape = Shape {
+pub const SMALL: Shape = Shape {
     boxes: BOXES,
     site_boxes: 1,
     step_ms: 20,

@@ -1,4 +1,5 @@
 mod cost;
+mod eras;
 mod fleet;
 mod laggards;
 mod restoring;

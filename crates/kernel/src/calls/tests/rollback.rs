@@ -1,0 +1,193 @@
+//! A fleet of one box is rolled back, and its host keeps what it had from the abandoned history.
+
+use std::cell::Cell;
+use std::io;
+use std::rc::Rc;
+
+use ed25519_dalek::{Signer, SigningKey};
+
+use super::*;
+use crate::base::hardware::{Chip, Marks, Position, SealingKey};
+use crate::base::{LOGS, PublicKey, Signature};
+use crate::charter::order::{Order, Reopening, Signed};
+use crate::fixtures::MemoryDisk;
+use crate::keys::{Membership, Seed};
+use crate::policy::{self, Effect, Engine, Policy};
+use crate::{Event, Journal, Ledger, Start, Store, Tuning, Vault};
+
+/// The chip's, and the only custodian's.
+fn signer() -> SigningKey {
+    SigningKey::from_bytes(&[7; 32])
+}
+
+struct MemoryChip(Marks);
+
+impl Chip for MemoryChip {
+    fn sealing_key(&self) -> SealingKey {
+        SealingKey::new([0; 32])
+    }
+
+    fn sign(&self, message: &[u8]) -> Signature {
+        Signature(signer().sign(message).to_bytes())
+    }
+
+    fn marks(&self) -> Marks {
+        self.0
+    }
+
+    fn raise(&mut self, marks: Marks) -> io::Result<()> {
+        self.0 = marks;
+        Ok(())
+    }
+}
+
+struct OneBox {
+    scene: Scene,
+    engine: Engine,
+    journal: Journal<MemoryDisk, MemoryChip>,
+    store: Store<MemoryDisk>,
+    clock: Rc<Cell<Duration>>,
+    requests: u64,
+}
+
+impl OneBox {
+    /// Opens the era on empty logs. As on a TPM, the marks have been put back and the era has not.
+    fn opened_in(era: u32) -> Self {
+        let key = PublicKey(signer().verifying_key().to_bytes());
+        let mut charter = context(1).situation.charter;
+        (charter.seats[0].chip, charter.custodians) = (key, vec![key]);
+        let (seed, tenure) = (Seed::new([0; 32]), Default::default());
+        let keys = Arc::new(Keys::new(&Membership {
+            seed,
+            charter,
+            tenure,
+        }));
+        let chip = MemoryChip(Marks {
+            era: era - 1,
+            ..Marks::default()
+        });
+        let (journal, found) = Journal::open(MemoryDisk::default(), chip, &keys, [0; 32]).unwrap();
+        let clock = Rc::<Cell<Duration>>::default();
+        let hands = clock.clone();
+        let start = Start {
+            keys: keys.clone(),
+            tenure,
+            entropy: [era as u8; 32],
+            clock: Box::new(move || hands.get()),
+            tuning: Tuning::default(),
+            found,
+            ledgers: Ledger::for_each_log(&keys),
+        };
+        let mut vault = Vault::new(start, Policy::default());
+        let order = Reopening {
+            fleet: keys.fleet(),
+            era,
+            previous: keys.era_proof(era - 1),
+            incarnations: vec![vault.situation().me],
+            copies: [Position::GENESIS; LOGS],
+            roster: None,
+            successions: Vec::new(),
+        };
+        let signatures = vec![(key, Signature(signer().sign(&order.digest()).to_bytes()))];
+        vault.submit(Signed { order, signatures }).unwrap();
+        let mut one = Self {
+            store: Store::new(MemoryDisk::default(), keys.clone()),
+            scene: Scene {
+                keys,
+                era,
+                ..Scene::new()
+            },
+            engine: Engine::new(vault),
+            journal,
+            clock,
+            requests: 0,
+        };
+        one.run();
+        assert!(one.engine.vault.takes_requests());
+        one
+    }
+
+    /// For two seconds. Returns the last outcome.
+    fn run(&mut self) -> Option<Outcome> {
+        let mut last = None;
+        for _ in 0..400 {
+            self.clock.update(|now| now + Duration::from_millis(5));
+            for effect in self.engine.poll() {
+                match effect {
+                    Effect::Journal(job) => {
+                        let done = Event::Journal(self.journal.run(job));
+                        self.engine.handle(policy::Event::Vault(done))
+                    }
+                    Effect::Store(job) => self.engine.handle(job.run(&mut self.store)),
+                    Effect::Outcome(_, outcome) => last = Some(outcome),
+                    _ => {}
+                }
+            }
+        }
+        last
+    }
+
+    /// `None` is a hint.
+    fn call(&mut self, call: &SealedCall) -> Option<Answer> {
+        let mut step = self.scene.deliver(&call.bytes);
+        loop {
+            step = match step {
+                Step::Request(request, requesting) => {
+                    self.requests += 1;
+                    (self.engine.vault).handle(Event::Request(self.requests, request));
+                    requesting.answered(self.run().unwrap())
+                }
+                Step::Read(at, reading) => {
+                    let bytes = &self.store.disk.file(at.file())[at.offset() as usize..];
+                    reading.read(&bytes[..Locator::LEN]).ok().unwrap()
+                }
+                Step::End(Ending {
+                    reply: Reply::Hint(_),
+                    ..
+                }) => return None,
+                end => return Some(answer(call, end)),
+            }
+        }
+    }
+
+    fn enroll(&mut self, password: u8) {
+        let enroll = Finish::Enroll(Enroll {
+            id: EnrollmentId([password; 16]),
+            version: 0,
+            record: self.scene.record(password),
+        });
+        let call = self.scene.write_ticket().seal(&enroll, rand::random());
+        assert!(matches!(self.call(&call), Some(Answer::Enrolled { .. })));
+    }
+
+    fn erasing(&mut self, password: u8) -> SealedCall {
+        let open = self.scene.opening(Purpose::Exchange);
+        let Some(Answer::Exchange { ticket, share, .. }) = self.call(&open) else {
+            panic!("no exchange began")
+        };
+        let opened = Opened { ticket, share };
+        let message = Try {
+            aim: Aim::Erase,
+            ..self.scene.message(&opened, &typed(password))
+        };
+        opened.ticket.seal(&Finish::Try(message), rand::random())
+    }
+}
+
+/// The host names the era in which a ticket is judged, by not calling `Member::follow`.
+#[test]
+fn a_ticket_of_an_abandoned_history_erases_nothing_that_was_enrolled_after_the_rollback() {
+    let mut abandoned = OneBox::opened_in(1);
+    abandoned.enroll(1);
+    let kept = abandoned.erasing(1);
+    assert!(matches!(abandoned.call(&kept), Some(Answer::Changed)));
+
+    let mut reopened = OneBox::opened_in(2);
+    reopened.enroll(2);
+    reopened.scene.era = 1;
+    reopened.call(&kept);
+
+    reopened.scene.era = 2;
+    let status = reopened.call(&reopened.scene.opening(Purpose::Status));
+    assert!(matches!(status, Some(Answer::Active { .. })), "{status:?}");
+}
