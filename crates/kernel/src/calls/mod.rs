@@ -91,6 +91,7 @@ enum Content {
 struct Line {
     keys: Arc<Keys>,
     answers: AnswerKey,
+    era: u32,
     entropy: Zeroizing<[u8; 32]>,
 }
 
@@ -105,6 +106,7 @@ impl Call {
         let line = |answers| Line {
             keys: keys.clone(),
             answers,
+            era: circumstances.era,
             entropy: Zeroizing::new(entropy),
         };
         let (line, content) = match Envelope::of(bytes).ok_or(Hint::Unreadable)? {
@@ -202,7 +204,8 @@ impl Line {
     }
 
     fn request(self, account: AccountHash, operation: Operation, waiting: Waiting) -> Step {
-        let (request, receipt) = Request::new(account, operation);
+        let (mut request, receipt) = Request::new(account, operation);
+        request.era = Some(self.era);
         Step::Request(request, Requesting(receipt, Box::new((self, waiting))))
     }
 }

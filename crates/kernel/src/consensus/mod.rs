@@ -63,6 +63,7 @@ pub(crate) enum Reach {
 
 /// Where this box stands in a log.
 pub(crate) struct View {
+    pub era: u32,
     pub term: u64,
     pub leader: Option<Seat>,
     pub committed: u64,
@@ -323,6 +324,7 @@ impl Consensus {
     pub fn view(&self) -> View {
         let (raft, memory) = (&self.node.raw.raft, self.node.memory());
         View {
+            era: self.node.era,
             term: raft.term,
             leader: self.node.leader(),
             committed: raft.raft_log.committed,

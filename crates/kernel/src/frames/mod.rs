@@ -44,8 +44,8 @@ pub(crate) enum LogFrame {
     Raft(RaftFrame),
     /// The leader tells a box that waits for this entry, sooner than the next entry would. It needs no reply.
     Committed(Position),
-    /// An encoded batch, for the leader.
-    Propose(Bytes),
+    /// An encoded batch, for a leader in this era. A host can keep it, and a later era may have undone what it rests on.
+    Propose(u32, Bytes),
 }
 
 impl Frame {

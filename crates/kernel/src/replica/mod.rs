@@ -80,6 +80,7 @@ impl Replica {
     /// The ledger stays from one era to the next: it holds only what was committed, and `agrees` finds a rollback.
     pub fn enter(&mut self, cx: &Context, era: u32) {
         self.consensus.enter(cx, era);
+        self.proposer.forget();
         (self.pending, self.older_copy) = (None, None);
     }
 
@@ -105,10 +106,11 @@ impl Replica {
             }
             LogFrame::Raft(_) => cx.notice(Notice::BadFrame(from)),
             // Once committed, an entry that does not parse would stop the log at every box, and for good.
-            LogFrame::Propose(batch) if !Batch::is_whole(&batch) => {
+            LogFrame::Propose(_, batch) if !Batch::is_whole(&batch) => {
                 cx.notice(Notice::BadFrame(from))
             }
-            LogFrame::Propose(batch) => self.consensus.propose(cx, from, batch),
+            LogFrame::Propose(era, _) if era != self.consensus.view().era => {}
+            LogFrame::Propose(_, batch) => self.consensus.propose(cx, from, batch),
             LogFrame::Committed(at) => self.consensus.hear_of_commit(at),
         }
     }
@@ -207,7 +209,8 @@ impl Replica {
             if self.consensus.leads() {
                 self.consensus.propose(cx, to, batch);
             } else {
-                cx.send(to, &Frame::Log(self.log as u8, LogFrame::Propose(batch)));
+                let proposal = LogFrame::Propose(view.era, batch);
+                cx.send(to, &Frame::Log(self.log as u8, proposal));
             }
         }
     }

@@ -98,6 +98,11 @@ impl Proposer {
         waited.max(last.map_or(unmeasured, |(_, took)| took))
     }
 
+    /// Only the numbers go on, since an old batch may yet commit.
+    pub fn forget(&mut self) {
+        self.number = std::mem::take(self).number;
+    }
+
     pub fn is_idle(&self) -> bool {
         self.pending.is_empty() && self.wake_at().is_none()
     }

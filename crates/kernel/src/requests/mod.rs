@@ -48,6 +48,8 @@ pub struct Request {
     pub(crate) account: AccountHash,
     pub(crate) operation: Operation,
     pub(crate) receipt: Receipt,
+    /// The one in which its ticket was judged. A reopening may be a rollback, which reuses versions.
+    pub(crate) era: Option<u32>,
 }
 
 impl Request {
@@ -58,6 +60,7 @@ impl Request {
             account,
             operation,
             receipt: receipt.clone(),
+            era: None,
         };
         (request, receipt)
     }

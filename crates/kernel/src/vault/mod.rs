@@ -126,7 +126,7 @@ impl<H: Host> Vault<H> {
                 // An earlier request's attempt may still commit, and its match must not pass to this one.
                 assert!(id > self.last_request, "a request's id is never reused");
                 self.last_request = id;
-                if self.takes_requests() {
+                if self.takes_requests() && request.era.is_none_or(|era| era == self.era) {
                     (self.requests).request(&mut self.cx, &mut self.logs, id, request)
                 } else {
                     request.end(&mut self.cx, id, Decision::Hint(Hint::NoMajority))
@@ -402,6 +402,7 @@ impl<H: Host> Vault<H> {
             self.logs
                 .iter_mut()
                 .for_each(|log| log.enter(&self.cx, era));
+            self.requests.dismiss(&mut self.cx);
             self.cx.notice(Notice::Entered(era));
         }
     }
