@@ -318,6 +318,33 @@ fn a_copy_that_was_written_for_an_advance_that_never_came_is_worthless_before_a_
     assert!(bench.boot(1).unwrap().has_lost_marks());
 }
 
+/// A host chooses when to ask for an advance, and need not stop when one fails.
+#[test]
+fn advances_that_fail_leave_no_copy_that_a_later_count_would_revive() {
+    let mut bench = Workbench::new();
+    let path = bench.file("chip.marks");
+    let mut chip = bench.member(&[1]);
+    chip.raise(marks(1, 5)).unwrap();
+    let messages = bench.tap.traffic().messages;
+    bench.tap.traffic().cut_after = Some(messages);
+    for _ in 0..5 {
+        chip.handle().anchor().advance().unwrap_err();
+    }
+    let far_ahead = fs::read(&path).unwrap();
+    bench.tap.traffic().cut_after = None;
+    fs::write(&path, []).unwrap();
+
+    let mut chip = bench.boot(1).unwrap();
+    chip.raise(marks(1, 9)).unwrap();
+    let regained = chip.handle().anchor().regain_marks(marks(1, 9).logs);
+    assert!(regained.unwrap());
+    (0..3).for_each(|_| chip.begin_advance()().unwrap());
+    drop(chip);
+    fs::write(&path, far_ahead).unwrap();
+    let chip = bench.boot(1).unwrap();
+    assert!(chip.has_lost_marks(), "it believes {:?}", chip.marks());
+}
+
 #[test]
 fn the_tpms_owner_can_spoil_a_chip_but_never_turn_it_back() {
     let mut bench = Workbench::new();
