@@ -1,6 +1,7 @@
 //! What a member's TPM remembers, and so what no operator can turn back.
 
 use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
 
 use hushvault_kernel::LOGS;
@@ -35,6 +36,8 @@ pub struct Anchor {
     /// Changed only by the thread that has the bus. Neither lock is held while the TPM works.
     promises: Mutex<Promises>,
     marks: Mutex<MarksFile>,
+    /// An advance has begun and not ended. It may have left a copy with the next count, which would outlast another.
+    is_advancing: AtomicBool,
 }
 
 impl Anchor {
@@ -65,6 +68,7 @@ impl Anchor {
             bus: bus.clone(),
             promises: promises.into(),
             marks: open_marks(&bus.path, &root, count)?.into(),
+            is_advancing: false.into(),
             root,
         };
         // An earlier run may have left a copy with the next count, which the operator kept. It would outlast
@@ -99,11 +103,16 @@ impl Anchor {
         lock(&self.marks).raise(marks)
     }
 
-    /// After this, no copy of the marks from before the call is believed.
+    /// After this, no copy of the marks from before the call is believed. Once one has failed, all do until a restart.
     pub fn advance(&self) -> Result<()> {
         let tpm = &mut **lock(&self.bus.tpm);
+        if self.is_advancing.swap(true, SeqCst) {
+            return Err(ChipError::Disturbed("counter"));
+        }
         let count = lock(&self.marks).current().count;
-        self.advance_to(tpm, count + 1)
+        self.advance_to(tpm, count + 1)?;
+        self.is_advancing.store(false, SeqCst);
+        Ok(())
     }
 
     /// Lost marks count again once they have passed `committed`, which must cover all that the box's earlier
