@@ -240,3 +240,42 @@ fn tables_that_were_saved_between_two_blocks_take_the_later_one() {
     assert_eq!(restored.totals.spent, ledgers.logs[0].totals.spent);
     assert_eq!(restored.held(account), Some(id(1)));
 }
+
+/// Few accounts, so that one batch of inserts frees and reuses slots, and enrolls a name again.
+#[test]
+fn facts_that_share_one_flush_give_the_index_that_they_gave_one_by_one() {
+    let keys = context(1).keys;
+    for seed in 0..200_u64 {
+        let ([mut kept, ..], [mut loaded, ..]) =
+            (Ledger::for_each_log(&keys), Ledger::for_each_log(&keys));
+        let mut dice = [0; 2000];
+        let mut hasher = blake3::Hasher::new();
+        (hasher.update(&seed.to_le_bytes()).finalize_xof()).fill(&mut dice);
+        let mut bytes = Vec::new();
+        for &[who, what] in dice.as_chunks().0 {
+            let (account, by) = (account(u64::from(who) % (1 + seed)), id(what.into()));
+            let enrollment = by;
+            kept.begin_next_entry();
+            kept.learn(match (kept.accounts.slot_of(account), what % 4) {
+                (None, 0) => Fact::Deleted(account),
+                (None, _) => Fact::Enrolled(account),
+                (_, 0) => Fact::Locked(account),
+                (_, 1) => Fact::Changed { account, by },
+                (_, 2) => Fact::Deleted(account),
+                _ => Fact::Erased {
+                    account,
+                    by,
+                    enrollment,
+                },
+            });
+            bytes.extend(kept.end_entry(&keys, 1).unwrap().bytes);
+            if what % 64 == 0 {
+                loaded.absorb_blocks(&keys, &std::mem::take(&mut bytes), drop);
+            }
+        }
+        loaded.absorb_blocks(&keys, &bytes, drop);
+        let row = |one: &Ledger, account| one.locator(one.accounts.slot_of(account)?);
+        assert!((0..256).all(|it| row(&loaded, account(it)) == row(&kept, account(it))));
+        assert_eq!(loaded.slots(), kept.slots());
+    }
+}
