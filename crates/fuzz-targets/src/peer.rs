@@ -136,7 +136,7 @@ mod tests {
         let mut fleet = Fleet::default();
         // A proposal ends with its batch, whose length is two bytes here.
         let is_proposal =
-            |frame: &Bytes| frame.len() > 128 && usize::from(frame[3]) + 5 == frame.len();
+            |frame: &Bytes| frame.len() > 128 && usize::from(frame[4]) + 6 == frame.len();
         let proposals: Vec<_> = honest
             .sent
             .into_iter()
@@ -145,7 +145,7 @@ mod tests {
         assert!(!proposals.is_empty());
         for (from, to, frame) in proposals {
             let mut frame = frame.to_vec();
-            frame[3] -= 1;
+            frame[4] -= 1;
             fleet.deliver(to, received(from, frame.into()));
         }
         (ENROLLED..3 * ENROLLED).for_each(|number| fleet.enroll(number));
