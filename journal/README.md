@@ -132,6 +132,7 @@ Every entry follows, by subject.
 - [Sealed calls, reviewed](sealed-calls-reviewed.md): what an attacker with every gateway could and could not do
 - [The layout of the code](layout.md): folders with no circle, plain words, and the constants in one place
 - [The kernel](kernel.md): a wall that the compiler keeps, and what had been true only by good manners
+- [A third attack on the box](third-attack-on-the-box.md): checks that only an honest host made, and a sixteenth try that stops every box
 - [The platform](platform.md): what a hostile host could have done through each call, and what it still can
 - [One way to do each thing](one-way-to-do-each-thing.md): what was doubled, what stays so, and the protocol's two halves
 - [A first reading](a-first-reading.md): the rule and one recovery, traced from the repository alone
