@@ -14,7 +14,7 @@ made them without trying: it stopped after an error, it let a frame die with its
 | 1 | every promise | hostile code on one box | 19e7f92 | e72e9b6 |
 | 2 | the 25 minutes, and "no amendment" | hostile code on a majority, TPMs, and a signed reopening | 73641dd | 0518c7e |
 | 3 | promise 5, for a write made after a rollback | hostile code on one box, and a rollback | bf1177d | 99f5e03 |
-| 4 | "nothing may crash a box" | a rollback of some logs and not of others | cbb0771 | **none** |
+| 4 | "nothing may crash a box" | a rollback of some logs and not of others | cbb0771 | an entry may grow |
 
 **1. A host could write the ledger.** `Files::goal` was a public field, a `Tip` can be decoded, and its last facts are believed. The test gave the operator's own chip a seat by an
 amendment that nobody had signed, and a member gives the seed to any blank chip with a seat. Another reader found it in the same minutes. The field is now private, so
@@ -30,7 +30,7 @@ Now no advance begins after one has failed. Reading the TPM's count first would 
 enrolled and acknowledged after it. In another, a kept proposal fenced an account for good. That is outside the 25 minutes that [the limit](../docs/tpm.md#the-limit) admits.
 Now a request and a proposal each name their era, and a box that enters an era forgets both. We found no eleventh extra guess in it: old pardons exist only for tries that were already compared.
 
-**4. A sixteenth try stops every box. This is not mended.** The five ledgers share one entry for an account, with room for fifteen tries, since the rule allows ten. But one lane can have charged all ten, and keep
+**4. A sixteenth try stopped every box.** The five ledgers share one entry for an account, with room for fifteen tries, since the rule allows ten. But one lane can have charged all ten, and keep
 them through a rollback of the other four logs. The sixth new wrong try then finds no room, and `judge` asserts. Its entry is committed, so by our reading every box stops there again after each reopening, and the vault is
 lost. This needs no hostile code, and is older than the split. The threat model says of such a rollback only that one account goes unanswered. The same attacker could close the vault by destroying the disks.
 
@@ -38,7 +38,7 @@ lost. This needs no hostile code, and is older than the split. The threat model 
 |---|---|
 | Decline the attempt | Room depends on how far this box has applied the other logs, so boxes would rule differently. |
 | Drop a try that is only charged | Boxes would drop different ones, and then differ on a refund, and so in their blocks. |
-| Let an entry grow | It would work. Held and tallied tries are at most fifteen, so they can come first and keep their four-bit numbers, and the length gives the count. It changes the saved tables, and the path of every attempt. |
+| **Let an entry grow** | Chosen. Held and tallied tries are at most fifteen, so they can come first and keep their four-bit numbers, and the length gives the count. Only a signed rollback adds more than ten. The saved tables changed format. |
 
 ## Limits that stay
 

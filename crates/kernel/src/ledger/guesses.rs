@@ -11,7 +11,7 @@ use std::io;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use hushvault_protocol::Version;
-use tinyvec::ArrayVec;
+use tinyvec::TinyVec;
 
 use super::packed::PackedMap;
 use super::rule::WrongTry;
@@ -23,8 +23,8 @@ use crate::keys::{AccountHash, TryId};
 
 /// The ledgers load in parallel. With this many locks they seldom meet.
 const SHARDS: usize = 256;
-/// As many as four bits can number. The rule lets an account have only ten.
-const MAX_TRIES: usize = 15;
+/// As many as four bits can number, and as can be tallied or held at once.
+const NUMBERED: usize = 15;
 /// The buckets of this many edits fit the processor's nearest cache.
 const PREFETCHED: usize = 32;
 
@@ -78,7 +78,7 @@ impl Guesses {
         let tries = if account.home() == self.log {
             self.read(account).tries
         } else {
-            ArrayVec::new()
+            TinyVec::new()
         };
         tries.into_iter().filter_map(|one| {
             Some(WrongTry {
@@ -183,8 +183,9 @@ fn shard_of(account: AccountHash) -> usize {
 
 #[derive(Default)]
 struct Entry {
-    /// Every try that any log knows to be wrong.
-    tries: ArrayVec<[CountedTry; MAX_TRIES]>,
+    /// Every try that any log knows to be wrong. The rule allows ten, but a lane can keep its own through a rollback
+    /// of the other logs.
+    tries: TinyVec<[CountedTry; NUMBERED]>,
     holds: [Option<TryId>; LOGS],
     fences: [Version; LOGS],
 }
@@ -197,14 +198,19 @@ struct CountedTry {
     tallied_from: Option<u8>,
 }
 
+impl CountedTry {
+    fn counts(&self, holds: &[Option<TryId>]) -> bool {
+        self.tallied_from.is_some() || holds.contains(&Some(TryId(self.id)))
+    }
+}
+
 impl Entry {
     fn edit(&mut self, log: usize, home: usize, edit: Edit) {
         match edit {
             Edit::Hold(id) => {
-                if let Some(at) = self.find_or_add(id) {
-                    self.tries[at].charged |= 1 << log;
-                    self.holds[log] = Some(id);
-                }
+                let at = self.find_or_add(id);
+                self.tries[at].charged |= 1 << log;
+                self.holds[log] = Some(id);
             }
             Edit::Refund(id) => {
                 self.tries
@@ -216,12 +222,10 @@ impl Entry {
             Edit::Fence(version) => self.fences[log] = version,
             Edit::Tally(WrongTry { id, lane }) if log == home && usize::from(lane) < LOGS => {
                 // A lane may have added the try before earlier ones were tallied, so it moves to the end.
-                if let Some(one) = self.find_or_add(id).map(|at| self.tries.remove(at)) {
-                    self.tries.push(CountedTry {
-                        tallied_from: Some(lane),
-                        ..one
-                    });
-                }
+                let at = self.find_or_add(id);
+                let mut one = self.tries.remove(at);
+                one.tallied_from = Some(lane);
+                self.tries.push(one);
             }
             Edit::Tally(_) => {}
         }
@@ -235,32 +239,31 @@ impl Entry {
             one.charged &= !(1 << log);
             one.tallied_from.take_if(|_| log == home);
         }
-        self.tries.retain(|one| {
-            let is_held = self.holds.contains(&Some(TryId(one.id)));
-            is_held || one.charged != 0 || one.tallied_from.is_some()
-        });
+        let holds = &self.holds;
+        (self.tries).retain(|one| one.charged != 0 || one.counts(holds));
     }
 
-    /// `None` if there is no room, which takes facts that no rule produced. Even those must not crash a box.
-    fn find_or_add(&mut self, TryId(id): TryId) -> Option<usize> {
+    fn find_or_add(&mut self, TryId(id): TryId) -> usize {
         let known = self.tries.iter().position(|one| one.id == id);
-        known.or_else(|| {
-            self.tries
-                .try_push(CountedTry {
-                    id,
-                    ..CountedTry::default()
-                })
-                .is_none()
-                .then(|| self.tries.len() - 1)
+        known.unwrap_or_else(|| {
+            self.tries.push(CountedTry {
+                id,
+                ..CountedTry::default()
+            });
+            self.tries.len() - 1
         })
     }
 
     /// | bytes | hold |
     /// |---|---|
-    /// | 3 | six numbers of four bits: which try each lane holds, counted from 1, and how many tries there are |
+    /// | 3 | five numbers of four bits: which try each lane holds, counted from 1 |
     /// | 9 for each try | its id; five bits of `charged`; three of `tallied_from`, counted from 1 |
     /// | 10, 2 or none | the five fences; one if they are equal, and none if they are zero |
-    fn pack(&self) -> ArrayVec<[u8; 256]> {
+    fn pack(mut self) -> TinyVec<[u8; 256]> {
+        if self.tries.len() > NUMBERED {
+            // The sort is stable, so the tallies keep their order.
+            self.tries.sort_by_key(|one| !one.counts(&self.holds));
+        }
         let number = |held: TryId| {
             self.tries
                 .iter()
@@ -268,8 +271,8 @@ impl Entry {
                 .map_or(0, |at| at + 1)
         };
         let numbers = self.holds.iter().rev().map(|held| held.map_or(0, number));
-        let head = numbers.fold(self.tries.len(), |head, number| head << 4 | number);
-        let mut bytes = ArrayVec::new();
+        let head = numbers.fold(0, |head, number| head << 4 | number);
+        let mut bytes = TinyVec::new();
         bytes.extend_from_slice(&head.to_le_bytes()[..3]);
         for one in &self.tries {
             bytes.extend_from_slice(&one.id);
@@ -287,7 +290,9 @@ impl Entry {
     /// The bytes leave memory only under seal, so they are exactly what [`Self::pack`] made.
     fn unpack(bytes: &[u8]) -> Self {
         let number = |at: usize| usize::from(bytes[at / 2] >> (at % 2 * 4) & 15);
-        let (tries, fences) = bytes[3..].split_at(9 * number(LOGS));
+        // The three lengths of the fences leave different remainders.
+        let fence_bytes = [0, 10, 2][(bytes.len() - 3) % 9];
+        let (tries, fences) = bytes[3..].split_at(bytes.len() - 3 - fence_bytes);
         let (tries, fences) = (tries.as_chunks::<9>().0, fences.as_chunks().0);
         let one = |&[id @ .., flags]: &[u8; 9]| CountedTry {
             id,

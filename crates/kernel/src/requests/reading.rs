@@ -16,7 +16,7 @@ pub enum Read {
 
 impl Read {
     pub(super) fn begin(&self, scene: &mut Scene) -> Next {
-        // An exchange may start from a stale ledger: it tells the caller nothing, and a lane judges its end.
+        // An exchange may start from a stale ledger: it tells nothing of the password, and a lane judges its end.
         if let (Self::Locate, Ok(record)) = (self, scene.home().locate(scene.account)) {
             let spent = is_out_of_allowance(scene.logs, scene.account);
             return Next::Reply(if spent {

@@ -131,11 +131,10 @@ fn the_limit_a_record_opens_on_a_fork_that_parted_within_its_era_and_on_no_other
     assert!(enrolled_in(2, 1).open(&keys, &abandoned).is_none());
 }
 
-/// One lane keeps ten tries that the other logs have forgotten, and the shared entry has room for fifteen. The attempt
-/// is committed, so every box stops at it, and again after each reopening. This is a defect that is not yet mended.
+/// One lane keeps ten tries that the other logs have forgotten. When an entry had room for only fifteen, every box
+/// stopped at the sixteenth.
 #[test]
-#[should_panic(expected = "a wrong try that is not held")]
-fn the_limit_after_a_rollback_of_all_logs_but_one_a_sixteenth_try_stops_the_box() {
+fn after_a_rollback_of_all_logs_but_one_an_account_may_have_more_tries_than_four_bits_can_number() {
     let mut abandoned = Ledgers::new();
     let kept = (abandoned.account.home() + 1) % LOGS;
     let others = || (0..LOGS).filter(|lane| *lane != kept);
@@ -149,5 +148,16 @@ fn the_limit_after_a_rollback_of_all_logs_but_one_a_sixteenth_try_stops_the_box(
     let mut reopened = Ledgers::new();
     let block = abandoned.logs[kept].end_entry(&abandoned.keys, 1).unwrap();
     reopened.logs[kept].absorb_blocks(&abandoned.keys, &block.bytes, drop);
-    (10..16).for_each(|number| reopened.guess(reopened.account.home(), number));
+    let (account, home) = (reopened.account, reopened.account.home());
+    (10..16).for_each(|number| reopened.guess(home, number));
+    for (lane, number) in others().filter(|lane| *lane != home).zip(16..) {
+        reopened.guess(lane, number);
+    }
+    assert_eq!(reopened.standing(), Ok(1));
+    assert_eq!(reopened.logs[kept].held(account), Some(id(9)));
+    reopened.tally(kept, 9);
+    let tallied = reopened.home().guesses.tallied(account).map(|it| it.id);
+    assert!(tallied.eq((10..19).chain([9]).map(id)));
+    assert!((0..10).all(|it| reopened.logs[kept].guesses.is_charged(account, id(it))));
+    assert!((0..LOGS).all(|lane| matches!(reopened.judge(lane, RIGHT), Ruling::Declined)));
 }
