@@ -114,6 +114,7 @@ Every entry follows, by subject.
 - [Bugs found by simulation](bugs-found-by-simulation.md)
 - [Runs of the simulator, the models and the planted bugs](test-runs.md)
 - [A hostile gateway in the simulator](a-hostile-gateway.md), and [load in it](load-in-the-simulator.md)
+- [A hostile host in the simulator](hostile-host.md): a ledger kept on loan gave a retired chip its seat back
 - [A model of seats, marks and reopening](model.md)
 - [A model of lanes](model-of-lanes.md)
 - [Fuzzing](fuzzing.md)
