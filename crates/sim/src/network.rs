@@ -85,6 +85,8 @@ impl World {
     /// The frame leaves its sender after `wait`.
     pub fn carry(&mut self, sender: usize, to: Seat, frame: Wire, wait: Duration) {
         let machine = &self.machines[sender];
+        let is_seat = usize::from(to) < self.plan.boxes;
+        assert!(is_seat || self.plan.hostile, "box {sender} sent to no seat");
         let link = machine
             .process
             .as_ref()
