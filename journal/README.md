@@ -59,6 +59,9 @@ Every entry follows, by subject.
 - [A gateway's threads](gateway-threads.md): one pump, in rounds
 - [Which box gets a call](gateway-routing.md), and when a box counts as dead
 - [Floods at a gateway](gateway-floods.md): a million passes, each used seldom
+- [A starved gateway](a-starved-gateway.md): what a flood costs it, and sending phones elsewhere
+- [After an overload](after-an-overload.md): new people go before those who were refused
+- [Each part of the price, taken out](the-price-in-parts.md), and the count of tuned numbers
 - [HTTPS in a crowd](https-in-a-crowd.md): fewer packets, turning phones away before the handshake, and leaving a silent gateway
 - [Sealed calls on 45 machines](tuning-on-45-machines.md): the beat, few boxes or many, and one datagram or two
 - [Their runs](runs-of-sealed-calls.md), beside the first version

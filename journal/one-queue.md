@@ -68,4 +68,4 @@ A gateway sent a box 4,000 calls a second before it used the next, whatever the 
 A box now tells its load, and a gateway sends it 80 calls a second for each percent under 75. So calls still meet at few boxes, which saves CPU, and spread before a queue forms.
 Choosing the less loaded of two was not built: it spreads light traffic over all boxes, which had cost 27% more CPU.
 On 45 boxes of one core, [the most tries a second within 240 ms](../docs/performance.md#the-limit) went from under 40,000 to 66,000, with all of this round's changes together.
-`spread.toml` is there to take out each remaining part of the price, and has no quiet run yet.
+[Each remaining part of the price](the-price-in-parts.md) was taken out later.

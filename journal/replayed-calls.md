@@ -44,3 +44,4 @@ Five boxes serve up to 5,000 hostile calls a second when they have time. These b
 ## Not solved
 
 The first copy is free at each box. So whoever overhears a great many calls, and can reach the boxes, has each one served 45 times.
+[Such a link now loses its standing](one-queue.md#a-second-look), so those copies wait behind honest calls.
