@@ -135,12 +135,14 @@ Every entry follows, by subject.
 - [Sealed calls, reviewed](sealed-calls-reviewed.md): what an attacker with every gateway could and could not do
 - [The layout of the code](layout.md): folders with no circle, plain words, and the constants in one place
 - [The kernel](kernel.md): a wall that the compiler keeps, and what had been true only by good manners
+- [A third attack on the box](third-attack-on-the-box.md): checks that only an honest host made, and a sixteenth try that stops every box
 - [The platform](platform.md): what a hostile host could have done through each call, and what it still can
 - [One way to do each thing](one-way-to-do-each-thing.md): what was doubled, what stays so, and the protocol's two halves
 - [A first reading](a-first-reading.md): the rule and one recovery, traced from the repository alone
 - [Timing before the commit](timing-before-the-commit.md): right against wrong passwords, with a clock
 - [Saved tables, the budget for writes, later files and peers' clocks, reviewed](late-additions-reviewed.md)
 - [The pepper, closing and the one queue, reviewed](pepper-and-closing-reviewed.md): junk that starved a box, and a pepper inside a token
+- [A third attack from outside](third-attack-from-outside.md): a gateway that is late on purpose, one pass on every connection, and a chosen pepper
 - [Twice the limit](twice-the-limit.md): small boxes keep 76 to 89% of their best, and a ration at the gateway was not kept
 - [Changed fault tests, reviewed](test-changes-reviewed.md)
 - The first version's [runs](first-version-runs.md), [reviews](first-reviews.md) and [audits](first-audits.md)

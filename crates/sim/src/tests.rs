@@ -1,9 +1,12 @@
+use strum::IntoEnumIterator;
+
 use super::*;
 
 const FIVE: Options = Options {
     boxes: 5,
     amendments: false,
     tpm: false,
+    hostile: false,
     load: false,
     trace: false,
 };
@@ -11,6 +14,7 @@ const FORTY_FIVE: Options = Options {
     boxes: 45,
     amendments: false,
     tpm: false,
+    hostile: false,
     load: false,
     trace: false,
 };
@@ -108,6 +112,26 @@ fn on_tpms_the_bound_holds_though_no_leader_serves() {
 }
 
 #[test]
+fn hostile_hosts_may_stop_the_service_and_break_no_other_promise() {
+    let run = |count, amendments, tpm| {
+        let options = Options {
+            amendments,
+            tpm,
+            hostile: true,
+            ..FIVE
+        };
+        seeds(0..count, options)
+    };
+    let totals = run(100, false, false)
+        .merge(run(40, true, false))
+        .merge(run(10, true, true));
+    assert_passes(&totals);
+    assert_eq!(totals.lies.len(), hostile::Lie::iter().count(), "{totals}");
+    let staged = "in the end, a leader had missed a chip's retirement";
+    assert!(totals.situations.contains_key(staged), "{totals}");
+}
+
+#[test]
 fn forty_five_boxes_keep_the_promises() {
     assert_passes(&seeds(0..10, FORTY_FIVE));
 }
@@ -126,6 +150,7 @@ fn every_seed_that_once_failed_passes() {
             boxes: numbers.next().unwrap() as usize,
             amendments: false,
             tpm: false,
+            hostile: false,
             load: false,
             trace: false,
         };
