@@ -69,3 +69,19 @@ A box now tells its load, and a gateway sends it 80 calls a second for each perc
 Choosing the less loaded of two was not built: it spreads light traffic over all boxes, which had cost 27% more CPU.
 On 45 boxes of one core, [the most tries a second within 240 ms](../docs/performance.md#the-limit) went from under 40,000 to 66,000, with all of this round's changes together.
 [Each remaining part of the price](the-price-in-parts.md) was taken out later.
+
+## A second look
+
+**Replays.** On a quiet core the queue's 423 to 1,420 ms did not come back: 144, 142 and 130 in three runs of `attacks.toml`, and 127 to 447 in four of that phase alone. The boxes' one core is 97% busy, since they spend their
+spare time on the two copies of each call that every box serves, so any disturbance shows. After the changes below it was 312, 183 and 143, which is no better.
+
+Reading found a worse attack than the one that we run. A call's first copy at each box kept its rank *and earned its link credit*. So whoever had overheard many calls could have each served by every box,
+ahead of all honest opens, for minutes. A copy now counts against its link, which then ranks as a stranger's. A unit test shows that, and no workload does. A copy that outruns the news of its call, about 100 ms, still looks new.
+
+Three tested protections had gone with the gates:
+
+| | does an attack need it? |
+|---|---|
+| Owners of busy accounts are never shut out. | No. The rank that could shut them out went too. |
+| Logs that fall behind shut out hostile calls before honest ones. | Yes, by arithmetic: 45 boxes admit 13,500 hostile calls a second, which could hold the backlog at the point where honest opens stop. Hostile calls now stop at a quarter of it, and the test says so. |
+| A gateway's budget for suspects shrinks while boxes have no room. | No. It now stays at what was its least, and a box limits them too. |
