@@ -30,9 +30,9 @@ A third run of the old code took only 0.91, on one core. So **the gateway's own 
 
 Then the gateway shared one core with a busy loop at nice -5, which left it about 0.6. All phones were in its site. One run each, at a load average of 17 to 30:
 
-| p99 in the flood, ms | the clients as they were | with [the clients that leave a crowded site](hedges.md), and 2 |
+| p99 in the flood, ms | the clients as they were | with [the clients that leave a crowded site](hedges.md) |
 |---|---|---|
-| the gateway as it was | 585 | 570 |
+| the gateway as it was | 585 | 570, with 2 |
 | 1, 2 and 3, with no memory of the strain | 505 | |
 | **1, 2 and 3** | 541 | **315** |
 
@@ -41,6 +41,9 @@ Neither side helps much alone. The memory of the strain raised the share of late
 **Three more pairs, at a load average of 77 to 118, show no gain:** 542, 385 and 2,120 before, and 420, 407 and 633 after. The generator sent only a quarter to a half of the flood.
 They do show the price. When everything on a machine is starved, phones move even in calm, and gain nothing: the median went from about 187 ms to 260, and p99 from about 300 to 366, 436 and 901.
 Holding opens costs a cold try about 10 ms in a flood: 133, 145 and 134 ms against 125, 123 and 118, under `attacks.toml`.
+
+On 45 machines, the first run with these changes and the clients' gave **275 ms** in the flood, and 461 with the site killed too. The boxes took 985 µs a try, where they had taken 1,270 to 1,410.
+Those were other machines than before.
 
 ## Not built
 

@@ -74,6 +74,7 @@ On 45 boxes of one core, [the most tries a second within 240 ms](../docs/perform
 
 **Replays.** On a quiet core the queue's 423 to 1,420 ms did not come back: 144, 142 and 130 in three runs of `attacks.toml`, and 127 to 447 in four of that phase alone. The boxes' one core is 97% busy, since they spend their
 spare time on the two copies of each call that every box serves, so any disturbance shows. After the changes below it was 312, 183 and 143, which is no better.
+An earlier pair of runs is left out. Both fleets lost their majority for 5 s in the same seconds, probably through the machine's disk. The new code failed 32 calls in it, and the code before these changes one.
 
 Reading found a worse attack than the one that we run. A call's first copy at each box kept its rank *and earned its link credit*. So whoever had overheard many calls could have each served by every box,
 ahead of all honest opens, for minutes. A copy now counts against its link, which then ranks as a stranger's. A unit test shows that, and no workload does. A copy that outruns the news of its call, about 100 ms, still looks new.
