@@ -143,14 +143,16 @@ fn every_seed_that_once_failed_passes() {
         .filter(|line| !line.starts_with('#'))
         .collect();
     let runs = lines.into_par_iter().flat_map_iter(|line| {
-        let mut numbers = line
+        let hostile = line.strip_suffix(" hostile");
+        let mut numbers = hostile
+            .unwrap_or(line)
             .split_whitespace()
             .map(|number| number.parse::<u64>().unwrap());
         let options = Options {
             boxes: numbers.next().unwrap() as usize,
             amendments: false,
             tpm: false,
-            hostile: false,
+            hostile: hostile.is_some(),
             load: false,
             trace: false,
         };

@@ -238,6 +238,16 @@ fn no_account_heard_while_preparing_is_not_reported_for_a_later_try() {
     }
 }
 
+/// No real lock is ever lifted. This one is, to show which answer the try goes by.
+#[test]
+fn a_lock_heard_while_preparing_is_asked_for_again_by_a_later_try() {
+    let mut world = World::usual();
+    world.vault.locked = true;
+    world.prepare(ms(50));
+    world.vault.locked = false;
+    assert_eq!(key_of(world.recover(PASSWORD)), KEY);
+}
+
 #[test]
 fn a_ticket_that_went_out_of_date_while_the_person_typed_costs_no_guess() {
     let mut world = World::usual();

@@ -26,6 +26,8 @@ impl State {
                 self.asked = Some(Asked::Finish { exchange: None });
                 None
             }
+            // The vault may have lost its majority between then and the start of this request, so ask again.
+            (Asked::Open { early: true, .. }, Answer::Locked) => None,
             // It is for ever, so nothing that is still on its way can matter.
             (_, Answer::Locked) => {
                 self.forget_the_record();
