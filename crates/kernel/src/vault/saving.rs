@@ -37,9 +37,9 @@ impl<H: Host> Vault<H> {
         let ledgers = self.logs.each_ref().map(|log| &log.ledger);
         let unsaved: u64 = ledgers.iter().map(|ledger| ledger.unsaved_bytes()).sum();
         match self.saving {
-            // All boxes may fall due at once, so they take turns by seat.
+            // All boxes may fall due at once, so they take turns by seat. None saves straight after a restart.
             Saving::Idle(at) if now >= at && unsaved > self.cx.tuning.unsaved_bytes => {
-                self.saving = Saving::Due(now + self.turn() * self.cx.me.seat().into())
+                self.saving = Saving::Due(now + self.turn() * (u32::from(self.cx.me.seat()) + 1))
             }
             Saving::Due(at) if now >= at && self.serves() => {
                 self.saving = Saving::Draining(now + self.cx.ticks(OUTCOME_TICKS))
