@@ -80,6 +80,7 @@ impl Replica {
     /// The ledger stays from one era to the next: it holds only what was committed, and `agrees` finds a rollback.
     pub fn enter(&mut self, cx: &Context, era: u32) {
         self.consensus.enter(cx, era);
+        self.proposer.forget();
         (self.pending, self.older_copy) = (None, None);
     }
 
@@ -105,10 +106,11 @@ impl Replica {
             }
             LogFrame::Raft(_) => cx.notice(Notice::BadFrame(from)),
             // Once committed, an entry that does not parse would stop the log at every box, and for good.
-            LogFrame::Propose(batch) if !Batch::is_whole(&batch) => {
+            LogFrame::Propose(_, batch) if !Batch::is_whole(&batch) => {
                 cx.notice(Notice::BadFrame(from))
             }
-            LogFrame::Propose(batch) => self.consensus.propose(cx, from, batch),
+            LogFrame::Propose(era, _) if era != self.consensus.view().era => {}
+            LogFrame::Propose(_, batch) => self.consensus.propose(cx, from, batch),
             LogFrame::Committed(at) => self.consensus.hear_of_commit(at),
         }
     }
@@ -165,8 +167,9 @@ impl Replica {
     pub fn tick(&mut self, cx: &mut Context, joiners: &Joiners, ruled: &mut Rulings) {
         self.consensus.tick(cx, joiners);
         self.advance(cx, ruled);
-        self.consensus
-            .tick_as_leader(cx, joiners, self.ledger.in_force());
+        // A host can keep the ledger lent while a chip is retired, and that chip must not get its seat back.
+        let in_force = self.is_usable().then(|| self.ledger.in_force());
+        self.consensus.tick_as_leader(cx, joiners, in_force);
         self.send_batches(cx);
         let view = self.consensus.view();
         let is_current = view.is_current && self.is_usable();
@@ -207,7 +210,8 @@ impl Replica {
             if self.consensus.leads() {
                 self.consensus.propose(cx, to, batch);
             } else {
-                cx.send(to, &Frame::Log(self.log as u8, LogFrame::Propose(batch)));
+                let proposal = LogFrame::Propose(view.era, batch);
+                cx.send(to, &Frame::Log(self.log as u8, proposal));
             }
         }
     }
