@@ -36,6 +36,9 @@ copy of something, and count as tampering with its disk. All others must leave t
 3. **One replayed append cut an honest box off until it restarted.** A follower sends acknowledgements back the way that the last append came. If
    that was a box in another site, they were dropped there. The leader then sent only snapshots, which do not change the way. One seed in
    5,000 found it. The host now uses only a neighbour (d77edd7).
+4. **The Rust client reported `locked` for a call made while no majority ran (promise 6).** The answer was true, and older than the call: it was
+   to a preparation, which the call took over. The host's only part was a crash. One seed in 2,000 on 3 boxes found it. The client now asks
+   again, as it did for `no_account` (e8754bd). The TypeScript client never takes over a preparation.
 
 A host can also make its own kernel panic, which counts as the box stopping. No honest box panicked. A release build aborts on a panic, so these lies
 are told only in builds that unwind, such as the tests or `CARGO_PROFILE_RELEASE_PANIC=unwind`. Seeds that draw one differ between the two.
@@ -49,11 +52,29 @@ are told only in builds that unwind, such as the tests or `CARGO_PROFILE_RELEASE
 
 ## Runs
 
-RUNS
+| code | seeds | failed |
+|---|---|---|
+| while the liar was written | 5,000; 3,000 with amendments; 2,100 on TPMs | 2 and 3 above, once each, and every staging of 1 before its fix |
+| 0cdc40e, with three fixes | 3,000; 2,000 with amendments; 600 on TPMs; 2,000 on 3 boxes | 4 above |
+| 42f2ea1 | 10,000; 2,500 with amendments; 200 on 15 boxes; 16 on 45 | none |
+| e8754bd, with all four | 3,000 in a build that aborts; 600 on TPMs; 2,000 on 3 boxes | none |
+
+With the simulator's change alone (9086469), runs without the option keep their fingerprints.
 
 ## Can it fail?
 
-PLANTED
+Three planted bugs, `verification/planted/hostile-*`. With all three in at once, 1,500 seeds with honest hosts pass.
+
+| bug | seeds of 200 that name a broken promise |
+|---|---|
+| a call takes another request's outcome | 62 |
+| any parcel can be readdressed, votes and heartbeats included | 7 |
+| a leader seats by a lent ledger | 22 |
+
+The first liar caught the second in none of 300 seeds: it mostly lied to a vault that it had already closed. So some hosts now leave out the lies that
+only hinder, half the seeds have few other faults, and leaders are silenced. Three more bugs survived 300 seeds of the earlier liars, and were dropped (0cdc40e).
+Readdressing an acknowledgement is harmless, since a term has one leader. A reused request id, and an acceptance counted for the seat that the host
+names, do harm only after several more steps. The simulator does not guard those two checks.
 
 ## Tests of compilation
 
