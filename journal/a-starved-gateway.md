@@ -42,7 +42,7 @@ Neither side helps much alone. The memory of the strain raised the share of late
 They do show the price. When everything on a machine is starved, phones move even in calm, and gain nothing: the median went from about 187 ms to 260, and p99 from about 300 to 366, 436 and 901.
 Holding opens costs a cold try about 10 ms in a flood: 133, 145 and 134 ms against 125, 123 and 118, under `attacks.toml`.
 
-On 45 machines, the first run with these changes and the clients' gave **275 ms** in the flood, and 461 with the site killed too. The boxes took 985 µs a try, where they had taken 1,270 to 1,410.
+On 45 machines, the first run with these changes and the clients' gave **275 ms** in the flood, and 461 with the site killed too. [The next two](late-answers.md#on-45-machines) gave 331 and 353 in the flood. The boxes took 985 µs a try, where they had taken 1,270 to 1,410.
 Those were other machines than before.
 
 ## Not built

@@ -45,6 +45,33 @@ These are a **model's** p99 in ms, for prepared phones (`tests/virtual_time/onse
 
 The second column has the overdue hedge too, which is what helps in the last row. Cold tries in calm stay at 281 and 709.
 
+## On 45 machines
+
+Three runs of `ea26539`, which also has [the gateway's changes for a flood](a-starved-gateway.md), so the flood's gain belongs to both. The earlier runs were on other machines, about 10 ms slower in calm.
+Every history passed its check, and no honest call failed. [All that they printed](runs/the-tail-again.txt) is kept.
+
+| p99 in the worst 10 s, ms | earlier | now |
+|---|---|---|
+| the site killed | 424, 634 | 412, 416, 419 |
+| its own phones | 650 | 499, 501, 502 |
+| everyone, in the second before the kill | about 665 | 512, 516, 520 |
+| the flood | 506, 513 | 275, 331, 353 |
+| the flood, and the site killed | 537, 591 | 461, 451, 463 |
+| a site cut off, cold, with no distance | 530 to 549 | 399 |
+| a slow leader, in the worst *other* site | 221, 223 | 336, 333, 339 |
+
+- **The first row is not the hedge's doing.** In these runs the tries that were caught stayed under 1%, as they had in the run that gave 424. The next two rows show what a bad run would now give. That the clocks
+  tipped the run of 634 is a guess: we did not record their offsets.
+- **The last row is a price that the model did not show.** While the leader is slow its site's tries go to another lane, and take 290 ms. So each is overdue and hedged, in vain: 13,000 more calls a second, and a tenth or more of the boxes' CPU.
+  Why other sites' phones then wait longer we did not trace. Everyone's p99 is as it was. A phone could be told in the acknowledgement how long commits take there, but a liar would then name its own time.
+- **The flood follows the hosts.** They withheld 0.4, 0.8 and 1.4 cores from the site's five gateways in the three runs, and those held back 5%, 30% and 38% of probes. The third misses calm + 130 by 9 ms.
+- **Cold tries.** On the good link the first pair of runs gave 301 for `608d172` and 322 now, with half as many cores again withheld in the second. So we ran one more pair, in the other order: 299 and 300. The poor link gave 744 for both.
+- **Boxes spent 4 to 8% more** for a cold try than `608d172` on the same machines, in all three pairs. Hedged typos add 2% to the calls on the good link, and 5% on the poor one. We did not trace the rest, and much else has changed in a box.
+  This time both boxes had link-time optimisation, which `608d172`'s release lacked. That may be why [earlier runs](a-quarter-less-cpu.md) showed a gain.
+
+`608d172` did not repeat slow.toml and crowded.toml on these machines. Of tour.toml we ran four phases of eighteen, and its flood stood in for flood.toml. tokenless.toml ran on one machine, for which it is sized:
+no recovery failed, and the worst p99 was 112 ms against 102 with no flood.
+
 ## Probes in a browser
 
 A browser now probes its gateway once a second while the person types. That is half the Rust client's rate, since each probe is a request. Its cost to a gateway was not measured.
