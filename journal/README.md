@@ -145,5 +145,5 @@ Every entry follows, by subject.
 - [The pepper, closing and the one queue, reviewed](pepper-and-closing-reviewed.md): junk that starved a box, and a pepper inside a token
 - [A third attack from outside](third-attack-from-outside.md): a gateway that is late on purpose, one pass on every connection, and a chosen pepper
 - [Twice the limit](twice-the-limit.md): small boxes keep 76 to 89% of their best, and a ration at the gateway was not kept
-- [Changed fault tests, reviewed](test-changes-reviewed.md)
+- [Changed fault tests, reviewed](test-changes-reviewed.md), and [again after the split](the-split-reviewed.md)
 - The first version's [runs](first-version-runs.md), [reviews](first-reviews.md) and [audits](first-audits.md)

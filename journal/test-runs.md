@@ -24,7 +24,7 @@ The simulator prints how often it reached each rare path. Of 15,000 seeds, 8,231
 
 No box or client has a switch for any of these. `verification/planted/run` applies each patch to a scratch copy, builds it, and runs seeds 0 to 499. It
 fails unless a check names a broken promise: a panic or a compile error does not count. A seed stops at its first violation.
-The table is from seeds 0 to 199. `.ci/run` tries three of the bugs, if it has four cores.
+The table is from seeds 0 to 199; [a later one](the-split-reviewed.md#the-planted-bugs) follows the split. `.ci/run` tries three of the bugs, if it has four cores.
 
 | patch | the box, unless it says otherwise | seeds of 200 | mostly by | promise |
 |---|---|---|---|---|
