@@ -5,9 +5,9 @@ compiled and passed the tests: the beat logged the seed, the pacing set Raft's `
 
 | lines | before | after |
 |---|---|---|
-| `protocol` and the kernel | 12,000 | 9,459 |
-| the platform, with the chips | among the rest | 2,449 |
-| the whole box | 17,460 | 17,201 |
+| `protocol` and the kernel | 12,005 | 9,486 |
+| the platform, with the chips | among the rest | 2,457 |
+| the whole box | 17,460 | 17,240 |
 
 No line was packed and no comment dropped. [The protocol's halves](one-way-to-do-each-thing.md#the-protocols-two-halves) and [the platform](platform.md) have entries of their own.
 
@@ -38,9 +38,15 @@ Treating the other side as hostile showed that three things had been true only b
 - **Request ids could be reused,** and a late commit of the first request would have been the ruling of the second. They must now rise.
 - **The clock came in with each event.** On TPMs it paces the bound on a rollback. The platform now gives it to the kernel once.
 
+**The first wall had holes,** though it passed every test that we had. [A reader](a-first-reading.md#a-second-reading-of-the-kernel-alone), [an attack](third-attack-on-the-box.md) and [a hostile host in the simulator](hostile-host.md) found four ways in which a host
+could break a promise. All four were found by reading, one of them after 3,000 random seeds had missed it. All are mended. We had thought of the boundary as its methods, and it is also every field, and every thing that an honest host does in passing.
+
 **Privacy was not enough for `Attempt`.** It must be encoded to go into a log, and any code that can encode a `Command` can read the bytes. Our first idea, a mask that only the rule knows, fails
 too, since a mask on both proofs keeps them equal. The expected proof is now encrypted with one block of AES, by a method that only `ledger/rule/attempt.rs` can call. Equal proofs then look unrelated to the rest of the kernel.
-`Attempt` and `Pardon` have no `Serialize` or `Deserialize` of their own. **What remains:** kernel code could still decode a whole `Command` from bytes of its choice, with a pardon in it. The host cannot.
+`Attempt` and `Pardon` have no `Serialize` or `Deserialize` of their own.
+
+**What remains inside the kernel,** and not for the host: code could decode a whole `Command` from bytes of its choice, with a pardon in it. It could also encode an attempt, pass the presented proof to `Attempt::new`, and compare the two encodings.
+A test of the source text keeps `new` to `calls/finish.rs`, but the compiler does not. Encrypting the presented proof under a second key would close that, but the simulator's wiretap finds proofs by their bytes, and we did not rebuild it.
 
 **`no_std` was not used.** `raft` needs `std`, so `extern crate std` would be one line away, and `io::Error` is in the disk's trait. A test instead lists the parts of `std` that the kernel may name, and bans printing and clocks.
 
@@ -64,6 +70,19 @@ A fingerprint is a hash of every event of a run of the simulator. One preparator
 | 8 of 45 boxes | `faae6e549d83b971` |
 
 At the first attempt they differed: the simulator's jumps of the clock did not reach the clock that the kernel now reads. No test had noticed. The later move of the handover, `9016488`, also left all six as they were just before it.
+
+## CPU
+
+peak.toml for 15 s on one virtual machine of 32 cores, with the box built as a release is. `ae92b73` is the old layout and `06f0ee1` the new, with all else alike. They ran in turn. No call failed.
+
+| µs of box CPU a try | old | new | medians |
+|---|---|---|---|
+| five boxes, 0.3 of peak | 568, 561, 548, 567, 546 | 529, 580, 548, 553, 564 | −1.4% |
+| 45 boxes, 0.1 of peak | 1,623, 1,440, 1,428, 1,503, 1,395 | 1,529, 1,511, 1,475, 1,510, 1,445 | **+4.9%** |
+| the same, on another machine | 1,735, 1,681, 2,310, 1,669, 1,670, 1,578, 1,599, 1,595 | 1,699, 1,638, 1,782, 1,676, 1,629, 1,549, 1,678, 1,747 | +0.4% |
+
+The second row missed the aim of 3% and lay within the noise, so we added the third. Over all 13 pairs with 45 boxes the median change is +0.4%, and single pairs differ by more than 3% either way.
+On 45 machines a box took [4 to 8% more](../docs/performance.md) than at `608d172`, of which hedges explain a part. We have not shown that none of the rest is the move's.
 
 ## Invariants that are now asserted
 
