@@ -91,6 +91,7 @@ Every entry follows, by subject.
 - [Fetching records in stretches](fetching-in-stretches.md)
 - [A rebuild that yields](pacing-a-rebuild.md), and crosses the wide area once
 - [A rebuild that finishes](a-rebuild-that-finishes.md): why a wiped site got 12 MB a second
+- [Indexing in batches](indexing-in-batches.md): a rebuild at 63 MB a second, and the bad seconds at 600 million
 - [Saving the tables by turns](saving-by-turns.md), so that a restart is short with no chore
 - [The first runs at scale](first-runs-at-scale.md), on five machines
 - [Ten years of ledger](ten-years-of-ledger.md): saved tables, and a budget for writes

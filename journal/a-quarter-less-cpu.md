@@ -60,6 +60,23 @@ cores of their own. No call failed and no promise was broken. **Both changed row
 The second row is within the noise of the first. The third is a tenth below it. `deploy/build` builds the box that way, which takes 114 s on that machine.
 `cargo build --release` does not: on a busy machine all three programs then took 12.5 minutes in place of 7, and the README's first command would suffer.
 
+## A second look, which kept nothing
+
+Fifteen boxes at a quarter of peak, on an AMD EPYC with AVX2 that ran nothing else; `ea26539` with LTO; 8 s each, six times in turn.
+
+| | µs a try: median (range) | p99, ms |
+|---|---|---|
+| four threads for calls | 733 (705 to 791) | 109 to 111, and once 139 |
+| and a larger cache in glibc's allocator (`tcache_count=512`) | 749 (710 to 777) | 109 to 110, and once 127 |
+| two threads | 734 (697 to 775) | 108 to 111 |
+| one thread | 679 (659 to 728) | 111 to 116 |
+
+One thread saves 7%, but its p99 is worse and it would hold a box to one core. In the profile, calls took 58%, the vault's thread 33% and the journal 7%. Across those, the curve was 29%, and
+the kernel 31%, of which about two fifths was switching and waking threads. All of libc was 8%, which bounds what any allocator could save. Nothing else of ours had 1.5%.
+
+So a quarter needs fewer multiplications or fewer wake-ups, which means another protocol or a longer beat. **The target stays missed**, and
+[on 45 machines](../docs/performance.md#cpu), with LTO on both sides, the code costs more than it did.
+
 ## Not done
 
 - **The journal's sync.** Three fifths of its thread is inside two calls of `fdatasync`, the log's and the chip's, which must come in that order.

@@ -44,8 +44,8 @@ another site died. The rebuilt boxes then made the majority. No call failed, and
 
 ## On 45 machines: it finishes, at two thirds of the target
 
-[docs/scale.md](../docs/scale.md#on-45-machines) has the run. Each box was whole after 288 s, which is 39 MB a second, and about 31 while the load lasted. The rebuilding boxes were out of CPU:
+In rebuild.toml no majority was left when the third site died, and every call failed. Each box was whole after 288 s, which is 39 MB a second, and about 31 while the load lasted. The rebuilding boxes were out of CPU:
 their store threads took 2.8 of four cores, and 0.3 was idle. A ledger costs as much to fetch as to replay, and replay alone took 71 to 171 s on these machines. So more pace or more sources would not help.
-Sending the saved tables in place of the blocks would avoid that work, and is what we would try next.
+Sending the saved tables in place of the blocks would avoid that work, and was what we meant to try next. [Cheaper work](indexing-in-batches.md) was enough.
 
 Two attempts before it measured nothing. In one the rehearsal founded the fleet before the ledgers had loaded, and in the other two machines were lost.

@@ -23,9 +23,16 @@ overlap do no harm. The command `--save-tables` is gone.
 The last saving stays until the next is whole. That takes twice the disk, but otherwise a crash while saving would cost a whole replay. A saving gives up when
 1 GiB is left, since a full disk would halt the box.
 
-**Result.** 220 million accounts, half of them mistyped, load in 11 to 17 s, against 213 to 333 by replay. [docs/scale.md](../docs/scale.md#restart) has the conditions.
+**Result.** 220 million accounts, half of them mistyped, load in 11 to 17 s, against 213 to 333 by replay. The machine was busy, and the page cache empty.
 In a run on loopback all ten boxes saved under load, and no call failed. In the simulator, boxes saved while they ran in 226 of 400 seeds with amendments. The fleet
 test passes on both chips.
 
-**What is left.** Ten years are 80 to 140 s by arithmetic from a busy machine, so two minutes are not assured. A rebuilt box waits for its turn like any other, for up to 80 minutes.
-No saving of the real size has run under peak.
+**At full size.** With `9309867`, one box loaded 600 million accounts, half of them mistyped, in 77 to 80 s on either chip, with the longest replay that peak can leave. Two patches to the lab, which are not kept,
+saved the tables nine tenths of the way through the fill, and made a test fleet on a software TPM. The part of the ledger that a start does not read was a hole, to fit the disk.
+The page cache was empty, but a virtual machine's host may have one of its own. The TPM's box had no journal for that ledger, so it was timed only until it had loaded.
+
+That run found a fault. The box had the first seat, whose turn came at once. So it began to save as soon as it could serve, and was ready 28 s later than it could have been, when the disk had filled.
+Since `22877bf` the first turn begins after 106 s.
+
+**What is left.** Ten years are 105 to 160 s by arithmetic from a busy machine, so two minutes are not assured. A rebuilt box waits for its turn like any other, for up to 80 minutes.
+No saving of the real size has run under peak, and restart.toml has not run at that size.
