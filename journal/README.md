@@ -59,6 +59,9 @@ Every entry follows, by subject.
 - [A gateway's threads](gateway-threads.md): one pump, in rounds
 - [Which box gets a call](gateway-routing.md), and when a box counts as dead
 - [Floods at a gateway](gateway-floods.md): a million passes, each used seldom
+- [A starved gateway](a-starved-gateway.md): what a flood costs it, and sending phones elsewhere
+- [After an overload](after-an-overload.md): new people go before those who were refused
+- [Each part of the price, taken out](the-price-in-parts.md), and the count of tuned numbers
 - [HTTPS in a crowd](https-in-a-crowd.md): fewer packets, turning phones away before the handshake, and leaving a silent gateway
 - [Sealed calls on 45 machines](tuning-on-45-machines.md): the beat, few boxes or many, and one datagram or two
 - [Their runs](runs-of-sealed-calls.md), beside the first version
@@ -114,6 +117,7 @@ Every entry follows, by subject.
 - [Bugs found by simulation](bugs-found-by-simulation.md)
 - [Runs of the simulator, the models and the planted bugs](test-runs.md)
 - [A hostile gateway in the simulator](a-hostile-gateway.md), and [load in it](load-in-the-simulator.md)
+- [A hostile host in the simulator](hostile-host.md): a ledger kept on loan gave a retired chip its seat back
 - [A model of seats, marks and reopening](model.md)
 - [A model of lanes](model-of-lanes.md)
 - [Fuzzing](fuzzing.md)
@@ -141,5 +145,5 @@ Every entry follows, by subject.
 - [The pepper, closing and the one queue, reviewed](pepper-and-closing-reviewed.md): junk that starved a box, and a pepper inside a token
 - [A third attack from outside](third-attack-from-outside.md): a gateway that is late on purpose, one pass on every connection, and a chosen pepper
 - [Twice the limit](twice-the-limit.md): small boxes keep 76 to 89% of their best, and a ration at the gateway was not kept
-- [Changed fault tests, reviewed](test-changes-reviewed.md)
+- [Changed fault tests, reviewed](test-changes-reviewed.md), and [again after the split](the-split-reviewed.md)
 - The first version's [runs](first-version-runs.md), [reviews](first-reviews.md) and [audits](first-audits.md)
