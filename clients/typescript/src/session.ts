@@ -158,7 +158,8 @@ export class Session {
   /** Sends the attempt until an answer settles it, or throws a `Stop`. */
   async #settle(attempt: Attempt, call: Call): Promise<{ outcome: Outcome; version?: number }> {
     let resent = attempt.last;
-    for (let finishes = 0; finishes < MOST_FINISHES; finishes++) {
+    // A reset answers no share, and goes on until its deadline.
+    for (let finishes = 0; finishes < MOST_FINISHES || attempt.deed.kind === "reset"; finishes++) {
       const sealed = resent ?? (await this.#seal(attempt, call));
       const answer = await this.#courier.deliver(sealed.call, this.#credentials, call, () => {
         if (attempt.last !== sealed) [attempt.last, attempt.inDoubt] = [sealed, attempt.inDoubt + 1];

@@ -54,6 +54,15 @@ test("a reset with another key is invalid, even if it had to open again", async 
   assert.equal(fleet.finishes.length, 2);
 });
 
+test("a reset outlasts more than four other writes, and ends at its deadline", async () => {
+  const reset = async (...answers: (typeof again)[]) => {
+    const fleet = new FakeFleet([box(exchange(1), ...answers)]);
+    return (await fleet.run(fleet.account().resetPassword(KEY, PASSWORD))).result;
+  };
+  assert.equal(await reset(...Array(6).fill(again), ANSWER.changed), "changed");
+  assert.equal(await reset(again), "unknown");
+});
+
 test("a key that does not open is no answer", async () => {
   assert.equal((await recover(box(exchange(1), ANSWER.forgedKey))).result, "unknown false_fleet");
 });

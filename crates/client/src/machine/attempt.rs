@@ -10,6 +10,7 @@ use crate::Stretching;
 use crate::pepper::PepperCheck;
 
 /// A false box gets one uncounted guess for each share that it has answered, so a call answers no more.
+/// A reset answers none, and goes on until its deadline.
 pub const MOST_FINISHES: u8 = 4;
 
 pub struct Attempt {

@@ -195,6 +195,27 @@ fn a_reset_with_another_key_is_invalid_even_if_it_had_to_open_again() {
 }
 
 #[test]
+fn a_reset_outlasts_more_than_four_other_writes_and_ends_at_its_deadline() {
+    let reset = || AppRequest::ResetPassword {
+        key: BackupKey::new(KEY),
+        new: typed("medlar-row-9"),
+    };
+    let mut world = World::usual();
+    world.conduct = at_finish(|vault, call, earlier| {
+        vault.say = (earlier < 6).then_some(Answer::Again);
+        Some(vault.serve(call).1)
+    });
+    assert_eq!(world.call(reset()).name(), "changed");
+
+    let mut world = World::usual();
+    world.conduct = at_finish(|vault, call, _| {
+        vault.say = Some(Answer::Again);
+        Some(vault.serve(call).1)
+    });
+    assert_eq!(world.call(reset()).name(), "unknown");
+}
+
+#[test]
 fn an_erasure_hidden_behind_another_boxs_again_is_not_reported_as_no_account() {
     let mut world = World::usual();
     world.conduct = at_finish(|vault, call, _| {

@@ -464,7 +464,8 @@ impl State {
             .get_or_insert_with(|| Attempt::new(running.operation.deed(&self.binding, turn)));
         let is_outdated = matches!(&attempt.deed, Deed::Try { only_from: Some(version), .. }
             if held.record.is_some_and(|record| record.version != *version));
-        if is_outdated || running.finishes == MOST_FINISHES {
+        let is_reset = matches!(attempt.deed, Deed::Reset(_));
+        if is_outdated || (running.finishes == MOST_FINISHES && !is_reset) {
             return Some(self.fail(Obstacle::Overtaken));
         }
         let Some((finish, exchange)) = attempt.finish(&self.binding, held.record, &self.wrong)
@@ -472,8 +473,10 @@ impl State {
             self.ticket = None;
             return Some(self.fail(Obstacle::FalseFleet));
         };
-        (running.finishes, attempt.unsettled) =
-            (running.finishes + 1, attempt.unsettled.saturating_add(1));
+        (running.finishes, attempt.unsettled) = (
+            running.finishes.saturating_add(1),
+            attempt.unsettled.saturating_add(1),
+        );
         self.doubted
             .iter_mut()
             .for_each(|(_, earlier)| earlier.is_followed |= attempt.writes());
