@@ -96,3 +96,8 @@ Both were in one run, at `5e5051c`, on a machine with three times as much work a
   and served for none of them. The test now idles before the staged attacks as well as after them. Its seed and assertions are the same.
 
 After the last change to a box, 1,000 seeds of five boxes passed, as did 200 with amendments, 60 on TPMs, 20 under load and 24 of 45 boxes.
+
+## After the kernel was split off
+
+At `7708ade`, all of these passed: 20,000 seeds of five boxes, 3,000 with amendments, 1,000 on TPMs, 3,000 with hostile hosts and 60 of 45 boxes. The timing of a million tries before their commit
+gave |t| ≤ 1.8 in every stage, and a shorter run before it |t| ≤ 2.3. `.ci/run` passed from a fresh clone of `46a0e75`, one change to the clients earlier, in 1,294 s on 32 shared cores.
