@@ -135,6 +135,7 @@ Every entry follows, by subject.
 - [The audit's client, for sealed calls](audit-of-sealed-calls.md), and what its first run found
 - [The audit of peppers, hedges and budgets](third-audit.md), and the finding that it left open
 - [The audit after the kernel was split off](fourth-audit.md): the same runs, a gateway that stalls, and one check that still fails
+- [A reset that other writes overtake](overtaken-resets.md): a bound that it did not need, and a check that still fails
 - [Sealed calls, reviewed](sealed-calls-reviewed.md): what an attacker with every gateway could and could not do
 - [The layout of the code](layout.md): folders with no circle, plain words, and the constants in one place
 - [The kernel](kernel.md): a wall that the compiler keeps, and what had been true only by good manners

@@ -53,7 +53,7 @@ A test of the source text keeps `new` to `calls/finish.rs`, but the compiler doe
 ## Tools that need the insides
 
 The lab fills ledgers and the simulator replays overheard logs. Both were features of the kernel, and Cargo unites features, so the README's build compiled them into the box and only the linker took them out.
-A public API for them would have been 450 more lines to trust. So `crates/twin` compiles the kernel's source a second time with those files added, and values cross by their encoding.
+A public API for them would have been 414 more lines to trust. So `crates/twin` compiles the kernel's source a second time with those files added, and values cross by their encoding.
 The price is one more compilation of the kernel, and three hooks in it.
 
 ## The move changed no behaviour

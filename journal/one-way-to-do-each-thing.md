@@ -52,7 +52,7 @@ On an AMD EPYC, [pure Rust checked a token twice as fast](a-quarter-less-cpu.md)
 - **ML-KEM:** our code calls only the pure one. The other is inside `rustls`.
 - **Ed25519:** custodians and the simulator's chips now sign with the pure one, which is shorter to call and gives the same bytes. The fuzzer and the example
   of an account service keep `aws-lc`, as an independent check of our tokens. Certificates and the issuer's PEM need its PKCS #8.
-- **The disks' cipher and the check of orders** called `aws-lc`, which saved 0.2 µs for a record and 8 µs for an order. They now call the pure ones, so the kernel has no C.
+- **The disks' cipher and the check of orders** called `aws-lc`, which saved 0.2 µs for a record and 8 µs for an order. They now call the pure ones, so the kernel's only code that is not Rust is inside `blake3`.
 
 ## Three runners of faults
 
