@@ -88,7 +88,9 @@ async fn a_call_is_served_by_every_way_in() {
 #[tokio::test]
 async fn a_reply_leaves_from_the_address_that_was_asked() {
     // Below the ports that the kernel hands out, or another program may get it before the gateway does.
-    let is_free = |port: &u16| std::net::UdpSocket::bind(("0.0.0.0", *port)).is_ok();
+    // To bind it would be no way to ask: a program that another test is starting could keep that socket open.
+    let sockets = std::fs::read_to_string("/proc/net/udp").unwrap();
+    let is_free = |port: &u16| !sockets.contains(&format!(":{port:04X} "));
     let first = 20_000 + (std::process::id() % 10_000) as u16;
     let port = (first..).find(is_free).unwrap();
     let rig = Rig::with_datagrams(([0, 0, 0, 0], port).into()).await;
