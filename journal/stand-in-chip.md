@@ -11,6 +11,7 @@ leaves a chip that can still join, and later damage is an error rather than a bl
 
 **Limit.** Later damage to the newer slot looks just like a torn write, and the chip falls back by one write. Telling them
 apart would take a second sync for each batch. Root can roll the whole file back anyway; real hardware must allow neither.
+That second sync [has since been added](bugs/chip-falls-back.md).
 
 **A wrong guess about the disk.** A sync fails if the file has been removed or replaced, since it would then keep nothing.
 At first it also failed if the file had been cut short. That was dropped: the next append hides the cut anyway, and for

@@ -1,7 +1,8 @@
 //! The marks of either kind of chip, in a file. They rise about 110 times a second, which would wear a TPM out
 //! within two hours.
 //!
-//! The file begins with two copies, written in turn, so that a torn write spoils only the one being replaced.
+//! The file begins with two copies. A change goes to one and then to the other, so a torn write spoils only one, and
+//! later damage to either undoes nothing that was acknowledged.
 //!
 //! Each copy carries a *count*, and is believed only if that is the TPM's count or the
 //! next. To advance, the chip first syncs a copy with the next count, and only then increments the TPM's counter,
@@ -71,12 +72,14 @@ impl MarksFile {
         })
     }
 
-    /// Durable when it returns.
+    /// Durable in both copies when it returns. The first to be written is the older, or the damaged one.
     pub fn update(&mut self, change: impl FnOnce(&mut MarksCopy)) -> Result<()> {
         let mut copy = self.current;
-        copy.writes += 1;
         change(&mut copy);
-        self.write(copy.writes % 2 * BLOCK as u64, &copy)?;
+        for _ in 0..2 {
+            copy.writes += 1;
+            self.write(copy.writes % 2 * BLOCK as u64, &copy)?;
+        }
         self.current = copy;
         Ok(())
     }

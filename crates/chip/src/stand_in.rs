@@ -37,13 +37,15 @@ impl HeldChip {
         let (format, _) = unpack::<u16>(CHECKSUM, rest).ok_or_else(damaged)?;
         OurFormat::try_from(format).map_err(|error| ChipError::Format(path.into(), error))?;
         let (device, rest) = unpack(CHECKSUM, rest).ok_or_else(damaged)?;
-        let marks = MarksFile::new(path, file, CHECKSUM, 0)?;
+        let mut marks = MarksFile::new(path, file, CHECKSUM, 0)?;
         let membership = match marks.current() {
             copy if copy.lost => return Err(damaged()),
             copy if copy.count == JOINED => Some(unpack(CHECKSUM, rest).ok_or_else(damaged)?.0),
             _ => None,
         };
         membership.iter().try_for_each(|it| check_mark(path, it))?;
+        // Only one copy may have these marks, and the box is about to count on them.
+        marks.update(|_| ())?;
         Ok(Self {
             device,
             path: path.into(),
@@ -59,8 +61,6 @@ impl HeldChip {
 impl StandIn {
     pub fn join(&mut self, membership: &Membership) -> Result<()> {
         self.marks.write(self.membership_offset, membership)?;
-        // Both copies say so, so that damage to one cannot free the chip to join again.
-        self.marks.update(|copy| copy.count = JOINED)?;
         self.marks.update(|copy| copy.count = JOINED)
     }
 }

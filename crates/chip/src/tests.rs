@@ -46,6 +46,33 @@ fn a_write_torn_at_any_byte_leaves_the_old_marks_or_the_new() {
 }
 
 #[test]
+fn damage_to_either_copy_undoes_no_marks_that_were_raised_or_read() {
+    let chip = TestChip::new(&Factory::generate());
+    let assert_keeps = |marks| {
+        let sound = fs::read(&chip.path).unwrap();
+        for copy in [0, BLOCK] {
+            let mut bytes = sound.clone();
+            bytes[copy..][..BLOCK].fill(0x55);
+            fs::write(&chip.path, bytes).unwrap();
+            assert_eq!(chip.hold().unwrap().marks(), marks);
+        }
+    };
+    chip.hold().unwrap().raise(marks(1, 1)).unwrap();
+    assert_keeps(marks(1, 1));
+
+    // The power fails between the two writes. The next start may then acknowledge on the strength of the first.
+    for (era, unwritten) in [(2, 0..BLOCK), (3, BLOCK..2 * BLOCK)] {
+        let before = fs::read(&chip.path).unwrap();
+        chip.hold().unwrap().raise(marks(era, 1)).unwrap();
+        let mut bytes = fs::read(&chip.path).unwrap();
+        bytes[unwritten.clone()].copy_from_slice(&before[unwritten]);
+        fs::write(&chip.path, bytes).unwrap();
+        let read = chip.hold().unwrap().marks();
+        assert_keeps(read);
+    }
+}
+
+#[test]
 fn one_process_at_a_time_holds_a_chip() {
     let chip = TestChip::new(&Factory::generate());
     let holder = chip.hold().unwrap();

@@ -1,0 +1,14 @@
+# Damage to a chip's file set its counters back
+
+**How it showed.** It was found by reading, and a test then showed it. Raise the marks, spoil the block with the newer copy, and the chip starts with the
+marks from before. It would accept an order that lacks its last acknowledged entries, or a second order for one era.
+
+**Cause.** Each change went to one of two copies. A start cannot tell later damage to that copy from a write that a power cut tore, so it had to believe the other.
+
+**Fix.** A change is synced to one copy and then to the other before it counts. A power cut spoils at most one, and the other has the old marks or the new.
+Damage to one loses nothing, and damage to both is an error, as before. A start writes both again, since the last run may have died between the two.
+A TPM's `chip.marks` is written by the same code.
+
+**Cost.** Three syncs in a row before each acknowledgement, where there were two. It was not measured. The format is the same.
+
+**Test.** `damage_to_either_copy_undoes_no_marks_that_were_raised_or_read`, in `crates/chip/src/tests.rs`.
