@@ -495,6 +495,10 @@ impl World {
 
     /// Looks at every box's status, several times a second.
     pub fn inspect(&mut self) -> Checked {
+        if let Some(log) = self.wiretap.replay.stale_voters {
+            let what = format!("voters of log {log} that are two changes old could elect a box");
+            return Err(broken(5, what));
+        }
         std::mem::take(&mut self.watch.last_words)
             .iter()
             .try_for_each(|status| self.follow_commits(status))?;

@@ -12,7 +12,7 @@ use super::witnessed;
 use crate::base::hardware::Position;
 use crate::base::{LOGS, encode};
 use crate::charter::budget::PerBudget;
-use crate::frames::{Batch, Entry, Frame, Kind, LogFrame};
+use crate::frames::{Batch, Entry, Frame, Kind, LogFrame, Payload, RaftFrame};
 use crate::keys::{AccountHash, Keys, TryId};
 use crate::ledger::command::{Attempt, Change, Command, Enrollment, Milestone, Successor};
 use crate::ledger::record::Locator;
@@ -24,11 +24,14 @@ pub struct Replay {
     logs: [Overheard; LOGS],
     /// The accounts that overheard entries close, until someone takes them.
     pub closed: Vec<AccountHash>,
+    /// A log in which some box has taken a change of seats, and not known that the one before it is committed.
+    pub stale_voters: Option<usize>,
 }
 
 struct Overheard {
     /// Each with the position before it.
     entries: BTreeMap<Position, (Position, Entry)>,
+    seat_changes: BTreeSet<Position>,
     applied: Position,
     committed: BTreeSet<Position>,
     ledger: Ledger,
@@ -63,6 +66,7 @@ impl Replay {
     pub fn new(keys: Arc<Keys>) -> Self {
         let logs = Ledger::for_each_log(&keys).map(|ledger| Overheard {
             entries: BTreeMap::new(),
+            seat_changes: BTreeSet::new(),
             applied: Position::GENESIS,
             committed: [Position::GENESIS].into(),
             ledger,
@@ -71,22 +75,49 @@ impl Replay {
             keys,
             logs,
             closed: Vec::new(),
+            stale_voters: None,
         }
     }
 
     /// Returns the attempts in the entries that are new, each with its log and position.
     pub fn overhear(&mut self, frame: &[u8]) -> Vec<(usize, Position, AttemptBytes)> {
-        let Some(Frame::Log(log, LogFrame::Raft(frame)) | Frame::Relay(log, frame, _)) =
-            Frame::decode(frame)
-        else {
-            return Vec::new();
-        };
+        match Frame::decode(frame) {
+            Some(Frame::Log(log, LogFrame::Raft(frame)) | Frame::Relay(log, frame, _)) => {
+                self.check_acknowledgement(log, &frame);
+                self.note_entries(log, frame)
+            }
+            Some(Frame::Bundle(frames)) => {
+                (frames.iter()).for_each(|(log, frame)| self.check_acknowledgement(*log, frame));
+                Vec::new()
+            }
+            _ => Vec::new(),
+        }
+    }
+
+    /// An acknowledgement tells how far its sender's log and commit reach. That of a snapshot names no commit.
+    fn check_acknowledgement(&mut self, log: u8, frame: &RaftFrame) {
+        let (log, term) = (usize::from(log), frame.term);
+        if matches!(frame.kind, Kind::AppendResponse { reject: false, .. })
+            && (1..frame.at.index).contains(&frame.commit.index)
+        {
+            let [first, last] =
+                [frame.commit.index + 1, frame.at.index].map(|index| Position { term, index });
+            if self.logs[log].seat_changes.range(first..=last).count() > 1 {
+                self.stale_voters = Some(log);
+            }
+        }
+    }
+
+    fn note_entries(&mut self, log: u8, frame: RaftFrame) -> Vec<(usize, Position, AttemptBytes)> {
         let Kind::Append(entries) = frame.kind else {
             return Vec::new();
         };
         let (log, mut before, mut attempts) = (usize::from(log), frame.at, Vec::new());
         for entry in entries {
             let at = entry.at;
+            if let Payload::Seats(_) = entry.payload {
+                self.logs[log].seat_changes.insert(at);
+            }
             self.logs[log].entries.entry(at).or_insert_with(|| {
                 for command in batches(&entry).flat_map(|batch| batch.commands) {
                     match command {
@@ -111,6 +142,7 @@ impl Replay {
             applied,
             committed,
             ledger,
+            ..
         } = &mut self.logs[log];
         if through.index <= applied.index || !entries.contains_key(&through) {
             return Ok(Vec::new());

@@ -146,8 +146,11 @@ impl Consensus {
         self.node.step(snapshot);
     }
 
+    /// News from an earlier era is ignored. A rollback may have undone it, and left the entry in this box's copy.
     pub fn hear_of_commit(&mut self, at: Position) {
-        self.node.learn_commit(at);
+        if at.term > first_term(self.node.era) {
+            self.node.learn_commit(at);
+        }
     }
 
     /// Takes a batch for the next entry. A box that does not lead drops it.
@@ -208,10 +211,7 @@ impl Consensus {
         self.node.vote_for_heir_if_due(cx);
         // A leader may die before this box has heard of a commit that others have. Right tries wait for every commit
         // that their lane has heard of, and would wait for the election.
-        let elsewhere = cx.seen_elsewhere[self.log];
-        if elsewhere.term > first_term(self.node.era) {
-            self.node.learn_commit(elsewhere);
-        }
+        self.hear_of_commit(cx.seen_elsewhere[self.log]);
     }
 
     pub fn cut_entries(&mut self, cx: &Context, is_open: bool) {

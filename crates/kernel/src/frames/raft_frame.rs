@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{Checkpoint, Entry};
+use super::{Checkpoint, Entry, Payload};
 use crate::base::hardware::Position;
 use crate::charter::order::{Incarnation, OrderId};
 
@@ -78,12 +78,16 @@ impl RaftFrame {
     }
 
     /// Takes the leader's commit out of an append that reaches it, if the append names that entry's term.
+    ///
+    /// A change of seats keeps its commit, since one that is taken out may be lost. A node that held the change, and
+    /// did not know that the one before is committed, could be elected by voters that are two changes old.
     pub fn take_commit(&mut self) -> Option<Position> {
         let Kind::Append(entries) = &self.kind else {
             return None;
         };
         let end = entries.last().map_or(self.at, |last| last.at);
-        (self.commit.term != 0 && self.commit.index <= end.index)
+        let changes_seats = (entries.iter()).any(|it| matches!(it.payload, Payload::Seats(_)));
+        (self.commit.term != 0 && self.commit.index <= end.index && !changes_seats)
             .then(|| std::mem::take(&mut self.commit))
     }
 
@@ -116,7 +120,6 @@ impl RaftFrame {
 
 #[cfg(test)]
 mod tests {
-    use super::super::Payload;
     use super::*;
     use crate::ledger::blocks::Tip;
 

@@ -94,7 +94,7 @@ fn entry(cx: &Context, first: u64) -> Vec<u8> {
 #[ignore = "a benchmark"]
 fn cost_of_applying_a_try() {
     let (mut fleet, recent) = (Fleet::new(ALONE), Recent::default());
-    let Member { cx, log } = &mut fleet.members[0];
+    let Member { cx, log, .. } = &mut fleet.members[0];
     for round in 0..ROUNDS {
         let (mut applying, mut noting) = (Duration::ZERO, Duration::ZERO);
         let entries: Vec<_> = (0..ENTRIES)

@@ -9,7 +9,7 @@ use crate::ledger::command::{Command, Milestone};
 use crate::policy::Effect;
 
 /// It closes the account for good.
-fn propose_a_fence(Member { cx, log }: &mut Member) {
+fn propose_a_fence(Member { cx, log, .. }: &mut Member) {
     let (account, version) = (AccountHash::unused(0), CLOSED);
     let fence = Command::Fence(Milestone { account, version });
     log.proposer.commit(cx, None, fence);
@@ -40,7 +40,7 @@ fn a_proposal_that_a_host_has_kept_commits_only_in_its_own_era() {
     let mut abandoned = fleet_in(1);
     let proposer = &mut abandoned.members[1];
     propose_a_fence(proposer);
-    let Member { cx, log } = proposer;
+    let Member { cx, log, .. } = proposer;
     cx.situation.now += cx.tuning.batch;
     log.poll(cx, true, &mut Vec::new());
     let kept = cx.host.take_effects();

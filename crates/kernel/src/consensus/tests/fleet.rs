@@ -9,6 +9,7 @@ use raft::eraftpb::ConfState;
 
 use crate::base::encode;
 use crate::base::tuning::Tuning;
+use crate::charter::order::Incarnation;
 use crate::consensus::*;
 use crate::context::host::{Effect, Host};
 use crate::fixtures::{TestContext, context, incarnation, renew_policy};
@@ -63,6 +64,7 @@ pub struct Seen {
 pub struct Member {
     pub cx: TestContext,
     pub log: Replica,
+    pub joiners: Joiners,
 }
 
 #[derive(Default)]
@@ -90,9 +92,9 @@ impl Fleet {
     /// It has been running for a second.
     pub fn new(shape: Shape) -> Self {
         let mut members: Vec<_> = (0..shape.boxes)
-            .map(|seat| Member::new(shape, seat))
+            .map(|seat| Member::new(shape, incarnation(seat, 0, 0)))
             .collect();
-        let Member { cx, log } = &mut members[0];
+        let Member { cx, log, .. } = &mut members[0];
         log.consensus.node.raw.campaign().unwrap();
         let filler = Usage {
             name: [0; _],
@@ -163,7 +165,7 @@ impl Fleet {
     }
 
     pub fn is_lost(&self, seat: Seat) -> bool {
-        let Member { cx, log } = &self.members[usize::from(seat)];
+        let Member { cx, log, .. } = &self.members[usize::from(seat)];
         log.consensus.reach(cx) == Reach::Lost
     }
 
@@ -285,12 +287,13 @@ impl Link {
 }
 
 impl Member {
-    fn new(shape: Shape, seat: Seat) -> Self {
-        let mut cx = context(shape.boxes);
+    /// The voters are each seat's first incarnation.
+    pub fn new(shape: Shape, me: Incarnation) -> Self {
+        let (mut cx, seat) = (context(shape.boxes), me.seat());
         (0..)
             .zip(&mut cx.charter.seats)
             .for_each(|(seat, holder)| holder.site = shape.site(seat));
-        cx.me = incarnation(seat, 0, 0);
+        cx.me = me;
         cx.tuning.batch = Duration::from_millis(shape.batch_ms as u64);
         renew_policy(&mut cx);
         cx.linked = (0..shape.boxes).filter(|other| *other != seat).collect();
@@ -304,17 +307,19 @@ impl Member {
             ..ConfState::default()
         };
         log.consensus.node = Node::new(&cx, 0, 0, MemoryLog::at(Position::GENESIS, seats));
-        Self { cx, log }
+        let joiners = Joiners::default();
+        Self { cx, log, joiners }
     }
 
     pub fn receive(&mut self, from: Seat, frame: &Bytes) {
-        let Self { cx, log } = self;
+        let Self { cx, log, .. } = self;
         match Frame::decode(frame).unwrap() {
             Frame::Host => {
                 let message = postcard::from_bytes(&frame[1..]).unwrap();
                 cx.host
                     .receive(&cx.situation, log.files(&cx.keys), from, message);
             }
+            Frame::Log(_, LogFrame::Raft(frame)) if frame.to != cx.me => {}
             Frame::Log(_, frame) => log.receive(cx, from, frame),
             Frame::Relay(log, frame, to) => {
                 cx.tell(Effect::Relay(Parcel::received((log, frame)), to))
@@ -322,7 +327,9 @@ impl Member {
             Frame::Bundle(frames) => {
                 let parcels = frames.into_iter().map(Parcel::received).collect();
                 for parcel in cx.host.unbundle(&cx.situation, from, parcels) {
-                    log.receive(cx, from, LogFrame::Raft(parcel.frame));
+                    if parcel.to() == cx.me {
+                        log.receive(cx, from, LogFrame::Raft(parcel.frame));
+                    }
                 }
             }
             _ => {}
@@ -330,10 +337,10 @@ impl Member {
     }
 
     /// Returns what it sends.
-    fn work(&mut self, ticks: bool, syncs: bool) -> Vec<(Seat, Bytes)> {
-        let Self { cx, log } = self;
+    pub fn work(&mut self, ticks: bool, syncs: bool) -> Vec<(Seat, Bytes)> {
+        let Self { cx, log, joiners } = self;
         if ticks {
-            log.tick(cx, &Joiners::default(), &mut Vec::new());
+            log.tick(cx, joiners, &mut Vec::new());
         }
         for parcel in cx.host.release(&cx.situation) {
             let me = cx.me.seat();

@@ -68,7 +68,7 @@ fn a_leader_whose_commits_stall_keeps_a_crowd_off_its_links_and_loses_none_of_it
         ..SMALL
     });
     let (before, batch) = (fleet.log(0).ledger.through(), fleet.batch());
-    let Member { cx, log } = &mut fleet.members[0];
+    let Member { cx, log, .. } = &mut fleet.members[0];
     (0..40).for_each(|_| log.consensus.propose(cx, 0, batch.clone()));
     let seen = fleet.run_with(10, Fate::Stalled, |_, to| to == 0);
     assert!(

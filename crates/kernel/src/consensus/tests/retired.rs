@@ -213,3 +213,24 @@ fn the_only_box_with_the_named_copy_does_not_wait_for_the_turns_of_the_others() 
     let rank = (log.node).rank(&mut cx, &Joiners::default(), None);
     assert_eq!(rank, 1);
 }
+
+/// A host can keep that news from before a rollback. The box would then acknowledge its abandoned tail to the new
+/// leader, which would count it toward other entries at those indexes.
+#[test]
+fn news_of_an_earlier_eras_commit_does_not_commit_the_tail_of_a_copy() {
+    let mut cx = context(3);
+    let at = |index| Position { term: 1, index };
+    let base = Checkpoint {
+        at: at(5),
+        tip: Tip::genesis(),
+    };
+    let entry = |index| Entry {
+        at: at(index),
+        payload: crate::frames::Payload::Batches(Bytes::new()),
+    };
+    let (mut log, entries) = (Consensus::new(&cx, 0, 1), (6..=20).map(entry).collect());
+    let opening = opening(&cx, founders());
+    log.open(&mut cx, LogCopy { base, entries }, &opening, false);
+    log.hear_of_commit(at(20));
+    assert_eq!(log.view().committed, 5);
+}
