@@ -7,7 +7,7 @@ use anyhow::{Context, Result, bail, ensure};
 use hushvault_client::Password;
 use rustix::process::{Signal, getpid, kill_process};
 use rustix::termios::{
-    LocalModes, OptionalActions, SpecialCodeIndex, Termios, tcgetattr, tcsetattr,
+    InputModes, LocalModes, OptionalActions, SpecialCodeIndex, Termios, tcgetattr, tcsetattr,
 };
 use zeroize::Zeroizing;
 
@@ -18,7 +18,6 @@ const CTRL_D: char = '\x04';
 const BACKSPACE: char = '\x08';
 const CTRL_U: char = '\x15';
 const CTRL_W: char = '\x17';
-const ESCAPE: char = '\x1b';
 const DELETE: char = '\x7f';
 
 /// It shows nothing that is typed, until it is dropped.
@@ -41,6 +40,9 @@ impl Terminal {
         // Ctrl-C comes as a key, since its signal would end the program with the echo still off.
         quiet.local_modes -=
             LocalModes::ECHO | LocalModes::ECHONL | LocalModes::ICANON | LocalModes::ISIG;
+        // With these the terminal itself would swallow or alter keys.
+        quiet.local_modes -= LocalModes::IEXTEN;
+        quiet.input_modes -= InputModes::IXON | InputModes::ISTRIP;
         quiet.special_codes[SpecialCodeIndex::VMIN] = 1;
         quiet.special_codes[SpecialCodeIndex::VTIME] = 0;
         tcsetattr(&device, OptionalActions::Now, &quiet)?;
@@ -74,22 +76,28 @@ impl Drop for Terminal {
 fn read_line(keys: &mut impl Read, mut typed: impl FnMut(&str)) -> Result<Option<Password>> {
     // A string that grew would leave copies behind.
     let mut text = Zeroizing::new(String::with_capacity(MAX_PASSWORD_BYTES + 4));
+    // After an arrow, say, the text is not what the person believes, and would cost a guess. The line is still read
+    // to its end, or the rest of the password would go to the shell.
+    let mut is_spoiled = false;
     loop {
         match read_key(keys)? {
+            '\r' | '\n' if is_spoiled => bail!(
+                "Escape, an arrow or another control key was pressed, so nothing was tried or stored; \
+                 type the password again, or use --password-stdin if it holds such a character"
+            ),
             '\r' | '\n' => return Ok(Some(Password::new(&text))),
             CTRL_C => return Ok(None),
             CTRL_D if text.is_empty() => bail!("no password was typed"),
             BACKSPACE | DELETE => _ = text.pop(),
-            CTRL_U => text.clear(),
+            CTRL_U => {
+                text.clear();
+                is_spoiled = false;
+            }
             CTRL_W => {
                 let last_word = text.trim_end().rfind(' ').map_or(0, |space| space + 1);
                 text.truncate(last_word);
             }
-            // Arrows and the like, which end with a letter or a tilde.
-            ESCAPE if matches!(read_key(keys)?, '[' | 'O') => {
-                while !('@'..='~').contains(&read_key(keys)?) {}
-            }
-            key if key.is_control() => {}
+            key if key.is_control() && key != '\t' => is_spoiled = true,
             key => text.push(key),
         }
         ensure!(
@@ -124,12 +132,31 @@ mod tests {
             "plum tré\r",
             "plux\x7fm tréé\x08\n",
             "pear\x15plum bush \x17tré\r",
-            "plum\x1b[D\x1b[3~\x1bOP \t\x04tré\rnext line",
+            "plum\x1b[D\x15plum tré\rnext line",
         ] {
             let mut heard = String::new();
             let password = read_line(&mut keys.as_bytes(), |text| heard = text.into());
             assert_eq!(password.unwrap().unwrap().expose(), "plum tré", "{keys:?}");
             assert_eq!(heard, "plum tré");
+        }
+    }
+
+    #[test]
+    fn a_tab_is_part_of_the_password() {
+        let password = read_line(&mut &b"plum\ttree\r"[..], |_| ());
+        assert_eq!(password.unwrap().unwrap().expose(), "plum\ttree");
+    }
+
+    #[test]
+    fn a_line_with_a_key_that_cannot_be_followed_is_read_to_its_end_and_is_no_password() {
+        for key in [
+            "\x1b", "\x1b[D", "\x1b[3~", "\x1bOP", "\x01", "\x04", "\u{85}",
+        ] {
+            for line in [format!("plum{key}tree\rnext"), format!("plum{key}\rnext")] {
+                let mut keys = line.as_bytes();
+                assert!(read_line(&mut keys, |_| ()).is_err(), "{line:?}");
+                assert_eq!(keys, b"next");
+            }
         }
     }
 
