@@ -45,7 +45,7 @@ None is mended. The first two have tests in `tests/virtual_time/pepper.rs`.
   costs a guess. That is against the letter of promise 2. But only the account service can give a phone a pepper, and it can spend those guesses with a token anyway.
   It learns nothing. A longer check would cost 600 million records more bytes, and take no power away from it.
 - **`denied` for another pepper can be out of date.** A box opens an exchange without a barrier, so one that has missed a repair names the old check. That call costs no guess,
-  and the next may succeed. A barrier would add a commit's time to every `open`.
+  and the next may succeed. A barrier would add a commit's time to every `open`. It has since been [mended](bugs/stale-denied.md).
 - **Timing shows a little of the typing** (by reading). No packet before the tap follows a key. But the time from `open` to `finish` is about as long as the typing. And where a packet leaves at the tap,
   as a cold try's `open` does, the gap to the `finish` shows whether the stretch was ready, and so whether the password was pasted.
 - **Three gateways in three sites can keep a call** (by reading). Once three have said `overload`, the Rust client keeps to them, even if a fourth site would serve.

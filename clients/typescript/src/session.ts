@@ -187,11 +187,6 @@ export class Session {
     let opened: Opened;
     try {
       opened = await this.#open(attempt.purpose, call);
-      if (!attempt.mayTouch(opened)) {
-        // The ticket may be from before a repair.
-        this.#tickets.drop();
-        opened = await this.#open(attempt.purpose, call);
-      }
     } catch (stop) {
       // This try may be the very one that locked the account, which only its `Finish` can hear.
       const isLocked = stop instanceof Stop && typeof stop.why !== "string" && stop.why.result === "locked";

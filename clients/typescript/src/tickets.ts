@@ -13,12 +13,17 @@ import type { Answer, Purpose } from "./protocol/messages.js";
 const TICKET_LIFE_MS = 9 * 60_000;
 const AFTER_LAG_MS = { first: 100, longest: 800 };
 
-const ANSWER_TO = { exchange: "exchange", write: "ticket", status: "active" } as const;
+const ANSWER_TO = {
+  exchange: "exchange",
+  write: "ticket",
+  status: "active",
+  current_exchange: "exchange",
+} as const;
 
 export type Opened = Extract<Answer, { kind: "exchange" | "ticket" }>;
 
 export class Tickets {
-  #held?: { opened: Opened; since: number };
+  #held?: { opened: Opened; since: number; confirmedIn?: Call };
   /** A share for an older record than this comes from a box that lags. */
   #highestVersion = 0;
 
@@ -31,12 +36,17 @@ export class Tickets {
 
   /** The ticket that is held, which serves again after a typo, or else a new one. */
   async obtain(purpose: "exchange" | "write", credentials: Credentials, call: Call): Promise<Opened> {
-    const since = this.platform.now();
-    const held = this.#held;
-    if (held?.opened.kind === ANSWER_TO[purpose] && since - held.since < TICKET_LIFE_MS) return held.opened;
-    const opened = (await this.open(purpose, credentials, call)) as Opened;
-    this.#held = { opened, since };
-    return opened;
+    const open = async (purpose: Purpose) => {
+      const since = this.platform.now();
+      return { opened: (await this.open(purpose, credentials, call)) as Opened, since };
+    };
+    let held = this.#held;
+    if (held?.opened.kind !== ANSWER_TO[purpose] || this.platform.now() - held.since >= TICKET_LIFE_MS)
+      held = this.#held = await open(purpose);
+    // The ticket may be from before a repair, or from a box that has missed one.
+    if (hasOtherPepper(held.opened, credentials) && held.confirmedIn !== call)
+      held = this.#held = { ...(await open("current_exchange")), confirmedIn: call };
+    return held.opened;
   }
 
   drop(): void {
@@ -73,3 +83,6 @@ export class Tickets {
     return answer.version === this.#highestVersion;
   }
 }
+
+const hasOtherPepper = (opened: Opened, { pepper }: Credentials): boolean =>
+  opened.kind === "exchange" && opened.pepperCheck?.join() !== pepper?.check.join();

@@ -53,6 +53,12 @@ export type Script = (heard: Heard) => Reply | Promise<Reply>;
 /** The share in a try for the account `ana`. */
 export const shareIn = ({ message }: Heard) => bytesToHex(message.subarray(5, 37));
 
+export function purposeIn({ message }: Heard): number {
+  const reader = new Reader(message);
+  for (const _ of ["account", "token"]) reader.bytes(reader.varint());
+  return reader.byte();
+}
+
 export function credentialsWith(pepper: Uint8Array): string {
   const base64 = (bytes: Uint8Array) => Buffer.from(bytes).toString("base64url");
   const claims = join(JSON.stringify({ sub: "ana", aud: bytesToHex(FLEET_ID) }));

@@ -9,7 +9,7 @@ import { bytesToHex as hex } from "@noble/hashes/utils.js";
 import { BadAccount, isOtherPepper, parseFleet, type Account, type Outcome } from "../src/index.js";
 import { laterFleet } from "../src/protocol/fleet.js";
 import { join } from "../src/protocol/primitives.js";
-import { ANSWER, COST, FakeFleet, PEPPER, box, credentialsWith } from "./fake-fleet.js";
+import { ANSWER, COST, FakeFleet, PEPPER, box, credentialsWith, purposeIn } from "./fake-fleet.js";
 
 const PASSWORD = "plum-tree-41";
 const KEY = new Uint8Array(32);
@@ -59,6 +59,19 @@ test("a retry sends no finish once the record has another pepper", async () => {
     const fleet = new FakeFleet([box([exchange(1), exchange(2, COST, OTHER)], again)]);
     assert.match((await fleet.run(call(fleet.account()))).result, /denied|unknown/);
     assert.equal(fleet.finishes.length, 1);
+  }
+});
+
+test("a box that has missed a repair denies nobody, whatever cost the repair gave", async () => {
+  for (const cost of [COST, DEAR]) {
+    for (const call of CALLS) {
+      const [lagging, current] = [exchange(1, COST, OTHER), exchange(2, cost)];
+      const fleet = new FakeFleet([
+        (heard) => (heard.kind === "finish" ? ANSWER.locked : purposeIn(heard) === 3 ? current : lagging),
+      ]);
+      assert.equal((await fleet.run(call(fleet.account()))).result, "locked");
+      assert.equal(fleet.finishes.length, 1);
+    }
   }
 });
 

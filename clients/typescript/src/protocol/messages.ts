@@ -4,7 +4,7 @@ import { Reader, text, varint } from "./encoding.js";
 import type { Stretching } from "./fleet.js";
 import { join } from "./primitives.js";
 
-const PURPOSES = ["exchange", "write", "status"] as const;
+const PURPOSES = ["exchange", "write", "status", "current_exchange"] as const;
 const FINISHES = ["try", "enroll", "reset", "delete"] as const;
 const AIMS = ["recover", "change", "erase"] as const;
 // prettier-ignore

@@ -168,7 +168,12 @@ async fn forged_expired_and_other_fleets_tokens_are_denied() {
     ];
     let mut link = Link::to(&rig, 0).await;
     for (token, reason) in tokens {
-        for purpose in [Purpose::Exchange, Purpose::Write, Purpose::Status] {
+        for purpose in [
+            Purpose::Exchange,
+            Purpose::Write,
+            Purpose::Status,
+            Purpose::CurrentExchange,
+        ] {
             let answer = link
                 .ask(&opening(&rig, String::clone(&token), purpose))
                 .await;

@@ -9,6 +9,7 @@ use hushvault_client::{
 };
 use hushvault_protocol::fleet::RootKey;
 use hushvault_protocol::signed_file::SignedFile;
+use hushvault_protocol::wire::Purpose;
 use serde_json::json;
 
 use crate::requests::{DEARER, change_to, key_of};
@@ -176,19 +177,20 @@ fn a_ticket_from_before_a_repair_denies_nobody() {
     assert_eq!(key_of(world.recover(PASSWORD)), KEY);
 }
 
-/// A box opens an exchange without a barrier, so this denial may be out of date.
+/// A box opens a plain exchange without a barrier, so the pepper that it names may be out of date.
 #[test]
-fn a_box_that_has_missed_a_repair_denies_one_call_and_costs_no_guess() {
+fn a_box_that_has_missed_a_repair_denies_nobody() {
     let mut world = World::usual();
     let stranded = record_with(Some(&other_pepper()), PASSWORD, Stretching::CHEAP, KEY);
     let mut lagging = Vault::enrolled(1);
     lagging.record = Some(stranded);
     world.vault.version += 1;
-    world.conduct = Box::new(move |_, call| vec![lagging.serve(call)]);
-    assert!(world.recover(PASSWORD).is_other_pepper());
-    assert!(!world.seen.calls.iter().any(|call| is_finish(call)));
-    world.conduct = honest();
+    world.conduct = Box::new(move |vault, call| match vault.purpose_of(call) {
+        Some(Purpose::Exchange) => vec![lagging.serve(call)],
+        _ => vec![vault.serve(call)],
+    });
     assert_eq!(key_of(world.recover(PASSWORD)), KEY);
+    assert_eq!((world.vault.tries.len(), world.vault.wrong.len()), (1, 0));
 }
 
 #[test]

@@ -111,6 +111,14 @@ impl Vault {
         self.tries.iter().map(|tried| tried.share).collect()
     }
 
+    /// `None` for a `Finish`.
+    pub fn purpose_of(&self, call: &[u8]) -> Option<Purpose> {
+        let Envelope::Open(envelope) = Envelope::of(call)? else {
+            return None;
+        };
+        Some(self.unsealer.open(envelope)?.message?.purpose)
+    }
+
     pub fn serve(&mut self, call: &[u8]) -> (Duration, Reply) {
         let served = match Envelope::of(call) {
             Some(Envelope::Open(envelope)) => self.unsealer.open(envelope).map(|open| {
@@ -171,7 +179,7 @@ impl Vault {
             (Purpose::Status, Some(_)) => Answer::Active {
                 guesses_left: self.guesses_left(),
             },
-            (Purpose::Exchange, Some(record)) => {
+            (Purpose::Exchange | Purpose::CurrentExchange, Some(record)) => {
                 let exchange = BoxExchange::open(record.verifier.clone(), &entropy);
                 let (share, version, cost) = (exchange.share(), self.version, record.cost);
                 Answer::Exchange {

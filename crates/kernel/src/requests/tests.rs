@@ -188,6 +188,14 @@ fn only_a_barrier_lets_a_box_say_that_there_is_no_account_but_a_record_is_found_
 }
 
 #[test]
+fn only_a_barrier_lets_a_box_say_which_record_is_current() {
+    let mut bench = Bench::enrolled();
+    let read = Operation::Read(Read::LocateCurrent);
+    assert!(bench.request(read).is_none());
+    assert!(matches!(bench.commit(HOME), Some(Decision::Located(_))));
+}
+
+#[test]
 fn a_second_enrollment_is_sent_to_look_at_the_first() {
     let mut bench = Bench::empty();
     assert!(bench.request(bench.enrolling()).is_none());
