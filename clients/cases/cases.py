@@ -74,6 +74,15 @@ def each_client_recovers_the_others_key_at_either_cost(stage):
 
 
 @case
+def characters_from_after_unicode_14_give_the_same_bytes_in_each_client(stage):
+    # Versions 15 to 18 each added one of these, and NFKC changes it from then on.
+    password = "plum-\U0001e030\U0001ccd6\ua7f1\u209d"
+    same(stage.fleet.rust("enroll", stage.name, password=password, key=stage.key), "enrolled 10")
+    stage.new_phone()
+    stage.expect(f"key {stage.key} 10", "recover", password)
+
+
+@case
 def a_record_of_another_cost_costs_no_guess(stage):
     stage.enroll()
     stage.new_phone({**stage.fleet.file, "stretching": {"memory_kib": 16, "passes": 2, "lanes": 1}})

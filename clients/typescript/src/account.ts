@@ -9,7 +9,7 @@ import type { Active, Changed, Enrolled, Erased, Exists, Failure, Key, Outcome, 
 import type { Platform } from "./platform/platform.js";
 import { parseCredentials, type Credentials } from "./protocol/credentials.js";
 import type { Fleet, Owner, Stretching } from "./protocol/fleet.js";
-import { resetSecret } from "./protocol/password.js";
+import { canNormalise, resetSecret } from "./protocol/password.js";
 import { join } from "./protocol/primitives.js";
 import { Session, type Request } from "./session.js";
 import { weaknessOf } from "./strength.js";
@@ -225,6 +225,9 @@ export class Account {
     // UTF-8 has no form for half a surrogate pair, and an encoder would silently replace it.
     if ([current, next].some((typed) => typed?.isWellFormed() === false)) {
       return "the password is not valid Unicode; type it again";
+    }
+    if (![current ?? "", next ?? ""].every(canNormalise)) {
+      return "this device's Unicode tables are too old for that password, so no guess was spent on it; update it";
     }
     if (key && key.length !== 32) return "the backup key must be 32 bytes";
     return next === undefined ? undefined : weaknessOf(next, this.#settings.leastStrength)?.reason;

@@ -212,3 +212,11 @@ test("text with no UTF-8 form is refused, and nothing is sent", async () => {
   }
   assert.deepEqual(fleet.heard, []);
 });
+
+test("an engine without Unicode 14's tables tries only passwords in ASCII", async (t) => {
+  t.mock.method(String.prototype, "normalize", String.prototype.toString);
+  const fleet = new FakeFleet([box(exchange(1), wrong)]);
+  assert.equal((await fleet.run(fleet.account().recover("cafe\u0301-41"))).result, "invalid");
+  assert.equal(fleet.heard.length, 0);
+  assert.equal((await fleet.run(fleet.account().recover(PASSWORD))).result, "wrong");
+});

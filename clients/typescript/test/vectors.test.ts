@@ -11,7 +11,7 @@ import { Exchange, M, N } from "../src/protocol/exchange.js";
 import { parseFleet } from "../src/protocol/fleet.js";
 import { decodeAnswer, encodeFinish } from "../src/protocol/messages.js";
 import { unpackReply } from "../src/protocol/packet.js";
-import { Secrets, jobFor } from "../src/protocol/password.js";
+import { Secrets, jobFor, normalised } from "../src/protocol/password.js";
 import { scalarBytes } from "../src/protocol/primitives.js";
 import { computeSealed, suiteWith, vectors } from "./vectors.js";
 
@@ -20,6 +20,20 @@ const [first] = vectors.exchanges;
 
 test("M and N are the published ones", () => {
   assert.deepEqual([M.toHex(), N.toHex()], [vectors.m, vectors.n]);
+});
+
+test("every character is normalised as in Unicode 14", () => {
+  const bytesOf = (typed: string) => new TextEncoder().encode(normalised(typed));
+  const { texts, every_character } = vectors.normalisation;
+  const owner = { fleet: bytes(first.fleet), account: first.account };
+  for (const text of texts)
+    assert.equal(hex(jobFor(text.typed, owner, first.stretching).password), text.normalised);
+  const hash = sha256.create();
+  for (let point = 0; point <= 0x10ffff; point++) {
+    const typed = `a${String.fromCodePoint(point)}\u0323\u0307`;
+    if (typed.isWellFormed()) hash.update(bytesOf(typed));
+  }
+  assert.equal(hex(hash.digest()), every_character);
 });
 
 for (const [index, vector] of vectors.exchanges.entries()) {

@@ -7,6 +7,7 @@ use hushvault_edge::exchange::Prover;
 use hushvault_protocol::exchange::{Binding, BoxExchange};
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
+use sha2::{Digest, Sha256};
 
 fn vectors() -> Value {
     serde_json::from_str(include_str!("../../../docs/vectors.json")).unwrap()
@@ -81,4 +82,18 @@ fn the_standard_and_cheap_costs_are_frozen() {
     let exchanges = &vectors()["exchanges"];
     assert_eq!(Stretching::STANDARD, field(&exchanges[0], "stretching"));
     assert_eq!(Stretching::CHEAP, field(&exchanges[1], "stretching"));
+}
+
+#[test]
+fn every_character_is_normalised_as_in_unicode_14() {
+    let vectors = &vectors()["normalisation"];
+    for vector in &field::<Vec<Value>>(vectors, "texts") {
+        let password = Password::new(&field::<String>(vector, "typed"));
+        assert_eq!(hex::encode(password.expose()), vector["normalised"]);
+    }
+    let mut hash = Sha256::new();
+    for character in char::MIN..=char::MAX {
+        hash.update(Password::new(&format!("a{character}\u{323}\u{307}")).expose());
+    }
+    assert_eq!(hex::encode(hash.finalize()), vectors["every_character"]);
 }
