@@ -1,4 +1,4 @@
-# What the checks of the Kotlin and Swift libraries share. They source it from the top of the repository.
+# What the checks of the libraries share. They source it from the top of the repository.
 
 # Compilers are large, so they are kept from one checkout to the next. Nothing is installed on the machine.
 cache=${XDG_CACHE_HOME:-$HOME/.cache}/hushvault

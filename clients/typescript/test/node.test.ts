@@ -1,0 +1,81 @@
+// Node's own way to a gateway, on real sockets. `check` runs this on the oldest and the newest Node too.
+
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { createServer, type AddressInfo, type Socket } from "node:net";
+import { test, type TestContext } from "node:test";
+import { readAtMost } from "../src/courier.js";
+import { platformFor } from "../src/platform/node.js";
+
+const OK = "HTTP/1.1 200 OK\r\n";
+const HONEST = `${OK}Content-Length: 5\r\n\r\nreply`;
+
+/** Gives a function that posts to a gateway which does as `respond` says. */
+async function gateway(t: TestContext, respond: (socket: Socket) => void) {
+  const server = createServer((socket) => {
+    t.after(() => socket.destroy());
+    socket.on("error", () => {}).on("data", (bytes) => bytes.includes("call") && respond(socket));
+  });
+  t.after(() => server.close());
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  const url = `http://127.0.0.1:${(server.address() as AddressInfo).port}/`;
+  const { fetch } = platformFor();
+  return async (signal?: AbortSignal) => {
+    const response = await fetch(url, {
+      method: "POST",
+      body: Buffer.from("call"),
+      signal,
+      redirect: "error",
+    });
+    const reply = await readAtMost(100, response);
+    assert.equal(response.status, 200);
+    return Buffer.from(reply).toString();
+  };
+}
+
+test("posts reach a gateway, and those that follow a finished one need no new connection", async (t) => {
+  const sockets = new Set<Socket>();
+  const post = await gateway(t, (socket) => sockets.add(socket) && socket.write(HONEST));
+  for (let posts = 0; posts < 3; posts++) {
+    const stop = new AbortController();
+    assert.equal(await post(stop.signal), "reply");
+    stop.abort();
+    await new Promise(setImmediate);
+  }
+  assert.equal(sockets.size, 1);
+});
+
+const LONG = "x".repeat(1 << 20);
+const HOSTILE = {
+  "too many encodings": `${OK}Content-Encoding: br,br,br,br,br,br\r\nContent-Length: 99\r\n\r\nx`,
+  "a false encoding": `${OK}Content-Encoding: gzip\r\nContent-Length: 99\r\n\r\nx`,
+  "half a head": `${OK}Content-Le`,
+  "a long head": `${OK}Long: ${LONG}\r\n\r\n`,
+  "a long body": `${OK}Connection: close\r\n\r\n${LONG}`,
+  "a long body that is cut short": `${OK}Connection: close\r\nContent-Length: 9999999\r\n\r\n${LONG}`,
+  "a bad chunk": `${OK}Transfer-Encoding: chunked\r\n\r\n1\r\nx\r\njunk\r\n`,
+  "an upgrade": "HTTP/1.1 101 Switching\r\nConnection: upgrade\r\nUpgrade: junk\r\n\r\n",
+  "only hints": "HTTP/1.1 100 Continue\r\n\r\nHTTP/1.1 103 Hints\r\n\r\n",
+  "no content": "HTTP/1.1 204 None\r\nContent-Length: 1\r\n\r\nx",
+  "a redirect": "HTTP/1.1 307 Away\r\nLocation: http://[\r\nContent-Length: 99\r\n\r\nx",
+  "no such status": "HTTP/1.1 000 Junk\r\n\r\n",
+  "no HTTP": "\0junk",
+};
+
+for (const [what, response] of Object.entries(HOSTILE)) {
+  test(`a response with ${what} fails its post, and nothing else`, async (t) => {
+    let isHostile = true;
+    const post = await gateway(t, (socket) => (isHostile ? socket.end(response) : socket.write(HONEST)));
+    await assert.rejects(post());
+    isHostile = false;
+    assert.equal(await post(), "reply");
+  });
+}
+
+test("a post that is given up ends, before its head and after", async (t) => {
+  for (const part of ["", `${OK}Content-Length: 99\r\n\r\nx`]) {
+    const stop = new AbortController();
+    const post = await gateway(t, (socket) => socket.write(part, () => setTimeout(() => stop.abort(), 20)));
+    await assert.rejects(post(stop.signal));
+  }
+});
