@@ -15,6 +15,8 @@ export class Call {
   readonly #ended = new AbortController();
   #cancelDeadline = () => {};
   #obstacle?: Obstacle;
+  /** What the phone itself waits for, which no answer from a box removes. */
+  #ownObstacle?: Obstacle;
   #told?: Obstacle;
   #mayTell = false;
 
@@ -41,7 +43,7 @@ export class Call {
   restartDeadline(): void {
     this.#cancelDeadline();
     this.#cancelDeadline = this.#after(this.#settings.deadlineMs, () =>
-      this.end(this.#obstacle ?? "unreachable"),
+      this.end(this.#ownObstacle ?? this.#obstacle ?? "unreachable"),
     );
   }
 
@@ -56,6 +58,15 @@ export class Call {
     const result = await this.race(work(this.signal));
     this.restartDeadline();
     return result;
+  }
+
+  /** Waits within the deadline for something of the phone's own, and names it as the reason meanwhile. */
+  async waitFor(obstacle: Obstacle, work: (signal: AbortSignal) => Promise<void>): Promise<void> {
+    this.signal.throwIfAborted();
+    this.#ownObstacle = obstacle;
+    await this.race(work(this.signal));
+    this.#ownObstacle = undefined;
+    if (this.#told === obstacle) this.#told = undefined;
   }
 
   /** Waits for the first of `work`, the end of `ms`, and the end of the call, at which it throws. */
@@ -86,7 +97,7 @@ export class Call {
   }
 
   #tell(): void {
-    const obstacle = this.#obstacle;
+    const obstacle = this.#ownObstacle ?? this.#obstacle;
     if (!this.#mayTell || !obstacle || rank(obstacle) <= rank(this.#told)) return;
     this.#told = obstacle;
     // An app's listener that throws must not end a call whose proof has left.

@@ -57,7 +57,7 @@ export class Client {
     // An app that stretches in its own way needs no worker of ours.
     return {
       ...platform,
-      ...(this.#own.stretch && { prepare: undefined, sealOpen: undefined }),
+      ...(this.#own.stretch && { prepare: undefined, loaded: undefined, sealOpen: undefined }),
       ...this.#own,
     };
   }

@@ -54,7 +54,7 @@ export class Session {
   readonly #doubted = new Map<string, Attempt>();
 
   constructor(
-    platform: Platform,
+    private readonly platform: Platform,
     private readonly fleet: Fleet,
     private readonly settings: Settings,
     account: string,
@@ -126,6 +126,7 @@ export class Session {
     const { pepper } = this.#credentials;
     const stretch = async (field: Field, typed: string | undefined, cost: Stretching) => {
       if (typed === undefined) return undefined;
+      await call.waitFor("no_worker", async (signal) => this.platform.loaded?.(signal));
       const job = jobFor(typed, this.owner, cost, pepper);
       const stretched = call.outsideDeadline((signal) => this.stretch(field, job, signal));
       return new Secrets(await stretched.finally(() => job.password.fill(0)), cost, pepper);

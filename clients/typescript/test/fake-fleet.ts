@@ -81,10 +81,10 @@ export class FakeFleet {
   /** Which gateways share a site. Without this, each has its own. */
   layout?: number[][];
 
-  account(options: Options = {}, cost = COST) {
+  fleet(cost = COST): Fleet {
     const layout = this.layout ?? this.scripts.map((_, site) => [site]);
     const sites = layout.map((gateways) => gateways.map((number) => `http://site${number}`));
-    const fleet: Fleet = {
+    return {
       id: FLEET_ID,
       serial: 0,
       key: PUBLIC_KEY,
@@ -93,7 +93,13 @@ export class FakeFleet {
       pepper: "04".repeat(32),
       sites,
     };
-    return new Client(fleet, this.#platform).account("ana", credentialsWith(PEPPER), { site: 0, ...options });
+  }
+
+  account(options: Options = {}, cost = COST) {
+    return new Client(this.fleet(cost), this.#platform).account("ana", credentialsWith(PEPPER), {
+      site: 0,
+      ...options,
+    });
   }
 
   get finishes(): Heard[] {

@@ -8,21 +8,31 @@ const stretching = stretcher((hear, fail) => {
   const worker = startWorker();
   worker.onmessage = ({ data }) => hear(data);
   worker.onerror = fail;
-  return { post: (order, transfer) => worker.postMessage(order, { transfer }) };
+  return {
+    post: (order, transfer) => worker.postMessage(order, { transfer }),
+    terminate: () => worker.terminate(),
+  };
 });
+
+/** A script that has stalled reports no error. */
+const SEAL_WITHIN_MS = 1000;
 
 let sealer: Worker | undefined;
 
 /**
  * The first X-Wing takes 40 ms or more in one piece, and comes just when the person starts to type.
- * If the worker does not load, the page seals for itself, so a call with no password needs none.
+ * If the worker does not load in time, the page seals for itself, so a call with no password needs none.
  */
 const sealInWorker: typeof sealOpen = ({ id, key }, open) => {
   const done = new AbortController();
   return new Promise<SealedCall>((resolve, reject) => {
     const { port1, port2 } = new MessageChannel();
     port1.onmessage = ({ data }) => resolve(data);
-    done.signal.onabort = () => port1.close();
+    const timer = setTimeout(reject, SEAL_WITHIN_MS);
+    done.signal.onabort = () => {
+      clearTimeout(timer);
+      port1.close();
+    };
     if (!sealer) {
       sealer = startWorker();
       sealer.onerror = () => {

@@ -13,6 +13,8 @@ export type Platform = {
   multiplexes?: boolean;
   /** Loads whatever `stretch` needs, and keeps it until the signal. With a cost, it also readies the memory. */
   prepare?(until: AbortSignal, cost?: Stretching): void;
+  /** Settles once what `prepare` began to load has come, or has failed. The signal gives up that load. */
+  loaded?(signal: AbortSignal): Promise<void>;
   /** Runs Argon2id on another thread. Any key may start it, so it must fetch nothing, and must stop soon when told. */
   stretch(job: Job, signal: AbortSignal): Promise<Uint8Array>;
   /** Seals on another thread. It never waits for a stretch, or its packet would follow the keys. */

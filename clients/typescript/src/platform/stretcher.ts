@@ -4,9 +4,11 @@ import { Stop } from "../outcome.js";
 import type { Platform } from "./platform.js";
 import type { Reply, Start, Thread } from "./worker.js";
 
-export function stretcher(start: Start): Required<Pick<Platform, "prepare" | "stretch">> {
+export function stretcher(start: Start): Required<Pick<Platform, "prepare" | "loaded" | "stretch">> {
   const waiting = new Map<number, (stretched?: Uint8Array) => void>();
   let worker: Thread | undefined;
+  /** It lasts until the worker's first reply. */
+  let loading: AbortController | undefined;
   let users = 0;
   let lastId = 0;
 
@@ -18,8 +20,17 @@ export function stretcher(start: Start): Required<Pick<Platform, "prepare" | "st
 
   function load(): Thread | undefined {
     try {
-      const loaded = start(hear, () => worker === loaded && close());
-      return loaded;
+      const own = new AbortController();
+      const started = start(
+        (reply) => {
+          own.abort();
+          hear(reply);
+        },
+        () => worker === started && close(),
+      );
+      started.post({ kind: "ping" });
+      loading = own;
+      return started;
     } catch {
       return undefined; // The page's policy forbids it.
     }
@@ -29,6 +40,9 @@ export function stretcher(start: Start): Required<Pick<Platform, "prepare" | "st
   function close(): void {
     for (const settle of waiting.values()) settle();
     worker?.post({ kind: "close" });
+    // One that has loaded is left to finish its wipe.
+    if (!loading?.signal.aborted) worker?.terminate?.();
+    loading?.abort();
     worker = undefined;
   }
 
@@ -39,6 +53,14 @@ export function stretcher(start: Start): Required<Pick<Platform, "prepare" | "st
       until.addEventListener("abort", () => --users === 0 && close());
       worker ??= load();
       if (cost) worker?.post({ kind: "prepare", cost });
+    },
+
+    async loaded(signal) {
+      const until = loading?.signal;
+      if (!until || until.aborted) return;
+      // A request that has stalled may never end, and the next call deserves a new one.
+      signal.addEventListener("abort", close, { signal: until });
+      await new Promise((resolve) => until.addEventListener("abort", resolve));
     },
 
     stretch(job, signal) {

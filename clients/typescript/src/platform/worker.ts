@@ -9,15 +9,18 @@ export type Order =
   | { kind: "stretch"; id: number; job: Job }
   | { kind: "cancel"; id: number }
   | { kind: "close" }
+  | { kind: "ping" }
   // These go from the first worker to its helpers.
   | { kind: "share"; wasm: Wasm }
   | { kind: "fill"; segments: Segment[] };
 
-/** It has no `stretched` if the stretch failed, as when there is no memory for it. A helper's reply is empty. */
+/** It has no `stretched` if the stretch failed, as when there is no memory for it. A helper's reply is empty, as is one to a ping. */
 export type Reply = { id?: number; stretched?: Uint8Array };
 
 export type Thread = {
   post(order: Order, transfer?: ArrayBuffer[]): void;
+  /** Ends it even if its script is still on its way. */
+  terminate?(): void;
   /** Whether Node should stay alive for it. */
   setAwaited?(isAwaited: boolean): void;
 };
@@ -95,6 +98,9 @@ export function serve({ threads, start, reply, pause, close }: Surroundings): (o
         // It waits its turn, so that the last wipe is finished.
         warmUp.abort();
         queue = queue.then(close);
+        break;
+      case "ping":
+        reply({});
         break;
       case "share":
         fill = fillerFor(order.wasm);
