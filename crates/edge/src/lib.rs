@@ -5,6 +5,7 @@
 //!
 //! `docs/protocol.md` is the specification.
 
+pub mod body;
 pub mod envelope;
 pub mod exchange;
 pub mod packet;

@@ -5,17 +5,16 @@ use std::io::{self, ErrorKind, Read, Write};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
+use hushvault_link::dial::Name;
 use hushvault_link::{self as link, ToGateway};
 use hushvault_protocol::envelope::MAX_CALL;
 use mio::net::TcpStream;
 use tokio::sync::oneshot;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use crate::hub::Hub;
 use crate::policy::Seat;
 
-/// A fresh attempt notices a healed cut sooner than TCP's own retries do.
-const CONNECT_WITHIN: Duration = Duration::from_millis(1000);
 const REDIAL_AFTER: Duration = Duration::from_millis(200);
 /// The most reads of one link in one round, so that no box can keep the pump to itself.
 const MAX_READS: usize = 16;
@@ -27,9 +26,9 @@ const KEPT_BYTES: usize = 64 << 10;
 /// Keeps one box connected: hands each new link to the pump, and waits until the pump drops it.
 pub async fn dial(seat: Seat, address: String, hub: Arc<Hub>, pump: mpsc::Sender<(Seat, Link)>) {
     let mut has_warned = false;
+    let mut name = Name::new(address.clone());
     loop {
-        let connected = timeout(CONNECT_WITHIN, connect(&address)).await;
-        match connected.unwrap_or_else(|elapsed| Err(elapsed.into())) {
+        match connect(&mut name).await {
             Ok(stream) => {
                 has_warned = false;
                 let (alive, dropped) = oneshot::channel();
@@ -49,8 +48,8 @@ pub async fn dial(seat: Seat, address: String, hub: Arc<Hub>, pump: mpsc::Sender
     }
 }
 
-async fn connect(address: &str) -> io::Result<TcpStream> {
-    let stream = tokio::net::TcpStream::connect(address).await?;
+async fn connect(name: &mut Name) -> io::Result<TcpStream> {
+    let stream = name.connect().await?;
     stream.set_nodelay(true)?;
     // BBR's pacing lengthens the slowest waits. Not every kernel lets us choose.
     let _ = socket2::SockRef::from(&stream).set_tcp_congestion(b"cubic");

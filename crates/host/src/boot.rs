@@ -82,6 +82,7 @@ impl Booting {
             founding: SetOnce::new(),
             member: SetOnce::new(),
             vault: Arc::default(),
+            turn: Default::default(),
         };
         let bind = |address| {
             Port::bind(address, PORT_PATIENCE).map_err(|error| BoxError::Listen(address, error))

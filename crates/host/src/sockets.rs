@@ -4,6 +4,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
+use hushvault_link::dial::Name;
 use socket2::{Domain, SockRef, Socket, Type};
 use tokio::net::{TcpListener, TcpStream};
 
@@ -41,8 +42,8 @@ impl Port {
     }
 }
 
-pub async fn connect(address: &str) -> io::Result<TcpStream> {
-    let stream = TcpStream::connect(address).await?;
+pub async fn connect(name: &mut Name) -> io::Result<TcpStream> {
+    let stream = name.connect().await?;
     tune(&SockRef::from(&stream))?;
     Ok(stream)
 }

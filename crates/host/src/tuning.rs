@@ -44,6 +44,10 @@ pub const ACCEPT_PAUSE: Duration = Duration::from_millis(10);
 pub const ADMIN_CONNECTIONS: usize = 64;
 /// How long one of them may keep the box waiting.
 pub const ADMIN_PATIENCE: Duration = Duration::from_secs(10);
+/// After each order or report, the vault's thread is spared the next for so many times as long as that one took.
+pub const ADMIN_REST: u32 = 4;
+/// No call is worth more. One that seems to be has had the box paused in its middle.
+pub const LONGEST_ADMIN_REST: Duration = Duration::from_millis(500);
 /// Room for a charter of 255 seats.
 pub const MAX_ADMIN_REQUEST_BYTES: usize = 64 << 10;
 /// Pings come late and tell whole seconds, so a clock that is nearly right is better than what
@@ -92,8 +96,6 @@ pub const LOAD_SPAN: Duration = Duration::from_millis(100);
 pub const HANDSHAKES: usize = 128;
 /// A handshake is a few wide-area round trips, so this allows for a lost packet or two.
 pub const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(3);
-/// Shorter than TCP's own backoff, so that a healed network is used at once.
-pub const CONNECT_PATIENCE: Duration = Duration::from_secs(1);
 /// Before a failed link is dialled again. It doubles.
 pub const FIRST_BACKOFF: Duration = Duration::from_millis(50);
 /// It stays short, so that a box that is back is linked at once.

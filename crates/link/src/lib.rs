@@ -3,6 +3,8 @@
 //! The link is neither secret nor authenticated. All that matters on it is sealed, and a box judges a link
 //! by what it has carried.
 
+pub mod dial;
+
 use hushvault_protocol::bytes::encoded_size;
 use hushvault_protocol::envelope::MAX_CALL;
 use hushvault_protocol::wire::Reply;

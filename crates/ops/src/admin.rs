@@ -12,6 +12,7 @@ use hushvault_kernel::charter::{Charter, PublicKey};
 use hushvault_kernel::keys::fleet_id;
 use hushvault_kernel::order::{Signed, SignedOrder};
 use hushvault_kernel::{Seat, Status};
+use hushvault_link::dial;
 use hushvault_platform::{Fleet, Question, Report};
 use hushvault_protocol::FleetId;
 use hushvault_protocol::signed_file::SignedFile;
@@ -254,7 +255,12 @@ impl Admin {
         let request = format!(
             "{call} HTTP/1.1\r\nHost: {host}\r\nConnection: close\r\nContent-Length: {length}\r\n\r\n{body}"
         );
-        let answer = tokio::time::timeout(PATIENCE, self.exchange(&request)).await;
+        let addresses = dial::look_up(host.clone()).await?;
+        let stream = match dial::connect(&addresses, PATIENCE).await {
+            Err(error) if error.kind() == io::ErrorKind::TimedOut => Err(AdminError::Silent)?,
+            connected => connected?,
+        };
+        let answer = tokio::time::timeout(PATIENCE, Self::exchange(stream, &request)).await;
         match split(&answer.map_err(|_| AdminError::Silent)??).ok_or(AdminError::Garbled)? {
             (200, body) => Ok(body),
             (503, why) => Err(AdminError::Starting(printable(&why))),
@@ -262,8 +268,7 @@ impl Admin {
         }
     }
 
-    async fn exchange(&self, request: &str) -> io::Result<Vec<u8>> {
-        let mut stream = TcpStream::connect(&self.0).await?;
+    async fn exchange(mut stream: TcpStream, request: &str) -> io::Result<Vec<u8>> {
         stream.write_all(request.as_bytes()).await?;
         let mut answer = Vec::new();
         match stream.take(MAX_ANSWER).read_to_end(&mut answer).await? {

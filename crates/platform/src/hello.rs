@@ -93,7 +93,7 @@ impl Credentials {
             return Err(LinkError::Unexpected);
         };
         self.check(&peer, proof, tenure, in_force)?;
-        expect(tenure.seat).map(|()| Link(seat, peer.stream, self.keys.clone()))
+        expect(tenure.seat).map(|()| self.link(peer, tenure))
     }
 
     /// `None` means that the caller was unfounded and has been welcomed. It links once it has booted.
@@ -113,7 +113,7 @@ impl Credentials {
             Hello::Member(proof, tenure) if tenure.seat < self.seat() => {
                 self.check(&peer, proof, tenure, in_force)?;
                 self.prove(&mut peer).await?;
-                Ok(Some(Link(tenure.seat, peer.stream, self.keys.clone())))
+                Ok(Some(self.link(peer, tenure)))
             }
             blank @ (Hello::Unfounded | Hello::Attested(_)) => {
                 // A genuine chip is not enough, or an operator could buy one and ask for the secrets. Nor is a
@@ -171,6 +171,15 @@ impl Credentials {
         };
         pending.conclude(answer, Claim::Requesting(peer.channel))?;
         Ok(approved)
+    }
+
+    fn link(&self, peer: Certified, tenure: Tenure) -> Link {
+        Link {
+            chip: peer.chip,
+            tenure,
+            stream: peer.stream,
+            keys: self.keys.clone(),
+        }
     }
 
     async fn prove(&self, peer: &mut Certified) -> io::Result<()> {

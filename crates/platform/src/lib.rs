@@ -38,6 +38,7 @@ use hushvault_kernel::releases::{DatedApprovals, Measurement};
 use hushvault_kernel::{Journal, JournalDone, JournalJob, LOGS, Seat, Start, Store, Tuning, Vault};
 use hushvault_protocol::signed_file::SignedFile;
 use tokio::net::TcpStream;
+use tokio::sync::watch;
 
 pub use self::documents::{Asked, Fleet, Question, Report};
 use self::hello::Credentials;
@@ -159,7 +160,7 @@ impl Platform {
         let member = Member {
             fleet: SignedFile::new(&Fleet::of(&keys), |digest| chip.sign(digest).0),
             chip: Mutex::new(Some(chip)),
-            known: Mutex::new((keys.founding().clone().into(), 0)),
+            known: watch::Sender::new((keys.founding().clone().into(), 0)),
             seated_at: OnceLock::new(),
             credentials: Credentials {
                 tls: self.tls.clone(),
@@ -178,7 +179,7 @@ pub struct Member {
     /// Until the journal takes it.
     chip: Mutex<Option<HeldChip>>,
     /// What is in force, and the era, as the vault last told them.
-    known: Mutex<(Arc<InForce>, u32)>,
+    known: watch::Sender<(Arc<InForce>, u32)>,
     /// What the logs had committed when this incarnation was first seen to be ready.
     seated_at: OnceLock<[Position; LOGS]>,
 }
@@ -239,13 +240,16 @@ impl Member {
 
     /// Call after each poll. A host that does not leaves links and calls out of date, as an old disk would.
     pub fn follow(&self, vault: &Vault<impl Host>) {
-        let (in_force, era) = &mut *lock(&self.known);
-        *era = vault.era();
-        let serial = vault.in_force().serial();
-        if serial > in_force.serial() {
-            tracing::info!(serial, "the charter is amended");
-            *in_force = vault.in_force().clone().into();
-        }
+        self.known.send_if_modified(|(in_force, era)| {
+            *era = vault.era();
+            let serial = vault.in_force().serial();
+            let is_amended = serial > in_force.serial();
+            if is_amended {
+                tracing::info!(serial, "the charter is amended");
+                *in_force = vault.in_force().clone().into();
+            }
+            is_amended
+        });
     }
 
     /// Call often. It returns the TPM's work, which blocks. That tells how often this process has written the TPM,
@@ -286,6 +290,16 @@ impl Member {
         self.credentials.answer(tcp, &in_force).await
     }
 
+    /// Ends once an amendment has retired the chip at the other end. The host must then drop the link, or that box
+    /// would keep its vote and the log that it leads, among those who have not yet linked with its successor.
+    pub fn retirement(&self, link: &Link) -> impl Future<Output = ()> + use<> {
+        let (chip, tenure, mut known) = (link.chip, link.tenure, self.known.subscribe());
+        async move {
+            let retired = known.wait_for(|(in_force, _)| !in_force.may_link_with(&chip, tenure));
+            retired.await.ok();
+        }
+    }
+
     /// The time of day is the host's word, since an attacker has every clock. No count depends on it.
     pub fn unseal(&self, now: SystemTime, call: &[u8]) -> Result<Call, Ending> {
         let (in_force, era) = self.known();
@@ -318,6 +332,6 @@ impl Member {
     }
 
     fn known(&self) -> (Arc<InForce>, u32) {
-        lock(&self.known).clone()
+        self.known.borrow().clone()
     }
 }

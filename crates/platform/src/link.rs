@@ -5,6 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use hushvault_kernel::amendment::Tenure;
+use hushvault_kernel::charter::PublicKey;
 use hushvault_kernel::keys::Keys;
 use hushvault_kernel::{MAX_FRAME, Seat, Wire};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
@@ -17,7 +19,12 @@ use crate::tls::Stream;
 pub const PEER_SILENCE: Duration = Duration::from_secs(3);
 
 /// To a box that has shown that it holds this seat and the fleet's secrets.
-pub struct Link(pub(crate) Seat, pub(crate) Stream, pub(crate) Arc<Keys>);
+pub struct Link {
+    pub(crate) chip: PublicKey,
+    pub(crate) tenure: Tenure,
+    pub(crate) stream: Stream,
+    pub(crate) keys: Arc<Keys>,
+}
 
 pub struct Sender(WriteHalf<Stream>, Arc<Keys>);
 
@@ -25,17 +32,20 @@ pub struct Receiver(ReadHalf<Stream>, Arc<Keys>);
 
 impl Link {
     pub fn seat(&self) -> Seat {
-        self.0
+        self.tenure.seat
     }
 
     /// Below TLS, for its options.
     pub fn socket(&self) -> &TcpStream {
-        self.1.get_ref().0.get_ref()
+        self.stream.get_ref().0.get_ref()
     }
 
     pub fn split(self) -> (Sender, Receiver) {
-        let (reader, writer) = tokio::io::split(self.1);
-        (Sender(writer, self.2.clone()), Receiver(reader, self.2))
+        let (reader, writer) = tokio::io::split(self.stream);
+        (
+            Sender(writer, self.keys.clone()),
+            Receiver(reader, self.keys),
+        )
     }
 }
 

@@ -309,6 +309,23 @@ async fn a_fleet_outlives_every_one_of_its_chips_and_the_retired_ones_get_nowher
 }
 
 #[tokio::test]
+async fn a_box_that_runs_on_after_its_chip_is_retired_loses_its_links() {
+    let rig = Rig::on_files().await;
+    rig.people().enroll(0..1);
+    let chip = say(&rig, "make chip --factory factory.key spare-chip");
+    let proposal = format!("new-chip --seat 2 --chip {chip}");
+    stdout_of(order(&rig, &proposal, &FOUNDERS));
+    eventually("the retired box has no link", async || {
+        let metrics = rig.boxes()[2].admin.metrics().await;
+        metrics.is_ok_and(|text| text.contains("\nhushvault_peer_links 0\n"))
+    })
+    .await;
+    for other in [0, 1, 3, 4] {
+        rig.people().recover(0..1, 10, Some(other));
+    }
+}
+
+#[tokio::test]
 async fn a_statement_verifies_only_unaltered_with_its_nonce_and_comes_only_from_a_ready_box() {
     let rig = Rig::five().await;
     rig.people().enroll(0..3);

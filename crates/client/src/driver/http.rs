@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::task::Poll;
 
 use bytes::Bytes;
-use http_body_util::{BodyExt, Full, Limited};
+use http_body_util::Full;
 use hushvault_edge::packet::{self, MAX_DATAGRAM};
 use hushvault_edge::signed_file;
 use hyper::client::conn::http1;
@@ -185,10 +185,7 @@ impl Exchanger {
                 return Err(io::Error::other("the gateway did not answer 200"));
             }
             on_head();
-            let body = Limited::new(response.into_body(), longest_reply)
-                .collect()
-                .await;
-            Ok(body.map_err(io::Error::other)?.to_bytes().into())
+            hushvault_edge::body::read(response.into_body(), longest_reply).await
         });
         poll_fn(|context| {
             if let Poll::Ready(reply) = exchange.as_mut().poll(context) {

@@ -8,9 +8,9 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use bytes::Bytes;
-use http_body_util::{BodyExt, Either, Full, Limited};
+use http_body_util::{Either, Full};
 use hushvault_edge::packet::{MAX_PACKET, PATH, Packet};
-use hushvault_edge::signed_file;
+use hushvault_edge::{body, signed_file};
 use hushvault_protocol::envelope::Envelope;
 use hyper::body::{Body, Frame, Incoming};
 use hyper::header::{self, HeaderValue};
@@ -67,15 +67,18 @@ pub struct Visitor {
 impl Visitor {
     pub async fn respond(&self, request: Request<Incoming>) -> Response {
         let mistakes = self.mistakes.fetch_add(1, Ordering::Relaxed);
-        let response = match (request.method(), request.uri().path()) {
-            (&Method::POST, PATH) => self.call(request.into_body()).await,
-            (&Method::GET | &Method::POST, signed_file::PATH) => with(
+        let (head, body) = request.into_parts();
+        // HTTP/2 would pile up the pieces of a body that is kept unread, each with its read buffer.
+        let call = (head.method == Method::POST && head.uri.path() == PATH).then_some(body);
+        let response = match (call, &head.method, head.uri.path()) {
+            (Some(body), ..) => self.call(body).await,
+            (_, &Method::GET | &Method::POST, signed_file::PATH) => with(
                 whole(self.fleet_file.bytes()),
                 header::CONTENT_TYPE,
                 "application/json",
             ),
-            (&Method::OPTIONS, PATH) => preflight(),
-            (_, PATH) => with(
+            (_, &Method::OPTIONS, PATH) => preflight(),
+            (.., PATH) => with(
                 text(StatusCode::METHOD_NOT_ALLOWED, "use POST\n"),
                 header::ALLOW,
                 "POST, OPTIONS",
@@ -94,10 +97,8 @@ impl Visitor {
 
     /// The content type is ignored: a browser that sends none needs no preflight.
     async fn call(&self, body: Incoming) -> Response {
-        let body = match tokio::time::timeout(BODY_WITHIN, Limited::new(body, MAX_PACKET).collect())
-            .await
-        {
-            Ok(Ok(body)) => body.to_bytes(),
+        let body = match tokio::time::timeout(BODY_WITHIN, body::read(body, MAX_PACKET)).await {
+            Ok(Ok(body)) => body,
             Ok(Err(_)) => {
                 return text(
                     StatusCode::PAYLOAD_TOO_LARGE,
@@ -122,7 +123,6 @@ impl Visitor {
                 way: Way::Request(way),
             },
         )]);
-        // The body is a slice of the connection's read buffer, which could not be used again meanwhile.
         drop(body);
         if is_call && reply.is_empty() {
             self.hub.wake_pump();

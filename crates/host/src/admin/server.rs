@@ -6,7 +6,8 @@ use hushvault_platform::{Challenge, ChipError, Member, Offer, Platform, Question
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::SetOnce;
+use tokio::sync::{Mutex, SetOnce};
+use tokio::time::{Instant, sleep};
 
 use crate::connection_limit::{ConnectionLimit, Place};
 use crate::handle::{Requested, Vault, VaultHandle};
@@ -16,7 +17,9 @@ use crate::kernel::amendment::{Amendment, Provision};
 use crate::kernel::charter::Charter;
 use crate::kernel::order::{OrderError, Signed, SignedOrder};
 use crate::metrics::Metrics;
-use crate::tuning::{ADMIN_CONNECTIONS, ADMIN_PATIENCE, MAX_ADMIN_REQUEST_BYTES};
+use crate::tuning::{
+    ADMIN_CONNECTIONS, ADMIN_PATIENCE, ADMIN_REST, LONGEST_ADMIN_REST, MAX_ADMIN_REQUEST_BYTES,
+};
 
 const TEXT: &str = "text/plain; charset=utf-8";
 const BAD_REQUEST: &str = "400 Bad Request";
@@ -33,6 +36,8 @@ pub struct Admin {
     pub founding: SetOnce<Offer>,
     pub member: SetOnce<Arc<Member>>,
     pub vault: Arc<SetOnce<VaultHandle>>,
+    /// Held by the one call that may have the vault make or check signatures.
+    pub turn: Mutex<()>,
 }
 
 pub enum Call {
@@ -176,16 +181,26 @@ impl Admin {
         Ok(json(member.fleet()))
     }
 
+    /// It is cheap, and waits for no turn, so a monitor sees the box through a flood of orders.
     async fn status(&self) -> Result<Status, Problem> {
-        self.with(|_, vault| vault.status()).await
+        let status = self.vault()?.with(|_, vault| vault.status()).await;
+        status.ok_or_else(|| self.not_running())
     }
 
+    /// Anyone can ask for this work, and it is done on Raft's thread. So callers take turns, with a rest after each.
     async fn with<T: Send + 'static>(
         &self,
         visit: impl FnOnce(&Member, &mut Vault) -> T + Send + 'static,
     ) -> Result<T, Problem> {
-        let done = self.vault()?.with(visit).await;
-        done.ok_or_else(|| self.not_running())
+        let _turn = self.turn.lock().await;
+        let timed = |member: &Member, vault: &mut Vault| {
+            let began = Instant::now();
+            (visit(member, vault), began.elapsed())
+        };
+        let done = self.vault()?.with(timed).await;
+        let (done, took) = done.ok_or_else(|| self.not_running())?;
+        sleep(LONGEST_ADMIN_REST.min(ADMIN_REST * took)).await;
+        Ok(done)
     }
 
     fn vault(&self) -> Result<&VaultHandle, Problem> {

@@ -10,6 +10,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use hushvault_link::dial::Name;
 use hushvault_platform::{Link, LinkError, Member, Offer, Platform, Receiver, Sender};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{Instant, sleep, timeout};
@@ -22,9 +23,7 @@ use crate::handle::{Input, VaultHandle};
 use crate::kernel::{Event, Seat};
 use crate::metrics::Metrics;
 use crate::outbox::{Outbox, Queue};
-use crate::tuning::{
-    CONNECT_PATIENCE, FIRST_BACKOFF, HANDSHAKE_PATIENCE, HANDSHAKES, LONGEST_BACKOFF,
-};
+use crate::tuning::{FIRST_BACKOFF, HANDSHAKE_PATIENCE, HANDSHAKES, LONGEST_BACKOFF};
 use crate::{policy, sockets};
 
 pub struct Peers {
@@ -54,9 +53,13 @@ impl Peers {
 
     async fn keep_dialing(self: Arc<Self>, seat: Seat) {
         let (mut backoff, mut last_complaint) = (FIRST_BACKOFF, String::new());
+        let mut name = Name::new(self.addresses.of(seat));
         loop {
             let address = self.addresses.of(seat);
-            match call(&address, |tcp| self.member.dial(tcp, seat)).await {
+            if name.as_str() != address {
+                name = Name::new(address.clone());
+            }
+            match call(&mut name, |tcp| self.member.dial(tcp, seat)).await {
                 Ok(link) => {
                     self.carry(link).await;
                     (backoff, last_complaint) = (FIRST_BACKOFF, String::new());
@@ -131,12 +134,14 @@ impl Peers {
                 .iter_mut()
                 .for_each(|congestion| congestion.wrote(bytes, took));
         };
+        let retirement = self.member.retirement(&link);
         let (sender, receiver) = link.split();
         tracing::info!(seat, "linked");
         self.vault.tell(Input::LinkUp(seat, outbox)).await;
         let Err(error) = tokio::select! {
             ended = send(sender, queue, wrote) => ended,
             ended = self.deliver(seat, receiver) => ended,
+            () = retirement => Err(io::Error::other("its chip is retired")),
         };
         tracing::info!(seat, %error, "link lost");
         self.vault.tell(Input::LinkDown(seat)).await;
@@ -179,10 +184,12 @@ pub async fn seek_fleet(
     addresses: &[String],
 ) -> Offer {
     let ask_around = async {
+        let mut names: Vec<_> = addresses.iter().cloned().map(Name::new).collect();
         loop {
             // Seat 0 founds the fleet, so it gets every other call. It may be gone, so the rest get a turn.
-            for address in addresses.iter().flat_map(|other| [&addresses[0], other]) {
-                match call(address, |tcp| platform.ask_to_join(tcp)).await {
+            for seat in (0..names.len()).flat_map(|other| [0, other]) {
+                let address = &addresses[seat];
+                match call(&mut names[seat], |tcp| platform.ask_to_join(tcp)).await {
                     Ok(offer) => return offer,
                     Err(LinkError::Io(_)) => {}
                     Err(error) => tracing::warn!(address, %error, "cannot join this peer's fleet"),
@@ -207,14 +214,11 @@ async fn hang_up(listener: &TcpListener) -> Infallible {
 }
 
 async fn call<T, F: Future<Output = Result<T, LinkError>>>(
-    address: &str,
+    name: &mut Name,
     greet: impl FnOnce(TcpStream) -> F,
 ) -> Result<T, LinkError> {
-    let handshake = async {
-        let tcp = timeout(CONNECT_PATIENCE, sockets::connect(address)).await;
-        greet(tcp.map_err(io::Error::from)??).await
-    };
-    timeout(HANDSHAKE_PATIENCE, handshake)
+    let tcp = sockets::connect(name).await?;
+    timeout(HANDSHAKE_PATIENCE, greet(tcp))
         .await
         .map_err(io::Error::from)?
 }

@@ -1,7 +1,9 @@
-//! A stranger at a box's port for gateways, who has no token and sends no call that admission could refuse.
+//! A stranger at a box's ports, who has no token and sends no call that admission could refuse.
 
 use std::time::{Duration, Instant};
 
+use futures_util::future::join_all;
+use hushvault_kernel::amendment::{Amendment, Provision};
 use hushvault_link::{self as link, ToBox, ToGateway};
 use tokio::io::AsyncWriteExt;
 
@@ -40,4 +42,41 @@ async fn a_link_that_floods_pings_or_scraps_is_left_unread() {
         );
     }
     rig.people().recover(0..1, 10, Some(0));
+}
+
+#[tokio::test]
+async fn a_flood_of_false_signatures_at_the_admin_ports_stops_no_box() {
+    let rig = Rig::five().await;
+    rig.people().enroll(0..10);
+    let admins = rig.layout().admins();
+    let custodians = rig.folder().ceremony().unwrap().custodians;
+    let mut order = reckless_order(&rig, &statuses(&admins).await);
+    let succession = Amendment {
+        fleet: order.fleet,
+        serial: 8,
+        change: Provision::Custodians {
+            custodians: Vec::new(),
+            threshold: 1,
+        },
+    };
+    let mut forged = sign(succession, &custodians);
+    forged.order.serial += 1;
+    order.successions = vec![forged; 45];
+    let order = sign(order, &[]);
+    let refusal = admins[0].order(&order).await.unwrap_err().to_string();
+    assert!(refusal.contains("signatures of 3"), "{refusal}");
+
+    let pester = async |admin: &Admin| loop {
+        admin.order(&order).await.ok();
+    };
+    let flood = join_all(admins[..3].iter().cycle().take(3 * 64).map(pester));
+    let folder = rig.folder().path().to_owned();
+    let people = tokio::task::spawn_blocking(move || {
+        std::thread::sleep(Duration::from_secs(3));
+        People(&folder).recover(0..10, 10, None)
+    });
+    tokio::select! {
+        _ = flood => {}
+        served = people => served.unwrap(),
+    }
 }

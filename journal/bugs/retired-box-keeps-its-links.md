@@ -1,0 +1,11 @@
+# A retired box that keeps running keeps its links
+
+**How it showed.** After a `new-chip` order for a box that still ran, the new chip was never seated and healthy boxes dropped out, while `submit` said "carried out".
+
+**Cause.** A chip's tenure was checked only as a link was made. The retired box kept its links to the lower seats, and with them its vote and its log. Its successor took over the links to the higher seats, which then heard no leader.
+
+**Fix.** The platform puts the hello's own test, `may_link_with`, to every link again at each amendment, and the link ends when it fails. That also ends the link of a chip which had claimed a later tenure.
+
+**Cost.** If the retired box leads a log, that log waits for one election.
+
+**Test.** `a_box_that_runs_on_after_its_chip_is_retired_loses_its_links` in `crates/cli/tests/fleet/custodians.rs`.
