@@ -101,7 +101,7 @@ pub const SCRUB_PASS_TICKS: u32 = 500;
 
 /// A token with this many calls loses rank. A person needs it for an `open` and a few tries.
 pub const REPEATED_CALLS: u32 = 7;
-/// A token with this many is hostile. That is more than an `open` and all ten guesses.
+/// A token with this many opens, or this many finishes, is hostile. Ten guesses take ten of each at most.
 pub const HOSTILE_CALLS: u32 = 13;
 /// So many more good calls than bad ones show a link to be worth the cost of opening its calls.
 pub const PROVEN_CALLS: i32 = 32;
@@ -150,7 +150,7 @@ const _: () = {
     assert!(LOGS * BATCHES_IN_FLIGHT * usual.chunk_records * Locator::LEN < LINK_QUEUE_BYTES);
     assert!(REPLY_TICKS < REPAIR_PATIENCE_TICKS && REPLY_TICKS < IMPORT_TICKS);
 
-    // Nobody is hostile for opening once and using all ten guesses.
+    // Nobody is hostile for using all ten guesses, and asking for the status before.
     assert!(REPEATED_CALLS < HOSTILE_CALLS && 1 + (GUESSES as u32) < HOSTILE_CALLS);
     assert!(PROVEN_CALLS < MOST_CREDIT_CALLS);
     assert!(FULL_WAIT.as_micros() < LONGEST_WAIT.as_micros());

@@ -54,7 +54,7 @@ impl Caller {
         } else {
             recent.count_copies(self.token, 1)
         };
-        let (rank, blame) = if calls >= HOSTILE_CALLS {
+        let (rank, blame) = if recent.most_of_a_kind(self.token) >= HOSTILE_CALLS {
             (Rank::Hostile, Blame::Sender)
         } else if copies == MOST_COPIES {
             (Rank::Hostile, Blame::Copy)
@@ -108,6 +108,15 @@ mod tests {
         assert_eq!(ranks[11..], [Repeated, Hostile]);
         assert_eq!(arrive(&recent, caller(2, 20, false)), Opening);
         assert_eq!(arrive(&recent, caller(2, 21, true)), Finishing);
+    }
+
+    /// The command line opens anew for each try, and so does an app that is closed between them.
+    #[test]
+    fn ten_tries_that_each_have_their_own_open_are_not_hostile() {
+        let recent = Recent::default();
+        for call in (0..10).flat_map(|call| [false, true].map(|kind| caller(1, call, kind))) {
+            assert!(arrive(&recent, call) < Hostile);
+        }
     }
 
     #[test]

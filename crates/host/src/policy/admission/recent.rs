@@ -19,6 +19,8 @@ pub(super) type Name = [u8; 5];
 
 /// The count of copies stops here, and then does not go down again.
 pub(super) const MOST_COPIES: u32 = 3;
+/// An `open` sets one of these bits, and a `finish` one of the others.
+const OPENS: u32 = 0x5555_5555;
 /// A slot's time is in seconds, and wraps around at this.
 const CLOCK: u32 = 1 << 12;
 
@@ -77,6 +79,13 @@ impl Recent {
             entry.write(cell.expect("a bucket has cells"));
         }
         (calls.count_ones(), calls != known)
+    }
+
+    /// How many different opens the token has had, or how many different finishes if those are more.
+    pub(super) fn most_of_a_kind(&self, token: Name) -> u32 {
+        let calls = self.find(token).map_or(0, |(_, entry)| entry.calls);
+        let opens = (calls & OPENS).count_ones();
+        opens.max(calls.count_ones() - opens)
     }
 
     /// Changes a token's count of copies by one, and gives the new count.
