@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub(crate) use crate as kernel;
-use crate::base::hardware::{Disk, Position};
+use crate::base::hardware::{DISK_BLOCK, Disk, Position};
 use crate::base::{LOGS, Seat};
 use crate::charter::amendment::Tenure;
 use crate::charter::order::{Incarnation, Reopening, SignedOrder};
@@ -112,5 +112,48 @@ impl Disk for MemoryDisk {
     fn remove(&mut self, file: &str) -> io::Result<()> {
         self.0.remove(file);
         Ok(())
+    }
+}
+
+/// A disk whose power fails in some sync, and spoils every block that was being written.
+#[derive(Clone, Default)]
+pub struct TearingDisk {
+    pub files: MemoryDisk,
+    /// How many more syncs succeed, if a cut is due.
+    pub syncs_left: Option<usize>,
+    unsynced: Vec<(String, usize)>,
+}
+
+impl Disk for TearingDisk {
+    fn list(&self) -> io::Result<Vec<String>> {
+        self.files.list()
+    }
+
+    fn read(&self, file: &str, offset: u64, len: usize) -> io::Result<Vec<u8>> {
+        self.files.read(file, offset, len)
+    }
+
+    fn write(&mut self, file: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        let start = offset as usize;
+        let blocks = start / DISK_BLOCK..(start + bytes.len()).div_ceil(DISK_BLOCK);
+        (self.unsynced).extend(blocks.map(|block| (file.into(), block * DISK_BLOCK)));
+        self.files.write(file, offset, bytes)
+    }
+
+    fn sync(&mut self, file: &str) -> io::Result<()> {
+        if self.syncs_left.take_if(|left| *left == 0).is_some() {
+            for (file, start) in self.unsynced.drain(..) {
+                self.files.write(&file, start as u64, &[0x55; DISK_BLOCK])?;
+            }
+            return Err(io::Error::other("the power has failed"));
+        }
+        self.syncs_left = self.syncs_left.map(|left| left - 1);
+        self.unsynced.retain(|(other, _)| other != file);
+        Ok(())
+    }
+
+    fn remove(&mut self, file: &str) -> io::Result<()> {
+        self.unsynced.retain(|(other, _)| other != file);
+        self.files.remove(file)
     }
 }

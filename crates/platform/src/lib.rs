@@ -216,6 +216,8 @@ impl Member {
             );
         }
         let keys = self.keys();
+        hushvault_kernel::mend_torn_blocks(&mut disk())
+            .map_err(|error| ChipError::Io("the disk's spare files".into(), error))?;
         let ledgers = ledgers::load(&disk(), keys);
         let (mut journal, found) = Journal::open(disk(), chip, keys, random())
             .map_err(|error| ChipError::Io("the journal's folder".into(), error))?;

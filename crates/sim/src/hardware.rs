@@ -7,9 +7,9 @@ use std::rc::Rc;
 use std::sync::{Arc, Mutex};
 
 use ed25519_dalek::{Signer, SigningKey};
-use hushvault_kernel::LOGS;
 use hushvault_kernel::charter::{PublicKey, Signature};
-use hushvault_kernel::hardware::{Advance, Chip, Disk, Marks, Position, SealingKey};
+use hushvault_kernel::hardware::{Advance, Chip, DISK_BLOCK, Disk, Marks, Position, SealingKey};
+use hushvault_kernel::{LEDGER_FILES, LOGS, RECORD_FILES};
 
 use super::dice::Dice;
 
@@ -27,6 +27,8 @@ struct State {
     unsynced: BTreeMap<String, Unsynced>,
     /// Files whose removal a power cut may still undo.
     removed: Image,
+    /// Blocks that held synced bytes until a power cut spoiled them: the file, the offset and what was left there.
+    spoiled: Vec<(String, usize, Vec<u8>)>,
     /// How many more operations succeed, if a failure is due.
     fuse: Option<usize>,
 }
@@ -71,6 +73,7 @@ impl Hardware {
             files,
             unsynced: BTreeMap::new(),
             removed: Image::new(),
+            spoiled: Vec::new(),
             fuse: None,
         };
         Self(Rc::new(RefCell::new(state)))
@@ -94,6 +97,7 @@ impl Hardware {
         state.files = image;
         state.unsynced.clear();
         state.removed.clear();
+        state.spoiled.clear();
     }
 
     /// After this many operations, every operation on the disk and the chip fails.
@@ -105,14 +109,28 @@ impl Hardware {
         self.0.borrow_mut().fuse = None;
     }
 
-    /// Each file loses its unsynced writes, keeps them, or keeps torn pieces of some.
+    /// Each file loses its unsynced writes, keeps them, or keeps torn pieces of some, in any order. Or else some of
+    /// the blocks that they touch are spoiled as a whole.
     pub fn cut_power(&self, dice: &mut Dice) {
+        let block = self.block_bytes();
         let state = &mut *self.0.borrow_mut();
         for (name, unsynced) in std::mem::take(&mut state.unsynced) {
-            let left = match dice.below(3) {
+            let left = match dice.below(4) {
                 0 => continue,
                 1 => unsynced.durable,
-                _ => Some(unsynced.torn(dice)),
+                2 => Some(unsynced.torn(dice)),
+                _ => {
+                    let spoiled = unsynced.spoiled_blocks(block, dice);
+                    let mut file = unsynced.torn(dice);
+                    for (offset, held_data) in spoiled {
+                        let noise: Vec<_> = (0..block).map(|_| dice.bytes::<1>()[0]).collect();
+                        overwrite(&mut file, offset, &noise);
+                        if held_data {
+                            state.spoiled.push((name.clone(), offset, noise));
+                        }
+                    }
+                    Some(file)
+                }
             };
             match left {
                 Some(bytes) => state.files.insert(name, bytes),
@@ -124,6 +142,20 @@ impl Hardware {
                 state.files.entry(name).or_insert(bytes);
             }
         }
+    }
+
+    /// A record file or a ledger file that a power cut has robbed of synced bytes, since this was last asked.
+    pub fn take_torn_file(&self) -> Option<String> {
+        let state = &mut *self.0.borrow_mut();
+        let is_still_torn = |(name, offset, noise): &(String, usize, Vec<u8>)| {
+            let rest = state.files.get(name).and_then(|file| file.get(*offset..));
+            [RECORD_FILES, LEDGER_FILES]
+                .as_flattened()
+                .contains(&&**name)
+                && rest.is_some_and(|rest| rest.starts_with(noise))
+        };
+        let torn = state.spoiled.drain(..).find(is_still_torn);
+        torn.map(|(name, ..)| name)
     }
 
     fn operate<T>(&self, operation: impl FnOnce(&mut State) -> T) -> io::Result<T> {
@@ -138,9 +170,20 @@ impl Hardware {
 }
 
 impl Unsynced {
+    /// The offsets of most of the blocks that are being written, and whether each holds synced bytes.
+    fn spoiled_blocks(&self, block: usize, dice: &mut Dice) -> BTreeMap<usize, bool> {
+        let durable = self.durable.as_deref().unwrap_or_default();
+        let holds_data = |start| durable.iter().skip(start).take(block).any(|it| *it != 0);
+        (self.writes.iter())
+            .flat_map(|(offset, bytes)| offset / block..(offset + bytes.len()).div_ceil(block))
+            .filter(|_| dice.chance(0.7))
+            .map(|number| (number * block, holds_data(number * block)))
+            .collect()
+    }
+
     fn torn(self, dice: &mut Dice) -> Vec<u8> {
         let mut file = self.durable.unwrap_or_default();
-        for (offset, bytes) in self.writes {
+        for (offset, bytes) in dice.sample(self.writes, usize::MAX) {
             let cut = dice.within(0..=bytes.len());
             let (from, to) = dice.pick(&[(0, 0), (0, cut), (cut, bytes.len()), (0, bytes.len())]);
             overwrite(&mut file, offset + from, &bytes[from..to]);
@@ -212,6 +255,11 @@ impl Disk for Hardware {
                 .extend(durable.map(|bytes| (file.to_owned(), bytes)));
         })
     }
+
+    /// Mostly small, as segments and ledgers are here.
+    fn block_bytes(&self) -> usize {
+        [32, 64, 512, DISK_BLOCK][usize::from(self.0.borrow().identity.sealing_key[0] % 4)]
+    }
 }
 
 impl Chip for Hardware {
@@ -257,19 +305,28 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_power_cut_keeps_what_was_synced_and_loses_keeps_or_tears_the_rest() {
-        let mut lengths = std::collections::BTreeSet::new();
+    fn a_power_cut_keeps_what_was_synced_in_other_blocks_and_loses_keeps_or_tears_the_rest() {
+        let (mut lengths, mut spoiled) = (std::collections::BTreeSet::new(), 0);
         for seed in 0..200 {
             let mut dice = Dice::new(seed);
-            let mut disk = Hardware::new(&mut dice);
-            disk.write("file", 0, b"safe").unwrap();
-            disk.sync("file").unwrap();
-            disk.write("file", 4, b"no").unwrap();
+            let (mut disk, file) = (Hardware::new(&mut dice), RECORD_FILES[0]);
+            let block = disk.block_bytes();
+            disk.write(file, 0, &vec![1; block + 4]).unwrap();
+            disk.sync(file).unwrap();
+            disk.write(file, block as u64 + 4, b"no").unwrap();
             disk.cut_power(&mut dice);
-            let left = disk.read("file", 0, 99).unwrap();
-            assert!(left.starts_with(b"safe"));
-            lengths.insert(left.len());
+            let left = disk.read(file, 0, usize::MAX).unwrap();
+            let (other, written) = left.split_at(block);
+            assert_eq!(other, vec![1; block]);
+            if disk.take_torn_file().is_some() {
+                assert!(!written.starts_with(&[1; 4]));
+                spoiled += 1;
+            } else {
+                assert!(written.starts_with(&[1; 4]));
+                lengths.insert(written.len());
+            }
         }
         assert_eq!(Vec::from_iter(lengths), [4, 5, 6]);
+        assert!(spoiled > 0);
     }
 }

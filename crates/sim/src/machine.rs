@@ -124,6 +124,7 @@ impl World {
         }
         let hardware = machine.hardware.clone();
         hardware.mend();
+        hushvault_kernel::mend_torn_blocks(&mut hardware.clone()).expect("it was mended");
         let (journal, found) = Journal::open(
             hardware.clone(),
             hardware.clone(),
@@ -168,6 +169,7 @@ impl World {
             .after(millis(0), Happening::Input(address, Input::Poll));
         self.relink_within(millis(50));
         self.check_incarnation_is_new(index)?;
+        self.check_nothing_synced_is_torn(index)?;
         self.check_disk_holds_marks(index)
     }
 

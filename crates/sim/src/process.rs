@@ -144,7 +144,7 @@ impl Process {
             self.journal.run(job);
         }
         if let Some(job) = store_job {
-            hardware.fail_after(dice.below(8));
+            hardware.fail_after(dice.below(12));
             job.run(&mut self.store);
         }
         any

@@ -80,6 +80,10 @@ impl<D: real::Disk> Disk for D {
     fn is_nearly_full(&self) -> bool {
         real::Disk::is_nearly_full(self)
     }
+
+    fn block_bytes(&self) -> usize {
+        real::Disk::block_bytes(self)
+    }
 }
 
 /// Only stand-in chips are filled, and they never lose their marks.

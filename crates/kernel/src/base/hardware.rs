@@ -69,6 +69,9 @@ pub trait Chip {
 /// Returns once an advance is done.
 pub type Advance = Box<dyn FnOnce() -> io::Result<()> + Send>;
 
+/// A power cut can spoil all of a block that is being written, and not only the new bytes.
+pub const DISK_BLOCK: usize = 4096;
+
 /// One flat folder. The operator may read, edit, copy and roll back anything in it.
 pub trait Disk {
     fn list(&self) -> io::Result<Vec<String>>;
@@ -82,5 +85,9 @@ pub trait Disk {
     /// What room is left must be kept for the journal, the ledger and the records.
     fn is_nearly_full(&self) -> bool {
         false
+    }
+    /// Only the simulator has other blocks.
+    fn block_bytes(&self) -> usize {
+        DISK_BLOCK
     }
 }

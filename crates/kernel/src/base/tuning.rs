@@ -157,6 +157,8 @@ pub(crate) const GAP_TICKS: u32 = 15;
 pub(crate) const TICKET_LIFETIME: Duration = Duration::from_secs(600);
 /// The most usages that wait for a batch. Dropping one at worst spares an attacker's token once.
 pub const MAX_USAGES: usize = 4096;
+/// The most places in a file that one double write covers. Each may bring two blocks with it.
+pub(crate) const MAX_DOUBLE_WRITES: usize = 4096;
 /// Boxes save their tables by turns. The usual `unsaved_bytes` make a turn 100 s and a little more.
 pub(crate) const TURN_BYTES_PER_S: u64 = 10_000_000;
 

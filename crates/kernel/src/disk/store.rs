@@ -3,6 +3,7 @@
 use std::io;
 use std::sync::Arc;
 
+use super::double_write;
 use crate::base::hardware::Disk;
 use crate::keys::Keys;
 use crate::ledger::blocks::{self, LEDGER_FILES, Piece};
@@ -96,19 +97,19 @@ impl<D: Disk> Store<D> {
     }
 
     pub fn put(&mut self, log: usize, puts: &[Put]) -> io::Result<()> {
-        for run in puts.chunk_by(|(a, _), (b, _)| a + 1 == *b) {
-            let records: Vec<_> = run.iter().map(|(_, sealed)| sealed.0).collect();
-            let (offset, bytes) = (slot_offset(run[0].0), records.as_flattened());
-            self.disk.write(RECORD_FILES[log], offset, bytes)?;
-        }
-        Ok(())
+        let piece = |run: &[Put]| Piece {
+            offset: slot_offset(run[0].0),
+            bytes: run.iter().flat_map(|(_, sealed)| sealed.0).collect(),
+        };
+        let runs = puts.chunk_by(|(a, _), (b, _)| a + 1 == *b);
+        let pieces: Vec<_> = runs.map(piece).collect();
+        double_write::write(&mut self.disk, RECORD_FILES[log], &pieces)
     }
 
     fn flush(&mut self, log: usize, pieces: &[Piece]) -> io::Result<()> {
         self.disk.sync(RECORD_FILES[log])?;
-        for Piece { offset, bytes } in pieces {
-            self.disk.write(LEDGER_FILES[log], *offset, bytes)?;
-        }
+        double_write::write(&mut self.disk, LEDGER_FILES[log], pieces)?;
+        // What was loaded may never have been synced.
         self.disk.sync(LEDGER_FILES[log])
     }
 

@@ -55,8 +55,8 @@ impl Tip {
     }
 }
 
-/// Whole blocks, and where in the file they belong.
-#[derive(Clone)]
+/// Whole blocks or records, and where in the file they belong.
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Piece {
     pub offset: u64,
     pub bytes: Vec<u8>,

@@ -21,9 +21,22 @@ pub struct Head {
 impl Head {
     /// Returns the next frame.
     pub(crate) fn seal(&mut self, key: &Sealer, log: u8, value: &impl Serialize) -> Vec<u8> {
+        self.seal_padded(key, log, value, 1)
+    }
+
+    /// The frame ends at a multiple of `block`. Decoding ignores the zeros after the value.
+    pub(crate) fn seal_padded(
+        &mut self,
+        key: &Sealer,
+        log: u8,
+        value: &impl Serialize,
+        block: usize,
+    ) -> Vec<u8> {
         // Sealing overwrites the plain text in place.
         let mut sealed = encode(value);
-        sealed.extend([0; TAG]);
+        let start = self.offset + 4;
+        let end = (start + (sealed.len() + TAG) as u64).next_multiple_of(block as u64);
+        sealed.resize((end - start) as usize, 0);
         key.seal(self.nonce(log), &self.tag, &mut sealed);
         *self = self.after(&sealed).expect("it has a tag");
         [&(sealed.len() as u32).to_le_bytes(), &*sealed].concat()

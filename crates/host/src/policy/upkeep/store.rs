@@ -150,12 +150,14 @@ fn check_records(
     locators: &[Locator],
 ) -> io::Result<Vec<Locator>> {
     let (records, mut damaged) = (read_records(&store.disk, log, locators), Vec::new());
+    let mut erasures = Vec::new();
     for (locator, sealed) in locators.iter().zip(records) {
         if locator.version != NO_VERSION {
             damaged.extend((!store.opens(locator, &sealed)).then_some(*locator));
         } else if sealed != Sealed::ERASED {
-            store.put(log, &[(locator.slot, Sealed::ERASED)])?;
+            erasures.push((locator.slot, Sealed::ERASED));
         }
     }
+    store.put(log, &erasures)?;
     Ok(damaged)
 }

@@ -333,10 +333,14 @@ impl<D: Disk, C: Chip> Journal<D, C> {
 }
 
 impl Segment {
+    /// The last frame fills its block, so that no later write can tear a block with acknowledged frames.
     fn append(&mut self, disk: &mut impl Disk, edits: &[Edit]) -> io::Result<()> {
-        let offset = self.head.offset;
-        let seal = |edit| self.head.seal(&self.sealer, 0, edit);
-        let frames: Vec<_> = edits.iter().map(seal).collect();
+        let (offset, block) = (self.head.offset, disk.block_bytes());
+        let seal = |(edit, number)| {
+            let block = if number == edits.len() { block } else { 1 };
+            self.head.seal_padded(&self.sealer, 0, edit, block)
+        };
+        let frames: Vec<_> = edits.iter().zip(1..).map(seal).collect();
         disk.write(&self.name, offset, &frames.concat())?;
         disk.sync(&self.name)?;
         edits.iter().for_each(|edit| raise(&mut self.copies, edit));

@@ -4,7 +4,7 @@ use ed25519_dalek::{Signer, SigningKey};
 use super::*;
 use crate::base::hardware::SealingKey;
 use crate::charter::order::Reopening;
-use crate::fixtures::{MemoryDisk, context};
+use crate::fixtures::{MemoryDisk, TearingDisk, context};
 use crate::frames::Payload;
 
 #[derive(Default)]
@@ -179,6 +179,17 @@ fn no_mark_rises_for_a_write_that_was_not_synced() {
     let mut journal = open(Unsyncable, MemoryChip::default(), 1);
     assert!(journal.write(0, &[edit(2, 2..=3)], &[]).is_err());
     assert_eq!(journal.chip.marks, Marks::default());
+}
+
+#[test]
+fn a_power_cut_that_spoils_the_blocks_being_written_spares_all_that_was_acknowledged() {
+    let mut journal = open(TearingDisk::default(), MemoryChip::default(), 1);
+    let edits = [edit(2, 2..=3), edit(2, 4..=5)];
+    journal.write(0, &edits, &[]).unwrap();
+    journal.disk.syncs_left = Some(0);
+    assert!(journal.write(0, &[edit(2, 6..=6)], &[]).is_err());
+    let found = open(journal.disk, journal.chip, 2).found();
+    assert_eq!((found.copies[0], found.is_stale()), (at(2, 5), false));
 }
 
 #[test]
