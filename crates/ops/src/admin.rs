@@ -76,11 +76,16 @@ impl Admins {
         .await;
     }
 
-    /// The report of the box that knows most amendments, with the first of those `after` a serial.
-    pub async fn latest_report(&self, after: Option<u32>) -> Option<(SignedFile<Report>, Report)> {
+    /// The reports of the boxes that answer, as they signed them and as they read.
+    pub async fn signed_reports(&self, after: Option<u32>) -> Vec<(SignedFile<Report>, Report)> {
         let ports = self.ports.iter();
         let answers = join_all(ports.map(|admin| admin.signed_report(self.fleet, after))).await;
-        let reports = answers.into_iter().flatten();
+        answers.into_iter().flatten().collect()
+    }
+
+    /// The report of the box that knows most amendments, with the first of those `after` a serial.
+    pub async fn latest_report(&self, after: Option<u32>) -> Option<(SignedFile<Report>, Report)> {
+        let reports = self.signed_reports(after).await.into_iter();
         reports.max_by_key(|(_, report)| report.status.in_force.serial())
     }
 }

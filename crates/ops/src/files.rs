@@ -59,7 +59,8 @@ pub struct Held {
 }
 
 impl Held {
-    const MAX_BYTES: u64 = 4 << 20;
+    /// A reopening comes with a report from every box.
+    const MAX_BYTES: u64 = 64 << 20;
 
     pub fn read<T: DeserializeOwned>(path: &Path) -> Result<(Self, T)> {
         let shown = path.display();

@@ -87,7 +87,7 @@ impl<D: Disk> Fill<D> {
             log: self.ledger.log,
             base,
             entries: Vec::new(),
-            committed: at.index,
+            committed: at,
         }];
         journal
             .run(JournalJob(Job::Write {

@@ -36,7 +36,7 @@ fn path(rig: &Rig, file: impl AsRef<Path>) -> PathBuf {
 }
 
 /// Each custodian signs a copy of their own. Returns the copies' names.
-fn signed(rig: &Rig, name: &str, proposal: &str, custodians: &[&str]) -> String {
+pub fn signed(rig: &Rig, name: &str, proposal: &str, custodians: &[&str]) -> String {
     say(
         rig,
         &format!("order propose --dir . --out {name} --despite-warnings {proposal}"),
@@ -53,7 +53,7 @@ fn signed(rig: &Rig, name: &str, proposal: &str, custodians: &[&str]) -> String 
     copies.collect::<Vec<_>>().join(" ")
 }
 
-fn submit(rig: &Rig, files: &str) -> Output {
+pub fn submit(rig: &Rig, files: &str) -> Output {
     command(rig, &format!("order submit --dir . {files}"))
 }
 
@@ -391,7 +391,7 @@ async fn a_statement_vouches_for_no_fleet_file_with_a_field_of_the_operators_own
 }
 
 /// Another value of the same shape.
-fn altered(value: &serde_json::Value) -> serde_json::Value {
+pub fn altered(value: &serde_json::Value) -> serde_json::Value {
     use serde_json::Value::{Array, Bool, Null, Number, Object, String};
     match value {
         Null => Null,

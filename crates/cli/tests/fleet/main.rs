@@ -18,6 +18,7 @@ mod monitoring;
 mod operator;
 mod pepper;
 mod prober;
+mod procedures;
 mod rig;
 mod running_box;
 mod small;

@@ -30,7 +30,7 @@ impl Position {
         index: u64::MAX,
     };
 
-    pub(crate) fn era(self) -> u32 {
+    pub fn era(self) -> u32 {
         (self.term >> 32) as u32
     }
 }

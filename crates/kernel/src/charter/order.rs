@@ -29,6 +29,9 @@ public_bytes! {
     RosterProof, 32
 }
 
+/// This bit of its first byte keeps an incarnation apart from a vacancy.
+const STARTED: u8 = 0x80;
+
 impl Incarnation {
     pub fn seat(self) -> crate::base::Seat {
         self.0[7]
@@ -41,10 +44,9 @@ impl Incarnation {
         }
     }
 
-    /// The top bit keeps it apart from a vacancy.
     pub(crate) fn new(tenure: Tenure, entropy: &[u8; 32]) -> Self {
         let mut id: [u8; 8] = std::array::from_fn(|at| entropy[at]);
-        (id[0], id[6], id[7]) = (id[0] | 0x80, tenure.generation, tenure.seat);
+        (id[0], id[6], id[7]) = (id[0] | STARTED, tenure.generation, tenure.seat);
         Self(id)
     }
 
@@ -243,7 +245,9 @@ impl SignedOrder {
             .all_seats()
             .filter(|seat| named.iter().any(|one| one.seat() == *seat))
             .count();
-        if seats != named.len() || seats < charter.majority() {
+        // Raft takes the id 0 for nobody, and panics on a list of voters that has it.
+        let all_could_start = named.iter().all(|one| one.0[0] & STARTED != 0);
+        if seats != named.len() || seats < charter.majority() || !all_could_start {
             return Err(OrderError::BadIncarnations);
         }
         Ok(())

@@ -317,7 +317,7 @@ impl Consensus {
             .collect();
         Some(Edit {
             log: self.log as u8,
-            committed: base.at.index,
+            committed: self.node.memory().applied,
             base: Some(base),
             entries,
         })

@@ -272,11 +272,12 @@ impl Node {
     }
 
     fn edit(&mut self, base: Option<Checkpoint>, entries: Vec<Entry>) {
+        let (index, term) = self.raw.raft.raft_log.commit_info();
         self.edits.push(Edit {
             log: self.log as u8,
             base,
             entries,
-            committed: self.raw.raft.raft_log.committed,
+            committed: Position { term, index },
         });
         self.edits_made += 1;
     }

@@ -55,6 +55,8 @@ pub struct LogStatus {
     pub applied: u64,
     /// The freshest copy on this box's disk.
     pub copy: Position,
+    /// The last entry that this box knows to be committed, from its memory, its ledger or its journal.
+    pub last_commit: Position,
     /// Records that this box is still fetching.
     pub missing_records: u64,
     /// Bytes of the ledger file that this box has yet to fetch. Their records come with them.

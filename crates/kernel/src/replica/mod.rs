@@ -260,6 +260,7 @@ impl Replica {
             committed: view.committed,
             applied: view.applied.index,
             copy: if baseless { Position::GENESIS } else { copy },
+            last_commit: tip.through.max(view.applied),
             missing_records: goal.records.saturating_sub(tip.records) + repairs.missing,
             missing_ledger_bytes,
             ledger_bytes: self.ledger.head().offset,

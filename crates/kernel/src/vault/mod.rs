@@ -277,7 +277,9 @@ impl<H: Host> Vault<H> {
             in_force: self.in_force().clone(),
             roster: Roster::of(self.in_force(), &self.cx.keys.roster_key()),
             logs: std::array::from_fn(|at| {
-                self.logs[at].status(&self.cx, now, self.journal.found.copies[at])
+                let mut log = self.logs[at].status(&self.cx, now, self.journal.found.copies[at]);
+                log.last_commit = log.last_commit.max(self.journal.found.committed[at]);
+                log
             }),
         }
     }

@@ -13,6 +13,7 @@ fn copy_read(own: Position) -> Option<Position> {
         Found {
             marks: Marks::default(),
             copies: [own; LOGS],
+            committed: Default::default(),
         },
     );
     let (keys, ledgers) = (cx.keys.clone(), Ledger::for_each_log(&cx.keys));

@@ -32,6 +32,12 @@ pub enum StaysClosed {
          missing or were put back from a copy; find out who did that, and bring up the boxes that are down"
     )]
     MarksLost(Vec<Seat>),
+    #[error(
+        "box {seat} has signed that entry {index} of log {log} is committed, and the order would discard it. \
+         If the vault was only cut off, it may serve again. Otherwise machines were restored from images: \
+         mend box {seat}, or another with the latest disk, and propose an order that names it"
+    )]
+    CommitMissing { seat: Seat, log: usize, index: u64 },
     #[error("the boxes are in the last possible era, so no order can name a higher one")]
     ErasSpent,
 }
@@ -56,6 +62,28 @@ pub fn draft(
         }
     }
     draft_for(fleet, charter, statuses, &named).or(all)
+}
+
+/// Chips that were put back accept an order that discards a commit. So every box is a witness against one, even if
+/// it has halted, is retired, or is left out.
+///
+/// Only a commit counts. A host can give its own box a longer copy, and would keep the vault closed with it. Positions
+/// compare by era first, so the disk of a history that an earlier rollback abandoned holds up nothing either.
+pub fn check_commits<'a>(
+    order: &Reopening,
+    witnesses: impl IntoIterator<Item = &'a Status>,
+) -> Result<(), StaysClosed> {
+    for status in witnesses {
+        let commits = status.logs.iter().map(|log| log.last_commit);
+        if let Some((log, commit)) = commits
+            .enumerate()
+            .find(|(log, at)| *at > order.copies[*log])
+        {
+            let (seat, index) = (status.incarnation.seat(), commit.index);
+            return Err(StaysClosed::CommitMissing { seat, log, index });
+        }
+    }
+    Ok(())
 }
 
 /// The highest era of any box, but for those that are absurdly far ahead of the era that a `majority` has reached.
@@ -347,5 +375,23 @@ mod tests {
         statuses[0] = seated(0);
         statuses[0].logs[4].seated = false;
         assert!(!has_seated_majority(&five_seats(), &statuses));
+    }
+
+    #[test]
+    fn a_commit_beyond_the_copies_stops_an_order_and_a_tail_or_an_abandoned_fork_does_not() {
+        let mut named = [0, 1, 2].map(|seat| waiting(seat, 5, 5));
+        let mut survivor = waiting(3, 9, 9);
+        survivor.logs[2].last_commit = named[0].logs[2].copy;
+        let order = draft(FLEET, &five_seats(), &named).unwrap();
+        assert_eq!(check_commits(&order, [&survivor]), Ok(()));
+
+        survivor.logs[2].last_commit.index = 6;
+        let (seat, log, index) = (3, 2, 6);
+        let why = StaysClosed::CommitMissing { seat, log, index };
+        assert_eq!(check_commits(&order, [&survivor]), Err(why));
+
+        named[0].logs[2].copy.term = 2 << 32;
+        let order = draft(FLEET, &five_seats(), &named).unwrap();
+        assert_eq!(check_commits(&order, [&survivor]), Ok(()));
     }
 }

@@ -1,17 +1,17 @@
 //! Opening a vault: watch the boxes, and give an order only once it is plain that they need one.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use futures_util::future::join_all;
 use hushvault_kernel::charter::Charter;
-use hushvault_kernel::order::Reopening;
+use hushvault_kernel::order::{Incarnation, Reopening};
 use hushvault_kernel::{LOGS, Seat, Status};
 
 use super::{
-    Custodian, StaysClosed, draft, era_to_follow, failed_openers, has_seated_majority,
-    latest_in_force, sign,
+    Custodian, StaysClosed, check_commits, draft, era_to_follow, failed_openers,
+    has_seated_majority, latest_in_force, sign,
 };
 use crate::admin::{AdminError, Admins, one_for_each_seat};
 
@@ -71,8 +71,13 @@ impl Ceremony {
         let mut pacing = Pacing::new(Instant::now());
         let mut without = self.without.clone();
         let mut last_order: Option<(Reopening, Vec<Status>)> = None;
+        // A box that has answered once stays a witness, though it falls silent.
+        let mut witnesses = BTreeMap::new();
         loop {
-            let mut scene = Scene::of(self.admins.reports().await);
+            let answers = self.admins.reports().await;
+            let heard = answers.iter().flatten();
+            witnesses.extend(heard.map(|status| (status.incarnation, status.clone())));
+            let mut scene = Scene::of(answers);
             for status in scene.up.iter_mut().filter(|status| status.era < least) {
                 status.ready = false;
                 status.logs.iter_mut().for_each(|log| log.seated = false);
@@ -91,7 +96,7 @@ impl Ceremony {
                     &scene.up,
                 ));
             }
-            match self.draft_without(&mut without, &scene.up) {
+            match self.draft_without(&mut without, &scene.up, &witnesses) {
                 // With every box heard from, waiting can change nothing.
                 Err(why) if late || (due && scene.absent.is_empty()) => {
                     bail!("the vault stays closed: {why}; {}", scene.trouble())
@@ -127,13 +132,15 @@ impl Ceremony {
         &self,
         without: &mut BTreeSet<Seat>,
         statuses: &[Status],
+        witnesses: &BTreeMap<Incarnation, Status>,
     ) -> Result<Reopening, StaysClosed> {
         let draft = |without: &_| {
-            draft(
+            let order = draft(
                 self.admins.fleet,
                 &self.charter,
                 &all_but(without, statuses),
-            )
+            )?;
+            check_commits(&order, witnesses.values()).map(|()| order)
         };
         draft(without).or_else(|_| {
             without.clone_from(&self.without);

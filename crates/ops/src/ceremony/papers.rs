@@ -16,7 +16,7 @@ use hushvault_protocol::signed_file::SignedFile;
 use serde::{Deserialize, Serialize};
 
 use super::open::{advice_to_go_without, all_but};
-use super::{draft, failed_openers, latest_in_force, warnings};
+use super::{check_commits, draft, failed_openers, latest_in_force, warnings};
 use crate::admin::{Admins, commonest_refusal, genuine_report, one_for_each_seat};
 
 const GLANCE: Duration = Duration::from_millis(100);
@@ -26,11 +26,14 @@ const NO_BOX: &str = "no box of this fleet answers; check the admin addresses an
 /// An order with the signatures that it has so far. It holds no secret.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct OrderFile {
-    version: Format<1>,
+    version: Format<2>,
     #[serde(flatten)]
     pub paper: Paper,
     /// How the fleet stood at the proposal, so that a custodian's machine needs no network to know. A charter has none.
     report: Option<SignedFile<Report>>,
+    /// For a reopening, every report that the proposer was given, whether or not the order names that box.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    witnesses: Vec<SignedFile<Report>>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -55,6 +58,7 @@ impl OrderFile {
             version: Format,
             paper: Paper::Charter(unsigned(charter)),
             report: None,
+            witnesses: Vec::new(),
         }
     }
 
@@ -71,6 +75,7 @@ impl OrderFile {
             version: Format,
             paper: Paper::Amendment(unsigned(order)),
             report: Some(signed),
+            witnesses: Vec::new(),
         })
     }
 
@@ -80,7 +85,10 @@ impl OrderFile {
         after: Vec<Self>,
         without: &BTreeSet<Seat>,
     ) -> Result<Self> {
-        let (statuses, in_force) = look(admins).await?;
+        let reports = admins.signed_reports(None).await.into_iter();
+        let (witnesses, heard): (_, Vec<_>) =
+            reports.map(|(signed, it)| (signed, it.status)).unzip();
+        let (statuses, in_force) = by_seat(heard.clone())?;
         let ready = statuses.iter().filter(|status| status.ready).count();
         ensure!(
             ready < in_force.charter.majority(),
@@ -91,6 +99,7 @@ impl OrderFile {
             &in_force.charter,
             &all_but(without, &statuses),
         )?;
+        check_commits(&order, &heard)?;
         for file in after {
             let Paper::Amendment(signed) = file.paper else {
                 bail!("an order can only follow amendments")
@@ -113,6 +122,7 @@ impl OrderFile {
             version: Format,
             paper: Paper::Reopening(unsigned(order)),
             report: Some(admins.latest_report(None).await.context(NO_BOX)?.0),
+            witnesses,
         })
     }
 
@@ -171,9 +181,14 @@ impl OrderFile {
             }
             Paper::Reopening(Signed { order, .. }) => {
                 // As a box does, it passes over successions that the proposer has made up.
-                let in_force = self.status()?.in_force;
-                let charter = in_force.after(order.roster.as_ref(), &order.successions);
-                (charter.custodians.into_iter().collect(), Vec::new())
+                let status = self.status()?;
+                let charter = (status.in_force).after(order.roster.as_ref(), &order.successions);
+                let witnesses = self.witnesses.iter().map(|it| self.read(Some(it)));
+                let witnesses = witnesses.collect::<Result<Vec<_>>>()?;
+                check_commits(order, witnesses.iter().chain([&status]))?;
+                let mut warnings = warnings::of_reopening(order, &witnesses);
+                warnings.extend(warnings::of_successions(order, &status.in_force));
+                (charter.custodians.into_iter().collect(), warnings)
             }
             Paper::Amendment(Signed { order, .. }) => {
                 let status = self.status()?;
@@ -202,7 +217,11 @@ impl OrderFile {
     }
 
     fn status(&self) -> Result<Status> {
-        let signed = self.report.as_ref().zip(self.fleet());
+        self.read(self.report.as_ref())
+    }
+
+    fn read(&self, signed: Option<&SignedFile<Report>>) -> Result<Status> {
+        let signed = signed.zip(self.fleet());
         let report = signed.and_then(|(signed, fleet)| genuine_report(signed, fleet));
         let report = report
             .context("the report in the order's file is not its fleet's; propose it again")?;
@@ -254,11 +273,18 @@ fn heirs(amendment: &Amendment) -> &[PublicKey] {
 }
 
 async fn reopen(admins: &Admins, signed: &SignedOrder) -> Result<()> {
-    let (before, _) = look(admins).await?;
+    let heard = Vec::from_iter(admins.reports().await.into_iter().flatten());
+    // After a commit in its own era, the order is being submitted again.
+    let is_under_way = (heard.iter().flat_map(|status| &status.logs))
+        .any(|log| log.last_commit.era() == signed.order.era);
+    if !is_under_way {
+        check_commits(&signed.order, &heard)?;
+    }
+    let (before, _) = by_seat(heard)?;
     let answers = join_all(admins.ports.iter().map(|admin| admin.order(signed))).await;
     let taken = answers.iter().flatten().count();
     ensure!(
-        taken > 0,
+        taken > 0 || is_under_way,
         "no box took the order; for example, {}",
         commonest_refusal(&answers)
     );
@@ -341,7 +367,11 @@ async fn amend(admins: &Admins, signed: &Signed<Amendment>) -> Result<()> {
 }
 
 async fn look(admins: &Admins) -> Result<(Vec<Status>, InForce)> {
-    let statuses = one_for_each_seat(admins.reports().await.into_iter().flatten());
+    by_seat(admins.reports().await.into_iter().flatten())
+}
+
+fn by_seat(heard: impl IntoIterator<Item = Status>) -> Result<(Vec<Status>, InForce)> {
+    let statuses = one_for_each_seat(heard);
     let in_force = latest_in_force(&statuses).context(NO_BOX)?.clone();
     Ok((statuses, in_force))
 }

@@ -1,9 +1,10 @@
 //! Terms that boxes would carry out, and that are more likely a slip than a choice.
 
 use hushvault_kernel::Status;
-use hushvault_kernel::amendment::{Amendment, Provision};
+use hushvault_kernel::amendment::{Amendment, InForce, Provision};
 use hushvault_kernel::budget::Budget;
 use hushvault_kernel::charter::Charter;
+use hushvault_kernel::order::Reopening;
 use hushvault_protocol::fleet::Stretching;
 
 /// A budget below this is spent in the first moments of real service.
@@ -98,6 +99,42 @@ pub fn of_amendment(amendment: &Amendment, now: &Status) -> Vec<String> {
         _ => {}
     }
     warnings
+}
+
+/// Nobody can tell a true incarnation, term or proof by reading it, so each must come from a box's report.
+pub fn of_reopening(order: &Reopening, witnesses: &[Status]) -> Vec<String> {
+    let is_reported = |shows: &dyn Fn(&Status) -> bool| witnesses.iter().any(shows);
+    let has_copy = |(log, copy): (usize, &_)| {
+        is_reported(&|it| {
+            it.logs[log].copy == *copy && order.incarnations.contains(&it.incarnation)
+        })
+    };
+    let runs = |one: &_| is_reported(&|it| it.incarnation == *one);
+    let follows =
+        |it: &Status| it.era.checked_add(1) == Some(order.era) && it.era_proof == order.previous;
+    let gave_roster = |it: &Status| order.roster.as_ref() == Some(&it.roster);
+    [
+        (order.incarnations.iter().all(runs), "running boxes"),
+        (order.copies.iter().enumerate().all(has_copy), "copies"),
+        (is_reported(&follows), "era"),
+        (is_reported(&gave_roster), "list of custodians"),
+    ]
+    .into_iter()
+    .filter(|(is_reported, _)| !is_reported)
+    .map(|(_, what)| {
+        format!("the boxes' reports do not bear out the order's {what}, so it was edited")
+    })
+    .collect()
+}
+
+/// A succession reads the same whoever has signed it.
+pub fn of_successions(order: &Reopening, in_force: &InForce) -> Option<String> {
+    let after = |count| in_force.after(order.roster.as_ref(), &order.successions[..count]);
+    let idle = (0..order.successions.len()).find(|&at| after(at) == after(at + 1))?;
+    Some(format!(
+        "amendment {} lacks signatures or changes no custodians, so the boxes will pass over it",
+        order.successions[idle].order.serial
+    ))
 }
 
 /// One digit too many takes away the bound on an insider, and no order takes a top-up back.

@@ -205,11 +205,21 @@ impl Display for Words<'_, Reopening> {
             incarnations,
             copies,
             successions,
-            ..
+            roster,
+            // The first line has the fleet, and a false proof draws a warning.
+            fleet: _,
+            previous: _,
         } = self.0;
         // These come first, since their number is the proposer's choice.
         for signed in successions {
             write!(f, "It relies on {}", Words(&signed.order))?;
+        }
+        if let Some(roster) = roster.as_ref().filter(|roster| roster.serial > 0) {
+            writeln!(
+                f,
+                "It relies on the custodians of amendment {}.",
+                roster.serial
+            )?;
         }
         let seats: Vec<_> = incarnations.iter().map(|one| one.seat()).collect();
         writeln!(
@@ -222,7 +232,7 @@ impl Display for Words<'_, Reopening> {
                 f,
                 "  log {log} goes on from entry {}, written in era {}",
                 copy.index,
-                copy.term >> 32
+                copy.era()
             )?;
         }
         writeln!(
@@ -302,6 +312,14 @@ impl Display for Words<'_, Charter> {
             lanes,
         } = charter.stretching;
         writeln!(f, "Each account has {} wrong guesses.", charter.guesses)?;
+        if charter.block_facts != Charter::BLOCK_FACTS {
+            writeln!(
+                f,
+                "A block of the ledger has {} facts, and not the usual {}.",
+                charter.block_facts,
+                Charter::BLOCK_FACTS
+            )?;
+        }
         writeln!(
             f,
             "Passwords are stretched by Argon2id, with at least {memory_kib} KiB, {passes} passes, in {lanes} lanes."

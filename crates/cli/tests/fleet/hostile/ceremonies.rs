@@ -6,13 +6,16 @@ use std::process::Output;
 
 use hushvault_kernel::amendment::{Amendment, Provision};
 use hushvault_kernel::order::SignedOrder;
-use hushvault_lab::ceremony::{Ceremony, Custodian, OrderFile, Paper};
+use hushvault_lab::ceremony::{Ceremony, Custodian, OrderFile, Paper, Words};
 use hushvault_lab::files;
 use hushvault_platform::Report;
 use hushvault_protocol::signed_file::SignedFile;
+use serde_json::Value;
 
 use super::*;
-use crate::custodians::{FOUNDERS, assert_says, command, order, power_cut, say, statement};
+use crate::custodians::{
+    FOUNDERS, altered, assert_says, command, order, power_cut, say, signed, statement, submit,
+};
 
 /// A custodian signs the file `order`, and gives this answer when asked.
 fn answering(rig: &Rig, custodian: &str, answer: &str) -> Output {
@@ -370,4 +373,61 @@ async fn a_false_succession_makes_nobody_a_signer_of_a_reopening() {
     *reopening = sign(reopening.order.clone(), &strangers);
     files::publish(&path, &file).unwrap();
     assert_says(&say(&rig, "order inspect order"), "Signatures so far: 0");
+}
+
+/// Every number and string below this place, with its JSON pointer.
+fn leaves(json: &Value, place: String) -> Vec<String> {
+    let below = |(name, inner): (String, _)| leaves(inner, format!("{place}/{name}"));
+    match json {
+        Value::Object(fields) => (fields.iter())
+            .flat_map(|(name, inner)| below((name.clone(), inner)))
+            .collect(),
+        Value::Array(items) => (items.iter().enumerate())
+            .flat_map(|(at, inner)| below((at.to_string(), inner)))
+            .collect(),
+        Value::Null => Vec::new(),
+        _ => vec![place],
+    }
+}
+
+#[tokio::test]
+async fn no_field_of_a_charter_or_a_reopening_can_change_and_leave_its_words_alone() {
+    let rig = Rig::on_files().await;
+    let heir = say(&rig, "make custodian custodians/heir.key");
+    let change = format!("custodians --threshold 1 --keys {heir}");
+    let succession = signed(&rig, "succession", &change, &["0", "2", "4", "heir"]);
+    power_cut(&rig).await;
+    let after = succession.replace(' ', " --after ");
+    stdout_of(propose(&rig, &format!("reopen --after {after}")));
+    let reopening: Value = files::read(&rig.folder().path().join("order")).unwrap();
+    let charter = json!(OrderFile::propose_charter(rig.folder().charter().unwrap()));
+
+    // Without the first line, since a reader has no true id to compare with.
+    let words = |file: &Value| {
+        let file: OrderFile = serde_json::from_value(file.clone()).ok()?;
+        let words = Words(&file.review().ok()?).to_string();
+        Some(words.split_once('\n')?.1.to_owned())
+    };
+    for (file, order) in [(reopening, "/reopening/order"), (charter, "/charter/order")] {
+        let genuine = words(&file).unwrap();
+        let hidden = |place: &String| {
+            let mut edited = file.clone();
+            let field = edited.pointer_mut(place).unwrap();
+            *field = altered(field);
+            words(&edited).as_ref() == Some(&genuine)
+        };
+        let mut places = leaves(file.pointer(order).unwrap(), order.into());
+        places.retain(hidden);
+        assert_eq!(places, [""; 0]);
+    }
+}
+
+#[tokio::test]
+async fn a_reopening_may_be_submitted_again() {
+    let rig = Rig::five().await;
+    power_cut(&rig).await;
+    let files = signed(&rig, "order", "reopen", &FOUNDERS);
+    stdout_of(submit(&rig, &files));
+    rig.all_seated().await;
+    stdout_of(submit(&rig, &files));
 }

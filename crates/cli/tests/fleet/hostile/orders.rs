@@ -42,6 +42,10 @@ fn forgeries(order: &Reopening, custodians: &[Custodian]) -> Vec<(SignedOrder, &
         ),
         (edited(&|order| order.incarnations.truncate(2)), no_majority),
         (
+            edited(&|order| order.incarnations[0].0 = [0; 8]),
+            no_majority,
+        ),
+        (
             edited(&|order| order.incarnations = vec![order.incarnations[0]; 3]),
             no_majority,
         ),

@@ -2,6 +2,7 @@
 
 use super::*;
 use crate::chips::Copied;
+use crate::custodians::{FOUNDERS, command, signed, submit};
 
 #[tokio::test]
 async fn a_stale_minority_woken_beside_a_majority_restored_to_the_same_moment_serves_nobody() {
@@ -119,4 +120,50 @@ async fn whole_machines_restored_with_their_chips_stay_closed_unless_custodians_
     // The one exception in the threat model: a stand-in chip can be copied, and custodians can be fooled.
     stdout_of(rig.run_reopen());
     people.recover(0..1, 10, None);
+}
+
+#[tokio::test]
+async fn no_order_is_drafted_signed_or_submitted_that_discards_a_commit_which_a_survivor_reports() {
+    let rig = Rig::on_files().await;
+    let (people, (restored, survivors)) = (rig.people(), rig.boxes().split_at(3));
+    people.enroll(0..1);
+    // The marks come first, so that the disks hold all that they name.
+    (0..5).for_each(|number| people.recover(0..1, 10, Some(number)));
+    let chips = [0, 1, 2].map(|number| Copied::chip(rig.folder(), number));
+    let disks = images(restored);
+    people.lock(0);
+    assert_locked(&people, 0..5);
+
+    // The survivors lose their memory too, so that only their disks tell.
+    rig.boxes().iter().for_each(LocalBox::kill);
+    (0..3).for_each(|number| chips[number].put(rig.folder(), number));
+    restore(restored, &disks);
+    statuses(&rig.layout().admins()[..3]).await;
+    let unwitnessed = signed(&rig, "early", "reopen", &FOUNDERS);
+    survivors.iter().for_each(|one| one.restart().unwrap());
+    statuses(&rig.layout().admins()).await;
+
+    let why = "the order would discard it";
+    for line in [
+        "order propose --dir . --out order reopen --without 3,4",
+        "reopen --dir . --without 3,4",
+    ] {
+        assert_fails(&command(&rig, line), why);
+    }
+    assert_fails(&submit(&rig, &unwitnessed), why);
+
+    let sound = signed(&rig, "order", "reopen", &FOUNDERS);
+    let path = |name| rig.folder().path().join(name);
+    let read = |name| hushvault_lab::files::read::<serde_json::Value>(&path(name)).unwrap();
+    let spliced = with(
+        read("order"),
+        "reopening",
+        read("early")["reopening"].take(),
+    );
+    hushvault_lab::files::publish(&path("spliced"), &spliced).unwrap();
+    let sign = "order sign --yes --fleet fleet.json --key custodians/0.key spliced";
+    assert_fails(&command(&rig, sign), why);
+
+    stdout_of(submit(&rig, &sound));
+    assert_locked(&people, 0..5);
 }

@@ -77,7 +77,7 @@ impl Floor {
             } else if matches!(&entry.payload, Payload::Batches(bytes) if bytes.is_empty()) {
                 // This may begin the term that commits the amendment. A copy from a term in between could lack
                 // the amendment and yet be above it, as in figure 8 of Raft's paper.
-                let may_commit_it = self.amendment[log] > edit.committed;
+                let may_commit_it = self.amendment[log] > edit.committed.index;
                 self.above[log] += if may_commit_it { TOO_MANY } else { 1 };
             }
         }
@@ -152,7 +152,10 @@ mod tests {
                     tip: Tip::genesis(),
                 }),
                 entries: vec![Entry { at, payload }],
-                committed: self.committed,
+                committed: Position {
+                    term,
+                    index: self.committed,
+                },
             };
             self.marks.logs[0] = at;
             floor.follow(self, before, &[edit]).unwrap();

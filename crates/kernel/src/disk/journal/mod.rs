@@ -25,7 +25,7 @@ use crate::ledger::blocks::Tip;
 use crate::ledger::chain::Head;
 
 /// A segment's name is this and then its salt. The digit is the format's version.
-const PREFIX: &str = "journal-1-";
+const PREFIX: &str = "journal-2-";
 
 /// One frame. With a base it replaces the log's copy. Without, it continues or overwrites the copy's tail.
 #[derive(Serialize, Deserialize)]
@@ -33,9 +33,8 @@ pub(crate) struct Edit {
     pub log: u8,
     pub base: Option<Checkpoint>,
     pub entries: Vec<Entry>,
-    /// The index that the node knew to be committed. Only the floor reads it.
-    #[serde(skip)]
-    pub committed: u64,
+    /// The last entry that the node knew to be committed.
+    pub committed: Position,
 }
 
 impl Edit {
@@ -97,6 +96,8 @@ pub(crate) enum Done {
 pub struct Found {
     pub(crate) marks: Marks,
     pub(crate) copies: [Position; LOGS],
+    /// For each log, the last entry that the disk shows to be committed.
+    pub(crate) committed: [Position; LOGS],
 }
 
 impl Found {
@@ -120,6 +121,7 @@ struct Segment {
     head: Head,
     /// For each log, the freshest copy that the segment holds at any point.
     copies: [Position; LOGS],
+    committed: [Position; LOGS],
 }
 
 /// Writes the logs and raises the marks. It blocks, so a box gives it a thread.
@@ -309,17 +311,16 @@ impl<D: Disk, C: Chip> Journal<D, C> {
             sealer: Sealer::new(&key),
             head: Head::default(),
             copies: Default::default(),
+            committed: Default::default(),
         }
     }
 
     fn found(&self) -> Found {
-        let freshest = |log: usize| {
-            let copies = self
-                .current
-                .iter()
-                .chain(&self.older)
-                .map(|segment| segment.copies[log]);
-            copies.fold(Position::GENESIS, Position::max)
+        let furthest = |of: fn(&Segment) -> &[Position; LOGS]| {
+            std::array::from_fn(|log| {
+                let segments = self.current.iter().chain(&self.older);
+                segments.fold(Position::GENESIS, |end, segment| end.max(of(segment)[log]))
+            })
         };
         let mut marks = self.chip.marks();
         if self.chip.has_lost_marks() {
@@ -327,7 +328,8 @@ impl<D: Disk, C: Chip> Journal<D, C> {
         }
         Found {
             marks,
-            copies: std::array::from_fn(freshest),
+            copies: furthest(|segment| &segment.copies),
+            committed: furthest(|segment| &segment.committed),
         }
     }
 }
@@ -343,7 +345,9 @@ impl Segment {
         let frames: Vec<_> = edits.iter().zip(1..).map(seal).collect();
         disk.write(&self.name, offset, &frames.concat())?;
         disk.sync(&self.name)?;
-        edits.iter().for_each(|edit| raise(&mut self.copies, edit));
+        edits
+            .iter()
+            .for_each(|edit| note(&mut self.copies, &mut self.committed, edit));
         Ok(())
     }
 
@@ -358,9 +362,10 @@ impl Segment {
     }
 
     fn survey(&mut self, disk: &impl Disk) {
-        let mut copies = Default::default();
-        self.edits(disk).for_each(|edit| raise(&mut copies, &edit));
-        self.copies = copies;
+        let (mut copies, mut committed) = Default::default();
+        self.edits(disk)
+            .for_each(|edit| note(&mut copies, &mut committed, &edit));
+        (self.copies, self.committed) = (copies, committed);
     }
 
     fn copy(&self, disk: &impl Disk, log: usize, at: Position) -> Option<LogCopy> {
@@ -385,6 +390,12 @@ impl Segment {
         }
         None
     }
+}
+
+fn note(copies: &mut [Position; LOGS], committed: &mut [Position; LOGS], edit: &Edit) {
+    raise(copies, edit);
+    let committed = &mut committed[usize::from(edit.log)];
+    *committed = edit.committed.max(*committed);
 }
 
 fn raise(positions: &mut [Position; LOGS], edit: &Edit) {

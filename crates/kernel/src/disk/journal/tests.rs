@@ -84,7 +84,7 @@ fn edit(term: u64, indexes: std::ops::RangeInclusive<u64>) -> Edit {
         log: 0,
         base,
         entries: indexes.map(entry).collect(),
-        committed: 1,
+        committed: Position::GENESIS,
     }
 }
 
