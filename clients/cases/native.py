@@ -2,7 +2,7 @@
 
 import json
 
-from cases import TYPO, lose, same
+from cases import NEW_KEY, NEW_PASSWORD, TYPO, lose, same
 from stage import PASSWORD, PATIENCE_S, WORKSPACE
 
 # A call that waited for this deadline would be taken for hung.
@@ -100,6 +100,24 @@ def a_try_that_is_cancelled_after_its_proof_is_unknown_and_costs_no_more_when_ty
     relay.tamper = lambda answer: answer
     stage.expect("wrong 9", "recover", TYPO)
     stage.expect_guesses_left(9)
+
+
+@case
+def a_call_that_is_cancelled_as_it_ends_is_unknown_and_gives_its_result_again_at_no_cost(stage):
+    stage.enroll()
+    for outcome, *request in [
+        ("wrong 9", "recover", TYPO),
+        ("changed", "replace_key", PASSWORD, NEW_KEY),
+        ("changed", "change_password", PASSWORD, NEW_PASSWORD),
+        ("erased", "erase", NEW_PASSWORD),
+    ]:
+        # To the library this is a call whose outcome the language drops on its way to the app.
+        stage.expect("ok", "start", *request)
+        stage.expect("ok", "join")
+        stage.expect("ok", "prepare")
+        stage.expect("unknown", "cancel")
+        stage.expect(outcome, *request)
+    stage.expect("enrolled 9", "enroll", PASSWORD, stage.key)
 
 
 @case

@@ -8,6 +8,7 @@ private lateinit var account: Account
 private lateinit var started: Job
 private var latest: Outcome? = null
 private var stack: HttpStack? = null
+private var receipt = "none"
 private var told = listOf<Obstacle>()
 
 // One thread does everything, as an app's main thread would.
@@ -34,12 +35,15 @@ private suspend fun CoroutineScope.obey(fields: List<String>): List<Any> {
         "reset_password" -> fieldsOf(account.resetPassword(first.hexToByteArray(), second))
         "repair" -> fieldsOf(account.repair(first.hexToByteArray(), second))
         "delete" -> fieldsOf(account.delete())
+        "resume" -> fieldsOf(account.resume(first))
+        "receipt" -> listOf(receipt)
         "refresh" -> listOf(client.refresh()?.toHexString() ?: "none")
         "adopt" -> listOf(orObjection { client.adopt(first.hexToByteArray()) })
         "told" -> listOf("told") + told.map { it.name.lowercase() }
         "typed" -> ok.also { account.typed(Field.valueOf(first.uppercase()), second) }
         "renew" -> listOf(orObjection { account.renew(first) })
         "start" -> ok.also { started = launch(start = CoroutineStart.UNDISPATCHED) { obey(fields.drop(1)) } }
+        "join" -> ok.also { started.join() }
         "cancel" -> started.cancelAndJoin().let { listOf(if (account.mayBeCommitted) "unknown" else "refused") }
         "stack" -> ok.also { stack = if (first == "own") Unmasking else null }
         "weakness" -> listOf(checkPassword(first, second.toUIntOrNull())?.reason ?: "ok")
@@ -63,7 +67,7 @@ private fun signIn(fields: List<String>) = orObjection {
     told = listOf()
     val options = Options(site = 0u, deadlineMs = deadlineMs.toUInt())
     if (fleet.isNotEmpty()) client = Client(fleet, stack, allowTestFleets = true)
-    account = Account(client, name, credentials, options) { told += it }
+    account = Account(client, name, credentials, options, onReceipt = { receipt = it }) { told += it }
 }
 
 private inline fun orObjection(step: () -> Unit) = try {

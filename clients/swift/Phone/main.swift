@@ -8,6 +8,10 @@ final class Told: Sendable {
     let obstacles = Mutex<[Obstacle]>([])
 }
 
+final class Kept: Sendable {
+    let receipt = Mutex("none")
+}
+
 final class Unmasking: HttpStack {
     func post(url: String, body: Data) async throws -> Data {
         try await URLSessionStack().post(url: url.replacingOccurrences(of: ".invalid", with: ""), body: body)
@@ -21,6 +25,7 @@ actor Phone {
     var latest: Outcome!
     var stack: HttpStack?
     var told = Told()
+    let kept = Kept()
 
     func obey(_ fields: [String]) async throws -> [String] {
         let padded = fields + ["", ""]
@@ -37,12 +42,15 @@ actor Phone {
         case "reset_password": return show(try await account.resetPassword(key: bytes(first), new: second))
         case "repair": return show(try await account.repair(key: bytes(first), new: second))
         case "delete": return show(try await account.delete())
+        case "resume": return show(try await account.resume(receipt: first))
+        case "receipt": return [kept.receipt.withLock { $0 }]
         case "refresh": return [await client.refresh().map(hex) ?? "none"]
         case "adopt": try client.adopt(kept: bytes(first))
         case "told": return ["told"] + told.obstacles.withLock { $0.map(snakeCase) }
         case "typed": account.typed(first == "new" ? .new : .current, text: second)
         case "renew": try await account.renew(credentials: first)
         case "start": started = Task { try await obey(Array(fields.dropFirst())) }
+        case "join": _ = await started.result
         case "cancel":
             started.cancel()
             _ = await started.result
@@ -66,6 +74,8 @@ actor Phone {
         let options = Options(site: 0, deadlineMs: UInt32(deadlineMs)!)
         account = try Account(client: client, name: name, credentials: credentials, options: options) {
             [told] obstacle in told.obstacles.withLock { $0.append(obstacle) }
+        } onReceipt: {
+            [kept] receipt in kept.receipt.withLock { $0 = receipt }
         }
     }
 

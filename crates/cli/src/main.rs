@@ -47,11 +47,11 @@ enum Command {
     /// Show whether an account is enrolled, and how many guesses it has left.
     Status(person::Args),
     /// Put the same key under a new password. With --password-stdin, the new one is the second line.
-    ChangePassword(person::Args),
+    ChangePassword(person::ChangeArgs),
     /// Put a new key under the same password.
-    ReplaceKey(person::EnrollArgs),
+    ReplaceKey(person::ReplaceArgs),
     /// Erase the key, given its password. The account keeps its count of wrong guesses.
-    Erase(person::Args),
+    Erase(person::ChangeArgs),
     /// Replace a forgotten password, given the backup key. No guess comes back.
     ResetPassword(person::ResetArgs),
     /// Like reset-password, for a record that was made with a wrong pepper. With wrong credentials it ruins a good one.

@@ -1,5 +1,6 @@
 //! `enroll`, `recover`, `status` and the changes: what one person's phone would do.
 
+use std::fmt;
 use std::io::{BufRead, Write};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
@@ -7,7 +8,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use hushvault_client::{
-    Account, AccountId, BackupKey, BadAccount, Client, Field, Options, Outcome, Password, Typing,
+    Account, AccountId, BackupKey, BadAccount, Client, Field, Obstacle, Options, Outcome, Password,
+    Typing,
 };
 #[cfg(feature = "lab")]
 use hushvault_lab::folder::Folder;
@@ -23,6 +25,9 @@ const FIRST_PASSWORD: Question = (Field::New, "Password");
 const NEW_PASSWORD: Question = (Field::New, "New password");
 
 const NO_SECOND_LINE: &str = "standard input has no second line; put the new password there";
+
+const AFTER: &str = "The receipt from a run of this command that was interrupted or ended as unknown. This first \
+    finds out what became of that run, at no cost, and goes on only if it has not taken effect and still could";
 
 const EXIT_CODES: &str = "Exit codes: 0 enrolled, key, active, changed or erased; 1 error; 2 usage; 10 exists; 11 wrong; \
     12 locked, which is also what a deletion gives; 13 no_account; 14 refused; 15 unknown; 16 denied; 17 invalid.";
@@ -88,6 +93,28 @@ pub struct EnrollArgs {
 }
 
 #[derive(clap::Args)]
+pub struct ChangeArgs {
+    #[command(flatten)]
+    person: Args,
+    #[arg(long, value_name = "RECEIPT", help = AFTER)]
+    after: Option<String>,
+}
+
+#[derive(clap::Args)]
+pub struct ReplaceArgs {
+    #[command(flatten)]
+    new: EnrollArgs,
+    #[arg(long, value_name = "RECEIPT", help = AFTER, requires = "key_file")]
+    after: Option<String>,
+}
+
+/// How a command's call ended, and the receipt for what it has left unsettled.
+struct Ended {
+    outcome: Outcome,
+    receipt: Option<String>,
+}
+
+#[derive(clap::Args)]
 pub struct ResetArgs {
     #[command(flatten)]
     person: Args,
@@ -105,16 +132,16 @@ pub fn enroll(args @ EnrollArgs { person, .. }: &EnrollArgs) -> Result<ExitCode>
     args.report(&person.call(enroll)?, &key)
 }
 
-pub fn replace_key(args @ EnrollArgs { person, .. }: &EnrollArgs) -> Result<ExitCode> {
-    let key = args.key()?;
+pub fn replace_key(ReplaceArgs { new, after }: &ReplaceArgs) -> Result<ExitCode> {
+    let (person, key) = (&new.person, new.key()?);
     let replace = async |account: &mut Account| {
         let password = person.password(account, PASSWORD).await?;
         Ok(account.replace_key(password, &key).await)
     };
-    args.report(&person.call(replace)?, &key)
+    new.report(&person.call_after(after, replace)?, &key)
 }
 
-pub fn change_password(person: &Args) -> Result<ExitCode> {
+pub fn change_password(ChangeArgs { person, after }: &ChangeArgs) -> Result<ExitCode> {
     let change = async |account: &mut Account| {
         let passwords = person
             .passwords(account, vec![PASSWORD, NEW_PASSWORD])
@@ -126,7 +153,7 @@ pub fn change_password(person: &Args) -> Result<ExitCode> {
         };
         Ok(account.change_password(current, new).await)
     };
-    person.report(&person.call(change)?, None)
+    person.report(&person.call_after(after, change)?, None)
 }
 
 pub fn reset_password(ResetArgs { person, key_file }: &ResetArgs) -> Result<ExitCode> {
@@ -147,12 +174,12 @@ pub fn repair(ResetArgs { person, key_file }: &ResetArgs) -> Result<ExitCode> {
     person.report(&person.call(repair)?, None)
 }
 
-pub fn erase(person: &Args) -> Result<ExitCode> {
+pub fn erase(ChangeArgs { person, after }: &ChangeArgs) -> Result<ExitCode> {
     let erase = async |account: &mut Account| {
         let password = person.password(account, PASSWORD).await?;
         Ok(account.erase(password).await)
     };
-    person.report(&person.call(erase)?, None)
+    person.report(&person.call_after(after, erase)?, None)
 }
 
 pub fn delete(person: &Args) -> Result<ExitCode> {
@@ -163,13 +190,13 @@ pub fn delete(person: &Args) -> Result<ExitCode> {
 }
 
 pub fn recover(person: &Args) -> Result<ExitCode> {
-    let outcome = person.call(async |account| {
+    let ended = person.call(async |account| {
         let password = person.password(account, PASSWORD).await?;
         Ok(account.recover(password).await)
     })?;
     person.report(
-        &outcome,
-        if let Outcome::Key { key, .. } = &outcome {
+        &ended,
+        if let Outcome::Key { key, .. } = &ended.outcome {
             Some(key)
         } else {
             None
@@ -191,13 +218,13 @@ impl EnrollArgs {
             .map_or_else(|| Ok(BackupKey::new(rand::random())), read_key)
     }
 
-    fn report(&self, outcome: &Outcome, key: &BackupKey) -> Result<ExitCode> {
+    fn report(&self, ended: &Ended, key: &BackupKey) -> Result<ExitCode> {
         let may_be_stored = matches!(
-            outcome,
+            ended.outcome,
             Outcome::Enrolled { .. } | Outcome::Changed | Outcome::Unknown { .. }
         );
         self.person.report(
-            outcome,
+            ended,
             (self.key_file.is_none() && may_be_stored).then_some(key),
         )
     }
@@ -205,7 +232,7 @@ impl EnrollArgs {
 
 impl Args {
     /// Credentials that are no good end the command before it asks for a password.
-    fn call(&self, call: impl AsyncFnOnce(&mut Account) -> Result<Outcome>) -> Result<Outcome> {
+    fn call(&self, call: impl AsyncFnOnce(&mut Account) -> Result<Outcome>) -> Result<Ended> {
         let (client, credentials) = (
             self.client()?,
             self.credentials()?
@@ -217,8 +244,14 @@ impl Args {
             .and_then(|it| client.account(self.account.as_str(), it, self.options()))
         {
             Ok(account) => account,
-            Err(bad) => return Ok(bad.into()),
+            Err(bad) => {
+                let (outcome, receipt) = (bad.into(), None);
+                return Ok(Ended { outcome, receipt });
+            }
         };
+        account.on_receipt(|receipt| {
+            eprintln!("If this is interrupted, run it again only with --after {receipt}")
+        });
         self.tell_obstacles(&mut account);
         let runtime = tokio::runtime::Builder::new_current_thread()
             .enable_all()
@@ -226,12 +259,35 @@ impl Args {
         let outcome = runtime.block_on(call(&mut account));
         // A name lookup that hangs must not outlast the deadline.
         runtime.shutdown_background();
-        outcome
+        Ok(Ended {
+            outcome: outcome?,
+            receipt: account.receipt(),
+        })
+    }
+
+    /// The same, unless the run that left this receipt turns out to be settled.
+    fn call_after(
+        &self,
+        receipt: &Option<String>,
+        call: impl AsyncFnOnce(&mut Account) -> Result<Outcome>,
+    ) -> Result<Ended> {
+        self.call(async |account| {
+            if let Some(receipt) = receipt {
+                match account.resume(receipt).await {
+                    Outcome::Unknown {
+                        reason: Obstacle::NotYet,
+                    } => {}
+                    outcome => return Ok(outcome),
+                }
+            }
+            call(account).await
+        })
     }
 
     fn tell_obstacles(&self, account: &mut Account) {
         if !self.json {
-            account.on_obstacle(|obstacle| eprintln!("Still trying, though {obstacle}."));
+            account
+                .on_obstacle(|obstacle| eprintln!("Still trying, though {}.", obstacle.in_doubt()));
         }
     }
 
@@ -314,22 +370,43 @@ impl Args {
     }
 
     /// A key has standard output to itself, so that it can be piped to a file.
-    fn report(&self, outcome: &Outcome, key: Option<&BackupKey>) -> Result<ExitCode> {
-        let mut out = std::io::stdout();
+    fn report(&self, ended: &Ended, key: Option<&BackupKey>) -> Result<ExitCode> {
+        let (Ended { outcome, receipt }, mut out) = (ended, std::io::stdout());
         let key = key.map(|key| Zeroizing::new(hex::encode(key.expose())));
         if self.json {
             let mut json = outcome.to_json();
             if let Some(key) = &key {
                 json["key"] = key.as_str().into();
             }
+            if let Some(receipt) = receipt {
+                json["receipt"] = receipt.as_str().into();
+            }
             writeln!(out, "{json}")?;
         } else if let Some(key) = &key {
-            eprintln!("{outcome}");
+            eprintln!("{ended}");
             writeln!(out, "{}", key.as_str())?;
         } else {
-            writeln!(out, "{outcome}")?;
+            writeln!(out, "{ended}")?;
         }
         Ok(exit_code(outcome).into())
+    }
+}
+
+impl fmt::Display for Ended {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}", self.outcome)?;
+        match (&self.receipt, &self.outcome) {
+            (Some(receipt), _) => write!(
+                f,
+                "\nA change is not settled, and to repeat it blindly could cost a guess. \
+                Run the same command with --after {receipt}"
+            ),
+            (None, Outcome::Unknown { .. }) => write!(
+                f,
+                "\nYou may run this again. If it took a password, first see with `status` whether that was counted as wrong."
+            ),
+            (None, _) => Ok(()),
+        }
     }
 }
 

@@ -79,12 +79,32 @@ pub enum Obstacle {
     AllowanceSpent,
     #[error("the record was stretched at a cost that this app does not accept; update the app")]
     Cost,
-    #[error("another device changed the record at the same moment; try again")]
+    #[error(
+        "the record was changed meanwhile, perhaps from another device; its password may be another now"
+    )]
     Overtaken,
     #[error(
         "the credentials hold another pepper than the record was made with, so the account service is at fault; try again later with new ones"
     )]
     OtherPepper,
+    #[error("it has not taken effect so far, and still may; make the same request again")]
+    NotYet,
+    #[error(
+        "an earlier change from this device has taken effect; go on with the password that it left in force"
+    )]
+    EarlierChange,
+}
+
+impl Obstacle {
+    /// Its text for a request that may take effect. That gives no advice to try again, since a request that is simply
+    /// made anew may be a second guess.
+    pub fn in_doubt(self) -> String {
+        let text = self.to_string();
+        match text.split_once("; ") {
+            Some((cause, advice)) if advice.contains("try again") => cause.into(),
+            _ => text,
+        }
+    }
 }
 
 impl Outcome {
@@ -125,9 +145,8 @@ impl Outcome {
             | Self::Active { guesses_left } => {
                 json["guesses_left"] = (*guesses_left).into();
             }
-            Self::Refused { reason } | Self::Unknown { reason } => {
-                json["reason"] = reason.to_string().into()
-            }
+            Self::Refused { reason } => json["reason"] = reason.to_string().into(),
+            Self::Unknown { reason } => json["reason"] = reason.in_doubt().into(),
             Self::Denied { reason } | Self::Invalid { reason } => {
                 json["reason"] = reason.as_str().into()
             }
@@ -170,6 +189,7 @@ impl fmt::Display for Outcome {
             Self::NoAccount => write!(f, "This account is not enrolled."),
             Self::Refused { reason } => write!(f, "Refused, at no cost: {reason}."),
             Self::Unknown { reason } => {
+                let reason = reason.in_doubt();
                 write!(f, "Sent, and it may have taken effect, but {reason}.")
             }
             Self::Denied { reason } => write!(f, "Denied: {reason}."),

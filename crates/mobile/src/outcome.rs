@@ -111,6 +111,8 @@ pub enum Obstacle {
     Cost,
     Overtaken,
     OtherPepper,
+    NotYet,
+    EarlierChange,
 }
 
 #[uniffi::export]

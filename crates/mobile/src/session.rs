@@ -61,12 +61,16 @@ pub enum RawRequest {
     },
     Delete,
     Status,
+    Resume {
+        receipt: String,
+    },
 }
 
 /// For `Account` alone.
 #[uniffi::export(with_foreign)]
 pub trait RawListener: Send + Sync {
     fn tell(&self, obstacle: Obstacle);
+    fn keep(&self, receipt: String);
 }
 
 /// For `Account` alone. Kotlin cancels a call by dropping its future, which UniFFI's Swift cannot do.
@@ -99,6 +103,8 @@ impl RawSession {
         let mut account = client
             .0
             .account(&name, parse(&credentials)?, options.into())?;
+        let keeper = listener.clone();
+        account.on_receipt(move |receipt| keeper.keep(receipt.into()));
         account.on_obstacle(move |obstacle| listener.tell(obstacle));
         Ok(Self {
             watch: account.watch(),
@@ -152,8 +158,14 @@ impl RawSession {
         Ok(self.turn().await.renew(parse(&credentials)?)?)
     }
 
+    /// Only an app that has had no outcome asks this. The call may have had one all the same: Kotlin drops the result
+    /// of a coroutine that is cancelled just as it ends.
     pub fn may_be_committed(&self) -> bool {
-        self.watch.may_be_committed()
+        self.watch.outcome_was_lost()
+    }
+
+    pub fn receipt(&self) -> Option<String> {
+        self.watch.receipt()
     }
 }
 
@@ -201,6 +213,7 @@ impl RawRequest {
             }
             Self::Delete => account.delete().await,
             Self::Status => account.status().await,
+            Self::Resume { receipt } => account.resume(&receipt).await,
         })
     }
 }

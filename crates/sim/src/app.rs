@@ -16,9 +16,11 @@ use hushvault_client::{BackupKey, FleetFile, Gateway, Options, Outcome, Stretchi
 use hushvault_edge::envelope::SealedCall;
 use hushvault_edge::packet::{CallId, Packet, ReplyExt};
 use hushvault_kernel::keys::Keys;
+use hushvault_protocol::Version;
+use hushvault_protocol::exchange::Share;
 use hushvault_protocol::token::IssuerKey;
-use hushvault_protocol::wire::{Aim, Finish, Hint, Reply, Try};
-use hushvault_twin::inside::look_inside;
+use hushvault_protocol::wire::{Aim, Answer, Finish, Hint, Purpose, Reply, Try};
+use hushvault_twin::inside::{Asking, look_inside};
 use rand::rngs::StdRng;
 
 use super::agenda::{millis, seconds};
@@ -36,6 +38,8 @@ pub struct Apps {
     phones: Vec<Phone>,
     /// For each envelope that an app has sent, the phone and the way back.
     senders: BTreeMap<usize, (usize, CallId, Option<Way>)>,
+    /// For each envelope that is a recall, the share that it asks about.
+    recalls: BTreeMap<usize, Share>,
 }
 
 struct Phone {
@@ -48,6 +52,12 @@ struct Phone {
     sent: BTreeMap<CallId, Sent>,
     /// In the present request, and whether they were to recover.
     proofs: (u8, bool),
+    /// The version that its last proof was for.
+    proved: Option<Version>,
+    /// It has heard that its try had no effect, and that this version is gone.
+    is_cleared: bool,
+    /// It has heard `wrong` from a recall, whose count is the present one and not that which the try left.
+    recalled_wrong: bool,
 }
 
 #[derive(Default)]
@@ -104,7 +114,12 @@ impl Apps {
             fleet,
             phones: Vec::new(),
             senders: BTreeMap::new(),
+            recalls: BTreeMap::new(),
         }
+    }
+
+    pub fn recalled(&self, envelope: usize) -> Option<Share> {
+        self.recalls.get(&envelope).copied()
     }
 
     pub fn has_sent(&self, envelope: usize) -> bool {
@@ -123,7 +138,9 @@ impl World {
         let phone = idle
             .filter(|_| self.dice.chance(0.8))
             .unwrap_or_else(|| self.new_phone(account));
-        self.apps.phones[phone].state = State::Calling { call, again: false };
+        let own = &mut self.apps.phones[phone];
+        own.state = State::Calling { call, again: false };
+        (own.is_cleared, own.recalled_wrong) = (false, false);
         self.agenda
             .after(Duration::ZERO, Happening::App(phone, AppEvent::Start));
     }
@@ -157,6 +174,9 @@ impl World {
             wake_at: None,
             sent,
             proofs: (0, false),
+            proved: None,
+            is_cleared: false,
+            recalled_wrong: false,
         };
         self.apps.phones.push(phone);
         self.apps.phones.len() - 1
@@ -251,7 +271,7 @@ impl World {
 
     /// The watch follows every proof, so it looks into what the client has sealed.
     fn open_envelope(&mut self, index: usize, bytes: Vec<u8>) -> Checked<usize> {
-        let (answers, finish) =
+        let (answers, asking) =
             look_inside(&self.twin_keys, &bytes).ok_or("the client's call does not open")?;
         let Phone {
             state,
@@ -271,12 +291,18 @@ impl World {
         } else {
             any().expect("a call made the phone")
         };
-        let (version, issuer) = (
-            finish.is_some().then_some(0),
-            finish.is_none().then_some(issuer),
-        );
-        let guess = match finish {
-            Some(Finish::Try(typed)) => Some(self.follow_try(index, call, typed)?),
+        let is_open = matches!(asking, Asking::Open(_));
+        let (version, issuer) = ((!is_open).then_some(0), is_open.then_some(issuer));
+        let guess = match asking {
+            Asking::Finish(ref finish, version) if let Finish::Try(typed) = &**finish => {
+                self.apps.phones[index].proved = version;
+                Some(self.follow_try(index, call, typed.clone())?)
+            }
+            Asking::Open(Purpose::Recall(share)) => {
+                let envelope = self.clients.envelopes.len();
+                self.apps.recalls.insert(envelope, share);
+                None
+            }
             _ => None,
         };
         let sealed = Rc::new(SealedCall { bytes, answers });
@@ -302,13 +328,14 @@ impl World {
             ..
         }: Try,
     ) -> Checked<Proven> {
+        let is_cleared = std::mem::take(&mut self.apps.phones[index].is_cleared);
         let (own, proofs) = (
             &mut self.clients.calls[call],
             &mut self.apps.phones[index].proofs,
         );
         let recovers = matches!(aim, Aim::Recover);
         // A change of password is two tries, of which the first recovers the key.
-        if !own.progress.in_doubt || proofs.1 != recovers {
+        if !own.progress.in_doubt || proofs.1 != recovers || is_cleared && own.share != share {
             (own.progress.in_doubt, own.share, *proofs) = (true, share, (0, recovers));
             if !self.watch.seals.is_fresh_x(share, stretch(own.password)) {
                 return Err(broken(
@@ -354,6 +381,24 @@ impl World {
             return Ok(());
         };
         let (index, bytes) = (*index, reply.encode(*id));
+        let Envelope { call, sealed, .. } = &self.clients.envelopes[envelope];
+        if let Reply::Answer(answer) = reply
+            && self.apps.recalled(envelope) == Some(self.clients.calls[*call].share)
+            && let phone = &mut self.apps.phones[index]
+            && phone.state
+                == (State::Calling {
+                    call: *call,
+                    again: true,
+                })
+        {
+            match sealed.answers.open(answer) {
+                Some(Answer::Unseen { version }) => {
+                    phone.is_cleared |= Some(version) > phone.proved
+                }
+                Some(Answer::Wrong { .. }) => phone.recalled_wrong = true,
+                _ => {}
+            }
+        }
         self.app_event(index, AppEvent::Heard(back, bytes))
     }
 
@@ -364,6 +409,11 @@ impl World {
         let Call {
             op, ref progress, ..
         } = self.clients.calls[call];
+        let Phone {
+            is_cleared,
+            recalled_wrong,
+            ..
+        } = self.apps.phones[index];
         let in_two_tries = matches!(op, Op::Owner(typed, Deed::Change(new)) if new != typed);
         let (got, guesses_left, key) = match outcome {
             // A second reset would be another call.
@@ -384,7 +434,7 @@ impl World {
                 (Got::Unknown, None, None)
             }
             Outcome::Refused { .. } | Outcome::Denied { .. }
-                if again || progress.in_doubt && !in_two_tries =>
+                if !is_cleared && (again || progress.in_doubt && !in_two_tries) =>
             {
                 return Err(broken(
                     2,
@@ -400,6 +450,7 @@ impl World {
             Outcome::Key { key, guesses_left } => {
                 (Got::Key, Some(guesses_left), Some(*key.expose()))
             }
+            Outcome::Wrong { .. } if recalled_wrong => (Got::Wrong, None, None),
             Outcome::Wrong { guesses_left } => (Got::Wrong, Some(guesses_left), None),
             Outcome::Active { guesses_left } => (Got::Active, Some(guesses_left), None),
             Outcome::Enrolled { guesses_left } => (Got::Enrolled, Some(guesses_left), None),

@@ -372,6 +372,8 @@ impl World {
                 self.open(index);
             }
             Answer::Vacant { .. } | Answer::Again | Answer::AllowanceSpent => {}
+            // Only the real client recalls a try.
+            Answer::Unseen { .. } => {}
             // Its issuer may have been retired, so the next `Open` takes a new token.
             Answer::Denied(_) => progress.open = None,
             _ if self.agenda.now() < deaf_until => {}

@@ -31,7 +31,7 @@ pub struct AccountService {
     signing: usize,
     fleet: FleetId,
     recipient: Recipient,
-    opens: BTreeMap<(usize, u8, Token), Rc<SealedCall>>,
+    opens: BTreeMap<(usize, Vec<u8>, Token), Rc<SealedCall>>,
     /// The time of day is this far ahead of the run's own time.
     leaps: Duration,
 }
@@ -114,7 +114,11 @@ impl AccountService {
         token: Token,
         dice: &mut Dice,
     ) -> Rc<SealedCall> {
-        let key = (account, purpose as u8, token);
+        let key = (
+            account,
+            postcard::to_allocvec(&purpose).expect("it encodes"),
+            token,
+        );
         if !self.opens.contains_key(&key) {
             let open = Open {
                 account: account_id(account),
@@ -122,7 +126,7 @@ impl AccountService {
                 purpose,
             };
             self.opens.insert(
-                key,
+                key.clone(),
                 Rc::new(self.recipient.seal(&open, &mut dice.generator())),
             );
         }

@@ -179,7 +179,8 @@ impl World {
     fn majority_has_try(&self, envelope: usize) -> bool {
         let envelopes = &self.clients.envelopes;
         let share = |envelope: usize| envelopes[envelope].guess.as_ref().map(|guess| guess.share);
-        let mut retries = (0..envelopes.len()).filter(|other| share(*other) == share(envelope));
+        let own = share(envelope).or(self.apps.recalled(envelope));
+        let mut retries = (0..envelopes.len()).filter(|other| share(*other) == own);
         retries.any(|retry| self.majority_has_proof(retry, &Default::default()))
     }
 
@@ -437,6 +438,7 @@ impl World {
             }
             Answer::NoAccount
             | Answer::Vacant { .. }
+            | Answer::Unseen { .. }
             | Answer::Ticket(_)
             | Answer::Again
             | Answer::AllowanceSpent => {}
@@ -450,9 +452,15 @@ impl World {
         let call = &self.clients.calls[*call];
         let at_most_left = usize::from(GUESSES).saturating_sub(arrival.wrong_tries);
         match *answer {
-            Answer::Wrong { .. } => {
+            Answer::Wrong { guesses_left } => {
                 let wrong = self.watch.wrong.entry(call.account).or_default();
-                wrong.extend(guess.as_ref().map(|guess| guess.share));
+                let recalled = self.apps.recalled(envelope);
+                wrong.extend(guess.as_ref().map(|guess| guess.share).or(recalled));
+                rule(
+                    5,
+                    recalled.is_none() || usize::from(guesses_left) <= at_most_left,
+                    "but forgot a wrong guess",
+                )?;
                 rule(
                     2,
                     call.op != Op::Try(Guess::Right) || self.watch.probe.flips,

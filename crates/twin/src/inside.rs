@@ -12,8 +12,9 @@ use std::io;
 
 use hushvault_kernel::hardware as real;
 use hushvault_kernel::keys::Membership;
+use hushvault_protocol::Version;
 use hushvault_protocol::envelope::{AnswerKey, Envelope};
-use hushvault_protocol::wire::Finish;
+use hushvault_protocol::wire::{Finish, Purpose};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -34,13 +35,25 @@ pub fn keys(membership: &Membership) -> Keys {
     Keys::new(&twin(membership))
 }
 
-/// The key of a call's answers, and its message if it is a `Finish`.
-pub fn look_inside(keys: &Keys, call: &[u8]) -> Option<(AnswerKey, Option<Finish>)> {
+/// What a call asks for.
+pub enum Asking {
+    Open(Purpose),
+    /// With the version of the record that its ticket is for.
+    Finish(Box<Finish>, Option<Version>),
+}
+
+/// The key of a call's answers, and what it asks for.
+pub fn look_inside(keys: &Keys, call: &[u8]) -> Option<(AnswerKey, Asking)> {
     match Envelope::of(call)? {
-        Envelope::Open(envelope) => Some((keys.envelopes.open(envelope)?.answers, None)),
+        Envelope::Open(envelope) => {
+            let unsealed = keys.envelopes.open(envelope)?;
+            Some((unsealed.answers, Asking::Open(unsealed.message?.purpose)))
+        }
         Envelope::Finish(envelope) => {
-            let (_, unsealed) = keys.envelopes.finish::<crate::calls::Ticket>(envelope)?;
-            Some((unsealed.answers, Some(unsealed.message?)))
+            let (ticket, unsealed) = keys.envelopes.finish::<crate::calls::Ticket>(envelope)?;
+            let version = ticket.record.map(|record| record.version);
+            let finish = Asking::Finish(unsealed.message?.into(), version);
+            Some((unsealed.answers, finish))
         }
     }
 }

@@ -13,19 +13,27 @@ public final class Account: Sendable {
     ///   - name: What the app itself knows and remembers, never something that came with the credentials. Whoever
     ///     can change the name under which an app enrolls gets ten more guesses at its password.
     ///   - onObstacle: Hears within two seconds why a call is still waiting, off the main thread.
+    ///   - onReceipt: Gets a receipt before a change or an erasure leaves the phone, off the main thread. It must have
+    ///     stored it when it returns. With it a later process can `resume`. It holds no secret.
     public init(
         client: Client,
         name: String,
         credentials: String,
         options: Options = Options(),
-        onObstacle: @escaping @Sendable (Obstacle) -> Void = { _ in }
+        onObstacle: @escaping @Sendable (Obstacle) -> Void = { _ in },
+        onReceipt: @escaping @Sendable (String) -> Void = { _ in }
     ) throws {
         session = try RawSession(
-            client: client, name: name, credentials: credentials, options: options, listener: Listener(onObstacle))
+            client: client, name: name, credentials: credentials, options: options,
+            listener: Listener(onObstacle: onObstacle, onReceipt: onReceipt))
     }
 
-    /// Once a cancelled call has ended, true means that it counts as `unknown`, and false as `refused`.
+    /// Read this once a cancelled call has ended, and before the next. True means that it counts as `unknown`, and
+    /// false as `refused`. The same call, made again after that, gives its result and costs no second guess.
     public var mayBeCommitted: Bool { session.mayBeCommitted() }
+
+    /// Store this in place of the last receipt once you have acted on an outcome. It is nil if all is settled.
+    public var receipt: String? { session.receipt() }
 
     /// Does all that needs no password. Start it when the screen appears: any other call takes over from it.
     public func prepare() async {
@@ -86,6 +94,11 @@ public final class Account: Sendable {
         try await call(.status)
     }
 
+    /// Learns the outcome of the write that a receipt is for. It takes no password, and costs no guess.
+    public func resume(receipt: String) async throws -> Outcome {
+        try await call(.resume(receipt: receipt))
+    }
+
     /// Takes newer credentials, and keeps what is known of tries in doubt. For another name it throws `SetupError`.
     public func renew(credentials: String) async throws {
         try await session.renew(credentials: credentials)
@@ -105,10 +118,15 @@ public final class Account: Sendable {
 
 private final class Listener: RawListener {
     private let onObstacle: @Sendable (Obstacle) -> Void
+    private let onReceipt: @Sendable (String) -> Void
 
-    init(_ onObstacle: @escaping @Sendable (Obstacle) -> Void) { self.onObstacle = onObstacle }
+    init(onObstacle: @escaping @Sendable (Obstacle) -> Void, onReceipt: @escaping @Sendable (String) -> Void) {
+        (self.onObstacle, self.onReceipt) = (onObstacle, onReceipt)
+    }
 
     func tell(obstacle: Obstacle) { onObstacle(obstacle) }
+
+    func keep(receipt: String) { onReceipt(receipt) }
 }
 
 extension Outcome {

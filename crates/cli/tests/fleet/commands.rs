@@ -153,10 +153,8 @@ async fn a_key_file_comes_back_alone_on_standard_output() {
     );
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
-async fn an_enrollment_whose_answer_is_lost_is_unknown_and_may_be_committed() {
-    let rig = Rig::five().await;
-    // Once the enrollment itself has gone by, the phone hears nothing more.
+/// Once its first `Finish` has gone by, this phone hears nothing more.
+fn going_deaf(rig: &Rig) -> Phone {
     let deaf = AtomicBool::new(false);
     let lossy = relay(
         rig.layout().gateways[0].calls(),
@@ -176,9 +174,30 @@ async fn an_enrollment_whose_answer_is_lost_is_unknown_and_may_be_committed() {
     Phone {
         fleet,
         deadline_ms: 5000,
-        ..Phone::of(&rig, 0)
+        ..Phone::of(rig, 0)
     }
-    .expect(&["enroll"], &password(0), "unknown", 15);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn an_erasure_whose_answer_is_lost_gives_a_receipt_and_no_advice_to_try_again() {
+    let rig = Rig::five().await;
+    rig.people().enroll(0..1);
+    let lost = going_deaf(&rig).expect(&["erase"], &password(0), "unknown", 15);
+    assert!(!lost["reason"].as_str().unwrap().contains("try again"));
+    eventually("it is committed", async || {
+        rig.people().ask_one(recover(0))["result"] == "no_account"
+    })
+    .await;
+    let again = ["erase", "--after", lost["receipt"].as_str().unwrap()];
+    Phone::of(&rig, 1).expect(&again, "", "invalid", 17);
+    let found = Phone::of(&rig, 0).expect(&again, "", "erased", 0);
+    assert_eq!(found, json!({"result": "erased"}));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn an_enrollment_whose_answer_is_lost_is_unknown_and_may_be_committed() {
+    let rig = Rig::five().await;
+    going_deaf(&rig).expect(&["enroll"], &password(0), "unknown", 15);
     eventually("it is committed", async || {
         rig.people().ask_one(recover(0))["result"] == "key"
     })

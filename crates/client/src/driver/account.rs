@@ -2,8 +2,7 @@
 
 use std::future::poll_fn;
 use std::pin::{Pin, pin};
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
@@ -31,20 +30,51 @@ pub struct Account {
     wires: Wires,
     epoch: Instant,
     watch: Option<Watch>,
+    /// The request in progress is a preparation or a status.
+    only_looks: bool,
     tell: Option<Box<dyn FnMut(Obstacle) + Send>>,
+    keep: Option<Keep>,
 }
 
-/// Tells whoever drops a call midway whether it was `refused` or `unknown`.
+/// Tells whoever drops a call midway whether it was `refused` or `unknown`. It waits for no call.
 #[derive(Clone, Debug, Default)]
-pub struct Watch(Arc<AtomicBool>);
+pub struct Watch(Arc<Mutex<Watched>>);
+
+/// Of the latest call, those that only look aside.
+#[derive(Debug, Default)]
+struct Watched {
+    is_in_doubt: bool,
+    took_effect: bool,
+    outcome_was_lost: bool,
+    receipt: Option<String>,
+}
 
 impl Watch {
-    /// Whether the account's latest call has sent a proof or a write that no answer has settled.
+    /// Whether the account's latest call has sent a proof or a write that no answer has settled. A preparation or a
+    /// status does not count as a call.
     pub fn may_be_committed(&self) -> bool {
-        self.0.load(Ordering::Acquire)
+        self.lock().is_in_doubt
+    }
+
+    /// The same, for whoever may have lost the outcome of a call that had ended. That call then counts as `unknown`
+    /// if it had an effect, and a repeat of it costs no guess.
+    pub fn outcome_was_lost(&self) -> bool {
+        let mut watched = self.lock();
+        watched.outcome_was_lost = true;
+        watched.is_in_doubt || watched.took_effect
+    }
+
+    /// [`Account::receipt`], as it was when the latest call ended.
+    pub fn receipt(&self) -> Option<String> {
+        self.lock().receipt.clone()
+    }
+
+    fn lock(&self) -> MutexGuard<'_, Watched> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 
+type Keep = Box<dyn FnMut(&str) + Send>;
 type Stretching = Pin<Box<dyn Future<Output = StretchResult> + Send>>;
 
 impl Account {
@@ -55,7 +85,9 @@ impl Account {
             wires,
             epoch: Instant::now(),
             watch: None,
+            only_looks: false,
             tell: None,
+            keep: None,
         }
     }
 
@@ -72,6 +104,26 @@ impl Account {
     /// `tell` hears within two seconds why a call is still waiting, and again if a better reason is found.
     pub fn on_obstacle(&mut self, tell: impl FnMut(Obstacle) + Send + 'static) {
         self.tell = Some(Box::new(tell));
+    }
+
+    /// `keep` gets a receipt before a change or an erasure leaves the phone, and must have stored it when it returns.
+    /// With it a later process can [`resume`](Self::resume). It holds no secret.
+    pub fn on_receipt(&mut self, keep: impl FnMut(&str) + Send + 'static) {
+        self.keep = Some(Box::new(keep));
+    }
+
+    /// Store this in place of the last receipt once you have acted on an outcome. There is none if all is settled.
+    pub fn receipt(&self) -> Option<String> {
+        self.session.receipt()
+    }
+
+    /// Learns the outcome of the write that a receipt is for. It takes no password, and costs no guess.
+    ///
+    /// After `Unknown` with [`Obstacle::NotYet`], make the write again on this `Account`. If the first one arrives
+    /// meanwhile, that costs no guess either.
+    pub async fn resume(&mut self, receipt: &str) -> Outcome {
+        let receipt = receipt.into();
+        self.call(AppRequest::Resume { receipt }).await
     }
 
     /// Takes newer credentials for the same account, and keeps what is known of tries in doubt.
@@ -125,7 +177,7 @@ impl Account {
 
     /// Puts the same key under a new password. It costs one guess if `current` is wrong.
     ///
-    /// No box can wrap the key anew, so this recovers it first. Each half has the whole deadline.
+    /// No box can wrap the key anew, so this recovers it first. Both halves share the deadline.
     pub async fn change_password(
         &mut self,
         current: impl Into<Secret>,
@@ -186,15 +238,21 @@ impl Account {
     }
 
     async fn call(&mut self, request: AppRequest) -> Outcome {
-        let is_status = matches!(request, AppRequest::Status);
+        let has_no_password = matches!(request, AppRequest::Status | AppRequest::Resume { .. });
         let outcome = self.run(request).await;
-        if !is_status {
+        if !has_no_password {
             self.stretcher.keep_warm(false);
         }
         outcome.expect("only preparing ends without an outcome")
     }
 
     async fn run(&mut self, request: AppRequest) -> Option<Outcome> {
+        self.only_looks = request.only_looks();
+        if let Some(watch) = &self.watch
+            && std::mem::take(&mut watch.lock().outcome_was_lost)
+        {
+            self.session.outcome_arrived(false);
+        }
         let (mut request, mut stretching) = (Some(request), None);
         let mut timer = pin!(sleep(LONGEST_SLEEP));
         poll_fn(|context| {
@@ -248,7 +306,7 @@ impl Account {
 
     /// Leaves no effect waiting, since the future may be dropped as soon as this returns.
     fn carry_out(&mut self, stretching: &mut Option<Stretching>) -> Poll<Option<Outcome>> {
-        self.set_watch(self.session.is_in_doubt());
+        self.set_watch(self.session.is_in_doubt(), false);
         let mut ending = Poll::Pending;
         while let Some(effect) = self.session.next_effect() {
             match effect {
@@ -265,9 +323,10 @@ impl Account {
                 Effect::Post { connection, bytes } => self.wires.post(connection, bytes),
                 Effect::Disconnect(connection) => self.wires.disconnect(connection),
                 Effect::Obstacle(obstacle) => self.tell.iter_mut().for_each(|tell| tell(obstacle)),
+                Effect::Receipt(receipt) => self.keep.iter_mut().for_each(|keep| keep(&receipt)),
                 Effect::Prepared => ending = Poll::Ready(None),
                 Effect::Done(outcome) => {
-                    self.set_watch(matches!(outcome, Outcome::Unknown { .. }));
+                    self.ended(&outcome);
                     ending = Poll::Ready(Some(outcome));
                 }
             }
@@ -275,9 +334,23 @@ impl Account {
         ending
     }
 
-    fn set_watch(&self, may_be_committed: bool) {
-        self.watch
-            .iter()
-            .for_each(|watch| watch.0.store(may_be_committed, Ordering::Release));
+    fn ended(&mut self, outcome: &Outcome) {
+        use Outcome::{Changed, Enrolled, Erased, Locked, Unknown, Wrong};
+        let took_effect = matches!(
+            outcome,
+            Enrolled { .. } | Changed | Erased | Wrong { .. } | Locked
+        );
+        self.set_watch(matches!(outcome, Unknown { .. }), took_effect);
+        match &self.watch {
+            Some(watch) => watch.lock().receipt = self.session.receipt(),
+            None => self.session.outcome_arrived(true),
+        }
+    }
+
+    fn set_watch(&self, is_in_doubt: bool, took_effect: bool) {
+        if let Some(watch) = self.watch.as_ref().filter(|_| !self.only_looks) {
+            let mut watched = watch.lock();
+            (watched.is_in_doubt, watched.took_effect) = (is_in_doubt, took_effect);
+        }
     }
 }

@@ -6,6 +6,7 @@ use hushvault_protocol::Version;
 use hushvault_protocol::exchange::{Binding, Share};
 use hushvault_protocol::wire::{self, Aim, Enroll, Finish, Reset};
 
+use super::receipt::{Entry, Kind};
 use crate::Stretching;
 use crate::pepper::PepperCheck;
 
@@ -18,6 +19,8 @@ pub struct Attempt {
     /// The `Finish` calls that have left and are not settled. A gateway may deliver any of them at any time.
     pub unsettled: u8,
     pub last_finish: Option<SealedCall>,
+    /// Of the record that the last `Finish` of a try was proved against.
+    pub version: Version,
     /// Another write has left the phone since this one did, and may have replaced its record.
     pub is_followed: bool,
 }
@@ -50,8 +53,42 @@ impl Attempt {
             deed,
             unsettled: 0,
             last_finish: None,
+            version: 0,
             is_followed: false,
         }
+    }
+
+    /// Only a try has one.
+    pub fn share(&self) -> Option<Share> {
+        match &self.deed {
+            Deed::Try { typed, .. } => Some(typed.share()),
+            _ => None,
+        }
+    }
+
+    /// Only a try that writes has one.
+    pub fn entry(&self) -> Option<Entry> {
+        let Deed::Try { aim, only_from, .. } = &self.deed else {
+            return None;
+        };
+        let kind = match aim {
+            Aim::Recover => return None,
+            Aim::Change(_) if only_from.is_some() => Kind::Password,
+            Aim::Change(_) => Kind::Key,
+            Aim::Erase => Kind::Erasure,
+        };
+        Some(Entry {
+            kind,
+            is_latest: true,
+            version: self.version,
+            share: self.share()?,
+        })
+    }
+
+    /// At another cost than the record's a right password is wrong, and a second `x` would be a second guess.
+    pub fn is_outdated_by(&self, record: &Record) -> bool {
+        matches!(self.deed, Deed::Try { cost, only_from, .. }
+            if cost != record.cost || only_from.is_some_and(|version| version != record.version))
     }
 
     pub fn writes(&self) -> bool {

@@ -19,6 +19,7 @@ mod fleet;
 mod https;
 mod lookout;
 mod operation;
+mod receipt;
 mod session;
 mod timing;
 mod tour;
@@ -96,6 +97,8 @@ pub enum Effect {
         bytes: Vec<u8>,
     },
     Disconnect(ConnectionId),
+    /// Have the app store this before the effects that follow are carried out: they send a write.
+    Receipt(String),
     /// Tell the app why it is waiting. The request goes on.
     Obstacle(Obstacle),
     /// [`AppRequest::Prepare`] has done what it could.

@@ -28,6 +28,14 @@ pub enum AppRequest {
     Repair { key: BackupKey, new: Secret },
     Delete,
     Status,
+    Resume { receipt: String },
+}
+
+impl AppRequest {
+    /// Whether it leaves the account as it is, whatever becomes of it.
+    pub fn only_looks(&self) -> bool {
+        matches!(self, Self::Prepare | Self::Status)
+    }
 }
 
 /// One run of Argon2id.
@@ -78,6 +86,7 @@ pub enum Goal {
     Repair,
     Delete,
     Status,
+    Resume,
 }
 
 struct HeldPassword {
@@ -86,12 +95,46 @@ struct HeldPassword {
     stretched: Option<(Stretching, Stretched)>,
 }
 
-/// Tells whether two requests have the same goal, passwords and key. It is as secret as a stretched password.
-pub struct Intent(Zeroizing<[u8; 32]>);
+/// Tells whether two requests have the same goal, passwords and key. It is as secret as the passwords.
+///
+/// It goes by their text, since a change in doubt may itself have given the record another cost.
+#[derive(Clone)]
+pub struct Intent {
+    current: Zeroizing<[u8; 32]>,
+    whole: Zeroizing<[u8; 32]>,
+}
 
 impl Intent {
+    fn new(
+        goal: Goal,
+        passwords: [&Option<Secret>; 2],
+        key: &Option<BackupKey>,
+        pepper_check: Option<PepperCheck>,
+    ) -> Self {
+        let [current, new] = passwords.map(|password| {
+            Zeroizing::new(match password {
+                Some(Secret::Typed(typed)) => Sha256::digest(typed.expose()).into(),
+                Some(Secret::Stretched(stretched)) => {
+                    Sha256::digest(stretched.wrap(&BackupKey::new([0; 32])).expose()).into()
+                }
+                None => [0; 32],
+            })
+        });
+        let mut hash = Sha256::new().chain_update([goal as u8]);
+        [&current, &new].iter().for_each(|it| hash.update(&it[..]));
+        key.iter().for_each(|key| hash.update(key.expose()));
+        pepper_check.iter().for_each(|check| hash.update(check.0));
+        let whole = Zeroizing::new(hash.finalize().into());
+        Self { current, whole }
+    }
+
     pub fn is(&self, other: &Self) -> bool {
-        self.0.ct_eq(&*other.0).into()
+        self.whole.ct_eq(&*other.whole).into()
+    }
+
+    /// Whether both have the same current password.
+    pub fn tries_as(&self, other: &Self) -> bool {
+        self.current.ct_eq(&*other.current).into()
     }
 }
 
@@ -105,6 +148,7 @@ pub enum Need {
 
 pub struct Operation {
     pub goal: Goal,
+    pub intent: Intent,
     passwords: [Option<HeldPassword>; 2],
     key: Option<BackupKey>,
     /// For new records.
@@ -138,6 +182,7 @@ impl Operation {
             AppRequest::Repair { key, new } => (Goal::Repair, None, Some(new), Some(key)),
             AppRequest::Delete => (Goal::Delete, None, None, None),
             AppRequest::Status => (Goal::Status, None, None, None),
+            AppRequest::Resume { .. } => (Goal::Resume, None, None, None),
         };
         if matches!(&current, Some(Secret::Typed(typed)) if typed.expose().is_empty()) {
             return Err("the password is empty, so no guess was spent on it".into());
@@ -159,6 +204,7 @@ impl Operation {
         };
         Ok(Self {
             goal,
+            intent: Intent::new(goal, [&current, &new], &key, pepper_check),
             passwords: [current.map(slot), new.map(slot)],
             key,
             fleet_cost,
@@ -198,32 +244,13 @@ impl Operation {
         Need::Nothing
     }
 
-    pub fn is_stretched(&self, record_cost: Stretching) -> bool {
-        !matches!(self.need(record_cost), Need::Stretch(..))
-    }
-
     pub fn stretched(&mut self, field: Field, result: StretchResult) {
         if let Some(slot) = &mut self.passwords[field as usize] {
             slot.stretched = Some((result.cost, result.password));
         }
     }
 
-    /// Call this, and what follows, only when the operation needs nothing.
-    pub fn intent(&self) -> Intent {
-        let mut hash = Sha256::new().chain_update([self.goal as u8]);
-        for (_, password) in self
-            .passwords
-            .iter()
-            .flatten()
-            .filter_map(|slot| slot.stretched.as_ref())
-        {
-            hash.update(password.wrap(&BackupKey::new([0; 32])).expose());
-        }
-        self.key.iter().for_each(|key| hash.update(key.expose()));
-        Intent(Zeroizing::new(hash.finalize().into()))
-    }
-
-    /// Each call gives a fresh `x` or id.
+    /// Each call gives a fresh `x` or id. Call this, and what follows, only when the operation needs nothing.
     pub fn deed(&self, binding: &Binding, turn: &mut Turn) -> Deed {
         let key = || self.key.as_ref().expect("this request came with a key");
         let record = |field| self.record(field, key(), binding);
@@ -246,7 +273,7 @@ impl Operation {
                 })
             }
             Goal::Delete => Deed::Delete,
-            Goal::Prepare | Goal::Status => unreachable!("these send no `Finish`"),
+            Goal::Prepare | Goal::Status | Goal::Resume => unreachable!("these send no `Finish`"),
         }
     }
 

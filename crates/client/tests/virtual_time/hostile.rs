@@ -9,7 +9,7 @@ use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 
 use crate::requests::{DEARER, change_to, enroll, key_of};
-use crate::vault::{KEY, PASSWORD, Vault, denied, record, unsealer};
+use crate::vault::{KEY, PASSWORD, Vault, WRONG, denied, record, unsealer};
 use crate::world::{
     Conduct, GOOD, Mood, World, at_home, credentials, honest, is_finish, ms, typed,
 };
@@ -26,7 +26,7 @@ const HINTS: [(Hint, Obstacle); 8] = [
 ];
 
 /// Opens are served. `finish` is told how many finishes came before, and gives the reply, if any.
-fn at_finish(
+pub fn at_finish(
     mut finish: impl FnMut(&mut Vault, &[u8], usize) -> Option<Reply> + 'static,
 ) -> Conduct {
     let mut count = 0..;
@@ -42,11 +42,14 @@ fn at_finish(
 }
 
 fn loses_verdicts() -> Conduct {
-    at_finish(|vault, call, _| Some(vault.serve(call)).and(None))
+    Box::new(|vault, call| {
+        let served = vault.serve(call);
+        Vec::from_iter((!is_finish(call) && served.0 != WRONG).then_some(served))
+    })
 }
 
 /// The gateway delivers all that it has ever carried.
-fn deliver_everything(world: &mut World) {
+pub fn deliver_everything(world: &mut World) {
     world
         .seen
         .calls
@@ -54,7 +57,7 @@ fn deliver_everything(world: &mut World) {
         .for_each(|call| drop(world.vault.serve(call)));
 }
 
-fn is_unknown(outcome: &Outcome, expected: Obstacle) -> bool {
+pub fn is_unknown(outcome: &Outcome, expected: Obstacle) -> bool {
     matches!(outcome, Outcome::Unknown { reason } if *reason == expected)
 }
 
@@ -492,7 +495,7 @@ fn a_write_taken_up_again_does_not_claim_a_record_that_a_later_write_may_have_re
     }
     world.conduct = honest();
     // The vault holds key 2. An app that heard `changed` would encrypt its backups under key 1.
-    assert!(is_unknown(&world.call(replace(1)), Obstacle::Overtaken));
+    assert!(is_unknown(&world.call(replace(1)), Obstacle::EarlierChange));
     assert_eq!(world.call(replace(1)).name(), "changed");
     assert_eq!(key_of(world.recover(PASSWORD)), [1; 32]);
     assert!(world.vault.wrong.is_empty());

@@ -11,6 +11,7 @@ mod hostile;
 mod model;
 mod onset;
 mod pepper;
+mod repeats;
 mod requests;
 #[cfg(feature = "driver")]
 mod typing;

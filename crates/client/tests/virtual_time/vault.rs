@@ -1,6 +1,6 @@
 //! A fleet reduced to one box with one account, which answers at once and says how long it would have taken.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
 use hushvault_client::pepper::{Pepper, check};
@@ -20,7 +20,7 @@ pub const FLEET: FleetId = FleetId([7; 32]);
 pub const KEY: [u8; 32] = [5; 32];
 pub const PASSWORD: &str = "plum-tree-41";
 pub const COMMIT: Duration = Duration::from_millis(95);
-const WRONG: Duration = Duration::from_millis(500);
+pub const WRONG: Duration = Duration::from_millis(500);
 
 /// The era, the version and the exchange.
 type Contents = (u8, Version, Option<BoxExchange>);
@@ -34,6 +34,8 @@ pub struct Vault {
     pub era: u8,
     pub locked: bool,
     pub wrong: HashSet<Share>,
+    /// The count that each wrong try left.
+    left: HashMap<Share, u8>,
     changed: HashSet<Share>,
     enrollment: Option<EnrollmentId>,
     /// Said to the next call in place of the truth, which is then not carried out.
@@ -94,6 +96,7 @@ impl Vault {
             era: 0,
             locked: false,
             wrong: HashSet::new(),
+            left: HashMap::new(),
             changed: HashSet::new(),
             enrollment: None,
             say: None,
@@ -173,7 +176,14 @@ impl Vault {
             ))
         };
         match (purpose, &self.record) {
+            (Purpose::Recall(share), _) if self.wrong.contains(&share) => Answer::Wrong {
+                guesses_left: self.guesses_left(),
+            },
+            (Purpose::Recall(share), _) if self.changed.contains(&share) => Answer::Changed,
             _ if self.locked => Answer::Locked,
+            (Purpose::Recall(_), _) => Answer::Unseen {
+                version: self.version,
+            },
             (Purpose::Write, _) => Answer::Ticket(issue(None)),
             (_, None) => Answer::NoAccount,
             (Purpose::Status, Some(_)) => Answer::Active {
@@ -197,7 +207,7 @@ impl Vault {
         let is_current = era == self.era && version == self.version;
         match finish {
             Finish::Try(tried) if self.wrong.contains(&tried.share) => Answer::Wrong {
-                guesses_left: self.guesses_left(),
+                guesses_left: self.left[&tried.share],
             },
             Finish::Try(tried) if self.changed.contains(&tried.share) => Answer::Changed,
             _ if self.locked => Answer::Locked,
@@ -241,6 +251,7 @@ impl Vault {
         let (expected, reply) = exchange.finish(&binding(), &tried.share).unwrap();
         if expected.expose() != tried.proof.expose() {
             self.wrong.insert(tried.share);
+            self.left.insert(tried.share, self.guesses_left());
             self.locked = self.guesses_left() == 0;
             return Answer::Wrong {
                 guesses_left: self.guesses_left(),

@@ -140,6 +140,8 @@ pub struct Seen {
     pub connections: usize,
     pub handshakes: usize,
     pub obstacles: Vec<(Duration, Obstacle)>,
+    /// The latest, which the app has stored.
+    pub receipt: Option<String>,
 }
 
 pub struct World {
@@ -240,6 +242,19 @@ impl World {
             connections: Vec::new(),
             carried: HashMap::new(),
         }
+    }
+
+    /// The app's process ends, and another starts, whose fleet file has this cost for new records.
+    pub fn restart(&mut self, stretching: Stretching) {
+        let file = FleetFile {
+            stretching,
+            ..fleet_file()
+        };
+        let (fleet, random) = (Fleet::new(file).unwrap().into(), &mut self.random);
+        self.session = Session::new(fleet, "ana", credentials(), at_home(), random).unwrap();
+        self.sockets.clear();
+        self.connections.clear();
+        self.queue.clear();
     }
 
     pub fn call(&mut self, request: AppRequest) -> Outcome {
@@ -416,6 +431,7 @@ impl World {
             }
             Effect::Disconnect(connection) => self.connections.retain(|open| open.0 != connection),
             Effect::Obstacle(obstacle) => self.seen.obstacles.push((self.now, obstacle)),
+            Effect::Receipt(receipt) => self.seen.receipt = Some(receipt),
             Effect::Prepared => return Some(None),
             Effect::Done(outcome) => return Some(Some(outcome)),
         }

@@ -549,7 +549,7 @@ fn the_longest_name_and_token_fit_into_a_call() {
     let name = AccountId::new("n".repeat(255)).unwrap();
     assert!(
         Scene::new()
-            .seal(name, "t".repeat(MAX_TOKEN), Purpose::Status)
+            .seal(name, "t".repeat(MAX_TOKEN), Purpose::Recall(Share([1; 32])))
             .bytes
             .len()
             <= MAX_CALL

@@ -65,7 +65,7 @@ impl Ledger {
         let past = self.accounts.past(new.account);
         let id = keys.enrollment(new.account, &record.enrollment_id);
         let was_erased = past.as_ref().is_some_and(|past| past.done.contains(&id));
-        let version = past.map_or(NO_VERSION, |past| past.version);
+        let version = self.vacant_version(new.account);
         let budget = self.write_budget(new.account);
         let guesses_left = self.guesses_left(new.account);
         Ruling::Enrollment(match self.locate(new.account) {
@@ -157,6 +157,12 @@ impl Ledger {
             }
         }
         Ruling::Passed
+    }
+
+    /// The version of an account that has no record: that of its erasure, if it ever had one.
+    pub(crate) fn vacant_version(&self, account: AccountHash) -> Version {
+        let past = self.accounts.past(account);
+        past.map_or(NO_VERSION, |past| past.version)
     }
 
     /// The oldest version that this lane still compares with.

@@ -196,6 +196,35 @@ fn only_a_barrier_lets_a_box_say_which_record_is_current() {
 }
 
 #[test]
+fn a_recall_waits_for_a_barrier_and_hears_the_present_count_or_version() {
+    let end = |bench: &mut Bench, operation| {
+        assert!(bench.request(operation).is_none());
+        let outcome = (0..OUTCOME_TICKS).find_map(|_| {
+            let committed = (0..LOGS).find_map(|log| bench.commit(log));
+            committed.or_else(|| bench.tick())
+        });
+        let Some(Decision::Answer(answer)) = outcome else {
+            panic!("there is no answer")
+        };
+        format!("{answer:?}")
+    };
+    let recall = |number| Operation::Read(Read::Fate(TryId([number; _])));
+    assert_eq!(end(&mut Bench::empty(), recall(1)), "Unseen { version: 0 }");
+    let bench = &mut Bench::enrolled();
+    for (operation, answer) in [
+        (recall(1), "Unseen { version: 1 }"),
+        (trying(1), "Wrong { guesses_left: 9 }"),
+        (trying(2), "Wrong { guesses_left: 8 }"),
+        (recall(1), "Wrong { guesses_left: 8 }"),
+        (Operation::Delete, "Locked"),
+        (recall(1), "Locked"),
+        (recall(3), "Locked"),
+    ] {
+        assert_eq!(end(bench, operation), answer);
+    }
+}
+
+#[test]
 fn a_second_enrollment_is_sent_to_look_at_the_first() {
     let mut bench = Bench::empty();
     assert!(bench.request(bench.enrolling()).is_none());

@@ -149,7 +149,7 @@ impl Answer {
             Sealed::Denied(_) => Got::Denied.into(),
             Sealed::Invalid(_) => Got::Invalid.into(),
             Sealed::Exchange { .. } | Sealed::Ticket(_) | Sealed::Vacant { .. } => return None,
-            Sealed::Again | Sealed::AllowanceSpent => return None,
+            Sealed::Again | Sealed::AllowanceSpent | Sealed::Unseen { .. } => return None,
         })
     }
 

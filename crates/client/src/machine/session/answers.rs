@@ -13,12 +13,32 @@ use super::{Asked, Ending, Held, State};
 use crate::machine::Turn;
 use crate::machine::attempt::{Attempt, Deed, Record};
 use crate::machine::operation::Goal;
+use crate::machine::receipt::Receipt;
 use crate::machine::timing::{AFTER_FAILURE, COMMIT};
 use crate::{Obstacle, Outcome};
 
 impl State {
     pub(super) fn answered(&mut self, answer: Answer, turn: &mut Turn) -> Option<Ending> {
-        match (self.asked.take()?, answer) {
+        let asked = self.asked.take()?;
+        if let Asked::Open {
+            purpose: Purpose::Recall(share),
+            ..
+        } = asked
+        {
+            match answer {
+                Answer::Unseen { version } => return self.unseen(share, version),
+                Answer::Wrong { .. } | Answer::Changed if self.is_own(share) => {
+                    return self.finished(None, answer, turn);
+                }
+                Answer::Wrong { guesses_left } => {
+                    return self.earlier_was_wrong(share, guesses_left);
+                }
+                Answer::Changed => return self.earlier_took_effect(share),
+                Answer::Locked => return self.wrote(Outcome::Locked),
+                _ => {}
+            }
+        }
+        match (asked, answer) {
             // This try may be the very one that locked it, which only its `Finish` can hear.
             (Asked::Open { .. }, Answer::Locked) if let Some(finish) = self.try_in_doubt() => {
                 self.courier
@@ -29,10 +49,7 @@ impl State {
             // The vault may have lost its majority between then and the start of this request, so ask again.
             (Asked::Open { early: true, .. }, Answer::Locked) => None,
             // It is for ever, so nothing that is still on its way can matter.
-            (_, Answer::Locked) => {
-                self.forget_the_record();
-                self.settle(Outcome::Locked)
-            }
+            (_, Answer::Locked) => self.wrote(Outcome::Locked),
             (_, Answer::AllowanceSpent) => Some(self.fail(Obstacle::AllowanceSpent)),
             (Asked::Open { purpose, early }, answer) => self.opened(purpose, early, answer, turn),
             (Asked::Finish { exchange }, answer) => self.finished(exchange, answer, turn),
@@ -112,11 +129,13 @@ impl State {
         } = running.attempt.as_mut()?;
         match (deed, answer) {
             // It has taken effect, but perhaps before the other write. Its key need not be the one in force.
-            (_, Answer::Changed | Answer::Enrolled { .. }) if *is_followed => {
+            (deed, Answer::Changed | Answer::Enrolled { .. }) if *is_followed => {
+                let reason = match deed {
+                    Deed::Try { .. } => Obstacle::EarlierChange,
+                    _ => Obstacle::Overtaken,
+                };
                 self.ticket = None;
-                self.settle(Outcome::Unknown {
-                    reason: Obstacle::Overtaken,
-                })
+                self.settle(Outcome::Unknown { reason })
             }
             (
                 Deed::Try {
@@ -142,12 +161,11 @@ impl State {
                 }
                 let version = self.ticket.as_ref()?.record?.version;
                 let rewrap = running.operation.rewrap(&key, version, &self.binding, turn);
-                (running.attempt, running.finishes, running.deadline) =
-                    (Some(Attempt::new(rewrap)), 0, None);
+                (running.attempt, running.finishes) = (Some(Attempt::new(rewrap)), 0);
                 None
             }
             (Deed::Try { typed, .. }, Answer::Wrong { guesses_left }) => {
-                if self.wrong.len() < MAX_EARLIER {
+                if self.wrong.len() < MAX_EARLIER && !self.wrong.contains(&typed.share()) {
                     self.wrong.push(typed.share());
                 }
                 self.settle(Outcome::Wrong { guesses_left })
@@ -232,7 +250,7 @@ impl State {
         None
     }
 
-    fn wrote(&mut self, outcome: Outcome) -> Option<Ending> {
+    pub(super) fn wrote(&mut self, outcome: Outcome) -> Option<Ending> {
         self.forget_the_record();
         self.settle(outcome)
     }
@@ -241,11 +259,21 @@ impl State {
     fn forget_the_record(&mut self) {
         (self.ticket, self.record_cost) = (None, self.fleet.file().stretching);
         self.doubted.clear();
+        self.receipt = Receipt::default();
         self.wrong.clear();
     }
 
-    fn settle(&mut self, outcome: Outcome) -> Option<Ending> {
-        self.running.as_mut()?.attempt = None;
+    pub(super) fn settle(&mut self, outcome: Outcome) -> Option<Ending> {
+        let running = self.running.as_mut()?;
+        if let Some(attempt) = running.attempt.take() {
+            if let Some(share) = attempt.share() {
+                self.receipt.remove(share);
+            }
+            // A right password that only recovers leaves nothing to learn, and must not linger.
+            if !matches!(outcome, Outcome::Key { .. }) {
+                self.undo.attempt = Some((running.operation.intent.clone(), attempt));
+            }
+        }
         Some(Ending::With(outcome))
     }
 }

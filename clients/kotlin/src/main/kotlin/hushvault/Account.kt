@@ -8,6 +8,8 @@ package hushvault
  *
  * @param name what the app itself knows and remembers, never something that came with the credentials. Whoever can
  *   change the name under which an app enrolls gets ten more guesses at its password.
+ * @param onReceipt gets a receipt before a change or an erasure leaves the phone, on that call's thread. It must have
+ *   stored it when it returns, and must not throw. With it a later process can [resume]. It holds no secret.
  * @param onObstacle hears within two seconds why a call is still waiting, on that call's thread. It must not throw.
  * @throws SetupException if the credentials are for another name or fleet. Nothing is sent.
  */
@@ -16,14 +18,22 @@ class Account(
     name: String,
     credentials: String,
     options: Options = Options(),
+    onReceipt: (String) -> Unit = {},
     onObstacle: (Obstacle) -> Unit = {},
 ) : AutoCloseable {
     private val session = RawSession(client, name, credentials, options, object : RawListener {
         override fun tell(obstacle: Obstacle) = onObstacle(obstacle)
+        override fun keep(receipt: String) = onReceipt(receipt)
     })
 
-    /** Once a cancelled call has ended, true means that it counts as [Outcome.Unknown], and false as [Outcome.Refused]. */
+    /**
+     * Read this once a cancelled call has ended, and before the next. True means that it counts as [Outcome.Unknown],
+     * and false as [Outcome.Refused]. The same call, made again after that, gives its result and costs no second guess.
+     */
     val mayBeCommitted: Boolean get() = session.mayBeCommitted()
+
+    /** Store this in place of the last receipt once you have acted on an outcome. It is null if all is settled. */
+    val receipt: String? get() = session.receipt()
 
     /** Does all that needs no password. Launch it when the screen appears: any other call takes over from it. */
     suspend fun prepare() = session.prepare(false, null)
@@ -63,6 +73,9 @@ class Account(
 
     /** Says how many guesses are left, and costs none. */
     suspend fun status() = call(RawRequest.Status)
+
+    /** Learns the outcome of the write that a [receipt] is for. It takes no password, and costs no guess. */
+    suspend fun resume(receipt: String) = call(RawRequest.Resume(receipt))
 
     /** Takes newer credentials for the same name, and keeps what is known of tries in doubt. */
     suspend fun renew(credentials: String) = session.renew(credentials)

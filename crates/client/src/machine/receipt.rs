@@ -1,0 +1,112 @@
+//! The writing tries that are not settled, in a form that may outlive the app's process.
+//!
+//! Nothing here is secret. A share tells nothing of its password without `x`, which stays in memory.
+
+use hushvault_protocol::exchange::{Binding, Share};
+use hushvault_protocol::{GUESSES, Version};
+use sha2::{Digest, Sha256};
+
+const ENTRY: usize = 37;
+const CHECK: usize = 4;
+const LATEST: u8 = 128;
+
+/// What a try replaces, if its password is right.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Kind {
+    Password,
+    Key,
+    Erasure,
+}
+
+#[derive(Clone, Copy)]
+pub struct Entry {
+    pub kind: Kind,
+    /// No other write has left the phone since, so this is the one that the app asks about.
+    pub is_latest: bool,
+    /// The highest that it was proved against.
+    pub version: Version,
+    pub share: Share,
+}
+
+/// The oldest first.
+#[derive(Clone, Default)]
+pub struct Receipt(Vec<Entry>);
+
+impl Receipt {
+    pub fn newest_first(&self) -> impl Iterator<Item = Entry> {
+        self.0.iter().rev().copied()
+    }
+
+    /// A write is about to leave. Only a try has an entry.
+    pub fn note(&mut self, entry: Option<Entry>) {
+        self.0.iter_mut().for_each(|old| old.is_latest = false);
+        if let Some(entry) = entry {
+            self.remove(entry.share);
+            self.0.push(entry);
+            self.trim();
+        }
+    }
+
+    pub fn remove(&mut self, share: Share) -> Option<Entry> {
+        self.0.extract_if(.., |entry| entry.share == share).next()
+    }
+
+    /// Adds the entries of an earlier receipt that this one lacks.
+    pub fn add(&mut self, Self(mut earlier): Self) {
+        let has_latest = self.0.iter().any(|own| own.is_latest);
+        earlier.retain(|entry| self.0.iter().all(|own| own.share != entry.share));
+        earlier
+            .iter_mut()
+            .for_each(|it| it.is_latest &= !has_latest);
+        self.0.splice(..0, earlier);
+        self.0.sort_by_key(|entry| entry.is_latest);
+        self.trim();
+    }
+
+    fn trim(&mut self) {
+        self.0.drain(..self.0.len().saturating_sub(GUESSES.into()));
+    }
+
+    /// There is none if every write is settled.
+    pub fn text(&self, binding: &Binding) -> Option<String> {
+        let mut bytes = Vec::new();
+        for entry in &self.0 {
+            bytes.push(entry.kind as u8 + LATEST * u8::from(entry.is_latest));
+            bytes.extend(u32::from(entry.version).to_be_bytes());
+            bytes.extend(entry.share.0);
+        }
+        (!bytes.is_empty()).then(|| hex::encode(&bytes) + &hex::encode(check(&bytes, binding)))
+    }
+
+    pub fn parse(text: &str, binding: &Binding) -> Option<Self> {
+        let bytes = hex::decode(text).ok()?;
+        let (body, given) = bytes.split_last_chunk()?;
+        let (entries @ [_, ..], []) = body.as_chunks::<ENTRY>() else {
+            return None;
+        };
+        if *given != check(body, binding) || entries.len() > GUESSES.into() {
+            return None;
+        }
+        let entry = |&[flags, a, b, c, d, ref share @ ..]: &[u8; ENTRY]| {
+            let kinds = [Kind::Password, Kind::Key, Kind::Erasure];
+            Some(Entry {
+                kind: *kinds.get(usize::from(flags % LATEST))?,
+                is_latest: flags >= LATEST,
+                version: u32::from_be_bytes([a, b, c, d]).try_into().ok()?,
+                share: Share(*share),
+            })
+        };
+        entries.iter().map(entry).collect::<Option<_>>().map(Self)
+    }
+}
+
+/// A receipt that is mistyped, or another account's, would hear that its write never took effect.
+fn check(entries: &[u8], Binding { fleet, account }: &Binding) -> [u8; CHECK] {
+    let hash = Sha256::new()
+        .chain_update(b"hushvault v3 receipt")
+        .chain_update(fleet.0)
+        .chain_update(entries)
+        .chain_update(account.as_str())
+        .finalize();
+    std::array::from_fn(|at| hash[at])
+}

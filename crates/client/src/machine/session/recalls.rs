@@ -1,0 +1,129 @@
+//! Learning what became of an earlier try, which takes no password and so can cost no guess.
+//!
+//! A change of password makes its own password wrong. So no proof goes to a later version of the record until the
+//! phone knows whether a change of its own has made that version.
+
+use hushvault_protocol::Version;
+use hushvault_protocol::exchange::Share;
+
+use super::{Ending, Running, State};
+use crate::machine::operation::Goal;
+use crate::machine::receipt::{Entry, Kind};
+use crate::{Obstacle, Outcome};
+
+/// What a request knows of the attempt that it carries.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Standing {
+    /// This request made it.
+    New,
+    /// An earlier request left it in doubt.
+    TakenUp,
+    /// It was taken up, and had had no effect when it was recalled.
+    Alive,
+    /// It has had none, and its version is gone.
+    Dead,
+}
+
+impl Running {
+    fn share_in_doubt(&self) -> Option<(Share, Version)> {
+        let attempt = self.attempt.as_ref().filter(|it| it.unsettled > 0)?;
+        Some((attempt.share()?, attempt.version))
+    }
+}
+
+impl State {
+    /// The try to ask about before the request goes on.
+    pub(super) fn to_recall(&self) -> Option<Share> {
+        let running = self.running.as_ref()?;
+        let own = running.share_in_doubt();
+        let earlier = self.receipt.newest_first().find(|entry| {
+            let is_own = own.is_some_and(|(share, _)| share == entry.share);
+            running.operation.goal == Goal::Resume || !is_own && self.may_outdate(running, entry)
+        });
+        let own = own.filter(|(_, version)| match running.standing {
+            Standing::New => *version < self.highest_version && earlier.is_some(),
+            Standing::TakenUp => true,
+            Standing::Alive => *version < self.highest_version,
+            Standing::Dead => false,
+        });
+        (own.map(|(share, _)| share)).or(earlier.map(|entry| entry.share))
+    }
+
+    /// Whether that write may have replaced the password that this request is about to try.
+    fn may_outdate(&self, running: &Running, entry: &Entry) -> bool {
+        let had_another = self.doubted.iter().any(|(intent, attempt)| {
+            attempt.share() == Some(entry.share) && !intent.tries_as(&running.operation.intent)
+        });
+        running.operation.tries_a_password()
+            && entry.kind == Kind::Password
+            && entry.version < self.highest_version
+            && !had_another
+    }
+
+    /// With nothing left to recall, a write whose version is gone stops: its password may be wrong by now.
+    pub(super) fn refuse_if_overtaken(&mut self) -> Option<Ending> {
+        let running = self.running.as_ref()?;
+        if running.standing != Standing::Dead && running.operation.goal != Goal::Resume {
+            return None;
+        }
+        let reason = Obstacle::Overtaken;
+        self.settle(Outcome::Refused { reason })
+    }
+
+    pub(super) fn is_own(&self, share: Share) -> bool {
+        let own = self.running.as_ref().and_then(Running::share_in_doubt);
+        own.is_some_and(|(own, _)| own == share)
+    }
+
+    /// The try has had no effect so far, and the account is at this version.
+    pub(super) fn unseen(&mut self, share: Share, version: Version) -> Option<Ending> {
+        let highest = self.highest_version.max(version);
+        self.highest_version = highest;
+        self.ticket
+            .take_if(|held| held.record.is_some_and(|record| record.version < highest));
+        if !self.is_own(share) {
+            let is_alive = |entry: Entry| entry.share == share && entry.version >= highest;
+            if self.receipt.newest_first().any(is_alive) {
+                return Some(self.fail(Obstacle::NotYet));
+            }
+            self.receipt.remove(share);
+            return None;
+        }
+        let running = self.running.as_mut()?;
+        let attempt = running.attempt.as_mut()?;
+        if attempt.version >= highest {
+            // If it takes effect from here on, it does so after every write that has.
+            (running.standing, attempt.is_followed) = (Standing::Alive, false);
+        } else if running.operation.goal == Goal::Recover {
+            // It was never counted, so a second `x` is no second guess.
+            (running.standing, running.attempt) = (Standing::New, None);
+        } else {
+            running.standing = Standing::Dead;
+        }
+        None
+    }
+
+    /// A try of the receipt's was counted as wrong.
+    pub(super) fn earlier_was_wrong(&mut self, share: Share, guesses_left: u8) -> Option<Ending> {
+        let is_latest = self.receipt.remove(share)?.is_latest;
+        (is_latest && self.running.as_ref()?.operation.goal == Goal::Resume)
+            .then_some(Ending::With(Outcome::Wrong { guesses_left }))
+    }
+
+    /// A try of the receipt's has taken effect.
+    pub(super) fn earlier_took_effect(&mut self, share: Share) -> Option<Ending> {
+        let (entry, running) = (self.receipt.remove(share)?, self.running.as_ref()?);
+        let (reason, resumes) = (
+            Obstacle::EarlierChange,
+            running.operation.goal == Goal::Resume,
+        );
+        match entry.kind {
+            Kind::Erasure if resumes && entry.is_latest => self.wrote(Outcome::Erased),
+            _ if resumes && entry.is_latest => self.wrote(Outcome::Changed),
+            _ if resumes || running.standing == Standing::Dead => {
+                self.settle(Outcome::Refused { reason })
+            }
+            _ => Some(self.fail(reason)),
+        }
+    }
+}

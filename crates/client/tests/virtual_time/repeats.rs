@@ -1,0 +1,239 @@
+//! A request that is made again after `unknown`, on the same account or after the app has restarted.
+
+use hushvault_client::machine::AppRequest;
+use hushvault_client::{BackupKey, Obstacle, Options, Outcome, Stretching};
+
+use crate::hostile::{at_finish, deliver_everything, is_unknown};
+use crate::requests::{DEARER, change_to, key_of};
+use crate::vault::{KEY, PASSWORD, record};
+use crate::world::{Conduct, NONE, World, at_home, credentials, honest, is_finish, ms, typed};
+
+const NEW: &str = "quince-hedge-7";
+
+type Write = fn() -> AppRequest;
+
+const WRITES: [(Write, &str); 3] = [(change, "changed"), (replace, "changed"), (erase, "erased")];
+
+fn change() -> AppRequest {
+    change_to(NEW)
+}
+
+fn replace() -> AppRequest {
+    AppRequest::ReplaceKey {
+        password: typed(PASSWORD),
+        key: BackupKey::new([6; 32]),
+    }
+}
+
+fn erase() -> AppRequest {
+    let password = typed(PASSWORD);
+    AppRequest::Erase { password }
+}
+
+fn resume(world: &mut World) -> Outcome {
+    let receipt = world.seen.receipt.clone().unwrap();
+    world.call(AppRequest::Resume { receipt })
+}
+
+/// The write takes effect, and its answer is lost.
+fn lose_the_answer(world: &mut World, request: AppRequest) {
+    let version = world.vault.version;
+    world.conduct = at_finish(move |vault, call, _| {
+        Some(vault.serve(call).1).filter(|_| vault.version == version)
+    });
+    assert_eq!(world.call(request).name(), "unknown");
+    world.conduct = honest();
+}
+
+/// A gateway keeps the second half of a change of password, and gives the conduct that delivers it late: just
+/// before the call of this number.
+fn hold_back_a_change(world: &mut World) -> impl FnOnce(usize) -> Conduct + use<> {
+    world.conduct = at_finish(|vault, call, earlier| (earlier == 0).then(|| vault.serve(call).1));
+    assert_eq!(world.call(change()).name(), "unknown");
+    world.conduct = honest();
+    let held = world.seen.calls.last().unwrap().clone();
+    |number| {
+        let mut count = 0..;
+        Box::new(move |vault, call| {
+            if count.next() == Some(number) {
+                vault.serve(&held);
+            }
+            vec![vault.serve(call)]
+        })
+    }
+}
+
+fn is_refused(outcome: &Outcome, expected: Obstacle) -> bool {
+    matches!(outcome, Outcome::Refused { reason } if *reason == expected)
+}
+
+#[test]
+fn a_write_that_is_repeated_with_new_credentials_or_at_a_new_cost_hears_its_result_for_nothing() {
+    for (write, result) in WRITES {
+        for (cost, prepares) in [(Stretching::CHEAP, false), (DEARER, false), (DEARER, true)] {
+            let mut world = World::usual();
+            world.vault.write(Some(record(PASSWORD, cost, KEY)));
+            lose_the_answer(&mut world, write());
+            world.session.renew(credentials()).unwrap();
+            if prepares {
+                world.prepare(ms(3000));
+            }
+            assert_eq!(world.call(write()).name(), result, "{cost:?}");
+            assert_eq!((world.vault.version, world.vault.wrong.len()), (3, 0));
+        }
+    }
+}
+
+#[test]
+fn a_repeated_write_is_refused_for_nothing_if_another_device_has_changed_the_password() {
+    for (write, _) in WRITES {
+        let mut world = World::usual();
+        world.conduct = at_finish(|_, _, _| None);
+        assert_eq!(world.call(write()).name(), "unknown");
+        let rivals = record("medlar-row-9", Stretching::CHEAP, KEY);
+        world.vault.write(Some(rivals));
+        world.conduct = honest();
+        assert!(is_refused(&world.call(write()), Obstacle::Overtaken));
+        deliver_everything(&mut world);
+        assert_eq!((world.vault.version, world.vault.wrong.len()), (2, 0));
+    }
+}
+
+#[test]
+fn a_receipt_tells_a_new_process_what_became_of_a_write() {
+    for (write, result) in WRITES {
+        let mut world = World::usual();
+        lose_the_answer(&mut world, write());
+        assert_eq!(world.session.receipt(), world.seen.receipt);
+        world.restart(DEARER);
+        assert_eq!(resume(&mut world).name(), result);
+        assert!(world.session.receipt().is_none() && world.vault.wrong.is_empty());
+    }
+}
+
+#[test]
+fn a_receipt_that_is_damaged_is_invalid_and_one_that_gets_no_answer_is_unknown() {
+    let mut world = World::usual();
+    lose_the_answer(&mut world, erase());
+    world.restart(Stretching::CHEAP);
+    let good = world.seen.receipt.clone().unwrap();
+    for receipt in ["", "zz", &good[2..], &good.replacen("82", "80", 1)].map(String::from) {
+        assert_eq!(world.call(AppRequest::Resume { receipt }).name(), "invalid");
+    }
+    world.conduct = Box::new(|_, _| Vec::new());
+    assert_eq!(resume(&mut world).name(), "unknown");
+}
+
+#[test]
+fn a_change_that_is_made_again_after_a_restart_costs_no_guess_whenever_the_first_arrives() {
+    for arrives_before in 0..6 {
+        let mut world = World::usual();
+        let deliver = hold_back_a_change(&mut world);
+        world.restart(Stretching::CHEAP);
+        assert!(is_unknown(&resume(&mut world), Obstacle::NotYet));
+        world.conduct = deliver(arrives_before);
+        let outcome = world.call(change());
+        // The new process opens, recovers and changes.
+        match arrives_before {
+            0..3 => assert!(is_refused(&outcome, Obstacle::EarlierChange), "{outcome:?}"),
+            _ => assert_eq!(outcome.name(), "changed"),
+        }
+        assert_eq!(key_of(world.recover(NEW)), KEY);
+        assert_eq!((world.vault.version, world.vault.wrong.len()), (2, 0));
+    }
+}
+
+#[test]
+fn a_receipt_keeps_the_earlier_of_two_changes_that_are_in_doubt() {
+    let mut world = World::usual();
+    let deliver = hold_back_a_change(&mut world);
+    world.restart(Stretching::CHEAP);
+    assert!(is_unknown(&resume(&mut world), Obstacle::NotYet));
+    let _ = hold_back_a_change(&mut world);
+    world.restart(Stretching::CHEAP);
+    world.conduct = deliver(0);
+    assert!(is_refused(&resume(&mut world), Obstacle::EarlierChange));
+}
+
+#[test]
+fn the_password_that_a_change_in_doubt_has_replaced_is_not_tried_but_the_new_one_is() {
+    let mut world = World::usual();
+    lose_the_answer(&mut world, change());
+    assert_eq!(key_of(world.recover(NEW)), KEY);
+    assert!(is_refused(&world.call(erase()), Obstacle::EarlierChange));
+    assert_eq!(world.call(change()).name(), "changed");
+    assert!(world.vault.wrong.is_empty());
+}
+
+#[test]
+fn a_write_whose_outcome_never_reached_the_app_gives_it_again_for_nothing() {
+    for (write, result) in WRITES {
+        let mut world = World::usual();
+        assert_eq!(world.call(write()).name(), result);
+        world.prepare(ms(100));
+        world.session.outcome_arrived(false);
+        assert_eq!(world.session.receipt(), world.seen.receipt);
+        assert_eq!(world.call(write()).name(), result);
+        assert_eq!((world.vault.version, world.vault.wrong.len()), (2, 0));
+    }
+}
+
+#[test]
+fn a_typo_that_is_typed_again_hears_the_present_count() {
+    let mut world = World::usual();
+    world.conduct = at_finish(|vault, call, _| Some(vault.serve(call)).and(None));
+    assert_eq!(world.recover("first typo").name(), "unknown");
+    // They are another device's, so this phone cannot know the count by itself.
+    let mut other = World::new(2, NONE, at_home());
+    std::mem::swap(&mut world.vault, &mut other.vault);
+    (0..8).for_each(|_| assert_eq!(other.recover("typo").name(), "wrong"));
+    (world.vault, world.conduct) = (other.vault, honest());
+    let outcome = world.recover("first typo");
+    assert!(
+        matches!(outcome, Outcome::Wrong { guesses_left: 1 }),
+        "{outcome:?}"
+    );
+}
+
+#[test]
+fn a_typo_that_is_typed_again_at_a_new_cost_is_the_same_guess() {
+    let mut world = World::usual();
+    world.conduct = at_finish(|vault, call, _| Some(vault.serve(call)).and(None));
+    assert_eq!(world.recover("typo").name(), "unknown");
+    world.vault.write(Some(record(PASSWORD, DEARER, KEY)));
+    world.conduct = honest();
+    world.session.renew(credentials()).unwrap();
+    assert_eq!(world.recover("typo").name(), "wrong");
+    assert_eq!(world.vault.wrong.len(), 1);
+}
+
+#[test]
+fn neither_a_second_try_nor_a_second_stretch_gets_a_deadline_of_its_own() {
+    for (cost, slow_call, stretches) in [(Stretching::CHEAP, 1, 2), (DEARER, 0, 3)] {
+        let deadline = ms(4000);
+        let mut world = World::new(
+            1,
+            NONE,
+            Options {
+                deadline,
+                ..at_home()
+            },
+        );
+        world.vault.write(Some(record(PASSWORD, cost, KEY)));
+        world.stretching_takes = ms(100);
+        // One call is answered after 3 s, and no call after it at all.
+        let mut calls = Vec::new();
+        world.conduct = Box::new(move |vault, call| {
+            if !calls.contains(&call.to_vec()) {
+                calls.push(call.to_vec());
+            }
+            match calls.len() - 1 {
+                number if number == slow_call => vec![(ms(3000), vault.serve(call).1)],
+                _ if is_finish(call) => Vec::new(),
+                _ => vec![vault.serve(call)],
+            }
+        });
+        assert_eq!(world.call(change()).name(), "unknown");
+        assert_eq!(world.now, deadline + ms(100) * stretches);
+    }
+}
