@@ -12,6 +12,8 @@ pub const COMMIT: Duration = ms(110);
 pub const SITE_DISTANCE: Duration = ms(80);
 /// Until a round trip has been measured, the link is taken for a poor one.
 pub const UNMEASURED: Duration = ms(300);
+/// A reply that seems later than this has waited out an outage, or a phone that was frozen. It measures nothing.
+pub const LONGEST_ROUND_TRIP: Duration = ms(2000);
 
 /// Between the copies of a datagram, so that one burst of loss does not take them all.
 pub const COPY_SPACING: Duration = ms(25);

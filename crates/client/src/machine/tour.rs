@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::timing::{AFTER_FAILURE, AFTER_OVERLOAD, SITE_DISTANCE};
+use super::timing::{AFTER_FAILURE, AFTER_OVERLOAD, LONGEST_ROUND_TRIP, SITE_DISTANCE};
 use super::{Fleet, GatewayId, Turn};
 use crate::Gateway;
 
@@ -146,7 +146,10 @@ impl Tour {
     pub fn measured(&mut self, gateway: GatewayId, took: Duration) {
         let at = self.position(gateway);
         let stop = &mut self.stops[at];
-        (stop.dead, stop.round_trip) = (false, Some(stop.round_trip.unwrap_or(took).min(took)));
+        stop.dead = false;
+        if took <= LONGEST_ROUND_TRIP {
+            stop.round_trip = Some(stop.round_trip.unwrap_or(took).min(took));
+        }
     }
 
     pub fn go_to(&mut self, gateway: GatewayId) {

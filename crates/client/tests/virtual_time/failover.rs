@@ -2,13 +2,14 @@
 
 use std::collections::HashSet;
 
+use hushvault_client::machine::AppRequest;
 use hushvault_client::{Options, Outcome};
 use hushvault_edge::packet::Packet;
 use hushvault_protocol::wire::Hint;
 
 use crate::requests::{enroll, key_of};
 use crate::vault::{KEY, PASSWORD};
-use crate::world::{HOME, Mood, NONE, World, at_home, is_finish, ms};
+use crate::world::{GOOD, HOME, Link, Mood, NONE, World, at_home, is_finish, ms};
 
 const NO_MAJORITY: Mood = Mood::Says(Hint::NoMajority);
 
@@ -202,4 +203,37 @@ fn a_call_that_three_gateways_have_had_no_room_for_keeps_to_them() {
         let sites = HashSet::<_>::from_iter(packets.map(|(_, gateway, _)| gateway.site));
         assert_eq!(sites.len(), 3);
     }
+}
+
+/// The app is frozen while the person fetches their password from another, and its first call is answered meanwhile.
+#[test]
+fn a_phone_that_was_frozen_in_a_call_leaves_a_silent_site_as_one_that_has_measured_nothing() {
+    for (frozen, https_only) in [(2500, false), (9000, false), (9000, true), (600_000, false)] {
+        let options = Options {
+            https_only,
+            ..at_home()
+        };
+        let mut world = World::new(1, GOOD, options);
+        world.run(AppRequest::Prepare, ms(50));
+        world.now += ms(frozen);
+        world.idle(ms(100));
+        world.idle(ms(1000));
+        world.mood = Box::new(|gateway, _| match gateway.site {
+            HOME => Mood::Paused,
+            _ => Mood::Serving,
+        });
+        let wait = world.wait_for_key();
+        assert!(wait < ms(2000), "frozen for {frozen} ms: {wait:?}");
+    }
+}
+
+#[test]
+fn a_link_whose_round_trip_is_too_long_to_believe_still_serves() {
+    let link = Link {
+        round_trip_ms: 2500..=3000,
+        ..NONE
+    };
+    let mut world = World::new(1, link, at_home());
+    assert_eq!(key_of(world.recover(PASSWORD)), KEY);
+    assert_eq!(key_of(world.recover(PASSWORD)), KEY);
 }
