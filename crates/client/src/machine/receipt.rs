@@ -51,6 +51,11 @@ impl Receipt {
         self.0.extract_if(.., |entry| entry.share == share).next()
     }
 
+    /// A write has replaced this version, so none that was made against it or an earlier one matters any more.
+    pub fn remove_through(&mut self, version: Version) {
+        self.0.retain(|entry| entry.version > version);
+    }
+
     /// Adds the entries of an earlier receipt that this one lacks.
     pub fn add(&mut self, Self(mut earlier): Self) {
         let has_latest = self.0.iter().any(|own| own.is_latest);

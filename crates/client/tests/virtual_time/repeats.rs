@@ -237,3 +237,25 @@ fn neither_a_second_try_nor_a_second_stretch_gets_a_deadline_of_its_own() {
         assert_eq!(world.now, deadline + ms(100) * stretches);
     }
 }
+
+#[test]
+fn an_erasure_stays_in_doubt_when_another_try_hears_that_there_is_no_account() {
+    let mut world = World::usual();
+    lose_the_answer(&mut world, erase());
+    assert_eq!(world.recover(PASSWORD).name(), "no_account");
+    assert_eq!(world.session.receipt(), world.seen.receipt);
+    assert_eq!(world.call(erase()).name(), "erased");
+}
+
+#[test]
+fn a_change_that_is_found_to_have_taken_effect_leaves_no_receipt_for_the_writes_that_it_overtook() {
+    let mut world = World::usual();
+    world.conduct = at_finish(|_, _, _| None);
+    assert_eq!(world.call(erase()).name(), "unknown");
+    lose_the_answer(&mut world, change());
+    assert!(is_refused(
+        &world.recover(PASSWORD),
+        Obstacle::EarlierChange
+    ));
+    assert_eq!(world.session.receipt(), None);
+}

@@ -12,7 +12,7 @@ use hushvault_protocol::token::Denial;
 use hushvault_protocol::wire::{
     Aim, Answer, Finish, Hint, NewRecord, Objection, Purpose, Reply, Try,
 };
-use hushvault_protocol::{EnrollmentId, FleetId, GUESSES, Version};
+use hushvault_protocol::{FleetId, GUESSES, Version};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
@@ -36,8 +36,12 @@ pub struct Vault {
     pub wrong: HashSet<Share>,
     /// The count that each wrong try left.
     left: HashMap<Share, u8>,
-    changed: HashSet<Share>,
-    enrollment: Option<EnrollmentId>,
+    pub changed: HashSet<Share>,
+    pub last_change: Option<Share>,
+    /// The ids of the enrollments and the resets that have taken effect.
+    done: HashSet<[u8; 16]>,
+    /// By version.
+    pub records: Vec<Option<NewRecord>>,
     /// Said to the next call in place of the truth, which is then not carried out.
     pub say: Option<Answer>,
     pub forges_its_proof: bool,
@@ -88,17 +92,20 @@ pub fn denied() -> Answer {
 
 impl Vault {
     pub fn enrolled(seed: u64) -> Self {
+        let record = Some(record(PASSWORD, Stretching::CHEAP, KEY));
         Self {
             unsealer: unsealer(1),
             random: StdRng::seed_from_u64(seed),
-            record: Some(record(PASSWORD, Stretching::CHEAP, KEY)),
+            records: vec![None, record.clone()],
+            record,
             version: 1,
             era: 0,
             locked: false,
             wrong: HashSet::new(),
             left: HashMap::new(),
             changed: HashSet::new(),
-            enrollment: None,
+            last_change: None,
+            done: HashSet::new(),
             say: None,
             forges_its_proof: false,
             opens: 0,
@@ -107,7 +114,25 @@ impl Vault {
     }
 
     pub fn write(&mut self, record: Option<NewRecord>) {
-        (self.record, self.version, self.enrollment) = (record, self.version + 1, None);
+        self.records.push(record.clone());
+        (self.record, self.version) = (record, self.version + 1);
+    }
+
+    pub fn count(&mut self, wrong: Share) {
+        self.wrong.insert(wrong);
+        self.left.insert(wrong, self.guesses_left());
+        self.locked = self.guesses_left() == 0;
+    }
+
+    /// `None` unless it is a `Finish`.
+    pub fn try_in(&self, call: &[u8]) -> Option<Option<Try>> {
+        let Envelope::Finish(envelope) = Envelope::of(call)? else {
+            return None;
+        };
+        match self.unsealer.finish::<Contents>(envelope)?.1.message? {
+            Finish::Try(tried) => Some(Some(tried)),
+            _ => Some(None),
+        }
     }
 
     pub fn shares(&self) -> HashSet<Share> {
@@ -162,7 +187,7 @@ impl Vault {
         )
     }
 
-    fn guesses_left(&self) -> u8 {
+    pub fn guesses_left(&self) -> u8 {
         GUESSES - self.wrong.len() as u8
     }
 
@@ -212,7 +237,7 @@ impl Vault {
             Finish::Try(tried) if self.changed.contains(&tried.share) => Answer::Changed,
             _ if self.locked => Answer::Locked,
             Finish::Try(tried) if is_current => self.judge(&exchange.unwrap(), tried),
-            Finish::Enroll(enroll) if self.enrollment == Some(enroll.id) => Answer::Enrolled {
+            Finish::Enroll(enroll) if self.done.contains(&enroll.id.0) => Answer::Enrolled {
                 guesses_left: self.guesses_left(),
             },
             Finish::Enroll(_) if self.record.is_some() => Answer::Exists,
@@ -221,11 +246,12 @@ impl Vault {
             },
             Finish::Enroll(enroll) => {
                 self.write(Some(enroll.record));
-                self.enrollment = Some(enroll.id);
+                self.done.insert(enroll.id.0);
                 Answer::Enrolled {
                     guesses_left: self.guesses_left(),
                 }
             }
+            Finish::Reset(reset) if self.done.contains(&reset.id.0) => Answer::Changed,
             Finish::Reset(reset) if is_current => {
                 if !self
                     .record
@@ -237,12 +263,14 @@ impl Vault {
                     return Answer::Invalid(Objection::OtherKey);
                 }
                 self.write(Some(reset.record));
+                self.done.insert(reset.id.0);
                 Answer::Changed
             }
             Finish::Delete => {
                 self.locked = true;
                 Answer::Locked
             }
+            Finish::Try(_) | Finish::Reset(_) if self.record.is_none() => Answer::NoAccount,
             Finish::Try(_) | Finish::Reset(_) => Answer::Again,
         }
     }
@@ -250,9 +278,7 @@ impl Vault {
     fn judge(&mut self, exchange: &BoxExchange, tried: Try) -> Answer {
         let (expected, reply) = exchange.finish(&binding(), &tried.share).unwrap();
         if expected.expose() != tried.proof.expose() {
-            self.wrong.insert(tried.share);
-            self.left.insert(tried.share, self.guesses_left());
-            self.locked = self.guesses_left() == 0;
+            self.count(tried.share);
             return Answer::Wrong {
                 guesses_left: self.guesses_left(),
             };
@@ -275,6 +301,7 @@ impl Vault {
             Aim::Erase => self.write(None),
         }
         self.changed.insert(tried.share);
+        self.last_change = Some(tried.share);
         Answer::Changed
     }
 }

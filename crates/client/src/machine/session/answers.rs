@@ -206,7 +206,13 @@ impl State {
                 self.ticket = None;
                 Some(self.fail(Obstacle::Overtaken))
             }
-            (_, Answer::NoAccount) => self.wrote(Outcome::NoAccount),
+            // Earlier tries stay in doubt: one of them may be what erased the record.
+            (_, Answer::NoAccount) => {
+                self.ticket = None;
+                self.doubted
+                    .retain(|(_, earlier)| earlier.share().is_some());
+                self.settle(Outcome::NoAccount)
+            }
             (_, Answer::Invalid(flaw)) => {
                 self.ticket = None;
                 self.settle(Outcome::Invalid {

@@ -113,6 +113,7 @@ impl State {
     /// A try of the receipt's has taken effect.
     pub(super) fn earlier_took_effect(&mut self, share: Share) -> Option<Ending> {
         let (entry, running) = (self.receipt.remove(share)?, self.running.as_ref()?);
+        self.receipt.remove_through(entry.version);
         let (reason, resumes) = (
             Obstacle::EarlierChange,
             running.operation.goal == Goal::Resume,
