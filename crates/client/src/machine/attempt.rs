@@ -21,6 +21,8 @@ pub struct Attempt {
     pub last_finish: Option<SealedCall>,
     /// Of the record that the last `Finish` of a try was proved against.
     pub version: Version,
+    /// The earliest that it may have replaced.
+    pub first_version: Option<Version>,
     /// Another write has left the phone since this one did, and may have replaced its record.
     pub is_followed: bool,
 }
@@ -54,6 +56,7 @@ impl Attempt {
             unsettled: 0,
             last_finish: None,
             version: 0,
+            first_version: None,
             is_followed: false,
         }
     }

@@ -2,6 +2,7 @@
 
 use hushvault_client::machine::AppRequest;
 use hushvault_client::{BackupKey, Obstacle, Options, Outcome, Stretching};
+use hushvault_protocol::wire::Answer;
 
 use crate::hostile::{at_finish, deliver_everything, is_unknown};
 use crate::requests::{DEARER, change_to, key_of};
@@ -258,4 +259,36 @@ fn a_change_that_is_found_to_have_taken_effect_leaves_no_receipt_for_the_writes_
         Obstacle::EarlierChange
     ));
     assert_eq!(world.session.receipt(), None);
+}
+
+#[test]
+fn a_change_that_a_later_write_has_followed_is_never_made_anew() {
+    let mut world = World::usual();
+    lose_the_answer(&mut world, change());
+    let password = typed(NEW);
+    lose_the_answer(
+        &mut world,
+        AppRequest::ReplaceKey {
+            password,
+            key: BackupKey::new(KEY),
+        },
+    );
+    for _ in 0..3 {
+        assert!(is_unknown(&world.call(change()), Obstacle::EarlierChange));
+    }
+    assert!(world.vault.wrong.is_empty());
+}
+
+#[test]
+fn a_write_that_was_proved_against_two_versions_is_followed_by_one_to_the_second() {
+    let mut world = World::usual();
+    // It takes effect, another box says `again`, and its second `Finish` gets no answer.
+    world.conduct = at_finish(|vault, call, earlier| {
+        vault.serve(call);
+        vault.say = (earlier == 0).then_some(Answer::Again);
+        (earlier == 0).then(|| vault.serve(call).1)
+    });
+    assert_eq!(world.call(replace()).name(), "unknown");
+    lose_the_answer(&mut world, erase());
+    assert!(is_unknown(&world.call(replace()), Obstacle::EarlierChange));
 }

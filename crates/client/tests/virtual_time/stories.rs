@@ -400,8 +400,8 @@ impl Story {
 
     fn close(&mut self, at: usize, outcome: &Outcome) {
         use Outcome::{Changed, Enrolled, Erased, Locked, NoAccount, Refused, Unknown};
-        self.typed[at].is_open =
-            matches!(outcome, Unknown { reason } if *reason != Obstacle::EarlierChange);
+        self.typed[at].is_open = matches!(outcome, Unknown { reason }
+            if *reason != Obstacle::EarlierChange || !matches!(self.typed[at].wish, Wish::Replace(..)));
         self.typed[at].is_refused = matches!(outcome, Refused { .. } | NoAccount);
         // After a write of its own is acknowledged, an account starts afresh.
         if matches!(outcome, Changed | Erased | Enrolled { .. } | Locked) {

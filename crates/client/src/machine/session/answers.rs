@@ -135,7 +135,11 @@ impl State {
                     _ => Obstacle::Overtaken,
                 };
                 self.ticket = None;
-                self.settle(Outcome::Unknown { reason })
+                match running.operation.goal {
+                    // These have done away with their own password, so they must not be made anew.
+                    Goal::ChangePassword | Goal::Erase => Some(self.fail(reason)),
+                    _ => self.settle(Outcome::Unknown { reason }),
+                }
             }
             (
                 Deed::Try {

@@ -94,6 +94,7 @@ impl State {
         if attempt.version >= highest {
             // If it takes effect from here on, it does so after every write that has.
             (running.standing, attempt.is_followed) = (Standing::Alive, false);
+            attempt.first_version = Some(highest);
         } else if running.operation.goal == Goal::Recover {
             // It was never counted, so a second `x` is no second guess.
             (running.standing, running.attempt) = (Standing::New, None);
