@@ -15,4 +15,6 @@ No other request sends a password that a change in doubt may have replaced, unti
 While a try is in doubt the `Account` holds a plain hash of its passwords, beside the stretched password that it held before.
 A repeated `replace_key` or `erase` that another write has overtaken is now `refused`, where it used to go on against the new record.
 
-**Test.** `crates/client/tests/virtual_time/repeats.rs`, and `a_recall_waits_for_a_barrier_and_hears_the_present_count_or_version` in the kernel.
+**Test.** `crates/client/tests/virtual_time/repeats.rs`, `a_recall_waits_for_a_barrier_and_hears_the_present_count_or_version` in the kernel, and the script of cases.
+`stories.rs` tells seeded stories that mix lost and late answers, renewals, cancels, new costs, rivals and restarts. It found two faults in the first form of this fix, and each has a test in `repeats.rs`:
+a `no_account` made the `Account` forget its other tries in doubt, and a receipt kept writes that an earlier change was known to have overtaken.

@@ -47,6 +47,8 @@ struct Watched {
     took_effect: bool,
     outcome_was_lost: bool,
     receipt: Option<String>,
+    /// The same, with what the call has settled.
+    receipt_if_lost: Option<String>,
 }
 
 impl Watch {
@@ -64,9 +66,13 @@ impl Watch {
         watched.is_in_doubt || watched.took_effect
     }
 
-    /// [`Account::receipt`], as it was when the latest call ended.
+    /// As [`Account::receipt`].
     pub fn receipt(&self) -> Option<String> {
-        self.lock().receipt.clone()
+        let watched = self.lock();
+        match watched.outcome_was_lost {
+            true => watched.receipt_if_lost.clone(),
+            false => watched.receipt.clone(),
+        }
     }
 
     fn lock(&self) -> MutexGuard<'_, Watched> {
@@ -341,15 +347,18 @@ impl Account {
             Enrolled { .. } | Changed | Erased | Wrong { .. } | Locked
         );
         self.set_watch(matches!(outcome, Unknown { .. }), took_effect);
-        match &self.watch {
-            Some(watch) => watch.lock().receipt = self.session.receipt(),
-            None => self.session.outcome_arrived(true),
+        if self.watch.is_none() {
+            self.session.outcome_arrived(true);
         }
     }
 
     fn set_watch(&self, is_in_doubt: bool, took_effect: bool) {
-        if let Some(watch) = self.watch.as_ref().filter(|_| !self.only_looks) {
-            let mut watched = watch.lock();
+        let Some(mut watched) = self.watch.as_ref().map(Watch::lock) else {
+            return;
+        };
+        watched.receipt = self.session.receipt();
+        watched.receipt_if_lost = self.session.receipt_if_lost();
+        if !self.only_looks {
             (watched.is_in_doubt, watched.took_effect) = (is_in_doubt, took_effect);
         }
     }

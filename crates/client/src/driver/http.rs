@@ -21,12 +21,17 @@ use rustls::crypto::{CryptoProvider, aws_lc_rs};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, ServerName};
 use rustls::{ClientConfig, RootCertStore};
+use tokio::io::AsyncReadExt;
 use tokio_rustls::TlsConnector;
 
 use super::last_flight::LastFlight;
 use super::transport::{Connection, Post, Stream};
 use crate::machine::{Failure, GatewayId};
 use crate::{BadFleet, FleetFile};
+
+/// On one connection: room for a fleet file, or some hundreds of replies. HTTP and TLS both allow endless filler, and
+/// while the phone reads that it would hear no other gateway, and no timer.
+const MOST_READ: u64 = 4 * signed_file::MAX_LEN as u64;
 
 pub struct Http {
     tls: TlsConnector,
@@ -137,6 +142,8 @@ impl Http {
         stream: Box<dyn Stream>,
         origin: &Origin,
     ) -> io::Result<Box<Exchanger>> {
+        let (reader, writer) = tokio::io::split(stream);
+        let stream = Box::new(tokio::io::join(reader.take(MOST_READ), writer));
         let stream: Box<dyn Stream> = match &origin.tls_name {
             Some(name) => {
                 let handshake = self.tls.connect(name.clone(), LastFlight::new(stream));

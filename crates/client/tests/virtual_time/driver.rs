@@ -1,6 +1,7 @@
 //! The tokio driver, on pipes in memory and a paused clock. The fleet's tests run it on real sockets.
 
 use std::io;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -17,7 +18,7 @@ use tokio_rustls::TlsAcceptor;
 
 use crate::requests::key_of;
 use crate::vault::{KEY, PASSWORD, Vault};
-use crate::world::{at_home, credentials, fleet_file, ms};
+use crate::world::{HOME, at_home, credentials, fleet_file, ms};
 
 /// A network without datagrams.
 #[derive(Clone)]
@@ -32,6 +33,36 @@ enum Server {
     /// It closes each connection after one response, without saying so.
     Plain,
     Tls(TlsAcceptor),
+    /// The home site's gateways do this, and the others are plain.
+    Hostile(Babble),
+}
+
+/// It writes a start, and then one piece again and again.
+#[derive(Clone)]
+struct Babble {
+    start: &'static [u8],
+    piece: &'static [u8],
+    pause: Option<Duration>,
+    /// The most that a phone has taken on one connection.
+    taken: Arc<AtomicUsize>,
+}
+
+impl Babble {
+    /// A paused clock stands still while it floods, so it must end by itself.
+    const MOST: usize = 4 << 20;
+
+    async fn serve(self, mut stream: impl AsyncRead + AsyncWrite + Unpin) -> io::Result<()> {
+        stream.read_u8().await?;
+        stream.write_all(self.start).await?;
+        for taken in (0..Self::MOST).step_by(self.piece.len()) {
+            stream.write_all(self.piece).await?;
+            self.taken.fetch_max(taken, Relaxed);
+            if let Some(pause) = self.pause {
+                sleep(pause).await;
+            }
+        }
+        Ok(())
+    }
 }
 
 impl Network {
@@ -84,13 +115,16 @@ impl Transport for Network {
         Box::pin(async { Err(io::ErrorKind::Unsupported.into()) })
     }
 
-    fn connect(&self, _: Route) -> Pending<Connection> {
+    fn connect(&self, route: Route) -> Pending<Connection> {
         let (network, (ours, theirs)) = (self.clone(), tokio::io::duplex(1 << 16));
         match self.server.clone() {
             Server::AppsOwnStack => {
                 return Box::pin(async { Ok(Connection::Stack(Box::new(network))) });
             }
-            Server::Plain => tokio::spawn(network.serve(theirs, 1)),
+            Server::Hostile(babble) if route.to_site == Some(HOME) => {
+                tokio::spawn(babble.serve(theirs))
+            }
+            Server::Plain | Server::Hostile(_) => tokio::spawn(network.serve(theirs, 1)),
             Server::Tls(tls) => {
                 tokio::spawn(async move { network.serve(tls.accept(theirs).await?, 99).await })
             }
@@ -207,6 +241,72 @@ async fn the_watch_says_whether_a_dropped_call_may_have_been_committed() {
             counted && !ended,
             "{dropped_after:?}"
         );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_watch_has_the_receipt_of_a_write_whose_call_was_dropped_or_whose_outcome_was_lost() {
+    for dropped_after in [50, 1000] {
+        let (mut account, network) = Network::phone(Server::AppsOwnStack, fleet_file(), at_home());
+        let (watch, (keep, kept)) = (account.watch(), std::sync::mpsc::channel());
+        account.on_receipt(move |receipt| keep.send(receipt.to_owned()).unwrap());
+        account.prepare().await;
+        let mut erasing = Box::pin(account.erase(Password::new(PASSWORD)));
+        while network.vault.lock().unwrap().record.is_some() {
+            assert!(timeout(ms(1), &mut erasing).await.is_err());
+        }
+        let ended = timeout(ms(dropped_after), erasing).await.is_ok();
+        assert_eq!(
+            (ended, watch.receipt().is_none()),
+            (dropped_after > 50, ended)
+        );
+        assert_eq!(account.status().await.name(), "no_account");
+        assert!(watch.outcome_was_lost());
+        assert_eq!(watch.receipt(), Some(kept.try_recv().unwrap()));
+        assert_eq!(
+            account.erase(Password::new(PASSWORD)).await.name(),
+            "erased"
+        );
+        assert_eq!(watch.receipt(), None);
+    }
+}
+
+/// The client offers only HTTP/1.1, so to it HTTP/2 is one more kind of junk.
+#[tokio::test(start_paused = true)]
+async fn a_site_that_babbles_without_end_is_left_and_little_of_it_is_read() {
+    let settings = b"\0\0\0\x04\0\0\0\0\0";
+    let chunked = b"HTTP/1.1 200 OK\r\ntransfer-encoding: chunked\r\n\r\n";
+    let babbles: [(&[u8], &[u8]); 8] = [
+        (settings, settings),
+        (settings, b"\0\0\x08\x06\0\0\0\0\0pingping"),
+        (
+            b"HTTP/1.1 101 Switching Protocols\r\nupgrade: h2c\r\n\r\n",
+            settings,
+        ),
+        (b"", b"HTTP/1.1 100 Continue\r\n\r\n"),
+        (b"HTTP/1.1 200 OK\r\nlong: ", b"longer and "),
+        (
+            b"HTTP/1.1 200 OK\r\ncontent-length: 999999999999\r\n\r\n",
+            b"more and ",
+        ),
+        (chunked, b"1\r\nx\r\n"),
+        (chunked, b"0000000000"),
+    ];
+    for (start, piece) in babbles {
+        for pause in [None, Some(ms(100))] {
+            let taken = Arc::new(AtomicUsize::new(0));
+            let babble = Babble {
+                start,
+                piece,
+                pause,
+                taken: taken.clone(),
+            };
+            let fleet = at_url("http://vault.example");
+            let (mut account, _) = Network::phone(Server::Hostile(babble), fleet, at_home());
+            assert_eq!(key_of(account.recover(Password::new(PASSWORD)).await), KEY);
+            let (taken, piece) = (taken.load(Relaxed), piece.escape_ascii());
+            assert!(taken < Babble::MOST / 4, "{taken} bytes of {piece}");
+        }
     }
 }
 
