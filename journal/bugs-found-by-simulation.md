@@ -65,7 +65,7 @@ those now has a unit test in the core, which fails with its bug put back.
 ## Not fixed
 
 A chip that accepts an order which never reaches a majority has left its era for good. The others go on serving, and that
-box gets its seat back only by another reopening, which `reopen --stranded` asks for.
+box gets its seat back only by another reopening, which `reopen --stranded` asks for. [This was mended later](bugs/stale-order-strands-boxes.md).
 
 ## Can the checks fail?
 

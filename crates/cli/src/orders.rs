@@ -93,6 +93,9 @@ pub enum Proposal {
         /// Name none of these seats, such as those that show the freshest copy and never open it.
         #[arg(long, value_name = "SEATS", value_delimiter = ',')]
         without: Vec<u8>,
+        /// Propose it though the vault serves, to bring back stranded boxes. It lapses as soon as a log grows.
+        #[arg(long)]
+        stranded: bool,
     },
     /// Retire a seat's chip, and give the seat to a new one.
     NewChip {
@@ -263,11 +266,16 @@ pub fn gather(paths: &[PathBuf]) -> Result<OrderFile> {
 
 async fn propose(admins: &Admins, proposal: Proposal) -> Result<OrderFile> {
     let change = match proposal {
-        Proposal::Reopen { after, without } => {
+        Proposal::Reopen {
+            after,
+            without,
+            stranded,
+        } => {
             return OrderFile::propose_reopening(
                 admins,
                 read_all(&after)?,
                 &without.into_iter().collect(),
+                stranded,
             )
             .await;
         }

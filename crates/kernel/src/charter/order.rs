@@ -229,6 +229,12 @@ impl<T: Order> Signed<T> {
 }
 
 impl SignedOrder {
+    /// For whoever has all of log 0, which decides who is in office. A succession that it lacks was signed and never
+    /// carried out, and gives its heirs no say.
+    pub(crate) fn check_office(&self, in_force: &InForce) -> Result<(), OrderError> {
+        self.check(&in_force.after(self.order.roster.as_ref(), &[]))
+    }
+
     pub fn verify(&self, in_force: &InForce, roster_key: &[u8; 32]) -> Result<(), OrderError> {
         if self.order.fleet != in_force.fleet {
             return Err(OrderError::OtherFleet);

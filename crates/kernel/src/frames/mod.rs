@@ -12,7 +12,7 @@ pub use self::batch::Usage;
 pub(crate) use self::raft_frame::{Kind, RaftFrame, Snapshot};
 pub use self::wire::{Parcel, Wire};
 use crate::base::hardware::Position;
-use crate::base::{LOGS, Signature};
+use crate::base::{LOGS, Seat, Signature};
 use crate::charter::order::{Incarnation, OrderId};
 use crate::ledger::blocks::Tip;
 
@@ -28,6 +28,8 @@ pub(crate) enum Frame {
     Join(Join),
     /// The sender's chip has accepted this order.
     Accepted(OrderId, Signature),
+    /// The chip in this seat would accept this order now.
+    Willing(OrderId, Seat),
 }
 
 /// An incarnation asks to become a learner, and then for its box's seat.

@@ -39,7 +39,11 @@ impl Replica {
         let checked = is_in_copy
             .then_some(())
             .ok_or(OrderError::LedgerAhead(self.log));
-        match reopened.opening.check(cx, &in_force).and(checked) {
+        let in_office = match self.log {
+            0 => reopened.opening.signed.check_office(&in_force),
+            _ => Ok(()),
+        };
+        match (reopened.opening.check(cx, &in_force).and(checked)).and(in_office) {
             Ok(()) => self
                 .consensus
                 .open(cx, reopened.copy, &reopened.opening, true),

@@ -7,6 +7,7 @@ use crate::base::LOGS;
 use crate::consensus::opening::Opening;
 use crate::context::host::{Effect, Host};
 use crate::disk::journal::{Done, Found, Job, JournalDone, JournalJob};
+use crate::frames::Frame;
 use crate::operator::Notice;
 use crate::replica::Reopened;
 
@@ -60,8 +61,8 @@ impl<H: Host> Vault<H> {
             era: self.era,
             edits: [0; LOGS],
         };
-        let job = if let Some(order) = self.submitted.take() {
-            Job::Accept(Box::new(order))
+        let job = if let Some(job) = self.canvass.next_job(&self.cx, self.era) {
+            job
         } else if let Some(opening) = &mut self.opening
             && let Some(log) = opening.to_open.pop()
         {
@@ -129,6 +130,11 @@ impl<H: Host> Vault<H> {
                     log.synced(&mut self.cx, edits);
                 }
             }
+            Done::Willing(signed) => {
+                let (order, seat) = (signed.order.id(), self.cx.me.seat());
+                self.canvass.heard(&self.cx, seat, order);
+                self.cx.broadcast(&Frame::Willing(order, seat));
+            }
             Done::Accepted(signed, signature) if signed.order.era >= self.era => {
                 let opening = Opening::new(*signed, Some(signature));
                 let (era, order) = (opening.era(), opening.id);
@@ -139,6 +145,7 @@ impl<H: Host> Vault<H> {
             }
             Done::Accepted(..) => {}
             Done::Refused(order, error) => {
+                self.canvass.refused(order.order.id());
                 self.follow(*order);
                 self.refused_order = Some(error);
                 self.cx.notice(Notice::RefusedOrder(error));

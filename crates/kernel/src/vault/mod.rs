@@ -1,5 +1,6 @@
 //! The vault: one box's five logs, its era and its journal. Events go in and effects come out.
 
+mod canvass;
 mod journaling;
 mod orders;
 mod saving;
@@ -11,12 +12,13 @@ use std::time::Duration;
 
 use hushvault_protocol::wire::Hint;
 
+use self::canvass::Canvass;
 use self::journaling::Journaling;
 use self::saving::Saving;
 use crate::base::tuning::{ANNOUNCE_TICKS, Tuning};
 use crate::base::{LOGS, RequestId, Seat};
 use crate::charter::amendment::Tenure;
-use crate::charter::order::{Incarnation, OrderError, Roster, SignedOrder};
+use crate::charter::order::{Incarnation, OrderError, Roster};
 use crate::consensus::opening::Opening;
 use crate::consensus::{Joiners, Reach, Touch};
 use crate::context::host::{Effect, Host};
@@ -81,8 +83,7 @@ pub struct Vault<H> {
     stopping: bool,
     saving: Saving,
     journal: Journaling,
-    /// An order that waits for the chip.
-    submitted: Option<SignedOrder>,
+    canvass: Canvass,
     refused_order: Option<OrderError>,
     opening: Option<Opening>,
 }
@@ -113,7 +114,7 @@ impl<H: Host> Vault<H> {
             stopping: false,
             saving: Saving::Idle(now),
             journal: Journaling::new(found, now),
-            submitted: None,
+            canvass: Canvass::default(),
             refused_order: None,
             opening: None,
         }
@@ -385,8 +386,14 @@ impl<H: Host> Vault<H> {
             Frame::Join(join) if join.incarnation.seat() == from => {
                 self.joiners.heard(&self.cx, join)
             }
-            Frame::Accepted(order, signature) => self.count_acceptance(order, from, signature),
-            Frame::Join(_) | Frame::Host => {}
+            Frame::Willing(order, seat) if seat == from => {
+                self.canvass.heard(&self.cx, from, order)
+            }
+            Frame::Accepted(order, signature) => {
+                self.canvass.heard(&self.cx, from, order);
+                self.count_acceptance(order, from, signature)
+            }
+            Frame::Join(_) | Frame::Willing(..) | Frame::Host => {}
         }
     }
 

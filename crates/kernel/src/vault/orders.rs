@@ -15,6 +15,9 @@ impl<H: Host> Vault<H> {
     pub fn submit(&mut self, signed: SignedOrder) -> Result<(), OrderError> {
         // Accepting is only a promise. Whoever opens a log checks the order again, against its copy.
         signed.verify(self.in_force(), &self.cx.keys.roster_key())?;
+        if self.serves() {
+            signed.check_office(self.in_force())?;
+        }
         // Incarnations are random, so no order that was signed before this start can name this one.
         if !signed.order.incarnations.contains(&self.cx.me) {
             return Err(OrderError::NotNamed);
@@ -27,7 +30,8 @@ impl<H: Host> Vault<H> {
             self.follow(signed);
             return Err(OrderError::OldEra(self.era));
         }
-        (self.submitted, self.refused_order) = (Some(signed), None);
+        self.canvass.begin(signed);
+        self.refused_order = None;
         Ok(())
     }
 

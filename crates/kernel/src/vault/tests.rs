@@ -1,13 +1,18 @@
+use std::cell::Cell;
+use std::rc::Rc;
+
 use super::*;
 use crate::base::Signature;
 use crate::base::hardware::{Marks, Position};
+use crate::charter::order::{OrderId, SignedOrder};
 use crate::disk::journal::{Done, Job, JournalJob};
 use crate::fixtures::{context, order};
+use crate::policy::Policy;
 
 const NAMED: Position = Position { term: 1, index: 9 };
 
-/// Which copy a box asks its journal for, once the other two chips have accepted an order that its own refused.
-fn copy_read(own: Position) -> Option<Position> {
+/// Box 0 of three, with an order for the named copies.
+fn box_with(own: Position, clock: Rc<Cell<Duration>>) -> (Vault<Policy>, SignedOrder, Found) {
     let (cx, found) = (
         context(3),
         Found {
@@ -21,16 +26,19 @@ fn copy_read(own: Position) -> Option<Position> {
         keys,
         tenure: Tenure::default(),
         entropy: [0; 32],
-        clock: Box::new(Duration::default),
+        clock: Box::new(move || clock.get()),
         tuning: Tuning::default(),
         found,
         ledgers,
     };
-    let (mut vault, signed) = (
-        Vault::new(start, context(3).host),
-        order(&cx, [NAMED; LOGS]),
-    );
-    vault.submitted = Some(signed.clone());
+    let vault = Vault::new(start, context(3).host);
+    (vault, order(&cx, [NAMED; LOGS]), found)
+}
+
+/// Which copy a box asks its journal for, once the other two chips have accepted an order that its own refused.
+fn copy_read(own: Position) -> Option<Position> {
+    let (mut vault, signed, found) = box_with(own, Rc::default());
+    vault.canvass.begin(signed.clone());
     vault.poll();
     let id = Opening::new(signed.clone(), None).id;
     let result = Ok(Done::Refused(signed.into(), OrderError::MarkAhead(1)));
@@ -59,4 +67,38 @@ fn a_box_opens_the_named_copy_though_its_own_chip_refused_the_order() {
 fn a_box_that_lacks_the_named_copy_opens_its_older_one() {
     let older = Position { index: 5, ..NAMED };
     assert_eq!(copy_read(older), Some(older));
+}
+
+#[test]
+fn a_chip_accepts_an_order_only_while_a_majority_are_willing_to() {
+    let clock = Rc::<Cell<Duration>>::default();
+    let (mut vault, signed, found) = box_with(NAMED, clock.clone());
+    let id = signed.order.id();
+    // Its own chip is always willing.
+    let accepts = |vault: &mut Vault<Policy>| {
+        for _ in 0..3 {
+            vault.poll();
+            for effect in vault.cx.host.take_effects() {
+                match effect {
+                    crate::policy::Effect::Journal(JournalJob(Job::Accept(_))) => return true,
+                    crate::policy::Effect::Journal(JournalJob(Job::Consider(signed))) => {
+                        let result = Ok(Done::Willing(signed));
+                        vault.handle(Event::Journal(JournalDone { result, found }));
+                    }
+                    _ => {}
+                }
+            }
+        }
+        false
+    };
+    vault.receive(1, Frame::Willing(id, 1));
+    clock.set(Duration::from_secs(60));
+    vault.canvass.begin(signed);
+    assert!(!accepts(&mut vault), "that was long ago");
+    vault.receive(2, Frame::Willing(OrderId([1; 16]), 2));
+    assert!(!accepts(&mut vault), "that is another order");
+    vault.receive(2, Frame::Willing(id, 0));
+    assert!(!accepts(&mut vault), "that is its own word, sent back");
+    vault.receive(2, Frame::Willing(id, 2));
+    assert!(accepts(&mut vault));
 }

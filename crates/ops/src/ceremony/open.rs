@@ -73,6 +73,7 @@ impl Ceremony {
         let mut last_order: Option<(Reopening, Vec<Status>)> = None;
         // A box that has answered once stays a witness, though it falls silent.
         let mut witnesses = BTreeMap::new();
+        let mut last_why = None;
         loop {
             let answers = self.admins.reports().await;
             let heard = answers.iter().flatten();
@@ -96,9 +97,13 @@ impl Ceremony {
                     &scene.up,
                 ));
             }
-            match self.draft_without(&mut without, &scene.up, &witnesses) {
+            let drafted = self.draft_without(&mut without, &scene.up, &witnesses);
+            // Boxes answer at different moments, so a log that still grows can spoil one draft.
+            let why = drafted.as_ref().err().cloned();
+            let is_steady = std::mem::replace(&mut last_why, why) == last_why;
+            match drafted {
                 // With every box heard from, waiting can change nothing.
-                Err(why) if late || (due && scene.absent.is_empty()) => {
+                Err(why) if late || (due && is_steady && scene.absent.is_empty()) => {
                     bail!("the vault stays closed: {why}; {}", scene.trouble())
                 }
                 Ok(_) if late => bail!(

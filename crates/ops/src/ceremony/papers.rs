@@ -84,6 +84,7 @@ impl OrderFile {
         admins: &Admins,
         after: Vec<Self>,
         without: &BTreeSet<Seat>,
+        for_the_stranded: bool,
     ) -> Result<Self> {
         let reports = admins.signed_reports(None).await.into_iter();
         let (witnesses, heard): (_, Vec<_>) =
@@ -91,7 +92,7 @@ impl OrderFile {
         let (statuses, in_force) = by_seat(heard.clone())?;
         let ready = statuses.iter().filter(|status| status.ready).count();
         ensure!(
-            ready < in_force.charter.majority(),
+            for_the_stranded || ready < in_force.charter.majority(),
             "the vault serves, and needs no order"
         );
         let mut order = draft(
@@ -311,7 +312,7 @@ async fn reopen(admins: &Admins, signed: &SignedOrder) -> Result<()> {
         ensure!(
             Instant::now() < deadline,
             "{taken} boxes took the order, but the vault is not open yet: {}{}",
-            why.unwrap_or("boxes may still be fetching; watch `hushvault fleet status`"),
+            why.unwrap_or("too few may reach each other, or they may still be fetching; watch `hushvault fleet status`"),
             advice_to_go_without(&failed_openers(
                 &signed.order,
                 in_force.charter.majority(),

@@ -190,7 +190,7 @@ fn why_not_ready(status: &Status, eras: &RangeInclusive<u32>) -> String {
         )
     } else if status.era > era {
         format!(
-            "stranded in era {}, whose order never carried; see `reopen --stranded`",
+            "stranded in era {}, whose order never carried; give its seat a new chip",
             status.era
         )
     } else if status.era < era {

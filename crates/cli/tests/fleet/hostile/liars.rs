@@ -188,12 +188,15 @@ async fn no_chip_skips_an_era_even_for_custodians_in_office_or_retired_ones_that
     power_cut(&rig).await;
     leap().await;
 
-    // They can still walk a chip up, era by era. The others then follow it in one step.
+    // With a majority's hosts they can still walk chips up, era by era. The others then follow them in one step.
     for _ in 0..20 {
         let signed = sign(reckless_order(&rig, &statuses(&admins).await), &founders);
-        admins[0].order(&signed).await.unwrap();
-        eventually("the chip accepts", async || {
-            statuses(&admins).await[0].era == signed.order.era
+        for admin in &admins[..3] {
+            admin.order(&signed).await.unwrap();
+        }
+        eventually("the chips accept", async || {
+            let statuses = statuses(&admins[..3]).await;
+            statuses.iter().all(|it| it.era == signed.order.era)
         })
         .await;
     }

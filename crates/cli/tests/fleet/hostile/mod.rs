@@ -113,9 +113,10 @@ async fn force_reopening(rig: &Rig) -> usize {
     eventually("every chip has decided", async || {
         let statuses = statuses(&admins).await;
         acceptances = statuses.iter().filter(accepted).count();
-        statuses
-            .iter()
-            .all(|status| accepted(&status) || status.refused_order.is_some())
+        let refused = |status: &&Status| status.refused_order.is_some();
+        // Once a majority have refused, the others wait for good.
+        statuses.iter().filter(refused).count() >= 3
+            || statuses.iter().all(|it| accepted(&it) || refused(&it))
     })
     .await;
     acceptances

@@ -1,10 +1,14 @@
 //! Orders that the custodians did not give.
 
+use hushvault_chip::HeldChip;
+use hushvault_kernel::hardware::{Chip, Marks};
 use hushvault_kernel::order::SignedOrder;
-use hushvault_lab::ceremony::Custodian;
+use hushvault_lab::ceremony::{Custodian, OrderFile, Paper};
+use hushvault_lab::files;
 use hushvault_protocol::FleetId;
 
 use super::*;
+use crate::custodians::{FOUNDERS, command, order, power_cut, say, signed, submit, swap_hardware};
 
 /// Each with the words of its refusal. It takes three of the `custodians`.
 fn forgeries(order: &Reopening, custodians: &[Custodian]) -> Vec<(SignedOrder, &'static str)> {
@@ -103,30 +107,133 @@ async fn an_order_that_is_forged_short_of_signatures_or_replayed_opens_nothing()
 }
 
 #[tokio::test]
-async fn a_box_that_alone_accepted_an_order_comes_back_by_another() {
+async fn an_order_that_comes_late_strands_no_box_that_was_cut_off() {
     let rig = Rig::five().await;
     let (people, admins) = (rig.people(), rig.layout().admins());
     people.enroll(0..1);
-    people.mistype(0..1, 9);
-
-    let mut order = reckless_order(&rig, &statuses(&admins).await);
-    order.copies.iter_mut().for_each(|copy| copy.index += 1000);
-    admins[4]
-        .order(&sign(order, &rig.folder().ceremony().unwrap().custodians))
-        .await
-        .unwrap();
-    eventually("the box has left the era", async || {
-        statuses(&admins).await[4].era == 2
+    rig.cut(4).unwrap();
+    eventually("the box is out of touch", async || {
+        !admins[4].is_ready().await
     })
     .await;
-    people.mistype(0..1, 8);
+    let order = reckless_order(&rig, &statuses(&admins).await);
+    let late = sign(order, &rig.folder().ceremony().unwrap().custodians);
+    people.mistype(0..1, 9);
 
-    rig.folder()
-        .ceremony()
-        .unwrap()
-        .rejoin_stranded(PATIENCE)
-        .await
-        .unwrap();
+    admins[4].order(&late).await.unwrap();
+    rig.heal(4).unwrap();
+    eventually("the chip has decided", async || {
+        let status = statuses(&admins).await.remove(4);
+        assert_eq!(status.era, 1);
+        status.refused_order.is_some()
+    })
+    .await;
+    people.recover(0..1, 9, Some(4));
+}
+
+/// As if box 4 had heard that a majority were willing, and their logs had grown before they could accept.
+async fn with_a_stranded_box() -> Rig {
+    let rig = Rig::on_files().await;
+    rig.people().enroll(0..1);
+    rig.people().mistype(0..1, 9);
+    rig.boxes()[4].kill();
+    let mut chip = HeldChip::stand_in(&rig.folder().chip(4), PATIENCE).unwrap();
+    let marks = chip.marks();
+    chip.raise(Marks { era: 2, ..marks }).unwrap();
+    drop(chip);
+    rig.boxes()[4].restart().unwrap();
+    rig.people().mistype(0..1, 8);
+    eventually("the box is stranded, and the others serve", async || {
+        let table = command(&rig, "fleet status --dir .").stdout;
+        let table = String::from_utf8(table).unwrap();
+        table.contains("stranded in era 2") && table.contains("4 of 5 boxes are ready")
+    })
+    .await;
+    rig
+}
+
+#[tokio::test]
+async fn a_box_that_alone_accepted_an_order_comes_back_by_another() {
+    let rig = with_a_stranded_box().await;
+    let ceremony = rig.folder().ceremony().unwrap();
+    ceremony.rejoin_stranded(PATIENCE).await.unwrap();
     rig.all_seated().await;
-    people.recover(0..1, 8, Some(4));
+    rig.people().recover(0..1, 8, Some(4));
+}
+
+#[tokio::test]
+async fn custodians_on_their_own_machines_bring_a_stranded_box_back_while_the_logs_stand_still() {
+    let rig = with_a_stranded_box().await;
+    let sign = |key| format!("sign --yes --fleet fleet.json --key custodians/{key}.key order");
+    let propose = ["propose --dir . --out order reopen --stranded".to_owned()];
+    let steps = [
+        &propose[..],
+        &FOUNDERS.map(sign),
+        &["submit --dir . order".into()],
+    ]
+    .concat();
+    // An election makes a log grow too, and the order is then proposed again.
+    eventually("an order is carried out", async || {
+        let succeeds = |step| command(&rig, &format!("order {step}")).status.success();
+        steps.iter().all(succeeds)
+    })
+    .await;
+    rig.all_seated().await;
+    rig.people().recover(0..1, 8, Some(4));
+}
+
+#[tokio::test]
+async fn a_new_chip_brings_a_stranded_box_back_though_the_logs_grow_while_custodians_sign() {
+    let rig = with_a_stranded_box().await;
+    let proposal = format!("new-chip --seat 4 --chip {}", swap_hardware(&rig, 4).await);
+    let files = signed(&rig, "order", &proposal, &FOUNDERS);
+    rig.people().mistype(0..1, 7);
+    stdout_of(submit(&rig, &files));
+    rig.all_seated().await;
+    rig.people().recover(0..1, 7, Some(4));
+    assert_eq!(rig.boxes()[4].status().await.unwrap().era, 1);
+}
+
+#[tokio::test]
+async fn heirs_whose_succession_was_never_carried_out_neither_close_the_vault_nor_open_it() {
+    let rig = Rig::five().await;
+    rig.people().enroll(0..1);
+    let heir = say(&rig, "make custodian custodians/heir.key");
+    let change = format!("custodians --threshold 1 --keys {heir}");
+    let dropped = signed(&rig, "dropped", &change, &["0", "2", "4", "heir"]);
+    let after = format!("reopen --after {}", dropped.replace(' ', " --after "));
+
+    let admins = rig.layout().admins();
+    let path = |name| rig.folder().path().join(name);
+    let copies =
+        dropped.split(' ').map(
+            |name| match files::read::<OrderFile>(&path(name)).unwrap().paper {
+                Paper::Amendment(signed) => signed,
+                _ => panic!("an amendment was proposed"),
+            },
+        );
+    let succession = copies.reduce(|mut all, one| {
+        all.signatures.extend(one.signatures);
+        all
+    });
+    let theirs = Reopening {
+        successions: Vec::from_iter(succession),
+        ..reckless_order(&rig, &statuses(&admins).await)
+    };
+    let theirs = sign(
+        theirs,
+        &[files::read(&path("custodians/heir.key")).unwrap()],
+    );
+    eventually("a box that serves knows better", async || {
+        let refusal = admins[0].order(&theirs).await.err();
+        refusal.is_some_and(|it| it.to_string().contains("signatures of 3"))
+    })
+    .await;
+
+    power_cut(&rig).await;
+    let why = "stays closed: the order needs the signatures of 3";
+    assert_fails(&order(&rig, &after, &["heir"]), why);
+    assert_closed(&rig.people());
+    stdout_of(rig.run_reopen());
+    rig.people().recover(0..1, 10, None);
 }

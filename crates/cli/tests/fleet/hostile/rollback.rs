@@ -38,10 +38,12 @@ async fn a_stale_minority_woken_beside_a_majority_restored_to_the_same_moment_se
     assert_fails(&rig.run_reopen(), "more than any disk now holds");
     assert_eq!(
         force_reopening(&rig).await,
-        2,
-        "only the sleepers' chips know no better"
+        0,
+        "only the sleepers' chips know no better, and they are too few"
     );
     assert_closed(&people);
+    let sleepers = statuses(&rig.layout().admins()[3..]).await;
+    assert!(sleepers.iter().all(|it| it.marks.era == 1));
 
     restore(majority, &latest);
     stdout_of(rig.run_reopen());

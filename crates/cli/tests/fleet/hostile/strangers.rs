@@ -121,9 +121,9 @@ async fn no_edit_of_a_config_or_the_charters_file_shrinks_the_quorum_or_lifts_th
     };
     let pair = [0, 1].map(|number| start_box(&mirrored(number), &folder.home(number)));
     let mut order = reckless_order(&rig, &statuses(&admins[..2]).await);
-    order
-        .incarnations
-        .extend((2..5).map(|seat| hushvault_kernel::order::Incarnation([seat; 8])));
+    order.incarnations.extend(
+        (2..5).map(|seat| hushvault_kernel::order::Incarnation([0x80, 0, 0, 0, 0, 0, 0, seat])),
+    );
     let signed = sign(order, &folder.ceremony().unwrap().custodians);
     let mut small = folder.charter().unwrap();
     small.seats.truncate(2);

@@ -66,6 +66,8 @@ pub(crate) enum Job {
         edits: Vec<Edit>,
         next_segment: Vec<Edit>,
     },
+    /// Asks whether the chip would accept. It binds the chip to nothing.
+    Consider(Box<SignedOrder>),
     Accept(Box<SignedOrder>),
     Read {
         log: usize,
@@ -82,6 +84,7 @@ pub(crate) enum Done {
     Written {
         segment_bytes: u64,
     },
+    Willing(Box<SignedOrder>),
     Accepted(Box<SignedOrder>, Signature),
     Refused(Box<SignedOrder>, OrderError),
     Read {
@@ -171,6 +174,7 @@ impl<D: Disk, C: Chip> Journal<D, C> {
                 edits,
                 next_segment,
             } => self.write(era, &edits, &next_segment),
+            Job::Consider(order) => Ok(self.consider(order)),
             Job::Accept(order) => self.accept(order),
             Job::Read { log, at } => Ok(Done::Read {
                 log,
@@ -252,17 +256,26 @@ impl<D: Disk, C: Chip> Journal<D, C> {
 
     /// The chip's vote in a reopening. Any majority of chips includes one that acknowledged the last
     /// commit, and that one refuses a copy without it.
-    fn accept(&mut self, signed: Box<SignedOrder>) -> io::Result<Done> {
+    fn consider(&self, signed: Box<SignedOrder>) -> Done {
         let (order, marks) = (&signed.order, self.chip.marks());
         if order.era <= marks.era {
-            return Ok(Done::Refused(signed, OrderError::OldEra(marks.era)));
+            return Done::Refused(signed, OrderError::OldEra(marks.era));
         }
         if self.chip.has_lost_marks() {
-            return Ok(Done::Refused(signed, OrderError::MarksLost));
+            return Done::Refused(signed, OrderError::MarksLost);
         }
         if let Some(log) = (0..LOGS).find(|&log| marks.logs[log] > order.copies[log]) {
-            return Ok(Done::Refused(signed, OrderError::MarkAhead(log)));
+            return Done::Refused(signed, OrderError::MarkAhead(log));
         }
+        Done::Willing(signed)
+    }
+
+    fn accept(&mut self, signed: Box<SignedOrder>) -> io::Result<Done> {
+        let signed = match self.consider(signed) {
+            Done::Willing(signed) => signed,
+            refused => return Ok(refused),
+        };
+        let (order, marks) = (&signed.order, self.chip.marks());
         self.chip.raise(Marks {
             era: order.era,
             ..marks
