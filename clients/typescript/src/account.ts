@@ -11,6 +11,7 @@ import { parseCredentials, type Credentials } from "./protocol/credentials.js";
 import type { Fleet, Owner, Stretching } from "./protocol/fleet.js";
 import { canNormalise, resetSecret } from "./protocol/password.js";
 import { join } from "./protocol/primitives.js";
+import { decodeReceipt } from "./protocol/receipt.js";
 import { Session, type Request } from "./session.js";
 import { weaknessOf } from "./strength.js";
 import { Typing, type Field } from "./typing.js";
@@ -165,6 +166,18 @@ export class Account {
   /** Says how many guesses are left. */
   status(options?: CallOptions): Promise<Active | Failure> {
     return this.#alone((call) => this.#session.status(call), options);
+  }
+
+  /** The writes that are not settled. Once the app has acted on a result, it stores this in place of the old one. */
+  get receipt(): string | undefined {
+    return this.#session.receipt;
+  }
+
+  /** Learns what became of the write that a receipt was given for, with no password and at no guess. */
+  async resume(receipt: string, options?: CallOptions): Promise<Changed | Erased | Wrong | Failure> {
+    const entries = decodeReceipt(receipt, this.#owner);
+    if (!entries) return invalid("the receipt is damaged, or is for another account or fleet");
+    return this.#alone((call) => this.#session.resume(entries, call), options);
   }
 
   #reset(

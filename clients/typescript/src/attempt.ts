@@ -1,11 +1,13 @@
 // What stays the same in every `Finish` of one try or write, so that the fleet acts on it once.
 
+import { equalBytes } from "@noble/curves/utils.js";
 import { Stop } from "./outcome.js";
 import { sealFinish, type SealedCall } from "./protocol/envelope.js";
 import { Exchange, type Proved } from "./protocol/exchange.js";
 import { isSameCost, type Owner } from "./protocol/fleet.js";
 import type { Aim, Write } from "./protocol/messages.js";
 import type { Secrets } from "./protocol/password.js";
+import type { Entry } from "./protocol/receipt.js";
 import type { Opened } from "./tickets.js";
 
 export type Try = {
@@ -27,6 +29,8 @@ export class Attempt {
   inDoubt = 0;
   /** Another write has left the phone since this one did, and may have replaced its record. */
   isFollowed = false;
+  /** The lowest version that a try may have replaced. */
+  #lowestVersion?: number;
 
   constructor(
     readonly deed: Try | Write,
@@ -40,6 +44,33 @@ export class Attempt {
 
   get writes(): boolean {
     return this.deed.kind !== "try" || this.deed.aim.kind !== "recover";
+  }
+
+  /** What a receipt keeps of a try that writes, once it has left. */
+  get entry(): Entry | undefined {
+    const { deed } = this;
+    if (deed.kind !== "try" || !this.writes) return undefined;
+    const kind = deed.aim.kind === "erase" ? "erase" : deed.onlyFrom === undefined ? "key" : "password";
+    return { kind, version: this.last!.version!, share: deed.exchange.share, isLatest: true };
+  }
+
+  has({ share }: Entry): boolean {
+    return this.deed.kind === "try" && equalBytes(this.deed.exchange.share, share);
+  }
+
+  leaves(sealed: Sealed): void {
+    if (this.last !== sealed) [this.last, this.inDoubt] = [sealed, this.inDoubt + 1];
+    if (this.deed.kind === "try") this.#lowestVersion ??= sealed.version;
+  }
+
+  /** Another write leaves. Of two that name one version, only one can take effect. */
+  follow({ version = Infinity }: Sealed): void {
+    this.isFollowed ||= version > (this.#lowestVersion ?? 0);
+  }
+
+  /** The record is at `version` and this try has had no effect, so whatever it does comes after all writes so far. */
+  foundUnseenAt(version: number): void {
+    [this.isFollowed, this.#lowestVersion] = [false, version];
   }
 
   get purpose(): "exchange" | "write" {
@@ -60,7 +91,12 @@ export class Attempt {
   /** `earlier` has the shares of this phone's own wrong tries. */
   seal(opened: Opened, account: string, earlier: Uint8Array[]): Sealed {
     const { deed } = this;
-    if (deed.kind !== "try") return { call: sealFinish(opened.ticket, deed) };
+    if (deed.kind !== "try") {
+      return {
+        call: sealFinish(opened.ticket, deed),
+        version: "version" in opened ? opened.version : undefined,
+      };
+    }
     if (opened.kind !== "exchange") throw new TypeError("a try needs a ticket with an exchange");
     const { ticket, version, cost } = opened;
     // At another cost a right password is wrong, and a second `x` would be a second guess.

@@ -13,6 +13,7 @@ export class Call {
   readonly #platform: Platform;
   readonly #settings: Settings;
   readonly #ended = new AbortController();
+  #endsAt = Infinity;
   #cancelDeadline = () => {};
   #obstacle?: Obstacle;
   /** What the phone itself waits for, which no answer from a box removes. */
@@ -28,7 +29,7 @@ export class Call {
       this.#mayTell = true;
       this.#tell();
     });
-    this.restartDeadline();
+    this.#endIn(settings.deadlineMs);
   }
 
   /** Aborts, with a `Stop` as its reason, when the call ends. */
@@ -40,23 +41,17 @@ export class Call {
     this.#ended.abort(new Stop(why));
   }
 
-  restartDeadline(): void {
-    this.#cancelDeadline();
-    this.#cancelDeadline = this.#after(this.#settings.deadlineMs, () =>
-      this.end(this.#ownObstacle ?? this.#obstacle ?? "unreachable"),
-    );
-  }
-
   liftDeadline(): void {
     this.#cancelDeadline();
   }
 
-  /** A slow phone's stretching is not held against the fleet. */
+  /** A slow phone's stretching is not held against the fleet, so the deadline pauses. */
   async outsideDeadline<T>(work: (signal: AbortSignal) => Promise<T>): Promise<T> {
     this.signal.throwIfAborted();
     this.#cancelDeadline();
+    const leftMs = this.#endsAt - this.#platform.now();
     const result = await this.race(work(this.signal));
-    this.restartDeadline();
+    this.#endIn(leftMs);
     return result;
   }
 
@@ -94,6 +89,13 @@ export class Call {
   /** A box has answered, so whatever stood in the way is gone. */
   gotThrough(): void {
     this.#obstacle = undefined;
+  }
+
+  #endIn(ms: number): void {
+    this.#endsAt = this.#platform.now() + ms;
+    this.#cancelDeadline = this.#after(Math.max(ms, 0), () =>
+      this.end(this.#ownObstacle ?? this.#obstacle ?? "unreachable"),
+    );
   }
 
   #tell(): void {

@@ -17,6 +17,8 @@ import { join } from "./protocol/primitives.js";
 
 /** Until a round trip has been measured, the link is taken for a poor one. */
 const UNMEASURED_MS = 300;
+/** A reply that seems later than this has waited out an outage, or a phone that was frozen. */
+const LONGEST_ROUND_TRIP_MS = 2000;
 /** On a shorter round trip, neither the gateway nor the link is slow. */
 const FAR_MS = 150;
 /** Busy machines stall for tens of milliseconds, which is no reason to hedge, however near they are. */
@@ -62,16 +64,16 @@ export class Courier {
     private readonly settings: Settings,
   ) {}
 
-  /** Throws a `Stop` if the call ends first. `leaving` runs before any byte leaves. */
+  /** Throws a `Stop` if the call ends first. `leaving` is awaited before any byte leaves. */
   async deliver(
     sealed: SealedCall,
     credentials: Credentials,
     call: Call,
-    leaving = () => {},
+    leaving = async () => {},
   ): Promise<Answer> {
     if (this.#tour.length === 0) this.#tour = await this.#planTour(credentials, call);
     call.signal.throwIfAborted();
-    leaving();
+    await call.race(leaving());
     const packet = pack(credentials, sealed.id, sealed.bytes, this.settings.onlyBox);
     const posts = new Set<Post>();
     const said = new Map<string, Obstacle>();
@@ -246,7 +248,8 @@ export class Courier {
     const reply = await readAtMost(MAX_REPLY, response);
     if (response.status !== 200) throw new Error(`HTTP ${response.status}`);
     const earlierMs = this.#roundTripsMs.get(gateway) ?? Infinity;
-    this.#roundTripsMs.set(gateway, Math.min(earlierMs, this.platform.now() - sentAt));
+    const tookMs = this.platform.now() - sentAt;
+    if (tookMs <= LONGEST_ROUND_TRIP_MS) this.#roundTripsMs.set(gateway, Math.min(earlierMs, tookMs));
     return reply;
   }
 

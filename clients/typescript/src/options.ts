@@ -7,7 +7,7 @@ import { DEFAULT_BITS } from "./strength.js";
 export type Options = {
   /** The site nearest to the phone. Without it the client uses the fleet file's `nearest`, or asks every site. */
   site?: number;
-  /** How long a call keeps trying, counted from the end of stretching. */
+  /** How long a call keeps trying, not counting its stretching. */
   deadlineMs?: number;
   /** What a new password must have, in bits. No existing password is ever refused. */
   leastStrength?: number;
@@ -15,6 +15,11 @@ export type Options = {
   mostCost?: Omit<Stretching, "lanes">;
   /** Hears within about two seconds why a call is still waiting, and again if a better reason is found. */
   onObstacle?: (obstacle: Obstacle, reason: string) => void;
+  /**
+   * Is awaited before each write leaves. Store the text durably, and give it to `resume` if the app ends before it
+   * has acted on the result. It has no secret. If this throws, nothing more is sent, and the call throws too.
+   */
+  onReceipt?: (receipt: string) => void | Promise<void>;
   /** Have this box alone take the calls. This is for tests and probers. */
   onlyBox?: number;
 };

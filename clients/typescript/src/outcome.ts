@@ -34,7 +34,10 @@ export const OBSTACLES = {
   allowance_spent:
     "the vault has done all of this that its custodians allow, until they allow more; the key is safe",
   cost: "the record was stretched at a cost that this app does not accept; update the app",
-  overtaken: "another device changed the record at the same moment; try again",
+  overtaken: "the record was changed meanwhile, perhaps from another device; its password may be another now",
+  not_yet: "it has not taken effect so far, and still may; make the same request again",
+  earlier_change:
+    "an earlier change from this device has taken effect; go on with the password that it left in force",
   other_pepper:
     "the credentials hold another pepper than the record was made with, so the account service is at fault; try again later with new ones",
   no_worker:

@@ -2,9 +2,10 @@
 
 import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex } from "@noble/hashes/utils.js";
-import { Attempt, fromTrueFleet, type Sealed } from "./attempt.js";
+import { Attempt, fromTrueFleet, type Sealed, type Try } from "./attempt.js";
 import type { Call } from "./call.js";
 import { Courier } from "./courier.js";
+import { Doubts, type Intent } from "./doubts.js";
 import type { Settings } from "./options.js";
 import { OBSTACLES, Stop, objected, recovered, type Failure, type Outcome } from "./outcome.js";
 import type { Platform } from "./platform/platform.js";
@@ -18,8 +19,10 @@ import {
   type Stretching,
 } from "./protocol/fleet.js";
 import type { Answer } from "./protocol/messages.js";
-import { Secrets, jobFor, type Job } from "./protocol/password.js";
+import { Secrets, jobFor, normalised, type Job } from "./protocol/password.js";
+import type { Pepper } from "./protocol/pepper.js";
 import { join } from "./protocol/primitives.js";
+import { encodeReceipt, type Entry } from "./protocol/receipt.js";
 import { Tickets, type Opened } from "./tickets.js";
 import type { Field, Typing } from "./typing.js";
 
@@ -41,6 +44,21 @@ export type Request = {
 
 type Passwords = { current?: Secrets; next?: Secrets };
 
+/** The request in progress. */
+type Run = Passwords & {
+  request: Request;
+  call: Call;
+  intent: Intent;
+  /** The app may renew its credentials in the middle of a call. */
+  pepper?: Pepper;
+  /** It takes up an attempt that ended as `unknown`. */
+  isRepeat: boolean;
+  finishes: number;
+};
+
+/** How an attempt ends. A recovery that is `dead` has had no effect and never will, so a fresh `x` is no second guess. */
+type Ending = Outcome | { result: "dead" };
+
 export class Session {
   readonly owner: Owner;
   readonly #courier: Courier;
@@ -50,8 +68,7 @@ export class Session {
   #recordCost: Stretching;
   /** The shares of this phone's wrong tries since its last right one. */
   #wrong: Uint8Array[] = [];
-  /** Attempts that ended as `unknown`. The same request takes its attempt up again, at no second guess. */
-  readonly #doubted = new Map<string, Attempt>();
+  readonly #doubts = new Doubts();
 
   constructor(
     private readonly platform: Platform,
@@ -98,50 +115,91 @@ export class Session {
       : (answer as Failure);
   }
 
-  async carryOut(request: Request, call: Call): Promise<Outcome> {
-    let intent: string | undefined;
-    let attempt: Attempt | undefined;
+  get receipt(): string | undefined {
+    const { entries } = this.#doubts;
+    return entries.length > 0 ? encodeReceipt(entries, this.owner) : undefined;
+  }
+
+  async resume(entries: Entry[], call: Call): Promise<Outcome> {
+    this.#doubts.adopt(entries);
     try {
-      const passwords = await this.#stretchWhileOpening(request, call);
-      intent = intentOf(request, passwords);
-      attempt = this.#doubted.get(intent) ?? request.attempt(passwords);
-      this.#doubted.delete(intent);
-      const { outcome, version } = await this.#settle(attempt, call);
-      if (outcome.result !== "key" || !request.withKey) return outcome;
-      attempt = request.withKey(passwords, outcome.key, version!);
-      outcome.key.fill(0);
-      call.restartDeadline();
-      return (await this.#settle(attempt, call)).outcome;
+      for (const entry of this.#doubts.entries.reverse()) {
+        const fate = await this.#tickets.recall(entry.share, this.#credentials, call);
+        if (fate.kind === "unseen" && fate.version <= entry.version) throw new Stop("not_yet");
+        this.#doubts.strike(entry, fate.kind === "changed");
+        if (fate.kind === "changed" && !entry.isLatest) return toFailure(new Stop("earlier_change"));
+        if (fate.kind === "changed")
+          return this.#wrote({ result: entry.kind === "erase" ? "erased" : "changed" });
+        if (fate.kind === "wrong" && entry.isLatest)
+          return { result: "wrong", guessesLeft: fate.guessesLeft };
+      }
+      return toFailure(new Stop("overtaken"));
     } catch (error) {
-      const failure = toFailure(error, Boolean(attempt?.inDoubt));
-      if (failure.result === "locked") this.#forgetTheRecord();
-      if (failure.result === "unknown") this.#remember(intent!, attempt!, failure.obstacle === "overtaken");
-      return failure;
+      return this.#failed(error, true);
     }
   }
 
-  async #stretchWhileOpening(request: Request, call: Call): Promise<Passwords> {
-    const opening = this.#open(request.purpose, call);
-    opening.catch(() => {}); // It is awaited below, unless the call ends first.
+  async carryOut(request: Request, call: Call): Promise<Outcome> {
     const { pepper } = this.#credentials;
-    const stretch = async (field: Field, typed: string | undefined, cost: Stretching) => {
-      if (typed === undefined) return undefined;
-      await call.waitFor("no_worker", async (signal) => this.platform.loaded?.(signal));
-      const job = jobFor(typed, this.owner, cost, pepper);
-      const stretched = call.outsideDeadline((signal) => this.stretch(field, job, signal));
-      return new Secrets(await stretched.finally(() => job.password.fill(0)), cost, pepper);
-    };
-    const next = await stretch("new", request.next, this.fleet.stretching);
-    const current = await stretch("current", request.current, this.#recordCost);
-    // An attempt in doubt speaks first: the record may be gone only because that attempt erased it.
-    if (this.#doubted.has(intentOf(request, { current, next }))) return { current, next };
+    const intent = intentOf(request, pepper);
+    const isInDoubt = () => this.#doubts.attemptFor(intent) !== undefined;
+    try {
+      return await this.#run({ request, call, intent, pepper, isRepeat: isInDoubt(), finishes: 0 });
+    } catch (error) {
+      // The write may have put its ticket out of date.
+      if (this.#doubts.attemptFor(intent)?.writes) this.#tickets.drop();
+      return this.#failed(error, isInDoubt());
+    }
+  }
+
+  async #run(run: Run): Promise<Outcome> {
+    const { request } = run;
+    let attempt = this.#doubts.attemptFor(run.intent);
+    for (;;) {
+      attempt ??= request.attempt(await this.#stretchWhileOpening(run));
+      const ending = await this.#settle(attempt, run);
+      if (ending.result === "dead") {
+        attempt = undefined;
+      } else if (ending.result === "key" && request.withKey) {
+        try {
+          run.current = (attempt.deed as Try).password;
+          run.next ??= await this.#stretch("new", this.fleet.stretching, run);
+          [attempt, run.finishes] = [request.withKey(run, ending.key, attempt.last!.version!), 0];
+        } finally {
+          ending.key.fill(0);
+        }
+      } else {
+        return ending;
+      }
+    }
+  }
+
+  async #stretchWhileOpening(run: Run): Promise<Passwords> {
+    const opening = this.#open(run.request.purpose, run.call);
+    opening.catch(() => {}); // It is awaited below, unless the call ends first.
+    run.next ??= await this.#stretch("new", this.fleet.stretching, run);
+    run.current ??= await this.#stretch("current", this.#recordCost, run);
     const opened = await opening;
-    if (!current || opened.kind !== "exchange" || isSameCost(opened.cost, current.cost))
-      return { current, next };
-    if (this.#accepts(opened.cost))
-      return { current: await stretch("current", request.current, opened.cost), next };
-    this.#tickets.drop();
-    throw new Stop("cost");
+    if (!run.current || opened.kind !== "exchange" || isSameCost(opened.cost, run.current.cost)) return run;
+    if (!this.#accepts(opened.cost)) {
+      this.#tickets.drop();
+      throw new Stop("cost");
+    }
+    run.current = await this.#stretch("current", opened.cost, run);
+    return run;
+  }
+
+  async #stretch(
+    field: Field,
+    cost: Stretching,
+    { request, call, pepper }: Run,
+  ): Promise<Secrets | undefined> {
+    const typed = field === "new" ? request.next : request.current;
+    if (typed === undefined) return undefined;
+    await call.waitFor("no_worker", async (signal) => this.platform.loaded?.(signal));
+    const job = jobFor(typed, this.owner, cost, pepper);
+    const stretched = call.outsideDeadline((signal) => this.stretch(field, job, signal));
+    return new Secrets(await stretched.finally(() => job.password.fill(0)), cost, pepper);
   }
 
   async #open(purpose: "exchange" | "write", call: Call): Promise<Opened> {
@@ -157,42 +215,53 @@ export class Session {
   }
 
   /** Sends the attempt until an answer settles it, or throws a `Stop`. */
-  async #settle(attempt: Attempt, call: Call): Promise<{ outcome: Outcome; version?: number }> {
+  async #settle(attempt: Attempt, run: Run): Promise<Ending> {
+    const { deed } = attempt;
     let resent = attempt.last;
+    // A box would say the same to the old `Finish`, but with the count of that day, and not whether it is dead.
+    const recalled = resent && deed.kind === "try" && (await this.#recall(attempt, run));
+    if (recalled) return recalled;
     // A reset answers no share, and goes on until its deadline.
-    for (let finishes = 0; finishes < MOST_FINISHES || attempt.deed.kind === "reset"; finishes++) {
-      const sealed = resent ?? (await this.#seal(attempt, call));
-      const answer = await this.#courier.deliver(sealed.call, this.#credentials, call, () => {
-        if (attempt.last !== sealed) [attempt.last, attempt.inDoubt] = [sealed, attempt.inDoubt + 1];
-        for (const earlier of this.#doubted.values()) earlier.isFollowed ||= attempt.writes;
+    while (run.finishes < MOST_FINISHES || deed.kind === "reset") {
+      const sealed = resent ?? (await this.#seal(attempt, run));
+      if ("result" in sealed) return sealed;
+      [resent, run.finishes] = [undefined, run.finishes + 1];
+      const answer = await this.#courier.deliver(sealed.call, this.#credentials, run.call, async () => {
+        this.#doubts.leaves(run.intent, attempt, sealed);
+        if (attempt.writes && this.receipt) await this.settings.onReceipt?.(this.receipt);
       });
-      resent = undefined;
-      if (
-        attempt.deed.kind === "enroll" &&
-        answer.kind === "vacant" &&
-        answer.version > attempt.deed.version
-      ) {
+      if (deed.kind === "enroll" && answer.kind === "vacant" && answer.version > deed.version) {
         // Every copy so far names an earlier version, and versions only rise.
-        [attempt.deed.version, attempt.inDoubt] = [answer.version, 0];
+        [deed.version, attempt.inDoubt] = [answer.version, 0];
+        this.#doubts.forget(attempt);
         continue;
       }
-      const outcome = this.#read(attempt, sealed, answer);
-      if (outcome) return { outcome, version: sealed.version };
+      const outcome = this.#take(attempt, answer);
+      if (outcome) return outcome;
       this.#tickets.drop();
-      if (finishes > 0) await this.#tickets.waitOutLag(finishes - 1, call);
+      if (run.finishes > 1) await this.#tickets.waitOutLag(run.finishes - 2, run.call);
     }
     throw new Stop("overtaken");
   }
 
-  async #seal(attempt: Attempt, call: Call): Promise<Sealed> {
+  /** Gives the next `Finish`, unless the attempt turns out to have ended. */
+  async #seal(attempt: Attempt, run: Run): Promise<Sealed | Ending> {
     let opened: Opened;
     try {
-      opened = await this.#open(attempt.purpose, call);
+      opened = await this.#open(attempt.purpose, run.call);
     } catch (stop) {
       // This try may be the very one that locked the account, which only its `Finish` can hear.
       const isLocked = stop instanceof Stop && typeof stop.why !== "string" && stop.why.result === "locked";
       if (isLocked && attempt.deed.kind === "try" && attempt.last) return attempt.last;
       throw stop;
+    }
+    if (attempt.deed.kind === "try" && opened.kind === "exchange") {
+      const mayBeStale = run.isRepeat || this.#changesBefore(run).length > 0;
+      const isBehind = attempt.last && attempt.last.version! < opened.version;
+      const recalled = isBehind && mayBeStale && (await this.#recall(attempt, run));
+      if (recalled) return recalled;
+      if (await this.#hasEarlierChange(run)) throw new Stop("earlier_change");
+      if (opened.version < this.#tickets.highestVersion) return this.#seal(attempt, run);
     }
     try {
       // Every `Finish` passes here, under whichever ticket, so no retry gets round this.
@@ -204,31 +273,68 @@ export class Session {
     }
   }
 
+  /** Asks what became of a try that has left. Gives nothing if it has had no effect, and still may. */
+  async #recall(attempt: Attempt, run: Run): Promise<Ending | undefined> {
+    const fate = await this.#tickets.recall(
+      (attempt.deed as Try).exchange.share,
+      this.#credentials,
+      run.call,
+    );
+    if (fate.kind !== "unseen") return this.#take(attempt, fate);
+    if (fate.version <= attempt.last!.version!) return void attempt.foundUnseenAt(fate.version);
+    // A write goes no further: its password was right for a record that is gone, and may be wrong for this one.
+    const isWrite = run.request.name !== "recover";
+    const obstacle = isWrite && ((await this.#hasEarlierChange(run)) ? "earlier_change" : "overtaken");
+    this.#doubts.forget(attempt);
+    if (obstacle) throw new Stop(obstacle);
+    return { result: "dead" };
+  }
+
+  #changesBefore({ intent }: Run): Entry[] {
+    return this.#doubts.changesBefore(this.#tickets.highestVersion, intent);
+  }
+
+  /** Whether a change of password that this phone never heard the end of has taken effect. */
+  async #hasEarlierChange(run: Run): Promise<boolean> {
+    for (const entry of this.#changesBefore(run).reverse()) {
+      const fate = await this.#tickets.recall(entry.share, this.#credentials, run.call);
+      this.#doubts.strike(entry, fate.kind === "changed");
+      if (fate.kind === "changed") return true;
+    }
+    return false;
+  }
+
+  #take(attempt: Attempt, answer: Answer): Outcome | undefined {
+    const outcome = this.#read(attempt, answer);
+    if (outcome) this.#doubts.forget(attempt);
+    return outcome;
+  }
+
   /** Gives an outcome only for an answer that every box would give from now on. Without one, open again. */
-  #read({ deed, inDoubt, isFollowed }: Attempt, { proved }: Sealed, answer: Answer): Outcome | undefined {
+  #read({ deed, inDoubt, isFollowed, last, entry }: Attempt, answer: Answer): Outcome | undefined {
     if (isFollowed && (answer.kind === "changed" || answer.kind === "enrolled")) {
       // It has taken effect, but perhaps before the other write. Its key need not be the one in force.
       this.#tickets.drop();
-      return toFailure(new Stop("overtaken"), true);
+      // These stay in doubt, or the next repeat would try a password that they have taken out of force.
+      if (entry && entry.kind !== "key") throw new Stop("earlier_change");
+      return toFailure(new Stop(entry ? "earlier_change" : "overtaken"), true);
     }
     const asked = deed.kind === "try" ? deed.aim.kind : deed.kind;
     switch (answer.kind) {
       case "key":
         if (asked !== "recover") return undefined;
         this.#wrong = [];
-        return recovered(this.#keyIn(answer, proved), answer.guessesLeft);
+        return recovered(this.#keyIn(answer, last!.proved), answer.guessesLeft);
       case "wrong":
         if (deed.kind !== "try") return undefined;
         this.#wrong = [...this.#wrong, deed.exchange.share].slice(0, GUESSES - 1);
         return { result: "wrong", guessesLeft: answer.guessesLeft };
       case "changed":
         if (asked !== "change" && asked !== "erase" && asked !== "reset") return undefined;
-        this.#forgetTheRecord();
-        return { result: asked === "erase" ? "erased" : "changed" };
+        return this.#wrote({ result: asked === "erase" ? "erased" : "changed" });
       case "enrolled":
         if (asked !== "enroll") return undefined;
-        this.#forgetTheRecord();
-        return { result: "enrolled", guessesLeft: answer.guessesLeft };
+        return this.#wrote({ result: "enrolled", guessesLeft: answer.guessesLeft });
       case "exists":
         return asked === "enroll" ? { result: "exists" } : undefined;
       case "no_account":
@@ -239,8 +345,7 @@ export class Session {
         // These speak for this `Finish` alone. An earlier one, under another ticket, may have done more.
         if (inDoubt > 1) throw new Stop("overtaken");
         if (answer.kind === "invalid") return objected(answer.objection);
-        this.#forgetTheRecord();
-        return { result: "no_account" };
+        return this.#wrote({ result: "no_account" });
       case "locked":
         throw new Stop({ result: "locked" });
       case "allowance_spent":
@@ -254,25 +359,25 @@ export class Session {
     return fromTrueFleet(() => proved!.openParcel(proof, parcel));
   }
 
-  #remember(intent: string, attempt: Attempt, wasOvertaken: boolean): void {
-    // A change that names a version that is gone could never be taken up again.
-    if (wasOvertaken && attempt.deed.kind === "try" && attempt.deed.onlyFrom !== undefined) return;
-    const [oldest] = this.#doubted.keys();
-    if (this.#doubted.size === GUESSES) this.#doubted.delete(oldest!);
-    this.#doubted.set(intent, attempt);
+  #failed(error: unknown, inDoubt: boolean): Outcome {
+    const failure = toFailure(error, inDoubt);
+    return failure.result === "locked" ? this.#wrote(failure) : failure;
   }
 
-  /** An old attempt, taken up again, would hear what it did to the old record and not to the new one. */
-  #forgetTheRecord(): void {
+  /** The record is another now. An old attempt, taken up again, would hear what it did to the old one. */
+  #wrote(outcome: Outcome): Outcome {
     this.#tickets.drop();
-    this.#doubted.clear();
+    this.#doubts.clear();
     [this.#wrong, this.#recordCost] = [[], this.fleet.stretching];
+    return outcome;
   }
 }
 
-/** The same for two requests with the same name, passwords and key. */
-function intentOf({ name, key }: Request, { current, next }: Passwords): string {
-  return bytesToHex(sha256(join(name, 0, current?.fingerprint ?? "", next?.fingerprint ?? "", key ?? "")));
+/** It has no cost in it, since the very write that is repeated may have given the record another. */
+function intentOf({ name, current = "", next = "", key }: Request, pepper?: Pepper): Intent {
+  const hash = (...parts: unknown[]) => bytesToHex(sha256(join(JSON.stringify(parts))));
+  const password = hash(pepper?.check, normalised(current));
+  return { current: password, whole: hash(name, password, normalised(next), key) };
 }
 
 /** The only way to `refused`. Once a `Finish` has left, nothing but `locked` proves that it no longer matters. */

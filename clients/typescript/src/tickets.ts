@@ -13,12 +13,13 @@ import type { Answer, Purpose } from "./protocol/messages.js";
 const TICKET_LIFE_MS = 9 * 60_000;
 const AFTER_LAG_MS = { first: 100, longest: 800 };
 
-const ANSWER_TO = {
-  exchange: "exchange",
-  write: "ticket",
-  status: "active",
-  current_exchange: "exchange",
-} as const;
+const ANSWERS_TO: Record<Purpose, Answer["kind"][]> = {
+  exchange: ["exchange"],
+  write: ["ticket"],
+  status: ["active"],
+  current_exchange: ["exchange"],
+  recall: ["changed", "wrong", "unseen"],
+};
 
 export type Opened = Extract<Answer, { kind: "exchange" | "ticket" }>;
 
@@ -41,7 +42,11 @@ export class Tickets {
       return { opened: (await this.open(purpose, credentials, call)) as Opened, since };
     };
     let held = this.#held;
-    if (held?.opened.kind !== ANSWER_TO[purpose] || this.platform.now() - held.since >= TICKET_LIFE_MS)
+    if (
+      !held ||
+      !ANSWERS_TO[purpose].includes(held.opened.kind) ||
+      this.platform.now() - held.since >= TICKET_LIFE_MS
+    )
       held = this.#held = await open(purpose);
     // The ticket may be from before a repair, or from a box that has missed one.
     if (hasOtherPepper(held.opened, credentials) && held.confirmedIn !== call)
@@ -49,14 +54,28 @@ export class Tickets {
     return held.opened;
   }
 
+  get highestVersion(): number {
+    return this.#highestVersion;
+  }
+
+  /** Asks what became of the try that has this share. It needs no password, and is never a guess. */
+  async recall(share: Uint8Array, credentials: Credentials, call: Call): Promise<Answer> {
+    const fate = await this.open("recall", credentials, call, share);
+    if (fate.kind === "unseen") this.#highestVersion = Math.max(this.#highestVersion, fate.version);
+    const opened = this.#held?.opened;
+    const isOutdated = opened?.kind === "exchange" && opened.version < this.#highestVersion;
+    if (isOutdated || fate.kind === "changed") this.drop();
+    return fate;
+  }
+
   drop(): void {
     this.#held = undefined;
   }
 
   /** Gives the answer that belongs to the purpose, or throws a `Stop`. */
-  async open(purpose: Purpose, credentials: Credentials, call: Call): Promise<Answer> {
+  async open(purpose: Purpose, credentials: Credentials, call: Call, share?: Uint8Array): Promise<Answer> {
     for (let lags = 0; ; lags++) {
-      const open = { account: this.account, token: credentials.token, purpose };
+      const open = { account: this.account, token: credentials.token, purpose, share };
       const sealed = await call.race(
         this.platform.sealOpen?.(this.fleet, open) ?? sealOpen(this.fleet, open),
       );
@@ -65,7 +84,7 @@ export class Tickets {
       if (answer.kind === "allowance_spent") throw new Stop(answer.kind);
       if (answer.kind === "denied") throw new Stop(denied(answer.denial));
       if (answer.kind === "invalid") throw new Stop(objected(answer.objection));
-      if (answer.kind === ANSWER_TO[purpose] && this.#isCurrent(answer)) return answer;
+      if (ANSWERS_TO[purpose].includes(answer.kind) && this.#isCurrent(answer)) return answer;
       call.met("no_answer");
       await this.waitOutLag(lags, call);
     }

@@ -6,14 +6,20 @@ import { bytesToHex, randomBytes } from "@noble/hashes/utils.js";
 import { Client, type Fleet, type Options, type Platform, type Stretching } from "../src/index.js";
 import { Reader, varint } from "../src/protocol/encoding.js";
 import { SUITE } from "../src/protocol/envelope.js";
+import { encodeOpen } from "../src/protocol/messages.js";
+import type { Job } from "../src/protocol/password.js";
 import { Pepper } from "../src/protocol/pepper.js";
 import { G, join, kdf, seal, unseal } from "../src/protocol/primitives.js";
 
+const UNSEALED = 0;
 export const COST: Stretching = { memory_kib: 8, passes: 1, lanes: 1 };
-const FLEET_ID = new Uint8Array(32);
+export const FLEET_ID = new Uint8Array(32);
 export const PEPPER = new Uint8Array(32).fill(0xa7);
 const TICKET_KEY = randomBytes(32);
-const TICKET = join(new Uint8Array(320), TICKET_KEY);
+/** Its sealed part begins with these numbers, which come back with each `Finish`. */
+export const ticketWith = (...numbers: number[]) =>
+  join(...numbers, new Uint8Array(320 - numbers.length), TICKET_KEY);
+const TICKET = ticketWith();
 const KEYS = await SUITE.GenerateKeyPair(true);
 const PUBLIC_KEY = await SUITE.SerializePublicKey(KEYS.publicKey);
 
@@ -33,6 +39,7 @@ export const ANSWER = {
   enrolled: join(4, 9),
   vacant: (version: number) => join(6, varint(version)),
   changed: join(7),
+  unseen: (version: number) => join(15, varint(version)),
   locked: join(9),
   noAccount: join(10),
   again: join(11),
@@ -45,7 +52,13 @@ export const HINT = { working: 0, noMajority: 1, overload: 2, unreadable: 4, bad
 
 /** An answer, a hint's number, a whole response, or a failure of the network. */
 export type Reply = Uint8Array | number | Response | "silence" | "reset";
-export type Heard = { site: number; at: number; kind: "probe" | "open" | "finish"; message: Uint8Array };
+export type Heard = {
+  site: number;
+  at: number;
+  kind: "probe" | "open" | "finish";
+  message: Uint8Array;
+  ticket?: Uint8Array;
+};
 /** One stretch. `password` and `stretched` are the client's own buffers, to see whether it wipes them. */
 type Run = { text: string; from: number; until?: number; password: Uint8Array; stretched: Uint8Array };
 export type Script = (heard: Heard) => Reply | Promise<Reply>;
@@ -65,11 +78,16 @@ export function credentialsWith(pepper: Uint8Array): string {
   return `${base64(join(new Uint8Array(48), pepper))}~e30.${base64(claims)}.AA`;
 }
 
+export const fakeStretch = ({ password, salt, cost }: Job) =>
+  sha256(join(password, salt, JSON.stringify(cost)));
+
 export class FakeFleet {
   readonly heard: Heard[] = [];
   readonly stretched: Stretching[] = [];
   readonly runs: Run[] = [];
   stretchMs = 0;
+  /** Without it an `open` goes as it is, since X-Wing would be most of a long test's time. */
+  seals = true;
   /** How long the body of a response comes after its head. */
   bodyMs = (_: Heard) => 0;
   now = 0;
@@ -95,11 +113,20 @@ export class FakeFleet {
     };
   }
 
-  account(options: Options = {}, cost = COST) {
-    return new Client(this.fleet(cost), this.#platform).account("ana", credentialsWith(PEPPER), {
-      site: 0,
-      ...options,
-    });
+  account(options: Options = {}, cost = COST, least = cost) {
+    const sealOpen: Platform["sealOpen"] = async (_, open) => {
+      const answerSecret = randomBytes(32);
+      return { id: randomBytes(8), bytes: join(UNSEALED, answerSecret, encodeOpen(open)), answerSecret };
+    };
+    const fleet = { ...this.fleet(cost), leastStretching: least };
+    return new Client(fleet, { ...this.#platform, ...(!this.seals && { sealOpen }) }).account(
+      "ana",
+      credentialsWith(PEPPER),
+      {
+        site: 0,
+        ...options,
+      },
+    );
   }
 
   get finishes(): Heard[] {
@@ -138,7 +165,7 @@ export class FakeFleet {
     },
     stretch: async ({ password, salt, cost }, signal) => {
       this.stretched.push(cost);
-      const stretched = sha256(join(password, salt, JSON.stringify(cost)));
+      const stretched = fakeStretch({ password, salt, cost });
       const run: Run = { text: Buffer.from(password).toString(), from: this.now, password, stretched };
       this.runs.push(run);
       await new Promise<void>((resolve, reject) => {
@@ -183,7 +210,9 @@ export function sealAnswer(secret: Uint8Array, answer: Uint8Array, salt: Uint8Ar
 async function unsealCall(call: Uint8Array) {
   if (call.length === 0) return { kind: "probe", message: call, secret: undefined } as const;
   const [reader, answers] = [new Reader(call), join("hushvault v2 answers")];
-  if (reader.byte() === 1) {
+  const kind = reader.byte();
+  if (kind === UNSEALED) return { kind: "open", secret: reader.bytes(32), message: reader.rest } as const;
+  if (kind === 1) {
     const info = join("hushvault v2 open", FLEET_ID);
     const context = await SUITE.SetupRecipient(KEYS, reader.bytes(1120), { info });
     return {
@@ -194,7 +223,7 @@ async function unsealCall(call: Uint8Array) {
   }
   const [ticket, salt] = [reader.bytes(320), reader.bytes(16)];
   const message = unseal(kdf(TICKET_KEY, "hushvault v2 finish", 32, salt), reader.rest, ticket);
-  return { kind: "finish", message, secret: kdf(TICKET_KEY, answers, 32, salt) } as const;
+  return { kind: "finish", message, ticket, secret: kdf(TICKET_KEY, answers, 32, salt) } as const;
 }
 
 /** A box that opens with `opened`, and meets each `finish` with the next of `verdicts`, and the last for ever. */

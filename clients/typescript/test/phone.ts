@@ -6,6 +6,7 @@ import { BadAccount, Client, isOtherPepper, parseFleet, type Account, type Outco
 let client: Client;
 let account: Account;
 let told: string[] = [];
+let receipt = "none";
 
 export async function obey(line: string): Promise<string> {
   const [request, first = "", second = "", ...rest] = line.split("\t");
@@ -25,6 +26,8 @@ export async function obey(line: string): Promise<string> {
     reset_password: () => account.resetPassword(hexToBytes(first), second),
     repair: () => account.repair(hexToBytes(first), second),
     delete: () => account.delete(),
+    receipt: async () => receipt,
+    resume: () => account.resume(first),
     refresh: () => client.refresh().then((signed) => (signed ? bytesToHex(signed) : "none")),
     adopt: async () => adopt(hexToBytes(first)),
     told: async () => ["told", ...told].join("\t"),
@@ -40,6 +43,7 @@ function signIn(file: string, name: string, credentials = "", deadlineMs = ""): 
       site: 0,
       deadlineMs: Number(deadlineMs),
       onObstacle: (obstacle: string) => told.push(obstacle),
+      onReceipt: (latest: string) => void (receipt = latest),
     };
     if (file) client = new Client(parseFleet(file, { allowTestFleets: true }));
     account = client.account(name, credentials, options);

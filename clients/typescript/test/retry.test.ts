@@ -180,6 +180,18 @@ test("a gateway that fails while the person types is left for its neighbour, and
   }
 });
 
+test("a phone that was frozen in a call leaves a silent gateway as one that has measured nothing", async () => {
+  const fleet = new FakeFleet([]);
+  const frozen: Script = (heard) => ((fleet.now += 9000), working()(heard));
+  fleet.scripts = [frozen, after(fleet, 150)];
+  const account = fleet.account({ deadlineMs: 30_000 });
+  await fleet.run(account.recover("plum-tree-41"));
+  fleet.scripts[0] = () => "silence";
+  const tappedAt = fleet.now;
+  assert.equal((await fleet.run(account.recover("plum-tree-41"))).result, "wrong");
+  assert.equal(fleet.now - tappedAt, 405 + 150);
+});
+
 test("a screen that is left open probes only its own gateway, a few times, and then holds no timer", async () => {
   const { fleet, own } = await typingWhile("none", working, 600_000);
   assert.ok(fleet.heard.every(({ site, kind }) => site === own && kind === "probe"));

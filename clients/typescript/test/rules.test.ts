@@ -6,7 +6,17 @@ import type { Outcome } from "../src/index.js";
 import { Attempt } from "../src/attempt.js";
 import { Secrets } from "../src/protocol/password.js";
 import { G } from "../src/protocol/primitives.js";
-import { ANSWER, COST, FakeFleet, HINT, box, shareIn, type Script } from "./fake-fleet.js";
+import {
+  ANSWER,
+  COST,
+  FakeFleet,
+  HINT,
+  box,
+  purposeIn,
+  shareIn,
+  type Heard,
+  type Script,
+} from "./fake-fleet.js";
 
 const PASSWORD = "plum-tree-41";
 const KEY = new Uint8Array(32);
@@ -94,7 +104,7 @@ test("the same password typed again after unknown keeps its share, and any other
   const account = fleet.account();
   for (const typed of [PASSWORD, "another one", PASSWORD]) await fleet.run(account.recover(typed));
   assert.equal(shares(fleet), 2);
-  fleet.scripts = [box(exchange(1), again, wrong)];
+  fleet.scripts = [box([ANSWER.unseen(1), exchange(1)], again, wrong)];
   assert.equal(said(await fleet.run(account.recover(PASSWORD))), "wrong");
   assert.equal(shares(fleet), 2);
   await fleet.run(account.recover(PASSWORD));
@@ -105,19 +115,10 @@ test("an erasure that is asked for again hears what it did, though the record is
   const fleet = new FakeFleet([box(exchange(1), "reset")]);
   const account = fleet.account();
   assert.equal((await fleet.run(account.erase(PASSWORD))).result, "unknown");
-  fleet.scripts = [box(ANSWER.noAccount, ANSWER.changed)];
+  const isOfTheTry = (heard: Heard) => heard.kind === "finish" || purposeIn(heard) === 4;
+  fleet.scripts = [(heard) => (isOfTheTry(heard) ? ANSWER.changed : ANSWER.noAccount)];
   await fleet.run(fleet.sleep(3600_000));
   assert.equal(said(await fleet.run(account.erase(PASSWORD))), "erased");
-});
-
-test("a write that is taken up again does not claim a record that a later write may have replaced", async () => {
-  const fleet = new FakeFleet([box(exchange(1), "reset")]);
-  const account = fleet.account();
-  const replace = async (key: number) =>
-    said(await fleet.run(account.replaceKey(PASSWORD, KEY.with(0, key))));
-  for (const key of [1, 2]) assert.match(await replace(key), /^unknown/);
-  fleet.scripts = [box(exchange(3), ANSWER.changed)];
-  assert.deepEqual([await replace(1), await replace(1)], ["unknown overtaken", "changed"]);
 });
 
 test("a try answers four shares at most, all with one x", async () => {

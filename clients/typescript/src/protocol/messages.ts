@@ -4,13 +4,13 @@ import { Reader, text, varint } from "./encoding.js";
 import type { Stretching } from "./fleet.js";
 import { join } from "./primitives.js";
 
-const PURPOSES = ["exchange", "write", "status", "current_exchange"] as const;
+const PURPOSES = ["exchange", "write", "status", "current_exchange", "recall"] as const;
 const FINISHES = ["try", "enroll", "reset", "delete"] as const;
 const AIMS = ["recover", "change", "erase"] as const;
 // prettier-ignore
 const ANSWERS = [
   "exchange", "ticket", "key", "wrong", "enrolled", "exists", "vacant", "changed", "active", "locked",
-  "no_account", "again", "allowance_spent", "denied", "invalid",
+  "no_account", "again", "allowance_spent", "denied", "invalid", "unseen",
 ] as const;
 // prettier-ignore
 const DENIALS = [
@@ -26,7 +26,8 @@ export type Purpose = (typeof PURPOSES)[number];
 export type Denial = (typeof DENIALS)[number];
 export type Objection = (typeof OBJECTIONS)[number];
 
-export type Open = { account: string; token: string; purpose: Purpose };
+/** Only a recall has a `share`. */
+export type Open = { account: string; token: string; purpose: Purpose; share?: Uint8Array };
 
 export type NewRecord = {
   verifier: Uint8Array;
@@ -60,13 +61,13 @@ export type Answer =
   | { kind: "ticket"; ticket: Ticket }
   | { kind: "key"; proof: Uint8Array; parcel: Uint8Array; guessesLeft: number }
   | { kind: "wrong" | "enrolled" | "active"; guessesLeft: number }
-  | { kind: "vacant"; version: number }
+  | { kind: "vacant" | "unseen"; version: number }
   | { kind: "denied"; denial: Denial }
   | { kind: "invalid"; objection: Objection }
   | { kind: "exists" | "changed" | "locked" | "no_account" | "again" | "allowance_spent" };
 
-export const encodeOpen = ({ account, token, purpose }: Open): Uint8Array =>
-  join(text(account), text(token), PURPOSES.indexOf(purpose));
+export const encodeOpen = ({ account, token, purpose, share }: Open): Uint8Array =>
+  join(text(account), text(token), PURPOSES.indexOf(purpose), share ?? "");
 
 export const encodeFinish = (finish: Finish): Uint8Array =>
   join(FINISHES.indexOf(finish.kind), ...fieldsOf(finish));
@@ -129,6 +130,7 @@ function readAnswer(reader: Reader): Answer {
     case "active":
       return { kind, guessesLeft: reader.byte() };
     case "vacant":
+    case "unseen":
       return { kind, version: reader.varint() };
     case "denied":
       return { kind, denial: reader.oneOf(DENIALS) };

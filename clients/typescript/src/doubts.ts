@@ -1,0 +1,74 @@
+// What has left the phone and is not settled. A gateway may deliver any of it at any time.
+
+import { equalBytes } from "@noble/curves/utils.js";
+import type { Attempt, Sealed } from "./attempt.js";
+import { MOST_ENTRIES, type Entry } from "./protocol/receipt.js";
+
+/** Each but one of them may have cost a guess. */
+const MOST_ATTEMPTS = 11;
+
+/** Two requests are the same if `whole` is, and have the same current password if `current` is. */
+export type Intent = { whole: string; current: string };
+
+export class Doubts {
+  /** The same request takes its attempt up again, at no second guess. The oldest is first. */
+  #attempts: { intent: Intent; attempt: Attempt }[] = [];
+  /** The writing tries, of this process and of earlier ones. The oldest is first. */
+  #entries: Entry[] = [];
+
+  get entries(): Entry[] {
+    return [...this.#entries];
+  }
+
+  attemptFor({ whole }: Intent): Attempt | undefined {
+    return this.#attempts.find(({ intent }) => intent.whole === whole)?.attempt;
+  }
+
+  /** This `Finish` is about to leave, for the first time or again. */
+  leaves(intent: Intent, attempt: Attempt, sealed: Sealed): void {
+    attempt.leaves(sealed);
+    this.forget(attempt);
+    if (attempt.writes) {
+      for (const other of this.#attempts) other.attempt.follow(sealed);
+      for (const entry of this.#entries) entry.isLatest = false;
+    }
+    this.#attempts = [...this.#attempts, { intent, attempt }].slice(-MOST_ATTEMPTS);
+    if (attempt.entry) this.#entries = [...this.#entries, attempt.entry].slice(-MOST_ENTRIES);
+  }
+
+  /** Adds what an earlier process left. */
+  adopt(entries: Entry[]): void {
+    const hasLatest = this.#entries.some(({ isLatest }) => isLatest);
+    const lacking = entries
+      .filter(({ share }) => !this.#entries.some((own) => equalBytes(own.share, share)))
+      .map((entry) => ({ ...entry, isLatest: entry.isLatest && !hasLatest }));
+    this.#entries = [...lacking, ...this.#entries]
+      .sort((a, b) => Number(a.isLatest) - Number(b.isLatest))
+      .slice(-MOST_ENTRIES);
+  }
+
+  /** The other requests' changes that may have taken this one's password out of force, if the record is at `version`. */
+  changesBefore(version: number, { whole, current }: Intent): Entry[] {
+    return this.#entries.filter((entry) => {
+      const known = this.#attempts.find(({ attempt }) => attempt.has(entry))?.intent;
+      const mayMatter = !known || (known.current === current && known.whole !== whole);
+      return entry.kind === "password" && entry.version < version && mayMatter;
+    });
+  }
+
+  forget(attempt: Attempt): void {
+    this.#attempts = this.#attempts.filter((other) => other.attempt !== attempt);
+    this.#entries = this.#entries.filter((entry) => !attempt.has(entry));
+  }
+
+  /** Its attempt stays, so that a repeat still hears what became of it. */
+  strike(entry: Entry, tookEffect: boolean): void {
+    // What it has replaced, or has beaten to its version, no longer matters.
+    const isOver = (other: Entry) => other === entry || (tookEffect && other.version <= entry.version);
+    this.#entries = this.#entries.filter((other) => !isOver(other));
+  }
+
+  clear(): void {
+    [this.#attempts, this.#entries] = [[], []];
+  }
+}

@@ -1,0 +1,51 @@
+// A receipt: the writing tries that are not settled, as text that an app keeps for its next process. It has no secret.
+
+import { equalBytes, bytesToNumberBE, numberToBytesBE } from "@noble/curves/utils.js";
+import { sha256 } from "@noble/hashes/sha2.js";
+import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
+import { Reader } from "./encoding.js";
+import type { Owner } from "./fleet.js";
+import { join } from "./primitives.js";
+
+const KINDS = ["password", "key", "erase"] as const;
+const LATEST = 128;
+const CHECK_BYTES = 4;
+export const MOST_ENTRIES = 10;
+
+export type Entry = {
+  kind: (typeof KINDS)[number];
+  /** The last version under which it was proved. */
+  version: number;
+  share: Uint8Array;
+  /** No other write has left the phone since. */
+  isLatest: boolean;
+};
+
+const checkOf = (entries: Uint8Array, { fleet, account }: Owner) =>
+  sha256(join("hushvault v3 receipt", fleet, entries, account)).subarray(0, CHECK_BYTES);
+
+export function encodeReceipt(entries: Entry[], owner: Owner): string {
+  const encode = ({ kind, version, share, isLatest }: Entry) =>
+    join(KINDS.indexOf(kind) + (isLatest ? LATEST : 0), numberToBytesBE(version, 4), share);
+  const bytes = join(...entries.map(encode));
+  return bytesToHex(join(bytes, checkOf(bytes, owner)));
+}
+
+/** Gives nothing for text that is damaged, or is another account's. */
+export function decodeReceipt(text: string, owner: Owner): Entry[] | undefined {
+  try {
+    const bytes = hexToBytes(text);
+    const [reader, entries] = [new Reader(bytes.subarray(0, -CHECK_BYTES)), [] as Entry[]];
+    if (!equalBytes(checkOf(reader.rest, owner), bytes.subarray(-CHECK_BYTES))) return undefined;
+    do {
+      const first = reader.byte();
+      const kind = KINDS[first % LATEST];
+      if (!kind || entries.length === MOST_ENTRIES) return undefined;
+      const version = Number(bytesToNumberBE(reader.bytes(4)));
+      entries.push({ kind, version, share: reader.bytes(32), isLatest: first >= LATEST });
+    } while (reader.rest.length > 0);
+    return entries;
+  } catch {
+    return undefined;
+  }
+}

@@ -1,0 +1,189 @@
+// A call that ended as `unknown`, and what an app does next, against a box that judges real proofs.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import type { Account, Options, Outcome } from "../src/index.js";
+import { COST, FakeFleet, PEPPER, credentialsWith, type Heard, type Script } from "./fake-fleet.js";
+import { Vault, isWritingTry } from "./vault.js";
+
+const [OLD, NEW, TYPO] = ["plum-tree-41", "pear-orchard-77", "plum-tree-14"];
+const [KEY, NEW_KEY] = [new Uint8Array(32).fill(1), new Uint8Array(32).fill(2)];
+const DEAR = { memory_kib: 64, passes: 2, lanes: 1 };
+
+type Request = (account: Account) => Promise<Outcome>;
+const change: Request = (account) => account.changePassword(OLD, NEW);
+const WRITES: [Request, string][] = [
+  [change, "changed"],
+  [(account) => account.replaceKey(OLD, NEW_KEY), "changed"],
+  [(account) => account.erase(OLD), "erased"],
+];
+
+/** A phone whose fleet file has a higher cost than the record. */
+class Phone {
+  readonly vault = new Vault().store(OLD, KEY);
+  readonly fleet = new FakeFleet([this.vault.serve]);
+  readonly held: Heard[] = [];
+  receipt?: string;
+  account = this.restart();
+
+  restart(options?: Options): Account {
+    const onReceipt = (receipt: string) => void (this.receipt = receipt);
+    return (this.account = this.fleet.account({ onReceipt, ...options }, DEAR, COST));
+  }
+
+  async ask(request: Request, script: Script = this.vault.serve): Promise<string> {
+    this.fleet.scripts = [script];
+    const outcome = await this.fleet.run(request(this.account));
+    const detail =
+      "obstacle" in outcome ? outcome.obstacle : "guessesLeft" in outcome ? outcome.guessesLeft : "";
+    return `${outcome.result} ${detail}`.trim();
+  }
+
+  /** The gateway loses the answers to such calls, or holds the calls back. */
+  async doubt(request: Request, how: "lose" | "hold", isStruck = isWritingTry): Promise<void> {
+    const said = await this.ask(request, (heard) => {
+      if (!isStruck(heard)) return this.vault.serve(heard);
+      how === "lose" ? this.vault.serve(heard) : this.held.push(heard);
+      return "silence";
+    });
+    assert.match(said, /^unknown/);
+  }
+
+  /** It delivers what it has held just before the next `Finish`. */
+  readonly atTheWorstMoment: Script = (heard) => {
+    if (heard.kind === "finish") this.held.splice(0).forEach(this.vault.serve);
+    return this.vault.serve(heard);
+  };
+}
+
+const isFinish = ({ kind }: Heard) => kind === "finish";
+
+test("a repeated write hears what it did, after a new cost, a preparation, a renewal and an hour", async () => {
+  for (const [request, result] of WRITES) {
+    for (const how of ["lose", "hold"] as const) {
+      const phone = new Phone();
+      await phone.doubt(request, how);
+      phone.account.renew(credentialsWith(PEPPER));
+      await phone.fleet.run(phone.account.prepare());
+      await phone.fleet.run(phone.fleet.sleep(3600_000));
+      assert.equal(await phone.ask(request, phone.atTheWorstMoment), result);
+      assert.deepEqual([phone.vault.version, phone.vault.guessesLeft], [2, 10]);
+    }
+  }
+});
+
+test("a repeated write that another device has overtaken sends no proof", async () => {
+  for (const [request] of WRITES) {
+    for (const isStruck of [isFinish, isWritingTry]) {
+      const phone = new Phone();
+      await phone.doubt(request, "hold", isStruck);
+      phone.vault.store("quince-hedge-7", KEY);
+      assert.equal(await phone.ask(request), "refused overtaken");
+      assert.equal(phone.vault.guessesLeft, 10);
+    }
+  }
+});
+
+test("a repeat that is cancelled while it starts is unknown, and loses nothing", async () => {
+  const phone = new Phone();
+  await phone.doubt(change, "lose");
+  const cancelled: Request = (account) => account.changePassword(OLD, NEW, { signal: AbortSignal.abort() });
+  assert.equal(await phone.ask(cancelled), "unknown cancelled");
+  assert.equal(await phone.ask(change), "changed");
+});
+
+test("a retyped typo hears the present count, and costs one guess though the record has another cost", async () => {
+  const phone = new Phone();
+  await phone.doubt((account) => account.recover(TYPO), "lose", isFinish);
+  for (const left of [8, 7])
+    assert.equal(await phone.ask((account) => account.recover(`typo ${left}`)), `wrong ${left}`);
+  phone.vault.store(OLD, KEY, DEAR);
+  assert.equal(await phone.ask((account) => account.recover(TYPO)), "wrong 7");
+  assert.equal(phone.vault.guessesLeft, 7);
+});
+
+test("a password that a change in doubt has replaced is not tried", async () => {
+  for (const how of ["lose", "hold"] as const) {
+    const phone = new Phone();
+    await phone.doubt(change, how);
+    assert.equal(
+      await phone.ask((account) => account.recover(OLD), phone.atTheWorstMoment),
+      "refused earlier_change",
+    );
+    assert.equal(await phone.ask((account) => account.recover(NEW)), "key 10");
+  }
+});
+
+test("a write that is taken up again does not claim a record that a later write may have replaced", async () => {
+  const phone = new Phone();
+  const replace: Request = (account) => account.replaceKey(OLD, NEW_KEY);
+  await phone.doubt(replace, "lose");
+  phone.account.renew(credentialsWith(PEPPER));
+  await phone.doubt((account) => account.replaceKey(OLD, KEY), "lose");
+  assert.deepEqual(
+    [await phone.ask(replace), await phone.ask(replace)],
+    ["unknown earlier_change", "changed"],
+  );
+  assert.deepEqual(phone.vault.keyUnder(OLD), NEW_KEY);
+});
+
+test("a change that a later write has followed can be repeated for ever at no guess", async () => {
+  const phone = new Phone();
+  await phone.doubt(change, "lose");
+  await phone.doubt((account) => account.replaceKey(NEW, NEW_KEY), "lose");
+  for (const _ of [1, 2]) assert.equal(await phone.ask(change), "unknown earlier_change");
+  assert.equal(phone.vault.guessesLeft, 10);
+});
+
+test("a new process learns from a receipt what a write did", async () => {
+  for (const [request, result] of WRITES) {
+    const phone = new Phone();
+    await phone.doubt(request, "hold");
+    assert.equal(phone.account.receipt, phone.receipt);
+    const resume: Request = (account) => account.resume(phone.receipt!);
+    phone.restart();
+    assert.equal(await phone.ask(resume, () => "reset"), "unknown unreachable");
+    assert.equal(await phone.ask(resume), "unknown not_yet");
+    phone.vault.serve(phone.held[0]!);
+    assert.deepEqual([await phone.ask(resume), phone.account.receipt], [result, undefined]);
+  }
+});
+
+test("a change that is made again after not_yet costs no guess, whenever the first arrives", async () => {
+  const phone = new Phone();
+  await phone.doubt(change, "hold");
+  phone.restart();
+  assert.equal(await phone.ask((account) => account.resume(phone.receipt!)), "unknown not_yet");
+  assert.equal(await phone.ask(change, phone.atTheWorstMoment), "refused earlier_change");
+  assert.equal(phone.vault.guessesLeft, 10);
+});
+
+test("a damaged receipt is invalid", async () => {
+  const phone = new Phone();
+  await phone.doubt(change, "hold");
+  for (const text of ["", "junk", phone.receipt!.slice(2), `81${phone.receipt!.slice(2)}`]) {
+    assert.equal(await phone.ask((account) => account.resume(text)), "invalid");
+  }
+});
+
+test("no write leaves before its receipt is stored", async () => {
+  const phone = new Phone();
+  phone.restart({ onReceipt: () => new Promise(() => {}) });
+  assert.match(await phone.ask(change), /^unknown/);
+  phone.restart({ onReceipt: () => Promise.reject(new Error("the disk is full")) });
+  await assert.rejects(phone.ask(change), /disk is full/);
+  assert.ok(!phone.fleet.heard.some(isWritingTry));
+});
+
+test("a call has one deadline, through both halves of a change and a second stretch", async () => {
+  const phone = new Phone();
+  const { fleet, vault } = phone;
+  fleet.stretchMs = 20_000;
+  // The `open` takes 4 s beyond the first two stretches, and names a cost that needs a third.
+  const late: Script = (heard) =>
+    isWritingTry(heard)
+      ? "silence"
+      : fleet.sleep(heard.kind === "open" ? 44_000 : 4000).then(() => vault.serve(heard));
+  assert.match(await phone.ask(change, late), /^unknown/);
+  assert.equal(fleet.now, 3 * 20_000 + 10_000);
+});

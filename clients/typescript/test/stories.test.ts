@@ -1,0 +1,310 @@
+// Random stories of one person and a hostile gateway: lost and late answers, renewals, cancels, new costs, other
+// devices and restarts. No right password may cost a guess, no typed password two, and every result must be true.
+//
+// `STORIES=5000` runs more seeds, and `STORY=17` one.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { bytesToHex as hex } from "@noble/hashes/utils.js";
+import type { Account, CallOptions, Outcome } from "../src/index.js";
+import { decodeReceipt } from "../src/protocol/receipt.js";
+import {
+  COST,
+  FLEET_ID,
+  FakeFleet,
+  HINT,
+  PEPPER,
+  credentialsWith,
+  type Heard,
+  type Reply,
+} from "./fake-fleet.js";
+import { Vault, idIn, isWritingTry } from "./vault.js";
+
+const STEPS = 30;
+const DEADLINE_MS = 4000;
+const STRETCH_MS = 50;
+const COSTS = [COST, { ...COST, passes: 2 }, { ...COST, passes: 3 }];
+
+/** One thing that the person asked for, with all its repeats. */
+type Wish = {
+  name: string;
+  make(account: Account, options: CallOptions): Promise<Outcome>;
+  isTypo?: boolean;
+  /** An enrollment or a reset, which needs no current password. */
+  isFree?: boolean;
+  /** The app has been told that it has had no effect, and never will. */
+  isVoid?: boolean;
+};
+
+class Story {
+  readonly log: string[] = [];
+  readonly #vault = new Vault();
+  readonly #fleet = new FakeFleet([0, 1].map(() => (heard) => this.#carry(heard)));
+  /** Whose each share or id is. */
+  readonly #owners = new Map<string, Wish>();
+  readonly #held: Heard[] = [];
+  readonly #passwords = ["plum-tree-0"];
+  /** What the person has every reason to take for the password. */
+  #believed = this.#passwords[0]!;
+  /** Those that ended as `unknown` on this `Account`. */
+  #pending: Wish[] = [];
+  #wish?: Wish;
+  #trouble: (heard: Heard) => "none" | "lose" | "hold" | "late" = () => "none";
+  #account!: Account;
+  #receipt?: string;
+  #serial = 0;
+
+  constructor(private readonly random: () => number) {
+    this.#fleet.seals = false;
+    this.#fleet.stretchMs = STRETCH_MS;
+    this.#vault.store(this.#believed, this.#newKey());
+  }
+
+  async tell(): Promise<void> {
+    await this.#restart();
+    for (let step = 0; step < STEPS && this.#vault.guessesLeft > 0; step++) {
+      if (this.random() < 0.45) await this.#meanwhile();
+      else
+        await this.#ask(
+          this.#pending.length > 0 && this.random() < 0.6 ? this.#pick(this.#pending) : this.#newWish(),
+        );
+      this.#audit();
+    }
+    this.#held.forEach(this.#vault.serve);
+    this.#audit();
+  }
+
+  #pick<T>(choices: T[]): T {
+    return choices[Math.floor(this.random() * choices.length)]!;
+  }
+
+  #newKey(): Uint8Array {
+    return new Uint8Array(32).fill(++this.#serial);
+  }
+
+  #newPassword(): string {
+    this.#passwords.unshift(`plum-tree-${++this.#serial}`);
+    return this.#passwords[0]!;
+  }
+
+  get #truth(): { password: string; key: Uint8Array } | undefined {
+    const password = this.#passwords.find((password) => this.#vault.keyUnder(password));
+    return password === undefined ? undefined : { password, key: this.#vault.keyUnder(password)! };
+  }
+
+  /** A person who knows of a new password no longer recovers with the old one, or sets it. They may still repeat a write. */
+  #learn(): void {
+    const password = this.#truth?.password ?? this.#believed;
+    if (password === this.#believed) return;
+    this.#believed = password;
+    this.#pending = this.#pending.filter(
+      ({ name, isTypo, isFree }) => isTypo || !(isFree || name.startsWith("recover")),
+    );
+  }
+
+  #newWish(): Wish {
+    const isTypo = this.random() < 0.2;
+    const [believed, key] = [this.#believed, this.#newKey()];
+    const typed = isTypo ? `typo-${this.#serial}` : believed;
+    const wish = (name: string, make: Wish["make"]): Wish => ({ name: `${name} ${typed}`, make, isTypo });
+    const free = (name: string, make: Wish["make"]): Wish => ({
+      name: `${name} ${believed}`,
+      make,
+      isFree: true,
+    });
+    const recover = () => wish("recover", (account, options) => account.recover(typed, options));
+    const change = (next = this.#newPassword()) =>
+      wish(`change to ${next} from`, (account, options) => account.changePassword(typed, next, options));
+    const replace = () =>
+      wish(`key ${key[0]} under`, (account, options) => account.replaceKey(typed, key, options));
+    const erase = () => wish("erase", (account, options) => account.erase(typed, options));
+    const enroll = () =>
+      free(`enroll ${key[0]}`, (account, options) => account.enroll(believed, key, options));
+    const reset = (held = this.#truth!.key) =>
+      free(`reset ${held[0]}`, (account, options) => account.resetPassword(held, believed, options));
+    const kinds = this.#vault.record
+      ? [recover, recover, change, change, change, replace, replace, erase, reset]
+      : [enroll, enroll, recover];
+    const chosen = this.#pick(kinds)();
+    return this.#pending.find(({ name }) => name === chosen.name) ?? chosen;
+  }
+
+  async #meanwhile(): Promise<void> {
+    const [vault, fleet] = [this.#vault, this.#fleet];
+    const rival = (isNewPassword: boolean) => {
+      const truth = this.#truth;
+      if (!truth) return;
+      vault.store(isNewPassword ? this.#newPassword() : truth.password, this.#newKey(), this.#pick(COSTS));
+      if (isNewPassword) this.#learn();
+    };
+    const [name, happen] = this.#pick(
+      Object.entries({
+        renewal: () => this.#account.renew(credentialsWith(PEPPER)),
+        preparation: () => fleet.run(this.#account.prepare()),
+        "an hour": () => fleet.run(fleet.sleep(3600_000)).then(() => vault.era++),
+        reopening: () => vault.era++,
+        delivery: () => this.#deliver(),
+        "rival key": () => rival(false),
+        "rival password": () => rival(true),
+        "rival guess": () => vault.wrong.push("rival"),
+        restart: () => this.#restart(),
+      }),
+    );
+    this.log.push(name);
+    await happen();
+  }
+
+  #deliver(): void {
+    if (this.#held.length > 0) this.#vault.serve(this.#pick(this.#held));
+  }
+
+  async #restart(): Promise<void> {
+    const onReceipt = (receipt: string) => void (this.#receipt = receipt);
+    this.#account = this.#fleet.account({ deadlineMs: DEADLINE_MS, onReceipt }, this.#pick(COSTS), COST);
+    this.#pending = [];
+    const receipt = this.#receipt;
+    if (!receipt) return;
+    const latest = decodeReceipt(receipt, { fleet: FLEET_ID, account: "ana" })!.find(
+      ({ isLatest }) => isLatest,
+    );
+    const wish = latest && this.#owners.get(hex(latest.share));
+    this.#trouble = this.#pick([() => "none" as const, () => "none" as const, () => "lose" as const]);
+    const guessesBefore = this.#vault.guessesLeft;
+    const outcome = await this.#fleet.run(this.#account.resume(receipt));
+    this.#hear(`resume ${wish?.name}`, outcome, wish, guessesBefore);
+  }
+
+  async #ask(wish: Wish): Promise<void> {
+    const fleet = this.#fleet;
+    const fault = this.#pick(["none", "none", "lose", "lose", "hold", "late"] as const);
+    const isStruck = this.#pick([
+      isWritingTry,
+      isWritingTry,
+      ({ kind }: Heard) => kind === "finish",
+      () => this.random() < 0.7,
+    ]);
+    [this.#wish, this.#trouble] = [wish, (heard) => (isStruck(heard) ? fault : "none")];
+    const [stop, end] = [
+      new AbortController(),
+      this.#pick(["wait", "wait", "wait", "wait", "cancel", "crash"]),
+    ];
+    if (end !== "wait") void fleet.sleep(this.random() * 400).then(() => stop.abort());
+    const [startedAt, guessesBefore, stretches] = [
+      fleet.now,
+      this.#vault.guessesLeft,
+      fleet.stretched.length,
+    ];
+    const outcome = await fleet.run(wish.make(this.#account, stop));
+    const stretchingMs = STRETCH_MS * (fleet.stretched.length - stretches);
+    assert.ok(fleet.now - startedAt <= DEADLINE_MS + stretchingMs + 1, "the call outlasted its deadline");
+    if (end === "crash") {
+      this.log.push(`${wish.name} (${fault}), and a crash`);
+      return this.#restart();
+    }
+    const wasPending = this.#pending.includes(wish);
+    this.#pending = this.#pending.filter((other) => other !== wish);
+    const obstacle = "obstacle" in outcome ? outcome.obstacle : undefined;
+    // A write that another has followed is over, and to ask again is to ask for a new one.
+    const isOver = wish.isFree
+      ? obstacle === "overtaken"
+      : obstacle === "earlier_change" && wish.name.startsWith("key");
+    if (outcome.result === "unknown" && !isOver) this.#pending.push(wish);
+    this.#hear(`${wish.name} (${fault}, ${end})`, outcome, wish, guessesBefore);
+    if (wasPending && fault === "none" && end === "wait" && outcome.result === "unknown") {
+      assert.match(obstacle!, /overtaken|earlier_change/, "a repeat on a good network learned nothing");
+    }
+  }
+
+  #hear(what: string, outcome: Outcome, wish: Wish | undefined, guessesBefore: number): void {
+    const [vault, obstacle] = [this.#vault, "obstacle" in outcome ? outcome.obstacle : ""];
+    this.log.push(`${what}: ${outcome.result} ${obstacle}`);
+    this.#receipt = this.#account.receipt;
+    if ("guessesLeft" in outcome) {
+      assert.ok(
+        vault.guessesLeft <= outcome.guessesLeft && outcome.guessesLeft <= guessesBefore,
+        "the count is false",
+      );
+    }
+    switch (outcome.result) {
+      case "key":
+        assert.ok(this.#keys.has(hex(outcome.key)), "that key was not in force during the call");
+        break;
+      case "wrong":
+        assert.ok(
+          vault.wrong.some((id) => this.#owners.get(id) === wish),
+          "no guess was counted",
+        );
+        break;
+      case "changed":
+      case "erased":
+      case "enrolled": {
+        const last = vault.done.findLast((id) => id !== "rival")!;
+        assert.ok(
+          this.#owners.get(last) === wish,
+          "it is not the last of this phone's writes to have taken effect",
+        );
+        this.#pending = [];
+        return this.#learn();
+      }
+      case "locked":
+        assert.equal(vault.guessesLeft, 0);
+        break;
+      case "unknown":
+        break;
+      default:
+        if (wish) wish.isVoid = true;
+        if (outcome.result === "no_account") this.#pending = [];
+    }
+    if (obstacle === "earlier_change") this.#learn();
+  }
+
+  /** Those that the record has had since the present wish's call began. */
+  readonly #keys = new Set<string>();
+
+  async #carry(heard: Heard): Promise<Reply> {
+    const [vault, fleet] = [this.#vault, this.#fleet];
+    if (heard.kind === "probe") return HINT.working;
+    if (heard.kind === "finish" && !this.#owners.has(idIn(heard))) this.#owners.set(idIn(heard), this.#wish!);
+    const trouble = this.#trouble(heard);
+    if (heard.kind === "finish") this.#held.push(heard);
+    if (trouble === "hold") return "silence";
+    if (this.random() < 0.15) this.#deliver();
+    const answer = vault.serve(heard);
+    if (answer instanceof Uint8Array && answer[0] === 2) this.#keys.add(hex(this.#truth!.key));
+    await fleet.sleep(this.random() * (trouble === "late" ? 2 * DEADLINE_MS : 100));
+    return trouble === "lose" ? this.#pick<Reply>(["silence", "reset", HINT.noMajority]) : answer;
+  }
+
+  #audit(): void {
+    this.#keys.clear();
+    const ownersOf = (ids: string[]) => ids.filter((id) => id !== "rival").map((id) => this.#owners.get(id)!);
+    const [charged, done] = [ownersOf(this.#vault.wrong), ownersOf(this.#vault.done)];
+    for (const wish of charged) assert.ok(wish.isTypo, `a right password cost a guess: ${wish.name}`);
+    for (const wish of [...charged, ...done])
+      assert.ok(!wish.isVoid, `it had an effect after all: ${wish.name}`);
+    assert.equal(new Set(charged).size, charged.length, "a typed password cost two guesses");
+    assert.equal(new Set(done).size, done.length, "a write took effect twice");
+  }
+}
+
+/** Mulberry32. */
+function seeded(state: number): () => number {
+  return () => {
+    state = (state + 0x6d2b79f5) | 0;
+    let mixed = Math.imul(state ^ (state >>> 15), state | 1);
+    mixed ^= mixed + Math.imul(mixed ^ (mixed >>> 7), mixed | 61);
+    return ((mixed ^ (mixed >>> 14)) >>> 0) / 2 ** 32;
+  };
+}
+
+test("in random stories no right password costs a guess, no typed one costs two, and every result is true", async () => {
+  const { STORY, STORIES = STORY ? 1 : 40 } = process.env;
+  for (let seed = Number(STORY ?? 0), left = Number(STORIES); left-- > 0; seed++) {
+    // The client's jitter is part of the story. This file has a process to itself.
+    Math.random = seeded(seed);
+    const story = new Story(Math.random);
+    await story.tell().catch((cause) => {
+      throw new Error(`story ${seed}: ${cause.message}\n${story.log.join("\n")}`, { cause });
+    });
+  }
+});

@@ -1,0 +1,19 @@
+# A repeated change cost a guess in TypeScript
+
+**How it showed.** The fleet's cost had been raised. A change of password took effect and ended as `unknown`, and the app renewed its credentials and repeated it. That was counted as a wrong guess, and with one left it erased the key.
+
+**Cause.** The client knew a repeat by its stretched passwords, and the change had itself given the record another cost. Nearby were more faults:
+
+- A change that had heard `overtaken` was forgotten, so its next repeat tried the old password.
+- A repeat that was cancelled before its stretch had ended said `refused`, though the first call might have taken effect.
+- A repeated write went on against a later record, whose password might be another.
+- Another call with the old password was sent, though a change in doubt had replaced it. A new process had no way to learn the outcome.
+
+**Fix.** The same [as in Rust](rust-repeated-change-costs-a-guess.md): a repeat is known by its text and first recalls its try, and writes give receipts. An attempt is in `doubts.ts` from the moment that it leaves until it is settled, so no way out of a call can drop it.
+The same change mends [the old count](retyped-typo-shows-an-old-count.md) and [the deadline](change-password-deadline.md), both of which TypeScript had too.
+
+[The frozen phone](frozen-phone-keeps-a-dead-gateway.md) was milder here: it left a silent gateway after 1.8 s, where one that had measured nothing took 0.4 s. A reply later than 2 s now measures nothing.
+
+**Cost.** One more round trip and a read index for a repeat. While a try is in doubt the `Account` holds a plain hash of its passwords. Speed was not measured.
+
+**Test.** `clients/typescript/test/repeats.test.ts`, against a box that judges real proofs, and one test in `retry.test.ts`. `stories.test.ts` tells 40 seeded stories of lost and late answers, renewals, cancels, new costs, other devices and restarts.
