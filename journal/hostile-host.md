@@ -91,4 +91,4 @@ carries an attempt through the host. Inside the kernel the compiler proves less 
 - It builds no value that the types allow and an honest host never makes, such as a decoded `Tip`. The forged goal was found by reading.
 - Chance finds only plots of one or two steps.
 - A host can read the facts in a `Tip`, which are committed and name accounts and tries only by keyed hashes.
-- An honest box that rebuilds believes one peer's word that a record is superseded, and lacks it until the scrub comes by. No seed lost a record that way.
+- An honest box that rebuilds believes one peer's word that a record is superseded, and lacks it until the scrub comes by. No seed lost a record that way, but [real processes did](bugs/superseded-lie.md), and it is mended.

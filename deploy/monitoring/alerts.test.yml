@@ -30,6 +30,15 @@ tests:
       - {expr: *firing, eval_time: 13m, exp_samples: []}
       - {expr: *firing, eval_time: 16m, exp_samples: [{labels: '{alertname="BoxDown"}', value: 2}]}
 
+  - name: a record that comes within a minute raises nothing, but one that no peer supplies does
+    interval: 1m
+    input_series:
+      - {series: 'hushvault_log_unavailable_records{instance="a", log="0"}', values: 0 3 0 0 1x5}
+      - {series: 'hushvault_log_damaged_ledger_bytes{instance="a", log="0"}', values: 0x9}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 3m, exp_samples: []}
+      - {expr: *firing, eval_time: 7m, exp_samples: [{labels: '{alertname="TooFewCopies"}', value: 1}]}
+
   - name: steady typos and a box that catches up are no surge, but ten times the typos are
     interval: 1m
     input_series:

@@ -47,6 +47,14 @@ groups:
           summary: A box is down, halted or not seated.
           runbook: docs/runbook.md#a-dead-box
 
+      - alert: TooFewCopies
+        expr: sum(hushvault_log_unavailable_records + hushvault_log_damaged_ledger_bytes) > 0
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: A box lacks records or ledger blocks that no peer supplies. Empty no disk.
+          runbook: docs/runbook.md#too-few-copies
+
       - alert: WrongGuessesSurging
         expr: hushvault:wrong_guesses:rate5m > 10
           and hushvault:wrong_guesses:rate5m > 5 * avg_over_time(hushvault:wrong_guesses:rate5m[1d] offset 15m)

@@ -144,7 +144,7 @@ fn process() -> Registry {
 
 type Reading = fn(&LogStatus) -> i64;
 
-const FOR_EACH_LOG: [(&str, &str, Reading); 14] = [
+const FOR_EACH_LOG: [(&str, &str, Reading); 17] = [
     ("log_leader", "The leader's seat, or -1", |log| {
         log.leader.map_or(-1, i64::from)
     }),
@@ -171,6 +171,21 @@ const FOR_EACH_LOG: [(&str, &str, Reading); 14] = [
         "log_missing_records",
         "Records still to be fetched",
         |log| log.missing_records as i64,
+    ),
+    (
+        "log_unavailable_records",
+        "Missing records that no peer has supplied",
+        |log| log.unavailable_records as i64,
+    ),
+    (
+        "log_unchecked_records",
+        "Records not yet read since the start",
+        |log| log.unchecked_records as i64,
+    ),
+    (
+        "log_damaged_ledger_bytes",
+        "The ledger file from its first damaged block on",
+        |log| log.damaged_ledger_bytes as i64,
     ),
     (
         "log_missing_ledger_bytes",

@@ -3,7 +3,9 @@
 //!
 //! The rule: **a block on the disk vouches for its records.** That is what lets a box acknowledge from a flushed
 //! ledger, and a rebuild resume. The host fetches what is missing, through [`Files`], and chooses when to write.
+//! A record that neither the leader nor a majority can supply must not stop the log. The box is then not *whole*.
 
+use crate::base::Seat;
 use crate::base::hardware::Position;
 use crate::disk::store::{StoreJob, Task};
 use crate::frames::Checkpoint;
@@ -62,6 +64,7 @@ pub struct Files<'a> {
     pub(crate) keys: &'a Keys,
     /// Its last facts are not sealed, so a host that could set it could write the ledger.
     pub(crate) goal: Option<&'a Tip>,
+    pub(crate) leader: Option<Seat>,
     /// Where a checkpoint would stand.
     pub(crate) applied: Position,
 }
@@ -78,6 +81,11 @@ impl Files<'_> {
     /// What the ledger must reach before Raft can take a snapshot or a copy.
     pub fn goal(&self) -> Option<&Tip> {
         self.goal
+    }
+
+    /// The other box that this one follows, which should have every record that it names.
+    pub fn leader(&self) -> Option<Seat> {
+        self.leader
     }
 
     /// How much of the ledger file has been written.
@@ -143,7 +151,7 @@ impl Files<'_> {
         records
     }
 
-    /// The host has written the records of all that was absorbed, or has asked every box for them in vain.
+    /// The host has written the records of all that was absorbed, or goes on seeking the rest and reports them.
     /// One that lies here loses this box's copy of them, which it could as well do to the disk.
     pub fn vouch_for_records(&mut self) {
         self.storage.lacks_records = false;
@@ -180,6 +188,7 @@ mod tests {
                 ledger: &mut ledger,
                 keys: &keys,
                 goal: None,
+                leader: None,
                 applied: Position { term: 1, index },
             };
             files.flush();

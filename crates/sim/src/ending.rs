@@ -320,7 +320,7 @@ impl World {
     }
 
     /// Makes calls at once, each on an account and at one box only, and waits for them.
-    fn call_each(&mut self, calls: Vec<(usize, Op, usize)>, owed: bool) -> Checked {
+    pub fn call_each(&mut self, calls: Vec<(usize, Op, usize)>, owed: bool) -> Checked {
         let patience = if owed { PATIENCE } else { HOPE };
         let made: Vec<_> = calls
             .iter()
@@ -350,7 +350,7 @@ impl World {
     pub fn all_ready(&self) -> bool {
         self.statuses()
             .iter()
-            .all(|status| status.ready && status.era == status.marks.era)
+            .all(|status| status.ready && status.whole && status.era == status.marks.era)
     }
 
     /// On TPMs the logs never stand still, so every box must reach where they ended once all were ready.

@@ -376,6 +376,7 @@ impl World {
         let whole =
             fault == Fault::EmptyDisk || fault == Fault::OldDisk && donor.tampered.is_none();
         let unnoticed = machine.process.is_some();
+        (machine.process.iter_mut()).for_each(|it| it.holes.are_excused = true);
         machine.tampered = Some(if whole && !unnoticed {
             Tampered::SetBack
         } else {

@@ -92,6 +92,11 @@ impl Hardware {
         self.0.borrow().files.clone()
     }
 
+    /// It is no operation of the box's, and cannot fail.
+    pub fn peek(&self, file: &str) -> Vec<u8> {
+        self.0.borrow().files.get(file).cloned().unwrap_or_default()
+    }
+
     pub fn restore(&self, image: Image) {
         let mut state = self.0.borrow_mut();
         state.files = image;

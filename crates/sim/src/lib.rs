@@ -25,6 +25,7 @@ mod network;
 mod phone;
 mod plan;
 mod process;
+mod records;
 mod rolling;
 mod seals;
 mod service;

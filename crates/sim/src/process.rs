@@ -20,6 +20,7 @@ use super::hardware::Hardware;
 use super::hostile::{Liar, Lie};
 use super::load::{Door, Processor, Uplink};
 use super::machine::Address;
+use super::records::Holes;
 use super::totals::count;
 use super::world::{Checked, Happening, World};
 
@@ -31,7 +32,7 @@ const RUNNING: &str = "only a running box is given work";
 pub struct Process {
     pub engine: Engine<Liar>,
     journal: Journal<Hardware, Hardware>,
-    store: Store<Hardware>,
+    pub store: Store<Hardware>,
     journal_job: Option<JournalJob>,
     pub store_jobs: VecDeque<Job>,
     /// The delivery behind each open request, and when it was asked.
@@ -47,6 +48,9 @@ pub struct Process {
     pub links: Vec<Option<Address>>,
     /// The era in which it was last seen ready.
     pub ready_in: Option<u32>,
+    pub holes: Holes,
+    /// Its store jobs wait meanwhile.
+    pub store_stalls: bool,
     /// Its disk has begun to fail.
     pub doomed: bool,
     /// Its host has been hostile, so it owes nobody an answer until it restarts.
@@ -108,6 +112,8 @@ impl Process {
             clock_offset,
             links: vec![None; seats],
             ready_in: None,
+            holes: Holes::default(),
+            store_stalls: false,
             doomed: false,
             has_lied: false,
             has_panicked: false,
@@ -357,6 +363,9 @@ impl World {
     }
 
     fn run_store_job(&mut self, address: Address) {
+        if self.process(address.machine).store_stalls {
+            return self.after_disk(address, Input::RunStoreJob);
+        }
         self.mishandle_queue(address.machine);
         let Some(job) = self.process(address.machine).store_jobs.pop_front() else {
             return;

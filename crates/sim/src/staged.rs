@@ -32,6 +32,12 @@ impl World {
             self.start_on_an_abandoned_fork()?;
         } else if self.charter.tpm.is_some() && self.plan.minority() >= LOGS {
             self.part_the_leaders()?;
+        } else if self.tampered_disks() == 0
+            && !self.operator.may_have_lost_records
+            && self.plan.plot != Plot::CopiedChips
+            && !self.plan.amendments
+        {
+            self.endanger_records()?;
         }
         Ok(())
     }

@@ -2,7 +2,7 @@ use strum::IntoEnumIterator;
 
 use super::*;
 
-const FIVE: Options = Options {
+pub const FIVE: Options = Options {
     boxes: 5,
     amendments: false,
     tpm: false,
@@ -41,6 +41,9 @@ fn five_boxes_keep_the_promises_under_every_fault() {
         "a gateway spliced two calls",
         "a person typed the same again after `unknown`",
         "in the end, a box missed a wrong guess",
+        "in the end, the holders of records fell silent in a reopening",
+        "in the end, a host called every record superseded",
+        "in the end, a snapshot came before a box's own copy",
         "in the end, every disk was rolled back",
         "in the end, a box started on an abandoned fork",
     ] {

@@ -540,6 +540,7 @@ impl World {
             }
             self.check_amendments(index, &status)
                 .map_err(|what| format!("box {index} {what}"))?;
+            self.check_records(index, &status)?;
             let machine = &mut self.machines[index];
             let Some(process) = &mut machine.process else {
                 continue;
@@ -553,7 +554,10 @@ impl World {
             if status.ready {
                 process.ready_in = Some(status.era);
             }
-            if status.ready && status.logs.iter().all(|log| log.missing_records == 0) {
+            if status.ready
+                && status.whole
+                && status.logs.iter().all(|log| log.missing_records == 0)
+            {
                 machine.tampered.take_if(|how| *how == Tampered::SetBack);
             }
         }

@@ -85,8 +85,13 @@ pub enum Happening {
 
 impl World {
     pub fn new(seed: u64, options: Options) -> Self {
+        Self::with_plan(seed, options, |_| {})
+    }
+
+    pub fn with_plan(seed: u64, options: Options, change: impl FnOnce(&mut Plan)) -> Self {
         let mut dice = Dice::new(seed);
-        let plan = Plan::draw(seed, options, &mut dice);
+        let mut plan = Plan::draw(seed, options, &mut dice);
+        change(&mut plan);
         let machines: Vec<_> = (0..plan.boxes)
             .map(|seat| Machine::new(seat as u8, Hardware::new(&mut dice)))
             .collect();
@@ -184,7 +189,8 @@ impl World {
         self.end()
     }
 
-    fn begin_storm(&mut self) -> Checked {
+    /// Starts the boxes, and opens the vault unless the plan has faults come first.
+    pub fn open_first(&mut self) -> Checked {
         (0..self.plan.boxes).try_for_each(|machine| self.start(machine))?;
         self.agenda.after(Duration::ZERO, Happening::Inspection);
         if !self.plan.faults_before_opening {
@@ -199,6 +205,11 @@ impl World {
                 ));
             }
         }
+        Ok(())
+    }
+
+    fn begin_storm(&mut self) -> Checked {
+        self.open_first()?;
         self.schedule_calls(self.plan.calls, self.plan.storm);
         self.schedule_changers(self.plan.bursts_of_changes, self.plan.storm);
         if !self.plan.load {

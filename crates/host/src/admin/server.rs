@@ -245,7 +245,11 @@ fn body<T: DeserializeOwned>(request: &HttpRequest) -> Result<T, Problem> {
 fn readiness(status: &Status) -> Result<Page, Problem> {
     match &status.halted {
         Some(why) => Err(Problem(UNAVAILABLE, format!("halted: {why}"))),
-        None if status.ready => Ok((TEXT, "ready\n".into())),
+        None if status.ready && status.whole => Ok((TEXT, "ready\n".into())),
+        None if status.ready => Err(Problem(
+            UNAVAILABLE,
+            "serving, but still checking its disk or seeking records".into(),
+        )),
         None => Err(Problem(
             UNAVAILABLE,
             "not seated, not in touch with a majority, or stopping".into(),

@@ -44,7 +44,7 @@ pub struct Records {
     pub request: u64,
     /// Each after its slot's number. They are straight from the sender's disk, so the receiver verifies them.
     pub found: Bytes,
-    /// Erased or replaced by a committed command that the receiver has not reached yet.
+    /// Erased or replaced by a committed command that the receiver has not reached yet. It is only a hint.
     pub superseded: Vec<Locator>,
 }
 

@@ -82,11 +82,12 @@ pub const REPORT_TICKS: u32 = 500;
 /// Round 0 of a repair asks this disk, the rounds before this one ask one peer each, and the rest
 /// everyone.
 pub const ASK_ALL_ROUND: u8 = 4;
-/// After so many, a record is left to the next scrub, so that one lost record keeps no box from
-/// its seat.
+/// After so many, a record counts as unavailable, so that one lost record stops no log.
 pub const REPAIR_ROUNDS: u8 = ASK_ALL_ROUND + 3;
 /// The shortest wait for replies when everyone is asked. Later rounds double it.
 pub const ASK_ALL_TICKS: u32 = 15;
+/// The rest between two sweeps through the unavailable records.
+pub const ASK_AGAIN_TICKS: u32 = 50;
 /// No request may wait for a repair in a log that lacks so many records. It bounds their memory.
 pub const MAX_REPAIR_REQUESTS: usize = 10_000;
 /// A request waits this long for a record. Another box will have it on its disk.

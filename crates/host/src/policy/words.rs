@@ -71,7 +71,7 @@ impl fmt::Display for Notice {
                 "{count} records of log {log} are damaged or missing; fetching them from peers"
             ),
             Self::RecordsUnavailable { log, count } => format!(
-                "no box could supply {count} records of log {log}; the scrub will ask again"
+                "no box has supplied {count} records of log {log}, so they have too few copies or none; empty no disk, and bring back every box that is away"
             ),
             Self::Rebuilding { log, megabytes, seconds } => format!(
                 "log {log} lacks {megabytes} MB of ledger and records, and needs about {seconds} s more"

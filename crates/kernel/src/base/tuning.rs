@@ -100,6 +100,8 @@ pub(crate) const MAX_UNCLOSED: usize = 1 << 18;
 
 // Elections and seats.
 
+/// A box that a reopening names waits this long for the order, to open its own copy, before it takes a snapshot.
+pub(crate) const ORDER_TICKS: u32 = 250;
 /// Between the heartbeats of a leader that has nothing to append.
 pub(crate) const HEARTBEAT_TICKS: usize = 5;
 /// A follower refuses other candidates for this long after it last heard its leader.

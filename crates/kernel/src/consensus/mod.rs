@@ -45,6 +45,7 @@ pub(crate) use self::touch::Touch;
 use crate::base::Seat;
 use crate::base::hardware::{Position, first_term};
 use crate::charter::amendment::{InForce, Tenure};
+use crate::charter::order::OrderId;
 use crate::context::Context;
 use crate::disk::journal::{Edit, LogCopy};
 use crate::frames::{Checkpoint, Entry, Frame, Kind, LogFrame, RaftFrame};
@@ -144,6 +145,19 @@ impl Consensus {
     /// Takes a snapshot, whose ledger and records must be on the disk by now.
     pub fn restore(&mut self, snapshot: RaftFrame) {
         self.node.step(snapshot);
+    }
+
+    /// A snapshot stands `at` a committed entry. What this log holds of the entries up to there is applied first, since
+    /// they carry records that the snapshot only names.
+    pub fn commit_what_precedes(&mut self, at: Position, order: OrderId) {
+        // An era's first commit takes in the whole of the copy that it opened from.
+        let is_committed = |(by, _): &(_, _)| *by == order && at.era() == self.node.era;
+        let named_end = self.node.named_end.filter(is_committed).map(|(_, end)| end);
+        for Position { term, index } in named_end.into_iter().chain([at]) {
+            // One leader wrote all the entries of a term, so an earlier one of a committed entry's term is committed.
+            let index = index.min(self.node.memory().last().index);
+            self.node.learn_commit(Position { term, index });
+        }
     }
 
     /// News from an earlier era is ignored. A rollback may have undone it, and left the entry in this box's copy.

@@ -41,6 +41,8 @@ pub(super) struct Node {
     pub raw: RawNode<MemoryLog>,
     /// This node began with the copy that the custodians named.
     pub opened: bool,
+    /// Where that copy ends, and by which order, if this node began with any copy.
+    pub named_end: Option<(OrderId, Position)>,
     /// At its last tick as leader, it had lately heard from a majority.
     pub backed: bool,
     /// The relay that brought the last append, if one did. Acknowledgements go back the same way.
@@ -88,6 +90,7 @@ impl Node {
             order: OrderId([0; _]),
             raw,
             opened: false,
+            named_end: None,
             backed: false,
             fed_by: None,
             saved: None,
@@ -137,6 +140,7 @@ impl Node {
         };
         *self = Self {
             opened: named,
+            named_end: Some((opening.id, opening.signed.order.copies[self.log])),
             order: opening.id,
             saved: Some(base.clone()),
             ..Self::new(cx, self.log, self.era, memory)

@@ -121,10 +121,18 @@ pub struct Candidacy {
 /// How one log's records stand, on the host's word.
 #[derive(Default)]
 pub struct Repairs {
-    /// Those that it is fetching now.
+    /// Those that this disk is known to lack.
     pub missing: u64,
-    /// It may yet find more that are missing, so this box should not take its seat.
-    pub is_searching: bool,
+    /// Those of them that no peer gave when it was asked.
+    pub unavailable: u64,
+    /// Slots that have not been read since the box started.
+    pub unchecked: u64,
+    /// Where the ledger file is damaged.
+    pub broken_at: Option<u64>,
+    /// Every record has been found on this disk, or a majority of the other boxes lacks it too. It may take its seat.
+    pub is_fit: bool,
+    /// Every record has been found on this disk, or every other box lacks it too.
+    pub is_whole: bool,
     /// It would need the ledger's tables if they were lent now.
     pub needs_ledger: bool,
     pub seconds_left: Option<u64>,

@@ -49,7 +49,7 @@ use crate::charter::amendment::InForce;
 use crate::charter::budget::{Budget, PerBudget};
 use crate::keys::{AccountHash, Keys, TryId};
 use crate::ledger::command::Command;
-use crate::ledger::record::{Locator, Sealed, Slot};
+use crate::ledger::record::{Locator, NO_VERSION, Sealed, Slot};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Fact {
@@ -166,6 +166,14 @@ impl Ledger {
 
     pub fn is_lent(&self) -> bool {
         self.is_lent
+    }
+
+    pub fn log(&self) -> usize {
+        self.log.into()
+    }
+
+    pub fn saved_bytes(&self) -> u64 {
+        self.saved_bytes
     }
 
     /// What a restart would replay.
@@ -324,6 +332,11 @@ impl Ledger {
             version: row.version,
             first_term: self.tip.eras[usize::from(row.era)].term,
         })
+    }
+
+    /// The record in force in a slot, if it has one.
+    pub fn record_in(&self, slot: Slot) -> Option<Locator> {
+        self.locator(slot).filter(|it| it.version != NO_VERSION)
     }
 
     /// Whether the record is still the one in its slot.

@@ -15,6 +15,9 @@ pub struct Status {
     pub incarnation: Incarnation,
     /// Seated in every log, in touch with a majority, and not about to stop.
     pub ready: bool,
+    /// It has read its disk since it started, and holds every record in force but those that every other box lacks too.
+    /// A box may serve before that, but no other should be taken away on the strength of it.
+    pub whole: bool,
     /// Why the box has stopped, if it has.
     pub halted: Option<String>,
     /// The era that this incarnation is in: 0 before the first opening. Its chip's is never higher.
@@ -59,8 +62,14 @@ pub struct LogStatus {
     pub last_commit: Position,
     /// Records that this box is still fetching.
     pub missing_records: u64,
+    /// Those of them that no peer has supplied. They have too few copies, or none.
+    pub unavailable_records: u64,
+    /// Slots that it has yet to read for the first time since it started.
+    pub unchecked_records: u64,
     /// Bytes of the ledger file that this box has yet to fetch. Their records come with them.
     pub missing_ledger_bytes: u64,
+    /// Bytes of its ledger file from the first damaged block on, until a peer has supplied that block.
+    pub damaged_ledger_bytes: u64,
     /// The bytes that it has.
     pub ledger_bytes: u64,
     /// Those of them that a restart would replay, since the saved tables do not cover them.

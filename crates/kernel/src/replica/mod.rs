@@ -90,12 +90,20 @@ impl Replica {
     }
 
     pub fn files<'a>(&'a mut self, keys: &'a Keys) -> Files<'a> {
+        let view = self.consensus.view();
+        let leader = match &self.pending {
+            Some(PendingRestore::Snapshot(frame, _)) => view.leader.or(Some(frame.from.seat())),
+            // There may be no leader until this copy opens.
+            Some(PendingRestore::Copy(_)) => None,
+            None => view.leader,
+        };
         Files {
             storage: &mut self.storage,
             ledger: &mut self.ledger,
             keys,
             goal: self.pending.as_ref().map(PendingRestore::tip),
-            applied: self.consensus.view().applied,
+            leader: leader.filter(|_| !self.consensus.leads()),
+            applied: view.applied,
         }
     }
 
@@ -122,10 +130,11 @@ impl Replica {
         };
         let tip = snapshot.checkpoint.tip.clone();
         // A copy, or a dead leader's snapshot, may stand on blocks that no peer can write until this node
-        // helps to commit them.
+        // helps to commit them. A copy that lacks no block stays: it holds records that the snapshot only names.
+        let blocks_end = self.ledger.head().offset;
         self.pending.take_if(|pending| match pending {
             PendingRestore::Snapshot(held, _) => held.term < frame.term,
-            PendingRestore::Copy(_) => true,
+            PendingRestore::Copy(own) => own.copy.base.tip.head.offset > blocks_end,
         });
         // Keeping a leader's first makes sure that fetching ends, however fast the ledger grows.
         self.pending
@@ -188,6 +197,11 @@ impl Replica {
             Some(PendingRestore::Copy(reopened)) => self.judge_copy(cx, reopened),
             None => {}
         }
+        if let Some(PendingRestore::Snapshot(frame, _)) = &self.pending
+            && let Kind::Snapshot(snapshot) = &frame.kind
+        {
+            (self.consensus).commit_what_precedes(snapshot.checkpoint.at, frame.order);
+        }
         self.consensus.begin_poll(cx);
         self.advance(cx, ruled);
         let view = self.consensus.view();
@@ -237,9 +251,12 @@ impl Replica {
 
     /// It has caught up, records included, and may be given its seat.
     pub fn is_fit(&self, cx: &Context) -> bool {
-        let repairs = cx.host.repairs(self.log);
-        let is_whole = repairs.missing == 0 && !repairs.is_searching;
-        self.consensus.view().is_current && self.agrees() && is_whole
+        self.consensus.view().is_current && self.agrees() && cx.host.repairs(self.log).is_fit
+    }
+
+    /// The loss of other boxes could take no record that this one should have had.
+    pub fn is_whole(&self, cx: &Context) -> bool {
+        self.pending.is_none() && !self.storage.lacks_records && cx.host.repairs(self.log).is_whole
     }
 
     pub fn status(&self, cx: &Context, now: Duration, copy: Position) -> LogStatus {
@@ -262,7 +279,11 @@ impl Replica {
             copy: if baseless { Position::GENESIS } else { copy },
             last_commit: tip.through.max(view.applied),
             missing_records: goal.records.saturating_sub(tip.records) + repairs.missing,
+            unavailable_records: repairs.unavailable,
+            unchecked_records: repairs.unchecked,
             missing_ledger_bytes,
+            damaged_ledger_bytes: (repairs.broken_at)
+                .map_or(0, |at| tip.head.offset.saturating_sub(at)),
             ledger_bytes: self.ledger.head().offset,
             unsaved_ledger_bytes: self.ledger.unsaved_bytes(),
             rebuild_seconds_left: repairs.seconds_left,

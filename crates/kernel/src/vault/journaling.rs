@@ -4,10 +4,12 @@ use std::time::Duration;
 
 use super::Vault;
 use crate::base::LOGS;
+use crate::base::hardware::Position;
+use crate::base::tuning::ORDER_TICKS;
 use crate::consensus::opening::Opening;
 use crate::context::host::{Effect, Host};
 use crate::disk::journal::{Done, Found, Job, JournalDone, JournalJob};
-use crate::frames::Frame;
+use crate::frames::{Frame, Kind, RaftFrame};
 use crate::operator::Notice;
 use crate::replica::Reopened;
 
@@ -18,6 +20,8 @@ pub(super) struct Journaling {
     /// The size at which the journal's segment ends. It is unknown until the segment has begun.
     segment_end: Option<u64>,
     segment_is_full: bool,
+    /// For each log, when this box entered its era, until the disk's copy has been read in that era.
+    unread_since: [Option<Duration>; LOGS],
 }
 
 /// The journal job that is under way.
@@ -25,6 +29,8 @@ struct Underway {
     era: u32,
     /// For each log, how many of its edits will be synced when the job is done.
     edits: [u64; LOGS],
+    /// The log whose copy it reads.
+    reads: Option<usize>,
 }
 
 impl Journaling {
@@ -35,7 +41,12 @@ impl Journaling {
             next_sync: now,
             segment_end: None,
             segment_is_full: false,
+            unread_since: [None; LOGS],
         }
+    }
+
+    pub fn enter(&mut self, now: Duration) {
+        self.unread_since = [Some(now); LOGS];
     }
 }
 
@@ -53,6 +64,24 @@ impl<H: Host> Vault<H> {
             .map(|at| at.max(self.journal.next_sync))
     }
 
+    /// A snapshot only names records. After a power cut this box's journal may be all that holds them, and entries
+    /// whose facts came by a snapshot are never applied. So in a reopening the copy goes first. The leader will resend.
+    pub(super) fn would_displace_own_copy(&self, log: usize, frame: &RaftFrame) -> bool {
+        let (Kind::Snapshot(snapshot), Some(since)) = (&frame.kind, self.journal.unread_since[log])
+        else {
+            return false;
+        };
+        let (at, own) = (snapshot.checkpoint.at, self.journal.found.copies[log]);
+        let is_named = snapshot.voters.contains(&self.cx.me.raft_id());
+        let is_reading = self.opening.iter().any(|it| it.to_open.contains(&log))
+            || self.journal.underway.iter().any(|it| it.reads == Some(log));
+        // The order may never reach this box. Once the era has committed something, a majority has the records.
+        let is_needed = at.era() < self.era && own >= at && at > Position::GENESIS;
+        let may_come = self.cx.within(ORDER_TICKS, since);
+        let has_copy = own > Position::GENESIS && own.era() < self.era;
+        is_named && has_copy && (is_reading || is_needed || may_come)
+    }
+
     pub(super) fn start_journal_job(&mut self) {
         if self.journal.underway.is_some() {
             return;
@@ -60,12 +89,14 @@ impl<H: Host> Vault<H> {
         let mut underway = Underway {
             era: self.era,
             edits: [0; LOGS],
+            reads: None,
         };
         let job = if let Some(job) = self.canvass.next_job(&self.cx, self.era) {
             job
         } else if let Some(opening) = &mut self.opening
             && let Some(log) = opening.to_open.pop()
         {
+            underway.reads = Some(log);
             // An older copy matters too: it may hold enrollments that only a damaged store has taken in.
             Job::Read {
                 log,
@@ -156,6 +187,7 @@ impl<H: Host> Vault<H> {
                 let Some(opening) = self.opening.as_ref().filter(carried) else {
                     return;
                 };
+                self.journal.unread_since[log] = None;
                 let named = at == opening.signed.order.copies[log];
                 match copy {
                     Some(copy) => self.logs[log].open(Reopened {

@@ -270,6 +270,7 @@ impl<H: Host> Vault<H> {
             release: env!("CARGO_PKG_VERSION").into(),
             incarnation: self.cx.me,
             ready: self.serves() && !self.cx.leaving && self.logs.iter().all(in_touch),
+            whole: self.logs.iter().all(|log| log.is_whole(&self.cx)),
             halted: self.halted.clone(),
             era: self.era,
             era_proof: self.cx.keys.era_proof(self.era),
@@ -371,6 +372,9 @@ impl<H: Host> Vault<H> {
                     }
                     // Raft speaks in an era only after a majority of chips has accepted it.
                     self.enter(raft.era);
+                    if self.would_displace_own_copy(log.into(), raft) {
+                        return;
+                    }
                 }
                 self.logs[usize::from(log)].receive(&mut self.cx, from, frame);
             }
@@ -407,6 +411,7 @@ impl<H: Host> Vault<H> {
     fn enter(&mut self, era: u32) {
         if era > self.era {
             self.era = era;
+            self.journal.enter(self.cx.now);
             self.opening.take_if(|opening| opening.era() < era);
             self.logs
                 .iter_mut()

@@ -290,6 +290,7 @@ mod tests {
             release: String::new(),
             incarnation: Incarnation([1, 1, 1, 1, 1, 1, 1, seat]),
             ready: false,
+            whole: false,
             halted: None,
             era: 1,
             era_proof: EraProof([seat; 32]),

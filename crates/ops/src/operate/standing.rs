@@ -154,7 +154,7 @@ impl BoxStanding {
     fn with(self, status: &Status, eras: &RangeInclusive<u32>, ends: [Option<u64>; LOGS]) -> Self {
         let (seat, ready) = (
             status.incarnation.seat(),
-            status.ready && status.era == *eras.start(),
+            status.ready && status.whole && status.era == *eras.start(),
         );
         let behind = |log: usize| {
             ends[log]
@@ -163,10 +163,10 @@ impl BoxStanding {
         };
         Self {
             ready,
-            state: if ready {
-                "ready".into()
-            } else {
-                why_not_ready(status, eras)
+            state: match status.total(|log| log.unavailable_records) {
+                _ if !ready => why_not_ready(status, eras),
+                0 => "ready".into(),
+                lost => format!("ready, but {lost} records are on no box"),
             },
             incarnation: Some(status.incarnation.to_string()),
             release: Some(status.release.clone()),
@@ -201,7 +201,11 @@ fn why_not_ready(status: &Status, eras: &RangeInclusive<u32>) -> String {
         } else {
             "has no vote, and hears no leader in some log".into()
         }
-    } else if logs().all(|log| log.seated) {
+    } else if let count @ 1.. = status.total(|log| log.unavailable_records) {
+        format!("lacks {count} records that no box has supplied; bring back every box that is away")
+    } else if let count @ 1.. = status.total(|log| log.unchecked_records) {
+        format!("checking its disk: {count} records to go")
+    } else if logs().all(|log| log.seated) && status.whole {
         "stopping, or saving its tables".into()
     } else {
         let (bytes, records): (u64, u64) = (

@@ -253,12 +253,18 @@ impl Host for Liar {
         if self.lies(Lie::VouchFalsely) {
             Repairs {
                 needs_ledger: truth.needs_ledger && !self.lies(Lie::AbsurdNumber),
+                is_fit: true,
+                is_whole: true,
                 ..Repairs::default()
             }
         } else if self.lies(Lie::FalseRepairs) {
             Repairs {
                 missing: 7,
-                is_searching: true,
+                unavailable: u64::MAX,
+                unchecked: u64::MAX,
+                broken_at: Some(u64::MAX),
+                is_fit: false,
+                is_whole: false,
                 needs_ledger: true,
                 seconds_left: Some(u64::MAX),
             }

@@ -1,14 +1,17 @@
 //! Gets the records that the ledger names and this disk may lack: those of fetched blocks, damaged ones, and those that
 //! a client waits for. Each batch is sought on this disk, then at one peer after another, and at last at all of them.
 //!
+//! A record is wanted until it is on the disk, or until this box's own ledger no longer names it. What a peer says can
+//! only change when it is asked for.
+//!
 //! The store opens and writes what is offered, so a rebuild's cryptography is spread over five threads.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use hushvault_protocol::wire::Hint;
 
-use super::{Source, Task, Throttle};
+use super::{Source, Task, Throttle, Unavailable};
 use crate::kernel::{Ledger, Locator, Put, RequestId, Sealed, Seat, Situation, Slot};
 use crate::policy::context::{Context, Effect};
 use crate::policy::messages::{LogMessage, Records};
@@ -16,7 +19,6 @@ use crate::policy::tuning::{
     ASK_ALL_ROUND, ASK_ALL_TICKS, BATCHES_IN_FLIGHT, MAX_REPAIR_REQUESTS, REPAIR_PATIENCE_TICKS,
     REPAIR_ROUNDS, REPLY_TICKS,
 };
-use crate::policy::words::Notice;
 
 /// Why records are wanted, the most urgent first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -24,7 +26,18 @@ pub(super) enum Reason {
     Client,
     /// Their facts came from a peer, so no block with those facts is on this disk yet.
     New,
+    /// They were new, and a peer called them superseded, but the ledger has reached its goal and still names them.
+    PutOff,
     Damaged,
+    /// They are [`Unavailable`], and it is their turn.
+    Again,
+}
+
+impl Reason {
+    /// Their blocks wait for them, and so does this box's acknowledgement of a snapshot.
+    fn holds_up_blocks(self) -> bool {
+        matches!(self, Self::New | Self::PutOff)
+    }
 }
 
 struct Batch {
@@ -33,7 +46,8 @@ struct Batch {
     round: u8,
     /// When this round ends, once it has begun.
     deadline: Option<Duration>,
-    replies: usize,
+    /// The peers that have answered in this round.
+    replies: BTreeSet<Seat>,
     store_jobs: usize,
 }
 
@@ -46,6 +60,9 @@ pub(super) struct Repair {
     /// The peer that is asked first: the last that had anything.
     pub helper: Option<Seat>,
     clients: BTreeMap<(Slot, RequestId), Duration>,
+    /// New records that a peer has called superseded. If that is true, the blocks to come will say so.
+    put_off: BTreeSet<Slot>,
+    pub unavailable: Unavailable,
 }
 
 impl Repair {
@@ -56,16 +73,49 @@ impl Repair {
         }
     }
 
+    /// Those that it is fetching, less the unavailable.
     pub fn len(&self) -> usize {
-        self.batches.values().map(|batch| batch.wanted.len()).sum()
+        self.fetching().map(|batch| batch.wanted.len()).sum()
+    }
+
+    fn fetching(&self) -> impl Iterator<Item = &Batch> {
+        (self.batches.values()).filter(|it| it.reason != Reason::Again)
     }
 
     pub fn is_idle(&self) -> bool {
-        self.batches.is_empty()
+        self.fetching().next().is_none()
+    }
+
+    /// A client's record may only be on its way to the disk, so it does not count until the disk has been asked.
+    pub fn knows_of_holes(&self) -> bool {
+        let is_hole = |it: &Batch| (it.reason, it.round) != (Reason::Client, 0);
+        self.fetching().any(is_hole) || !self.put_off.is_empty()
+    }
+
+    pub fn needs_ledger(&self) -> bool {
+        !self.batches.is_empty()
     }
 
     pub fn holds_up_blocks(&self) -> bool {
-        self.batches.values().any(|it| it.reason == Reason::New)
+        self.batches.values().any(|it| it.reason.holds_up_blocks())
+    }
+
+    /// No more blocks are to come, so whatever was put off and is still in force is wanted after all.
+    pub fn take_up(&mut self, cx: &Situation, ledger: &Ledger) {
+        if !self.holds_up_blocks() {
+            let slots = std::iter::from_fn(|| self.put_off.pop_first());
+            let in_force = slots.filter_map(|slot| ledger.record_in(slot));
+            let some = Vec::from_iter(in_force.take(BATCHES_IN_FLIGHT * cx.tuning.chunk_records));
+            self.want(cx, Reason::PutOff, &some);
+        }
+    }
+
+    /// The ledger must be current, or it may name records that every peer has rightly replaced.
+    pub fn ask_again(&mut self, cx: &mut Context, ledger: &Ledger) {
+        if self.batches.values().all(|it| it.reason != Reason::Again) {
+            let some = self.unavailable.next(cx, ledger);
+            self.want(cx, Reason::Again, &some);
+        }
     }
 
     pub fn want(&mut self, cx: &Situation, reason: Reason, records: &[Locator]) {
@@ -76,7 +126,7 @@ impl Repair {
                 wanted: wanted.to_vec(),
                 round: 0,
                 deadline: None,
-                replies: 0,
+                replies: BTreeSet::new(),
                 store_jobs: 0,
             };
             self.batches.insert(self.last_number, batch);
@@ -112,10 +162,13 @@ impl Repair {
         }
     }
 
-    /// Ends the rounds that are over.
-    pub fn review(&mut self, cx: &mut Context) {
+    /// Ends the rounds that are over. New records are not given up until the `leader` has answered: the other peers may
+    /// all be rebuilding too.
+    pub fn review(&mut self, cx: &Situation, leader: Option<Seat>) {
         for batch in self.batches.values_mut() {
-            let is_answered = batch.round < ASK_ALL_ROUND && batch.replies > 0;
+            let (replies, asks_all) = (batch.replies.len(), batch.round >= ASK_ALL_ROUND);
+            let all_have_answered = asks_all && replies + 1 >= cx.charter.seats.len();
+            let is_answered = batch.round == 0 || (!asks_all && replies > 0) || all_have_answered;
             let is_over = |at: &mut Duration| is_answered || cx.now >= *at;
             if batch.wanted.is_empty()
                 || batch.store_jobs > 0
@@ -125,14 +178,20 @@ impl Repair {
             }
             self.helper.take_if(|_| batch.round == 1);
             // Silence proves nothing: a box that is cut off keeps asking.
-            let heard = batch.round < ASK_ALL_ROUND || batch.replies + 1 >= cx.charter.majority();
-            batch.round += u8::from(heard);
-            // One record that is lost everywhere must not keep every box from its seat.
+            let awaited = leader.filter(|_| batch.reason.holds_up_blocks());
+            let heard = replies + 1 >= cx.charter.majority()
+                && awaited.is_none_or(|it| batch.replies.contains(&it));
+            batch.round = match batch.reason {
+                _ if all_have_answered => REPAIR_ROUNDS,
+                Reason::Again if !asks_all => REPAIR_ROUNDS - 1,
+                _ => batch.round + u8::from(!asks_all || heard),
+            };
+            // One record that is lost everywhere must not keep a log from committing.
             if batch.round == REPAIR_ROUNDS {
-                cx.notice(Notice::RecordsUnavailable {
-                    log: self.log,
-                    count: std::mem::take(&mut batch.wanted).len(),
-                });
+                (batch.wanted.drain(..)).for_each(|at| self.unavailable.insert(at.slot));
+                if batch.reason == Reason::Again {
+                    self.unavailable.denied(replies);
+                }
             }
         }
         self.batches.retain(|_, batch| !batch.wanted.is_empty());
@@ -143,7 +202,7 @@ impl Repair {
         let asked = self.batches.values().filter(|it| it.deadline.is_some());
         let waiting = self.batches.iter().filter(|(_, it)| it.deadline.is_none());
         let (number, next) = waiting.min_by_key(|(_, it)| (it.reason, it.round))?;
-        let is_paced = next.reason == Reason::New && next.round > 0;
+        let is_paced = next.reason.holds_up_blocks() && next.round > 0;
         (asked.count() < BATCHES_IN_FLIGHT && (!is_paced || throttle.is_open(cx)))
             .then_some(*number)
     }
@@ -157,7 +216,7 @@ impl Repair {
         request: u64,
     ) -> usize {
         let batch = self.batches.get_mut(&request).expect("it is due");
-        batch.replies = 0;
+        batch.replies.clear();
         batch.deadline = Some(cx.now + cx.ticks(REPLY_TICKS));
         if batch.round == 0 {
             self.offer(cx, ledger, request, None);
@@ -188,7 +247,7 @@ impl Repair {
         batch.wanted.len() * Locator::LEN
     }
 
-    /// Has the store look at a peer's reply, however late it is, or else at this disk.
+    /// Has the store look at a peer's first reply in this round, however late it is, or else at this disk.
     pub fn offer(
         &mut self,
         cx: &mut Context,
@@ -199,13 +258,17 @@ impl Repair {
         let Some(batch) = self.batches.get_mut(&request) else {
             return;
         };
-        let mut superseded = Vec::from_iter(reply.iter().flat_map(|(_, it)| &it.superseded));
-        superseded.sort_unstable();
+        if (reply.iter()).any(|(from, _)| !batch.replies.insert(*from)) {
+            return;
+        }
         // A slot may have been erased or filled anew meanwhile, and must not get its old record back.
-        let is_gone =
-            |at: &mut Locator| !ledger.holds(at) || superseded.binary_search(&&*at).is_ok();
-        for gone in batch.wanted.extract_if(.., is_gone) {
+        for gone in batch.wanted.extract_if(.., |at| !ledger.holds(at)) {
             answer(&mut self.clients, cx, gone.slot, None);
+        }
+        if let Some((_, reply)) = reply.as_ref().filter(|_| batch.reason == Reason::New) {
+            let superseded = BTreeSet::from_iter(&reply.superseded);
+            let later = batch.wanted.extract_if(.., |at| superseded.contains(at));
+            self.put_off.extend(later.map(|at| at.slot));
         }
         batch.store_jobs += 1;
         let task = Task::TakeRecords {
@@ -222,7 +285,10 @@ impl Repair {
             return;
         };
         batch.store_jobs -= 1;
-        batch.replies += 1;
+        for (slot, _) in sound {
+            self.put_off.remove(slot);
+            self.unavailable.remove(*slot);
+        }
         self.helper = from.filter(|_| !sound.is_empty()).or(self.helper);
         batch.wanted.retain(|at| {
             let found = sound.binary_search_by_key(&at.slot, |(slot, _)| *slot);

@@ -1,13 +1,16 @@
 //! The scrub reads the store over and over, so that damage is found before anyone needs what it hit.
 //!
 //! A pass goes through the records from the newest down, and then through the ledger file. The newest come
-//! first because an old, truncated or missing file lacks those. While the scrub keeps finding damage it
-//! runs flat out, and a box that has just started does not ask for its seat.
+//! first because an old, truncated or missing file lacks those. While the scrub keeps finding damage it runs flat out.
+//!
+//! So does its first pass, and the box does not ask for its seat until that is over: nothing else shows that the disk
+//! it started from holds what its ledger names. Of the ledger file, that pass hurries through what the start skipped.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::Task;
-use crate::kernel::{self, Files, Head, Ledger, Situation, Slot};
+use crate::kernel::{self, Files, Head, Ledger, Seat, Situation, Slot};
 use crate::policy::context::Context;
 use crate::policy::tuning::{SCRUB_PASS_TICKS, SCRUB_STEP_TICKS};
 use crate::policy::words::Notice;
@@ -16,32 +19,47 @@ enum Place {
     /// The slots below this one are still to check.
     Records(Slot),
     Blocks(Head),
-    /// The block after this head must be fetched again.
-    Broken(Head),
+    /// It waits for the broken block. These peers have not supplied it.
+    Broken(BTreeSet<Seat>),
     Resting,
 }
 
 pub(super) struct Scrub {
     log: usize,
     place: Place,
+    /// During the first pass, how much of the ledger file lies beneath the tables that the box started from.
+    first_pass: Option<u64>,
+    /// The last step found damage.
     urgent: bool,
+    /// The block after this head must be fetched again.
+    broken: Option<Head>,
     /// `None` while the store is checking.
     next_step: Option<Duration>,
 }
 
 impl Scrub {
     pub fn new(log: usize, ledger: &Ledger) -> Self {
-        let slots = ledger.slots();
+        let (slots, unread) = (ledger.slots(), ledger.saved_bytes());
         Self {
             log,
             place: Place::Records(slots),
-            urgent: slots > 0,
+            first_pass: (slots > 0 || unread > 0).then_some(unread),
+            urgent: false,
+            broken: None,
             next_step: Some(Duration::ZERO),
         }
     }
 
     pub fn is_urgent(&self) -> bool {
-        self.urgent
+        self.first_pass.is_some() || self.urgent
+    }
+
+    /// The slots that the first pass has yet to come to.
+    pub fn unchecked(&self) -> Slot {
+        match self.place {
+            Place::Records(end) if self.first_pass.is_some() => end,
+            _ => 0,
+        }
     }
 
     pub fn is_checking(&self) -> bool {
@@ -55,9 +73,7 @@ impl Scrub {
     /// `flushed` is how much of the ledger file has been written.
     pub fn step(&mut self, cx: &mut Context, ledger: &Ledger, flushed: u64) {
         match self.place {
-            Place::Records(0) => {
-                (self.place, self.urgent) = (Place::Blocks(Head::default()), false)
-            }
+            Place::Records(0) => self.go_on_from(Head::default()),
             Place::Records(end) => {
                 let start = end.saturating_sub(cx.tuning.chunk_records as Slot);
                 (self.place, self.next_step) = (Place::Records(start), None);
@@ -74,18 +90,31 @@ impl Scrub {
                 self.next_step = None;
                 cx.store(self.log, Task::CheckBlocks(head));
             }
-            Place::Blocks(_) => {
-                (self.place, self.next_step) =
-                    (Place::Resting, Some(cx.now + cx.ticks(SCRUB_PASS_TICKS)))
-            }
+            Place::Blocks(_) => self.rest(cx),
             Place::Broken(_) => {}
             Place::Resting => self.place = Place::Records(ledger.slots()),
         }
     }
 
+    fn go_on_from(&mut self, head: Head) {
+        (self.place, self.urgent) = (Place::Blocks(head), false);
+        self.first_pass.take_if(|unread| *unread <= head.offset);
+        self.broken.take_if(|broken| broken.offset < head.offset);
+    }
+
+    fn rest(&mut self, cx: &Situation) {
+        (self.place, self.first_pass) = (Place::Resting, None);
+        self.next_step = Some(cx.now + cx.ticks(SCRUB_PASS_TICKS));
+    }
+
+    fn pause(&mut self, cx: &Situation) {
+        let hurries = self.is_urgent();
+        self.next_step = Some(cx.now + cx.ticks(if hurries { 0 } else { SCRUB_STEP_TICKS }));
+    }
+
     pub fn checked_records(&mut self, cx: &mut Context, damaged: usize) {
         self.urgent = damaged > 0;
-        self.next_step = Some(cx.now + cx.ticks(if self.urgent { 0 } else { SCRUB_STEP_TICKS }));
+        self.pause(cx);
         if self.urgent {
             cx.notice(Notice::DamagedRecords {
                 log: self.log,
@@ -95,30 +124,42 @@ impl Scrub {
     }
 
     pub fn checked_blocks(&mut self, cx: &mut Context, reached: Head) {
-        self.next_step = Some(cx.now + cx.ticks(SCRUB_STEP_TICKS));
         if matches!(self.place, Place::Blocks(from) if from == reached) {
-            self.place = Place::Broken(reached);
+            (self.place, self.broken) = (Place::Broken(BTreeSet::new()), Some(reached));
             cx.notice(kernel::Notice::DamagedLedger(self.log));
         } else {
-            self.place = Place::Blocks(reached);
+            self.go_on_from(reached);
         }
+        self.pause(cx);
     }
 
     pub fn broken_block(&self) -> Option<Head> {
-        match self.place {
-            Place::Broken(head) => Some(head),
-            _ => None,
-        }
+        self.broken
     }
 
     /// How many of a peer's bytes mend the broken block.
-    pub fn mend(&mut self, cx: &Situation, mut files: Files, offset: u64, bytes: &[u8]) -> usize {
-        let Some(head) = self.broken_block().filter(|head| head.offset == offset) else {
+    pub fn mend(
+        &mut self,
+        cx: &Situation,
+        mut files: Files,
+        from: Seat,
+        offset: u64,
+        bytes: &[u8],
+    ) -> usize {
+        let Some(head) = self.broken.filter(|head| head.offset == offset) else {
             return 0;
         };
         let mended = files.mend(head, bytes);
-        if mended != head {
-            (self.place, self.next_step) = (Place::Blocks(mended), Some(cx.now));
+        self.broken.take_if(|_| mended != head);
+        if let Place::Broken(denials) = &mut self.place {
+            denials.insert(from);
+            if mended != head {
+                self.next_step = Some(cx.now);
+                self.go_on_from(mended);
+            } else if denials.len() >= cx.charter.majority() {
+                // It is still asked for. But a block that is lost everywhere must not keep every box from its seat.
+                self.rest(cx);
+            }
         }
         (mended.offset - offset) as usize
     }

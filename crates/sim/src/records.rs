@@ -1,0 +1,306 @@
+//! A box that votes holds every record in force, or says that it does not. This is the check, and the orders of
+//! events that test it, which a storm seldom makes by chance.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::time::Duration;
+
+use hushvault_box::policy::{LogMessage, Message, Records};
+use hushvault_check::history::Got;
+use hushvault_kernel::{
+    Event, Head, LEDGER_FILES, LOGS, Locator, RECORD_FILES, Sealed, Seat, Status, Wire,
+};
+
+use super::agenda::{millis, seconds};
+use super::clients::{Guess, Manner, Op};
+use super::hardware::Image;
+use super::machine::Tampered;
+use super::watch::broken;
+use super::world::{Checked, World};
+
+#[cfg(test)]
+mod tests;
+
+/// Longer than a record waits to be written.
+const BETWEEN_CHECKS: Duration = millis(500);
+/// No other client comes to these.
+const ACCOUNTS: Range<usize> = 80..88;
+
+/// What the last check saw of one incarnation.
+#[derive(Default)]
+pub struct Holes {
+    /// Its disk was changed behind its back, and the scrub takes its time.
+    pub are_excused: bool,
+    checked: Duration,
+    records: BTreeSet<Locator>,
+    in_ledger: BTreeSet<usize>,
+}
+
+/// What keeps a box from opening its own copy.
+#[derive(Clone, Copy)]
+enum Delay {
+    Acceptances,
+    Disks,
+    Stores,
+}
+
+impl Delay {
+    const ALL: [Self; 3] = [Self::Acceptances, Self::Disks, Self::Stores];
+}
+
+impl World {
+    /// A hole counts at the second check in a row, since the write that fills it may have been waiting at the first.
+    pub fn check_records(&mut self, index: usize, status: &Status) -> Checked {
+        let (now, load) = (self.now(), self.plan.load);
+        let Some(process) = &self.machines[index].process else {
+            return Ok(());
+        };
+        let is_excused = process.holes.are_excused || process.has_lied || process.doomed;
+        let is_writing = process.backlog.is_some() || !process.store_jobs.is_empty();
+        let is_due = now >= process.holes.checked.max(process.resumed_at) + BETWEEN_CHECKS;
+        if load || is_excused || is_writing || !is_due {
+            return Ok(());
+        }
+        let mut seen = Holes {
+            checked: now,
+            ..Holes::default()
+        };
+        for (log, says) in status.logs.iter().enumerate() {
+            if says.seated && status.whole && says.missing_records == 0 {
+                seen.records.extend(self.lacking(index, log));
+            }
+            if says.seated && status.whole && says.damaged_ledger_bytes == 0 {
+                seen.in_ledger
+                    .extend((!self.has_ledger_file(index, log)).then_some(log));
+            }
+        }
+        let holes = &mut self.process(index).holes;
+        let before = std::mem::replace(holes, seen);
+        let what = if !holes.records.is_disjoint(&before.records) {
+            "a record in force"
+        } else if !holes.in_ledger.is_disjoint(&before.in_ledger) {
+            "a block of its ledger"
+        } else {
+            return Ok(());
+        };
+        let lie = format!("box {index} votes and says that it is whole, but lacks {what}");
+        Err(broken(5, lie))
+    }
+
+    fn in_force(&mut self, index: usize, log: usize) -> Vec<Locator> {
+        let files = self.process(index).engine.vault.with_files(log).2;
+        let ledger = files.ledger();
+        let slots = (0..ledger.slots()).filter(|_| !ledger.is_lent());
+        Vec::from_iter(slots.filter_map(|slot| ledger.record_in(slot)))
+    }
+
+    fn lacking(&mut self, index: usize, log: usize) -> Vec<Locator> {
+        let mut records = self.in_force(index, log);
+        let store = &self.process(index).store;
+        records.retain(|at| {
+            let file = store.disk.peek(at.file());
+            let slot = file.get(at.offset() as usize..).unwrap_or_default();
+            let sealed = slot.first_chunk().map_or(Sealed::ERASED, |it| Sealed(*it));
+            !store.opens(at, &sealed)
+        });
+        records
+    }
+
+    fn has_ledger_file(&mut self, index: usize, log: usize) -> bool {
+        let process = self.process(index);
+        let flushed = process.engine.vault.with_files(log).2.flushed_offset();
+        let file = process.store.disk.peek(LEDGER_FILES[log]);
+        process.store.verify(log, Head::default(), &file).offset >= flushed
+    }
+
+    /// The fleet must be calm, with sound disks.
+    pub fn endanger_records(&mut self) -> Checked {
+        match self.dice.below(12) {
+            0 => self.silence_the_holders(),
+            1 => self.call_everything_superseded(),
+            2 => {
+                let delay = self.dice.pick(&Delay::ALL);
+                self.offer_a_snapshot_before_the_copy_opens(delay)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// One box misses some enrollments, and a power cut takes a minority's disks. So a majority lacks the records,
+    /// and as it begins to fetch them in the reopening, the boxes that have them fall silent.
+    fn silence_the_holders(&mut self) -> Checked {
+        let all = self.all_boxes();
+        let (lacking, holders) = all.split_at(self.plan.majority());
+        if self.plan.minority() < 2 {
+            return Ok(());
+        }
+        self.kill(lacking[0]);
+        let accounts = self.enroll_some()?;
+        holders.iter().try_for_each(|it| self.restart(*it))?;
+        self.cut_all_power();
+        lacking[1..].iter().for_each(|it| self.empty_disk(*it));
+        self.start_and_order()?;
+        let fetches = |world: &Self| {
+            let status = world.status(lacking[1]);
+            status.is_some_and(|it| it.total(|log| log.missing_records) > 0)
+        };
+        let limit = self.now() + seconds(10);
+        while !fetches(self) && self.now() < limit {
+            self.run_for(millis(1))?;
+        }
+        self.note("in the end, the holders of records fell silent in a reopening");
+        let ways = self.ways_out_of(holders);
+        self.network.cut(&ways);
+        self.run_for(seconds(8))?;
+        for &index in &lacking[1..] {
+            let status = self.status(index).expect("it runs");
+            // They have the right to give up on a record that was superseded after the snapshot.
+            let is_new = |at: &Locator| at.version == 1;
+            for (log, says) in status.logs.iter().enumerate() {
+                let has_acknowledged = says.applied >= says.ledger_digest.0;
+                if has_acknowledged && self.lacking(index, log).iter().any(is_new) {
+                    let what = format!("box {index} acknowledged a snapshot without its records");
+                    return Err(broken(5, what));
+                }
+            }
+        }
+        self.heal(&ways);
+        self.demand_keys(&accounts)
+    }
+
+    /// While a box rebuilds, another's host tells it, unasked, that every record is superseded.
+    fn call_everything_superseded(&mut self) -> Checked {
+        let all = self.all_boxes();
+        let (victim, liar) = (all[0], all[1]);
+        let accounts = self.enroll_some()?;
+        self.note("in the end, a host called every record superseded");
+        self.kill(victim);
+        self.empty_disk(victim);
+        self.start(victim)?;
+        let (from, limit) = (self.machines[liar].seat, self.now() + seconds(3));
+        while self.now() < limit {
+            let status = self.status(victim).expect("it runs");
+            for log in (0..LOGS).filter(|log| status.logs[*log].missing_records > 0) {
+                let superseded = self.in_force(liar, log);
+                self.reply_unasked(victim, from, log, 1..20, &superseded);
+            }
+            self.run_for(millis(2))?;
+        }
+        self.demand_keys(&accounts)
+    }
+
+    fn reply_unasked(
+        &mut self,
+        to: usize,
+        from: Seat,
+        log: usize,
+        requests: Range<u64>,
+        superseded: &[Locator],
+    ) {
+        for request in requests {
+            let reply = LogMessage::Records(Records {
+                request,
+                found: Default::default(),
+                superseded: superseded.to_vec(),
+            });
+            let frame = Wire::of_host(&Message::Log(log as u8, reply));
+            self.hand(to, Event::Frame(from, frame));
+        }
+    }
+
+    /// After a power cut, new records are in the journals alone, but for one box that has taken a snapshot, and that
+    /// box's record files are ruined. It opens first, since the others are delayed.
+    fn offer_a_snapshot_before_the_copy_opens(&mut self, delay: Delay) -> Checked {
+        let all = self.all_boxes();
+        let (first, others) = (all[0], &all[1..]);
+        (others.iter()).for_each(|it| self.process(*it).store_stalls = true);
+        let accounts = self.enroll_some()?;
+        self.run_for(seconds(1))?;
+        self.kill(first);
+        self.start(first)?;
+        self.run_until(seconds(5), Self::all_ready)?;
+        self.cut_all_power();
+        self.edit_disk(first, |image| {
+            image.retain(|name, _| !RECORD_FILES.contains(&name.as_str()))
+        });
+        self.note("in the end, a snapshot came before a box's own copy");
+        (0..self.machines.len()).try_for_each(|index| self.start(index))?;
+        let mut ways = Vec::new();
+        for &one in others {
+            match delay {
+                Delay::Acceptances => ways.extend(others.iter().map(|other| (one, *other))),
+                Delay::Disks => self.machines[one].slow_disk = true,
+                Delay::Stores => self.process(one).store_stalls = true,
+            }
+        }
+        self.network.cut(&ways);
+        self.start_and_order()?;
+        self.run_for(seconds(10))?;
+        for &one in others {
+            self.machines[one].slow_disk = false;
+            self.process(one).store_stalls = false;
+        }
+        self.heal(&ways);
+        self.demand_keys(&accounts)
+    }
+
+    /// In any order.
+    fn all_boxes(&mut self) -> Vec<usize> {
+        let all = self.running().into_iter().map(|it| it.machine);
+        self.dice.sample(all, usize::MAX)
+    }
+
+    fn enroll_some(&mut self) -> Checked<Vec<usize>> {
+        let mut enrolled = Vec::new();
+        for account in ACCOUNTS {
+            let got = self.call_alone(account, Op::Enroll, Manner::default())?;
+            enrolled.extend((got == Some(Got::Enrolled)).then_some(account));
+        }
+        Ok(enrolled)
+    }
+
+    fn restart(&mut self, index: usize) -> Checked {
+        self.kill(index);
+        self.start(index)?;
+        self.demand("a box did not get its seat back", Self::all_ready)
+    }
+
+    fn cut_all_power(&mut self) {
+        for index in 0..self.machines.len() {
+            self.kill(index);
+            self.machines[index].hardware.cut_power(&mut self.dice);
+        }
+    }
+
+    fn edit_disk(&mut self, index: usize, edit: impl FnOnce(&mut Image)) {
+        let machine = &mut self.machines[index];
+        let mut image = machine.hardware.image();
+        edit(&mut image);
+        machine.hardware.restore(image);
+        machine.tampered = Some(Tampered::Damaged);
+    }
+
+    fn empty_disk(&mut self, index: usize) {
+        self.edit_disk(index, Image::clear);
+    }
+
+    fn start_and_order(&mut self) -> Checked {
+        (0..self.machines.len()).try_for_each(|index| self.start(index))?;
+        self.run_for(millis(200))?;
+        self.reopen();
+        Ok(())
+    }
+
+    /// From every box, once all are ready.
+    fn demand_keys(&mut self, accounts: &[usize]) -> Checked {
+        if !self.run_until(seconds(20), Self::all_ready)? {
+            self.reopen_honestly(true)?;
+        }
+        self.run_for(3 * BETWEEN_CHECKS)?;
+        let boxes = self.all_boxes();
+        let at_each = |account: &usize| {
+            Vec::from_iter((boxes.iter()).map(|at| (*account, Op::Try(Guess::Right), *at)))
+        };
+        self.call_each(accounts.iter().flat_map(at_each).collect(), true)
+    }
+}

@@ -1,0 +1,145 @@
+use hushvault_kernel::Tuning;
+use hushvault_twin::inside;
+
+use super::*;
+use crate::tests::FIVE;
+
+/// Tells a story to a few fleets that have just opened, and to which nothing else happens.
+fn in_calm_fleets(block_facts: u32, story: impl Fn(&mut World) -> Checked) {
+    for seed in 0..6 {
+        let mut world = World::with_plan(seed, FIVE, |plan| {
+            plan.tuning = Tuning {
+                chunk_records: 1,
+                ..Tuning::default()
+            };
+            (plan.block_facts, plan.hostility) = (block_facts, 0.0);
+            (plan.faults_before_opening, plan.probe_at) = (false, None);
+        });
+        let outcome = world.open_first().and_then(|()| story(&mut world));
+        assert_eq!(outcome, Ok(()), "seed {seed}");
+    }
+}
+
+fn spoil_first_slots(image: &mut Image) {
+    for name in RECORD_FILES {
+        (image.get_mut(name).into_iter()).for_each(|file| file[0] ^= 1);
+    }
+}
+
+fn says(world: &World, index: usize) -> Status {
+    world.status(index).unwrap()
+}
+
+#[test]
+fn boxes_that_rebuild_together_do_not_take_each_others_word_that_a_record_is_gone() {
+    in_calm_fleets(2048, World::silence_the_holders);
+    in_calm_fleets(1, World::silence_the_holders);
+}
+
+#[test]
+fn a_record_that_a_peer_calls_superseded_is_fetched_all_the_same() {
+    in_calm_fleets(2048, World::call_everything_superseded);
+    in_calm_fleets(1, World::call_everything_superseded);
+}
+
+#[test]
+fn in_a_reopening_a_snapshot_does_not_displace_the_journal() {
+    for delay in Delay::ALL {
+        in_calm_fleets(2048, |it| it.offer_a_snapshot_before_the_copy_opens(delay));
+    }
+}
+
+#[test]
+fn a_box_takes_its_seat_only_when_it_has_read_its_oldest_record() {
+    in_calm_fleets(1, |world| {
+        world.enroll_some()?;
+        world.run_for(seconds(1))?;
+        world.kill(0);
+        world.edit_disk(0, spoil_first_slots);
+        world.start(0)?;
+        world.demand("it has no seat", |world| says(world, 0).ready)?;
+        assert!((0..LOGS).all(|log| world.lacking(0, log).is_empty()));
+        Ok(())
+    });
+}
+
+#[test]
+fn a_box_that_starts_from_tables_takes_its_seat_only_with_the_ledger_beneath_them() {
+    in_calm_fleets(1, |world| {
+        world.enroll_some()?;
+        world.run_for(seconds(1))?;
+        world.kill(0);
+        world.machines[0].hardware.mend();
+        inside::save_tables(&world.twin_keys, &mut world.machines[0].hardware).unwrap();
+        world.edit_disk(0, |image| {
+            (LEDGER_FILES.iter()).for_each(|name| image.get_mut(*name).unwrap()[5] ^= 1)
+        });
+        (1..5).for_each(|peer| world.process(peer).store_stalls = true);
+        world.start(0)?;
+        world.run_for(seconds(5))?;
+        let status = says(world, 0);
+        assert!(!status.ready && status.total(|log| log.damaged_ledger_bytes) > 0);
+        (1..5).for_each(|peer| world.process(peer).store_stalls = false);
+        world.demand("it has no seat", |world| says(world, 0).ready)?;
+        assert!((0..LOGS).all(|log| world.has_ledger_file(0, log)));
+        Ok(())
+    });
+}
+
+#[test]
+fn a_record_that_only_an_absent_box_has_stops_nothing_and_is_reported_until_that_box_is_back() {
+    in_calm_fleets(1, |world| {
+        let accounts = world.enroll_some()?;
+        world.run_for(seconds(1))?;
+        (0..5).for_each(|index| world.kill(index));
+        (0..3).for_each(|index| world.edit_disk(index, spoil_first_slots));
+        world.machines[3..]
+            .iter_mut()
+            .for_each(|it| it.retired = true);
+        world.start_and_order()?;
+        for _ in 0..200 {
+            // However often a peer answers, it counts once.
+            (0..LOGS).for_each(|log| world.reply_unasked(0, 1, log, 1..50, &[]));
+            world.run_for(millis(100))?;
+        }
+        for status in world.statuses() {
+            assert!(status.ready && !status.whole);
+            assert!(status.total(|log| log.unavailable_records) > 0);
+        }
+        world.machines[3..]
+            .iter_mut()
+            .for_each(|it| it.retired = false);
+        (3..5).try_for_each(|index| world.start(index))?;
+        world.demand_keys(&accounts)?;
+        assert!((0..5).all(|index| says(world, index).total(|log| log.missing_records) == 0));
+        Ok(())
+    });
+}
+
+#[test]
+fn a_record_that_is_gone_everywhere_keeps_no_box_from_its_seat_and_is_reported_for_good() {
+    in_calm_fleets(1, |world| {
+        world.enroll_some()?;
+        world.run_for(seconds(1))?;
+        (0..5).for_each(|index| world.kill(index));
+        (0..5).for_each(|index| world.edit_disk(index, spoil_first_slots));
+        world.start_and_order()?;
+        world.demand("the vault stays closed", World::all_ready)?;
+
+        [0, 1].into_iter().for_each(|index| world.kill(index));
+        world.empty_disk(0);
+        world.start(0)?;
+        world.demand("it has no seat", |world| says(world, 0).ready)?;
+        assert!(!says(world, 0).whole, "box 1 might have the records");
+        world.restart(1)?;
+        world.run_for(seconds(30))?;
+        for index in 0..5 {
+            let lacks = (0..LOGS).map(|log| world.lacking(index, log).len() as u64);
+            let (lacks, status) = (lacks.sum::<u64>(), says(world, index));
+            assert!(lacks > 0 && status.whole);
+            assert_eq!(status.total(|log| log.missing_records), lacks);
+            assert_eq!(status.total(|log| log.unavailable_records), lacks);
+        }
+        Ok(())
+    });
+}

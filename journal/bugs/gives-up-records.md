@@ -1,0 +1,26 @@
+# A box gave up on records, and then said that it had them
+
+**How it showed.** A power cut took two disks of five, and a third box had been away. While those three fetched the records, the two that had them were silent for eight seconds.
+All five then showed `/ready` and `missing_records: 0`. When the two were lost as well, about 1,200 of 3,000 keys were gone (an earlier measurement).
+
+**Cause.** The chips protect the log, but a snapshot only names records. The host asked everyone three times, took "nothing" from any majority for an answer, and forgot the batch.
+Other empty boxes counted, and so did each late reply of one peer. It had to give up some time, since a record can be truly gone, and since in a reopening a record that the
+uncommitted tail replaces may be on no disk until that tail commits.
+
+**Fix.** Giving up no longer forgets, and has three steps. Each peer counts once in a round.
+
+| a box that lacks a record in force | once it has been denied by |
+|---|---|
+| acknowledges a snapshot | its leader, and a majority with itself |
+| asks for its seat | a majority without itself, asked after it caught up |
+| is `whole`, and passes `/ready` | every other box, asked after it caught up |
+
+At every step the record stays in `missing_records` and `unavailable_records`, raises `TooFewCopies`, and is asked for again each second (`upkeep/unavailable.rs`).
+Only the box's own ledger ends that. The kernel names the leader and decides `whole`. The list itself is the host's, since a host that lied about it could as well empty its disk.
+`ready` in `/status` and in the metrics still means that the box serves, so a reopening does not wait for `whole`. `fleet status` and `fleet restart` count only whole boxes.
+
+**Cost.** While a record is lost and any box is away, a box that has restarted serves but fails `/ready`, so a rolling restart stops. A box that follows a leader whose host does not answer
+for records waits until some peer supplies them. `/status` has four more fields. Speed was not measured.
+
+**Test.** In `crates/sim/src/records/tests.rs`: `boxes_that_rebuild_together_…`, `a_record_that_only_an_absent_box_has_…` and `a_record_that_is_gone_everywhere_…`.
+In every seed but those under load, the simulator now reads the disk of each box that votes and says that it is whole. The planted bugs are `gives-up-records` and `lost-record-forgotten`.

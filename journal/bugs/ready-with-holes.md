@@ -1,0 +1,14 @@
+# A box took its seat after reading only its newest records
+
+**How it showed.** A box lost its record files, fetched the newest, and was restarted. It showed `/ready` while it lacked 60,000 of 100,000 records (an earlier measurement).
+
+**Cause.** A start checked from the newest slot down, and stopped hurrying at the first chunk without damage. A repair goes in the same order, so an interrupted one looked whole.
+
+**Fix.** The scrub's first pass reads every record at full speed, and the box asks for its seat only afterwards. In a reopening a box has its vote from the order, and its ledger is not current
+until it has used that vote. There it serves at once, but fails `/ready` and shows `unchecked_records` until the pass is over.
+
+**Cost.** A restart is longer by one reading of the record files.
+At 600 million accounts they are 103 GB: by arithmetic, three and a half minutes at 500 MB a second. So a restart no longer meets its goal of two minutes, and a rolling restart of 45 boxes
+takes about two and a half hours more. After a reopening that reading competes with clients.
+
+**Test.** `a_box_takes_its_seat_only_when_it_has_read_its_oldest_record`, in `crates/sim/src/records/tests.rs`. The planted bug is `ready-with-holes`.

@@ -1,0 +1,16 @@
+# In a reopening, a snapshot took the place of a box's own journal
+
+**How it showed.** After a power cut, one box opened first and sent snapshots to boxes with slow disks. It was then lost, and 52 and 159 of 3,000 keys with it (earlier measurements). It was a race.
+
+**Cause.** Entries carry records, and a snapshot only names them. A box that learned the facts from a snapshot never applied its own entries, though after the cut they held its only copy.
+The snapshot won if it came before the copy was read, while the copy waited for a flush, or before the copy's entries were known to be committed.
+
+**Fix.** All three are closed, in the kernel.
+
+- A box that the order names ignores snapshots until it has read its copy (`vault/journaling.rs`). If the order does not reach it, it waits five seconds. It waits for as long as the era has committed nothing, if its copy reaches the snapshot.
+- A copy gives way to a snapshot only if it stands on blocks that the box lacks (`replica/mod.rs`).
+- Before a box learns from a snapshot, it applies those of its own entries that the snapshot shows to be committed (`commit_what_precedes`).
+
+**Cost.** A snapshot that is ignored comes again after 1.5 s, so a reopening can take that much longer for a box that needs one.
+
+**Test.** `in_a_reopening_a_snapshot_does_not_displace_the_journal`, in `crates/sim/src/records/tests.rs`, forces the order in three ways. The planted bug is `snapshot-displaces-journal`.
