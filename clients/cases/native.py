@@ -1,6 +1,9 @@
 """What only a library over the Rust client can get wrong: the boundary between the languages."""
 
+import contextlib
 import json
+import socket
+from concurrent.futures import ThreadPoolExecutor
 
 from cases import NEW_KEY, NEW_PASSWORD, TYPO, lose, same
 from stage import PASSWORD, PATIENCE_S, WORKSPACE
@@ -131,3 +134,51 @@ def the_apps_own_stack_carries_every_call_and_may_throw(stage):
     stage.expect("enrolled 10", "enroll", PASSWORD, stage.key)
     stage.expect("wrong 9", "recover", TYPO)
     stage.expect(f"key {stage.key} 9", "recover", PASSWORD)
+
+
+@case
+def half_a_surrogate_pair_throws_nothing_and_costs_nothing(stage):
+    stage.enroll()
+    if stage.phone.ask("halved", "typed", "current", "plum-%") == "impossible":
+        return
+    stage.expect("ok", "halved", "typed", "new", "plum-%")
+    stage.expect("that password is too short; add 3 or more characters", "halved", "weakness", "4821%")
+    for request in [
+        ("recover", "plum-%"),
+        ("enroll", "plum-tree-%", stage.key),
+        ("change_password", "plum-%", PASSWORD),
+        ("change_password", PASSWORD, "plum-tree-%"),
+        ("replace_key", "plum-%", stage.key),
+        ("erase", "plum-%"),
+        ("reset_password", stage.key, "plum-tree-%"),
+        ("repair", stage.key, "plum-tree-%"),
+        ("account", "", "ana%", stage.fleet.credentials("ana"), 5000),
+    ]:
+        stage.expect("invalid", "halved", *request)
+    stage.expect("denied", "halved", "account", "", stage.name, "%", 5000)
+    stage.expect_guesses_left(10)
+
+
+@case
+def a_stretch_that_finds_no_memory_throws_and_the_app_lives_on(stage):
+    stage.new_phone({**stage.fleet.file, "stretching": {"memory_kib": 4 << 20, "passes": 1, "lanes": 1}})
+    with stage.phone.short_of_memory(spare_bytes=2 << 30):
+        stage.expect("threw", "enroll", PASSWORD, stage.key)
+    stage.enroll()
+
+
+@case
+def the_stack_that_we_ship_does_not_wait_for_the_end_of_a_long_reply(stage):
+    def flood(server):
+        with server.accept()[0] as phone, contextlib.suppress(ConnectionError):
+            # A stack that waits for more gives up only after this.
+            phone.settimeout(30)
+            phone.recv(4096)
+            phone.sendall(b"HTTP/1.1 200 OK\r\nContent-Length: 1000000000\r\n\r\n" + bytes(1 << 20))
+            while phone.recv(4096):
+                pass
+
+    with socket.create_server(("127.0.0.1", 0)) as server, ThreadPoolExecutor() as pool:
+        flooding = pool.submit(flood, server)
+        stage.expect("ok", "post", f"http://127.0.0.1:{server.getsockname()[1]}/")
+        assert not flooding.exception(), "the phone did not hang up"

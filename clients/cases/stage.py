@@ -4,6 +4,7 @@ import contextlib
 import functools
 import json
 import os
+import resource
 import shutil
 import signal
 import subprocess
@@ -122,6 +123,18 @@ class Phone:
         if not reply:
             raise SystemExit(f"the phone died or hung at `{request[0]}`")
         return " ".join(reply.split())
+
+    @contextlib.contextmanager
+    def short_of_memory(self, spare_bytes):
+        pid = self._process.pid
+        used = int(Path(f"/proc/{pid}/statm").read_text().split()[0]) * resource.getpagesize()
+        usual = resource.prlimit(pid, resource.RLIMIT_AS)
+        resource.prlimit(pid, resource.RLIMIT_AS, (used + spare_bytes, usual[1]))
+        try:
+            yield
+        finally:
+            with contextlib.suppress(ProcessLookupError):
+                resource.prlimit(pid, resource.RLIMIT_AS, usual)
 
 
 class Stage(contextlib.ExitStack):

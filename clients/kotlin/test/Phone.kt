@@ -15,7 +15,12 @@ private var told = listOf<Obstacle>()
 fun main() = runBlocking {
     while (true) {
         val line = withContext(Dispatchers.IO) { readlnOrNull() } ?: break
-        println(obey(line.split("\t")).joinToString("\t"))
+        val reply = try {
+            obey(line.split("\t"))
+        } catch (_: InternalException) {
+            listOf("threw")
+        }
+        println(reply.joinToString("\t"))
     }
     coroutineContext.cancelChildren()
 }
@@ -47,6 +52,8 @@ private suspend fun CoroutineScope.obey(fields: List<String>): List<Any> {
         "cancel" -> started.cancelAndJoin().let { listOf(if (account.mayBeCommitted) "unknown" else "refused") }
         "stack" -> ok.also { stack = if (first == "own") Unmasking else null }
         "weakness" -> listOf(checkPassword(first, second.toUIntOrNull())?.reason ?: "ok")
+        "post" -> ok.also { runCatching { PlatformHttp.post(first, ByteArray(1)) } }
+        "halved" -> obey(fields.drop(1).map { it.replace('%', '\ud83d') })
         "printed" -> listOf("$latest")
         "vector" -> {
             val (memory, passes, lanes) = fields.slice(5..7).map(String::toUInt)

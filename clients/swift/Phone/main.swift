@@ -44,7 +44,7 @@ actor Phone {
         case "delete": return show(try await account.delete())
         case "resume": return show(try await account.resume(receipt: first))
         case "receipt": return [kept.receipt.withLock { $0 }]
-        case "refresh": return [await client.refresh().map(hex) ?? "none"]
+        case "refresh": return [try await client.refresh().map(hex) ?? "none"]
         case "adopt": try client.adopt(kept: bytes(first))
         case "told": return ["told"] + told.obstacles.withLock { $0.map(snakeCase) }
         case "typed": account.typed(first == "new" ? .new : .current, text: second)
@@ -57,6 +57,8 @@ actor Phone {
             return [account.mayBeCommitted ? "unknown" : "refused"]
         case "stack": stack = first == "own" ? Unmasking() : nil
         case "weakness": return [checkPassword(password: first, leastBits: UInt32(second))?.reason ?? "ok"]
+        case "post": _ = try? await URLSessionStack().post(url: first, body: Data([0]))
+        case "halved": return ["impossible"]
         case "printed": return ["\(latest!)"]
         case "vector":
             let numbers = fields[5...7].map { UInt32($0)! }
@@ -120,6 +122,8 @@ while let line = readLine() {
         reply = ["denied"]
     } catch is SetupError {
         reply = ["invalid"]
+    } catch {
+        reply = ["threw"]
     }
     FileHandle.standardOutput.write(Data((reply.joined(separator: "\t") + "\n").utf8))
 }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use hushvault_client::transport::{System, Transport};
 use hushvault_client::{self as rust, BadAccount, BadFleet, Strength, Stretching, Weakness};
 
+use crate::MayPanic;
 use crate::stack::{HttpStack, ThroughStack};
 
 /// A handle on one fleet. Make it once.
@@ -36,8 +37,8 @@ impl Client {
 
     /// Asks the gateways for a later fleet file. If there is one, accounts that are made from now on use it, and this
     /// gives its bytes, to keep for `adopt`. Launch it when the app starts, and never make a call wait for it.
-    pub async fn refresh(&self) -> Option<Vec<u8>> {
-        self.0.refresh().await
+    pub async fn refresh(&self) -> MayPanic<Option<Vec<u8>>> {
+        Ok(self.0.refresh().await)
     }
 
     /// Takes what `refresh` gave earlier. It throws for a false or an older file, and then changes nothing.

@@ -17,6 +17,10 @@ use zeroize::Zeroizing;
 
 uniffi::setup_scaffolding!();
 
+/// What an export gives if it could panic, as when there is no memory or no thread to stretch with. It is never an
+/// error. But UniFFI's Swift calls a function that has no `Result` by `try!`, where a panic ends the app.
+type MayPanic<T> = Result<T, client::SetupError>;
+
 /// Wipes this copy of the text. The app's own copies are out of reach.
 fn password(typed: String) -> Password {
     Password::new(&Zeroizing::new(typed))

@@ -11,7 +11,7 @@ use zeroize::Zeroizing;
 
 use crate::client::{Client, Options, SetupError};
 use crate::outcome::{BadKey, Outcome, backup_key};
-use crate::password;
+use crate::{MayPanic, password};
 
 /// For `Account` alone.
 #[derive(uniffi::Object)]
@@ -115,10 +115,14 @@ impl RawSession {
     }
 
     /// Does nothing while another call is running, and stops as soon as one is made.
-    pub async fn prepare(&self, stand_by: bool, cancellation: Option<Arc<RawCancellation>>) {
+    pub async fn prepare(
+        &self,
+        stand_by: bool,
+        cancellation: Option<Arc<RawCancellation>>,
+    ) -> MayPanic<()> {
         let wanted = self.wanted.notified();
         let Ok(mut account) = self.account.try_lock() else {
-            return;
+            return Ok(());
         };
         let preparing = async {
             if stand_by {
@@ -133,11 +137,13 @@ impl RawSession {
             () = wanted => {}
             () = preparing => {}
         }
+        Ok(())
     }
 
     /// Waits for no call.
-    pub fn typed(&self, field: Field, text: String) {
+    pub fn typed(&self, field: Field, text: String) -> MayPanic<()> {
         self.typing.typed(field, &Zeroizing::new(text));
+        Ok(())
     }
 
     /// Gives nothing if it is cancelled.
@@ -145,13 +151,13 @@ impl RawSession {
         &self,
         request: RawRequest,
         cancellation: Option<Arc<RawCancellation>>,
-    ) -> Option<Outcome> {
+    ) -> MayPanic<Option<Outcome>> {
         let call = async { request.make(&mut *self.turn().await).await };
-        tokio::select! {
+        Ok(tokio::select! {
             biased;
             () = cancelled(cancellation) => None,
             made = call => Some(made.map_or_else(|bad| Outcome::Invalid { reason: bad.to_string() }, Into::into)),
-        }
+        })
     }
 
     pub async fn renew(&self, credentials: String) -> Result<(), SetupError> {

@@ -3,7 +3,8 @@ import Foundation
 /// One account on one phone. Keep it for as long as the password screen is shown, and then let go of it.
 ///
 /// Calls may be made from any actor, and run one after another. Each call with a password is a guess, so disable
-/// the button while one runs. A call throws only `CancellationError`, if its task is cancelled: see `mayBeCommitted`.
+/// the button while one runs. A call throws `CancellationError` if its task is cancelled, and another error if the
+/// library itself fails, as when there is no memory to stretch with. After either, see `mayBeCommitted`.
 public final class Account: Sendable {
     private let session: RawSession
 
@@ -37,17 +38,17 @@ public final class Account: Sendable {
 
     /// Does all that needs no password. Start it when the screen appears: any other call takes over from it.
     public func prepare() async {
-        await cancellable { await session.prepare(standBy: false, cancellation: $0) }
+        await cancellable { try? await session.prepare(standBy: false, cancellation: $0) }
     }
 
     /// Prepares, and then probes the gateway for up to 15 s, so that the tap does not find it slow or dead.
     public func standBy() async {
-        await cancellable { await session.prepare(standBy: true, cancellation: $0) }
+        await cancellable { try? await session.prepare(standBy: true, cancellation: $0) }
     }
 
     /// Call this with the field's whole text after each change, so that the password is stretched before the tap.
     /// It returns at once and sends nothing. The call at the tap still takes the password itself.
-    public func typed(_ field: Field, text: String) { session.typed(field: field, text: text) }
+    public func typed(_ field: Field, text: String) { try? session.typed(field: field, text: text) }
 
     /// Stores a key of 32 bytes under a password.
     public func enroll(password: String, key: Data) async throws -> Outcome {
@@ -105,14 +106,14 @@ public final class Account: Sendable {
     }
 
     private func call(_ request: RawRequest) async throws -> Outcome {
-        let outcome = await cancellable { await session.call(request: request, cancellation: $0) }
+        let outcome = try await cancellable { try await session.call(request: request, cancellation: $0) }
         guard let outcome else { throw CancellationError() }
         return outcome
     }
 
-    private func cancellable<T>(_ work: (RawCancellation) async -> T) async -> T {
+    private func cancellable<T>(_ work: (RawCancellation) async throws -> T) async rethrows -> T {
         let cancellation = RawCancellation()
-        return await withTaskCancellationHandler { await work(cancellation) } onCancel: { cancellation.cancel() }
+        return try await withTaskCancellationHandler { try await work(cancellation) } onCancel: { cancellation.cancel() }
     }
 }
 

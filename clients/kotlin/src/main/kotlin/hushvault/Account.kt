@@ -21,7 +21,7 @@ class Account(
     onReceipt: (String) -> Unit = {},
     onObstacle: (Obstacle) -> Unit = {},
 ) : AutoCloseable {
-    private val session = RawSession(client, name, credentials, options, object : RawListener {
+    private val session = RawSession(client, name.wholeOrEmpty(), credentials.wholeOrEmpty(), options, object : RawListener {
         override fun tell(obstacle: Obstacle) = onObstacle(obstacle)
         override fun keep(receipt: String) = onReceipt(receipt)
     })
@@ -45,28 +45,28 @@ class Account(
      * Call this with the field's whole [text] after each change, so that the password is stretched before the tap.
      * It returns at once and sends nothing. The call at the tap still takes the password itself.
      */
-    fun typed(field: Field, text: String) = session.typed(field, text)
+    fun typed(field: Field, text: String) = session.typed(field, text.withoutHalfPairs())
 
     /** Stores a [key] of 32 bytes under [password]. */
-    suspend fun enroll(password: String, key: ByteArray) = call(RawRequest.Enroll(password, key))
+    suspend fun enroll(password: String, key: ByteArray) = call(RawRequest.Enroll(password, key), password)
 
     /** Makes one try. A wrong password costs one guess, and a right one none. */
-    suspend fun recover(password: String) = call(RawRequest.Recover(password))
+    suspend fun recover(password: String) = call(RawRequest.Recover(password), password)
 
     /** Puts the same key under a new password. It costs one guess if [current] is wrong. */
-    suspend fun changePassword(current: String, new: String) = call(RawRequest.ChangePassword(current, new))
+    suspend fun changePassword(current: String, new: String) = call(RawRequest.ChangePassword(current, new), current, new)
 
     /** Puts a new key under the same password. It costs one guess if [password] is wrong. */
-    suspend fun replaceKey(password: String, key: ByteArray) = call(RawRequest.ReplaceKey(password, key))
+    suspend fun replaceKey(password: String, key: ByteArray) = call(RawRequest.ReplaceKey(password, key), password)
 
     /** Erases the record, and keeps the count of wrong guesses. It costs one guess if [password] is wrong. */
-    suspend fun erase(password: String) = call(RawRequest.Erase(password))
+    suspend fun erase(password: String) = call(RawRequest.Erase(password), password)
 
     /** Replaces a forgotten password, for a phone that still holds the key. It costs no guess and returns none. */
-    suspend fun resetPassword(key: ByteArray, new: String) = call(RawRequest.ResetPassword(key, new))
+    suspend fun resetPassword(key: ByteArray, new: String) = call(RawRequest.ResetPassword(key, new), new)
 
     /** A reset that also replaces a record with another pepper. With wrong credentials it ruins a good one. */
-    suspend fun repair(key: ByteArray, new: String) = call(RawRequest.Repair(key, new))
+    suspend fun repair(key: ByteArray, new: String) = call(RawRequest.Repair(key, new), new)
 
     /** Erases the key and locks the name for good, without a password. Success is [Outcome.Locked]. */
     suspend fun delete() = call(RawRequest.Delete)
@@ -78,13 +78,28 @@ class Account(
     suspend fun resume(receipt: String) = call(RawRequest.Resume(receipt))
 
     /** Takes newer credentials for the same name, and keeps what is known of tries in doubt. */
-    suspend fun renew(credentials: String) = session.renew(credentials)
+    suspend fun renew(credentials: String) = session.renew(credentials.wholeOrEmpty())
 
     /** Closes the connections and forgets any try in doubt, as soon as no call is running. */
     override fun close() = session.close()
 
-    private suspend fun call(request: RawRequest): Outcome = checkNotNull(session.call(request, null))
+    private suspend fun call(request: RawRequest, vararg passwords: String): Outcome = when {
+        passwords.any(HALF_PAIR::containsMatchIn) -> Outcome.Invalid("the password is not valid Unicode; type it again")
+        else -> checkNotNull(session.call(request, null))
+    }
 }
+
+/** A keyboard can produce half a surrogate pair midway. It has no form in UTF-8, and the bindings would throw. */
+private val HALF_PAIR = Regex("\\p{Cs}")
+
+private fun String.withoutHalfPairs() = replace(HALF_PAIR, "")
+
+/** Text with half a pair becomes empty, which is no name and no credentials. */
+private fun String.wholeOrEmpty() = if (contains(HALF_PAIR)) "" else this
+
+/** Gives null for a password that is good enough to enroll. It is cheap enough to call at every keystroke. */
+fun checkPassword(password: String, leastBits: UInt? = null): Weakness? =
+    rawCheckPassword(password.withoutHalfPairs(), leastBits)
 
 /** Whether the record has another pepper, which is what [Account.repair] is for. */
 val Outcome.isOtherPepper: Boolean get() = this is Outcome.Denied && reason == Obstacle.OTHER_PEPPER.reason
