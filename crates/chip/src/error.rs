@@ -65,6 +65,10 @@ pub enum ChipError {
     NotBlank,
     #[error("another program has changed the TPM's {0}; reboot this machine")]
     Disturbed(&'static str),
+    #[error(
+        "the process that keeps the marks for the TPM has died, or did not start; reboot this machine"
+    )]
+    NoKeeper,
     #[error("the TPM failed: {0}")]
     Failed(String),
 }

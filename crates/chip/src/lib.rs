@@ -17,7 +17,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use hushvault_kernel::charter::Signature;
-use hushvault_kernel::hardware::{Advance, Chip, Marks, SealingKey};
+use hushvault_kernel::hardware::{Advance, Chip, Marks, Recall, SealingKey};
 use hushvault_kernel::keys::Membership;
 use hushvault_kernel::releases::DatedApprovals;
 use hushvault_protocol::format::Format;
@@ -116,8 +116,19 @@ impl Chip for HeldChip {
         }
     }
 
-    fn has_lost_marks(&self) -> bool {
-        self.tpm().is_some_and(|tpm| tpm.anchor().has_lost_marks())
+    fn recall(&self) -> Recall {
+        match &self.kind {
+            Kind::StandIn(_) => Recall::Exact,
+            Kind::Tpm(tpm) => tpm.anchor().recall(),
+        }
+    }
+
+    fn regain(&mut self) -> io::Result<()> {
+        let regained = match &mut self.kind {
+            Kind::StandIn(_) => Ok(()),
+            Kind::Tpm(tpm) => tpm.anchor().regain(),
+        };
+        regained.map_err(io::Error::other)
     }
 
     fn raise(&mut self, marks: Marks) -> io::Result<()> {

@@ -7,7 +7,7 @@
 //! Each copy carries a *count*, and is believed only if that is the TPM's count or the
 //! next. To advance, the chip first syncs a copy with the next count, and only then increments the TPM's counter,
 //! so a power cut at any moment leaves a copy that is believed. **An operator can put back any copy since the
-//! last advance,** and a start ties it to the new count. So the kernel's journal says when to advance: see its `floor.rs`.
+//! last advance,** so a TPM's file alone is inexact (see `tpm/keeper.rs`). The kernel's `floor.rs` says when to advance.
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
@@ -33,6 +33,13 @@ pub struct MarksCopy {
     pub(crate) marks: Marks,
 }
 
+impl MarksCopy {
+    /// `count` is the TPM's.
+    pub(crate) fn is_believed(&self, count: u64) -> bool {
+        matches!(self.count.checked_sub(count), Some(0 | 1))
+    }
+}
+
 pub(crate) struct MarksFile {
     path: PathBuf,
     file: File,
@@ -46,7 +53,7 @@ impl MarksFile {
         let bytes = read_small(&file).map_err(ChipError::at(path))?;
         let blocks = bytes.chunks(BLOCK).take(2);
         let copies = blocks.filter_map(|block| Some(unpack::<MarksCopy>(key, block)?.0));
-        let believed = copies.filter(|copy| matches!(copy.count.checked_sub(count), Some(0 | 1)));
+        let believed = copies.filter(|copy| copy.is_believed(count));
         let lost = MarksCopy {
             count,
             lost: true,

@@ -96,6 +96,9 @@ pub enum Proposal {
         /// Propose it though the vault serves, to bring back stranded boxes. It lapses as soon as a log grows.
         #[arg(long)]
         stranded: bool,
+        /// On TPMs, after a majority lost power with no warning: open though the last 25 minutes may have been undone.
+        #[arg(long)]
+        give_up_exactness: bool,
     },
     /// Retire a seat's chip, and give the seat to a new one.
     NewChip {
@@ -270,12 +273,14 @@ async fn propose(admins: &Admins, proposal: Proposal) -> Result<OrderFile> {
             after,
             without,
             stranded,
+            give_up_exactness,
         } => {
             return OrderFile::propose_reopening(
                 admins,
                 read_all(&after)?,
                 &without.into_iter().collect(),
                 stranded,
+                give_up_exactness,
             )
             .await;
         }

@@ -48,6 +48,10 @@ pub enum Command {
         #[arg(last = true, required = true)]
         command: Vec<PathBuf>,
     },
+    /// The power supply of `boot`.
+    #[cfg(feature = "lab")]
+    #[command(hide = true)]
+    Supply { tpm: PathBuf, program: PathBuf },
 }
 
 #[derive(clap::Args)]
@@ -105,6 +109,10 @@ pub async fn run(command: Command) -> Result<ExitCode> {
         Command::Boot { tpm, command } => {
             let (program, arguments) = command.split_first().context("name a program to boot")?;
             match Emulator(tpm).boot(&std::env::current_exe()?, program, arguments)? {}
+        }
+        #[cfg(feature = "lab")]
+        Command::Supply { tpm, program } => {
+            Emulator(tpm).supply(&std::env::current_exe()?, &program)?
         }
     }
     Ok(ExitCode::SUCCESS)

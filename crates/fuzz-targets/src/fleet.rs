@@ -124,6 +124,7 @@ impl Default for Fleet {
             .iter()
             .map(|one| one.engine.vault.status().incarnation);
         let order = signed(Reopening {
+            inexact: false,
             roster: None,
             successions: Vec::new(),
             fleet: KEYS.fleet(),

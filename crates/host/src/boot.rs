@@ -63,6 +63,21 @@ pub fn run(config: Config, config_file: PathBuf) -> Result<(), BoxError> {
     })
 }
 
+/// Runs the keeper of a TPM's marks. It ends just after its box, and no signal that stops a box may end it sooner.
+pub fn keep_marks() -> Result<(), BoxError> {
+    let runtime = one_thread_runtime()?;
+    let _inside = runtime.enter();
+    for kind in [
+        SignalKind::terminate(),
+        SignalKind::interrupt(),
+        SignalKind::hangup(),
+        SignalKind::quit(),
+    ] {
+        let _handled_for_good = signal(kind)?;
+    }
+    Ok(hushvault_platform::keep_marks()?)
+}
+
 /// A box whose config has proved sound.
 struct Booting {
     config: Config,

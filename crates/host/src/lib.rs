@@ -35,7 +35,7 @@ mod sockets;
 mod tpm;
 mod tuning;
 
-pub use boot::run;
+pub use boot::{keep_marks, run};
 pub use config::{Config, ConfigError, Listen};
 pub use disk::FileDisk;
 pub use error::BoxError;

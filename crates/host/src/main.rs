@@ -14,6 +14,7 @@ const USAGE: &str = "Usage: hushvault-box --config FILE [--log-json]
 
 enum Command {
     Run { config: PathBuf, log_json: bool },
+    KeepMarks,
     Help,
     Version,
 }
@@ -25,6 +26,7 @@ fn parse() -> Option<Command> {
         match word.to_str()? {
             "--config" => config = words.next(),
             "--log-json" => log_json = true,
+            hushvault_platform::KEEPER_FLAG => return Some(Command::KeepMarks),
             "--help" | "-h" => return Some(Command::Help),
             "--version" => return Some(Command::Version),
             _ => return None,
@@ -51,6 +53,7 @@ fn start_logging(json: bool) {
 
 fn run(command: Command) -> Result<(), Box<dyn Error>> {
     match command {
+        Command::KeepMarks => hushvault_box::keep_marks()?,
         Command::Help => println!("{USAGE}"),
         Command::Version => println!("hushvault-box {}", env!("CARGO_PKG_VERSION")),
         Command::Run {

@@ -8,13 +8,17 @@ use prometheus_client::metrics::counter::Counter;
 use tokio::time::sleep;
 
 use crate::handle::VaultHandle;
-use crate::tuning::TPM_GLANCE;
+use crate::tuning::{KEEPERLESS, TPM_GLANCE};
 
-/// Fails when the box must stop: its TPM has failed, or its release is retired.
+/// Fails when the box must stop: its TPM or its keeper has failed, or its release is retired.
 pub async fn tend(vault: &VaultHandle, writes: &Counter) -> Result<(), ChipError> {
     let glance = || vault.with(|member, vault| member.tend_tpm(vault));
     while let Some(Some(work)) = glance().await {
-        let written = aside(work).await?;
+        let done = aside(work).await;
+        if matches!(done, Err(ChipError::NoKeeper)) {
+            sleep(KEEPERLESS).await;
+        }
+        let written = done?;
         writes.inc_by(written - writes.get());
         sleep(TPM_GLANCE).await;
     }

@@ -55,6 +55,8 @@ pub const MAX_ADMIN_REQUEST_BYTES: usize = 64 << 10;
 pub const CLOCK_TOLERANCE: Duration = Duration::from_secs(10);
 /// How often a box looks for new approvals to give its TPM, and counts the TPM's writes.
 pub const TPM_GLANCE: Duration = Duration::from_millis(100);
+/// A box whose keeper has died acknowledges nothing more. It stays this long before the reboot, to tell its monitors why.
+pub const KEEPERLESS: Duration = Duration::from_secs(5);
 
 // Links from gateways.
 

@@ -62,6 +62,7 @@ pub fn order(cx: &Context, copies: [Position; LOGS]) -> SignedOrder {
         previous,
         incarnations: Vec::new(),
         copies,
+        inexact: false,
         roster: None,
         successions: Vec::new(),
     };

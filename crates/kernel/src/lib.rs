@@ -10,8 +10,9 @@
 //!
 //! - **The crate `platform`,** which alone stands between it and the host. It hides `Keys` and `Operation`, supplies
 //!   entropy and the monotonic clock, authenticates and encrypts the links, and starts one vault for one chip.
-//! - **The chip** keeps its secrets and never forgets its marks. A TPM's marks can be put back, so there each reopening
-//!   can undo 25 minutes of commits, wrong guesses included (`disk/journal/floor.rs`). A stand-in file gives no bound.
+//! - **The chip** keeps its secrets and never forgets its marks, or knows that it may have. A TPM that lost power with no
+//!   warning then takes only an order that gives up 25 minutes of commits, wrong guesses included
+//!   (`disk/journal/floor.rs`). A stand-in whose file is put back cannot know.
 //! - **Its libraries:** `raft` is correct, and the cryptography takes constant time.
 //! - **SPAKE2+:** a phone's share commits it to one password (`docs/threat-model.md` has the argument).
 //!

@@ -203,17 +203,40 @@ impl Emulator {
         Ok(powered)
     }
 
-    /// Becomes `program`, on a machine that has just been switched on. Killing it cuts the TPM's power as well.
+    /// Becomes `program`, on a machine that has just been switched on. As on a real one, the TPM has power until the
+    /// program and its children have ended.
     pub fn boot(
         &self,
         hushvault: &Path,
         program: &Path,
         arguments: &[PathBuf],
     ) -> Result<Infallible> {
+        let mut supply = Command::new(hushvault);
+        supply.args(["tpm", "supply"]).args([&self.0, program]);
+        supply.stdin(Stdio::piped()).stdout(Stdio::piped());
+        let supply = supply.process_group(0).spawn()?;
+        let (cord, mut lamp) = supply.stdin.zip(supply.stdout).context("both are piped")?;
+        lamp.read_exact(&mut [0])
+            .context("the machine did not come on")?;
+        rustix::io::fcntl_setfd(&cord, rustix::io::FdFlags::empty())?;
+        Err(Command::new(program).args(arguments).exec()).context("cannot start the box")
+    }
+
+    /// Keeps the TPM on, with `program` measured, until standard input ends.
+    pub fn supply(&self, hushvault: &Path, program: &Path) -> Result<()> {
         let image =
             fs::read(program).with_context(|| format!("cannot read {}", program.display()))?;
         let _powered = self.power_on(hushvault, &image)?;
-        Err(Command::new(program).args(arguments).exec()).context("cannot start the box")
+        writeln!(std::io::stdout())?;
+        Ok(std::io::stdin().read_to_end(&mut Vec::new()).map(drop)?)
+    }
+
+    /// The TPM loses power with no warning, so nothing that ends afterwards can write to it.
+    pub fn black_out(&self) -> Result<()> {
+        const SHUTDOWN: u32 = 3;
+        let mut control = TcpStream::connect((Ipv4Addr::LOCALHOST, self.port()? + 1))?;
+        control.write_all(&SHUTDOWN.to_be_bytes())?;
+        Ok(control.read_exact(&mut [0; 4])?)
     }
 
     fn intermediates(&self) -> PathBuf {

@@ -25,12 +25,12 @@ pub use hushvault_chip::files::{open_plain, sync_folder};
 use hushvault_chip::tpm::TpmHandle;
 use hushvault_chip::tpm::evidence::Claim;
 pub use hushvault_chip::tpm::evidence::{Answer, Challenge, Evidence};
-pub use hushvault_chip::{ChipError, lock, tpm::TpmConfig};
+pub use hushvault_chip::{ChipError, lock, tpm::KEEPER_FLAG, tpm::TpmConfig};
 use hushvault_chip::{HeldChip, random};
 use hushvault_kernel::amendment::{InForce, Tenure};
 use hushvault_kernel::calls::{Call, Circumstances, Ending};
 use hushvault_kernel::charter::{Charter, PublicKey};
-use hushvault_kernel::hardware::{Chip, Disk, Position};
+use hushvault_kernel::hardware::{Chip, Disk, Recall};
 use hushvault_kernel::host::Host;
 use hushvault_kernel::keys::{Keys, Membership};
 use hushvault_kernel::order::Signed;
@@ -44,7 +44,7 @@ pub use self::documents::{Asked, Fleet, Question, Report};
 use self::hello::Credentials;
 pub use self::hello::LinkError;
 pub use self::link::{Link, PEER_SILENCE, Receiver, Sender};
-pub use self::process::CHIP_PATIENCE;
+pub use self::process::{CHIP_PATIENCE, keep_marks};
 use self::tls::ChipTls;
 
 /// The kernel without its `keys`. All that is dangerous in the rest is private, or takes a `&Keys`.
@@ -161,7 +161,6 @@ impl Platform {
             fleet: SignedFile::new(&Fleet::of(&keys), |digest| chip.sign(digest).0),
             chip: Mutex::new(Some(chip)),
             known: watch::Sender::new((keys.founding().clone().into(), 0)),
-            seated_at: OnceLock::new(),
             credentials: Credentials {
                 tls: self.tls.clone(),
                 membership,
@@ -180,8 +179,6 @@ pub struct Member {
     chip: Mutex<Option<HeldChip>>,
     /// What is in force, and the era, as the vault last told them.
     known: watch::Sender<(Arc<InForce>, u32)>,
-    /// What the logs had committed when this incarnation was first seen to be ready.
-    seated_at: OnceLock<[Position; LOGS]>,
 }
 
 /// For the host to run. The journal and the stores block on the disk, so each wants a thread.
@@ -210,10 +207,14 @@ impl Member {
         host: H,
     ) -> Result<Started<D, H>, ChipError> {
         let chip = lock(&self.chip).take().ok_or(ChipError::Twice)?;
-        if chip.has_lost_marks() {
-            tracing::warn!(
+        match chip.recall() {
+            Recall::Exact => {}
+            Recall::Inexact => tracing::warn!(
+                "the power failed with no warning: the chip counts in no ordinary reopening until it has served again"
+            ),
+            Recall::Lost => tracing::warn!(
                 "the chip's marks are old or missing: it counts in no reopening until it has served again"
-            );
+            ),
         }
         let keys = self.keys();
         hushvault_kernel::mend_torn_blocks(&mut disk())
@@ -255,23 +256,11 @@ impl Member {
     }
 
     /// Call often. It returns the TPM's work, which blocks. That tells how often this process has written the TPM,
-    /// or why the box must stop: the TPM has failed, or this release is retired.
+    /// or why the box must stop: the TPM or its keeper has failed, or this release is retired.
     pub fn tend_tpm(&self, vault: &Vault<impl Host>) -> Option<TpmWork> {
         let tpm = self.credentials.tls.tpm.clone()?;
-        // A box is ready only after a commit has seated this incarnation, and so unseated the earlier ones. Whatever
-        // they helped to commit comes before that.
-        if tpm.anchor().has_lost_marks()
-            && let status = vault.status()
-            && status.ready
-        {
-            let committed = status.logs.map(|log| Position {
-                term: log.term,
-                index: log.committed,
-            });
-            self.seated_at.set(committed).ok();
-        }
-        let (approved, seated_at) = (vault.in_force().approvals(), self.seated_at.get().copied());
-        Some(Box::new(move || process::tend(&tpm, approved, seated_at)))
+        let approved = vault.in_force().approvals();
+        Some(Box::new(move || process::tend(&tpm, approved)))
     }
 
     /// Only for tests. The journal begins the advances that bound a rollback, and more of them do no harm to that.

@@ -7,9 +7,8 @@ use std::time::Duration;
 
 use hushvault_chip::tpm::{BUILT, DEVICE, TpmConfig, TpmHandle, the_hosts_own};
 use hushvault_chip::{ChipError, HeldChip};
-use hushvault_kernel::hardware::Position;
+use hushvault_kernel::Tuning;
 use hushvault_kernel::releases::DatedApprovals;
-use hushvault_kernel::{LOGS, Tuning};
 use rustix::process::{DumpableBehavior, Resource, Rlimit, set_dumpable_behavior, setrlimit};
 
 const LAB: bool = cfg!(feature = "lab");
@@ -34,9 +33,16 @@ pub fn take_chip(path: &Path, tpm: Option<&TpmConfig>) -> Result<HeldChip, ChipE
             if !LAB {
                 config.connection = the_hosts_own();
             }
-            HeldChip::on_tpm(path, &config)
+            // The keeper is this very release, whatever has become of its file.
+            HeldChip::on_tpm(path, &config, Path::new("/proc/self/exe"))
         }
     }
+}
+
+/// Makes this process the keeper of its parent's marks.
+pub fn keep_marks() -> Result<(), ChipError> {
+    harden().map_err(ChipError::Unhardened)?;
+    hushvault_chip::tpm::keep_marks()
 }
 
 /// Call before any secret is read.
@@ -71,13 +77,10 @@ pub fn permitted(wanted: Tuning) -> Tuning {
     }
 }
 
-/// Brings the TPM up to the approvals in force, and gives the chip its marks back once they have passed `seated_at`.
-pub fn tend(
-    tpm: &TpmHandle,
-    approved: Option<DatedApprovals>,
-    seated_at: Option<[Position; LOGS]>,
-) -> Result<u64, ChipError> {
+/// Looks after the keeper, and brings the TPM up to the approvals in force.
+pub fn tend(tpm: &TpmHandle, approved: Option<DatedApprovals>) -> Result<u64, ChipError> {
     let anchor = tpm.anchor();
+    anchor.check_keeper()?;
     if let Some(next) = approved.filter(|next| next.serial > anchor.approved().serial) {
         let serial = next.serial;
         anchor.approve(next)?;
@@ -85,11 +88,6 @@ pub fn tend(
             serial,
             "the TPM now unseals for the releases of this amendment, and no others"
         );
-    }
-    if let Some(committed) = seated_at.filter(|_| anchor.has_lost_marks())
-        && anchor.regain_marks(committed)?
-    {
-        tracing::info!("the chip has its marks again");
     }
     Ok(tpm.writes())
 }

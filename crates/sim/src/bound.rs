@@ -1,4 +1,4 @@
-//! On TPMs: what an operator could undo at this moment, if he had kept every copy of every disk and of all marks.
+//! On TPMs: what an order that gives up exactness could undo at this moment, if the operator had kept every copy of every disk and of all marks.
 //!
 //! No seed carries the rollback out, since all other checks hold the fleet to promises that it would break.
 

@@ -65,8 +65,15 @@ impl World {
 
     /// Likewise, in no lower era than this.
     pub fn reopen_from(&mut self, era: u32) -> bool {
-        match ceremony::draft(self.keys.fleet(), &self.charter, &self.statuses()) {
+        match ceremony::draft_even_if_inexact(self.keys.fleet(), &self.charter, &self.statuses()) {
             Ok(order) => {
+                // With marks that were put back, such an order would break promises, as its signers are told.
+                if order.inexact {
+                    self.note("an order gave up exactness");
+                    for machine in &self.machines {
+                        machine.hardware.return_true_marks();
+                    }
+                }
                 self.sign_and_submit(
                     Reopening {
                         era: order.era.max(era),
@@ -179,9 +186,9 @@ impl World {
     /// Drafts as the ceremony does, but goes ahead where that would see that chips know better than disks.
     pub fn draft_blindly(&self, statuses: &[Status]) -> Option<Reopening> {
         let mut statuses = statuses.to_vec();
-        statuses
-            .iter_mut()
-            .for_each(|status| status.marks.logs = Default::default());
+        for status in &mut statuses {
+            (status.marks.logs, status.recall) = Default::default();
+        }
         ceremony::draft(self.keys.fleet(), &self.charter, &statuses).ok()
     }
 
@@ -197,6 +204,7 @@ impl World {
     }
 
     pub fn submit_order(&mut self, signed: SignedOrder, receivers: Vec<Address>) {
+        (self.wiretap.replay).see_order(hushvault_twin::inside::twin(&signed));
         self.submit(&signed, receivers);
         self.custodians.signed.push(signed);
     }

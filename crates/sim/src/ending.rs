@@ -216,8 +216,8 @@ impl World {
         let ruins = self.tampered_disks() == 0;
         for index in 0..self.machines.len() {
             self.kill(index);
+            self.cut_power(index);
             let machine = &mut self.machines[index];
-            machine.hardware.cut_power(&mut self.dice);
             if ruins && minority.contains(&index) {
                 let mut image = machine.hardware.image();
                 tamper::damage(&mut image, &mut self.dice);

@@ -341,13 +341,23 @@ impl World {
             _ => {
                 self.kill(index);
                 if fault != Fault::Crash {
-                    self.machines[index].hardware.cut_power(&mut self.dice);
+                    self.cut_power(index);
                 }
                 if fault.tampers() {
                     self.tamper(fault, index, backup);
                 }
                 self.lasts(FaultEvent::Restart(index));
             }
+        }
+    }
+
+    /// The box is dead. On a TPM, half of all cuts come with enough warning for the last write.
+    pub fn cut_power(&mut self, index: usize) {
+        let hardware = &self.machines[index].hardware;
+        hardware.cut_power(&mut self.dice);
+        if self.charter.tpm.is_some() && self.dice.chance(0.5) {
+            hardware.miss_last_write(self.dice.chance(0.5));
+            self.note("a TPM lost power with no warning");
         }
     }
 

@@ -8,7 +8,9 @@ use std::sync::{Arc, Mutex};
 
 use ed25519_dalek::{Signer, SigningKey};
 use hushvault_kernel::charter::{PublicKey, Signature};
-use hushvault_kernel::hardware::{Advance, Chip, DISK_BLOCK, Disk, Marks, Position, SealingKey};
+use hushvault_kernel::hardware::{
+    Advance, Chip, DISK_BLOCK, Disk, Marks, Position, Recall, SealingKey,
+};
 use hushvault_kernel::{LEDGER_FILES, LOGS, RECORD_FILES};
 
 use super::dice::Dice;
@@ -23,6 +25,8 @@ pub struct Hardware(Rc<RefCell<State>>);
 struct State {
     identity: Rc<Identity>,
     marks: Marks,
+    /// As a TPM that lost power with no warning: the true marks, which the operator may have kept back.
+    inexact: Option<[Position; LOGS]>,
     files: Image,
     unsynced: BTreeMap<String, Unsynced>,
     /// Files whose removal a power cut may still undo.
@@ -63,13 +67,16 @@ impl Hardware {
     /// A copy of the whole machine, which real chips would not allow.
     pub fn duplicate(&self) -> Self {
         let state = self.0.borrow();
-        Self::assemble(state.identity.clone(), state.marks, state.files.clone())
+        let copy = Self::assemble(state.identity.clone(), state.marks, state.files.clone());
+        copy.0.borrow_mut().inexact = state.inexact;
+        copy
     }
 
     fn assemble(identity: Rc<Identity>, marks: Marks, files: Image) -> Self {
         let state = State {
             identity,
             marks,
+            inexact: None,
             files,
             unsynced: BTreeMap::new(),
             removed: Image::new(),
@@ -86,6 +93,30 @@ impl Hardware {
 
     pub fn floor(&self) -> [Position; LOGS] {
         *self.0.borrow().identity.floor.lock().unwrap()
+    }
+
+    /// The box has ended with no last write, so its TPM has only the file's marks. Any other ending leaves them as they are.
+    pub fn miss_last_write(&self, put_back: bool) {
+        self.return_true_marks();
+        let floor = self.floor();
+        let state = &mut *self.0.borrow_mut();
+        let logs = &mut state.marks.logs;
+        state.inexact = Some(*logs);
+        if put_back {
+            *logs = std::array::from_fn(|log| logs[log].min(floor[log]));
+        }
+    }
+
+    pub fn return_true_marks(&self) {
+        let state = &mut *self.0.borrow_mut();
+        for (mark, kept) in state
+            .marks
+            .logs
+            .iter_mut()
+            .zip(state.inexact.unwrap_or_default())
+        {
+            *mark = kept.max(*mark);
+        }
     }
 
     pub fn image(&self) -> Image {
@@ -279,6 +310,15 @@ impl Chip for Hardware {
 
     fn marks(&self) -> Marks {
         self.0.borrow().marks
+    }
+
+    fn recall(&self) -> Recall {
+        let inexact = self.0.borrow().inexact;
+        inexact.map_or(Recall::Exact, |_| Recall::Inexact)
+    }
+
+    fn regain(&mut self) -> io::Result<()> {
+        self.operate(|state| state.inexact = None)
     }
 
     fn raise(&mut self, marks: Marks) -> io::Result<()> {

@@ -81,8 +81,13 @@ fn on_tpms_no_rollback_could_undo_an_amendment_or_more_than_its_bound() {
         };
         let totals = seeds(0..200, options);
         assert_passes(&totals);
-        let close = "a rollback could have come close to its bound";
-        assert!(totals.situations.contains_key(close), "{totals}");
+        for situation in [
+            "a rollback could have come close to its bound",
+            "a TPM lost power with no warning",
+            "an order gave up exactness",
+        ] {
+            assert!(totals.situations.contains_key(situation), "{totals}");
+        }
     }
 }
 

@@ -12,6 +12,8 @@ use super::witnessed;
 use crate::base::hardware::Position;
 use crate::base::{LOGS, encode};
 use crate::charter::budget::PerBudget;
+use crate::charter::order::SignedOrder;
+use crate::consensus::opening::Opening;
 use crate::frames::{Batch, Entry, Frame, Kind, LogFrame, Payload, RaftFrame};
 use crate::keys::{AccountHash, Keys, TryId};
 use crate::ledger::command::{Attempt, Change, Command, Enrollment, Milestone, Successor};
@@ -32,6 +34,8 @@ struct Overheard {
     /// Each with the position before it.
     entries: BTreeMap<Position, (Position, Entry)>,
     seat_changes: BTreeSet<Position>,
+    /// Likewise, those that boxes add to a copy without a word, until an append follows one.
+    unspoken: BTreeMap<Position, (Position, Entry)>,
     applied: Position,
     committed: BTreeSet<Position>,
     ledger: Ledger,
@@ -67,6 +71,7 @@ impl Replay {
         let logs = Ledger::for_each_log(&keys).map(|ledger| Overheard {
             entries: BTreeMap::new(),
             seat_changes: BTreeSet::new(),
+            unspoken: BTreeMap::new(),
             applied: Position::GENESIS,
             committed: [Position::GENESIS].into(),
             ledger,
@@ -76,6 +81,14 @@ impl Replay {
             logs,
             closed: Vec::new(),
             stale_voters: None,
+        }
+    }
+
+    pub fn see_order(&mut self, signed: SignedOrder) {
+        let (copies, opening) = (signed.order.copies, Opening::new(signed, None));
+        for (log, overheard) in self.logs.iter_mut().enumerate() {
+            let first = opening.first_entry(log);
+            (overheard.unspoken).extend(first.map(|entry| (entry.at, (copies[log], entry))));
         }
     }
 
@@ -113,6 +126,8 @@ impl Replay {
             return Vec::new();
         };
         let (log, mut before, mut attempts) = (usize::from(log), frame.at, Vec::new());
+        let first = self.logs[log].unspoken.remove_entry(&before);
+        self.logs[log].entries.extend(first);
         for entry in entries {
             let at = entry.at;
             if let Payload::Seats(_) = entry.payload {

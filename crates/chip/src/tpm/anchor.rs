@@ -1,22 +1,21 @@
 //! What a member's TPM remembers, and so what no operator can turn back.
 
 use std::path::Path;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
 
-use hushvault_kernel::LOGS;
-use hushvault_kernel::hardware::{Marks, Position};
+use hushvault_kernel::hardware::{Marks, Recall};
 use hushvault_kernel::releases::DatedApprovals;
 use rustix::fs::OFlags;
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 use super::bus::{SLOTS, Tpm};
+use super::keeper::{Keeper, LastWrite};
 use super::{Bus, Root};
 use crate::error::{ChipError, Result};
 use crate::files::{open_plain, sync_folder};
 use crate::lock;
-use crate::marks::MarksFile;
+use crate::marks::{MarksCopy, MarksFile};
 
 /// A power cut may destroy the very place in a TPM that is being written, so the promises are kept twice.
 const COPIES: [u8; 2] = [0, 1];
@@ -28,6 +27,8 @@ struct Promises {
     era: u32,
     /// A box that forgot them would seal the root to a retired release again, on the word of an old disk.
     approved: DatedApprovals,
+    /// The count from which the blank chip's identity came. The join is unfinished until the counter has left it.
+    blank_at: u64,
 }
 
 pub struct Anchor {
@@ -35,9 +36,33 @@ pub struct Anchor {
     root: Root,
     /// Changed only by the thread that has the bus. Neither lock is held while the TPM works.
     promises: Mutex<Promises>,
-    marks: Mutex<MarksFile>,
+    marks: Mutex<LiveMarks>,
+}
+
+struct LiveMarks {
+    file: MarksFile,
+    keeper: Keeper,
+    /// They come from a last write, or have been regained. The keeper hears of no others.
+    is_exact: bool,
+    /// The TPM's.
+    count: u64,
+    /// The counter must pass this before the marks rise: it is the count at this start, or the last write's.
+    /// Until then the TPM and the files are worth what they were, so a start that does nothing costs nothing.
+    found_at: u64,
     /// An advance has begun and not ended. It may have left a copy with the next count, which would outlast another.
-    is_advancing: AtomicBool,
+    is_advancing: bool,
+}
+
+impl LiveMarks {
+    /// When it returns, the change will outlive this process.
+    fn change(&mut self, change: impl FnOnce(&mut MarksFile) -> Result<()>) -> Result<()> {
+        self.keeper.check()?;
+        change(&mut self.file)?;
+        match self.is_exact {
+            true => self.keeper.tell(self.file.current()),
+            false => Ok(()),
+        }
+    }
 }
 
 impl Anchor {
@@ -47,10 +72,18 @@ impl Anchor {
         for slot in tpm.slots()? {
             tpm.remove(slot.number)?;
         }
-        open_marks(&bus.path, &root, tpm.counter()?)?.update(|copy| copy.lost = false)?;
-        let promises = hushvault_kernel::encode(&Promises { era: 0, approved });
+        let blank_at = tpm.counter()?;
+        // The chip has acknowledged nothing, and that stays true when the counter has moved once.
+        let mut nothing = MarksCopy::default();
+        nothing.count = blank_at + 1;
+        LastWrite::of(&root).make(&mut **tpm, &nothing, true)?;
+        let promises = hushvault_kernel::encode(&Promises {
+            era: 0,
+            approved,
+            blank_at,
+        });
         for copy in COPIES {
-            tpm.write_promises(copy, &key(&root), &promises, true)?;
+            tpm.write_keyed(copy, &key(&root), &promises, true)?;
         }
         // No other release gets the root until the counter has moved. In a fleet of the operator's own, it
         // could read this chip's identity key, and the wiped chip would then show up with that identity again.
@@ -63,17 +96,31 @@ impl Anchor {
         let tpm = &mut **lock(&bus.tpm);
         let promises = mended_promises(tpm, &key(&root))?;
         let promises = promises.ok_or_else(|| ChipError::Cleared(bus.path.clone()))?;
-        let count = tpm.counter()?;
+        let mut count = tpm.counter()?;
+        if count == promises.blank_at {
+            count = tpm.increment()?;
+        }
+        let place = LastWrite::of(&root);
+        let last = place.read(tpm)?.filter(|last| last.is_believed(count));
+        let mut file = open_marks(&bus.path, &root, count)?;
+        if let Some(last) = last {
+            file.raise(last.marks)?;
+            file.update(|copy| (copy.count, copy.lost) = (last.count, false))?;
+        }
+        let marks = LiveMarks {
+            file,
+            keeper: Keeper::start(&bus.keeper, &bus.connection, &place)?,
+            is_exact: last.is_some(),
+            count,
+            found_at: last.map_or(count, |last| last.count),
+            is_advancing: false,
+        };
         let anchor = Self {
             bus: bus.clone(),
             promises: promises.into(),
-            marks: open_marks(&bus.path, &root, count)?.into(),
-            is_advancing: false.into(),
+            marks: marks.into(),
             root,
         };
-        // An earlier run may have left a copy with the next count, which the operator kept. It would outlast
-        // this run's first advance.
-        anchor.advance_to(tpm, count + 1)?;
         anchor.fit_slots(tpm)?;
         Ok(anchor)
     }
@@ -82,48 +129,64 @@ impl Anchor {
         let era = lock(&self.promises).era;
         Marks {
             era,
-            logs: lock(&self.marks).current().marks.logs,
+            logs: lock(&self.marks).file.current().marks.logs,
         }
     }
 
-    pub fn has_lost_marks(&self) -> bool {
-        lock(&self.marks).current().lost
+    pub fn recall(&self) -> Recall {
+        let live = lock(&self.marks);
+        match live.file.current().lost {
+            true => Recall::Lost,
+            false if live.is_exact => Recall::Exact,
+            false => Recall::Inexact,
+        }
     }
 
     pub fn approved(&self) -> DatedApprovals {
         lock(&self.promises).approved.clone()
     }
 
-    /// It calls the TPM only for a new era.
+    /// It calls the TPM only for a new era, and for a start's first rise.
     pub fn raise(&self, marks: Marks) -> Result<()> {
-        if marks.era > lock(&self.promises).era {
+        let before = self.marks();
+        if marks.era > before.era {
             let tpm = &mut **lock(&self.bus.tpm);
             self.promise(tpm, |promises| promises.era = marks.era)?;
         }
-        lock(&self.marks).raise(marks)
+        if marks.logs == before.logs {
+            return Ok(());
+        }
+        if !self.has_left_the_start() {
+            self.leave_the_start(&mut **lock(&self.bus.tpm))?;
+        }
+        lock(&self.marks).change(|file| file.raise(marks))
     }
 
     /// After this, no copy of the marks from before the call is believed. Once one has failed, all do until a restart.
     pub fn advance(&self) -> Result<()> {
         let tpm = &mut **lock(&self.bus.tpm);
-        if self.is_advancing.swap(true, SeqCst) {
-            return Err(ChipError::Disturbed("counter"));
-        }
-        let count = lock(&self.marks).current().count;
-        self.advance_to(tpm, count + 1)?;
-        self.is_advancing.store(false, SeqCst);
-        Ok(())
+        self.leave_the_start(tpm)?;
+        self.step(tpm)
     }
 
-    /// Lost marks count again once they have passed `committed`, which must cover all that the box's earlier
-    /// incarnations helped to commit.
-    pub fn regain_marks(&self, committed: [Position; LOGS]) -> Result<bool> {
-        let mut marks = lock(&self.marks);
-        let passed = (0..LOGS).all(|log| marks.current().marks.logs[log] >= committed[log]);
-        if passed {
-            marks.update(|copy| copy.lost = false)?;
+    /// The caller answers for it that the marks cover all that the box's earlier incarnations helped to commit.
+    pub fn regain(&self) -> Result<()> {
+        let mut live = lock(&self.marks);
+        live.is_exact = true;
+        live.change(|file| file.update(|copy| copy.lost = false))
+    }
+
+    /// If the keeper has died, this makes the last write in its place and fails. The marks then never rise again.
+    pub fn check_keeper(&self) -> Result<()> {
+        let Err(gone) = lock(&self.marks).keeper.check() else {
+            return Ok(());
+        };
+        let tpm = &mut **lock(&self.bus.tpm);
+        let live = lock(&self.marks);
+        if live.is_exact {
+            LastWrite::of(&self.root).make(tpm, live.file.current(), false)?;
         }
-        Ok(passed)
+        Err(gone)
     }
 
     /// Follows an amendment, unless the chip knows a later one. It fails if that retires the running release.
@@ -135,11 +198,34 @@ impl Anchor {
         self.fit_slots(tpm)
     }
 
-    fn advance_to(&self, tpm: &mut dyn Tpm, count: u64) -> Result<()> {
-        lock(&self.marks).update(|copy| copy.count = count)?;
-        if tpm.increment()? != count {
+    fn has_left_the_start(&self) -> bool {
+        let live = lock(&self.marks);
+        live.count > live.found_at
+    }
+
+    /// Makes the last write worthless. It also keeps a copy with the next count, which an earlier run may have left
+    /// to the operator, from outlasting this run's first advance.
+    fn leave_the_start(&self, tpm: &mut dyn Tpm) -> Result<()> {
+        while !self.has_left_the_start() {
+            self.step(tpm)?;
+        }
+        Ok(())
+    }
+
+    /// The file and the keeper have the next count before the TPM does, so the box can end at any moment.
+    fn step(&self, tpm: &mut dyn Tpm) -> Result<()> {
+        let mut live = lock(&self.marks);
+        if std::mem::replace(&mut live.is_advancing, true) {
             return Err(ChipError::Disturbed("counter"));
         }
+        let next = live.count + 1;
+        live.change(|file| file.update(|copy| copy.count = next))?;
+        drop(live);
+        if tpm.increment()? != next {
+            return Err(ChipError::Disturbed("counter"));
+        }
+        let mut live = lock(&self.marks);
+        (live.count, live.is_advancing) = (next, false);
         Ok(())
     }
 
@@ -149,7 +235,7 @@ impl Anchor {
         let bytes = hushvault_kernel::encode(&promises);
         COPIES
             .iter()
-            .try_for_each(|copy| tpm.write_promises(*copy, &key(&self.root), &bytes, false))?;
+            .try_for_each(|copy| tpm.write_keyed(*copy, &key(&self.root), &bytes, false))?;
         *lock(&self.promises) = promises;
         Ok(())
     }
@@ -199,7 +285,7 @@ fn key(root: &Root) -> Zeroizing<[u8; 32]> {
 fn mended_promises(tpm: &mut dyn Tpm, key: &[u8; 32]) -> Result<Option<Promises>> {
     let mut found = Vec::new();
     for copy in COPIES {
-        let bytes = tpm.read_promises(copy, key)?;
+        let bytes = tpm.read_keyed(copy, key)?;
         found.push(bytes.and_then(|bytes| postcard::from_bytes::<Promises>(&bytes).ok()));
     }
     let date = |one: &&Promises| (one.era, one.approved.serial);
@@ -208,7 +294,7 @@ fn mended_promises(tpm: &mut dyn Tpm, key: &[u8; 32]) -> Result<Option<Promises>
     };
     for (copy, old) in COPIES.into_iter().zip(&found) {
         if old.as_ref() != Some(latest) {
-            tpm.write_promises(copy, key, &hushvault_kernel::encode(latest), old.is_none())?;
+            tpm.write_keyed(copy, key, &hushvault_kernel::encode(latest), old.is_none())?;
         }
     }
     Ok(Some(latest.clone()))

@@ -82,10 +82,10 @@ pub(super) trait Tpm: Send {
     fn unseal(&mut self, slot: u8, running: Measurement) -> Result<Root>;
     fn remove(&mut self, slot: u8) -> Result<()>;
 
-    /// `None` unless that copy exists, was written, and was made with this key.
-    fn read_promises(&mut self, copy: u8, key: &[u8; 32]) -> Result<Option<Vec<u8>>>;
-    /// With `anew`, it first replaces whatever is in that copy's place.
-    fn write_promises(&mut self, copy: u8, key: &[u8; 32], bytes: &[u8], anew: bool) -> Result<()>;
+    /// `None` unless that place exists, was written, and was made with this key.
+    fn read_keyed(&mut self, place: u8, key: &[u8; 32]) -> Result<Option<Vec<u8>>>;
+    /// With `anew`, it first replaces whatever is in that place.
+    fn write_keyed(&mut self, place: u8, key: &[u8; 32], bytes: &[u8], anew: bool) -> Result<()>;
 
     /// Derives the endorsement key afresh, and returns its modulus. From then on, only that key's holder can
     /// read what we send or answer it. Call it before anything that is secret.

@@ -3,9 +3,11 @@
 
 use std::collections::HashMap;
 use std::mem::ManuallyDrop;
+use std::time::Instant;
 
 use hushvault_kernel::charter::Signature;
 use hushvault_kernel::releases::Measurement;
+use hushvault_kernel::tuning::{TPM_AGAIN, TPM_PATIENCE};
 use tss_esapi::abstraction::{AsymmetricAlgorithmSelection, ek};
 use tss_esapi::attributes::{
     NvIndexAttributes, NvIndexAttributesBuilder, ObjectAttributesBuilder, SessionAttributesBuilder,
@@ -36,9 +38,9 @@ use crate::error::{ChipError, Result};
 
 /// Our places in the TPM's non-volatile memory, in the range that is the owner's.
 const COUNTER: u32 = 0x0148_5600;
-const FIRST_PROMISES: u32 = COUNTER + 1;
+const FIRST_KEYED: u32 = COUNTER + 1;
 const FIRST_SLOT: u32 = COUNTER + 0x10;
-const PROMISES_BYTES: usize = 192;
+const KEYED_BYTES: usize = 192;
 const RSA: AsymmetricAlgorithmSelection = AsymmetricAlgorithmSelection::Rsa(RsaKeyBits::Rsa2048);
 const ECC: AsymmetricAlgorithmSelection = AsymmetricAlgorithmSelection::Ecc(EccCurve::NistP256);
 /// The bit `inLockout` of `TPMA_PERMANENT`.
@@ -50,6 +52,24 @@ impl From<Error> for ChipError {
     fn from(error: Error) -> Self {
         Self::Failed(error.to_string())
     }
+}
+
+trait Command<T>: Fn(&mut Context) -> tss_esapi::Result<T> {}
+impl<T, F: Fn(&mut Context) -> tss_esapi::Result<T>> Command<T> for F {}
+
+/// The warnings that say "not now" (TPM 2.0 Library, part 2, section 6.6.3). Memory and handles come free when the
+/// TPM's other users are done. The rest tell of a wrong command, or of a lockout, which waiting does not mend.
+fn is_transient(error: Error) -> bool {
+    use Tss2ResponseCodeKind::*;
+    let Error::Tss2Error(code) = error else {
+        return false;
+    };
+    matches!(
+        code.kind(),
+        Some(Retry | Yielded | Canceled | Testing | NvRate | NvUnavailable)
+            | Some(ContextGap | Memory | ObjectMemory | SessionMemory)
+            | Some(ObjectHandles | SessionHandles)
+    )
 }
 
 struct Esapi {
@@ -84,32 +104,48 @@ pub(super) fn connect(connection: &str) -> Result<Box<dyn Tpm>> {
 }
 
 impl Esapi {
-    fn under(&mut self, first: Option<AuthSession>, second: Option<AuthSession>) -> &mut Context {
-        self.context.set_sessions((first, second, None));
-        &mut self.context
+    /// Every command goes through here. A TPM that puts one off has done nothing, and is asked again.
+    fn under<T>(
+        &mut self,
+        (first, second): (Option<AuthSession>, Option<AuthSession>),
+        command: impl Command<T>,
+    ) -> tss_esapi::Result<T> {
+        let deadline = Instant::now() + TPM_PATIENCE;
+        loop {
+            self.context.set_sessions((first, second, None));
+            match command(&mut self.context) {
+                Err(error) if is_transient(error) && Instant::now() < deadline => {
+                    std::thread::sleep(TPM_AGAIN)
+                }
+                done => return done,
+            }
+        }
     }
 
-    fn plainly(&mut self) -> &mut Context {
-        self.under(None, None)
+    fn plainly<T>(&mut self, command: impl Command<T>) -> Result<T> {
+        Ok(self.under((None, None), command)?)
+    }
+
+    fn by_password<T>(&mut self, command: impl Command<T>) -> Result<T> {
+        Ok(self.under((PASSWORD, None), command)?)
     }
 
     /// The one session of this boot encrypts the command and authenticates the answer. Only the TPM that it
     /// began with has its key, so one that is swapped in later learns no secret, and can fake no count.
-    fn privately(&mut self) -> Result<&mut Context> {
+    fn privately<T>(&mut self, command: impl Command<T>) -> Result<T> {
         let private = self.private()?;
-        Ok(self.under(private, None))
+        Ok(self.under((private, None), command)?)
     }
 
     /// Every command that wears the TPM goes through here.
-    fn writing(&mut self) -> Result<&mut Context> {
+    fn writing<T>(&mut self, command: impl Command<T>) -> Result<T> {
         self.writes += 1;
-        self.privately()
+        self.privately(command)
     }
 
     fn start(&mut self, kind: SessionType, salt: Option<KeyHandle>) -> Result<AuthSession> {
         let cipher = SymmetricDefinition::AES_128_CFB;
-        self.plainly()
-            .start_auth_session(salt, None, None, kind, cipher, Sha256)?
+        self.plainly(|tpm| tpm.start_auth_session(salt, None, None, kind, cipher, Sha256))?
             .ok_or_else(garbled)
     }
 
@@ -137,37 +173,30 @@ impl Esapi {
     }
 
     /// Runs one command as the running release, with its answer encrypted.
-    fn as_release<T>(
-        &mut self,
-        running: Measurement,
-        command: impl FnOnce(&mut Context) -> tss_esapi::Result<T>,
-    ) -> Result<T> {
+    fn as_release<T>(&mut self, running: Measurement, command: impl Command<T>) -> Result<T> {
         let (private, session) = (self.private()?, self.start(SessionType::Policy, None)?);
-        self.plainly().policy_pcr(
-            session.try_into()?,
-            digest(sha256(&[&running.0]))?,
-            register()?,
-        )?;
-        let answer = command(self.under(Some(session), private))?;
+        let (value, register) = (digest(sha256(&[&running.0]))?, register()?);
+        self.plainly(|tpm| tpm.policy_pcr(session.try_into()?, value.clone(), register.clone()))?;
+        let answer = self.under((Some(session), private), command)?;
         self.flush(SessionHandle::from(session)).map(|()| answer)
     }
 
     fn primary(&mut self, hierarchy: Hierarchy, template: Public) -> Result<(KeyHandle, Public)> {
-        let made = self
-            .under(PASSWORD, None)
-            .create_primary(hierarchy, template, None, None, None, None)?;
+        let made = self.by_password(|tpm| {
+            tpm.create_primary(hierarchy, template.clone(), None, None, None, None)
+        })?;
         Ok((made.key_handle, made.out_public))
     }
 
     fn flush(&mut self, handle: impl Into<ObjectHandle>) -> Result<()> {
-        Ok(self.plainly().flush_context(handle.into())?)
+        let handle = handle.into();
+        self.plainly(|tpm| tpm.flush_context(handle))
     }
 
     /// Those of `count` handles from `first` that exist.
     fn existing(&mut self, first: u32, count: u32) -> Result<Vec<u32>> {
         let (CapabilityData::Handles(found), _) =
-            self.plainly()
-                .get_capability(CapabilityType::Handles, first, count)?
+            self.plainly(|tpm| tpm.get_capability(CapabilityType::Handles, first, count))?
         else {
             return Err(garbled());
         };
@@ -181,7 +210,7 @@ impl Esapi {
     /// The TSS would make a new handle each time, and keep them all.
     fn handle(&mut self, number: u32) -> Result<NvIndexHandle> {
         if !self.indices.contains_key(&number) {
-            let index = self.plainly().tr_from_tpm_public(number.try_into()?)?;
+            let index = self.plainly(|tpm| tpm.tr_from_tpm_public(number.try_into()?))?;
             self.indices.insert(number, index.into());
         }
         Ok(self.indices[&number])
@@ -189,7 +218,7 @@ impl Esapi {
 
     fn describe(&mut self, number: u32) -> Result<(NvIndexHandle, NvPublic)> {
         let index = self.handle(number)?;
-        Ok((index, self.plainly().nv_read_public(index)?.0))
+        Ok((index, self.plainly(|tpm| tpm.nv_read_public(index))?.0))
     }
 
     fn define(
@@ -205,10 +234,10 @@ impl Esapi {
             .with_index_name_algorithm(Sha256)
             .with_index_attributes(attributes)
             .with_index_auth_policy(policy.try_into()?)
-            .with_data_area_size(size);
-        let index = self
-            .writing()?
-            .nv_define_space(Provision::Owner, key, public.build()?)?;
+            .with_data_area_size(size)
+            .build()?;
+        let index =
+            self.writing(|tpm| tpm.nv_define_space(Provision::Owner, key.clone(), public.clone()))?;
         self.indices.insert(number, index);
         Ok(index)
     }
@@ -216,7 +245,7 @@ impl Esapi {
     fn undefine(&mut self, number: u32) -> Result<()> {
         let index = self.handle(number)?;
         self.indices.remove(&number);
-        Ok(self.writing()?.nv_undefine_space(Provision::Owner, index)?)
+        self.writing(|tpm| tpm.nv_undefine_space(Provision::Owner, index))
     }
 
     /// The index with whether it has a value. An ordinary index in its place could be set to any count.
@@ -242,9 +271,9 @@ impl Esapi {
 
     fn count(&mut self, index: NvIndexHandle, increment: bool) -> Result<u64> {
         if increment {
-            self.writing()?.nv_increment(NvAuth::Owner, index)?;
+            self.writing(|tpm| tpm.nv_increment(NvAuth::Owner, index))?;
         }
-        let count = self.privately()?.nv_read(NvAuth::Owner, index, 8, 0)?;
+        let count = self.privately(|tpm| tpm.nv_read(NvAuth::Owner, index, 8, 0))?;
         exactly(&count).map(u64::from_be_bytes)
     }
 }
@@ -255,20 +284,22 @@ impl Tpm for Esapi {
     }
 
     fn is_locked_out(&mut self) -> Result<bool> {
-        let flags = self.plainly().get_tpm_property(PropertyTag::Permanent)?;
+        let flags = self.plainly(|tpm| tpm.get_tpm_property(PropertyTag::Permanent))?;
         Ok(flags.ok_or_else(garbled)? & IN_LOCKOUT != 0)
     }
 
     fn measurement(&mut self) -> Result<Measurement> {
-        let (_, _, values) = self.plainly().pcr_read(register()?)?;
+        let register = register()?;
+        let (_, _, values) = self.plainly(|tpm| tpm.pcr_read(register.clone()))?;
         exactly(values.value().first().ok_or_else(garbled)?).map(Measurement)
     }
 
     fn cap(&mut self, running: Measurement) -> Result<()> {
         let mut event = DigestValues::new();
         event.set(Sha256, digest(sha256(&[CAP]))?);
-        self.under(PASSWORD, None)
-            .pcr_extend(PcrHandle::try_from(u32::from(PCR))?, event)?;
+        self.by_password(|tpm| {
+            tpm.pcr_extend(PcrHandle::try_from(u32::from(PCR))?, event.clone())
+        })?;
         // Of two boxes that started at once, at most one sees this.
         if self.measurement()? == extended(running, CAP) {
             Ok(())
@@ -301,9 +332,8 @@ impl Tpm for Esapi {
             ))
             .with_keyed_hash_unique_identifier(Default::default());
         let key = self.primary(Hierarchy::Owner, template.build()?)?.0;
-        let salt = salt.to_be_bytes().to_vec();
         let secret = self.as_release(running, |tpm| {
-            tpm.hmac(key.into(), salt.try_into()?, Sha256)
+            tpm.hmac(key.into(), salt.to_be_bytes()[..].try_into()?, Sha256)
         })?;
         self.flush(key)?;
         exactly(&secret).map(Zeroizing::new)
@@ -344,8 +374,7 @@ impl Tpm for Esapi {
             &policy(release),
             None,
         )?;
-        let root = root.expose()[..].try_into()?;
-        Ok(self.writing()?.nv_write(NvAuth::Owner, index, root, 0)?)
+        self.writing(|tpm| tpm.nv_write(NvAuth::Owner, index, root.expose()[..].try_into()?, 0))
     }
 
     fn unseal(&mut self, slot: u8, running: Measurement) -> Result<Root> {
@@ -360,17 +389,17 @@ impl Tpm for Esapi {
         self.undefine(FIRST_SLOT + u32::from(slot))
     }
 
-    fn read_promises(&mut self, copy: u8, key: &[u8; 32]) -> Result<Option<Vec<u8>>> {
-        let Some(number) = self.existing(FIRST_PROMISES + u32::from(copy), 1)?.pop() else {
+    fn read_keyed(&mut self, place: u8, key: &[u8; 32]) -> Result<Option<Vec<u8>>> {
+        let Some(number) = self.existing(FIRST_KEYED + u32::from(place), 1)?.pop() else {
             return Ok(None);
         };
         let index = self.handle(number)?;
         self.context
             .tr_set_auth(index.into(), key[..].try_into()?)?;
-        match self
-            .privately()?
-            .nv_read(NvAuth::NvIndex(index), index, PROMISES_BYTES as u16, 0)
-        {
+        let private = self.private()?;
+        match self.under((private, None), |tpm| {
+            tpm.nv_read(NvAuth::NvIndex(index), index, KEYED_BYTES as u16, 0)
+        }) {
             Ok(bytes) => Ok(Some(bytes.to_vec())),
             Err(Error::Tss2Error(code))
                 if matches!(
@@ -384,8 +413,8 @@ impl Tpm for Esapi {
         }
     }
 
-    fn write_promises(&mut self, copy: u8, key: &[u8; 32], bytes: &[u8], anew: bool) -> Result<()> {
-        let (number, key) = (FIRST_PROMISES + u32::from(copy), Auth::try_from(&key[..])?);
+    fn write_keyed(&mut self, place: u8, key: &[u8; 32], bytes: &[u8], anew: bool) -> Result<()> {
+        let (number, key) = (FIRST_KEYED + u32::from(place), Auth::try_from(&key[..])?);
         let index = if anew {
             self.existing(number, 1)?
                 .into_iter()
@@ -397,7 +426,7 @@ impl Tpm for Esapi {
             self.define(
                 number,
                 by_key_alone.build()?,
-                PROMISES_BYTES,
+                KEYED_BYTES,
                 &[],
                 Some(key.clone()),
             )?
@@ -405,11 +434,9 @@ impl Tpm for Esapi {
             self.handle(number)?
         };
         let mut padded = bytes.to_vec();
-        padded.resize(PROMISES_BYTES.max(bytes.len()), 0);
+        padded.resize(KEYED_BYTES.max(bytes.len()), 0);
         self.context.tr_set_auth(index.into(), key)?;
-        Ok(self
-            .writing()?
-            .nv_write(NvAuth::NvIndex(index), index, padded.try_into()?, 0)?)
+        self.writing(|tpm| tpm.nv_write(NvAuth::NvIndex(index), index, padded[..].try_into()?, 0))
     }
 
     fn endorse(&mut self) -> Result<Vec<u8>> {
@@ -419,7 +446,7 @@ impl Tpm for Esapi {
         self.endorsement = Some(key);
         self.begin_private(key)?;
         // Anything can repeat a genuine TPM's public key. Only its holder can answer in this session.
-        self.privately()?.get_random(1)?;
+        self.privately(|tpm| tpm.get_random(1))?;
         match public {
             // Zero stands for 65537. With an exponent of 1, anyone could read the session's salt.
             Public::Rsa {
@@ -430,7 +457,7 @@ impl Tpm for Esapi {
     }
 
     fn endorsement_certificate(&mut self) -> Result<Vec<u8>> {
-        let mut der = ek::retrieve_ek_pubcert(self.plainly(), RSA)?;
+        let mut der = self.plainly(|tpm| ek::retrieve_ek_pubcert(tpm, RSA))?;
         // Some makers pad the index.
         if let [0x30, 0x82, high, low, ..] = der[..] {
             der.truncate(4 + usize::from(u16::from_be_bytes([high, low])));
@@ -442,10 +469,15 @@ impl Tpm for Esapi {
         let template = Public::unmarshall(&[&ATTESTATION_KEY[..], &[0; 4]].concat())?;
         let (key, public) = self.primary(Hierarchy::Endorsement, template)?;
         self.attestation = Some(key);
-        let about = about[..].try_into()?;
-        let (attest, signature) =
-            self.under(PASSWORD, None)
-                .quote(key, about, SignatureScheme::Null, register()?)?;
+        let register = register()?;
+        let (attest, signature) = self.by_password(|tpm| {
+            tpm.quote(
+                key,
+                about[..].try_into()?,
+                SignatureScheme::Null,
+                register.clone(),
+            )
+        })?;
         let (Public::Ecc { unique, .. }, structures::Signature::EcDsa(signature)) =
             (public, signature)
         else {
@@ -459,27 +491,27 @@ impl Tpm for Esapi {
     }
 
     fn activate(&mut self, Challenge { credential, secret }: &Challenge) -> Result<Opened> {
-        let (credential, secret) = (credential[..].try_into()?, secret[..].try_into()?);
         let (key, endorsement) = self
             .attestation
             .zip(self.endorsement)
             .ok_or(ChipError::NotBlank)?;
         let session = self.start(SessionType::Policy, None)?;
-        let (nonce, command, reference) = Default::default();
-        self.under(PASSWORD, None).policy_secret(
-            session.try_into()?,
-            AuthHandle::Endorsement,
-            nonce,
-            command,
-            reference,
-            None,
-        )?;
-        let answer = self.under(PASSWORD, Some(session)).activate_credential(
-            key,
-            endorsement,
-            credential,
-            secret,
-        );
+        self.by_password(|tpm| {
+            let (nonce, command, reference) = Default::default();
+            let hierarchy = AuthHandle::Endorsement;
+            tpm.policy_secret(
+                session.try_into()?,
+                hierarchy,
+                nonce,
+                command,
+                reference,
+                None,
+            )
+        })?;
+        let answer = self.under((PASSWORD, Some(session)), |tpm| {
+            let (credential, secret) = (credential[..].try_into()?, secret[..].try_into()?);
+            tpm.activate_credential(key, endorsement, credential, secret)
+        });
         // Even after a false challenge, or strangers could fill the TPM with sessions.
         self.flush(SessionHandle::from(session))?;
         exactly(&answer?).map(Opened)

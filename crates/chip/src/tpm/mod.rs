@@ -5,6 +5,7 @@
 //! | the TPM | the *root*, a key that only an approved release can read; the era; the approvals; a counter | `anchor` |
 //! | the file `chip` | the device's keys and the membership, encrypted under the root | here |
 //! | the file `chip.marks` | the marks, authenticated under the root and tied to the counter | `../marks.rs` |
+//! | the TPM, once a box has ended | the *last write*: marks that no file can turn back | `keeper` |
 //!
 //! A chip that has joined no fleet keeps nothing, because an operator could have planted whatever it found. It
 //! derives its identity anew at each boot, proves that to others (`evidence`), and makes its root as it joins.
@@ -14,6 +15,7 @@ mod bus;
 #[cfg(feature = "tpm")]
 mod esapi;
 pub mod evidence;
+mod keeper;
 
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, OnceLock};
@@ -36,6 +38,7 @@ pub use self::bus::{DEVICE, PCR, TpmConfig, extended, the_hosts_own};
 #[cfg(feature = "tpm")]
 use self::esapi::connect;
 use self::evidence::{Answer, Challenge, Claim, Evidence};
+pub use self::keeper::{KEEPER_FLAG, keep_marks};
 use crate::certificates::SigningKey;
 use crate::error::{ChipError, Result};
 use crate::files::{CHECKSUM, create_private, pack, read_plain, unpack};
@@ -78,6 +81,9 @@ struct Bus {
     running: Measurement,
     /// Of the file `chip`.
     path: PathBuf,
+    /// The keeper's program, and its way to the TPM.
+    keeper: PathBuf,
+    connection: String,
 }
 
 /// The parts of a chip that the box's other threads use, while the journal's thread has the chip itself.
@@ -90,7 +96,8 @@ pub struct TpmHandle {
 
 impl HeldChip {
     /// This works once for each boot of the machine, so two boxes can never share a chip.
-    pub fn on_tpm(path: &Path, config: &TpmConfig) -> Result<Self> {
+    /// `keeper` is a box's program, which is given a key to the marks.
+    pub fn on_tpm(path: &Path, config: &TpmConfig, keeper: &Path) -> Result<Self> {
         let mut tpm = connect(&config.connection)?;
         let running = tpm.measurement()?;
         let found = look(&mut *tpm, path, config, running);
@@ -99,6 +106,8 @@ impl HeldChip {
             tpm: tpm.into(),
             running,
             path: path.into(),
+            keeper: keeper.into(),
+            connection: config.connection.clone(),
         });
         let mut handle = TpmHandle {
             bus: bus.clone(),

@@ -27,6 +27,11 @@ pub fn by_hand(home: &Path) -> Command {
     command
 }
 
+/// A test's own program cannot keep the marks of a chip that it opens.
+pub fn keeper() -> PathBuf {
+    hushvault_box([]).get_program().into()
+}
+
 /// Some of a machine's files, by their paths from its home.
 pub struct Copied(Vec<(PathBuf, Vec<u8>)>);
 
@@ -110,6 +115,7 @@ pub fn break_open(folder: &Folder, number: usize) -> (Membership, SealingKey) {
     let chip = HeldChip::on_tpm(
         &folder.chip(number),
         &emulator.config(emulator.port().unwrap()),
+        &keeper(),
     )
     .unwrap();
     (chip.membership().unwrap().clone(), chip.sealing_key())

@@ -85,6 +85,7 @@ fn words(notice: &Vault) -> String {
         Vault::Halted(why) => format!(
             "the disk or chip failed ({why}); this box acknowledges nothing more: mend it and restart the box"
         ),
+        Vault::RegainedMarks => "the chip has its marks again".into(),
         Vault::StaleDisk => {
             "the disk holds less than the chip has acknowledged, so it is old, empty or damaged"
                 .into()

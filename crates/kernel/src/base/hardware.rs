@@ -49,14 +49,30 @@ pub struct Marks {
     pub logs: [Position; LOGS],
 }
 
+/// How far a chip can vouch for its marks of the logs. Its era is never in doubt.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Recall {
+    /// They cover every commit that the box has had a part in.
+    #[default]
+    Exact,
+    /// A TPM lost power with no warning, so they are a file's, and may have been put back as far as its floor.
+    Inexact,
+    /// The box may have acknowledged anything.
+    Lost,
+}
+
 /// A box's tamper-resistant hardware.
 pub trait Chip {
     fn sealing_key(&self) -> SealingKey;
     fn sign(&self, message: &[u8]) -> Signature;
     fn marks(&self) -> Marks;
-    /// The marks of the logs may be lower than what the box has acknowledged. The era is never lost.
-    fn has_lost_marks(&self) -> bool {
-        false
+    fn recall(&self) -> Recall {
+        Recall::Exact
+    }
+    /// The marks have passed all that the box's earlier incarnations helped to commit, and so are exact again.
+    fn regain(&mut self) -> io::Result<()> {
+        Ok(())
     }
     /// Durable when it returns. A power cut during the call leaves the old marks or the new.
     fn raise(&mut self, marks: Marks) -> io::Result<()>;

@@ -61,6 +61,11 @@ impl Default for Tuning {
     }
 }
 
+/// How long a TPM may go on saying "not now", as one does that spaces its writes, before it counts as failed.
+pub const TPM_PATIENCE: Duration = Duration::from_secs(120);
+/// How often it is asked again meanwhile.
+pub const TPM_AGAIN: Duration = Duration::from_millis(20);
+
 // The bound on a rollback, which `disk/journal/floor.rs` keeps.
 
 pub const LONGEST_ROLLBACK: Duration = Duration::from_secs(25 * 60);

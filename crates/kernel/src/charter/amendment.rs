@@ -65,6 +65,8 @@ pub(crate) enum CharterCommand {
     /// The log has swapped this new chip in. Only a leader that has applied the end of the swap appends this,
     /// so wherever it stands in a log, committed or not, the swap before it is committed.
     Swapped(Tenure),
+    /// This era began with an order that gave up exactness. It changes nothing, and is there to be counted.
+    ReopenedInexactly(u32),
 }
 
 /// It goes into every report, so it keeps the amendments' effects and not their history, which is in the ledger.
@@ -190,6 +192,7 @@ impl InForce {
             CharterCommand::Swapped(tenure) => {
                 self.changing_hands.contains(&tenure.seat) && self.tenure(tenure.seat) == *tenure
             }
+            CharterCommand::ReopenedInexactly(_) => true,
         }
     }
 
@@ -200,6 +203,7 @@ impl InForce {
             CharterCommand::Swapped(tenure) => {
                 self.changing_hands.retain(|seat| *seat != tenure.seat)
             }
+            CharterCommand::ReopenedInexactly(_) => {}
         }
     }
 

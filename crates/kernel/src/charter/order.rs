@@ -76,6 +76,9 @@ pub struct Reopening {
     pub incarnations: Vec<Incarnation>,
     /// For each log, the freshest copy that any of them has.
     pub copies: [Position; LOGS],
+    /// The chips cannot vouch for the last 25 minutes of service, and the custodians give those up. Without this, a
+    /// chip whose marks are inexact refuses. Every log records such an order for good.
+    pub inexact: bool,
     /// The latest that any box gave, for boxes and logs that know only earlier custodians.
     pub roster: Option<Roster>,
     /// Changes of custodians after the roster, which a journal holds and no box's ledger does. Usually there is none.
@@ -167,6 +170,10 @@ pub enum OrderError {
         "this chip has lost its marks, and has no say in a reopening until it has served again"
     )]
     MarksLost,
+    #[error(
+        "this chip lost power with no warning, and takes only an order that gives up the last 25 minutes"
+    )]
+    MarksInexact,
     #[error("this fleet's chips are stand-in files, which cannot tell one release from another")]
     NoTpms,
     #[error(

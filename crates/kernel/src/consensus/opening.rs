@@ -6,12 +6,13 @@
 
 use std::collections::BTreeMap;
 
-use crate::base::hardware::first_term;
-use crate::base::{Seat, Signature};
-use crate::charter::amendment::InForce;
+use crate::base::hardware::{Position, first_term};
+use crate::base::{Seat, Signature, encode};
+use crate::charter::amendment::{CharterCommand, InForce};
 use crate::charter::order::{Incarnation, OrderError, OrderId, SignedOrder};
 use crate::context::Context;
-use crate::frames::Frame;
+use crate::frames::{Batch, Entry, Frame, Payload};
+use crate::ledger::command::Command;
 
 #[derive(Clone)]
 pub(crate) struct Opening {
@@ -45,6 +46,27 @@ impl Opening {
     pub fn term(&self) -> u64 {
         let [a, b, c, d, ..] = self.id.0;
         first_term(self.era()) + u64::from(u32::from_le_bytes([a, b, c, d]) / 2)
+    }
+
+    /// Only an order that gives up exactness has one. Every box that opens the named copy adds this same entry, so nothing
+    /// of the era commits without it. And an era's first entry is below the floor, so no later order undoes it.
+    pub fn first_entry(&self, log: usize) -> Option<Entry> {
+        let order = Some(&self.signed.order).filter(|order| order.inexact)?;
+        let command = CharterCommand::ReopenedInexactly(order.era);
+        let batch = Batch {
+            origin: Incarnation::vacancy(0),
+            number: 0,
+            seen: Default::default(),
+            commands: vec![Command::Enact(command.into())],
+            usages: Vec::new(),
+        };
+        Some(Entry {
+            at: Position {
+                term: self.term(),
+                index: order.copies[log].index.saturating_add(1),
+            },
+            payload: Payload::Batches(encode(&batch).into()),
+        })
     }
 
     pub fn announce(&self, cx: &mut Context) {

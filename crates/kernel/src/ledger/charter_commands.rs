@@ -32,6 +32,15 @@ impl Ledger {
         })
     }
 
+    /// The eras that began with an order which gave up exactness.
+    pub(crate) fn inexact_eras(&self) -> impl Iterator<Item = u32> {
+        let commands = self.charter_commands.iter();
+        commands.filter_map(|(_, command)| match command {
+            CharterCommand::ReopenedInexactly(era) => Some(*era),
+            _ => None,
+        })
+    }
+
     pub(crate) fn charter_commands_through(
         &self,
         index: u64,

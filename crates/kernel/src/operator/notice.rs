@@ -9,6 +9,7 @@ use crate::charter::order::OrderError;
 pub enum Notice {
     Halted(String),
     StaleDisk,
+    RegainedMarks,
     DamagedLedger(usize),
     SavingTables,
     SavedTables,

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::base::hardware::{Marks, Position};
+use crate::base::hardware::{Marks, Position, Recall};
 use crate::base::{LOGS, Seat};
 use crate::charter::amendment::{InForce, Tenure};
 use crate::charter::budget::{Budget, PerBudget};
@@ -13,7 +13,7 @@ pub struct Status {
     /// The release that this box runs.
     pub release: String,
     pub incarnation: Incarnation,
-    /// Seated in every log, in touch with a majority, and not about to stop.
+    /// Seated in every log, in touch with a majority, with exact marks, and not about to stop.
     pub ready: bool,
     /// It has read its disk since it started, and holds every record in force but those that every other box lacks too.
     /// A box may serve before that, but no other should be taken away on the strength of it.
@@ -25,6 +25,9 @@ pub struct Status {
     /// An order for the next era must carry this.
     pub era_proof: EraProof,
     pub marks: Marks,
+    pub recall: Recall,
+    /// How many orders that gave up exactness have opened the vault, by this box's ledgers.
+    pub inexact_reopenings: usize,
     /// Why the last well-signed order was not accepted.
     pub refused_order: Option<String>,
     /// By log 0, which decides.

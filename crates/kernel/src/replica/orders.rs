@@ -44,9 +44,11 @@ impl Replica {
             _ => Ok(()),
         };
         match (reopened.opening.check(cx, &in_force).and(checked)).and(in_office) {
-            Ok(()) => self
-                .consensus
-                .open(cx, reopened.copy, &reopened.opening, true),
+            Ok(()) => {
+                let (mut copy, opening) = (reopened.copy, &reopened.opening);
+                copy.entries.extend(opening.first_entry(self.log));
+                self.consensus.open(cx, copy, opening, true)
+            }
             Err(error) => {
                 cx.notice(Notice::RefusedOrder(error));
                 let (era, why) = (reopened.opening.era(), error.to_string());

@@ -1,10 +1,11 @@
-//! What the vault asks of its journal, one job at a time: to accept an order, to read a copy, or to sync.
+//! What the vault asks of its journal, one job at a time: to accept an order, to read a copy, to make
+//! the marks exact again, or to sync.
 
 use std::time::Duration;
 
 use super::Vault;
 use crate::base::LOGS;
-use crate::base::hardware::Position;
+use crate::base::hardware::{Position, Recall};
 use crate::base::tuning::ORDER_TICKS;
 use crate::consensus::opening::Opening;
 use crate::context::host::{Effect, Host};
@@ -22,6 +23,10 @@ pub(super) struct Journaling {
     segment_is_full: bool,
     /// For each log, when this box entered its era, until the disk's copy has been read in that era.
     unread_since: [Option<Duration>; LOGS],
+    /// What the logs had committed when this incarnation first served, if its marks were not exact then.
+    seated_at: Option<[Position; LOGS]>,
+    /// The marks fell short of that, and have not risen since.
+    fell_short: bool,
 }
 
 /// The journal job that is under way.
@@ -42,6 +47,8 @@ impl Journaling {
             segment_end: None,
             segment_is_full: false,
             unread_since: [None; LOGS],
+            seated_at: None,
+            fell_short: false,
         }
     }
 
@@ -102,6 +109,8 @@ impl<H: Host> Vault<H> {
                 log,
                 at: opening.signed.order.copies[log].min(self.journal.found.copies[log]),
             }
+        } else if let Some(commits) = self.commits_to_regain() {
+            Job::Regain(commits)
         } else if self.sync_at().is_none_or(|at| at > self.cx.now) {
             return;
         } else {
@@ -131,6 +140,21 @@ impl<H: Host> Vault<H> {
         self.cx.tell(Effect::Journal(JournalJob(job)));
     }
 
+    /// A box serves only after a commit has seated this incarnation, and so unseated the earlier ones. Whatever they
+    /// helped to commit comes before that.
+    fn commits_to_regain(&mut self) -> Option<[Position; LOGS]> {
+        if self.journal.found.recall == Recall::Exact || self.journal.fell_short {
+            return None;
+        }
+        if self.journal.seated_at.is_none() && self.serves() {
+            self.journal.seated_at = Some(self.status().logs.map(|log| Position {
+                term: log.term,
+                index: log.committed,
+            }));
+        }
+        self.journal.seated_at
+    }
+
     pub(super) fn end_journal_job(&mut self, JournalDone { result, found }: JournalDone) {
         self.journal.found = found;
         let job = self
@@ -147,6 +171,7 @@ impl<H: Host> Vault<H> {
     fn journal_done(&mut self, done: Done, job: &Underway) {
         match done {
             Done::Written { segment_bytes } => {
+                self.journal.fell_short = false;
                 // Boxes differ in how long their segments are, so that they do not all end one at once.
                 let room = self.cx.tuning.segment_bytes as u64;
                 let room = room * 3 / 4 + room / 512 * u64::from(self.cx.me.0[1]);
@@ -175,6 +200,8 @@ impl<H: Host> Vault<H> {
                 self.count_acceptance(order, self.cx.me.seat(), signature);
             }
             Done::Accepted(..) => {}
+            Done::Regained(true) => self.cx.notice(Notice::RegainedMarks),
+            Done::Regained(false) => self.journal.fell_short = true,
             Done::Refused(order, error) => {
                 self.canvass.refused(order.order.id());
                 self.follow(*order);

@@ -7,6 +7,7 @@ mod saving;
 #[cfg(test)]
 mod tests;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,6 +16,7 @@ use hushvault_protocol::wire::Hint;
 use self::canvass::Canvass;
 use self::journaling::Journaling;
 use self::saving::Saving;
+use crate::base::hardware::Recall;
 use crate::base::tuning::{ANNOUNCE_TICKS, Tuning};
 use crate::base::{LOGS, RequestId, Seat};
 use crate::charter::amendment::Tenure;
@@ -266,15 +268,22 @@ impl<H: Host> Vault<H> {
     pub fn status(&self) -> Status {
         let now = self.now();
         let in_touch = |log: &Replica| log.consensus.touch(&self.cx, now) <= Touch::Interrupted;
+        let recall = self.journal.found.recall;
+        let inexact_eras = self.logs.iter().flat_map(|log| log.ledger.inexact_eras());
         Status {
             release: env!("CARGO_PKG_VERSION").into(),
             incarnation: self.cx.me,
-            ready: self.serves() && !self.cx.leaving && self.logs.iter().all(in_touch),
+            ready: self.serves()
+                && !self.cx.leaving
+                && recall == Recall::Exact
+                && self.logs.iter().all(in_touch),
             whole: self.logs.iter().all(|log| log.is_whole(&self.cx)),
             halted: self.halted.clone(),
             era: self.era,
             era_proof: self.cx.keys.era_proof(self.era),
             marks: self.journal.found.marks,
+            recall,
+            inexact_reopenings: BTreeSet::from_iter(inexact_eras).len(),
             refused_order: self.refused_order.map(|error| error.to_string()),
             in_force: self.in_force().clone(),
             roster: Roster::of(self.in_force(), &self.cx.keys.roster_key()),

@@ -132,9 +132,14 @@ impl Server {
             .into()
     }
 
-    /// With SIGKILL. The process is gone when this returns.
+    /// With SIGKILL. The process is gone when this returns, and so is its TPM's keeper, unless that hangs.
     pub fn kill(&self) {
+        let was_alive = self.is_alive();
         self.process().kill();
+        if was_alive && self.member.is_box() && tpm::is_on_tpms(&self.folder) {
+            let emulator = tpm::Emulator::of_box(&self.folder, self.number);
+            emulator.switched_off().ok();
+        }
     }
 
     /// With SIGTERM, and with SIGKILL if that takes too long.
@@ -245,6 +250,12 @@ impl Server {
 
     fn process(&self) -> MutexGuard<'_, Process> {
         self.process.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl Drop for Server {
+    fn drop(&mut self) {
+        self.kill();
     }
 }
 

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use hushvault_kernel::amendment::InForce;
 use hushvault_kernel::charter::Charter;
-use hushvault_kernel::hardware::Position;
+use hushvault_kernel::hardware::{Position, Recall};
 use hushvault_kernel::order::Reopening;
 use hushvault_kernel::{LOGS, Seat, Status};
 use hushvault_protocol::FleetId;
@@ -38,6 +38,12 @@ pub enum StaysClosed {
          mend box {seat}, or another with the latest disk, and propose an order that names it"
     )]
     CommitMissing { seat: Seat, log: usize, index: u64 },
+    #[error(
+        "the chips of boxes {0:?} lost power with no warning, so they cannot vouch for the last 25 minutes, and too \
+         few others can. Nothing is lost. Bring up the boxes that are down, or see \"After a power cut with no \
+         warning\" in docs/tpm.md"
+    )]
+    MarksInexact(Vec<Seat>),
     #[error("the boxes are in the last possible era, so no order can name a higher one")]
     ErasSpent,
 }
@@ -84,6 +90,23 @@ pub fn check_commits<'a>(
         }
     }
     Ok(())
+}
+
+/// Like `draft`, but gives up exactness if no other order can open the vault.
+pub fn draft_even_if_inexact(
+    fleet: FleetId,
+    charter: &Charter,
+    statuses: &[Status],
+) -> Result<Reopening, StaysClosed> {
+    draft(fleet, charter, statuses).or_else(|_| {
+        let mut trusted = statuses.to_vec();
+        trusted.iter_mut().for_each(|it| it.recall = Recall::Exact);
+        let order = draft(fleet, charter, &trusted)?;
+        Ok(Reopening {
+            inexact: true,
+            ..order
+        })
+    })
 }
 
 /// The highest era of any box, but for those that are absurdly far ahead of the era that a `majority` has reached.
@@ -187,6 +210,11 @@ fn draft_for(
             needed,
         });
     }
+    let is_inexact = |seat: &Seat| named[seat].recall == Recall::Inexact && !ahead.contains(seat);
+    let inexact = Vec::from_iter(named.keys().copied().filter(is_inexact));
+    if able - inexact.len() < needed {
+        return Err(StaysClosed::MarksInexact(inexact));
+    }
     let followed = era_to_follow(needed, statuses);
     let furthest = statuses
         .iter()
@@ -204,6 +232,7 @@ fn draft_for(
         previous,
         incarnations,
         copies,
+        inexact: false,
         roster: rosters.max_by_key(|roster| roster.serial).cloned(),
         successions: Vec::new(),
     })
@@ -298,6 +327,8 @@ mod tests {
                 era: 1,
                 logs: [at(mark); LOGS],
             },
+            recall: Recall::Exact,
+            inexact_reopenings: 0,
             refused_order: None,
             in_force: InForce::at_founding(FLEET, five_seats()),
             roster: Roster {
@@ -365,6 +396,20 @@ mod tests {
             needed: 3,
         };
         assert_eq!(draft(FLEET, &five_seats(), &statuses), Err(why));
+    }
+
+    #[test]
+    fn an_order_gives_up_exactness_only_if_it_is_asked_to_and_must() {
+        let mut statuses = [0, 1, 2, 3, 4].map(|seat| waiting(seat, 9, 9));
+        let drafts = |statuses: &[Status]| {
+            [draft, draft_even_if_inexact]
+                .map(|draft| draft(FLEET, &five_seats(), statuses).map(|order| order.inexact))
+        };
+        (statuses[0].recall, statuses[1].recall) = (Recall::Inexact, Recall::Inexact);
+        assert_eq!(drafts(&statuses), [Ok(false), Ok(false)]);
+        statuses[2].recall = Recall::Inexact;
+        let why = StaysClosed::MarksInexact(vec![0, 1, 2]);
+        assert_eq!(drafts(&statuses), [Err(why), Ok(true)]);
     }
 
     #[test]

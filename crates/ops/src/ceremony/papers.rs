@@ -16,7 +16,9 @@ use hushvault_protocol::signed_file::SignedFile;
 use serde::{Deserialize, Serialize};
 
 use super::open::{advice_to_go_without, all_but};
-use super::{check_commits, draft, failed_openers, latest_in_force, warnings};
+use super::{
+    check_commits, draft, draft_even_if_inexact, failed_openers, latest_in_force, warnings,
+};
 use crate::admin::{Admins, commonest_refusal, genuine_report, one_for_each_seat};
 
 const GLANCE: Duration = Duration::from_millis(100);
@@ -85,6 +87,7 @@ impl OrderFile {
         after: Vec<Self>,
         without: &BTreeSet<Seat>,
         for_the_stranded: bool,
+        may_be_inexact: bool,
     ) -> Result<Self> {
         let reports = admins.signed_reports(None).await.into_iter();
         let (witnesses, heard): (_, Vec<_>) =
@@ -95,6 +98,10 @@ impl OrderFile {
             for_the_stranded || ready < in_force.charter.majority(),
             "the vault serves, and needs no order"
         );
+        let draft = match may_be_inexact {
+            true => draft_even_if_inexact,
+            false => draft,
+        };
         let mut order = draft(
             in_force.fleet,
             &in_force.charter,
@@ -189,6 +196,7 @@ impl OrderFile {
                 check_commits(order, witnesses.iter().chain([&status]))?;
                 let mut warnings = warnings::of_reopening(order, &witnesses);
                 warnings.extend(warnings::of_successions(order, &status.in_force));
+                warnings.extend(warnings::of_inexactness(order));
                 (charter.custodians.into_iter().collect(), warnings)
             }
             Paper::Amendment(Signed { order, .. }) => {

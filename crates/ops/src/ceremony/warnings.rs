@@ -71,6 +71,13 @@ pub fn of_founding(charter: &Charter) -> Vec<String> {
     warnings
 }
 
+pub fn of_inexactness(order: &Reopening) -> Option<String> {
+    let warning = "the chips cannot vouch for the last 25 minutes of service. If the files were put back, this order \
+                   gives ten more guesses at any account, unlocks accounts, and loses enrollments and changes. \
+                   The fleet's statement will count it for good";
+    order.inexact.then(|| warning.into())
+}
+
 /// Only what the amendment would add to the fleet's present warnings.
 pub fn of_amendment(amendment: &Amendment, now: &Status) -> Vec<String> {
     let next = match now.in_force.preview(amendment) {

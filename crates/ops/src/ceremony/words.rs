@@ -204,6 +204,7 @@ impl Display for Words<'_, Reopening> {
             era,
             incarnations,
             copies,
+            inexact,
             successions,
             roster,
             // The first line has the fleet, and a false proof draws a warning.
@@ -234,6 +235,9 @@ impl Display for Words<'_, Reopening> {
                 copy.index,
                 copy.era()
             )?;
+        }
+        if *inexact {
+            writeln!(f, "THIS ORDER GIVES UP EXACTNESS.")?;
         }
         writeln!(
             f,
@@ -275,6 +279,10 @@ impl Display for Words<'_, Statement> {
             writeln!(f, "{name}: {spent} of {} {verb}.", charter.granted(budget))?;
         }
         writeln!(f, "Last reopened in era {}.", status.era)?;
+        if charter.tpm.is_some() {
+            let count = status.inexact_reopenings;
+            writeln!(f, "Reopenings that gave up exactness: {count}")?;
+        }
         Words(charter).fmt(f)?;
         for seat in &in_force.changing_hands {
             writeln!(f, "The chip in seat {seat} is not yet swapped in.")?;
@@ -365,7 +373,7 @@ impl Display for Words<'_, TpmTerms> {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
         writeln!(
             f,
-            "The chips are TPMs: each reopening may have undone the hours before it, wrong guesses included."
+            "The chips are TPMs: a reopening undoes nothing, unless it gives up exactness. Then it may undo 25 minutes of service."
         )?;
         writeln!(
             f,

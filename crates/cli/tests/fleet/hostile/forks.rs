@@ -30,11 +30,14 @@ fn copy_machines(rig: &Rig) -> (Vec<Copied>, Vec<Image>) {
 }
 
 async fn roll_back_and_reopen(rig: &Rig, (chips, disks): &(Vec<Copied>, Vec<Image>)) {
-    rig.boxes().iter().for_each(LocalBox::kill);
+    black_out(rig, rig.boxes());
     (0..5).for_each(|number| chips[number].put(rig.folder(), number));
     restore(rig.boxes(), disks);
     statuses(&rig.layout().admins()).await;
-    stdout_of(rig.run_reopen());
+    stdout_of(match ON_TPMS {
+        true => order(rig, GIVING_UP, &FOUNDERS),
+        false => rig.run_reopen(),
+    });
     rig.all_seated().await;
 }
 

@@ -32,6 +32,17 @@ fn images(boxes: &[LocalBox]) -> Vec<Image> {
     boxes.iter().map(|one| one.image().unwrap()).collect()
 }
 
+const GIVING_UP: &str = "reopen --give-up-exactness --despite-warnings";
+
+/// The power fails with no warning.
+fn black_out(rig: &Rig, boxes: &[LocalBox]) {
+    for one in boxes.iter().filter(|one| ON_TPMS && one.is_alive()) {
+        let emulator = hushvault_lab::tpm::Emulator::of_box(rig.folder(), one.number);
+        emulator.black_out().unwrap();
+    }
+    boxes.iter().for_each(LocalBox::kill);
+}
+
 /// All are dead before the first is back, so that no live majority seats it.
 fn restore(boxes: &[LocalBox], images: &[Image]) {
     boxes
@@ -90,6 +101,7 @@ fn reckless_order(rig: &Rig, statuses: &[Status]) -> Reopening {
         "a chip would refuse it for its era alone"
     );
     Reopening {
+        inexact: false,
         roster: None,
         successions: Vec::new(),
         fleet: rig.folder().fleet_file().unwrap().fleet,
@@ -102,8 +114,15 @@ fn reckless_order(rig: &Rig, statuses: &[Status]) -> Reopening {
 
 /// Custodians who sign anything give such an order. Returns how many chips accept it.
 async fn force_reopening(rig: &Rig) -> usize {
+    force_order(rig, ON_TPMS).await
+}
+
+async fn force_order(rig: &Rig, inexact: bool) -> usize {
     let admins = rig.layout().admins();
-    let order = reckless_order(rig, &statuses(&admins).await);
+    let order = Reopening {
+        inexact,
+        ..reckless_order(rig, &statuses(&admins).await)
+    };
     let signed = sign(order, &rig.folder().ceremony().unwrap().custodians);
     for admin in &admins {
         admin.order(&signed).await.unwrap();

@@ -85,6 +85,7 @@ impl OneBox {
             previous: keys.era_proof(era - 1),
             incarnations: vec![vault.situation().me],
             copies: [Position::GENESIS; LOGS],
+            inexact: false,
             roster: None,
             successions: Vec::new(),
         };

@@ -77,6 +77,7 @@ fn opening(cx: &Context, incarnations: Vec<Incarnation>) -> Opening {
         previous,
         incarnations,
         copies,
+        inexact: false,
         roster: None,
         successions: Vec::new(),
     };

@@ -1,4 +1,5 @@
-//! What bounds a rollback on TPMs, whose marks an operator can put back as far as the last advance.
+//! What bounds an order that gives up exactness. After a power cut with no warning a TPM has only a file's word for its
+//! marks, and an operator can put that back as far as the last advance.
 //!
 //! The marks as they were then are the chip's *floor*. A box acknowledges nothing that is more than 25 minutes of service
 //! above its floor, and no amendment that is above it at all. Any majority that accepts a reopening includes a chip

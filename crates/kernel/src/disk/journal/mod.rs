@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 use self::floor::Floor;
-use crate::base::hardware::{Chip, Disk, Marks, Position};
+use crate::base::hardware::{Chip, Disk, Marks, Position, Recall};
 use crate::base::{LOGS, Signature};
 use crate::charter::order::{OrderError, SignedOrder};
 use crate::frames::{Checkpoint, Entry};
@@ -69,6 +69,8 @@ pub(crate) enum Job {
     /// Asks whether the chip would accept. It binds the chip to nothing.
     Consider(Box<SignedOrder>),
     Accept(Box<SignedOrder>),
+    /// Makes the marks exact if they have reached these commits, which follow all that earlier incarnations had a part in.
+    Regain([Position; LOGS]),
     Read {
         log: usize,
         at: Position,
@@ -87,6 +89,7 @@ pub(crate) enum Done {
     Willing(Box<SignedOrder>),
     Accepted(Box<SignedOrder>, Signature),
     Refused(Box<SignedOrder>, OrderError),
+    Regained(bool),
     Read {
         log: usize,
         at: Position,
@@ -98,6 +101,7 @@ pub(crate) enum Done {
 #[derive(Clone, Copy)]
 pub struct Found {
     pub(crate) marks: Marks,
+    pub(crate) recall: Recall,
     pub(crate) copies: [Position; LOGS],
     /// For each log, the last entry that the disk shows to be committed.
     pub(crate) committed: [Position; LOGS],
@@ -176,6 +180,7 @@ impl<D: Disk, C: Chip> Journal<D, C> {
             } => self.write(era, &edits, &next_segment),
             Job::Consider(order) => Ok(self.consider(order)),
             Job::Accept(order) => self.accept(order),
+            Job::Regain(commits) => self.regain(commits),
             Job::Read { log, at } => Ok(Done::Read {
                 log,
                 at,
@@ -261,8 +266,12 @@ impl<D: Disk, C: Chip> Journal<D, C> {
         if order.era <= marks.era {
             return Done::Refused(signed, OrderError::OldEra(marks.era));
         }
-        if self.chip.has_lost_marks() {
-            return Done::Refused(signed, OrderError::MarksLost);
+        match self.chip.recall() {
+            Recall::Lost => return Done::Refused(signed, OrderError::MarksLost),
+            Recall::Inexact if !order.inexact => {
+                return Done::Refused(signed, OrderError::MarksInexact);
+            }
+            Recall::Inexact | Recall::Exact => {}
         }
         if let Some(log) = (0..LOGS).find(|&log| marks.logs[log] > order.copies[log]) {
             return Done::Refused(signed, OrderError::MarkAhead(log));
@@ -282,6 +291,15 @@ impl<D: Disk, C: Chip> Journal<D, C> {
         })?;
         let signature = self.chip.sign(&order.acceptance());
         Ok(Done::Accepted(signed, signature))
+    }
+
+    fn regain(&mut self, commits: [Position; LOGS]) -> io::Result<Done> {
+        let marks = self.chip.marks().logs;
+        let reached = (0..LOGS).all(|log| marks[log] >= commits[log]);
+        if reached {
+            self.chip.regain()?;
+        }
+        Ok(Done::Regained(reached))
     }
 
     fn read(&mut self, log: usize, at: Position) -> Option<LogCopy> {
@@ -335,12 +353,13 @@ impl<D: Disk, C: Chip> Journal<D, C> {
                 segments.fold(Position::GENESIS, |end, segment| end.max(of(segment)[log]))
             })
         };
-        let mut marks = self.chip.marks();
-        if self.chip.has_lost_marks() {
+        let (mut marks, recall) = (self.chip.marks(), self.chip.recall());
+        if recall == Recall::Lost {
             marks.logs = [Position::UNKNOWN; LOGS];
         }
         Found {
             marks,
+            recall,
             copies: furthest(|segment| &segment.copies),
             committed: furthest(|segment| &segment.committed),
         }

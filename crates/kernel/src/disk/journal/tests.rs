@@ -11,6 +11,7 @@ use crate::frames::Payload;
 struct MemoryChip {
     secret: u8,
     marks: Marks,
+    recall: Recall,
 }
 
 impl Chip for MemoryChip {
@@ -25,6 +26,15 @@ impl Chip for MemoryChip {
 
     fn marks(&self) -> Marks {
         self.marks
+    }
+
+    fn recall(&self) -> Recall {
+        self.recall
+    }
+
+    fn regain(&mut self) -> io::Result<()> {
+        self.recall = Recall::Exact;
+        Ok(())
     }
 
     fn raise(&mut self, marks: Marks) -> io::Result<()> {
@@ -215,30 +225,66 @@ fn a_segment_that_could_not_be_read_stays_while_it_may_hold_the_marked_copy() {
     assert_eq!(journal.disk.0.len(), 1);
 }
 
+fn accept(
+    journal: &mut InMemory,
+    era: u32,
+    copy: Position,
+    inexact: bool,
+) -> Result<(), OrderError> {
+    let keys = context(1).keys;
+    let order = Reopening {
+        fleet: keys.fleet(),
+        era,
+        previous: keys.era_proof(era - 1),
+        incarnations: Vec::new(),
+        copies: [copy; LOGS],
+        inexact,
+        roster: None,
+        successions: Vec::new(),
+    };
+    let signatures = Vec::new();
+    match journal
+        .accept(Box::new(SignedOrder { order, signatures }))
+        .unwrap()
+    {
+        Done::Refused(_, why) => Err(why),
+        _ => Ok(()),
+    }
+}
+
+#[test]
+fn inexact_marks_take_only_an_order_that_says_so_and_no_order_gets_past_the_marks() {
+    use OrderError::{MarkAhead, MarksInexact, MarksLost};
+    for (recall, ordinary, inexact, behind) in [
+        (Recall::Exact, Ok(()), Ok(()), MarkAhead(0)),
+        (Recall::Inexact, Err(MarksInexact), Ok(()), MarkAhead(0)),
+        (Recall::Lost, Err(MarksLost), Err(MarksLost), MarksLost),
+    ] {
+        let journal = &mut written();
+        journal.chip.recall = recall;
+        assert_eq!(accept(journal, 1, at(2, 5), true), Err(behind));
+        assert_eq!(accept(journal, 1, at(3, 4), false), ordinary);
+        assert_eq!(accept(journal, 2, at(3, 4), true), inexact);
+        assert_eq!(journal.found().recall, recall, "accepting mends nothing");
+    }
+}
+
+#[test]
+fn marks_are_exact_again_only_once_they_reach_the_commit_that_seated_the_box() {
+    let mut journal = written();
+    journal.chip.recall = Recall::Inexact;
+    for (commit, recall) in [(at(3, 5), Recall::Inexact), (at(3, 4), Recall::Exact)] {
+        let mut commits = [Position::default(); LOGS];
+        commits[0] = commit;
+        let done = journal.run(JournalJob(Job::Regain(commits)));
+        assert_eq!(done.found.recall, recall);
+    }
+}
+
 #[test]
 fn the_chip_accepts_one_order_for_an_era_and_none_for_a_copy_older_than_its_mark() {
-    let (mut journal, keys) = (written(), context(1).keys);
-    let mut accept = |era, copy| {
-        let order = Reopening {
-            fleet: keys.fleet(),
-            era,
-            previous: keys.era_proof(era - 1),
-            incarnations: Vec::new(),
-            copies: [copy; LOGS],
-            roster: None,
-            successions: Vec::new(),
-        };
-        match journal
-            .accept(Box::new(SignedOrder {
-                order,
-                signatures: Vec::new(),
-            }))
-            .unwrap()
-        {
-            Done::Refused(_, why) => Err(why),
-            _ => Ok(()),
-        }
-    };
+    let mut journal = written();
+    let mut accept = |era, copy| accept(&mut journal, era, copy, false);
     assert_eq!(accept(1, at(2, 5)), Err(OrderError::MarkAhead(0)));
     assert_eq!(accept(1, at(3, 4)), Ok(()));
     assert_eq!(accept(1, at(3, 9)), Err(OrderError::OldEra(1)));

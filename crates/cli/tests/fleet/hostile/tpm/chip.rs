@@ -1,6 +1,7 @@
 //! One chip on a workbench, with no box around it.
 
 mod host;
+mod last_write;
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -8,7 +9,7 @@ use std::sync::Arc;
 use hushvault_chip::tpm::evidence::{Answer, Claim, Evidence, Unproven};
 use hushvault_chip::tpm::{TpmHandle, extended};
 use hushvault_chip::{ChipError, HeldChip};
-use hushvault_kernel::hardware::{Chip, Marks, Position};
+use hushvault_kernel::hardware::{Chip, Marks, Position, Recall};
 use hushvault_kernel::keys::{Membership, Seed};
 use hushvault_kernel::releases::{Approvals, DatedApprovals, Measurement, Release};
 use hushvault_kernel::tuning::EARLY_EMPTY_ENTRIES;
@@ -112,12 +113,19 @@ impl Workbench {
     }
 
     fn open(&self) -> Result<HeldChip, ChipError> {
-        HeldChip::on_tpm(&self.file("chip"), &self.emulator.config(self.tap.port))
+        let config = self.emulator.config(self.tap.port);
+        HeldChip::on_tpm(&self.file("chip"), &config, &keeper())
     }
 
     fn boot(&mut self, release: u8) -> Result<HeldChip, ChipError> {
         self.power_on(release);
         self.open()
+    }
+
+    /// The power fails with no warning, so the keeper's write goes nowhere.
+    fn black_out(&mut self, chip: HeldChip) {
+        self.power = None;
+        drop(chip);
     }
 
     fn member(&mut self, releases: &[u8]) -> HeldChip {
@@ -142,8 +150,10 @@ impl Workbench {
         step(chip.handle().anchor().advance()?);
         step(chip.raise(marks(1, 9))?);
         step(chip.handle().anchor().approve(approved(1, &[1, 2]))?);
-        let chip = self.boot(2)?;
+        drop(chip);
+        let mut chip = self.boot(2)?;
         step(chip.handle().anchor().approve(approved(2, &[2]))?);
+        step(chip.raise(marks(1, 12))?);
         Ok(())
     }
 }
@@ -184,13 +194,20 @@ fn a_power_cut_before_or_after_any_command_loses_nothing() {
                 marks(1, 5),
                 marks(1, 5),
                 marks(1, 9),
-            ][done.min(4)];
+                marks(1, 9),
+                marks(1, 9),
+                marks(1, 12),
+            ][done];
             let kept =
                 chip.marks().era >= least.era && chip.marks().logs[4].index >= least.logs[4].index;
-            assert!(kept && !chip.has_lost_marks(), "cut {cut}");
+            assert!(kept && chip.recall() != Recall::Lost, "cut {cut}");
             // Whatever amendment the chip has taken in, it has by now carried out.
             let serial = chip.handle().anchor().approved().serial;
-            assert!(serial as usize >= done.saturating_sub(4), "cut {cut}");
+            assert!(
+                serial as usize >= done.min(6).saturating_sub(4),
+                "cut {cut}"
+            );
+            drop(chip);
             assert_eq!(
                 [bench.boot(1).is_ok(), bench.boot(2).is_ok()],
                 [serial < 2, serial > 0],
@@ -270,7 +287,7 @@ fn only_an_approved_release_gets_the_root_and_only_before_its_box_has_started() 
 }
 
 #[test]
-fn marks_can_be_put_back_as_far_as_the_last_advance_and_the_era_not_at_all() {
+fn with_no_last_write_marks_can_be_put_back_as_far_as_the_last_advance_and_the_era_not_at_all() {
     let mut bench = Workbench::new();
     let path = bench.file("chip.marks");
     let mut chip = bench.member(&[1]);
@@ -280,19 +297,26 @@ fn marks_can_be_put_back_as_far_as_the_last_advance_and_the_era_not_at_all() {
     chip.raise(marks(1, 6)).unwrap();
     let since = fs::read(&path).unwrap();
     chip.raise(marks(2, 7)).unwrap();
+    bench.black_out(chip);
 
     fs::write(&path, &since).unwrap();
-    let chip = bench.boot(1).unwrap();
-    assert_eq!((chip.marks(), chip.has_lost_marks()), (marks(2, 6), false));
+    let mut chip = bench.boot(1).unwrap();
+    assert_eq!(
+        (chip.marks(), chip.recall()),
+        (marks(2, 6), Recall::Inexact)
+    );
 
-    // That start was an advance. And a loss is remembered, though the file is sound from then on.
+    // A start's first rise is an advance. And a loss is remembered, though the file is sound from then on.
+    chip.raise(marks(2, 8)).unwrap();
+    drop(chip);
     let mut forged = fs::read(&path).unwrap();
     [40, 4096 + 40].iter().for_each(|at| forged[*at] ^= 1);
-    for marks in [forged, before, since, Vec::new()] {
-        fs::write(&path, marks).unwrap();
-        for _ in 0..2 {
-            let chip = bench.boot(1).unwrap();
-            assert_eq!((chip.marks().era, chip.has_lost_marks()), (2, true));
+    for file in [forged, before, since, Vec::new()] {
+        fs::write(&path, file).unwrap();
+        for index in [9, 10] {
+            let mut chip = bench.boot(1).unwrap();
+            assert_eq!((chip.marks().era, chip.recall()), (2, Recall::Lost));
+            chip.raise(marks(2, index)).unwrap();
         }
     }
 }
@@ -307,15 +331,16 @@ fn a_copy_that_was_written_for_an_advance_that_never_came_is_worthless_before_a_
     bench.tap.traffic().cut_after = Some(messages);
     chip.handle().anchor().advance().unwrap_err();
     let ahead = fs::read(&path).unwrap();
+    bench.black_out(chip);
     bench.tap.traffic().cut_after = None;
 
     // This is what the journal does with the first edit of every start.
     let mut chip = bench.boot(1).unwrap();
     chip.raise(marks(1, 9)).unwrap();
     chip.begin_advance()().unwrap();
-    drop(chip);
+    bench.black_out(chip);
     fs::write(&path, ahead).unwrap();
-    assert!(bench.boot(1).unwrap().has_lost_marks());
+    assert_eq!(bench.boot(1).unwrap().recall(), Recall::Lost);
 }
 
 /// A host chooses when to ask for an advance, and need not stop when one fails.
@@ -331,18 +356,23 @@ fn advances_that_fail_leave_no_copy_that_a_later_count_would_revive() {
         chip.handle().anchor().advance().unwrap_err();
     }
     let far_ahead = fs::read(&path).unwrap();
+    bench.black_out(chip);
     bench.tap.traffic().cut_after = None;
     fs::write(&path, []).unwrap();
 
     let mut chip = bench.boot(1).unwrap();
     chip.raise(marks(1, 9)).unwrap();
-    let regained = chip.handle().anchor().regain_marks(marks(1, 9).logs);
-    assert!(regained.unwrap());
+    chip.regain().unwrap();
     (0..3).for_each(|_| chip.begin_advance()().unwrap());
-    drop(chip);
+    bench.black_out(chip);
     fs::write(&path, far_ahead).unwrap();
     let chip = bench.boot(1).unwrap();
-    assert!(chip.has_lost_marks(), "it believes {:?}", chip.marks());
+    assert_eq!(
+        chip.recall(),
+        Recall::Lost,
+        "it believes {:?}",
+        chip.marks()
+    );
 }
 
 #[test]
@@ -374,7 +404,8 @@ fn the_tpms_owner_can_spoil_a_chip_but_never_turn_it_back() {
         &["nvundefine 0x1485601", planted, "nvundefine 0x1485600"],
     );
     let chip = bench.boot(1).unwrap();
-    assert_eq!((chip.marks().era, chip.has_lost_marks()), (3, true));
+    assert_eq!((chip.marks().era, chip.recall()), (3, Recall::Lost));
+    drop(chip);
 
     // The counter becomes an index that can be set to any count.
     as_owner(
@@ -562,7 +593,7 @@ async fn a_maker_vouches_for_a_tpm_on_a_workbench_and_an_inspector_only_for_thos
         bench.power_on(1);
         let mut config = bench.emulator.config(bench.tap.port);
         config.certificate = Some(certificate.clone());
-        let chip = match HeldChip::on_tpm(&bench.file("chip"), &config) {
+        let chip = match HeldChip::on_tpm(&bench.file("chip"), &config, &keeper()) {
             Err(ChipError::OtherKey) if !is_inspected => continue,
             opened => opened.unwrap(),
         };
@@ -629,7 +660,9 @@ fn ten_years_take_fewer_than_500_000_writes() {
         chip.handle().writes(),
         "the metric counts what the tap does"
     );
-    let (mut chip, start) = (bench.boot(1).unwrap(), writes(&bench));
+    drop(chip);
+    let mut chip = bench.boot(1).unwrap();
+    let first_rise = chip.raise(marks(0, 1)).map(|()| writes(&bench)).unwrap();
     let handle = chip.handle().clone();
     let anchor = handle.anchor();
     let advance = anchor.advance().map(|()| writes(&bench)).unwrap();
@@ -646,13 +679,16 @@ fn ten_years_take_fewer_than_500_000_writes() {
         "raising the marks does not call the TPM"
     );
 
-    // Ten restarts a day, a reopening a day and an upgrade a week. Each log may take an advance of its own for a
+    drop((chip, handle));
+    let start = first_rise + writes(&bench);
+
+    // Nine restarts a day, a reopening a day and an upgrade a week. Each log may take an advance of its own for a
     // start and for a new era, and two for each of an upgrade's two amendments.
     let (days, period) = (3653, 10 * EARLY_EMPTY_ENTRIES.start as usize);
     let each_log = LOGS * advance;
     let total = joining
         + days * 86_400 / period * advance
-        + days * (10 * (start + each_log) + reopening + each_log)
+        + days * (9 * (start + each_log) + reopening + each_log)
         + days / 7 * (upgrade + 4 * each_log);
     println!(
         "joining {joining}, start {start}, advance {advance}, reopening {reopening}, upgrade {upgrade}: {total}"

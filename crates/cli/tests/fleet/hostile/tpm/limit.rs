@@ -1,31 +1,8 @@
-//! Turning back a machine's files, its marks among them. `docs/tpm.md` states the bound that is shown here.
+//! Turning back a machine's files, its marks among them, after a power cut with no warning. `docs/tpm.md` states the bound that is shown here.
 
 use hushvault_kernel::tuning::MAX_EMPTY_ENTRIES;
 
 use super::*;
-
-/// All that the machines store, but for what is inside their TPMs.
-struct Machines(Vec<Image>, Vec<Copied>);
-
-impl Machines {
-    /// The marks come first, so that the disks hold all that they name.
-    fn copy(rig: &Rig) -> Self {
-        let chips = (0..5)
-            .map(|number| Copied::files(rig.folder(), number, &["chip", "chip.marks"]))
-            .collect();
-        Self(images(rig.boxes()), chips)
-    }
-
-    async fn put_back(&self, rig: &Rig) {
-        rig.boxes().iter().for_each(LocalBox::kill);
-        self.1
-            .iter()
-            .zip(0..)
-            .for_each(|(chip, number)| chip.put(rig.folder(), number));
-        restore(rig.boxes(), &self.0);
-        statuses(&rig.layout().admins()).await;
-    }
-}
 
 async fn advance(one: &LocalBox) {
     let before = metric(&one.admin, "tpm_writes").await;
@@ -60,9 +37,29 @@ async fn let_time_pass(one: &LocalBox, empty_entries: u64) {
     .await;
 }
 
+/// No fix exists: see `journal/bugs/giving-up-exactness.md`.
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn an_order_that_gives_up_exactness_unlocks_no_account() {
+    let rig = Rig::five().await;
+    let people = rig.people();
+    people.enroll(0..1);
+    let old = Machines::copy(&rig);
+    people.lock(0);
+    old.put_back(&rig).await;
+    stdout_of(order(&rig, GIVING_UP, &FOUNDERS));
+    rig.all_seated().await;
+    let result = people.ask([recover(0)]).remove(0)["result"].take();
+    assert!(result == "key" || result == "locked");
+    assert_eq!(
+        result, "locked",
+        "known issue: a locked account gives its key"
+    );
+}
+
 /// This is weaker than promises 1, 3 and 5.
 #[tokio::test]
-async fn the_limit_an_operator_who_obtains_a_reopening_undoes_all_since_the_last_advance() {
+async fn the_limit_an_order_that_gives_up_exactness_undoes_all_since_the_last_advance() {
     // The next advance is 23 minutes away.
     let rig = Rig::five().await;
     let people = rig.people();
@@ -72,11 +69,15 @@ async fn the_limit_an_operator_who_obtains_a_reopening_undoes_all_since_the_last
     people.lock(0);
 
     old.put_back(&rig).await;
+    assert_eq!(force_order(&rig, false).await, 0);
     assert_closed(&people);
-    stdout_of(rig.run_reopen());
+    stdout_of(order(&rig, GIVING_UP, &FOUNDERS));
     rig.all_seated().await;
     people.recover(0..1, 10, None);
-    assert_says(&statement(&rig, 0), "Last reopened in era 2");
+    assert_says(
+        &statement(&rig, 0),
+        "in era 2.\nReopenings that gave up exactness: 1",
+    );
 
     // The same copies do not work twice, and they cannot hide that there was a reopening.
     people.lock(0);
@@ -105,7 +106,7 @@ async fn an_operator_who_waits_beyond_the_bound_undoes_nothing() {
     assert_closed(&people);
 }
 
-/// A start believes marks that were put back, and ties them to the new count. But they die before the box has a vote.
+/// A start believes marks that were put back. But they die before the box has a vote.
 #[tokio::test]
 async fn marks_that_are_put_back_at_every_restart_reopen_nothing() {
     let rig = Rig::five().await;
@@ -117,7 +118,7 @@ async fn marks_that_are_put_back_at_every_restart_reopen_nothing() {
     for guesses_left in [9, 8, 7] {
         people.mistype(0..1, guesses_left);
         for one in rig.boxes() {
-            one.kill();
+            black_out(&rig, std::slice::from_ref(one));
             old.1[one.number].put(folder, one.number);
             rig.cut(one.number).unwrap();
             one.restart().unwrap();
@@ -150,7 +151,7 @@ async fn chips_that_are_used_in_turn_add_nothing_to_the_bound() {
         rig.heal(one.number).unwrap();
         people.mistype(0..1, guesses_left);
         let_time_pass(&boxes[4], MAX_EMPTY_ENTRIES / 3 + 1).await;
-        one.kill();
+        black_out(&rig, std::slice::from_ref(one));
     }
     old.put_back(&rig).await;
     assert!(force_reopening(&rig).await < 3);
@@ -202,6 +203,7 @@ async fn a_box_without_marks_counts_in_no_reopening_until_it_has_served_again() 
     people.enroll(0..1);
     people.mistype(0..1, 9);
 
+    black_out(&rig, &boxes[..2]);
     boxes.iter().for_each(LocalBox::kill);
     (0..2)
         .for_each(|number| fs::remove_file(rig.folder().home(number).join("chip.marks")).unwrap());

@@ -1,6 +1,7 @@
 //! The same operator, against chips made of TPMs. They also own each TPM, and may boot what they like.
 
 mod chip;
+mod endings;
 mod founding;
 mod limit;
 mod releases;
@@ -28,6 +29,30 @@ async fn assert_stops_saying(one: &LocalBox, words: &str) {
             .unwrap(),
         words,
     );
+}
+
+/// All that the machines store, but for what is inside their TPMs.
+struct Machines(Vec<Image>, Vec<Copied>);
+
+impl Machines {
+    /// The marks come first, so that the disks hold all that they name.
+    fn copy(rig: &Rig) -> Self {
+        let chips = (0..5)
+            .map(|number| Copied::files(rig.folder(), number, &["chip", "chip.marks"]))
+            .collect();
+        Self(images(rig.boxes()), chips)
+    }
+
+    /// Machines that still run lose their power first, which suits an operator best.
+    async fn put_back(&self, rig: &Rig) {
+        black_out(rig, rig.boxes());
+        self.1
+            .iter()
+            .zip(0..)
+            .for_each(|(chip, number)| chip.put(rig.folder(), number));
+        restore(rig.boxes(), &self.0);
+        statuses(&rig.layout().admins()).await;
+    }
 }
 
 fn edit_config(rig: &Rig, number: usize, edit: impl FnOnce(&mut hushvault_chip::tpm::TpmConfig)) {

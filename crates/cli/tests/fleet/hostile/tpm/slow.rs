@@ -42,10 +42,10 @@ async fn power_cuts_of_the_whole_fleet_lose_nothing_while_slow_tpms_advance_with
     people.enroll(0..5);
     for guesses_left in [9, 8, 7] {
         people.mistype(0..5, guesses_left);
-        rig.boxes().iter().for_each(LocalBox::kill);
+        black_out(&rig, rig.boxes());
         rig.boxes().iter().for_each(|one| one.restart().unwrap());
         statuses(&rig.layout().admins()).await;
-        stdout_of(rig.run_reopen());
+        stdout_of(order(&rig, GIVING_UP, &FOUNDERS));
         rig.all_seated().await;
         people.recover(0..5, guesses_left, None);
     }

@@ -20,6 +20,8 @@ pub struct Traffic {
     /// Commands go to the TPM at this port instead, after so many messages.
     pub divert: Option<u16>,
     pub divert_after: usize,
+    /// The next commands get these warnings, the last first, and do not reach the TPM. `None` lets one pass.
+    pub warnings: Vec<Option<u32>>,
     pub messages: usize,
     pub writes: usize,
     pub overheard: Vec<u8>,
@@ -97,6 +99,10 @@ fn relay(mut caller: TcpStream, tpm: u16, traffic: &Mutex<Traffic>) -> io::Resul
         Ok((message, traffic.delay))
     };
     let (command, delay) = pass(&mut caller)?;
+    if let Some(Some(code)) = traffic.lock().unwrap().warnings.pop() {
+        return caller
+            .write_all(&[[0x80, 1, 0, 0, 0, 10].as_slice(), &code.to_be_bytes()].concat());
+    }
     std::thread::sleep(delay);
     let tpm = match &*traffic.lock().unwrap() {
         now if now.messages > now.divert_after => now.divert.unwrap_or(tpm),

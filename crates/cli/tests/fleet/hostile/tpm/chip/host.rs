@@ -95,7 +95,7 @@ fn a_chip_shows_no_certificate_but_that_of_the_tpm_which_will_get_its_root() {
     operators.power_on(1);
     let mut config = operators.emulator.config(operators.tap.port);
     config.certificate = Some(pem);
-    let refusal = HeldChip::on_tpm(&operators.file("chip"), &config).err();
+    let refusal = HeldChip::on_tpm(&operators.file("chip"), &config, &keeper()).err();
     assert_says(&refusal.unwrap().to_string(), "another endorsement key");
 }
 
@@ -138,7 +138,7 @@ fn no_file_of_a_chip_may_be_a_link_or_a_pipe() {
     for path in [bench.file("chip"), bench.file("chip.marks")] {
         refuses(&mut bench, &path);
     }
-    assert!(!bench.boot(1).unwrap().has_lost_marks());
+    assert_eq!(bench.boot(1).unwrap().recall(), Recall::Exact);
 }
 
 #[tokio::test]

@@ -1,0 +1,21 @@
+# An order that gives up exactness can undo 25 minutes
+
+**This is open, and no fix exists** on chips that wear out.
+
+**How it shows.** An operator copies the files, guesses, cuts the power of a majority with no warning, and puts the copies back. If custodians then sign `reopen --give-up-exactness`, the guesses are back.
+
+**Why no fix exists.** After such a cut a fleet knows only its files, and what its chips wrote to lasting memory. Suppose that no chip writes between the arrival of some wrong try and its verdict.
+
+- In run A the power fails just before that try.
+- In run B the operator copies the files at that moment, takes the verdict, cuts the power and puts the copy back.
+
+Files and chips are now the same in both. If A reopens with all the guesses that the account had, as promises 2 and 5 demand, so does B, against promise 1. To keep all three, 23 chips must write before every verdict.
+At 500,000 writes a chip, that is one round in 323 s for ten years, or 3.3 hours of life at the present beat.
+
+**What was tried.** An earlier probe of `swtpm` found no memory that is both cheap and lasting. Registers and orderly indices go blank at a reset. An orderly counter read 255 after a cut, whether it stood at 8 or at 95.
+The flag `safe` shows only that a cut was sudden. Charging everyone for what may have been lost breaks promise 2. Outside witnesses have the same problem when they lose power.
+
+**What is done.** [Every other ending is exact](tpm-rollback-gives-guesses.md). After this one the vault stays closed, with nothing lost and no guess given, until custodians choose otherwise in signed terms.
+The loss is then [bounded](../bounding-a-rollback.md), and the statement counts the order for good. Custodians gain no power by it, since they can already approve any release.
+
+**Test.** `an_order_that_gives_up_exactness_unlocks_no_account` is expected to fail.
